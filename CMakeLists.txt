@@ -1,0 +1,22 @@
+cmake_minimum_required(VERSION 3.25)
+project(kvhandoff VERSION 0.1.0 LANGUAGES CXX)
+
+option(KVHANDOFF_BUILD_CLUSTER "Build the kvhandoff program" ${PROJECT_IS_TOP_LEVEL})
+option(KVHANDOFF_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+
+include(cmake/components.cmake)
+include(cmake/library.cmake)
+if(KVHANDOFF_BUILD_CLUSTER)
+  include(cmake/cluster.cmake)
+endif()
+if(KVHANDOFF_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

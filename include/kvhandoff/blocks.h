@@ -1,0 +1,90 @@
+// The memory of one request's state, from a pool or from the caller.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "kvhandoff/types.h"
+
+namespace kvhandoff {
+
+inline constexpr std::size_t kMaxBlockBytes = std::size_t{1} << 30;
+inline constexpr std::size_t kMaxBlockCount = std::size_t{1} << 24;
+
+/// A byte sequence cut into blocks of `block_bytes`. The last block may be shorter.
+struct BlockLayout {
+  std::size_t block_bytes = 0;
+  std::size_t total_bytes = 0;
+
+  [[nodiscard]] std::size_t get_block_count() const;
+  [[nodiscard]] std::size_t get_block_size(std::size_t block_index) const;
+  /// The layout of blocks `stripe_index`, `stripe_index + stripe_count`, and so on.
+  [[nodiscard]] BlockLayout get_stripe(std::size_t stripe_index, std::size_t stripe_count) const;
+  /// Throws std::invalid_argument if a size is 0, or exceeds kMaxBlockBytes or kMaxBlockCount.
+  void validate() const;
+  bool operator==(const BlockLayout&) const = default;
+};
+
+class PoolStorage;
+
+/// The blocks of one request, in order. Whoever holds the list may use the memory, so the library
+/// takes it for as long as I/O can touch it. Destroying a pooled list returns its blocks.
+class BlockList {
+ public:
+  BlockList() = default;
+  /// Wraps caller-owned memory: one address for each block. The list keeps `owner` alive. Throws
+  /// std::invalid_argument if `layout` is invalid or has another block count.
+  BlockList(BlockLayout layout, std::vector<std::byte*> addresses,
+            std::shared_ptr<void> owner = nullptr);
+  /// Wraps contiguous caller-owned memory.
+  BlockList(MutableBytes memory, std::size_t block_bytes, std::shared_ptr<void> owner = nullptr);
+  BlockList(BlockList&& other) noexcept;
+  BlockList& operator=(BlockList&& other) noexcept;
+  ~BlockList();
+
+  [[nodiscard]] const BlockLayout& get_layout() const { return layout_; }
+  [[nodiscard]] MutableBytes get_block(std::size_t block_index) const;
+  [[nodiscard]] bool is_pooled() const { return pool_ != nullptr; }
+
+  /// Pooled lists only. Replaces the pages of blocks [begin, end) with new ones, so that the kernel
+  /// keeps the old contents for any reader that still references them.
+  void detach_blocks(std::size_t begin, std::size_t end);
+  /// Pooled lists only. Returns every block outside [begin, end) to the pool now.
+  void retain_blocks(std::size_t begin, std::size_t end);
+
+ private:
+  friend class BlockPool;
+
+  BlockLayout layout_;
+  std::vector<std::byte*> addresses_;
+  std::shared_ptr<void> owner_;
+  std::shared_ptr<PoolStorage> pool_;
+};
+
+struct BlockPoolOptions {
+  std::size_t block_bytes = std::size_t{2} << 20;
+  std::size_t capacity_bytes = 0;
+  /// How much the constructor touches, so that the first requests take no page faults.
+  std::size_t prefault_bytes = 0;
+  /// Blocks beyond this offset give their pages back to the system when they are freed.
+  std::size_t resident_bytes = SIZE_MAX;
+};
+
+/// Reusable page-aligned blocks on huge pages. It hands out the lowest free addresses first, so the
+/// touched part stays small. Thread-safe. Its memory lives until the last list is destroyed.
+class BlockPool {
+ public:
+  /// Throws std::invalid_argument if not even one block fits.
+  explicit BlockPool(const BlockPoolOptions& options);
+
+  /// Returns blocks for `total_bytes`, or nothing if too few are free.
+  [[nodiscard]] std::optional<BlockList> allocate(std::size_t total_bytes);
+  [[nodiscard]] std::size_t get_block_count() const;
+  [[nodiscard]] std::size_t get_free_block_count() const;
+
+ private:
+  std::shared_ptr<PoolStorage> storage_;
+};
+
+}  // namespace kvhandoff

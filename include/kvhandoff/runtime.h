@@ -1,0 +1,107 @@
+// The clock, timers and network on which the library runs. `EventLoop` is the production
+// implementation; a fault injector or a simulator implements the same interfaces.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <system_error>
+
+#include "kvhandoff/types.h"
+
+namespace kvhandoff {
+
+/// A one-shot timer. Use it on the runtime's thread only. Destroying it cancels it, which is also
+/// allowed inside its own task.
+class Timer {
+ public:
+  virtual ~Timer() = default;
+  /// Runs `task` after `delay`. Replaces the pending task, if any.
+  virtual void start(Duration delay, Task task) = 0;
+  /// Guarantees that the pending task does not run, even if it is already due.
+  virtual void cancel() = 0;
+};
+
+/// The result of a non-blocking read or write. No bytes and no error means "would block".
+struct IoResult {
+  std::size_t byte_count = 0;
+  /// Set when the stream has ended, in order or not. A read reports it only when the peer can no
+  /// longer read borrowed bytes.
+  std::error_code error;
+};
+
+/// What a write carries, and what the stream may do with its memory.
+enum class WriteMode {
+  /// Framing and messages. The stream copies them.
+  kMessage,
+  /// Framing that is followed at once by a payload write, so the stream may delay it until then.
+  kMessageBeforePayload,
+  /// Payload that the stream copies before it returns.
+  kCopyPayload,
+  /// Payload that the stream may reference until the peer has read it, even after the stream is
+  /// destroyed. The caller keeps the memory unchanged until it has proof of that.
+  kBorrowPayload,
+};
+
+/// A reliable, ordered, non-blocking byte stream. Use it on the runtime's thread only. Destroying
+/// it closes it and drops its pending tasks, which is also allowed inside one of those tasks.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+  /// Fills `buffers` in order. It never touches them after it returns.
+  virtual IoResult read_some(std::span<const MutableBytes> buffers) = 0;
+  virtual IoResult write_some(std::span<const ConstBytes> buffers, WriteMode mode) = 0;
+  /// Runs `task` once, never inline, when a read would not block. Spurious wake-ups are allowed.
+  /// At most one read wait and one write wait are pending.
+  virtual void wait_readable(Task task) = 0;
+  virtual void wait_writable(Task task) = 0;
+  /// Whether the peer reads borrowed payload by address. Detaching the pages does not protect such
+  /// a reader.
+  [[nodiscard]] virtual bool is_one_sided() const = 0;
+};
+
+/// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  /// The bound address, with the port that was chosen if 0 was requested.
+  [[nodiscard]] virtual Address get_address() const = 0;
+};
+
+/// Selects the transport and socket settings of a connection.
+enum class Traffic {
+  /// Heartbeats, views and RPC.
+  kControl,
+  /// KV blocks and their probes.
+  kData,
+};
+
+using AcceptHandler = std::function<void(std::unique_ptr<Stream>)>;
+
+/// A single-threaded event loop with a clock and a network. It outlives every object that uses it.
+/// `create_timer`, `connect` and `listen` are for the runtime's thread; the rest is thread-safe.
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+  [[nodiscard]] virtual TimePoint get_time() const = 0;
+  /// Time since the Unix epoch. It only seeds incarnations; no timeout depends on it.
+  [[nodiscard]] virtual Duration get_wall_time() const = 0;
+  /// Fills `output` with unguessable bytes.
+  virtual void fill_random(MutableBytes output) = 0;
+  /// Queues `task`, never running it inline. Tasks from one thread run in order. It takes no lock,
+  /// so a preempted low-priority caller cannot block the loop.
+  virtual void post(Task task) = 0;
+  /// Runs `task` on the runtime's thread, inline if that is the caller's, and waits for it.
+  /// Rethrows its exception.
+  virtual void run_and_wait(const Task& task) = 0;
+
+  [[nodiscard]] virtual std::unique_ptr<Timer> create_timer() = 0;
+  /// Returns at once. Reads and writes would block until the connection is established, and report
+  /// a failure to resolve or connect. The caller bounds the wait.
+  [[nodiscard]] virtual std::unique_ptr<Stream> connect(const Address& address,
+                                                        Traffic traffic) = 0;
+  /// Throws std::system_error if `address` cannot be bound.
+  [[nodiscard]] virtual std::unique_ptr<Listener> listen(const Address& address, Traffic traffic,
+                                                         AcceptHandler on_accept) = 0;
+};
+
+}  // namespace kvhandoff

@@ -1,0 +1,115 @@
+// The prefill side of a handoff.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "kvhandoff/blocks.h"
+#include "kvhandoff/event.h"
+#include "kvhandoff/runtime.h"
+#include "kvhandoff/ticket.h"
+
+namespace kvhandoff {
+
+struct SourceOptions {
+  /// Any address other than loopback requires `secret`.
+  Address listen_address;
+  /// The host that tickets and trackers name. Empty means the host of `listen_address`.
+  std::string advertised_host;
+  FailureDomain domain{.host = "host", .pod = "pod"};
+  std::uint32_t rank = 0;
+  std::uint32_t rank_count = 1;
+  /// Passed through the trackers to `FleetWatcher`, for example the engine's RPC address.
+  std::string service_address;
+  /// May be empty. Then consumers work from their own evidence.
+  std::vector<Address> trackers;
+  /// Authenticates every connection. The same on all nodes.
+  std::string secret;
+  Duration heartbeat_interval = std::chrono::milliseconds(100);
+  /// An offer that no consumer claims within this time is cancelled.
+  Duration claim_timeout = std::chrono::seconds(30);
+  /// The offers of a consumer that is silent for this long are cancelled.
+  Duration consumer_timeout = std::chrono::seconds(2);
+  /// The most payload that one connection sends ahead of the consumer's acknowledgement. It bounds
+  /// what a small load waits behind, and throughput is at most this much for each round trip.
+  std::size_t window_bytes = std::size_t{8} << 20;
+  /// Sends caller-owned memory without a copy, as pooled memory always is. It saves the sender's
+  /// copy but is off by default: such memory cannot be detached, so a paused consumer delays its
+  /// release without bound. Turn it on if the engine can spare those blocks.
+  /// See journal/zero-copy-sends.md.
+  bool borrow_caller_memory = false;
+  EventSink on_event = ignore_event;
+};
+
+/// Both run on the runtime's thread, and either may be empty.
+struct OfferCallbacks {
+  /// Nobody will read the rest of the offer, so the producer can stop. At most once.
+  Task on_cancelled;
+  /// The `Offer` was destroyed and no consumer can read its blocks: the memory may be reused.
+  /// Exactly once. `delivered` says whether a consumer received every byte.
+  std::function<void(bool delivered)> on_released;
+};
+
+class OfferState;
+
+/// The producer's handle to one request's blocks. One thread at a time uses it, and it does not
+/// outlive its `Source`. Destroy it when the producer is done: a fully published offer stays
+/// readable, and any other is withdrawn.
+class Offer {
+ public:
+  Offer(Offer&& other) noexcept;
+  Offer& operator=(Offer&& other) noexcept;
+  ~Offer();
+
+  [[nodiscard]] const Ticket& get_ticket() const;
+  /// Supplies the memory, once, before the first `publish`. A queued request needs none until then.
+  /// Throws std::invalid_argument if the layout differs from the offer's.
+  void attach(BlockList blocks);
+  [[nodiscard]] const BlockList& get_blocks() const;
+  /// Declares the first `byte_count` bytes final. It checksums the new ones on the calling thread,
+  /// while they are in its cache. After the first call, call it at least every 100 ms until all
+  /// bytes are published. Throws std::invalid_argument if `byte_count` shrinks or is too large.
+  void publish(std::size_t byte_count);
+  /// Withdraws the offer even if it is fully published. This one is safe from any thread.
+  void cancel();
+
+ private:
+  friend class Source;
+  explicit Offer(std::shared_ptr<OfferState> state);
+
+  std::shared_ptr<OfferState> state_;
+};
+
+/// Serves one rank's offers and sends its heartbeats. Thread-safe. Do not destroy it inside one of
+/// its callbacks.
+class Source {
+ public:
+  /// Throws std::invalid_argument on bad options and std::system_error if it cannot listen.
+  Source(Runtime& runtime, SourceOptions options);
+  /// Cancels and releases the remaining offers. If a consumer may still read borrowed memory that
+  /// cannot be detached, that memory is never released.
+  ~Source();
+
+  /// Throws std::invalid_argument if `layout` is invalid or `request_id` is too long.
+  [[nodiscard]] Offer create_offer(std::string request_id, std::uint32_t attempt,
+                                   BlockLayout layout, OfferCallbacks callbacks = {});
+  /// Sets the figure that `FleetWatcher` reports for this rank: how long new work would wait.
+  void set_backlog(Duration backlog);
+  /// Tells the trackers to stop routing new work to the pod. Transfers continue, and destroying the
+  /// source afterwards is not a failure.
+  void start_drain();
+
+  [[nodiscard]] Address get_address() const;
+  /// The number of offers that are not released yet.
+  [[nodiscard]] std::size_t get_offer_count() const;
+  /// Whether a majority of the trackers answer. Always true without trackers.
+  [[nodiscard]] bool is_registered() const;
+
+ private:
+  class Impl;
+  Runtime& runtime_;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace kvhandoff

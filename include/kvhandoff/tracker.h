@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "kvhandoff/event.h"
+#include "kvhandoff/fleet_watcher.h"
+#include "kvhandoff/runtime.h"
+
+namespace kvhandoff {
+
+struct TrackerOptions {
+  /// Any address other than loopback requires `secret`.
+  Address listen_address;
+  /// Every tracker of the fleet, this one included. Empty means that it is the only one.
+  std::vector<Address> trackers;
+  std::string secret;
+  /// `kConnection` makes the tracker a plain directory that neither votes nor quarantines.
+  FailureScope failure_scope = FailureScope::kPod;
+  Duration heartbeat_timeout = std::chrono::milliseconds(500);
+  /// A probe fails when its connection is silent for this long.
+  Duration probe_timeout = std::chrono::milliseconds(350);
+  /// How often each rank of a healthy pod is probed without a report.
+  Duration idle_probe_interval = std::chrono::seconds(3);
+  EventSink on_event = ignore_event;
+};
+
+/// One voter on the liveness of pods. Run three, on separate hosts. It stores nothing on disk.
+/// Thread-safe.
+class Tracker {
+ public:
+  /// Throws std::invalid_argument on bad options and std::system_error if it cannot listen.
+  Tracker(Runtime& runtime, TrackerOptions options);
+  ~Tracker();
+
+  [[nodiscard]] Address get_address() const;
+  /// The majority's verdicts, as this tracker sees them.
+  [[nodiscard]] std::vector<PodStatus> get_pods() const;
+
+ private:
+  class Impl;
+  Runtime& runtime_;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace kvhandoff

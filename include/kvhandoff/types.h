@@ -1,0 +1,51 @@
+// Value types that every other header uses.
+#pragma once
+
+#include <chrono>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace kvhandoff {
+
+using Duration = std::chrono::nanoseconds;
+using TimePoint = std::chrono::steady_clock::time_point;
+using Task = std::function<void()>;
+using ConstBytes = std::span<const std::byte>;
+using MutableBytes = std::span<std::byte>;
+
+/// Identifies one period of a pod's life. It grows with each restart and each vote against the pod.
+using Incarnation = std::uint64_t;
+
+/// A host name or IP address, and a port.
+struct Address {
+  std::string host = "127.0.0.1";
+  std::uint16_t port = 0;
+
+  /// Parses "host:port" or "[ipv6]:port". Throws std::invalid_argument on any other text.
+  static Address parse(std::string_view text);
+  [[nodiscard]] std::string to_string() const;
+  auto operator<=>(const Address&) const = default;
+};
+
+/// The processes that share a fate. `pod` is unique in the fleet.
+struct FailureDomain {
+  std::string host;
+  std::string pod;
+
+  auto operator<=>(const FailureDomain&) const = default;
+};
+
+/// What one piece of failure evidence excludes.
+enum class FailureScope {
+  kPod,
+  kHost,
+  /// Only the rank whose connection broke. This is the comparison baseline.
+  kConnection,
+};
+
+}  // namespace kvhandoff

@@ -1,0 +1,61 @@
+// The deterministic model that docs/fake-model.md specifies. Everything here is thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "kvhandoff/blocks.h"
+#include "kvhandoff/types.h"
+
+namespace kvhandoff::model {
+
+using Token = std::uint32_t;
+using Digest = std::uint64_t;
+
+inline constexpr Token kVocabularySize = 128'000;
+inline constexpr std::size_t kMaxPromptTokens = 131'072;
+inline constexpr Duration kDecodeStepInterval = std::chrono::milliseconds(50);
+
+struct ModelOptions {
+  std::size_t kv_bytes_per_token = 131'072;
+  /// Need not be a multiple of `kv_bytes_per_token`.
+  std::size_t block_bytes = std::size_t{2} << 20;
+  double prefill_us_per_token = 110;
+
+  [[nodiscard]] BlockLayout get_layout(std::size_t token_count) const;
+  /// The CPU time that computing `byte_count` bytes of state costs.
+  [[nodiscard]] Duration get_prefill_time(std::size_t byte_count) const;
+};
+
+/// Computes any part of one prompt's KV state.
+class KvGenerator {
+ public:
+  KvGenerator(const ModelOptions& options, std::span<const Token> prompt);
+
+  /// Writes the bytes of block `block_index` from `offset` on. Any offset and size within the block
+  /// are allowed.
+  void write_block(std::size_t block_index, std::size_t offset, MutableBytes output) const;
+
+ private:
+  std::vector<std::uint64_t> block_seeds_;
+};
+
+[[nodiscard]] Digest compute_block_digest(ConstBytes block);
+
+/// Produces the output tokens from the digests of all blocks, in order.
+class Decoder {
+ public:
+  explicit Decoder(std::span<const Digest> block_digests);
+
+  [[nodiscard]] Token get_token(std::uint32_t token_index) const;
+
+ private:
+  Digest state_digest_;
+};
+
+/// Runs prefill in this thread, one block at a time and without the artificial CPU cost.
+[[nodiscard]] Decoder compute_reference(const ModelOptions& options, std::span<const Token> prompt);
+
+}  // namespace kvhandoff::model

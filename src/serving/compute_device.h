@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+
+#include "kvhandoff/runtime.h"
+
+namespace kvhandoff::serving {
+
+/// Stands for one GPU: it runs kernels one at a time, in order, beside the event loop.
+class ComputeDevice {
+ public:
+  /// Waits for the running kernel. No `on_done` runs afterwards.
+  virtual ~ComputeDevice() = default;
+  /// Runs `kernel`, stays busy until it has cost at least `cpu_time`, and then runs `on_done` on
+  /// the runtime's thread, where both are also destroyed.
+  virtual void submit(Duration cpu_time, Task kernel, Task on_done) = 0;
+};
+
+/// A thread at the lowest scheduling priority that burns thread CPU time. Use and destroy it on the
+/// thread of `runtime`.
+[[nodiscard]] std::unique_ptr<ComputeDevice> start_compute_thread(Runtime& runtime);
+
+}  // namespace kvhandoff::serving

@@ -1,0 +1,11 @@
+find_package(GTest REQUIRED)
+include(GoogleTest)
+
+# Adds the GoogleTest program NAME_test from unit/NAME, linked to the remaining arguments.
+function(kvhandoff_add_unit_tests NAME)
+  file(GLOB sources CONFIGURE_DEPENDS unit/${NAME}/*.cpp)
+  add_executable(${NAME}_test ${sources})
+  target_include_directories(${NAME}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(${NAME}_test PRIVATE GTest::gtest_main GTest::gmock ${ARGN})
+  gtest_discover_tests(${NAME}_test DISCOVERY_MODE PRE_TEST)
+endfunction()

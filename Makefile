@@ -1,0 +1,108 @@
+# Entry points for Debian 12. Each target installs the packages that it lacks; `make help` lists
+# them. docs/development.md has the details.
+
+PREFIX ?= /usr/local
+PYTHON ?= /usr/bin/python3
+FUZZ_SECONDS ?= 30
+CORE_COUNT := $(shell nproc)
+# One compiler for each core, as far as each gets 2 GiB.
+JOBS ?= $(shell awk -v cores=$(CORE_COUNT) '/MemAvailable/ { jobs = int($$2 / 2^21); \
+  print (jobs > cores ? cores : jobs < 1 ? 1 : jobs) }' /proc/meminfo)
+# Each system test runs a cluster with real timeouts, so it gets 4 cores.
+SYSTEM_TEST_JOBS ?= $(shell expr $(CORE_COUNT) / 4)
+
+PYTHON_TOOLS := .cache/python-tools
+INSTALL_PACKAGES := scripts/install-packages.sh
+CPP_FILES = $(shell git ls-files --cached --others --exclude-standard '*.cpp' '*.h')
+export CMAKE_BUILD_PARALLEL_LEVEL := $(JOBS)
+export CTEST_PARALLEL_LEVEL := $(JOBS)
+
+# $(call run_system_tests,BUILD_DIRECTORY)
+run_system_tests = KVHANDOFF_BINARY=$(CURDIR)/$(1)/bin/kvhandoff \
+  PYTHONPATH=$(CURDIR)/$(PYTHON_TOOLS)/lib/python3.11/site-packages \
+  $(PYTHON) -m pytest --numprocesses $(SYSTEM_TEST_JOBS) tests/system $(PYTEST_FLAGS)
+
+.NOTPARALLEL:
+.PHONY: build demo install package wheel test build-tests test-unit test-system test-python \
+  test-package asan tsan fuzz lint lint-cpp lint-python format python-tools clean help
+
+build: ## Build the program at build/bin/kvhandoff
+	@$(INSTALL_PACKAGES) build
+	cmake --preset release --log-level=WARNING
+	cmake --build build --target bin/kvhandoff
+
+demo: build ## Pause a pod under load and show what its users waited
+	build/bin/kvhandoff demo
+
+install: build ## Install the program and the library under PREFIX
+	cmake --install build --prefix "$(PREFIX)"
+
+package: build ## Build the Debian package in build/
+	@$(INSTALL_PACKAGES) package
+	cd build && cpack
+
+wheel: ## Build the Python wheel in build/
+	@$(INSTALL_PACKAGES) build python
+	$(PYTHON) -m pip wheel --no-deps --wheel-dir build .
+
+test: test-unit test-python test-system test-package ## Run the next four suites
+
+test-unit: build-tests ## Unit tests, simulation and examples
+	ctest --preset release
+
+test-python: build-tests ## Tests of the Python module
+	PYTHONPATH=$(CURDIR)/build/python $(PYTHON) -m pytest tests/python $(PYTEST_FLAGS)
+
+test-system: build-tests ## Tests on clusters of real processes
+	@scripts/install-python-tools.sh $(PYTHON_TOOLS) || \
+	  echo "The openai client could not be installed, so its tests are skipped."
+	$(call run_system_tests,build)
+
+test-package: build-tests ## Tests of the installed library, the Debian package and the wheel
+	$(PYTHON) -m pytest tests/package $(PYTEST_FLAGS)
+
+build-tests:
+	@$(INSTALL_PACKAGES) build python package test
+	cmake --preset test --log-level=WARNING
+	cmake --build build
+
+asan: ## Unit and system tests under AddressSanitizer and UndefinedBehaviorSanitizer
+tsan: ## Unit and system tests under ThreadSanitizer
+asan tsan: python-tools
+	@$(INSTALL_PACKAGES) build test sanitize
+	cmake --preset $@ --log-level=WARNING
+	cmake --build build-$@
+	ctest --preset $@
+
+fuzz: ## Run each fuzzer for FUZZ_SECONDS
+	@$(INSTALL_PACKAGES) build sanitize
+	cmake --preset fuzz --log-level=WARNING -DKVHANDOFF_FUZZ_SECONDS=$(FUZZ_SECONDS)
+	cmake --build build-fuzz --target fuzzers
+	ctest --preset fuzz
+
+lint: lint-python lint-cpp ## Run ruff, mypy, clang-format and clang-tidy
+
+lint-python: python-tools
+	$(PYTHON_TOOLS)/bin/ruff format --diff
+	$(PYTHON_TOOLS)/bin/ruff check
+	$(PYTHON_TOOLS)/bin/mypy
+
+lint-cpp: build-tests
+	@$(INSTALL_PACKAGES) lint
+	@clang-format --dry-run --Werror $(CPP_FILES)
+	@printf '%s\n' $(filter %.cpp,$(CPP_FILES)) | xargs -P $(JOBS) -n 1 clang-tidy --quiet -p build
+
+format: python-tools ## Format all C++ and Python files
+	@$(INSTALL_PACKAGES) lint
+	@clang-format -i $(CPP_FILES)
+	$(PYTHON_TOOLS)/bin/ruff format
+
+python-tools:
+	@$(INSTALL_PACKAGES) python
+	@scripts/install-python-tools.sh $(PYTHON_TOOLS)
+
+clean: ## Remove the build directories
+	rm -rf build build-asan build-tsan build-fuzz
+
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-13s %s\n", $$1, $$2 }' Makefile

@@ -1,0 +1,19 @@
+#!/usr/bin/env bash
+# Usage: install-python-tools.sh DIRECTORY
+# Creates an environment in DIRECTORY with the Python tools that Debian 12 lacks, for the same
+# Python version as Debian's, so that Debian's pytest can import the openai client from it.
+set -euo pipefail
+
+directory=$1
+tools=('ruff>=0.16,<0.17' 'mypy>=2.3,<3' 'openai>=2,<3')
+
+[[ ! -e $directory/complete ]] || exit 0
+rm -rf "$directory"
+if command -v micromamba >/dev/null; then
+  micromamba create --quiet --yes --prefix "$(realpath -m "$directory")" --channel conda-forge \
+    python=3.11 "${tools[@]}"
+else
+  /usr/bin/python3 -m venv "$directory"
+  "$directory/bin/pip" install --quiet --retries 1 "${tools[@]}"
+fi
+touch "$directory/complete"

@@ -1,0 +1,86 @@
+// An HTTP/1.1 server on a `Runtime`. docs/http-api.md states its limits.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "http/message.h"
+#include "kvhandoff/runtime.h"
+
+namespace kvhandoff::http {
+
+struct ServerOptions {
+  Address address;
+  /// If not empty, every route that is not public requires "Authorization: Bearer API_KEY".
+  std::string api_key{};
+  std::size_t max_header_bytes = std::size_t{16} << 10;
+  std::size_t max_body_bytes = std::size_t{8} << 20;
+  /// For the partly received bodies of all connections together.
+  std::size_t max_total_body_bytes = std::size_t{1} << 30;
+  /// The streamed output that may wait for one client, beyond the socket's own buffer.
+  std::size_t max_buffered_output_bytes = std::size_t{256} << 10;
+  /// 0 derives it from the soft RLIMIT_NOFILE, so raise that limit before creating the server.
+  std::size_t max_connection_count = 0;
+  /// From the first byte of a request to the end of its header.
+  Duration header_timeout = std::chrono::seconds(10);
+  /// From the end of the header to the end of the body.
+  Duration body_timeout = std::chrono::seconds(30);
+  /// Between requests, and for a client to read the remainder of a finished response.
+  Duration idle_timeout = std::chrono::seconds(120);
+};
+
+/// Writes one response: either `send_response`, or `start_stream`, any number of `write_chunk` and
+/// `end_stream`. No call destroys the `PendingResponse` inline.
+class Responder {
+ public:
+  virtual ~Responder() = default;
+  virtual void send_response(const Response& response) = 0;
+  /// The body of `response` is the first chunk.
+  virtual void start_stream(const Response& response) = 0;
+  /// Costs one write and no allocation while the client keeps up.
+  virtual void write_chunk(std::string_view data) = 0;
+  /// `data` is the last chunk, and may be empty.
+  virtual void end_stream(std::string_view data) = 0;
+};
+
+/// A handler's state. The server destroys it when the response ends or the client disconnects.
+class PendingResponse {
+ public:
+  virtual ~PendingResponse() = default;
+};
+
+/// `responder` is valid for as long as the result lives. The result may be null if the handler has
+/// already responded. A handler that has not started to respond may throw `RequestError`.
+using Handler =
+    std::function<std::unique_ptr<PendingResponse>(const Request& request, Responder& responder)>;
+
+enum class Access { kRequiresApiKey, kPublic };
+
+struct ServerStatistics {
+  std::size_t connection_count = 0;
+  std::size_t max_connection_count = 0;
+  /// Requests that were received and whose response is not completely written.
+  std::size_t open_request_count = 0;
+  std::uint64_t slow_client_count = 0;
+  std::map<unsigned, std::uint64_t> response_counts_by_status;
+};
+
+/// Create, use and destroy it on the runtime's thread. Destroying it closes its connections, so
+/// destroy it before anything that its handlers refer to.
+class Server {
+ public:
+  virtual ~Server() = default;
+  /// A GET route also answers HEAD.
+  virtual void add_route(std::string method, std::string path, Access access, Handler handler) = 0;
+  /// Adds a GET route that responds at once.
+  void add_get_route(std::string path, Access access, std::function<Response()> get_response);
+  /// The bound address, with the port that was chosen if 0 was requested.
+  [[nodiscard]] virtual Address get_address() const = 0;
+  [[nodiscard]] virtual const ServerStatistics& get_statistics() const = 0;
+};
+
+/// Throws std::system_error if the address cannot be bound.
+[[nodiscard]] std::unique_ptr<Server> start_server(Runtime& runtime, ServerOptions options);
+
+}  // namespace kvhandoff::http

@@ -1,0 +1,44 @@
+// A node's event file, logs and metrics. docs/events.md and docs/metrics.md describe them.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "http/server.h"
+#include "kvhandoff/event.h"
+#include "serving/role.h"
+
+namespace kvhandoff::telemetry {
+
+struct TelemetryOptions {
+  /// Such as "decode/3" or "pod/0/rank/5".
+  std::string node_name;
+  /// Events are appended to it. Empty means that there is no event file.
+  std::filesystem::path event_file{};
+  /// "debug", "info", "warning", "error" or "off". Logs go to standard error.
+  std::string log_level = "info";
+};
+
+/// One for each process, created after any fork and destroyed after everything that uses it. While
+/// it lives it is spdlog's default logger, so `spdlog::info` and the like never block.
+class Telemetry {
+ public:
+  /// Records `node_start`. Throws std::system_error if `event_file` cannot be opened, and
+  /// std::invalid_argument if `log_level` is unknown.
+  explicit Telemetry(const TelemetryOptions& options);
+  ~Telemetry();
+
+  /// The result is thread-safe.
+  [[nodiscard]] EventSink get_event_sink();
+
+  /// Adds GET /metrics, /healthz and /readyz. `role` is on the server's runtime and outlives
+  /// `server`. For a further route, call `server.add_get_route`.
+  void add_admin_routes(http::Server& server, const serving::Role& role);
+
+ private:
+  struct Outputs;
+  std::unique_ptr<Outputs> outputs_;
+};
+
+}  // namespace kvhandoff::telemetry

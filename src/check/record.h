@@ -1,0 +1,169 @@
+// The run record in memory. docs/run-record.md and docs/events.md define the fields.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <unordered_set>
+#include <vector>
+
+namespace kvhandoff::check {
+
+/// The settings that decide what the promises mean for a run.
+struct RunSettings {
+  std::uint32_t pods = 0;
+  std::uint32_t ranks_per_pod = 0;
+  std::uint32_t pods_per_host = 1;
+  std::uint32_t decode_workers = 0;
+  std::uint32_t gateways = 0;
+  std::uint32_t trackers = 0;
+  std::uint64_t kv_bytes_per_token = 0;
+  std::uint64_t block_bytes = 0;
+  double prefill_us_per_token = 0;
+  std::string sharding = "single";
+  std::string transport = "tcp";
+  std::string liveness = "domain";
+  std::string failure_domain = "pod";
+};
+
+/// run.json
+struct RunInfo {
+  RunSettings settings;
+  /// The load generator's monotonic clock, and its reading at the trace's zero.
+  std::string clock_id;
+  double zero_monotonic_ms = 0;
+  double zero_unix_ms = 0;
+  std::uint64_t request_count = 0;
+  double warmup_ms = 0;
+  double traffic_end_ms = 0;
+  double end_ms = 0;
+  double ready_ms = 0;
+  std::uint32_t cpu_count = 0;
+};
+
+/// A line of requests.jsonl. An absent or null string is empty, here and below.
+struct RequestRecord {
+  std::uint64_t line = 0;
+  std::string request_id;
+  std::uint32_t gateway = 0;
+  std::uint64_t input_length = 0;
+  std::uint64_t output_length = 0;
+  double sent_ms = 0;
+  double send_lag_ms = 0;
+  double deadline_ms = 0;
+  std::uint32_t status = 0;
+  std::string outcome;
+  std::string path;
+  std::string pod;
+  std::optional<double> first_token_ms;
+  double end_ms = 0;
+  std::uint64_t token_count = 0;
+  std::uint64_t sequence_error_count = 0;
+  bool correct = false;
+  bool wrong_output = false;
+  std::optional<double> max_token_gap_ms;
+  std::optional<double> p99_token_gap_ms;
+  std::optional<double> retry_after_s;
+  std::string error;
+};
+
+/// A line of events.jsonl. Its strings are literals or come from `Record::intern_string`.
+struct EventRecord {
+  double time_ms = 0;
+  std::string_view node;
+  std::string_view event;
+  std::string_view request_id;
+  /// Counted from 1; 0 if it does not apply.
+  std::uint32_t attempt = 0;
+  std::string_view host;
+  std::string_view pod;
+  std::optional<std::uint32_t> rank;
+  std::optional<std::uint64_t> incarnation;
+  std::string_view verdict;
+  std::string_view reason;
+  std::string_view detail;
+  std::string_view peer;
+  std::optional<std::uint64_t> bytes;
+  std::optional<double> last_progress_ms;
+  std::optional<double> longest_stall_ms;
+  std::optional<double> deadline_ms;
+  /// The true time on the load generator's clock is within this much of `time_ms`. It is 0 for
+  /// nodes on the load generator's machine.
+  double uncertainty_ms = 0;
+};
+
+/// A line of faults.jsonl.
+struct FaultRecord {
+  std::string action;
+  std::string target;
+  std::string peer;
+  std::optional<std::uint64_t> bytes_per_second;
+  double start_ms = 0;
+  double applied_ms = 0;
+  /// Empty if the fault lasted to the end.
+  std::optional<double> end_ms;
+  std::vector<std::string> pods;
+  std::string error;
+};
+
+/// A line of samples.jsonl, or an entry of `nodes` in final_state.json.
+struct NodeSample {
+  double time_ms = 0;
+  std::string node;
+  std::uint64_t pid = 0;
+  double cpu_seconds = 0;
+  std::uint64_t rss_bytes = 0;
+  std::uint64_t descriptor_count = 0;
+  std::optional<std::uint64_t> pool_used_bytes;
+  std::optional<std::uint64_t> open_request_count;
+};
+
+struct PodState {
+  std::string pod;
+  std::string verdict;
+};
+
+/// final_state.json
+struct FinalState {
+  double time_ms = 0;
+  std::vector<NodeSample> nodes;
+  std::vector<PodState> pods;
+};
+
+/// Copies share their interned strings, so they belong to one thread.
+class Record {
+ public:
+  RunInfo run;
+  std::vector<RequestRecord> requests;
+  /// Sorted by `time_ms`. The events of one process keep their order.
+  std::vector<EventRecord> events;
+  std::vector<FaultRecord> faults;
+  std::vector<NodeSample> samples;
+  std::optional<FinalState> final_state;
+
+  /// Returns a view of `text` that is valid as long as this record or a copy of it.
+  std::string_view intern_string(std::string_view text);
+
+ private:
+  struct StringHash : std::hash<std::string_view> {
+    using is_transparent = void;
+  };
+  using StringSet = std::unordered_set<std::string, StringHash, std::equal_to<>>;
+
+  std::shared_ptr<StringSet> strings_ = std::make_shared<StringSet>();
+};
+
+/// Reads a run's directory, in which only samples.jsonl and final_state.json are optional. Throws
+/// std::runtime_error that names the file, the line and the field.
+[[nodiscard]] Record read_record(const std::filesystem::path& directory);
+
+/// Merges the nodes' event files into `directory`/events.jsonl, on the load generator's clock and
+/// up to `end_ms`. The other files of the record must be in `directory` already. Returns the whole
+/// record, and throws as `read_record` does.
+Record merge_event_files(const std::filesystem::path& directory,
+                         const std::vector<std::filesystem::path>& event_files);
+
+}  // namespace kvhandoff::check

@@ -4,3 +4,10 @@ find_package(spdlog REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
 kvhandoff_add_component(model PkgConfig::xxhash)
+
+find_package(CLI11 REQUIRED)
+kvhandoff_list_sources(cli_sources cli)
+add_executable(kvhandoff_cli ${cli_sources})
+set_target_properties(kvhandoff_cli PROPERTIES OUTPUT_NAME kvhandoff)
+target_compile_definitions(kvhandoff_cli PRIVATE KVHANDOFF_VERSION="${PROJECT_VERSION}")
+target_link_libraries(kvhandoff_cli PRIVATE kvhandoff_internal CLI11::CLI11)

@@ -1,0 +1,39 @@
+#include <CLI/CLI.hpp>
+#include <exception>
+#include <iostream>
+
+namespace kvhandoff::cli {
+namespace {
+
+constexpr int kErrorExitCode = 2;
+
+void add_commands(CLI::App& app) {
+  app.require_subcommand(1);
+}
+
+int run_command(int argc, char** argv) {
+  CLI::App app{"Moves KV state from prefill pods to decode workers, and falls back when one fails.",
+               "kvhandoff"};
+  app.set_version_flag("--version", KVHANDOFF_VERSION);
+  add_commands(app);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kErrorExitCode;
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace kvhandoff::cli
+
+int main(int argc, char** argv) {
+  try {
+    return kvhandoff::cli::run_command(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "error: " << error.what() << '\n';
+    return kvhandoff::cli::kErrorExitCode;
+  }
+}

@@ -1,0 +1,119 @@
+#include "kvhandoff/blocks.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+#include <utility>
+
+#include "transfer/pool_storage.h"
+
+namespace kvhandoff {
+namespace {
+
+void check_pooled_range(const BlockList& blocks, std::size_t begin, std::size_t end) {
+  if (!blocks.is_pooled()) throw std::logic_error("the block list is not from a BlockPool");
+  const std::size_t block_count = blocks.get_layout().get_block_count();
+  if (begin > end || end > block_count) {
+    throw std::out_of_range(
+        fmt::format("block range [{}, {}) is not within [0, {})", begin, end, block_count));
+  }
+}
+
+}  // namespace
+
+std::size_t BlockLayout::get_block_count() const {
+  return block_bytes == 0 || total_bytes == 0 ? 0 : (total_bytes - 1) / block_bytes + 1;
+}
+
+std::size_t BlockLayout::get_block_size(std::size_t block_index) const {
+  return std::min(block_bytes, total_bytes - block_index * block_bytes);
+}
+
+BlockLayout BlockLayout::get_stripe(std::size_t stripe_index, std::size_t stripe_count) const {
+  if (stripe_index >= stripe_count) {
+    throw std::invalid_argument(
+        fmt::format("stripe_index {} must be below stripe_count {}", stripe_index, stripe_count));
+  }
+  const std::size_t block_count = get_block_count();
+  if (stripe_index >= block_count) return {block_bytes, 0};
+  const std::size_t leading_block_count = (block_count - 1 - stripe_index) / stripe_count;
+  const std::size_t last_block_index = stripe_index + leading_block_count * stripe_count;
+  return {block_bytes, leading_block_count * block_bytes + get_block_size(last_block_index)};
+}
+
+void BlockLayout::validate() const {
+  if (block_bytes == 0 || block_bytes > kMaxBlockBytes) {
+    throw std::invalid_argument(
+        fmt::format("block_bytes {} must be between 1 and {}", block_bytes, kMaxBlockBytes));
+  }
+  if (total_bytes == 0 || get_block_count() > kMaxBlockCount) {
+    throw std::invalid_argument(
+        fmt::format("total_bytes {} must fill between 1 and {} blocks of block_bytes {}",
+                    total_bytes, kMaxBlockCount, block_bytes));
+  }
+}
+
+BlockList::BlockList(BlockLayout layout, std::vector<std::byte*> addresses,
+                     std::shared_ptr<void> owner)
+    : layout_(layout), addresses_(std::move(addresses)), owner_(std::move(owner)) {
+  layout_.validate();
+  if (addresses_.size() != layout_.get_block_count()) {
+    throw std::invalid_argument(fmt::format("addresses has {} entries, but layout has {} blocks",
+                                            addresses_.size(), layout_.get_block_count()));
+  }
+  if (std::find(addresses_.begin(), addresses_.end(), nullptr) != addresses_.end()) {
+    throw std::invalid_argument("addresses contains a null pointer");
+  }
+}
+
+BlockList::BlockList(MutableBytes memory, std::size_t block_bytes, std::shared_ptr<void> owner)
+    : layout_{block_bytes, memory.size()}, owner_(std::move(owner)) {
+  layout_.validate();
+  addresses_.reserve(layout_.get_block_count());
+  for (std::size_t offset = 0; offset < memory.size(); offset += block_bytes) {
+    addresses_.push_back(memory.data() + offset);
+  }
+}
+
+BlockList::BlockList(BlockList&& other) noexcept
+    : layout_(std::exchange(other.layout_, {})),
+      addresses_(std::move(other.addresses_)),
+      owner_(std::move(other.owner_)),
+      pool_(std::move(other.pool_)) {}
+
+BlockList& BlockList::operator=(BlockList&& other) noexcept {
+  BlockList replaced(std::move(other));
+  std::swap(layout_, replaced.layout_);
+  addresses_.swap(replaced.addresses_);
+  owner_.swap(replaced.owner_);
+  pool_.swap(replaced.pool_);
+  return *this;
+}
+
+BlockList::~BlockList() {
+  if (pool_) pool_->free_blocks(addresses_);
+}
+
+MutableBytes BlockList::get_block(std::size_t block_index) const {
+  if (block_index >= addresses_.size() || addresses_[block_index] == nullptr) {
+    throw std::out_of_range(fmt::format("the list does not hold block_index {}", block_index));
+  }
+  return {addresses_[block_index], layout_.get_block_size(block_index)};
+}
+
+void BlockList::detach_blocks(std::size_t begin, std::size_t end) {
+  check_pooled_range(*this, begin, end);
+  pool_->detach_blocks(std::span(addresses_).subspan(begin, end - begin));
+}
+
+void BlockList::retain_blocks(std::size_t begin, std::size_t end) {
+  check_pooled_range(*this, begin, end);
+  const std::span<std::byte*> addresses(addresses_);
+  for (const std::span<std::byte*> returned : {addresses.first(begin), addresses.subspan(end)}) {
+    pool_->free_blocks(returned);
+    std::fill(returned.begin(), returned.end(), nullptr);
+  }
+}
+
+}  // namespace kvhandoff

@@ -95,7 +95,7 @@ class Loader {
  private:
   class Impl;
   Runtime& runtime_;
-  std::shared_ptr<Impl> impl_;
+  std::unique_ptr<Impl> impl_;
 };
 
 }  // namespace kvhandoff

@@ -51,7 +51,7 @@ struct OfferCallbacks {
   std::function<void(bool delivered)> on_released;
 };
 
-class OfferState;
+struct OfferState;
 
 /// The producer's handle to one request's blocks. One thread at a time uses it, and it does not
 /// outlive its `Source`. Destroy it when the producer is done: a fully published offer stays

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <algorithm>
+
+#include "kvhandoff/types.h"
+
+namespace kvhandoff::net {
+
+/// Counts only the time during which its owner was running. Silence is measured on this clock, so
+/// a paused or starved observer polls its sockets several times before it can accuse a peer.
+class ObservedClock {
+ public:
+  /// The owner calls `advance` at least every `tick_interval` while it measures silence.
+  explicit ObservedClock(Duration tick_interval) : max_step_(2 * tick_interval) {}
+
+  /// Returns the observed time that corresponds to the real time `now`.
+  TimePoint advance(TimePoint now) {
+    observed_time_ += std::min(now - real_time_, max_step_);
+    real_time_ = now;
+    return observed_time_;
+  }
+
+  /// The real time since the last call to `advance`.
+  [[nodiscard]] Duration get_gap(TimePoint now) const { return now - real_time_; }
+
+ private:
+  Duration max_step_;
+  TimePoint real_time_;
+  TimePoint observed_time_;
+};
+
+}  // namespace kvhandoff::net

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "kvhandoff/runtime.h"
+
+namespace kvhandoff::net {
+
+/// Runs a task at an interval while started. The task may stop or destroy the timer.
+class PeriodicTimer {
+ public:
+  PeriodicTimer(Runtime& runtime, Duration interval, Task task)
+      : timer_(runtime.create_timer()), interval_(interval), task_(std::move(task)) {}
+  PeriodicTimer(const PeriodicTimer&) = delete;
+  PeriodicTimer& operator=(const PeriodicTimer&) = delete;
+
+  /// Does nothing if it is already started.
+  void start() {
+    if (!std::exchange(is_started_, true)) schedule_task();
+  }
+
+  void stop() {
+    if (std::exchange(is_started_, false)) timer_->cancel();
+  }
+
+ private:
+  void schedule_task() {
+    timer_->start(interval_, [this] {
+      schedule_task();
+      const Task task = task_;
+      task();
+    });
+  }
+
+  std::unique_ptr<Timer> timer_;
+  Duration interval_;
+  Task task_;
+  bool is_started_ = false;
+};
+
+}  // namespace kvhandoff::net

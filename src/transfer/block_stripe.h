@@ -1,0 +1,52 @@
+#pragma once
+
+#include <algorithm>
+
+#include "kvhandoff/blocks.h"
+
+namespace kvhandoff::transfer {
+
+/// Every `stripe_count`-th block of a list, addressed as one byte sequence.
+class BlockStripe {
+ public:
+  explicit BlockStripe(const BlockList& blocks, std::size_t stripe_index = 0,
+                       std::size_t stripe_count = 1)
+      : blocks_(&blocks),
+        stripe_index_(stripe_index),
+        stripe_count_(stripe_count),
+        layout_(blocks.get_layout().get_stripe(stripe_index, stripe_count)) {}
+
+  [[nodiscard]] const BlockLayout& get_layout() const { return layout_; }
+
+  /// Calls `visit(bytes)` for the part of each block that lies in [begin, end).
+  template <typename Visitor>
+  void visit_range(std::size_t begin, std::size_t end, Visitor visit) const {
+    while (begin < end) {
+      const std::size_t block_index = begin / layout_.block_bytes * stripe_count_ + stripe_index_;
+      const MutableBytes rest =
+          blocks_->get_block(block_index).subspan(begin % layout_.block_bytes);
+      const MutableBytes part = rest.first(std::min(rest.size(), end - begin));
+      visit(part);
+      begin += part.size();
+    }
+  }
+
+  /// The number of blocks that end at or before `offset`.
+  [[nodiscard]] std::size_t count_complete_blocks(std::size_t offset) const {
+    return offset == layout_.total_bytes ? layout_.get_block_count() : offset / layout_.block_bytes;
+  }
+
+  /// Shortens [begin, end) so that one system call can carry its blocks.
+  [[nodiscard]] std::size_t limit_range_end(std::size_t begin, std::size_t end) const {
+    constexpr std::size_t kMaxBlocksPerCall = 60;
+    return std::min(end, (begin / layout_.block_bytes + kMaxBlocksPerCall) * layout_.block_bytes);
+  }
+
+ private:
+  const BlockList* blocks_;
+  std::size_t stripe_index_;
+  std::size_t stripe_count_;
+  BlockLayout layout_;
+};
+
+}  // namespace kvhandoff::transfer

@@ -1,0 +1,36 @@
+#include "transfer/published_blocks.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace kvhandoff::transfer {
+
+void PublishedBlocks::attach(BlockList blocks) {
+  if (checksummer_) throw std::invalid_argument("the offer already has blocks attached");
+  if (blocks.get_layout() != layout_) {
+    throw std::invalid_argument(
+        fmt::format("blocks hold {} bytes in blocks of {}, but the offer has {} in blocks of {}",
+                    blocks.get_layout().total_bytes, blocks.get_layout().block_bytes,
+                    layout_.total_bytes, layout_.block_bytes));
+  }
+  blocks_ = std::move(blocks);
+  checksums_.resize(layout_.get_block_count());
+  checksummer_.emplace(identity_, BlockStripe(blocks_));
+}
+
+void PublishedBlocks::publish(std::size_t byte_count) {
+  if (!checksummer_) throw std::invalid_argument("the offer has no blocks attached");
+  const std::size_t previous_count = checksummer_->get_offset();
+  if (byte_count < previous_count || byte_count > layout_.total_bytes) {
+    throw std::invalid_argument(fmt::format("byte_count is {}, expected {} to {}", byte_count,
+                                            previous_count, layout_.total_bytes));
+  }
+  new_checksums_.clear();
+  checksummer_->advance_to(byte_count, new_checksums_);
+  std::ranges::copy(new_checksums_, checksums_.data() + previous_count / layout_.block_bytes);
+  published_bytes_ = byte_count;
+}
+
+}  // namespace kvhandoff::transfer

@@ -26,6 +26,7 @@ struct CompletionRequest {
   std::uint32_t max_tokens = kDefaultMaxTokens;
   bool is_streaming = false;
   bool includes_usage = false;
+  bool includes_event_ids = true;
 };
 
 /// Without `kind`, a body that has `messages` is a chat request. Throws `RequestError`, a

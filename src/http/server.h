@@ -15,7 +15,7 @@ struct ServerOptions {
   /// If not empty, every route that is not public requires "Authorization: Bearer API_KEY".
   std::string api_key{};
   std::size_t max_header_bytes = std::size_t{16} << 10;
-  std::size_t max_body_bytes = std::size_t{8} << 20;
+  std::size_t max_body_bytes = std::size_t{4} << 20;
   /// For the partly received bodies of all connections together.
   std::size_t max_total_body_bytes = std::size_t{1} << 30;
   /// The streamed output that may wait for one client, beyond the socket's own buffer.

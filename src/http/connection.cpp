@@ -1,0 +1,256 @@
+#include "http/connection.h"
+
+#include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace kvhandoff::http {
+namespace {
+
+/// How long a client that is still sending a refused request may be silent before it is closed.
+constexpr Duration kLingerSilence = std::chrono::milliseconds(500);
+
+}  // namespace
+
+Connection::Connection(ServerContext& context, std::unique_ptr<Stream> stream)
+    : context_(context), stream_(std::move(stream)), timer_(context.runtime.create_timer()) {
+  ++context_.statistics.connection_count;
+  wait_for_request();
+}
+
+Connection::~Connection() {
+  pending_response_.reset();
+  release_reader();
+  --context_.statistics.connection_count;
+  if (is_request_open_) --context_.statistics.open_request_count;
+}
+
+void Connection::wait_for_request() {
+  state_ = State::kReading;
+  handler_ = nullptr;
+  is_request_complete_ = keeps_alive_ = is_head_request_ = false;
+  close_after(context_.options.idle_timeout);
+  parse_input();
+  wait_for_input();
+}
+
+// The connection also reads during a response, to notice a disconnect. It pauses only when
+// pipelined requests have filled its input buffer.
+void Connection::wait_for_input() {
+  const bool is_full =
+      state_ != State::kReading && input_.size() > context_.options.max_header_bytes;
+  if (is_waiting_for_input_ || is_full) return;
+  is_waiting_for_input_ = true;
+  stream_->wait_readable([this] { read_input(); });
+}
+
+void Connection::read_input() {
+  is_waiting_for_input_ = false;
+  const MutableBytes buffer = std::as_writable_bytes(std::span(context_.read_buffer));
+  const IoResult result = stream_->read_some({&buffer, 1});
+  if (result.error) {
+    context_.destroy_connection(*this);
+    return;
+  }
+  if (state_ == State::kLingering) {
+    linger();
+    return;
+  }
+  input_.append(context_.read_buffer.data(), result.byte_count);
+  if (state_ == State::kReading) parse_input();
+  wait_for_input();
+}
+
+void Connection::parse_input() {
+  try {
+    if (!input_.empty()) parse_request();
+  } catch (const RequestError& error) {
+    send_response(error.to_response());
+  } catch (const std::exception& error) {
+    spdlog::error("http_handler_failed detail={:?}", std::string_view(error.what()));
+    send_response(RequestError(500, "internal_error", "", "internal server error").to_response());
+  }
+  if (state_ != State::kReading) release_reader();
+}
+
+void Connection::parse_request() {
+  if (!reader_) {
+    reader_.emplace(context_.options.max_header_bytes, context_.options.max_body_bytes);
+    start_request_timeout(context_.options.header_timeout, "header");
+  }
+  if (!reader_->is_header_done()) {
+    reader_->consume(input_);
+    if (!reader_->is_header_done()) return;
+    route_request();
+    if (state_ != State::kReading) return;
+  }
+  reader_->consume(input_);
+  if (reader_->is_done()) {
+    run_handler();
+  } else {
+    limit_total_body_bytes();
+  }
+}
+
+void Connection::route_request() {
+  is_request_complete_ = reader_->is_done();
+  keeps_alive_ = reader_->allows_keep_alive();
+  supports_chunks_ = reader_->is_http_1_1();
+  is_head_request_ = reader_->get_request().method == "HEAD";
+  const auto route = context_.router.find_handler(reader_->get_request());
+  if (const auto* refusal = std::get_if<Response>(&route)) {
+    send_response(*refusal);
+    return;
+  }
+  handler_ = std::get<const Handler*>(route);
+  if (is_request_complete_) return;
+  start_request_timeout(context_.options.body_timeout, "body");
+  if (reader_->expects_continue()) {
+    output_ += kContinueResponse;
+    flush_output();
+  }
+}
+
+void Connection::run_handler() {
+  timer_->cancel();
+  state_ = State::kResponding;
+  is_request_complete_ = is_request_open_ = true;
+  ++context_.statistics.open_request_count;
+  pending_response_ = (*handler_)(reader_->get_request(), *this);
+}
+
+void Connection::limit_total_body_bytes() {
+  const std::size_t body_bytes = reader_->get_received_body_bytes();
+  context_.total_body_bytes += body_bytes - std::exchange(counted_body_bytes_, body_bytes);
+  if (context_.total_body_bytes > context_.options.max_total_body_bytes) {
+    throw RequestError(503, "too_many_uploads", "",
+                       fmt::format("the partly received request bodies exceed {} bytes in total",
+                                   context_.options.max_total_body_bytes));
+  }
+}
+
+void Connection::release_reader() {
+  reader_.reset();
+  context_.total_body_bytes -= std::exchange(counted_body_bytes_, 0);
+  if (input_.empty()) input_.shrink_to_fit();
+}
+
+void Connection::start_request_timeout(Duration timeout, const char* part) {
+  timer_->start(timeout, [this, timeout, part] {
+    release_reader();
+    send_response(RequestError(408, "request_timeout", "",
+                               fmt::format("the request {} did not arrive within {}", part,
+                                           std::chrono::round<std::chrono::milliseconds>(timeout)))
+                      .to_response());
+  });
+}
+
+void Connection::send_response(const Response& response) {
+  if (state_ != State::kReading && state_ != State::kResponding) return;
+  begin_response(response, Framing::kContentLength);
+  end_response();
+}
+
+void Connection::start_stream(const Response& response) {
+  if (state_ != State::kResponding) return;
+  begin_response(response, supports_chunks_ ? Framing::kChunked : Framing::kEndOfConnection);
+  flush_output();
+}
+
+void Connection::write_chunk(std::string_view data) {
+  if (state_ != State::kResponding) return;
+  append_body(data);
+  flush_output();
+  if (state_ == State::kResponding && output_.size() > context_.options.max_buffered_output_bytes) {
+    ++context_.statistics.slow_client_count;
+    abort_response();
+  }
+}
+
+void Connection::end_stream(std::string_view data) {
+  if (state_ != State::kResponding) return;
+  append_body(data);
+  if (framing_ == Framing::kChunked && !is_head_request_) output_ += kLastChunk;
+  end_response();
+}
+
+void Connection::begin_response(const Response& response, Framing framing) {
+  framing_ = framing;
+  keeps_alive_ = keeps_alive_ && is_request_complete_;
+  ++context_.statistics.response_counts_by_status[response.status];
+  append_response_header(response, framing, keeps_alive_, output_);
+  append_body(response.body);
+}
+
+void Connection::append_body(std::string_view data) {
+  if (is_head_request_) return;
+  if (framing_ == Framing::kChunked) {
+    append_chunk(data, output_);
+  } else {
+    output_ += data;
+  }
+}
+
+void Connection::end_response() {
+  state_ = State::kFlushing;
+  flush_output();
+  if (state_ == State::kFlushing && !output_.empty()) close_after(context_.options.idle_timeout);
+}
+
+void Connection::flush_output() {
+  if (is_write_blocked_) return;
+  const ConstBytes buffer = std::as_bytes(std::span(output_));
+  const IoResult result = stream_->write_some({&buffer, 1}, WriteMode::kMessage);
+  if (result.error) {
+    abort_response();
+    return;
+  }
+  output_.erase(0, result.byte_count);
+  if (!output_.empty()) {
+    is_write_blocked_ = true;
+    stream_->wait_writable([this] {
+      is_write_blocked_ = false;
+      if (state_ != State::kClosing) flush_output();
+    });
+  } else if (state_ == State::kFlushing) {
+    timer_->start(Duration::zero(), [this] { finish_request(); });
+  }
+}
+
+void Connection::finish_request() {
+  pending_response_.reset();
+  output_.shrink_to_fit();
+  if (std::exchange(is_request_open_, false)) --context_.statistics.open_request_count;
+  if (keeps_alive_) {
+    wait_for_request();
+  } else if (is_request_complete_ && input_.empty()) {
+    context_.destroy_connection(*this);
+  } else {
+    state_ = State::kLingering;
+    input_.clear();
+    linger_deadline_ = context_.runtime.get_time() + context_.options.body_timeout;
+    linger();
+  }
+}
+
+void Connection::linger() {
+  const Duration remaining = linger_deadline_ - context_.runtime.get_time();
+  if (remaining <= Duration::zero()) {
+    context_.destroy_connection(*this);
+    return;
+  }
+  close_after(std::min(remaining, kLingerSilence));
+  wait_for_input();
+}
+
+void Connection::close_after(Duration delay) {
+  timer_->start(delay, [this] { context_.destroy_connection(*this); });
+}
+
+void Connection::abort_response() {
+  state_ = State::kClosing;
+  close_after(Duration::zero());
+}
+
+}  // namespace kvhandoff::http

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "http/request_reader.h"
+#include "http/response_format.h"
+#include "http/router.h"
+#include "http/server.h"
+
+namespace kvhandoff::http {
+
+class Connection;
+
+/// What the connections of one server share.
+struct ServerContext {
+  Runtime& runtime;
+  ServerOptions options;
+  Router router;
+  std::function<void(Connection&)> destroy_connection;
+  ServerStatistics statistics{};
+  std::size_t total_body_bytes = 0;
+  /// One buffer for all reads, so that a connection holds none while it streams or is idle.
+  std::vector<char> read_buffer = std::vector<char>(std::size_t{32} << 10);
+};
+
+/// Serves the requests of one client, one at a time.
+///
+/// A `Responder` call may come from inside the `PendingResponse`, so whatever destroys that or the
+/// connection after such a call runs later, from the timer.
+class Connection final : public Responder {
+ public:
+  Connection(ServerContext& context, std::unique_ptr<Stream> stream);
+  ~Connection() override;
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+
+  void send_response(const Response& response) override;
+  void start_stream(const Response& response) override;
+  void write_chunk(std::string_view data) override;
+  void end_stream(std::string_view data) override;
+
+ private:
+  enum class State {
+    kReading,     ///< Waits for a request, or for the remainder of one.
+    kResponding,  ///< The handler has the request.
+    kFlushing,    ///< The response is complete but not yet written.
+    kLingering,   ///< Discards the unread request, because closing would reset the connection and
+                  ///< could erase the response at the client.
+    kClosing,
+  };
+
+  void wait_for_request();
+  void wait_for_input();
+  void read_input();
+  void parse_input();
+  void parse_request();
+  void route_request();
+  void run_handler();
+  void limit_total_body_bytes();
+  void release_reader();
+  void start_request_timeout(Duration timeout, const char* part);
+
+  void begin_response(const Response& response, Framing framing);
+  void append_body(std::string_view data);
+  void end_response();
+  void flush_output();
+  void finish_request();
+  void linger();
+  void close_after(Duration delay);
+  void abort_response();
+
+  ServerContext& context_;
+  std::unique_ptr<Stream> stream_;
+  std::string output_;
+  State state_ = State::kReading;
+  Framing framing_ = Framing::kContentLength;
+  bool is_write_blocked_ = false;
+  bool is_waiting_for_input_ = false;
+  bool is_request_open_ = false;
+  bool is_request_complete_ = false;
+  bool keeps_alive_ = false;
+  std::unique_ptr<Timer> timer_;
+  TimePoint linger_deadline_;
+  std::string input_;
+  std::optional<RequestReader> reader_;
+  std::size_t counted_body_bytes_ = 0;
+  const Handler* handler_ = nullptr;
+  bool is_head_request_ = false;
+  bool supports_chunks_ = false;
+  std::unique_ptr<PendingResponse> pending_response_;
+};
+
+}  // namespace kvhandoff::http

@@ -1,0 +1,42 @@
+#include "http/message.h"
+
+#include <boost/beast/core/string.hpp>
+#include <boost/json/serialize.hpp>
+#include <boost/json/value.hpp>
+
+namespace kvhandoff::http {
+namespace {
+
+const char* get_error_type(unsigned status) {
+  if (status == 401) return "authentication_error";
+  if (status == 429) return "rate_limit_error";
+  return status >= 500 ? "server_error" : "invalid_request_error";
+}
+
+}  // namespace
+
+std::optional<std::string_view> Request::find_header(std::string_view name) const {
+  for (const Header& header : headers) {
+    if (boost::beast::iequals(header.name, name)) return header.value;
+  }
+  return std::nullopt;
+}
+
+RequestError::RequestError(unsigned status, std::string code, std::string parameter,
+                           const std::string& message)
+    : std::runtime_error(message),
+      status_(status),
+      code_(std::move(code)),
+      parameter_(std::move(parameter)) {}
+
+Response RequestError::to_response() const {
+  boost::json::object error{
+      {"message", what()}, {"type", get_error_type(status_)}, {"param", nullptr}, {"code", code_}};
+  if (!parameter_.empty()) error["param"] = parameter_;
+  Response response{.status = status_,
+                    .body = boost::json::serialize(boost::json::object{{"error", error}})};
+  if (status_ == 429 || status_ == 503) response.headers.push_back({"Retry-After", "1"});
+  return response;
+}
+
+}  // namespace kvhandoff::http

@@ -1,0 +1,67 @@
+#include "http/router.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <boost/beast/core/string.hpp>
+
+namespace kvhandoff::http {
+namespace {
+
+Response create_error_response(const RequestError& error, Header header) {
+  Response response = error.to_response();
+  response.headers.push_back(std::move(header));
+  return response;
+}
+
+}  // namespace
+
+Router::Router(std::string_view api_key) {
+  if (!api_key.empty()) key_digest_ = hash_key(api_key);
+}
+
+void Router::add_route(std::string method, std::string path, Access access, Handler handler) {
+  auto& routes = routes_[std::move(path)];
+  if (method == "GET") routes["HEAD"] = {access, handler};
+  routes[std::move(method)] = {access, std::move(handler)};
+}
+
+std::variant<const Handler*, Response> Router::find_handler(const Request& request) const {
+  const auto routes = routes_.find(request.path);
+  if (routes == routes_.end()) {
+    return RequestError(404, "unknown_path", "", fmt::format("unknown path {:?}", request.path))
+        .to_response();
+  }
+  const auto route = routes->second.find(request.method);
+  if (route == routes->second.end()) {
+    std::string methods;
+    for (const auto& entry : routes->second) methods += (methods.empty() ? "" : ", ") + entry.first;
+    return create_error_response(
+        {405, "method_not_allowed", "", fmt::format("{} accepts only {}", request.path, methods)},
+        {"Allow", methods});
+  }
+  if (route->second.access == Access::kRequiresApiKey && !is_authorized(request)) {
+    return create_error_response({401, "invalid_api_key", "Authorization",
+                                  "Authorization must be \"Bearer\" and the server's API key"},
+                                 {"WWW-Authenticate", "Bearer"});
+  }
+  return &route->second.handler;
+}
+
+Router::KeyDigest Router::hash_key(std::string_view key) {
+  KeyDigest digest{};
+  crypto_hash_sha256(digest.data(), reinterpret_cast<const unsigned char*>(key.data()), key.size());
+  return digest;
+}
+
+// Comparing digests makes the time independent of the key's content and of its length.
+bool Router::is_authorized(const Request& request) const {
+  if (!key_digest_) return true;
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string_view credentials = request.find_header("Authorization").value_or("");
+  if (!boost::beast::iequals(credentials.substr(0, kScheme.size()), kScheme)) return false;
+  const KeyDigest digest = hash_key(credentials.substr(kScheme.size()));
+  return sodium_memcmp(digest.data(), key_digest_->data(), digest.size()) == 0;
+}
+
+}  // namespace kvhandoff::http

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "http/server.h"
+
+namespace kvhandoff::http {
+
+/// Maps a request to its handler, and checks the API key.
+class Router {
+ public:
+  /// An empty `api_key` makes every route public.
+  explicit Router(std::string_view api_key);
+
+  void add_route(std::string method, std::string path, Access access, Handler handler);
+  /// Returns the handler, or else a 401, 404 or 405 response. It does not read the body.
+  [[nodiscard]] std::variant<const Handler*, Response> find_handler(const Request& request) const;
+
+ private:
+  using KeyDigest = std::array<unsigned char, 32>;
+
+  struct Route {
+    Access access;
+    Handler handler;
+  };
+
+  static KeyDigest hash_key(std::string_view key);
+  [[nodiscard]] bool is_authorized(const Request& request) const;
+
+  std::optional<KeyDigest> key_digest_;
+  /// By path, and then by method.
+  std::map<std::string, std::map<std::string, Route>> routes_;
+};
+
+}  // namespace kvhandoff::http

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/family.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "kvhandoff/event.h"
+
+namespace kvhandoff::telemetry {
+
+/// The counters and histograms that follow from a node's events. Thread-safe.
+class EventMetrics {
+ public:
+  EventMetrics();
+
+  void record_event(const Event& event);
+  [[nodiscard]] std::vector<prometheus::MetricFamily> collect_families() const;
+
+ private:
+  /// A histogram of the time between two events of the same request and attempt.
+  struct Interval {
+    std::string_view start_event;
+    std::string_view end_event;
+    /// Ends an interval that never reached `end_event`. Empty if there is no such case.
+    std::string_view cancel_event;
+    /// The label that takes the reason of `end_event`, or empty.
+    std::string reason_label;
+    prometheus::Family<prometheus::Histogram>& histograms;
+    /// A multimap, because clients choose request ids and may reuse them.
+    std::multimap<std::pair<std::string, std::uint32_t>, TimePoint> start_times{};
+
+    void record_event(const Event& event);
+  };
+
+  prometheus::Counter& get_event_counter(const Event& event);
+
+  prometheus::Registry registry_;
+  prometheus::Family<prometheus::Counter>& event_counters_;
+  prometheus::Family<prometheus::Counter>& byte_counters_;
+  std::mutex intervals_mutex_;
+  std::vector<Interval> intervals_;
+};
+
+}  // namespace kvhandoff::telemetry

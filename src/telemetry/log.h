@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "kvhandoff/event.h"
+
+namespace spdlog {
+class logger;
+namespace details {
+class thread_pool;
+}
+}  // namespace spdlog
+
+namespace kvhandoff::telemetry {
+
+/// spdlog's default logger for as long as it lives. A background thread writes to standard error;
+/// when that blocks, the oldest queued lines are dropped and the caller never waits. Thread-safe.
+class Log {
+ public:
+  /// Throws std::invalid_argument if `level_name` is unknown.
+  Log(const std::string& node_name, const std::string& level_name);
+  /// Writes the queued lines.
+  ~Log();
+  Log(const Log&) = delete;
+  Log& operator=(const Log&) = delete;
+
+  void write_event(const Event& event);
+  [[nodiscard]] std::uint64_t get_dropped_line_count() const;
+
+ private:
+  std::shared_ptr<spdlog::logger> previous_logger_;
+  std::shared_ptr<spdlog::details::thread_pool> writer_thread_;
+  std::shared_ptr<spdlog::logger> logger_;
+};
+
+}  // namespace kvhandoff::telemetry

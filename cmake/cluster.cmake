@@ -2,8 +2,11 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS json)
 find_package(spdlog REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 
 kvhandoff_add_component(model PkgConfig::xxhash)
+kvhandoff_add_component(http kvhandoff_model Boost::json spdlog::spdlog PkgConfig::sodium)
+kvhandoff_add_component(telemetry kvhandoff_http PkgConfig::prometheus)
 
 find_package(CLI11 REQUIRED)
 kvhandoff_list_sources(cli_sources cli)

@@ -100,12 +100,9 @@ void add_openai_routes(Server& server, Runtime& runtime, serving::Generator& gen
                    CompletionHandler{runtime, generator, CompletionKind::kChat});
   server.add_route("POST", "/v1/completions", Access::kRequiresApiKey,
                    CompletionHandler{runtime, generator, CompletionKind::kText});
-  const json::object model{{"id", kModelName},
-                           {"object", "model"},
-                           {"created", get_unix_seconds(runtime)},
-                           {"owned_by", "kvhandoff"},
-                           {"root", kModelName},
-                           {"max_model_len", model::kMaxPromptTokens}};
+  const json::object model{
+      {"id", kModelName},        {"object", "model"},  {"created", get_unix_seconds(runtime)},
+      {"owned_by", "kvhandoff"}, {"root", kModelName}, {"max_model_len", model::kMaxPromptTokens}};
   add_json_route(server, "/v1/models", {{"object", "list"}, {"data", json::array(1, model)}});
   add_json_route(server, fmt::format("/v1/models/{}", kModelName), model);
 }

@@ -63,17 +63,25 @@ void RequestReader::copy_header() {
   }
 }
 
-bool RequestReader::is_header_done() const { return parser_->is_header_done(); }
+bool RequestReader::is_header_done() const {
+  return parser_->is_header_done();
+}
 
-bool RequestReader::is_done() const { return parser_->is_done(); }
+bool RequestReader::is_done() const {
+  return parser_->is_done();
+}
 
 std::size_t RequestReader::get_received_body_bytes() const {
   return parser_->get().body().size() + request_.body.size();
 }
 
-bool RequestReader::allows_keep_alive() const { return parser_->keep_alive() && is_http_1_1(); }
+bool RequestReader::allows_keep_alive() const {
+  return parser_->keep_alive() && is_http_1_1();
+}
 
-bool RequestReader::is_http_1_1() const { return parser_->get().version() == 11; }
+bool RequestReader::is_http_1_1() const {
+  return parser_->get().version() == 11;
+}
 
 bool RequestReader::expects_continue() const {
   return is_http_1_1() &&

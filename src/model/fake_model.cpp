@@ -101,7 +101,9 @@ void KvGenerator::write_block(std::size_t block_index, std::size_t offset,
   write_bytes(seed, offset + tail_offset, output.subspan(tail_offset));
 }
 
-Digest compute_block_digest(ConstBytes block) { return XXH3_64bits(block.data(), block.size()); }
+Digest compute_block_digest(ConstBytes block) {
+  return XXH3_64bits(block.data(), block.size());
+}
 
 Decoder::Decoder(std::span<const Digest> block_digests)
     : state_digest_(hash_integers(block_digests, 0)) {}

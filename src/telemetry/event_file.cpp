@@ -16,7 +16,9 @@ EventFile::EventFile(const std::filesystem::path& path)
   }
 }
 
-EventFile::~EventFile() { close(descriptor_); }
+EventFile::~EventFile() {
+  close(descriptor_);
+}
 
 void EventFile::append_line(std::string_view line) {
   const ssize_t written_bytes = write(descriptor_, line.data(), line.size());

@@ -57,13 +57,17 @@ Log::Log(const std::string& node_name, const std::string& level_name)
   spdlog::set_default_logger(logger_);
 }
 
-Log::~Log() { spdlog::set_default_logger(previous_logger_); }
+Log::~Log() {
+  spdlog::set_default_logger(previous_logger_);
+}
 
 void Log::write_event(const Event& event) {
   const spdlog::level::level_enum level = get_event_level(event);
   if (logger_->should_log(level)) logger_->log(level, format_log_message(event));
 }
 
-std::uint64_t Log::get_dropped_line_count() const { return writer_thread_->overrun_counter(); }
+std::uint64_t Log::get_dropped_line_count() const {
+  return writer_thread_->overrun_counter();
+}
 
 }  // namespace kvhandoff::telemetry

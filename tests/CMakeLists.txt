@@ -9,3 +9,6 @@ function(kvhandoff_add_unit_tests NAME)
   target_link_libraries(${NAME}_test PRIVATE GTest::gtest_main GTest::gmock ${ARGN})
   gtest_discover_tests(${NAME}_test DISCOVERY_MODE PRE_TEST)
 endfunction()
+
+add_subdirectory(simulation)
+kvhandoff_add_unit_tests(world kvhandoff_world)

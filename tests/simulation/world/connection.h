@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "simulation/world/pipe.h"
+
+namespace kvhandoff::simulation {
+
+/// A TCP-like connection. Its two streams own it.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  enum Side { kClient, kServer };
+
+  /// Starts to connect to `address`, and returns the client's stream.
+  static std::unique_ptr<Stream> open_stream(Network& network, Node& client, Executor& executor,
+                                             const Address& address, Traffic traffic);
+
+  Connection(Network& network, Node& client, const Address& address, Traffic traffic);
+  ~Connection();
+
+  [[nodiscard]] Traffic get_traffic() const { return traffic_; }
+  [[nodiscard]] bool is_open_at(const Node& node) const;
+  /// Both ends lose their unread bytes and see an error.
+  void reset_connection();
+  /// The process on `node` is gone. Its peer learns of it only if `node` still has power.
+  void abort_process(const Node& node);
+  void retry_delivery();
+
+ private:
+  class SideStream;
+  struct End {
+    Node* node = nullptr;
+    Executor* executor = nullptr;
+    bool is_open = false;
+    Task on_readable;
+    Task on_writable;
+    std::unique_ptr<VirtualTimer> read_timer;
+    std::unique_ptr<VirtualTimer> write_timer;
+    std::unique_ptr<Pipe> outbound;
+  };
+
+  static Side get_other_side(Side side) { return side == kClient ? kServer : kClient; }
+  [[nodiscard]] Pipe& get_outbound(Side side) const { return *ends_.at(side).outbound; }
+  [[nodiscard]] Pipe& get_inbound(Side side) const { return get_outbound(get_other_side(side)); }
+  [[nodiscard]] bool is_write_broken(Side side) const;
+  std::unique_ptr<Stream> open_side(Side side, Executor& executor);
+  void close_side(Side side);
+  void attempt_handshake();
+  void handle_arrival(Side side);
+  void wake_side(Side side);
+  IoResult read_bytes(Side side, std::span<const MutableBytes> buffers);
+  IoResult write_bytes(Side side, std::span<const ConstBytes> buffers, WriteMode mode);
+
+  Network& network_;
+  const std::uint64_t id_;
+  const Address address_;
+  const Traffic traffic_;
+  std::array<End, 2> ends_;
+  VirtualTimer handshake_timer_;
+  bool is_established_ = false;
+};
+
+}  // namespace kvhandoff::simulation

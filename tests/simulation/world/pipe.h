@@ -1,0 +1,87 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "kvhandoff/runtime.h"
+#include "simulation/world/node.h"
+#include "simulation/world/scheduler.h"
+
+namespace kvhandoff::simulation {
+
+class Network;
+
+/// One direction of a connection: a bounded, ordered byte queue with a delivery delay.
+class Pipe {
+ public:
+  /// `on_arrival` runs when bytes or the end of the stream reach `receiver`.
+  Pipe(Network& network, Node& sender, Node& receiver, Traffic traffic, Task on_arrival);
+  ~Pipe();
+
+  [[nodiscard]] bool is_readable() const {
+    return has_ended_ || (!is_discarded_ && read_offset_ < arrived_offset_);
+  }
+  [[nodiscard]] bool has_space() const { return write_offset_ - read_offset_ < capacity_; }
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+  /// Whether the end of the stream has reached the receiver.
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
+
+  /// Returns how many bytes it accepted.
+  std::size_t write_bytes(std::span<const ConstBytes> buffers, WriteMode mode, TimePoint send_time);
+  std::size_t read_bytes(std::span<const MutableBytes> buffers);
+  /// Sends the end of the stream after the bytes already written.
+  void finish_stream(TimePoint send_time);
+  /// The receiver will never read again.
+  void discard_bytes();
+  /// Resumes delivery if a fault had blocked it.
+  void retry_delivery();
+  /// The unread bytes that were borrowed from `pages` keep their present contents.
+  void detach_pages(ConstBytes pages);
+  /// The same for all borrowed bytes, because the sender's memory is about to be unmapped.
+  void detach_all_pages();
+
+ private:
+  struct Arrival {
+    TimePoint time;
+    std::uint64_t end_offset = 0;
+  };
+  /// Unread payload. `buffer_` has what the memory held when it was written.
+  struct Payload {
+    std::uint64_t offset = 0;
+    std::size_t size = 0;
+    /// Null unless the receiver will read the sender's memory.
+    const std::byte* borrowed_address = nullptr;
+  };
+
+  void append_bytes(ConstBytes bytes, WriteMode mode);
+  void queue_arrival(TimePoint send_time);
+  void schedule_delivery(TimePoint time);
+  void deliver_bytes();
+  /// Returns how many of `due_bytes` arrive now, and sets `next_time` if some stay behind.
+  std::size_t limit_delivery(std::size_t due_bytes, TimePoint& next_time);
+  void read_borrowed_bytes(const Payload& payload);
+  void consume_payloads(std::uint64_t end_offset);
+  std::byte* get_buffer_address(std::uint64_t offset);
+
+  Network& network_;
+  Node& sender_;
+  Node& receiver_;
+  const Traffic traffic_;
+  const std::size_t capacity_;
+  const Task on_arrival_;
+  VirtualTimer delivery_timer_;
+
+  // Offsets count from the start of the stream: buffer <= read <= arrived <= write.
+  std::vector<std::byte> buffer_;
+  std::uint64_t buffer_offset_ = 0;
+  std::uint64_t read_offset_ = 0;
+  std::uint64_t arrived_offset_ = 0;
+  std::uint64_t write_offset_ = 0;
+  std::deque<Arrival> arrivals_;
+  std::deque<Payload> payloads_;
+  bool is_finished_ = false;
+  bool has_ended_ = false;
+  bool is_discarded_ = false;
+};
+
+}  // namespace kvhandoff::simulation

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "kvhandoff/runtime.h"
+#include "simulation/world/network.h"
+
+namespace kvhandoff::simulation {
+
+/// One life of a process: the `Runtime` on which production code runs.
+class Process final : public Runtime {
+ public:
+  /// `clock_offset` shifts both of its clocks against the scheduler's.
+  Process(Network& network, Node& node, Duration clock_offset);
+
+  [[nodiscard]] Node& get_node() const { return node_; }
+  [[nodiscard]] Executor& get_executor() { return executor_; }
+  [[nodiscard]] bool is_alive() const { return !executor_.is_stopped(); }
+  [[nodiscard]] bool is_paused() const { return executor_.is_paused(); }
+  [[nodiscard]] Duration get_clock_offset() const { return clock_offset_; }
+
+  /// Like SIGSTOP: its sockets still accept connections and buffer bytes. Pauses nest.
+  void pause() { executor_.pause(); }
+  void resume() { executor_.resume(); }
+  /// Like SIGKILL. Destroy the objects that ran on it afterwards, which then affects no peer.
+  void kill();
+  /// Kills it without its peers noticing. The next process on its node restores the power.
+  void cut_power();
+
+  [[nodiscard]] TimePoint get_time() const override { return executor_.get_time() + clock_offset_; }
+  [[nodiscard]] Duration get_wall_time() const override;
+  void fill_random(MutableBytes output) override;
+  void post(Task task) override;
+  void run_and_wait(const Task& task) override { task(); }
+  [[nodiscard]] std::unique_ptr<Timer> create_timer() override;
+  [[nodiscard]] std::unique_ptr<Stream> connect(const Address& address, Traffic traffic) override;
+  [[nodiscard]] std::unique_ptr<Listener> listen(const Address& address, Traffic traffic,
+                                                 AcceptHandler on_accept) override;
+
+ private:
+  Network& network_;
+  Node& node_;
+  const Duration clock_offset_;
+  Executor executor_;
+};
+
+}  // namespace kvhandoff::simulation

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "serving/compute_device.h"
+#include "simulation/world/random.h"
+
+namespace kvhandoff::simulation {
+
+/// A compute device whose kernels cost virtual time. A real kernel runs beside the event loop, so
+/// this one takes effect at a random moment within its interval.
+class VirtualDevice final : public serving::ComputeDevice {
+ public:
+  VirtualDevice(Runtime& runtime, Random& random)
+      : random_(random), timer_(runtime.create_timer()) {}
+
+  void submit(Duration cpu_time, Task kernel, Task on_done) override {
+    jobs_.push_back({std::max(cpu_time, kMinKernelTime), std::move(kernel), std::move(on_done)});
+    if (jobs_.size() == 1) start_job();
+  }
+
+ private:
+  static constexpr Duration kMinKernelTime = std::chrono::microseconds(1);
+
+  struct Job {
+    Duration cpu_time;
+    Task kernel;
+    Task on_done;
+  };
+
+  void start_job() {
+    const Duration kernel_delay = random_.draw_duration({}, jobs_.front().cpu_time);
+    timer_->start(kernel_delay, [this, kernel_delay] {
+      if (jobs_.front().kernel) jobs_.front().kernel();
+      timer_->start(jobs_.front().cpu_time - kernel_delay, [this] { finish_job(); });
+    });
+  }
+  void finish_job() {
+    const Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    if (!jobs_.empty()) start_job();
+    if (job.on_done) job.on_done();
+  }
+
+  Random& random_;
+  std::deque<Job> jobs_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace kvhandoff::simulation

@@ -2,6 +2,8 @@
 #include <exception>
 #include <iostream>
 
+#include "cli/check_command.h"
+
 namespace kvhandoff::cli {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr int kErrorExitCode = 2;
 
 void add_commands(CLI::App& app) {
   app.require_subcommand(1);
+  add_check_command(app);
 }
 
 int run_command(int argc, char** argv) {

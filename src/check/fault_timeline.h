@@ -1,0 +1,71 @@
+// Answers which injected faults affected a node, and when.
+#pragma once
+
+#include <functional>
+#include <initializer_list>
+#include <limits>
+
+#include "check/record.h"
+
+namespace kvhandoff::check {
+
+inline constexpr double kForever = std::numeric_limits<double>::infinity();
+
+struct Interval {
+  double begin_ms = 0;
+  double end_ms = 0;
+
+  [[nodiscard]] double get_length_ms() const { return end_ms - begin_ms; }
+  [[nodiscard]] bool overlaps(const Interval& other) const {
+    return begin_ms <= other.end_ms && other.begin_ms <= end_ms;
+  }
+  [[nodiscard]] bool contains(const Interval& other) const {
+    return begin_ms <= other.begin_ms && other.end_ms <= end_ms;
+  }
+  [[nodiscard]] Interval widen(double before_ms, double after_ms) const {
+    return {begin_ms - before_ms, end_ms + after_ms};
+  }
+};
+
+/// When the event may have happened.
+[[nodiscard]] Interval get_possible_interval(const EventRecord& event);
+/// When the fault may have been in effect. This is what excuses the system.
+[[nodiscard]] Interval get_possible_interval(const FaultRecord& fault);
+/// When the fault was certainly in effect. This is what obliges the system to react.
+[[nodiscard]] std::optional<Interval> get_certain_interval(const FaultRecord& fault);
+
+[[nodiscard]] bool has_action(const FaultRecord& fault,
+                              std::initializer_list<std::string_view> actions);
+/// "pod/3" for "pod/3" and its processes, and empty for any other name.
+[[nodiscard]] std::string_view get_pod_name(std::string_view node);
+
+class FaultTimeline {
+ public:
+  using Predicate = std::function<bool(const FaultRecord&)>;
+
+  explicit FaultTimeline(const Record& record);
+
+  /// "host/1" for a pod of that host or one of its processes, and empty for any other name.
+  [[nodiscard]] std::string get_host_name(std::string_view node) const;
+  /// Whether `node`, which may be a pod, is `target` or a part of it.
+  [[nodiscard]] bool is_inside(std::string_view node, std::string_view target) const;
+  /// Whether the fault acts on `node` or on a process that shares its pod, or cuts either off.
+  [[nodiscard]] bool affects_node(const FaultRecord& fault, std::string_view node) const;
+
+  /// Whether a fault that matches `predicate` may have been in effect within `interval`.
+  [[nodiscard]] bool has_fault(Interval interval, const Predicate& predicate) const;
+  /// The same, for any fault that affects `node`.
+  [[nodiscard]] bool has_node_fault(std::string_view node, Interval interval) const;
+  /// Whether `node` may have been killed, or paused until the run's end, within `interval`. The
+  /// events that it owed at that time are then missing for a reason.
+  [[nodiscard]] bool was_terminated(std::string_view node, Interval interval) const;
+  /// For how much of `interval` the process may have been stopped.
+  [[nodiscard]] double get_paused_ms(std::string_view node, Interval interval) const;
+  /// Whether no fault affected a majority of the trackers within `interval`.
+  [[nodiscard]] bool has_tracker_majority(Interval interval) const;
+
+ private:
+  const Record& record_;
+};
+
+}  // namespace kvhandoff::check

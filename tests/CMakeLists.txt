@@ -12,3 +12,5 @@ endfunction()
 
 add_subdirectory(simulation)
 kvhandoff_add_unit_tests(world kvhandoff_world)
+find_package(rapidcheck REQUIRED)
+kvhandoff_add_unit_tests(library kvhandoff_world rapidcheck)

@@ -19,6 +19,13 @@ struct DataConditions {
   std::uint64_t bytes_per_second = 0;
 };
 
+/// Counts writes, each of which carries one message or a batch of them.
+struct WriteCounts {
+  std::uint64_t sent_count = 0;
+  std::uint64_t received_count = 0;
+  std::uint64_t sent_bytes = 0;
+};
+
 /// A network interface. It outlives the processes that use it, one after the other. Change it
 /// through `Network` only.
 struct Node {
@@ -29,6 +36,7 @@ struct Node {
   TimePoint next_send_time;
   /// The connections with an end here, in the order of their creation.
   std::map<std::uint64_t, Connection*> connections;
+  WriteCounts control_writes;
   /// When a process on this node last read payload from each other node.
   std::map<const Node*, TimePoint> last_payload_times;
 };

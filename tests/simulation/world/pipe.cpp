@@ -50,6 +50,11 @@ std::size_t Pipe::write_bytes(std::span<const ConstBytes> buffers, WriteMode mod
     if (!part.empty()) append_bytes(part, mode);
     remaining_bytes -= part.size();
   }
+  if (traffic_ == Traffic::kControl) {
+    ++sender_.control_writes.sent_count;
+    sender_.control_writes.sent_bytes += accepted_bytes;
+    ++receiver_.control_writes.received_count;
+  }
   queue_arrival(send_time);
   return accepted_bytes;
 }

@@ -94,6 +94,8 @@ class Source {
   /// Throws std::invalid_argument if `layout` is invalid or `request_id` is too long.
   [[nodiscard]] Offer create_offer(std::string request_id, std::uint32_t attempt,
                                    BlockLayout layout, OfferCallbacks callbacks = {});
+  /// Like `Offer::cancel`, for an offer whose handle may be gone. Ignores a released offer.
+  void cancel_offer(const Ticket& ticket);
   /// Sets the figure that `FleetWatcher` reports for this rank: how long new work would wait.
   void set_backlog(Duration backlog);
   /// Tells the trackers to stop routing new work to the pod. Transfers continue, and destroying the

@@ -82,7 +82,7 @@ class Source::Impl {
   }
 
   [[nodiscard]] const Address& get_address() const { return address_; }
-  [[nodiscard]] const OfferTable& get_offers() const { return *offers_; }
+  [[nodiscard]] OfferTable& get_offers() { return *offers_; }
   [[nodiscard]] liveness::Heartbeater& get_heartbeater() { return heartbeater_; }
 
  private:
@@ -123,6 +123,14 @@ Offer Source::create_offer(std::string request_id, std::uint32_t attempt, BlockL
   return Offer(net::call_on(runtime_, [&] {
     return impl_->create_offer(std::move(request_id), attempt, layout, std::move(callbacks));
   }));
+}
+
+void Source::cancel_offer(const Ticket& ticket) {
+  runtime_.run_and_wait([&] {
+    for (const TicketStripe& stripe : ticket.stripes) {
+      impl_->get_offers().cancel_offer(stripe.capability);
+    }
+  });
 }
 
 void Source::set_backlog(Duration backlog) {

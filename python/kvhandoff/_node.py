@@ -1,0 +1,63 @@
+"""The lifetime of an object that owns an I/O thread."""
+
+import atexit
+import os
+import threading
+from typing import Generic, Literal, Self, TypeVar
+
+Transport = Literal["tcp", "ucx"]
+NativeT = TypeVar("NativeT")
+OptionsT = TypeVar("OptionsT")
+
+
+def set_options(options: OptionsT, **values: object) -> OptionsT:
+    """Copies `values` into a native options struct. None keeps the library's default."""
+    for name, value in values.items():
+        if value is None:
+            continue
+        try:
+            setattr(options, name, value)
+        except ValueError as error:
+            raise ValueError(f"{name}: {error}") from None
+        except TypeError:
+            # The native message would print the value, which may be the secret.
+            raise TypeError(f"{name}: wrong type or out of range") from None
+    return options
+
+
+class Node(Generic[NativeT]):
+    """Runs until it is closed or the interpreter exits. Thread-safe. Unusable in a forked child."""
+
+    def __init__(self, native: NativeT) -> None:
+        # Dropping this reference destroys the native object, so no method stores another one, not
+        # even in a local variable that a traceback could keep.
+        self._native: NativeT | None = native
+        self._lock = threading.RLock()
+        self._creator_pid = os.getpid()
+        atexit.register(self.close)
+
+    def close(self) -> None:
+        """Ends all pending operations and stops the threads. Further calls do nothing."""
+        if os.getpid() != self._creator_pid:
+            return
+        with self._lock:
+            if self._native is not None:
+                self._shut_down()
+                atexit.unregister(self.close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _shut_down(self) -> None:
+        self._native = None
+
+    def _get_native(self) -> NativeT:
+        """Call it with `_lock` held."""
+        if os.getpid() != self._creator_pid:
+            raise RuntimeError(f"{type(self).__name__} was created before fork()")
+        if self._native is None:
+            raise RuntimeError(f"{type(self).__name__} is closed")
+        return self._native

@@ -1,0 +1,42 @@
+// The parts of the module kvhandoff._native. python/kvhandoff wraps them in the public API.
+//
+// No Python object ever reaches an I/O thread, so none waits for the GIL: callbacks only push onto
+// a CompletionQueue, and the Python layer keeps each buffer alive until it pops that completion.
+#pragma once
+
+#include <unistd.h>
+
+#include <memory>
+
+#include "casters.h"
+
+namespace kvhandoff::python {
+
+namespace py = pybind11;
+
+using ReleaseGil = py::call_guard<py::gil_scoped_release>;
+
+/// Leaks the object in a forked child, which lacks the I/O thread that the destructor waits for.
+struct CreatorOnlyDeleter {
+  pid_t creator_pid = getpid();
+
+  template <typename T>
+  void operator()(T* object) const {
+    if (getpid() == creator_pid) {
+      delete object;
+    }
+  }
+};
+
+/// Binds a class whose destructor needs an I/O thread.
+template <typename T>
+using ThreadedClass = py::class_<T, std::unique_ptr<T, CreatorOnlyDeleter>>;
+
+void bind_blocks(py::module_& module);
+void bind_ticket(py::module_& module);
+void bind_runtime(py::module_& module);
+void bind_liveness(py::module_& module);
+void bind_source(py::module_& module);
+void bind_loader(py::module_& module);
+
+}  // namespace kvhandoff::python

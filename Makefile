@@ -18,9 +18,9 @@ export CMAKE_BUILD_PARALLEL_LEVEL := $(JOBS)
 export CTEST_PARALLEL_LEVEL := $(JOBS)
 
 # $(call run_system_tests,BUILD_DIRECTORY)
-run_system_tests = KVHANDOFF_BINARY=$(CURDIR)/$(1)/bin/kvhandoff \
-  PYTHONPATH=$(CURDIR)/$(PYTHON_TOOLS)/lib/python3.11/site-packages \
-  $(PYTHON) -m pytest --numprocesses $(SYSTEM_TEST_JOBS) tests/system $(PYTEST_FLAGS)
+run_system_tests = PYTHONPATH=$(CURDIR)/$(PYTHON_TOOLS)/lib/python3.11/site-packages \
+  $(PYTHON) -m pytest --numprocesses $(SYSTEM_TEST_JOBS) tests/system \
+  --kvhandoff-binary $(CURDIR)/$(1)/bin/kvhandoff $(PYTEST_FLAGS)
 
 .NOTPARALLEL:
 .PHONY: build demo install package wheel test build-tests test-unit test-system test-python \
@@ -47,7 +47,7 @@ wheel: ## Build the Python wheel in build/
 
 test: test-unit test-python test-system test-package ## Run the next four suites
 
-test-unit: build-tests ## Unit tests, simulation and examples
+test-unit: build-tests ## Unit tests and simulation
 	ctest --preset release
 
 test-python: build-tests ## Tests of the Python module

@@ -208,6 +208,7 @@ void VoteLedger::vote_against(TimePoint now, PodRecord& pod, Opinion::State stat
   if (options_.failure_scope == FailureScope::kConnection) return;
   for (PodRecord* member : get_verdict_unit(pod)) {
     if (member->state == Opinion::JOINING) continue;
+    if (member->state == Opinion::DEAD && state == Opinion::QUARANTINED) continue;
     if (member->is_vouched_for()) {
       const bool is_flap = member->readmit_time && now - *member->readmit_time < kFlapWindow;
       member->flap_count = is_flap ? std::min(member->flap_count + 1, kMaxFlapCount) : 0;

@@ -1,0 +1,33 @@
+// The gauges that several roles report.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "kvhandoff/blocks.h"
+#include "kvhandoff/fleet_watcher.h"
+#include "serving/role.h"
+
+namespace kvhandoff::serving {
+
+inline Gauge create_gauge(std::string_view name, std::string_view help, std::size_t count) {
+  return {name, help, static_cast<double>(count)};
+}
+
+inline std::vector<Gauge> get_pool_gauges(const BlockPool& pool) {
+  return {create_gauge("pool_blocks", "Blocks in the KV pool.", pool.get_block_count()),
+          create_gauge("pool_blocks_used", "Blocks of the KV pool that are allocated.",
+                       pool.get_block_count() - pool.get_free_block_count())};
+}
+
+inline Gauge get_healthy_pods_gauge(const FleetWatcher& watcher) {
+  return create_gauge(
+      "healthy_pods", "Pods that are healthy in this node's view.",
+      std::ranges::count(watcher.get_pods(), Verdict::kHealthy, &PodStatus::verdict));
+}
+
+inline Gauge create_open_requests_gauge(std::size_t request_count) {
+  return create_gauge("open_requests", "Requests that this node is working on.", request_count);
+}
+
+}  // namespace kvhandoff::serving

@@ -1,0 +1,233 @@
+#include "serving/routed_request.h"
+
+#include <fmt/format.h>
+
+#include "net/units.h"
+#include "serving/costs.h"
+
+namespace kvhandoff::serving {
+namespace {
+
+using std::chrono::milliseconds;
+using Kind = GenerationError::Kind;
+
+constexpr Duration kDefaultFirstTokenTimeout = std::chrono::seconds(10);
+/// Leaves time for the last token, or for an error, to reach the client by its deadline.
+constexpr Duration kDeliveryMargin = milliseconds(50);
+constexpr Duration kRetryInterval = milliseconds(100);
+/// The first workers of a round are asked to spread the load of a failure; the rest only to meet
+/// the deadlines.
+constexpr std::size_t kMaxSpreadTryCount = 3;
+constexpr std::size_t kMaxTryCount = 6;
+
+std::string_view get_finish_reason(Kind kind) {
+  if (kind == Kind::kFailed) return "failed";
+  return kind == Kind::kOverloaded || kind == Kind::kNoDecodeWorker ? "refused" : "rejected";
+}
+
+}  // namespace
+
+RoutedRequest::RoutedRequest(RoutingContext& context, GenerationRequest request,
+                             GenerationObserver& observer)
+    : context_(context),
+      request_(std::move(request)),
+      observer_(observer),
+      layout_(context.options.fleet.model.get_layout(request_.prompt.size())),
+      prefill_time_(estimate_prefill_time(context.options.fleet.model, layout_.total_bytes)),
+      next_token_index_(request_.first_token_index),
+      retry_timer_(context.runtime.create_timer()),
+      deadline_timer_(context.runtime.create_timer()) {
+  ++context_.open_request_count;
+  Event event = create_event("request");
+  deadline_ = event.time + request_.timeout.value_or(kDefaultFirstTokenTimeout + prefill_time_ +
+                                                     get_remaining_decode_time());
+  event.deadline = deadline_;
+  event.byte_count = layout_.total_bytes;
+  context_.options.fleet.on_event(event);
+  retry_timer_->start({}, [this] { start(); });
+}
+
+RoutedRequest::~RoutedRequest() {
+  if (!is_finished_) finish("cancelled");
+}
+
+Duration RoutedRequest::get_remaining_decode_time() const {
+  return estimate_decode_time(request_.max_tokens - next_token_index_);
+}
+
+void RoutedRequest::start() {
+  const Duration min_timeout =
+      add_prefill_slack(prefill_time_) + get_remaining_decode_time() + 2 * kDeliveryMargin;
+  if (request_.timeout && *request_.timeout < min_timeout) {
+    return fail(Kind::kTimeoutTooShort,
+                fmt::format("X-Request-Timeout-Ms is {}, but this request needs at least {} ms",
+                            net::to_milliseconds(*request_.timeout),
+                            net::to_milliseconds(min_timeout) + 1));
+  }
+  start_round();
+}
+
+void RoutedRequest::start_round() {
+  const Duration timeout = deadline_ - kDeliveryMargin - context_.runtime.get_time();
+  deadline_timer_->start(timeout, [this] {
+    fail(Kind::kFailed, "no decode worker produced the next token before the deadline");
+  });
+  tried_workers_.clear();
+  try_count_ = 0;
+  if (!assign_ranks()) return fail(Kind::kOverloaded, "every prefill rank has a full queue");
+  try_next_worker();
+}
+
+bool RoutedRequest::assign_ranks() {
+  const TimePoint now = context_.runtime.get_time();
+  assignment_.Clear();
+  auto assignment = context_.placement.select_ranks(
+      now, context_.options.is_striped ? layout_.get_block_count() : 1);
+  if (!assignment || is_overdue_) return true;
+  if (!context_.queue_gate.try_enter(now, net::from_microseconds(assignment->queue_wait_us()))) {
+    // Decode workers make up for lost pods. Otherwise their compute stays in reserve for failures.
+    return is_accepted_ || context_.placement.is_degraded();
+  }
+  assignment_ = std::move(*assignment);
+  context_.placement.add_work(now, assignment_, prefill_time_);
+  if (attempt_ == 0) first_pod_ = assignment_.pod();
+  return true;
+}
+
+void RoutedRequest::try_next_worker() {
+  const auto select_worker = [&] {
+    return context_.workers.select_worker(assignment_.host(), layout_.total_bytes, tried_workers_);
+  };
+  WorkerClient* worker = try_count_ < kMaxTryCount ? select_worker() : nullptr;
+  if (try_count_ <= kMaxSpreadTryCount && (worker == nullptr || try_count_ == kMaxSpreadTryCount)) {
+    tried_workers_.clear();
+    try_count_ = kMaxSpreadTryCount;
+    worker = select_worker();
+  }
+  if (worker == nullptr) return handle_exhausted_round();
+  dispatch_to(*worker, try_count_++ < kMaxSpreadTryCount);
+}
+
+void RoutedRequest::dispatch_to(WorkerClient& worker, bool requires_spread) {
+  worker_ = &worker;
+  stream_id_ = ++context_.last_stream_id;
+  ++attempt_;
+  tried_workers_.insert(worker.get_info());
+  context_.streams[stream_id_] = this;
+  worker.add_stream(stream_id_);
+  set_exposure(assignment_.host());
+
+  Event event = create_event("dispatch");
+  event.domain = {assignment_.host(), assignment_.pod()};
+  if (assignment_.ranks_size() == 1) event.rank = assignment_.ranks(0).rank();
+  event.peer = worker.get_info().name;
+  context_.options.fleet.on_event(event);
+
+  proto::GatewayMessage message;
+  proto::Dispatch& dispatch = *message.mutable_dispatch();
+  dispatch.set_stream_id(stream_id_);
+  dispatch.set_request_id(request_.request_id);
+  dispatch.set_attempt(attempt_);
+  dispatch.mutable_prompt()->Add(request_.prompt.begin(), request_.prompt.end());
+  dispatch.set_max_tokens(request_.max_tokens);
+  dispatch.set_first_token_index(next_token_index_);
+  const Duration timeout = deadline_ - event.time;
+  dispatch.set_timeout_us(net::to_microseconds(timeout));
+  dispatch.set_first_token_timeout_us(net::to_microseconds(
+      timeout - kDeliveryMargin - (is_overdue_ ? Duration{} : get_remaining_decode_time())));
+  *dispatch.mutable_assignment() = assignment_;
+  dispatch.set_requires_spread(requires_spread);
+  worker.send(message);
+}
+
+void RoutedRequest::handle_exhausted_round() {
+  context_.placement.add_work(context_.runtime.get_time(), assignment_, -prefill_time_);
+  if (is_accepted_) {
+    const Duration delay = std::exchange(is_overdue_, true) ? kRetryInterval : Duration{};
+    return retry_timer_->start(delay, [this] { start_round(); });
+  }
+  if (!tried_workers_.empty()) {
+    return fail(Kind::kOverloaded, "no decode worker can take the request in time");
+  }
+  const std::size_t pool_bytes = context_.workers.get_max_pool_bytes();
+  if (pool_bytes == 0) return fail(Kind::kNoDecodeWorker, "no decode worker is available");
+  fail(Kind::kPromptTooLarge,
+       fmt::format("the prompt's {} tokens need {} bytes of KV state, but the largest pool has {}",
+                   request_.prompt.size(), layout_.total_bytes, pool_bytes));
+}
+
+void RoutedRequest::handle_refusal() {
+  end_attempt(false);
+  try_next_worker();
+}
+
+void RoutedRequest::handle_fallback() {
+  set_exposure("");
+}
+
+void RoutedRequest::handle_first_token(bool used_transfer, model::Token token) {
+  // From here on the stream produces tokens, so the deadline does not cut it.
+  deadline_timer_->cancel();
+  set_exposure(std::nullopt);
+  if (next_token_index_ == request_.first_token_index) {
+    const auto observer = lifetime_.observe();
+    observer_.on_start(used_transfer, first_pod_);
+    if (observer.expired()) return;
+  }
+  handle_token(next_token_index_, token);
+}
+
+void RoutedRequest::handle_token(std::uint32_t token_index, model::Token token) {
+  if (token_index != next_token_index_ || exposed_host_) return;
+  if (++next_token_index_ == request_.max_tokens) finish("completed");
+  observer_.on_token(token_index, token);
+}
+
+void RoutedRequest::handle_worker_loss() {
+  end_attempt(false);
+  is_accepted_ = true;
+  is_overdue_ = false;
+  retry_timer_->start({}, [this] { start_round(); });
+}
+
+void RoutedRequest::set_exposure(std::optional<std::string> host) {
+  if (exposed_host_) worker_->add_exposure(*exposed_host_, -prefill_time_);
+  exposed_host_ = std::move(host);
+  if (exposed_host_) worker_->add_exposure(*exposed_host_, prefill_time_);
+}
+
+void RoutedRequest::end_attempt(bool cancels_stream) {
+  if (worker_ == nullptr) return;
+  if (cancels_stream) {
+    proto::GatewayMessage message;
+    message.set_cancelled_stream_id(stream_id_);
+    worker_->send(message);
+  }
+  set_exposure(std::nullopt);
+  context_.streams.erase(stream_id_);
+  std::exchange(worker_, nullptr)->remove_stream(stream_id_);
+}
+
+void RoutedRequest::fail(Kind kind, std::string message) {
+  finish(get_finish_reason(kind));
+  observer_.on_error({kind, std::move(message)}, std::string(first_pod_));
+}
+
+void RoutedRequest::finish(std::string_view reason) {
+  is_finished_ = true;
+  end_attempt(next_token_index_ < request_.max_tokens);
+  retry_timer_->cancel();
+  deadline_timer_->cancel();
+  --context_.open_request_count;
+  Event event = create_event("finish");
+  event.reason = reason;
+  context_.options.fleet.on_event(event);
+}
+
+Event RoutedRequest::create_event(std::string_view name) const {
+  Event event{.name = name, .time = context_.runtime.get_time(), .request_id = request_.request_id};
+  if (attempt_ > 0) event.attempt = attempt_;
+  return event;
+}
+
+}  // namespace kvhandoff::serving

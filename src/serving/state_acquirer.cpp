@@ -1,0 +1,221 @@
+#include "serving/state_acquirer.h"
+
+#include "net/units.h"
+#include "serving/costs.h"
+
+namespace kvhandoff::serving {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kDeadlineCheckInterval = milliseconds(50);
+constexpr Duration kBaselineLoadTimeout = std::chrono::seconds(30);
+/// With this much local prefill ahead of it, a fallback still adds less than a second.
+constexpr Duration kMaxSpreadExposure = milliseconds(400);
+
+}  // namespace
+
+StateAcquirer::StateAcquirer(Runtime& runtime, std::unique_ptr<ComputeDevice> device,
+                             BlockPool& pool, FleetWatcher& fleet_watcher,
+                             const DecodeWorkerOptions& options, Callbacks callbacks)
+    : runtime_(runtime),
+      pool_(pool),
+      fleet_watcher_(fleet_watcher),
+      options_(options),
+      callbacks_(std::move(callbacks)),
+      prefill_client_(runtime, options.fleet.secret,
+                      is_baseline() ? kBaselineLoadTimeout : options.silence_timeout),
+      loader_(runtime, {.fleet_watcher = &fleet_watcher,
+                        .secret = options.fleet.secret,
+                        .failure_scope = options.fleet.failure_scope,
+                        .silence_timeout = options.silence_timeout,
+                        .receive_runtimes = options.receive_runtimes,
+                        .on_event = options.fleet.on_event}),
+      pipeline_(runtime, std::move(device), options.fleet.model, [this] { run_local_prefill(); }),
+      deadline_timer_(runtime, kDeadlineCheckInterval, [this] { abandon_late_handoffs(); }),
+      subscription_(fleet_watcher.subscribe(
+          {.on_pod = std::bind_front(&StateAcquirer::handle_pod_status, this)})) {}
+
+bool StateAcquirer::is_baseline() const {
+  return options_.fleet.failure_scope == FailureScope::kConnection;
+}
+
+std::optional<std::string_view> StateAcquirer::admit_request(RequestIndex request_index,
+                                                             const proto::Dispatch& dispatch) {
+  const TimePoint now = runtime_.get_time();
+  const proto::Dispatch::Assignment& assignment = dispatch.assignment();
+  const std::size_t state_bytes =
+      options_.fleet.model.get_layout(dispatch.prompt_size()).total_bytes;
+  Request request{
+      .event = {.request_id = dispatch.request_id(),
+                .attempt = dispatch.attempt(),
+                .domain = {assignment.host(), assignment.pod()},
+                .byte_count = state_bytes,
+                .deadline = now + net::from_microseconds(dispatch.timeout_us())},
+      .prompt = {dispatch.prompt().begin(), dispatch.prompt().end()},
+      .first_token_deadline = now + net::from_microseconds(dispatch.first_token_timeout_us())};
+  Commitment commitment{request_index, pipeline_.estimate_time(state_bytes),
+                        request.first_token_deadline, assignment.host(),
+                        now + estimate_prefill_time(options_.fleet.model, state_bytes) /
+                                  std::max(assignment.ranks_size(), 1)};
+  const std::optional<std::string_view> local_reason =
+      assignment.ranks().empty() ? "no_pod" : find_reason_for_local_prefill(request, commitment);
+  if (local_reason) commitment.host = {};
+  commitment.expected_end += net::from_microseconds(assignment.queue_wait_us());
+  request.expected_end = commitment.expected_end;
+
+  if (const auto refusal = find_refusal(commitment, dispatch.requires_spread())) return refusal;
+  std::optional<BlockList> blocks = pool_.allocate(state_bytes);
+  if (!blocks) return "memory";
+  if (!local_reason) start_handoff(request_index, request, dispatch, std::move(*blocks));
+
+  Event event = request.event;
+  event.name = "admit";
+  event.time = now;
+  if (local_reason) event.domain = {};
+  options_.fleet.on_event(event);
+  requests_.emplace(request_index, std::move(request));
+  if (local_reason) start_local_prefill(request_index, *local_reason, std::move(*blocks));
+  return std::nullopt;
+}
+
+std::optional<std::string_view> StateAcquirer::find_reason_for_local_prefill(
+    const Request& request, const Commitment& handoff_commitment) {
+  if (const auto reason = loader_.check_domain(request.event.domain)) return to_string(*reason);
+  // Even on an idle cluster, its deadline would leave no time for a handoff and then a fallback.
+  if (!create_schedule({}).can_admit(handoff_commitment)) return "deadline";
+  return std::nullopt;
+}
+
+std::optional<std::string_view> StateAcquirer::find_refusal(const Commitment& candidate,
+                                                            bool requires_spread) const {
+  if (options_.admission_policy == AdmissionPolicy::kQueueLimit) return std::nullopt;
+  const CommitmentSchedule schedule = get_schedule();
+  if (!schedule.can_admit(candidate)) return "deadline";
+  // Of two requests that fall back together, the longer one waits for the shorter one.
+  if (requires_spread && schedule.get_exposure(candidate.host) > kMaxSpreadExposure) {
+    return "spread";
+  }
+  return std::nullopt;
+}
+
+void StateAcquirer::start_handoff(RequestIndex request_index, Request& request,
+                                  const proto::Dispatch& dispatch, BlockList blocks) {
+  const LoadOptions load_options{
+      .timeout =
+          is_baseline() ? kBaselineLoadTimeout : net::from_microseconds(dispatch.timeout_us()),
+      .recompute_time = pipeline_.estimate_time(blocks.get_layout().total_bytes) +
+                        get_schedule().get_exposure(request.event.domain.host)};
+  request.handoff = std::make_unique<Handoff>(
+      Handoff::Services{prefill_client_, loader_, fleet_watcher_}, dispatch, std::move(blocks),
+      load_options, [this, request_index](std::string_view fallback_reason, BlockList result) {
+        requests_.at(request_index).handoff.reset();
+        if (fallback_reason.empty()) {
+          read_state(request_index, std::make_shared<BlockList>(std::move(result)), true);
+        } else {
+          start_local_prefill(request_index, fallback_reason, std::move(result));
+        }
+      });
+  if (!is_baseline()) deadline_timer_.start();
+}
+
+void StateAcquirer::cancel_request(RequestIndex request_index) {
+  requests_.erase(request_index);
+}
+
+// Local prefill overwrites every byte, so nothing of the abandoned attempt is used.
+void StateAcquirer::start_local_prefill(RequestIndex request_index, std::string_view reason,
+                                        BlockList blocks) {
+  Request& request = requests_.at(request_index);
+  request.expected_end =
+      runtime_.get_time() + pipeline_.estimate_time(blocks.get_layout().total_bytes);
+  request.local_state = std::make_shared<LocalState>(
+      LocalState{{model::KvGenerator(options_.fleet.model, request.prompt)}, std::move(blocks)});
+  request.local_state->blocks = &request.local_state->owned_blocks;
+  emit_event("fallback", request, reason);
+  callbacks_.on_fallback(request_index);
+  run_local_prefill();
+}
+
+void StateAcquirer::run_local_prefill() {
+  while (pipeline_.has_capacity()) {
+    const std::optional<RequestIndex> request_index = get_schedule().select_local_request();
+    if (!request_index) return;
+    std::shared_ptr<LocalState>& state = requests_.at(*request_index).local_state;
+    pipeline_.submit_slice(state);
+    if (state->get_remaining_bytes() > 0) continue;
+    read_state(*request_index, {state, state->blocks}, false);
+    state.reset();
+  }
+}
+
+void StateAcquirer::read_state(RequestIndex request_index, std::shared_ptr<const BlockList> blocks,
+                               bool used_transfer) {
+  const auto digests =
+      std::make_shared<std::vector<model::Digest>>(blocks->get_layout().get_block_count());
+  pipeline_.submit_kernel(
+      [blocks = std::move(blocks), digests] {
+        for (std::size_t block_index = 0; block_index < digests->size(); ++block_index) {
+          (*digests)[block_index] = model::compute_block_digest(blocks->get_block(block_index));
+        }
+      },
+      [this, request_index, digests, used_transfer] {
+        const auto entry = requests_.extract(request_index);
+        if (entry.empty()) return;
+        emit_event("first_token", entry.mapped(), used_transfer ? "transfer" : "local_prefill");
+        callbacks_.on_ready(request_index, model::Decoder(*digests), used_transfer);
+      });
+}
+
+void StateAcquirer::handle_pod_status(const PodStatus& status) {
+  if (status.verdict != Verdict::kDead && status.verdict != Verdict::kQuarantined) return;
+  for (auto& [request_index, request] : requests_) {
+    if (request.handoff && !request.handoff->is_loading() &&
+        request.event.domain.pod == status.domain.pod) {
+      request.handoff->abandon(to_string(status.verdict == Verdict::kDead
+                                             ? FallbackReason::kPodDead
+                                             : FallbackReason::kPodQuarantined));
+    }
+  }
+}
+
+void StateAcquirer::abandon_late_handoffs() {
+  if (requests_.empty()) return deadline_timer_.stop();
+  for (const RequestIndex request_index : get_schedule().select_late_handoffs()) {
+    requests_.at(request_index).handoff->abandon("deadline");
+  }
+}
+
+CommitmentSchedule StateAcquirer::create_schedule(std::vector<Commitment> commitments) const {
+  return {runtime_.get_time(), 2 * options_.silence_timeout, std::move(commitments)};
+}
+
+CommitmentSchedule StateAcquirer::get_schedule() const {
+  std::vector<Commitment> commitments;
+  for (const auto& [request_index, request] : requests_) {
+    Commitment commitment{.request_index = request_index,
+                          .first_token_deadline = request.first_token_deadline,
+                          .expected_end = request.expected_end};
+    if (request.handoff) {
+      commitment.host = request.event.domain.host;
+      commitment.prefill_time = pipeline_.estimate_time(request.event.byte_count.value_or(0));
+    } else if (request.local_state) {
+      commitment.prefill_time = pipeline_.estimate_time(request.local_state->get_remaining_bytes());
+    } else {
+      continue;
+    }
+    commitments.push_back(commitment);
+  }
+  return create_schedule(std::move(commitments));
+}
+
+void StateAcquirer::emit_event(std::string_view name, const Request& request,
+                               std::string_view reason) const {
+  Event event = request.event;
+  event.name = name;
+  event.time = runtime_.get_time();
+  event.reason = reason;
+  options_.fleet.on_event(event);
+}
+
+}  // namespace kvhandoff::serving

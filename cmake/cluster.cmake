@@ -5,6 +5,8 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 
 kvhandoff_add_component(model PkgConfig::xxhash)
+kvhandoff_add_component(serving kvhandoff_model)
+kvhandoff_add_protos(kvhandoff_serving serving)
 kvhandoff_add_component(http kvhandoff_model Boost::json spdlog::spdlog PkgConfig::sodium)
 kvhandoff_add_component(telemetry kvhandoff_http PkgConfig::prometheus)
 kvhandoff_add_component(check Boost::json)

@@ -14,3 +14,13 @@ add_subdirectory(simulation)
 kvhandoff_add_unit_tests(world kvhandoff_world)
 find_package(rapidcheck REQUIRED)
 kvhandoff_add_unit_tests(library kvhandoff_world rapidcheck)
+if(KVHANDOFF_BUILD_CLUSTER)
+  kvhandoff_add_unit_tests(model kvhandoff_model)
+  kvhandoff_add_unit_tests(http kvhandoff_http)
+  kvhandoff_add_unit_tests(telemetry kvhandoff_telemetry)
+
+  find_package(benchmark REQUIRED)
+  add_executable(microbenchmarks EXCLUDE_FROM_ALL benchmarks/model_benchmark.cpp
+                 benchmarks/streaming_benchmark.cpp)
+  target_link_libraries(microbenchmarks PRIVATE kvhandoff_http benchmark::benchmark_main)
+endif()

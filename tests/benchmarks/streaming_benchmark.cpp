@@ -1,0 +1,132 @@
+// What one gateway thread spends on each token, next to a bare send() of as many bytes. Every
+// iteration writes one event to each connection. Clients read between iterations, untimed.
+#include <benchmark/benchmark.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <array>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/write.hpp>
+#include <latch>
+
+#include "http/completion_request.h"
+#include "http/openai_api.h"
+#include "kvhandoff/event_loop.h"
+
+namespace kvhandoff::http {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+/// Both ends are in this process, and they fit an RLIMIT_NOFILE of 20,000.
+constexpr std::size_t kConnectionCount = 9'900;
+constexpr std::size_t kChatEventBytes = 222;
+constexpr int kStepCount = 100;
+
+struct ManualGenerator : serving::Generator {
+  std::unique_ptr<serving::Generation> start_generation(
+      serving::GenerationRequest /*request*/, serving::GenerationObserver& observer) override {
+    observers.push_back(&observer);
+    all_started.count_down();
+    return std::make_unique<serving::Generation>();
+  }
+  std::vector<serving::GenerationObserver*> observers;
+  std::latch all_started{kConnectionCount};
+};
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+/// Returns the mean number of bytes read.
+std::size_t drain_clients(std::vector<tcp::socket>& clients) {
+  std::array<char, 4096> buffer{};
+  std::size_t byte_count = 0;
+  for (tcp::socket& client : clients) byte_count += client.read_some(asio::buffer(buffer));
+  return byte_count / clients.size();
+}
+
+void measure_steps(benchmark::State& state, Runtime& runtime, std::vector<tcp::socket>& clients,
+                   const Task& write_events) {
+  while (state.KeepRunning()) {
+    runtime.run_and_wait([&] {
+      const TimePoint start = runtime.get_time();
+      write_events();
+      state.SetIterationTime(std::chrono::duration<double>(runtime.get_time() - start).count());
+    });
+    state.counters["event_bytes"] = static_cast<double>(drain_clients(clients));
+  }
+  state.SetItemsProcessed(state.iterations() * std::ssize(clients));
+}
+
+void send_bare_events(benchmark::State& state) {
+  raise_descriptor_limit();
+  asio::io_context io_context;
+  tcp::acceptor acceptor(io_context, {asio::ip::address_v4::loopback(), 0});
+  std::vector<tcp::socket> clients;
+  std::vector<tcp::socket> senders;
+  while (clients.size() < kConnectionCount) {
+    clients.emplace_back(io_context).connect(acceptor.local_endpoint());
+    senders.emplace_back(acceptor.accept()).set_option(tcp::no_delay(true));
+  }
+  const std::string event(kChatEventBytes, 'x');
+  measure_steps(state, *start_event_loop(), clients, [&] {
+    for (tcp::socket& sender : senders) {
+      send(sender.native_handle(), event.data(), event.size(), MSG_NOSIGNAL);
+    }
+  });
+}
+
+void stream_chat_tokens(benchmark::State& state) {
+  raise_descriptor_limit();
+  const std::unique_ptr<Runtime> runtime = start_event_loop();
+  ManualGenerator generator;
+  std::unique_ptr<Server> server;
+  tcp::endpoint endpoint(asio::ip::address_v4::loopback(), 0);
+  runtime->run_and_wait([&] {
+    server = start_server(*runtime, ServerOptions());
+    add_openai_routes(*server, *runtime, generator);
+    endpoint.port(server->get_address().port);
+  });
+  const std::string body =
+      R"({"messages":[{"role":"user","content":"hi"}],"max_tokens":32768,"stream":true})";
+  const std::string request = fmt::format(
+      "POST /v1/chat/completions HTTP/1.1\r\nContent-Length: {}\r\n\r\n{}", body.size(), body);
+  asio::io_context io_context;
+  std::vector<tcp::socket> clients;
+  while (clients.size() < kConnectionCount) {
+    clients.emplace_back(io_context).connect(endpoint);
+    asio::write(clients.back(), asio::buffer(request));
+  }
+  generator.all_started.wait();
+  std::uint32_t token_index = 0;
+  const Task write_events = [&] {
+    for (auto* observer : generator.observers) observer->on_token(token_index, token_index);
+    ++token_index;
+  };
+  runtime->run_and_wait(write_events);  // The first event carries the response header.
+  drain_clients(clients);
+  measure_steps(state, *runtime, clients, write_events);
+  runtime->run_and_wait([&] { server.reset(); });
+}
+
+void parse_body_of_2400_token_ids(benchmark::State& state) {
+  std::vector<model::Token> prompt(2400);
+  for (std::size_t index = 0; index < prompt.size(); ++index) {
+    prompt[index] = index * 7919 % model::kVocabularySize;
+  }
+  const std::string body = fmt::format(R"({{"prompt":[{}]}})", fmt::join(prompt, ","));
+  while (state.KeepRunning()) benchmark::DoNotOptimize(parse_completion_request(body));
+  state.SetItemsProcessed(state.iterations());
+}
+
+BENCHMARK(send_bare_events)->UseManualTime()->Iterations(kStepCount);
+BENCHMARK(stream_chat_tokens)->UseManualTime()->Iterations(kStepCount);
+BENCHMARK(parse_body_of_2400_token_ids);
+
+}  // namespace
+}  // namespace kvhandoff::http

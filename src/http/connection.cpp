@@ -26,11 +26,15 @@ Connection::~Connection() {
   if (is_request_open_) --context_.statistics.open_request_count;
 }
 
+void Connection::close_if_idle() {
+  if (state_ == State::kReading && !reader_) close_after(Duration::zero());
+}
+
 void Connection::wait_for_request() {
   state_ = State::kReading;
   handler_ = nullptr;
   is_request_complete_ = keeps_alive_ = is_head_request_ = false;
-  close_after(context_.options.idle_timeout);
+  close_after(context_.is_draining ? Duration::zero() : context_.options.idle_timeout);
   parse_input();
   wait_for_input();
 }
@@ -177,7 +181,7 @@ void Connection::end_stream(std::string_view data) {
 
 void Connection::begin_response(const Response& response, Framing framing) {
   framing_ = framing;
-  keeps_alive_ = keeps_alive_ && is_request_complete_;
+  keeps_alive_ = keeps_alive_ && is_request_complete_ && !context_.is_draining;
   ++context_.statistics.response_counts_by_status[response.status];
   append_response_header(response, framing, keeps_alive_, output_);
   append_body(response.body);

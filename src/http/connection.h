@@ -21,6 +21,7 @@ struct ServerContext {
   Router router;
   std::function<void(Connection&)> destroy_connection;
   ServerStatistics statistics{};
+  bool is_draining = false;
   std::size_t total_body_bytes = 0;
   /// One buffer for all reads, so that a connection holds none while it streams or is idle.
   std::vector<char> read_buffer = std::vector<char>(std::size_t{32} << 10);
@@ -36,6 +37,9 @@ class Connection final : public Responder {
   ~Connection() override;
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
+
+  /// Never destroys the connection inline.
+  void close_if_idle();
 
   void send_response(const Response& response) override;
   void start_stream(const Response& response) override;

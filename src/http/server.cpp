@@ -32,7 +32,8 @@ class ListeningServer final : public Server {
                  .destroy_connection = [this](Connection& closed) { connections_.erase(&closed); }},
         listener_(runtime.listen(
             context_.options.address, Traffic::kControl,
-            [this](std::unique_ptr<Stream> stream) { accept_connection(std::move(stream)); })) {
+            [this](std::unique_ptr<Stream> stream) { accept_connection(std::move(stream)); })),
+        address_(listener_->get_address()) {
     const std::size_t max_count = context_.options.max_connection_count;
     context_.statistics.max_connection_count =
         max_count == 0 ? derive_max_connection_count() : max_count;
@@ -42,7 +43,13 @@ class ListeningServer final : public Server {
     context_.router.add_route(std::move(method), std::move(path), access, std::move(handler));
   }
 
-  [[nodiscard]] Address get_address() const override { return listener_->get_address(); }
+  void stop_accepting() override {
+    listener_.reset();
+    context_.is_draining = true;
+    for (const auto& entry : connections_) entry.second->close_if_idle();
+  }
+
+  [[nodiscard]] Address get_address() const override { return address_; }
 
   [[nodiscard]] const ServerStatistics& get_statistics() const override {
     return context_.statistics;
@@ -74,6 +81,7 @@ class ListeningServer final : public Server {
   ServerContext context_;
   std::unordered_map<Connection*, std::unique_ptr<Connection>> connections_;
   std::unique_ptr<Listener> listener_;
+  Address address_;
   TimePoint next_warning_time_;
 };
 

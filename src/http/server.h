@@ -75,6 +75,9 @@ class Server {
   virtual void add_route(std::string method, std::string path, Access access, Handler handler) = 0;
   /// Adds a GET route that responds at once.
   void add_get_route(std::string path, Access access, std::function<Response()> get_response);
+  /// Closes the listener and the idle connections. Every other connection closes after its current
+  /// request, so the server is drained when `connection_count` is 0.
+  virtual void stop_accepting() = 0;
   /// The bound address, with the port that was chosen if 0 was requested.
   [[nodiscard]] virtual Address get_address() const = 0;
   [[nodiscard]] virtual const ServerStatistics& get_statistics() const = 0;

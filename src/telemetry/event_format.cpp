@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <boost/json/serialize.hpp>
-#include <fstream>
 #include <iterator>
 
 namespace kvhandoff::telemetry {
@@ -84,13 +83,11 @@ std::string format_event_line(const Event& event, std::string_view node_name) {
   return writer.finish_text("}\n");
 }
 
-std::string format_node_start_line(std::string_view node_name) {
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+std::string format_node_start_line(std::string_view node_name, std::string_view clock_id) {
   FieldWriter writer = start_json_line(std::chrono::steady_clock::now(), node_name, "node_start");
   writer.add_duration("wall_time_ms", std::chrono::system_clock::now().time_since_epoch());
   writer.add_integer("pid", getpid());
-  writer.add_string("clock_id", boot_id);
+  writer.add_string("clock_id", clock_id);
   return writer.finish_text("}\n");
 }
 

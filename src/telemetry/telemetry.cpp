@@ -3,6 +3,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <fstream>
 #include <optional>
 
 #include "telemetry/event_file.h"
@@ -53,12 +54,18 @@ http::Response create_text_response(unsigned status, std::string text) {
 
 }  // namespace
 
+std::string get_clock_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
+}
+
 struct Telemetry::Outputs {
   explicit Outputs(const TelemetryOptions& options)
       : node_name(options.node_name), log(options.node_name, options.log_level) {
     if (options.event_file.empty()) return;
     event_file.emplace(options.event_file);
-    event_file->append_line(format_node_start_line(node_name));
+    event_file->append_line(format_node_start_line(node_name, get_clock_id()));
   }
 
   void record_event(const Event& event) {

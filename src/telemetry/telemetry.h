@@ -20,6 +20,9 @@ struct TelemetryOptions {
   std::string log_level = "info";
 };
 
+/// The kernel's boot id. Monotonic times are comparable between processes with the same id.
+[[nodiscard]] std::string get_clock_id();
+
 /// One for each process, created after any fork and destroyed after everything that uses it. While
 /// it lives it is spdlog's default logger, so `spdlog::info` and the like never block.
 class Telemetry {

@@ -70,7 +70,8 @@ std::vector<std::string> get_field_values(const std::string& body, std::string_v
 class OpenAiApi : public ServerFixture {
  protected:
   void SetUp() override {
-    start(ServerOptions(), [this](Server& routes) { add_openai_routes(routes, *runtime, generator); });
+    start(ServerOptions(),
+          [this](Server& routes) { add_openai_routes(routes, *runtime, generator); });
   }
 
   void stop_after(std::uint32_t token_count, std::optional<ErrorKind> kind) {

@@ -226,6 +226,22 @@ TEST_F(HttpServer, DeliversAResponseThatExceedsTheSocketBuffer) {
   EXPECT_TRUE(fetch_response(format_post("/echo", body)).body == body);
 }
 
+TEST_F(HttpServer, StopAcceptingClosesIdleConnectionsAndFinishesStreams) {
+  start_with();
+  TestClient idle_client(address);
+  TestClient streaming_client(address);
+  streaming_client.send_bytes(kGetStream);
+  respond_when_held([this](Responder& responder) {
+    responder.start_stream({.body = "a"});
+    server->stop_accepting();
+  });
+  EXPECT_EQ(idle_client.read_remaining_bytes(), "");
+  EXPECT_ANY_THROW(TestClient{address});
+  respond_when_held([](Responder& responder) { responder.end_stream("b"); });
+  EXPECT_EQ(streaming_client.read_response().body, "ab");
+  EXPECT_TRUE(wait_for_connection_count(0));
+}
+
 TEST_F(HttpServer, RequiresTheApiKeyExceptOnPublicRoutes) {
   start_with({.api_key = "key"});
   const auto get_status = [this](std::string_view credentials) {

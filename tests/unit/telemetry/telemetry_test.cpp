@@ -34,6 +34,7 @@ struct FakeServer : http::Server, http::Responder {
                  http::Handler handler) override {
     handlers[path] = handler;
   }
+  void stop_accepting() override {}
   [[nodiscard]] Address get_address() const override { return {}; }
   [[nodiscard]] const http::ServerStatistics& get_statistics() const override { return statistics; }
   void send_response(const http::Response& response) override { last_response = response; }

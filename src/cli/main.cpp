@@ -2,6 +2,7 @@
 #include <exception>
 #include <iostream>
 
+#include "cli/bench_transfer_command.h"
 #include "cli/check_command.h"
 
 namespace kvhandoff::cli {
@@ -12,6 +13,7 @@ constexpr int kErrorExitCode = 2;
 void add_commands(CLI::App& app) {
   app.require_subcommand(1);
   add_check_command(app);
+  add_bench_transfer_command(app);
 }
 
 int run_command(int argc, char** argv) {

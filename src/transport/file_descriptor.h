@@ -15,7 +15,8 @@ namespace kvhandoff::transport {
 /// Owns a file descriptor. A negative value means none.
 class FileDescriptor {
  public:
-  explicit FileDescriptor(int descriptor = -1) : descriptor_(descriptor) {}
+  FileDescriptor() = default;
+  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
   FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(other.release()) {}
   FileDescriptor& operator=(FileDescriptor&& other) noexcept {
     std::swap(descriptor_, other.descriptor_);
@@ -30,7 +31,7 @@ class FileDescriptor {
   int release() { return std::exchange(descriptor_, -1); }
 
  private:
-  int descriptor_;
+  int descriptor_ = -1;
 };
 
 }  // namespace kvhandoff::transport

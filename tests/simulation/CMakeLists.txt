@@ -6,3 +6,14 @@ target_link_libraries(kvhandoff_world PUBLIC kvhandoff_internal)
 target_link_options(kvhandoff_world INTERFACE LINKER:--wrap=madvise LINKER:--undefined=__wrap_madvise)
 # GCC 12 warns wrongly about the defaulted strings of options that use designated initializers.
 target_compile_options(kvhandoff_world PUBLIC $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+
+if(KVHANDOFF_BUILD_CLUSTER)
+  file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cpp)
+  add_library(kvhandoff_simulation STATIC ${cluster_sources})
+  target_link_libraries(kvhandoff_simulation PUBLIC kvhandoff_world kvhandoff_serving)
+
+  add_executable(simulate simulate.cpp)
+  target_link_libraries(simulate PRIVATE kvhandoff_simulation)
+  add_test(NAME simulation_seeds COMMAND simulate --seeds 1000 --jobs 2)
+  add_test(NAME simulation_scale COMMAND simulate --scale 0.25)
+endif()

@@ -1,0 +1,44 @@
+// Checks of the promises. They share no decision code with the system.
+#pragma once
+
+#include <memory>
+
+#include "simulation/cluster/client.h"
+#include "simulation/cluster/scenario.h"
+
+namespace kvhandoff::simulation {
+
+/// The bound of the promises about dead pods and stalls.
+inline constexpr Duration kPromisedBound = std::chrono::seconds(2);
+
+/// The ground truth that a check compares events with.
+struct CheckContext {
+  World& world;
+  Fleet& fleet;
+  const FaultInjector& faults;
+  FaultExtent fault_extent;
+  ViolationSink on_violation;
+};
+
+class Check {
+ public:
+  virtual ~Check() = default;
+  virtual void observe_event(const Member& member, const Event& event) = 0;
+  /// The process of `member` ends.
+  virtual void observe_stop(const Member& /*member*/) {}
+  /// Runs every few milliseconds, to find what should have happened and did not.
+  virtual void check_timeouts() {}
+  /// Describes work that a live process has started and not ended, if there is any.
+  [[nodiscard]] virtual std::string find_unfinished_work() const { return ""; }
+};
+
+/// Each request, admission, offer and load ends exactly once, and decode uses only complete loads.
+[[nodiscard]] std::unique_ptr<Check> create_lifecycle_check(const CheckContext& context);
+/// Nothing waits past its deadline, and a failure needs more than one lost host.
+[[nodiscard]] std::unique_ptr<Check> create_deadline_check(const CheckContext& context);
+/// No load goes 2 s without payload.
+[[nodiscard]] std::unique_ptr<Check> create_stall_check(const CheckContext& context);
+/// No verdict is false or missing, and no transfer starts 2 s after a pod was declared dead.
+[[nodiscard]] std::unique_ptr<Check> create_verdict_check(const CheckContext& context);
+
+}  // namespace kvhandoff::simulation

@@ -1,0 +1,83 @@
+#include <fmt/format.h>
+
+#include <map>
+
+#include "simulation/cluster/check.h"
+
+namespace kvhandoff::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Deadlines cross the network as durations, so a worker's is later than the gateway's by the
+/// delay. This covers the largest round trip without loss, and one decode step.
+constexpr Duration kDelayAllowance = 75ms;
+
+class DeadlineCheck final : public Check {
+ public:
+  explicit DeadlineCheck(const CheckContext& context) : context_(context) {}
+
+  void observe_event(const Member& member, const Event& event) override {
+    if (event.name == "request") {
+      requests_[event.request_id] = {
+          .gateway = &member, .deadline = *event.deadline - member.process->get_clock_offset()};
+      return;
+    }
+    const auto request = requests_.find(event.request_id);
+    if (request == requests_.end()) return;
+    if (event.name == "admit") request->second.is_accepted = true;
+    if (event.name == "first_token") request->second.has_first_token = true;
+    if (event.name != "finish") return;
+
+    if (context_.fault_extent != FaultExtent::kAnyNode && request->second.is_accepted &&
+        event.reason != "completed" && event.reason != "cancelled") {
+      context_.on_violation(fmt::format("failure: accepted request {} ended as {}: {}",
+                                        event.request_id, event.reason, event.detail));
+    }
+    check_request(request->first, request->second);
+    requests_.erase(request);
+  }
+
+  void observe_stop(const Member& member) override {
+    std::erase_if(requests_, [&](const auto& entry) { return entry.second.gateway == &member; });
+  }
+
+  void check_timeouts() override {
+    for (const auto& [request_id, request] : requests_) check_request(request_id, request);
+  }
+
+ private:
+  struct Request {
+    const Member* gateway = nullptr;
+    TimePoint deadline;
+    bool is_accepted = false;
+    bool has_first_token = false;
+  };
+
+  void check_request(const std::string& request_id, const Request& request) const {
+    const TimePoint now = context_.world.get_time();
+    if (now <= request.deadline) return;
+    // After several failures, a stream that produces tokens is late rather than cut.
+    if (request.has_first_token && context_.fault_extent == FaultExtent::kAnyNode) return;
+    const NetworkOptions& network = context_.world.get_network().get_options();
+    const Duration allowance =
+        kDelayAllowance + (network.loss_probability > 0 ? 2 * network.retransmission_delay : 0s);
+    if (now <=
+        std::max(request.deadline, context_.faults.get_resume_time(*request.gateway)) + allowance) {
+      return;
+    }
+    context_.on_violation(fmt::format("deadline: request {} is open {} ms after its deadline",
+                                      request_id, (now - request.deadline) / 1ms));
+  }
+
+  const CheckContext context_;
+  std::map<std::string, Request> requests_;
+};
+
+}  // namespace
+
+std::unique_ptr<Check> create_deadline_check(const CheckContext& context) {
+  return std::make_unique<DeadlineCheck>(context);
+}
+
+}  // namespace kvhandoff::simulation

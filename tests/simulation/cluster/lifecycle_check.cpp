@@ -1,0 +1,90 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <set>
+
+#include "simulation/cluster/check.h"
+
+namespace kvhandoff::simulation {
+namespace {
+
+struct Transition {
+  std::string_view event;
+  /// The event that must have come before, on the same process and for the same attempt.
+  std::string_view predecessor;
+  bool ends_predecessor = false;
+};
+
+constexpr std::array kOpeningEvents{"request", "admit", "offer", "transfer_start"};
+constexpr std::array kTransitions{
+    Transition{"finish", "request", true},
+    Transition{"decode_end", "admit", true},
+    Transition{"release", "offer", true},
+    Transition{"transfer_end", "transfer_start", true},
+    Transition{"abandon", "transfer_start", true},
+    Transition{"dispatch", "request"},
+    Transition{"fallback", "admit"},
+    Transition{"first_token", "admit"},
+};
+
+class LifecycleCheck final : public Check {
+ public:
+  explicit LifecycleCheck(const CheckContext& context) : context_(context) {}
+
+  void observe_event(const Member& member, const Event& event) override {
+    if (event.request_id.empty()) return;
+    // A gateway's events follow a request across its attempts.
+    const std::uint32_t attempt = member.kind == RoleKind::kGateway ? 0 : event.attempt.value_or(0);
+    History& history = histories_[{member.process, event.request_id, attempt}];
+    const auto report = [&](std::string_view problem) {
+      context_.on_violation(fmt::format("lifecycle: {} {}: request {}, attempt {}, on {}",
+                                        event.name, problem, event.request_id, attempt,
+                                        member.name));
+    };
+    if (std::ranges::count(kOpeningEvents, event.name) > 0) {
+      if (history.seen_events.contains(event.name)) report("came twice");
+      history.open_events.insert(event.name);
+    }
+    for (const Transition& transition : kTransitions) {
+      if (transition.event != event.name) continue;
+      if (!history.open_events.contains(transition.predecessor)) report("has no open predecessor");
+      if (transition.ends_predecessor) history.open_events.erase(transition.predecessor);
+    }
+    if (event.name == "first_token") {
+      const bool used_transfer = event.reason == "transfer";
+      if (used_transfer && !history.seen_events.contains("transfer_end")) report("lacks its load");
+      if (history.seen_events.contains("fallback") == used_transfer) report("names the wrong path");
+    }
+    history.seen_events.insert(event.name);
+  }
+
+  [[nodiscard]] std::string find_unfinished_work() const override {
+    for (const auto& [key, history] : histories_) {
+      const auto& [process, request_id, attempt] = key;
+      if (!process->is_alive() || history.open_events.empty()) continue;
+      return fmt::format("{} never ended: request {}, attempt {}, on {}",
+                         *history.open_events.begin(), request_id, attempt,
+                         process->get_node().name);
+    }
+    return "";
+  }
+
+ private:
+  struct History {
+    std::set<std::string_view> seen_events;
+    std::set<std::string_view> open_events;
+  };
+
+  const CheckContext context_;
+  std::map<std::tuple<const Process*, std::string, std::uint32_t>, History> histories_;
+};
+
+}  // namespace
+
+std::unique_ptr<Check> create_lifecycle_check(const CheckContext& context) {
+  return std::make_unique<LifecycleCheck>(context);
+}
+
+}  // namespace kvhandoff::simulation

@@ -1,0 +1,197 @@
+#include "simulation/cluster/scenario.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace kvhandoff::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxPromptTokens = 600;
+
+Topology draw_topology(Random& random) {
+  Topology topology{
+      .pod_count = random.draw_integer(1, 4),
+      .ranks_per_pod = random.draw_integer(1, 3),
+      .pods_per_host = random.draw_integer(1, 2),
+      .worker_count = random.draw_integer(1, 3),
+      .gateway_count = random.draw_integer(1, 2),
+      .tracker_count = random.draw_choice<std::size_t>({1, 3, 3, 3, 3, 3, 3, 3, 3, 5}),
+      .model = {.kv_bytes_per_token = random.draw_choice<std::size_t>({3, 8, 16}),
+                .block_bytes = random.draw_choice<std::size_t>({500, 1024, 4096}),
+                .prefill_us_per_token = random.draw_choice({100.0, 500.0, 1000.0, 4000.0})},
+      .is_striped = random.draw_boolean(0.3),
+      .failure_scope = random.draw_boolean(0.2) ? FailureScope::kHost : FailureScope::kPod,
+      .secret = random.draw_boolean(0.1) ? "a simulated cluster secret" : "",
+      .max_clock_offset = random.draw_choice<Duration>({0s, 1s, 60s})};
+  // Pools of a few prompts turn over quickly, which exposes early reuse.
+  const std::size_t prompt_blocks = topology.model.get_layout(kMaxPromptTokens).get_block_count();
+  topology.rank_pool_blocks = prompt_blocks * random.draw_choice({1, 2, 8});
+  topology.worker_pool_blocks = prompt_blocks * random.draw_choice({2, 8, 32});
+  return topology;
+}
+
+NetworkOptions draw_network(Random& random) {
+  return {.min_delay = 20us,
+          .max_delay = random.draw_choice<Duration>({100us, 2ms, 10ms}),
+          .loss_probability = random.draw_choice({0.0, 0.0, 0.002}),
+          .retransmission_delay = 200ms,
+          .split_probability = random.draw_choice({0.0, 0.02, 0.2}),
+          .control_buffer_bytes = random.draw_choice<std::size_t>({4 << 10, 256 << 10}),
+          .data_buffer_bytes = random.draw_choice<std::size_t>({4 << 10, 256 << 10}),
+          .is_one_sided = random.draw_boolean(0.3)};
+}
+
+serving::GenerationRequest draw_request(Random& random, std::size_t request_index) {
+  serving::GenerationRequest request{.request_id = fmt::format("r{}", request_index),
+                                     .max_tokens = static_cast<std::uint32_t>(
+                                         random.draw_integer(1, random.draw_choice({3, 25})))};
+  request.prompt.resize(
+      random.draw_integer(1, random.draw_choice({kMaxPromptTokens / 8, kMaxPromptTokens})));
+  for (model::Token& token : request.prompt) token = random.draw_index(model::kVocabularySize);
+  if (random.draw_boolean(0.1)) request.first_token_index = random.draw_index(request.max_tokens);
+  if (random.draw_boolean(0.5)) request.timeout = random.draw_duration(500ms, 6s);
+  return request;
+}
+
+void draw_requests(Random& random, Scenario& scenario) {
+  const std::size_t request_count = random.draw_choice({10, 30, 60});
+  const double cancel_probability = random.draw_choice({0.0, 0.1, 0.5});
+  const double burst_probability = random.draw_choice({0.0, 0.5, 0.9});
+  for (std::size_t index = 0; index < request_count; ++index) {
+    PlannedRequest planned{.start_offset = random.draw_duration(0s, scenario.duration),
+                           .gateway_index = random.draw_index(scenario.topology.gateway_count),
+                           .request = draw_request(random, index)};
+    if (index > 0 && random.draw_boolean(burst_probability)) {
+      const PlannedRequest& previous = scenario.requests.back();
+      planned.start_offset = previous.start_offset;
+      if (random.draw_boolean(0.2)) planned.request.prompt = previous.request.prompt;
+    }
+    if (random.draw_boolean(cancel_probability)) {
+      planned.cancel_delay = random.draw_duration(0s, random.draw_choice<Duration>({20ms, 1500ms}));
+    }
+    scenario.requests.push_back(std::move(planned));
+  }
+}
+
+/// A rank, a pod or a host among the first `pod_count` pods.
+std::string draw_prefill_target(Random& random, const Topology& topology, std::size_t pod_count) {
+  const std::size_t pod = random.draw_index(pod_count);
+  switch (random.draw_index(3)) {
+    case 0:
+      return fmt::format("pod/{}/rank/{}", pod, random.draw_index(topology.ranks_per_pod));
+    case 1:
+      return fmt::format("pod/{}", pod);
+    default:
+      return fmt::format("host/{}", pod / topology.pods_per_host);
+  }
+}
+
+std::string draw_any_target(Random& random, const Topology& topology) {
+  switch (random.draw_index(8)) {
+    case 0:
+    case 1:
+      return fmt::format("tracker/{}", random.draw_index(topology.tracker_count));
+    case 2:
+    case 3:
+      return fmt::format("decode/{}", random.draw_index(topology.worker_count));
+    case 4:
+      return fmt::format("gateway/{}", random.draw_index(topology.gateway_count));
+    default:
+      return draw_prefill_target(random, topology, topology.pod_count);
+  }
+}
+
+std::string draw_target(Random& random, const Scenario& scenario) {
+  const Topology& topology = scenario.topology;
+  if (scenario.fault_extent == FaultExtent::kAnyNode) return draw_any_target(random, topology);
+  if (topology.tracker_count > 1 && random.draw_boolean(0.25)) return "tracker/0";
+  return draw_prefill_target(random, topology,
+                             std::min(topology.pods_per_host, topology.pod_count));
+}
+
+PlannedFault draw_fault(Random& random, const Scenario& scenario) {
+  constexpr auto kLastKind = static_cast<std::uint64_t>(FaultKind::kCorruptData);
+  Fault fault{.kind = static_cast<FaultKind>(random.draw_integer(0, kLastKind)),
+              .target = draw_target(random, scenario),
+              .bytes_per_second = random.draw_choice<std::uint64_t>({1, 200, 5'000, 100'000})};
+  if (fault.kind == FaultKind::kKillAndPauseSiblings &&
+      fault.target.find("rank") == std::string::npos) {
+    fault.kind = FaultKind::kPause;
+  }
+  const bool is_partition = to_string(fault.kind).starts_with("partition");
+  if (is_partition && random.draw_boolean(0.5)) {
+    fault.peer = draw_any_target(random, scenario.topology);
+  }
+  // Half of the faults start just after a request, when it has the most state in flight.
+  const Duration request_offset =
+      scenario.requests[random.draw_index(scenario.requests.size())].start_offset;
+  const Duration start_offset = std::min(
+      scenario.duration,
+      random.draw_boolean(0.5)
+          ? request_offset + random.draw_duration(0s, random.draw_choice<Duration>({10ms, 300ms}))
+          : random.draw_duration(0s, scenario.duration));
+  fault.duration = random.draw_duration(1ms, random.draw_choice<Duration>({100ms, 1s, 5s}));
+  return {start_offset, std::move(fault)};
+}
+
+double to_milliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+}  // namespace
+
+Scenario generate_scenario(std::uint64_t seed) {
+  // The complement keeps these draws independent of the world's.
+  Random random(~seed);
+  Scenario scenario{.topology = draw_topology(random),
+                    .network = draw_network(random),
+                    .fault_extent = random.draw_boolean(0.05)  ? FaultExtent::kNone
+                                    : random.draw_boolean(0.4) ? FaultExtent::kOneHost
+                                                               : FaultExtent::kAnyNode,
+                    .duration = random.draw_duration(1s, 6s)};
+  draw_requests(random, scenario);
+  const std::size_t fault_count = scenario.fault_extent == FaultExtent::kNone
+                                      ? 0
+                                      : random.draw_integer(1, random.draw_choice({2, 10}));
+  for (std::size_t index = 0; index < fault_count; ++index) {
+    scenario.faults.push_back(draw_fault(random, scenario));
+  }
+  std::ranges::stable_sort(scenario.faults, {}, &PlannedFault::start_offset);
+  for (const auto& [start_offset, fault] : scenario.faults) {
+    scenario.duration = std::max(scenario.duration, start_offset + fault.duration);
+  }
+  return scenario;
+}
+
+std::string describe_scenario(const Scenario& scenario) {
+  const Topology& topology = scenario.topology;
+  const NetworkOptions& network = scenario.network;
+  std::string text = fmt::format(
+      "topology: pods={} ranks_per_pod={} pods_per_host={} decode_workers={} gateways={} "
+      "trackers={} striped={} host_scope={} rank_pool_blocks={} worker_pool_blocks={}\n"
+      "model: kv_bytes_per_token={} block_bytes={} prefill_us_per_token={}\n"
+      "network: max_delay_ms={} loss={} split={} data_buffer_bytes={} one_sided={}\n"
+      "traffic: requests={} fault_extent={}\n",
+      topology.pod_count, topology.ranks_per_pod, topology.pods_per_host, topology.worker_count,
+      topology.gateway_count, topology.tracker_count, topology.is_striped,
+      topology.failure_scope == FailureScope::kHost, topology.rank_pool_blocks,
+      topology.worker_pool_blocks, topology.model.kv_bytes_per_token, topology.model.block_bytes,
+      topology.model.prefill_us_per_token, to_milliseconds(network.max_delay),
+      network.loss_probability, network.split_probability, network.data_buffer_bytes,
+      network.is_one_sided, scenario.requests.size(),
+      scenario.fault_extent == FaultExtent::kAnyNode ? "any_node" : "one_host");
+  for (const auto& [start_offset, fault] : scenario.faults) {
+    text += fmt::format("fault: {:.1f} to {:.1f} ms {} {} {}{}\n", to_milliseconds(start_offset),
+                        to_milliseconds(start_offset + fault.duration), to_string(fault.kind),
+                        fault.target, fault.peer,
+                        fault.kind == FaultKind::kThrottleData
+                            ? fmt::format("{} B/s", fault.bytes_per_second)
+                            : "");
+  }
+  return text;
+}
+
+}  // namespace kvhandoff::simulation

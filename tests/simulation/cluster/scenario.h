@@ -1,0 +1,46 @@
+// Everything that one seed determines before the run starts.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "simulation/cluster/faults.h"
+
+namespace kvhandoff::simulation {
+
+/// How far the faults reach, which decides what the system promises.
+enum class FaultExtent {
+  kNone,
+  /// The pods of one host, and a minority of the trackers: no accepted request may fail.
+  kOneHost,
+  kAnyNode,
+};
+
+struct PlannedRequest {
+  Duration start_offset{};
+  std::size_t gateway_index = 0;
+  serving::GenerationRequest request;
+  /// When the client leaves, counted from its start.
+  std::optional<Duration> cancel_delay;
+};
+
+struct PlannedFault {
+  Duration start_offset{};
+  Fault fault;
+};
+
+struct Scenario {
+  Topology topology;
+  NetworkOptions network;
+  FaultExtent fault_extent = FaultExtent::kNone;
+  /// Every request starts and every fault ends within this time.
+  Duration duration{};
+  std::vector<PlannedRequest> requests;
+  std::vector<PlannedFault> faults;
+};
+
+[[nodiscard]] Scenario generate_scenario(std::uint64_t seed);
+/// A few lines for the start of a trace.
+[[nodiscard]] std::string describe_scenario(const Scenario& scenario);
+
+}  // namespace kvhandoff::simulation

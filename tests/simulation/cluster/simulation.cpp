@@ -1,0 +1,213 @@
+#include "simulation/cluster/simulation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace kvhandoff::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 25ms;
+constexpr Duration kStartupTimeout = 2s;
+/// Covers the longest readmission back-off and the default deadline.
+constexpr Duration kRecoveryTimeout = 20s;
+
+std::string format_event(const Event& event) {
+  std::string text(event.name);
+  const auto append = [&text](std::string_view field) {
+    if (!field.empty()) text.append(" ").append(field);
+  };
+  const auto append_number = [&append](std::string_view name, const auto& number) {
+    if (number) append(fmt::format("{}={}", name, *number));
+  };
+  append(event.request_id);
+  append_number("attempt", event.attempt);
+  append(event.domain.pod);
+  append_number("rank", event.rank);
+  append_number("incarnation", event.incarnation);
+  append(event.verdict);
+  append(event.reason);
+  append(event.peer);
+  append_number("bytes", event.byte_count);
+  if (event.deadline) append(fmt::format("timeout_ms={}", (*event.deadline - event.time) / 1ms));
+  append(event.detail);
+  return text;
+}
+
+}  // namespace
+
+Simulation::Simulation(std::uint64_t seed, const Topology& topology, const NetworkOptions& network,
+                       FaultExtent fault_extent, std::ostream* trace)
+    : world_(seed, network),
+      trace_(trace),
+      fleet_(world_, topology,
+             {.on_event = std::bind_front(&Simulation::handle_event, this),
+              .on_stop = std::bind_front(&Simulation::handle_stop, this)}) {
+  const CheckContext context{world_, fleet_, faults_, fault_extent,
+                             std::bind_front(&Simulation::report_violation, this)};
+  for (const auto create_check :
+       {create_lifecycle_check, create_deadline_check, create_stall_check, create_verdict_check}) {
+    checks_.push_back(create_check(context));
+  }
+  for (Member* member : fleet_.find_members("")) fleet_.restart_member(*member);
+  schedule_timeout_checks();
+}
+
+Simulation::~Simulation() {
+  for (Member* member : fleet_.find_members("")) fleet_.kill_member(*member);
+}
+
+void Simulation::set_event_listener(std::function<void(const Member&, const Event&)> on_event) {
+  on_event_ = std::move(on_event);
+}
+
+void Simulation::handle_event(const Member& member, const Event& event) {
+  if (trace_ != nullptr) write_trace(member.name, format_event(event));
+  ++event_counts_[std::string(event.name)];
+  if (const std::string_view label = event.verdict.empty() ? event.reason : event.verdict;
+      !label.empty()) {
+    ++event_counts_[fmt::format("{} {}", event.name, label)];
+  }
+  for (const auto& check : checks_) check->observe_event(member, event);
+  if (on_event_) on_event_(member, event);
+}
+
+void Simulation::handle_stop(const Member& member) {
+  if (violation_.empty()) write_trace(member.name, "process ends");
+  for (Client& client : clients_) {
+    if (&client.get_gateway() == &member) client.disconnect();
+  }
+  for (const auto& check : checks_) check->observe_stop(member);
+}
+
+void Simulation::report_violation(std::string message) {
+  if (!violation_.empty()) return;
+  write_trace("VIOLATION", message);
+  violation_ = std::move(message);
+}
+
+void Simulation::write_trace(std::string_view node, std::string_view text) {
+  if (trace_ == nullptr) return;
+  const std::chrono::duration<double, std::milli> time = world_.get_time() - trace_zero_;
+  *trace_ << fmt::format("{:10.3f} {:<14} {}\n", time.count(), node, text);
+}
+
+void Simulation::schedule_timeout_checks() {
+  world_.schedule_task(kPollInterval, [this] {
+    for (const auto& check : checks_) check->check_timeouts();
+    schedule_timeout_checks();
+  });
+}
+
+Client& Simulation::start_request(serving::GenerationRequest request, std::size_t gateway_index) {
+  return clients_.emplace_back(world_, *fleet_.get_members(RoleKind::kGateway).at(gateway_index),
+                               fleet_.get_topology().model, std::move(request),
+                               std::bind_front(&Simulation::report_violation, this));
+}
+
+void Simulation::start_fault(const Fault& fault) {
+  write_trace("FAULT", fmt::format("{} {} {} for {} ms", to_string(fault.kind), fault.target,
+                                   fault.peer, fault.duration / 1ms));
+  ++event_counts_[fmt::format("fault {}", to_string(fault.kind))];
+  faults_.start_fault(fault);
+}
+
+bool Simulation::run_until(const std::function<bool()>& is_done, Duration timeout) {
+  const auto& reuse_violations = world_.get_network().get_reuse_violations();
+  const bool has_stopped = world_.run_until(
+      [&] { return !violation_.empty() || !reuse_violations.empty() || is_done(); }, timeout);
+  if (!reuse_violations.empty()) report_violation("reuse: " + reuse_violations.front());
+  return has_stopped && violation_.empty();
+}
+
+void Simulation::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+}
+
+void Simulation::require_within(Duration timeout,
+                                const std::function<std::string()>& find_problem) {
+  const TimePoint end_time = world_.get_time() + timeout;
+  while (violation_.empty()) {
+    const std::string problem = find_problem();
+    if (problem.empty()) return;
+    if (world_.get_time() >= end_time) report_violation("recovery: " + problem);
+    run_for(kPollInterval);
+  }
+}
+
+void Simulation::wait_until_healthy(Duration timeout) {
+  require_within(timeout, [this] {
+    return fleet_.is_healthy() ? "" : "a gateway lacks a healthy pod or a decode worker";
+  });
+}
+
+void Simulation::check_pods_serve() {
+  std::set<std::string> unproven_pods;
+  for (const Member* rank : fleet_.get_members(RoleKind::kRank)) {
+    unproven_pods.insert(rank->domain.pod);
+  }
+  const Client* client = nullptr;
+  require_within(kRecoveryTimeout, [&]() -> std::string {
+    if (client != nullptr && client->has_used_transfer()) unproven_pods.erase(client->get_pod());
+    if (unproven_pods.empty()) return "";
+    if (client == nullptr || client->has_ended()) {
+      client = &start_request({.request_id = fmt::format("r{}", clients_.size()),
+                               .prompt = std::vector<model::Token>(4, clients_.size()),
+                               .max_tokens = 1},
+                              clients_.size() % fleet_.get_topology().gateway_count);
+    }
+    return *unproven_pods.begin() + " serves no transfer";
+  });
+}
+
+void Simulation::check_recovery() {
+  wait_until_healthy(kRecoveryTimeout);
+  check_pods_serve();
+  require_within(kRecoveryTimeout, [this] {
+    return std::ranges::all_of(clients_, &Client::has_ended) ? "" : "a request never ends";
+  });
+  const Members members = fleet_.find_members("");
+  require_within(kRecoveryTimeout, [&]() -> std::string {
+    for (const Member* member : members) {
+      const BlockPool* pool = member->pool.get();
+      if (pool != nullptr && pool->get_free_block_count() != pool->get_block_count()) {
+        return member->name + " leaks blocks";
+      }
+    }
+    for (const auto& check : checks_) {
+      if (std::string problem = check->find_unfinished_work(); !problem.empty()) return problem;
+    }
+    return "";
+  });
+}
+
+void Simulation::run_scenario(const Scenario& scenario) {
+  trace_zero_ = world_.get_time();
+  for (const PlannedRequest& planned : scenario.requests) {
+    world_.schedule_task(planned.start_offset, [this, &planned] {
+      Client& client = start_request(planned.request, planned.gateway_index);
+      if (!planned.cancel_delay) return;
+      world_.schedule_task(*planned.cancel_delay, [&client] { client.cancel_request(); });
+    });
+  }
+  for (const PlannedFault& planned : scenario.faults) {
+    world_.schedule_task(planned.start_offset, [this, &planned] { start_fault(planned.fault); });
+  }
+  run_for(scenario.duration);
+  check_recovery();
+}
+
+SeedResult run_seed(std::uint64_t seed, std::ostream* trace) {
+  const Scenario scenario = generate_scenario(seed);
+  if (trace != nullptr) *trace << describe_scenario(scenario);
+  Simulation simulation(seed, scenario.topology, scenario.network, scenario.fault_extent, trace);
+  simulation.wait_until_healthy(kStartupTimeout);
+  simulation.run_scenario(scenario);
+  return {simulation.get_violation(), simulation.get_event_counts(),
+          simulation.get_world().get_step_count()};
+}
+
+}  // namespace kvhandoff::simulation

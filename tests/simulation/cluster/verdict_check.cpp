@@ -1,0 +1,135 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "simulation/cluster/check.h"
+
+namespace kvhandoff::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+bool is_data_fault(FaultKind kind) {
+  return kind >= FaultKind::kResetData;
+}
+
+class VerdictCheck final : public Check {
+ public:
+  explicit VerdictCheck(const CheckContext& context) : context_(context) {}
+
+  void observe_event(const Member& member, const Event& event) override {
+    if (event.name == "vote" && event.verdict == "dead") record_vote(member, event);
+    if (event.name == "transfer_start") check_exclusion(member, event);
+    if ((event.name == "verdict" || event.name == "view") &&
+        (event.verdict == "dead" || event.verdict == "quarantined")) {
+      check_justification(member, event);
+    }
+  }
+
+  /// With working trackers, a pod that is down for 2 s is healthy in no gateway's view.
+  void check_timeouts() override {
+    if (context_.fault_extent == FaultExtent::kAnyNode) return;
+    const TimePoint now = context_.world.get_time();
+    for (const Member* rank : context_.fleet.get_members(RoleKind::kRank)) {
+      if (rank->is_alive() && !rank->process->is_paused()) {
+        down_times_.erase(rank);
+      } else if (now - down_times_.emplace(rank, now).first->second > kPromisedBound) {
+        down_times_.erase(rank);
+        check_detection(*rank);
+      }
+    }
+  }
+
+ private:
+  struct Declaration {
+    Incarnation dead_through = 0;
+    TimePoint time;
+  };
+  struct PodVotes {
+    std::map<std::string, Incarnation> votes_by_tracker;
+    std::vector<Declaration> declarations;
+  };
+
+  [[nodiscard]] std::size_t get_majority() const {
+    return context_.fleet.get_topology().tracker_count / 2 + 1;
+  }
+
+  /// A pod counts as declared dead from the moment of the deciding vote, before anyone knows.
+  void record_vote(const Member& tracker, const Event& event) {
+    PodVotes& pod = pods_[event.domain.pod];
+    Incarnation& vote = pod.votes_by_tracker[tracker.name];
+    vote = std::max(vote, event.incarnation.value());
+    std::vector<Incarnation> votes;
+    for (const auto& [name, incarnation] : pod.votes_by_tracker) votes.push_back(incarnation);
+    if (votes.size() < get_majority()) return;
+    std::ranges::sort(votes, std::greater{});
+    pod.declarations.push_back({votes[get_majority() - 1], context_.world.get_time()});
+  }
+
+  void check_exclusion(const Member& worker, const Event& event) {
+    for (const Declaration& declaration : pods_[event.domain.pod].declarations) {
+      const Duration delay = context_.world.get_time() - declaration.time;
+      if (event.incarnation.value() > declaration.dead_through || delay <= kPromisedBound) continue;
+      context_.on_violation(
+          fmt::format("exclusion: {} started request {} from {} {} ms after it was declared dead",
+                      worker.name, event.request_id, event.domain.pod, delay / 1ms));
+    }
+  }
+
+  /// Only trackers are judged by the 2 s window: another node may learn of a verdict late.
+  void check_justification(const Member& observer, const Event& event) {
+    const bool is_fresh =
+        observer.kind == RoleKind::kTracker && context_.fault_extent != FaultExtent::kAnyNode;
+    const TimePoint since = is_fresh ? context_.world.get_time() - kPromisedBound : TimePoint();
+    if (is_justified(event, since)) return;
+    // A tracker that was itself away learns of the others' verdicts late.
+    if (is_fresh && observer.name == "tracker/0" && is_justified(event, {})) return;
+    context_.on_violation(fmt::format("false verdict: {} sees {} as {}: {}", observer.name,
+                                      event.domain.pod, event.verdict, event.detail));
+  }
+
+  /// Whether the pod itself, or its path to a majority of the trackers, had a fault after `since`.
+  [[nodiscard]] bool is_justified(const Event& event, TimePoint since) const {
+    const bool is_host_scope = context_.fleet.get_topology().failure_scope == FailureScope::kHost;
+    std::set<const Member*> cut_off_trackers;
+    for (const FaultRecord& record : context_.faults.get_records()) {
+      const FaultKind kind = record.fault.kind;
+      if (record.end_time < since || (event.verdict == "dead" && is_data_fault(kind))) continue;
+      for (const Member* target : record.targets) {
+        if (is_host_scope ? target->domain.host == event.domain.host
+                          : target->domain.pod == event.domain.pod) {
+          return true;
+        }
+        if (target->kind == RoleKind::kTracker && kind > FaultKind::kPause) {
+          cut_off_trackers.insert(target);
+        }
+      }
+    }
+    return cut_off_trackers.size() >= get_majority();
+  }
+
+  void check_detection(const Member& rank) {
+    for (const Member* gateway : context_.fleet.get_members(RoleKind::kGateway)) {
+      for (const PodStatus& pod : gateway->get_dispatcher().get_pods()) {
+        if (pod.domain.pod != rank.domain.pod || pod.verdict != Verdict::kHealthy) continue;
+        context_.on_violation(
+            fmt::format("missed verdict: {} is down for 2 s, but {} sees {} healthy", rank.name,
+                        gateway->name, pod.domain.pod));
+      }
+    }
+  }
+
+  const CheckContext context_;
+  std::map<std::string, PodVotes> pods_;
+  std::map<const Member*, TimePoint> down_times_;
+};
+
+}  // namespace
+
+std::unique_ptr<Check> create_verdict_check(const CheckContext& context) {
+  return std::make_unique<VerdictCheck>(context);
+}
+
+}  // namespace kvhandoff::simulation

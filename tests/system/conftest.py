@@ -1,0 +1,103 @@
+"""Fixtures for tests on real kvhandoff processes. Every test has its own ports and directory."""
+
+import contextlib
+import itertools
+import os
+import secrets
+from pathlib import Path
+
+import pytest
+
+from support.command import Binary, assert_no_sanitizer_report
+from support.launched_cluster import LaunchedCluster
+from support.role_cluster import RoleCluster, get_loopback_host
+
+DEFAULT_BINARY = Path(__file__).parents[2] / "build" / "bin" / "kvhandoff"
+# The name of each variant, its --transport, and its UCX_TLS.
+TRANSPORT_VARIANTS = {"tcp": ("tcp", None)}
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--kvhandoff-binary",
+        type=Path,
+        default=os.environ.get("KVHANDOFF_BINARY", DEFAULT_BINARY),
+        help="the program under test (default: $KVHANDOFF_BINARY, or build/bin/kvhandoff)",
+    )
+
+
+@pytest.fixture(scope="session")
+def binary(pytestconfig):
+    path = pytestconfig.getoption("kvhandoff_binary").resolve()
+    if not path.is_file():
+        pytest.exit(f"{path} does not exist: run `make build` or pass --kvhandoff-binary", 2)
+    return Binary(path)
+
+
+@contextlib.contextmanager
+def scan_logs_afterwards(directory):
+    yield
+    for log_path in directory.rglob("*.log"):
+        assert_no_sanitizer_report(log_path.read_text(errors="replace"), log_path)
+
+
+@pytest.fixture(autouse=True)
+def exit_stack(tmp_path):
+    """Runs a test's cleanups, and then fails it if any log in `tmp_path` has a sanitizer report."""
+    with scan_logs_afterwards(tmp_path), contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def start_cluster(binary, tmp_path, exit_stack):
+    """A function that runs `up` with its keyword arguments as flags, until it is ready."""
+    cluster_numbers = itertools.count()
+
+    def start(**settings):
+        cluster = LaunchedCluster(binary, tmp_path / f"run{next(cluster_numbers)}", settings)
+        exit_stack.callback(cluster.stop)
+        cluster.wait_until_ready()
+        return cluster
+
+    return start
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(binary, tmp_path_factory):
+    """One default cluster for the tests of a module that inject no fault."""
+    directory = tmp_path_factory.mktemp("shared")
+    with scan_logs_afterwards(directory), contextlib.ExitStack() as stack:
+        cluster = LaunchedCluster(binary, directory / "run", {})
+        stack.callback(cluster.stop)
+        cluster.wait_until_ready()
+        yield cluster
+
+
+@pytest.fixture(params=TRANSPORT_VARIANTS)
+def transport(request, monkeypatch):
+    """Repeats a test for each transport. Its value is for the `transport` setting."""
+    name, ucx_transports = TRANSPORT_VARIANTS[request.param]
+    if ucx_transports:
+        monkeypatch.setenv("UCX_TLS", ucx_transports)
+    return name
+
+
+@pytest.fixture
+def secret_file(tmp_path):
+    path = tmp_path / "secret"
+    path.touch(mode=0o600)
+    path.write_text(secrets.token_hex(32))
+    return path
+
+
+@pytest.fixture
+def start_role_cluster(binary, tmp_path, exit_stack):
+    """A function that starts every role except the pods with its own command."""
+
+    def start(host=None, **settings):
+        cluster = RoleCluster(binary, tmp_path / "run", host or get_loopback_host(0), settings)
+        exit_stack.callback(cluster.stop)
+        cluster.start_serving_roles()
+        return cluster
+
+    return start

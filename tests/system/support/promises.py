@@ -1,0 +1,110 @@
+"""The five promises as assertions on what clients received and nodes recorded."""
+
+from __future__ import annotations
+
+from collections import Counter
+from typing import TYPE_CHECKING, Any
+
+from support.events import Event, get_attempt_key
+
+if TYPE_CHECKING:
+    from support.client import Completion
+    from support.cluster import Cluster
+
+# The bound on both a transfer without progress and a transfer start after a verdict.
+PROMISE_MS = 2000
+RELEASE_PROOFS = {"unread", "acknowledged", "copied", "detached", "consumer_closed"}
+
+
+def assert_correct_output(cluster: Cluster, completion: Completion) -> None:
+    """Whatever arrived is a prefix of the reference, and a complete response is all of it."""
+    if not completion.text and not completion.is_complete:
+        return
+    expected_text = cluster.model.compute_text(completion.body, completion.first_token_index)
+    assert completion.event_ids == sorted(set(completion.event_ids)), completion
+    assert expected_text.startswith(completion.text), completion
+    if completion.is_complete:
+        assert completion.text == expected_text, completion
+        assert completion.event_ids[-1] == completion.body["max_tokens"] - 1, completion
+
+
+def assert_fell_back(cluster: Cluster, completion: Completion, fault_ms: float) -> Event:
+    """The request fell back once, within PROMISE_MS of `fault_ms`. Returns that `fallback`."""
+    cluster.assert_succeeded(completion)
+    assert completion.path == "local_prefill", completion
+    fallback = cluster.events.wait_for("fallback", request_id=completion.request_id)
+    assert cluster.events.find("fallback", request_id=completion.request_id) == [fallback]
+    assert 0 <= fallback["time_ms"] - fault_ms <= PROMISE_MS, fallback
+    return fallback
+
+
+def assert_no_verdict(cluster: Cluster, **fields: Any) -> None:
+    assert not cluster.events.find("verdict", **fields)
+
+
+def assert_recorded_promises(cluster: Cluster) -> None:
+    """Checks the events of an idle cluster."""
+    _assert_no_unexpected_exit(cluster)
+    _assert_ends_once(cluster, "request", "finish")
+    _assert_ends_once(cluster, "admit", "decode_end")
+    _assert_ends_once(cluster, "transfer_start", "transfer_end", "abandon")
+    _assert_ends_once(cluster, "offer", "release")
+    _assert_dead_pods_are_excluded(cluster)
+    _assert_stalls_are_bounded(cluster)
+    _assert_abandoned_state_is_unused(cluster)
+    assert {release["reason"] for release in cluster.events.find("release")} <= RELEASE_PROOFS
+
+
+def _is_faulted(cluster: Cluster, node: str) -> bool:
+    """Whether a fault targeted `node`, or any process of its pod, or its host."""
+    role, index = node.split("/")[:2]
+    domains = {f"{role}/{index}"}
+    if role == "pod":
+        domains.add(f"host/{int(index) // cluster.settings.get('pods_per_host', 1)}")
+    return any("/".join(target.split("/")[:2]) in domains for target in cluster.faulted_targets)
+
+
+def _assert_no_unexpected_exit(cluster: Cluster) -> None:
+    for target in cluster.get_targets():
+        assert cluster.is_running(target) or _is_faulted(cluster, target), f"{target} exited"
+
+
+def _assert_ends_once(cluster: Cluster, start_name: str, *end_names: str) -> None:
+    """A faulted node may have lost an end, but no node may record one twice."""
+
+    def count_events(*names: str) -> Counter[tuple[str, str, int]]:
+        return Counter(
+            (
+                event["node"],
+                event["request_id"],
+                event.get("attempt", 0) * (start_name != "request"),
+            )
+            for name in names
+            for event in cluster.events.find(name)
+        )
+
+    starts, ends = count_events(start_name), count_events(*end_names)
+    assert not ends - starts, f"{end_names} without {start_name}"
+    missing = [key for key in starts - ends if not _is_faulted(cluster, key[0])]
+    assert not missing, f"{start_name} without {end_names}"
+
+
+def _assert_dead_pods_are_excluded(cluster: Cluster) -> None:
+    for verdict in cluster.events.find("verdict", verdict="dead"):
+        late_ms = verdict["time_ms"] + PROMISE_MS
+        for start in cluster.events.find("transfer_start", late_ms, pod=verdict["pod"]):
+            assert start["incarnation"] > verdict["incarnation"], (start, verdict)
+
+
+def _assert_stalls_are_bounded(cluster: Cluster) -> None:
+    for end in cluster.events.find("transfer_end") + cluster.events.find("abandon"):
+        # A paused decode worker runs no timer.
+        assert end.get("longest_stall_ms", 0) <= PROMISE_MS or _is_faulted(cluster, end["node"]), (
+            end
+        )
+
+
+def _assert_abandoned_state_is_unused(cluster: Cluster) -> None:
+    verified = {get_attempt_key(end) for end in cluster.events.find("transfer_end")}
+    for first_token in cluster.events.find("first_token", reason="transfer"):
+        assert get_attempt_key(first_token) in verified, first_token

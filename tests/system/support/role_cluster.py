@@ -1,0 +1,116 @@
+"""A cluster started with the role commands, as on several machines, and without fault injection."""
+
+import contextlib
+import ipaddress
+import os
+import subprocess
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from support.client import fetch_text
+from support.cluster import MODEL_SETTINGS, Cluster
+from support.command import Binary
+from support.waiting import wait_until
+
+TRACKER_COUNT = 3
+# Below the ephemeral range. They cannot collide, because each test process has its own addresses.
+FIRST_PORT = 21_000
+PORTS_PER_RANK = 3
+
+
+def get_loopback_host(index: int) -> str:
+    """Returns one of the two addresses in 127.0.0.0/8 that only this process uses."""
+    return str(ipaddress.IPv4Address("127.1.0.0") + 2 * os.getpid() + index)
+
+
+class RoleCluster(Cluster):
+    """`settings` are flags for every role. Nodes listen on `host` unless a call overrides it."""
+
+    def __init__(
+        self, binary: Binary, run_directory: Path, host: str, settings: Mapping[str, Any]
+    ) -> None:
+        super().__init__(binary, run_directory, {**MODEL_SETTINGS, **settings})
+        (run_directory / "events").mkdir(parents=True)
+        self.host = host
+        self.tracker_addresses = [(host, FIRST_PORT + index) for index in range(TRACKER_COUNT)]
+        self._next_port = FIRST_PORT + TRACKER_COUNT
+        self._children: dict[str, subprocess.Popen[bytes]] = {}
+        self._admin_urls: dict[str, str] = {}
+
+    def start_serving_roles(self) -> None:
+        """Starts the trackers, one decode worker and one gateway."""
+        for index, (_, port) in enumerate(self.tracker_addresses):
+            self._start_node("tracker", f"tracker/{index}", port)
+        self._start_node("decode", "decode/0", self._allocate_ports(1))
+        gateway_port = self._allocate_ports(1)
+        self._start_node("gateway", "gateway/0", gateway_port)
+        self.gateways = [f"http://{self.host}:{gateway_port}"]
+
+    def start_pod(
+        self, pod_index: int, rank_count: int = 1, prefix: Sequence[str] = (), **options: Any
+    ) -> list[int]:
+        """Returns each rank's data port. Its RPC port is one higher."""
+        pod = f"pod/{pod_index}"
+        base_port = self._allocate_ports(rank_count * PORTS_PER_RANK)
+        data_ports = [base_port + rank * PORTS_PER_RANK for rank in range(rank_count)]
+        for rank, data_port in enumerate(data_ports):
+            listen_host = options.get("listen_host", self.host)
+            self._admin_urls[f"{pod}/rank/{rank}"] = f"http://{listen_host}:{data_port + 2}"
+        options |= {"host": f"host/{pod_index}", "pod": pod, "ranks_per_pod": rank_count}
+        self._start_process("prefill", f"{pod}/supervisor", prefix, base_port=base_port, **options)
+        return data_ports
+
+    def wait_until_ready(self, *pods: str) -> None:
+        """Waits until the gateway serves, and both it and the decode worker can use `pods`."""
+
+        def is_gateway_ready() -> bool:
+            for target, child in self._children.items():
+                assert child.poll() is None, self._get_path(target, ".log").read_text()
+            with contextlib.suppress(ConnectionRefusedError):
+                return fetch_text(self.gateways[0] + "/readyz")[0] == 200
+            return False
+
+        wait_until(is_gateway_ready, "the gateway's /readyz")
+        for pod in pods:
+            for node in ("gateway/0", "decode/0"):
+                self.events.wait_for("view", node=node, pod=pod, verdict="healthy")
+
+    def get_processes(self) -> dict[str, dict[str, Any]]:
+        """A rank has the `pid` of its supervisor."""
+        processes: dict[str, dict[str, Any]] = {
+            target: {"pid": child.pid} for target, child in self._children.items()
+        }
+        for target, admin_url in self._admin_urls.items():
+            owner = processes.get(target) or processes[target.split("/rank/")[0] + "/supervisor"]
+            processes[target] = {"pid": owner["pid"], "admin_url": admin_url}
+        return processes
+
+    def stop(self) -> None:
+        for child in self._children.values():
+            child.kill()
+            child.wait()
+
+    def _allocate_ports(self, port_count: int) -> int:
+        self._next_port += port_count
+        return self._next_port - port_count
+
+    def _get_path(self, target: str, suffix: str) -> Path:
+        directory = self.run_directory / "events" if suffix == ".jsonl" else self.run_directory
+        return directory / (target.replace("/", "-") + suffix)
+
+    def _start_node(self, role: str, target: str, port: int) -> None:
+        admin_port = self._allocate_ports(1)
+        self._admin_urls[target] = f"http://{self.host}:{admin_port}"
+        self._start_process(role, target, (), name=target, port=port, admin_port=admin_port)
+
+    def _start_process(self, role: str, target: str, prefix: Sequence[str], **options: Any) -> None:
+        flags = {
+            **self.settings,
+            "listen_host": self.host,
+            "trackers": ",".join(f"{host}:{port}" for host, port in self.tracker_addresses),
+            "event_file": self._get_path(target, ".jsonl"),
+            **options,
+        }
+        log_path = self._get_path(target, ".log")
+        self._children[target] = self.binary.start(role, log_path, prefix, **flags)

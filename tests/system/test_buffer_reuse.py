@@ -1,0 +1,105 @@
+"""A source buffer is never reused under a reader, and abandoned transfers leak no block."""
+
+import pytest
+
+from support.promises import PROMISE_MS, assert_no_verdict
+from support.waiting import get_time_ms, sleep_until, wait_until
+
+LEASE_MS = 1500
+CONSUMER_TIMEOUT_MS = 2000
+POOL_BYTES = 32 << 20
+SMALL_POOLS = {"pods": 1, "ranks_per_pod": 1, "pool_bytes": POOL_BYTES}
+
+
+def count_transferred_bytes(cluster, after_ms):
+    request_ids = {end["request_id"] for end in cluster.events.find("transfer_end", after_ms)}
+    requests = cluster.events.find("request", after_ms)
+    return sum(request["bytes"] for request in requests if request["request_id"] in request_ids)
+
+
+@pytest.mark.parametrize("phase", ["before_the_read", "during_the_read"])
+def test_consumer_paused_past_its_lease_never_uses_reused_blocks(start_cluster, transport, phase):
+    """https://github.com/aws-samples/aws-do-eks/pull/84: requests read released blocks.
+
+    The gateway is paused together with the consumer. Otherwise it would move the request to the
+    other worker, and whatever the paused one reads would never reach a client.
+    """
+    cluster = start_cluster(**SMALL_POOLS, gateways=2, transport=transport)
+    if phase == "before_the_read":
+        cluster.start_long_transfer(token_count=5000)
+    completion = cluster.start_completion(token_count=3000, timeout_ms=60_000)
+    phase_event = "transfer_start" if phase == "before_the_read" else "prefill_start"
+    cluster.events.wait_for("transfer_start", request_id=completion.request_id)
+    cluster.events.wait_for(phase_event, request_id=completion.request_id)
+    worker = cluster.get_decode_worker(completion)
+    pause_ms = cluster.send_signal("SIGSTOP", "gateway/0", worker)
+    assert not cluster.events.find("transfer_end", request_id=completion.request_id)
+
+    sleep_until(pause_ms + max(LEASE_MS, CONSUMER_TIMEOUT_MS) + 500)
+    reuse_ms = get_time_ms()
+    while count_transferred_bytes(cluster, reuse_ms) < POOL_BYTES:
+        assert cluster.complete(token_count=4000, gateway_index=1).path == "transfer"
+    cluster.send_signal("SIGCONT", worker, "gateway/0")
+
+    cluster.assert_all_succeeded()
+    assert not cluster.events.find("abandon", reason="checksum_mismatch"), "read a reused block"
+    assert_no_verdict(cluster)
+    cluster.assert_promises()
+
+
+def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_cluster, transport):
+    """https://github.com/sgl-project/sglang/issues/24527: a late write hit another request."""
+    cluster = start_cluster(
+        ranks_per_pod=1, decode_workers=1, decode_pool_bytes=12 << 20, transport=transport
+    )
+    abandoned, prefill = cluster.start_long_transfer()
+    cluster.inject_fault("freeze_data", prefill["pod"])
+    cluster.assert_succeeded(abandoned)
+    assert cluster.events.find("abandon", request_id=abandoned.request_id)
+
+    # The pool is too small for both requests, so this one receives into the same blocks.
+    successor, _ = cluster.start_long_transfer()
+    cluster.inject_fault("heal", prefill["pod"])
+    cluster.assert_succeeded(successor)
+    assert successor.path == "transfer"
+    cluster.wait_for_transfer(prefill["pod"])
+    cluster.assert_promises()
+
+
+def test_cancelled_loads_from_a_pod_that_then_dies_return_their_blocks(start_cluster, transport):
+    """https://github.com/vllm-project/vllm/issues/46283: aborted loads were held permanently."""
+    cluster = start_cluster(
+        **SMALL_POOLS, decode_workers=1, decode_pool_bytes=12 << 20, transport=transport
+    )
+    # Each request takes two thirds of the pool, so one leak would refuse the next request.
+    for _ in range(4):
+        completion, _ = cluster.start_long_transfer()
+        cluster.send_signal("SIGSTOP", "pod/0/rank/0")
+        completion.cancel()
+        cluster.events.wait_for("abandon", request_id=completion.request_id)
+        kill_ms = cluster.send_signal("SIGKILL", "pod/0/rank/0")
+        cluster.wait_until_idle()
+        assert get_time_ms() - kill_ms <= PROMISE_MS
+        cluster.inject_fault("restart", "pod/0")
+        cluster.wait_for_transfer("pod/0")
+
+    assert not cluster.events.find("refuse", reason="memory")
+    cluster.assert_promises()
+
+
+def test_oldest_live_offer_does_not_delay_the_release_of_100_newer_ones(start_cluster):
+    """https://github.com/vllm-project/vllm/issues/58222: expiry stopped at the first live lease."""
+    cluster = start_cluster(pods=1, ranks_per_pod=1, max_queue_wait_ms=60_000)
+    oldest, _ = cluster.start_long_transfer(token_count=60_000, timeout_ms=120_000)
+    newer = [cluster.start_completion(token_count=1000, timeout_ms=120_000) for _ in range(100)]
+    for completion in newer:
+        cluster.events.wait_for("offer", request_id=completion.request_id)
+    cancel_ms = get_time_ms()
+    for completion in newer:
+        completion.cancel()
+
+    wait_until(lambda: len(cluster.events.find("release")) >= len(newer), "100 releases")
+    assert cluster.events.find("release")[-1]["time_ms"] - cancel_ms <= PROMISE_MS
+    assert not cluster.events.find("release", request_id=oldest.request_id)
+    oldest.cancel()
+    cluster.assert_promises()

@@ -1,0 +1,71 @@
+"""Partitions and frozen data paths made by the kernel, so the program takes no part in them."""
+
+import pytest
+
+from support.network_namespace import POD_HOST, SERVING_HOST, enter_test_network
+from support.promises import PROMISE_MS, assert_fell_back, assert_no_verdict
+from support.waiting import get_time_ms, sleep_until
+
+ALL_PACKETS = ""
+
+
+@pytest.fixture
+def network(start_role_cluster, secret_file, exit_stack):
+    """A cluster whose only pod has two ranks in its own namespace, and those ranks' data ports."""
+    namespace = exit_stack.enter_context(enter_test_network())
+    cluster = start_role_cluster(SERVING_HOST, secret_file=secret_file)
+    data_ports = cluster.start_pod(0, 2, namespace.get_command_prefix(), listen_host=POD_HOST)
+    cluster.wait_until_ready("pod/0")
+    assert cluster.complete().path == "transfer"
+    return cluster, namespace, data_ports
+
+
+def assert_exclusion_and_recovery(cluster, namespace, completion, fault_ms, expected_verdict):
+    assert_fell_back(cluster, completion, fault_ms)
+    verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict=expected_verdict)
+    assert verdict["time_ms"] - fault_ms <= PROMISE_MS
+    with cluster.generate_traffic():
+        sleep_until(verdict["time_ms"] + PROMISE_MS + 500)
+        assert not cluster.events.find("transfer_start", verdict["time_ms"] + PROMISE_MS)
+        assert not cluster.events.find("readmit", verdict["time_ms"])
+        namespace.restore_traffic()
+        cluster.events.wait_for("transfer_end", get_time_ms())
+    cluster.assert_all_succeeded()
+    cluster.assert_promises()
+
+
+@pytest.mark.parametrize(
+    ("incoming", "outgoing"),
+    [(ALL_PACKETS, ALL_PACKETS), (None, ALL_PACKETS)],
+    ids=["both_directions", "only_from_the_pod"],
+)
+def test_partitioned_host_is_declared_dead_and_readmitted(network, incoming, outgoing):
+    cluster, namespace, _ = network
+    completion, _ = cluster.start_long_transfer()
+    fault_ms = get_time_ms()
+    namespace.drop_packets(incoming, outgoing)
+
+    assert_exclusion_and_recovery(cluster, namespace, completion, fault_ms, "dead")
+
+
+def test_blocked_data_port_is_quarantined_while_heartbeats_continue(network):
+    """The brief's second failure, and https://github.com/sgl-project/sglang/issues/23342."""
+    cluster, namespace, data_ports = network
+    completion, prefill = cluster.start_long_transfer()
+    data_port = data_ports[prefill["rank"]]
+    fault_ms = get_time_ms()
+    namespace.drop_packets(f"tcp dport {data_port}", f"tcp sport {data_port}")
+
+    assert_exclusion_and_recovery(cluster, namespace, completion, fault_ms, "quarantined")
+    assert_no_verdict(cluster, verdict="dead")
+
+
+def test_link_that_drops_only_large_packets_is_quarantined(network):
+    """As with an MTU mismatch, connections open and small messages pass, but blocks do not."""
+    cluster, namespace, _ = network
+    completion, _ = cluster.start_long_transfer()
+    fault_ms = get_time_ms()
+    namespace.drop_packets(None, "meta length > 1000")
+
+    assert_exclusion_and_recovery(cluster, namespace, completion, fault_ms, "quarantined")
+    assert_no_verdict(cluster, verdict="dead")

@@ -1,0 +1,110 @@
+"""Every fault action on every kind of prefill target, under traffic, alone and overlapping."""
+
+import pytest
+
+from support.promises import PROMISE_MS, assert_fell_back, assert_no_verdict
+from support.waiting import get_time_ms, sleep_until
+
+TEMPORARY_ACTIONS = ["pause", "partition", "freeze_data", "throttle_data", "corrupt_data"]
+# Longer than PROMISE_MS, so that the end of the fault cannot be what ends the wait.
+FAULT_DURATION_MS = 2500
+SETTINGS = {"pods": 4, "pods_per_host": 2, "ranks_per_pod": 2}
+
+
+def inject_and_recover(cluster, action, target):
+    """Returns the time of the fault. A killed target is restarted after the verdict."""
+    options = {"duration_ms": FAULT_DURATION_MS} if action in TEMPORARY_ACTIONS else {}
+    if action == "throttle_data":
+        options["bytes_per_second"] = 20_000
+    fault_ms = cluster.inject_fault(action, target, **options)
+    if action == "kill":
+        cluster.events.wait_for("verdict", fault_ms, verdict="dead")
+        cluster.inject_fault("restart", target)
+    return fault_ms
+
+
+def run_prefill_fault(cluster, action, target_kind):
+    with cluster.generate_traffic():
+        completion, prefill = cluster.start_long_transfer()
+        pod_index = int(prefill["pod"].removeprefix("pod/"))
+        host_index = pod_index // SETTINGS["pods_per_host"]
+        targets = {"rank": prefill["node"], "pod": prefill["pod"], "host": f"host/{host_index}"}
+        fault_ms = inject_and_recover(cluster, action, targets[target_kind])
+        assert_fell_back(cluster, completion, fault_ms)
+        sleep_until(fault_ms + (FAULT_DURATION_MS if action in TEMPORARY_ACTIONS else 0))
+        cluster.events.wait_for("transfer_end", get_time_ms(), pod=prefill["pod"])
+
+    cluster.assert_all_succeeded()
+    cluster.assert_promises()
+    for other_index in range(SETTINGS["pods"]):
+        is_on_host = other_index // SETTINGS["pods_per_host"] == host_index
+        if other_index != pod_index and not (target_kind == "host" and is_on_host):
+            assert_no_verdict(cluster, pod=f"pod/{other_index}")
+    if action == "throttle_data":
+        assert_no_verdict(cluster, verdict="dead")
+
+
+@pytest.mark.parametrize("target_kind", ["rank", "host"])
+@pytest.mark.parametrize("action", ["kill", "restart", *TEMPORARY_ACTIONS])
+def test_rank_or_host_fault_fails_no_request_and_ends_in_recovery(
+    start_cluster, action, target_kind
+):
+    run_prefill_fault(start_cluster(**SETTINGS), action, target_kind)
+
+
+@pytest.mark.parametrize("action", ["kill", "restart", *TEMPORARY_ACTIONS])
+def test_pod_fault_fails_no_request_and_ends_in_recovery(start_cluster, action, transport):
+    run_prefill_fault(start_cluster(**SETTINGS, transport=transport), action, "pod")
+
+
+def test_partition_from_one_decode_worker_does_not_evict_the_pod(start_cluster):
+    cluster = start_cluster(pods=1)
+    completion, _ = cluster.start_long_transfer()
+    worker = cluster.get_decode_worker(completion)
+    fault_ms = cluster.inject_fault("partition", "pod/0", peer=worker, duration_ms=3000)
+    with cluster.generate_traffic():
+        assert_fell_back(cluster, completion, fault_ms)
+        other_transfer = cluster.events.wait_for("transfer_end", fault_ms + 1000)
+        cluster.events.wait_for("transfer_end", fault_ms + 3000, node=worker)
+
+    assert other_transfer["node"] != worker
+    assert_no_verdict(cluster)
+    cluster.assert_all_succeeded()
+    cluster.assert_promises()
+
+
+def test_worker_cut_off_from_the_trackers_stops_transfers_when_its_lease_ends(start_cluster):
+    """The verdict cannot reach this worker, so only the lease keeps the 2 s exclusion."""
+    cluster = start_cluster(pods=1, decode_workers=1)
+    with cluster.generate_traffic():
+        cluster.events.wait_for("transfer_end")
+        for tracker in cluster.get_targets("tracker/"):
+            cluster.inject_fault("partition", "decode/0", peer=tracker)
+        partition_ms = get_time_ms()
+        cluster.events.wait_for("fallback", partition_ms + PROMISE_MS)
+
+    assert not cluster.events.find("transfer_start", partition_ms + PROMISE_MS)
+    cluster.assert_all_succeeded()
+
+
+def test_overlapping_faults_on_every_role_give_no_wrong_output(start_cluster):
+    cluster = start_cluster(pods=4, pods_per_host=2, decode_workers=3)
+    with cluster.generate_traffic(max_tokens=10):
+        cluster.events.wait_for("transfer_end")
+        cluster.inject_fault("freeze_data", "pod/0", duration_ms=3000)
+        cluster.inject_fault("pause", "pod/0/rank/1", duration_ms=1500)
+        cluster.inject_fault("corrupt_data", "pod/1", duration_ms=3000)
+        cluster.inject_fault("partition", "host/1", duration_ms=2000)
+        cluster.inject_fault("throttle_data", "pod/2", duration_ms=3000, bytes_per_second=100_000)
+        cluster.inject_fault("pause", "decode/0", duration_ms=2000)
+        cluster.inject_fault("restart", "tracker/1")
+        cluster.inject_fault("restart", "pod/3")
+        sleep_until(get_time_ms() + 3000)
+        recovery_ms = get_time_ms()
+        for pod_index in range(4):
+            cluster.events.wait_for("transfer_end", recovery_ms, pod=f"pod/{pod_index}")
+
+    assert cluster.events.find("fallback")
+    assert cluster.events.find("worker_lost", peer="decode/0")
+    cluster.assert_all_succeeded()
+    cluster.assert_promises()

@@ -1,0 +1,143 @@
+"""Admission, deadlines, cancellation and fallback storms: the brief's third failure."""
+
+import random
+
+import pytest
+
+from support.promises import PROMISE_MS, assert_no_verdict
+from support.waiting import get_time_ms, sleep_until
+
+RETRYABLE_STATUSES = (429, 503)
+
+
+def assert_finished_or_refused(cluster, completions, timeout_ms):
+    """Asserts the fifth promise, and returns the refused completions."""
+    refused = [c for c in completions if c.wait_for_end().status in RETRYABLE_STATUSES]
+    for completion in completions:
+        assert completion.end_ms - completion.sent_ms <= timeout_ms, completion
+        if completion in refused:
+            assert int(completion.headers["Retry-After"]) >= 0
+            assert completion.error["message"]
+            assert not cluster.events.find("admit", request_id=completion.request_id)
+        else:
+            assert completion.is_complete, completion
+    return refused
+
+
+@pytest.mark.parametrize("is_pod_paused", [False, True], ids=["healthy", "pod_paused"])
+def test_overload_gives_retryable_refusals_and_admitted_requests_meet_their_deadline(
+    start_cluster, is_pod_paused
+):
+    cluster = start_cluster(pods=2, ranks_per_pod=1, decode_workers=1, kv_bytes_per_token=256)
+    # 30 s of prefill, offered at once with a 3 s deadline.
+    burst = [cluster.start_completion(token_count=2000, timeout_ms=3000) for _ in range(150)]
+    if is_pod_paused:
+        cluster.inject_fault("pause", "pod/0")
+
+    refused = assert_finished_or_refused(cluster, burst, timeout_ms=3000)
+    assert 0 < len(refused) < len(burst)
+    assert {completion.status for completion in refused} == {429}
+    assert bool(cluster.events.find("fallback", pod="pod/0")) == is_pod_paused
+    cluster.wait_for_transfer("pod/1")
+    cluster.assert_promises()
+
+
+def test_request_that_cannot_meet_its_deadline_on_an_idle_cluster_is_not_retryable(start_cluster):
+    cluster = start_cluster()
+    completion = cluster.start_completion(max_tokens=100, timeout_ms=500).wait_for_end()
+
+    assert completion.status == 400
+    assert "Retry-After" not in completion.headers
+    assert not cluster.events.find("admit")
+
+
+def test_long_prefill_and_a_deep_queue_are_not_stalls(start_cluster):
+    """https://github.com/llm-d/llm-d-router/issues/2438: queueing counted as transfer time."""
+    cluster = start_cluster(pods=1, ranks_per_pod=1, prefill_us_per_token=1000)
+    queued = [cluster.start_completion(token_count=50, timeout_ms=60_000) for _ in range(20)]
+    five_second_prefill = cluster.start_completion(token_count=5000, timeout_ms=60_000)
+    cluster.events.wait_for("prefill_start", request_id=five_second_prefill.request_id)
+    queued += [cluster.start_completion(token_count=50, timeout_ms=60_000) for _ in range(10)]
+
+    assert five_second_prefill.wait_for_end().path == "transfer"
+    assert_finished_or_refused(cluster, queued, timeout_ms=60_000)
+    assert not cluster.events.find("abandon")
+    assert_no_verdict(cluster)
+    cluster.assert_promises()
+
+
+def test_slow_but_moving_link_is_not_a_stall(start_cluster):
+    """https://github.com/llm-d/llm-d-router/issues/2438, with a link that keeps up with prefill."""
+    cluster = start_cluster(pods=1, prefill_us_per_token=3000)
+    cluster.inject_fault("throttle_data", "pod/0", bytes_per_second=320_000)
+
+    completion = cluster.complete(token_count=1000, timeout_ms=30_000)
+    assert completion.path == "transfer"
+    assert completion.end_ms - completion.sent_ms > PROMISE_MS
+    assert_no_verdict(cluster)
+    cluster.assert_promises()
+
+
+def test_trickle_of_one_byte_per_second_ends_before_the_deadline(start_cluster):
+    """https://github.com/NVIDIA/TensorRT-LLM/pull/13824: progress alone must not extend a wait."""
+    cluster = start_cluster(pods=1)
+    completion, _ = cluster.start_long_transfer(timeout_ms=6000)
+    cluster.inject_fault("throttle_data", "pod/0", bytes_per_second=1)
+
+    assert not assert_finished_or_refused(cluster, [completion], timeout_ms=6000)
+    assert completion.path == "local_prefill"
+    assert_no_verdict(cluster, verdict="dead")
+    cluster.assert_promises()
+
+
+@pytest.mark.parametrize("phase", ["transfer", "local_prefill", "decode"])
+def test_client_disconnect_cancels_the_request_on_every_node(start_cluster, phase):
+    cluster = start_cluster(pods=1)
+    # Each phase would last at least 5 s, so only a cancellation can end it within PROMISE_MS.
+    if phase == "decode":
+        completion = cluster.start_completion(max_tokens=1000)
+        completion.wait_for_tokens(1)
+    else:
+        completion, _ = cluster.start_long_transfer(token_count=50_000)
+    if phase == "local_prefill":
+        cluster.inject_fault("kill", "pod/0")
+        cluster.events.wait_for("fallback")
+    cancel_ms = get_time_ms()
+    completion.cancel()
+
+    cluster.events.wait_for("finish", reason="cancelled")
+    cluster.events.wait_for("decode_end", reason="cancelled")
+    cluster.wait_until_idle()
+    assert get_time_ms() - cancel_ms <= PROMISE_MS
+    cluster.assert_promises()
+
+
+@pytest.mark.parametrize("seed", [1])
+def test_random_cancellations_during_fallback_storms_leak_nothing(start_cluster, transport, seed):
+    """The brief's third failure, and https://github.com/NVIDIA/TensorRT-LLM/pull/13713."""
+    cluster = start_cluster(transport=transport, prefill_us_per_token=20)
+    generator = random.Random(seed)
+    for round_index in range(5):
+        pod = f"pod/{round_index % 2}"
+        round_start_ms = get_time_ms()
+        completions = [
+            cluster.start_completion(token_count=generator.randint(100, 900), timeout_ms=60_000)
+            for _ in range(300)
+        ]
+        cancelled = generator.sample(completions, 200)
+        for completion in cancelled[:50]:
+            completion.cancel()
+        fault_ms = cluster.send_signal("SIGKILL", f"{pod}/rank/0")
+        for index, completion in enumerate(cancelled[50:]):
+            sleep_until(fault_ms + 2 * index)
+            completion.cancel()
+
+        survivors = [completion for completion in completions if not completion.is_cancelled]
+        assert_finished_or_refused(cluster, survivors, timeout_ms=60_000)
+        assert cluster.events.find("fallback", round_start_ms, pod=pod)
+        assert cluster.events.find("decode_end", round_start_ms, reason="cancelled")
+        cluster.inject_fault("restart", pod)
+        cluster.wait_for_transfer(pod)
+
+    assert not cluster.events.find("finish", reason="failed")
+    cluster.assert_promises()

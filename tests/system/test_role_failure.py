@@ -1,0 +1,201 @@
+"""Failures of decode workers, gateways and trackers, and planned restarts."""
+
+import pytest
+
+from support.client import fetch_text
+from support.promises import PROMISE_MS, assert_no_verdict
+from support.waiting import get_time_ms, sleep_until, wait_until
+
+LOSS_ACTIONS = ["kill", "pause", "partition"]
+
+
+@pytest.mark.parametrize("action", [*LOSS_ACTIONS, "restart"])
+def test_streams_of_a_lost_decode_worker_resume_without_gap_or_duplicate(start_cluster, action):
+    cluster = start_cluster()
+    streams = [cluster.start_completion(max_tokens=60) for _ in range(8)]
+    for stream in streams:
+        stream.wait_for_tokens(3)
+    worker = cluster.get_decode_worker(streams[0])
+    # A paused or partitioned worker returns in mid-stream, and its old attempts must be dropped.
+    duration_ms = 1500 if action in ("pause", "partition") else None
+    cluster.inject_fault(action, worker, duration_ms=duration_ms)
+
+    cluster.assert_all_succeeded()
+    assert cluster.events.find("admit", request_id=streams[0].request_id)[-1]["attempt"] > 1
+    assert max(stream.get_max_token_gap_ms() for stream in streams) <= PROMISE_MS
+    if action == "kill":
+        cluster.inject_fault("restart", worker)
+    with cluster.generate_traffic():
+        cluster.events.wait_for("transfer_end", get_time_ms(), node=worker)
+    assert_no_verdict(cluster)
+    cluster.assert_promises()
+
+
+@pytest.mark.parametrize("action", LOSS_ACTIONS)
+def test_decode_worker_lost_in_mid_transfer_leaks_no_source_block(start_cluster, action):
+    cluster = start_cluster()
+    completion, _ = cluster.start_long_transfer()
+    cluster.inject_fault(action, cluster.get_decode_worker(completion))
+
+    cluster.assert_all_succeeded()
+    cluster.events.wait_for("release", request_id=completion.request_id, attempt=1)
+    assert_no_verdict(cluster)
+    cluster.assert_promises()
+
+
+def test_loss_of_the_only_decode_worker_gives_retryable_errors_by_the_deadline(start_cluster):
+    cluster = start_cluster(decode_workers=1)
+    stream = cluster.start_completion(max_tokens=40, timeout_ms=4000)
+    stream.wait_for_tokens(2)
+    cluster.inject_fault("kill", "decode/0")
+
+    stream.wait_for_end()
+    assert isinstance(stream.error, dict), "the stream must end with an error event"
+    assert stream.end_ms <= stream.sent_ms + 4000
+    refused = cluster.start_completion().wait_for_end()
+    assert refused.status == 503
+    assert int(refused.headers["Retry-After"]) >= 0
+    assert fetch_text(cluster.gateways[0] + "/readyz")[0] == 503
+    cluster.inject_fault("restart", "decode/0")
+    cluster.wait_for_transfer("pod/0")
+    cluster.assert_promises()
+
+
+@pytest.mark.parametrize("action", ["kill", "pause"])
+def test_client_resumes_on_another_gateway_with_last_event_id(start_cluster, action):
+    cluster = start_cluster(gateways=2)
+    first_part = cluster.start_completion(max_tokens=40)
+    first_part.wait_for_tokens(5)
+    cluster.inject_fault(action, "gateway/0")
+    if action == "pause":
+        first_part.cancel()
+    assert not first_part.wait_for_end().is_complete
+
+    second_part = cluster.complete(
+        **first_part.body, gateway_index=1, last_event_id=first_part.event_ids[-1]
+    )
+    assert first_part.text + second_part.text == cluster.model.compute_text(first_part.body)
+    cluster.assert_promises()
+
+
+def test_partitioned_gateway_serves_again_afterwards(start_cluster):
+    cluster = start_cluster(gateways=2)
+    cluster.start_completion(max_tokens=40).wait_for_tokens(2)
+    cluster.inject_fault("partition", "gateway/0", duration_ms=2000)
+
+    assert cluster.complete(gateway_index=1).path == "transfer"
+    cluster.events.wait_for("worker_lost", node="gateway/0")
+    cluster.wait_for_transfer("pod/0")
+    assert_no_verdict(cluster)
+    cluster.assert_promises()
+
+
+@pytest.mark.parametrize("action", LOSS_ACTIONS)
+def test_loss_of_one_tracker_changes_nothing(start_cluster, action):
+    cluster = start_cluster()
+    with cluster.generate_traffic():
+        fault_ms = cluster.inject_fault(action, "tracker/0")
+        sleep_until(fault_ms + PROMISE_MS + 500)
+    cluster.assert_all_succeeded()
+    assert not cluster.events.find("fallback")
+    assert_no_verdict(cluster)
+
+    pause_ms = cluster.inject_fault("pause", "pod/0")
+    verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="dead")
+    assert verdict["time_ms"] - pause_ms <= PROMISE_MS
+    cluster.assert_promises()
+
+
+@pytest.mark.parametrize("action", ["pause", "partition"])
+def test_tracker_that_returns_evicts_no_healthy_pod(start_cluster, action):
+    cluster = start_cluster()
+    with cluster.generate_traffic():
+        for tracker in cluster.get_targets("tracker/"):
+            fault_ms = cluster.inject_fault(action, tracker, duration_ms=1000)
+            sleep_until(fault_ms + 2500)
+
+    cluster.assert_all_succeeded()
+    assert_no_verdict(cluster)
+    assert not cluster.events.find("fallback")
+
+
+@pytest.mark.parametrize("lost_count", [2, 3])
+def test_loss_of_the_tracker_majority_degrades_to_local_prefill(start_cluster, lost_count):
+    cluster = start_cluster()
+    lost_trackers = cluster.get_targets("tracker/")[:lost_count]
+    with cluster.generate_traffic():
+        cluster.events.wait_for("transfer_end")
+        fault_ms = cluster.send_signal("SIGKILL", *lost_trackers)
+        cluster.events.wait_for("first_token", fault_ms + PROMISE_MS + 500, reason="local_prefill")
+        assert not cluster.events.find("transfer_start", fault_ms + PROMISE_MS)
+        for tracker in lost_trackers:
+            cluster.inject_fault("restart", tracker)
+        cluster.events.wait_for("transfer_end", get_time_ms())
+
+    cluster.assert_all_succeeded()
+    assert_no_verdict(cluster)
+    cluster.assert_promises()
+
+
+def test_trackers_that_restart_empty_never_vouch_for_a_dead_incarnation(start_cluster):
+    cluster = start_cluster()
+    cluster.wait_for_transfer("pod/0")
+    old_start = cluster.events.wait_for("transfer_start", pod="pod/0")
+    fault_ms = cluster.send_signal("SIGSTOP", "pod/0/rank/0")
+    cluster.events.wait_for("verdict", pod="pod/0", verdict="dead")
+    with cluster.generate_traffic():
+        for tracker in cluster.get_targets("tracker/"):
+            restart_ms = cluster.inject_fault("restart", tracker)
+            cluster.events.wait_for("readmit", restart_ms, node=tracker, pod="pod/1")
+        cluster.events.wait_for("transfer_end", get_time_ms(), pod="pod/1")
+        assert not cluster.events.find("readmit", fault_ms, pod="pod/0")
+
+        resume_ms = cluster.send_signal("SIGCONT", "pod/0/rank/0")
+        new_start = cluster.events.wait_for("transfer_start", resume_ms, pod="pod/0")
+
+    assert new_start["incarnation"] > old_start["incarnation"]
+    cluster.assert_all_succeeded()
+    assert_no_verdict(cluster, pod="pod/1")
+    cluster.assert_promises()
+
+
+def drain_and_restart(cluster, process, target):
+    cluster.send_signal("SIGTERM", process)
+    wait_until(lambda: not cluster.is_running(process), f"{process} to exit after SIGTERM")
+    return cluster.inject_fault("restart", target)
+
+
+def test_rolling_restart_of_every_pod_causes_no_error_and_no_fallback(start_cluster):
+    cluster = start_cluster(pods=3)
+    with cluster.generate_traffic(token_count=400):
+        cluster.start_long_transfer()
+        for pod in ("pod/0", "pod/1", "pod/2"):
+            restart_ms = drain_and_restart(cluster, f"{pod}/supervisor", pod)
+            cluster.events.wait_for("transfer_end", restart_ms, pod=pod)
+
+    cluster.assert_all_succeeded()
+    assert not cluster.events.find("fallback")
+    assert_no_verdict(cluster)
+    cluster.assert_promises()
+
+
+def test_rolling_restart_of_every_decode_worker_interrupts_no_stream(start_cluster):
+    cluster = start_cluster()
+    with cluster.generate_traffic(max_tokens=10):
+        cluster.events.wait_for("first_token")
+        for worker in cluster.get_targets("decode/"):
+            restart_ms = drain_and_restart(cluster, worker, worker)
+            cluster.events.wait_for("transfer_end", restart_ms, node=worker)
+
+    cluster.assert_all_succeeded()
+    assert len(cluster.events.find("admit")) == len(cluster.completions)
+    cluster.assert_promises()
+
+
+def test_gateway_finishes_its_streams_after_sigterm(start_cluster):
+    cluster = start_cluster()
+    cluster.start_completion(max_tokens=30).wait_for_tokens(1)
+    cluster.send_signal("SIGTERM", "gateway/0")
+
+    cluster.assert_all_succeeded()
+    wait_until(lambda: not cluster.is_running("gateway/0"), "gateway/0 to exit after SIGTERM")

@@ -1,0 +1,193 @@
+"""A dead, paused or frozen prefill pod: the brief's first two failures, and readmission."""
+
+import pytest
+
+from support.promises import PROMISE_MS, assert_fell_back, assert_no_verdict
+from support.waiting import get_time_ms, sleep_until, wait_until
+
+RANK_COUNT = 8
+IN_FLIGHT_COUNT = 400
+BASELINE_TIMEOUT_MS = 30_000
+STORM_SETTINGS = {
+    "pods": 1,
+    "ranks_per_pod": RANK_COUNT,
+    "decode_workers": 4,
+    "kv_bytes_per_token": 256,
+    "prefill_us_per_token": 20,
+}
+
+
+def kill_rank_zero_under_load(cluster):
+    """Returns the fault's time and the `transfer_start` events of the transfers in flight then.
+
+    The supervisor and the siblings are paused first, so that their sockets stay open as those of a
+    vanished pod do. Killing all of them would reset every connection at once.
+    """
+    for _ in range(IN_FLIGHT_COUNT + 160):
+        cluster.start_completion(token_count=1000, timeout_ms=120_000)
+    wait_until(
+        lambda: len(cluster.events.find_open_transfers(get_time_ms())) >= IN_FLIGHT_COUNT + 20,
+        f"more than {IN_FLIGHT_COUNT} transfers in flight",
+    )
+    siblings = [f"pod/0/rank/{rank}" for rank in range(1, RANK_COUNT)]
+    fault_ms = cluster.send_signal("SIGSTOP", "pod/0/supervisor", *siblings)
+    cluster.send_signal("SIGKILL", "pod/0/rank/0")
+    in_flight = cluster.events.find_open_transfers(fault_ms, pod="pod/0")
+    assert len(in_flight) >= IN_FLIGHT_COUNT
+    return fault_ms, in_flight
+
+
+@pytest.mark.heavy
+def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_cluster):
+    """The brief's first failure, and https://github.com/vllm-project/vllm/issues/56828."""
+    cluster = start_cluster(**STORM_SETTINGS)
+    fault_ms, in_flight = kill_rank_zero_under_load(cluster)
+    with cluster.generate_traffic(timeout_ms=120_000):
+        verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="dead")
+        sleep_until(verdict["time_ms"] + PROMISE_MS + 500)
+
+    cluster.assert_all_succeeded()
+    assert verdict["time_ms"] - fault_ms <= PROMISE_MS
+    assert not cluster.events.find("dispatch", verdict["time_ms"] + PROMISE_MS, pod="pod/0")
+    for start in in_flight:
+        # A transfer whose last bytes were already in the socket may still complete.
+        request_id = start["request_id"]
+        ends = cluster.events.find("transfer_end", request_id=request_id)
+        (end,) = ends + cluster.events.find("fallback", request_id=request_id)
+        assert end["time_ms"] - fault_ms <= PROMISE_MS
+    cluster.send_signal("SIGKILL", "pod/0/supervisor")
+    cluster.assert_promises()
+
+
+@pytest.mark.heavy
+def test_per_connection_liveness_waits_30_s_for_the_siblings_of_a_dead_rank(start_cluster):
+    """The control of the test above: the same fault reproduces the reported bug in the baseline."""
+    cluster = start_cluster(**STORM_SETTINGS, liveness="connection")
+    fault_ms, _ = kill_rank_zero_under_load(cluster)
+    with cluster.generate_traffic(timeout_ms=120_000):
+        sleep_until(fault_ms + PROMISE_MS + 1000)
+
+    cluster.assert_all_succeeded()
+    late_dispatches = cluster.events.find("dispatch", fault_ms + PROMISE_MS, pod="pod/0")
+    assert late_dispatches
+    assert 0 not in {dispatch["rank"] for dispatch in late_dispatches}
+    slow_fallbacks = cluster.events.find("fallback", fault_ms + 0.9 * BASELINE_TIMEOUT_MS)
+    assert len(slow_fallbacks) >= IN_FLIGHT_COUNT / 2
+
+
+def test_frozen_data_path_is_detected_behind_healthy_heartbeats(start_cluster, transport):
+    """The brief's second failure, and https://github.com/sgl-project/sglang/issues/23342."""
+    cluster = start_cluster(pods=1, transport=transport)
+    completion, prefill = cluster.start_long_transfer()
+    fault_ms = cluster.inject_fault("freeze_data", prefill["node"])
+
+    assert_fell_back(cluster, completion, fault_ms)
+    verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="quarantined")
+    assert verdict["time_ms"] - fault_ms <= PROMISE_MS
+    with cluster.generate_traffic():
+        sleep_until(verdict["time_ms"] + PROMISE_MS + 1000)
+
+    assert not cluster.events.find("verdict", verdict="dead"), "heartbeats must have continued"
+    assert not cluster.events.find("readmit", verdict["time_ms"]), "readmitted by heartbeats alone"
+    assert not cluster.events.find("transfer_start", verdict["time_ms"] + PROMISE_MS)
+    cluster.assert_all_succeeded()
+    cluster.assert_promises()
+
+
+def test_idle_rank_with_a_frozen_data_path_is_found_by_probes(start_cluster):
+    cluster = start_cluster()
+    cluster.inject_fault("freeze_data", "pod/1/rank/1")
+
+    cluster.events.wait_for("verdict", pod="pod/1", verdict="quarantined")
+    assert not cluster.events.find("request")
+    assert_no_verdict(cluster, pod="pod/0")
+
+
+def test_paused_pod_does_not_delay_streams_or_transfers_of_other_pods(start_cluster):
+    """https://github.com/sgl-project/sglang/pull/31144: a blocked send froze the decode worker."""
+    cluster = start_cluster(decode_workers=1, prefill_us_per_token=5)
+    stream = cluster.start_completion(max_tokens=80)
+    stream.wait_for_tokens(1)
+    fault_ms = cluster.inject_fault("pause", "pod/0")
+    # Each prompt is sent to a rank, and together they exceed the socket buffers of a paused one.
+    for _ in range(12):
+        cluster.start_completion(token_count=30_000, timeout_ms=60_000)
+    verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="dead")
+    cluster.assert_all_succeeded()
+
+    assert verdict["time_ms"] - fault_ms <= PROMISE_MS
+    assert cluster.events.find("fallback", pod="pod/0")
+    assert cluster.events.find("transfer_end", fault_ms, pod="pod/1")
+    assert stream.get_max_token_gap_ms() < 500
+    assert_no_verdict(cluster, pod="pod/1")
+
+
+def test_restarted_pod_serves_transfers_under_a_new_incarnation(start_cluster, transport):
+    """https://github.com/vllm-project/vllm/issues/49238: the consumer kept a stale handshake."""
+    cluster = start_cluster(pods=1, decode_workers=1, transport=transport)
+    completion, _ = cluster.start_long_transfer()
+    old_start = cluster.events.wait_for("transfer_start")
+    fault_ms = cluster.inject_fault("restart", "pod/0")
+
+    assert_fell_back(cluster, completion, fault_ms)
+    recovered = cluster.wait_for_transfer("pod/0")
+    (new_start,) = cluster.events.find("transfer_start", request_id=recovered.request_id)
+    assert new_start["incarnation"] > old_start["incarnation"]
+    assert {cluster.complete().path for _ in range(8)} == {"transfer"}
+    cluster.assert_promises()
+
+
+def test_pod_returns_after_a_pause_and_flapping_lengthens_its_back_off(start_cluster):
+    """https://github.com/sgl-project/sglang/pull/25287: one error excluded a peer permanently."""
+    cluster = start_cluster(pods=1)
+    readmission_delays_ms = []
+    for pause_ms in (3000, 0, 0, 0, 0):
+        fault_ms = cluster.send_signal("SIGSTOP", "pod/0/rank/0")
+        cluster.events.wait_for("verdict", fault_ms, pod="pod/0", verdict="dead")
+        sleep_until(fault_ms + pause_ms)
+        resume_ms = cluster.send_signal("SIGCONT", "pod/0/rank/0")
+        readmit = cluster.events.wait_for("readmit", resume_ms, pod="pod/0")
+        readmission_delays_ms.append(readmit["time_ms"] - resume_ms)
+        cluster.wait_for_transfer("pod/0")
+
+    assert readmission_delays_ms[0] <= PROMISE_MS
+    assert readmission_delays_ms[-1] > 2 * max(readmission_delays_ms[:2])
+    cluster.assert_all_succeeded()
+    cluster.assert_promises()
+
+
+def test_host_failure_domain_excludes_every_pod_of_the_host(start_cluster):
+    cluster = start_cluster(pods=4, pods_per_host=2, ranks_per_pod=1, failure_domain="host")
+    with cluster.generate_traffic():
+        cluster.events.wait_for("transfer_end", pod="pod/1")
+        fault_ms = cluster.inject_fault("kill", "pod/0")
+        sleep_until(fault_ms + PROMISE_MS + 1000)
+
+    late_starts = cluster.events.find("transfer_start", fault_ms + PROMISE_MS)
+    assert {start["pod"] for start in late_starts} == {"pod/2", "pod/3"}
+    cluster.assert_all_succeeded()
+    cluster.inject_fault("restart", "pod/0")
+    cluster.wait_for_transfer("pod/1")
+
+
+def test_pod_failure_domain_keeps_the_other_pod_of_the_host(start_cluster):
+    cluster = start_cluster(pods=2, pods_per_host=2)
+    cluster.inject_fault("kill", "pod/0")
+    cluster.events.wait_for("verdict", pod="pod/0", verdict="dead")
+
+    cluster.wait_for_transfer("pod/1")
+    assert_no_verdict(cluster, pod="pod/1")
+
+
+@pytest.mark.parametrize("action", ["kill", "pause", "freeze_data", "corrupt_data"])
+def test_striped_handoff_falls_back_when_one_of_8_ranks_fails(start_cluster, action):
+    """https://github.com/vllm-project/vllm/issues/49250: recomputation changed the output."""
+    cluster = start_cluster(pods=1, ranks_per_pod=RANK_COUNT, sharding="striped")
+    healthy = cluster.complete(token_count=1000)
+    assert healthy.path == "transfer"
+    assert len(cluster.events.find("offer", request_id=healthy.request_id)) == RANK_COUNT
+
+    completion, _ = cluster.start_long_transfer(token_count=20_000)
+    fault_ms = cluster.inject_fault(action, "pod/0/rank/5")
+    assert_fell_back(cluster, completion, fault_ms)
+    cluster.assert_promises()

@@ -75,7 +75,7 @@ asan tsan: python-tools
 	ctest --preset $@
 
 fuzz: ## Run each fuzzer for FUZZ_SECONDS
-	@$(INSTALL_PACKAGES) build sanitize
+	@$(INSTALL_PACKAGES) build test sanitize
 	cmake --preset fuzz --log-level=WARNING -DKVHANDOFF_FUZZ_SECONDS=$(FUZZ_SECONDS)
 	cmake --build build-fuzz --target fuzzers
 	ctest --preset fuzz

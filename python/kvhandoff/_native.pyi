@@ -1,16 +1,23 @@
 from collections.abc import Sequence
-from typing import Any, ClassVar
+from typing import Any, ClassVar, Protocol, TypeAlias
 
 from _typeshed import ReadableBuffer
 
+class _Array(Protocol):
+    @property
+    def __array_interface__(self) -> dict[str, Any]: ...
+
+# NumPy's stubs declare the buffer protocol only from Python 3.12 on.
+_Buffer: TypeAlias = ReadableBuffer | _Array
+
 class Blocks:
     @staticmethod
-    def from_buffer(buffer: ReadableBuffer, block_bytes: int) -> Blocks: ...
+    def from_buffer(buffer: _Buffer, block_bytes: int) -> Blocks: ...
     @staticmethod
-    def from_buffers(buffers: Sequence[ReadableBuffer]) -> Blocks: ...
+    def from_buffers(buffers: Sequence[_Buffer]) -> Blocks: ...
     @staticmethod
     def from_pages(
-        buffers: Sequence[ReadableBuffer], block_bytes: int, block_indices: Sequence[int]
+        buffers: Sequence[_Buffer], block_bytes: int, block_indices: Sequence[int]
     ) -> Blocks: ...
     @property
     def block_bytes(self) -> int: ...

@@ -1,0 +1,29 @@
+set(KVHANDOFF_FUZZ_SECONDS 30 CACHE STRING "How long ctest runs each fuzzer")
+add_custom_target(fuzzers)
+
+# Adds NAME_fuzzer.cpp, linked to the remaining arguments, and a test that runs it from seeds/NAME.
+# Without libFuzzer the target is never built, and only gives clang-tidy its compile command.
+function(kvhandoff_add_fuzzer NAME)
+  add_executable(${NAME}_fuzzer EXCLUDE_FROM_ALL ${NAME}_fuzzer.cpp)
+  target_link_libraries(${NAME}_fuzzer PRIVATE kvhandoff_internal ${ARGN})
+  if(NOT KVHANDOFF_BUILD_FUZZERS)
+    return()
+  endif()
+  target_link_options(${NAME}_fuzzer PRIVATE -fsanitize=fuzzer)
+  add_dependencies(fuzzers ${NAME}_fuzzer)
+
+  set(corpus ${CMAKE_CURRENT_BINARY_DIR}/corpus/${NAME})
+  file(MAKE_DIRECTORY ${corpus})
+  file(GLOB seeds ${CMAKE_CURRENT_SOURCE_DIR}/seeds/${NAME})
+  add_test(NAME fuzz_${NAME}
+           COMMAND ${NAME}_fuzzer -max_total_time=${KVHANDOFF_FUZZ_SECONDS} -timeout=30
+                   -close_fd_mask=2 -artifact_prefix=${NAME}- ${corpus} ${seeds})
+  set_tests_properties(fuzz_${NAME} PROPERTIES LABELS fuzz)
+endfunction()
+
+kvhandoff_add_fuzzer(address)
+kvhandoff_add_fuzzer(ticket)
+kvhandoff_add_fuzzer(library_protocol kvhandoff_world)
+kvhandoff_add_fuzzer(completion_request kvhandoff_http)
+kvhandoff_add_fuzzer(http_server kvhandoff_http kvhandoff_world)
+kvhandoff_add_fuzzer(run_record kvhandoff_check)

@@ -1,0 +1,17 @@
+#include <algorithm>
+
+#include "fuzzer.h"
+#include "http/completion_request.h"
+#include "http/message.h"
+
+void kvhandoff::fuzz::fuzz_input(std::string_view input) {
+  const auto request =
+      try_parse<http::RequestError>([&] { return http::parse_completion_request(input); });
+  if (!request) return;
+  require_invariant(!request->prompt.empty() && request->prompt.size() <= model::kMaxPromptTokens,
+                    "the prompt's length is in range");
+  require_invariant(std::ranges::max(request->prompt) < model::kVocabularySize,
+                    "tokens are in the vocabulary");
+  require_invariant(request->max_tokens > 0 && request->max_tokens <= http::kMaxOutputTokens,
+                    "max_tokens is in range");
+}

@@ -17,7 +17,7 @@ Address Address::parse(std::string_view text) {
     const char* text_end = text.data() + text.size();
     const auto [port_end, error] = std::from_chars(text.data() + colon + 1, text_end, port);
     if (error == std::errc{} && port_end == text_end && !host.empty() &&
-        (is_bracketed || host.find(':') == std::string_view::npos)) {
+        host.find_first_of(is_bracketed ? "[]" : "[]:") == std::string_view::npos) {
       return {std::string(host), port};
     }
   }

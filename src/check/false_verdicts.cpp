@@ -50,7 +50,7 @@ std::vector<FalseVerdict> find_false_verdicts(const Evidence& evidence) {
     if (event->uncertainty_ms >= kUnboundedUncertaintyMs) continue;
     const std::uint64_t incarnation = event->incarnation.value_or(0);
     const auto [entry, is_first] =
-        states.try_emplace({event->pod, incarnation, event->verdict}, event->time_ms);
+        states.try_emplace({event->pod, incarnation, event->verdict}, VerdictState{event->time_ms});
     VerdictState& state = entry->second;
     // Every node reports a verdict, some of them late. Only a quarantine can really recur within
     // one incarnation, and then the same tracker has readmitted the pod in between.

@@ -25,10 +25,10 @@ std::size_t derive_max_connection_count() {
 
 class ListeningServer final : public Server {
  public:
-  ListeningServer(Runtime& runtime, ServerOptions options)
+  ListeningServer(Runtime& runtime, const ServerOptions& options)
       : context_{.runtime = runtime,
-                 .options = std::move(options),
-                 .router = Router(context_.options.api_key),
+                 .options = options,
+                 .router = Router(options.api_key),
                  .destroy_connection = [this](Connection& closed) { connections_.erase(&closed); }},
         listener_(runtime.listen(
             context_.options.address, Traffic::kControl,
@@ -97,8 +97,8 @@ void Server::add_get_route(std::string path, Access access,
       });
 }
 
-std::unique_ptr<Server> start_server(Runtime& runtime, ServerOptions options) {
-  return std::make_unique<ListeningServer>(runtime, std::move(options));
+std::unique_ptr<Server> start_server(Runtime& runtime, const ServerOptions& options) {
+  return std::make_unique<ListeningServer>(runtime, options);
 }
 
 }  // namespace kvhandoff::http

@@ -84,6 +84,6 @@ class Server {
 };
 
 /// Throws std::system_error if the address cannot be bound.
-[[nodiscard]] std::unique_ptr<Server> start_server(Runtime& runtime, ServerOptions options);
+[[nodiscard]] std::unique_ptr<Server> start_server(Runtime& runtime, const ServerOptions& options);
 
 }  // namespace kvhandoff::http

@@ -1,5 +1,9 @@
 set(KVHANDOFF_FUZZ_SECONDS 30 CACHE STRING "How long ctest runs each fuzzer")
 add_custom_target(fuzzers)
+if(KVHANDOFF_BUILD_FUZZERS)
+  # Coverage of the simulator would only cost time.
+  target_compile_options(kvhandoff_world PRIVATE -fno-sanitize=fuzzer-no-link)
+endif()
 
 # Adds NAME_fuzzer.cpp, linked to the remaining arguments, and a test that runs it from seeds/NAME.
 # Without libFuzzer the target is never built, and only gives clang-tidy its compile command.
@@ -15,9 +19,13 @@ function(kvhandoff_add_fuzzer NAME)
   set(corpus ${CMAKE_CURRENT_BINARY_DIR}/corpus/${NAME})
   file(MAKE_DIRECTORY ${corpus})
   file(GLOB seeds ${CMAKE_CURRENT_SOURCE_DIR}/seeds/${NAME})
+  if(NOT seeds)
+    # The input is a script of edits. By default, libFuzzer would spend minutes below 10 bytes.
+    set(length_options -len_control=0 -max_len=96)
+  endif()
   add_test(NAME fuzz_${NAME}
            COMMAND ${NAME}_fuzzer -max_total_time=${KVHANDOFF_FUZZ_SECONDS} -timeout=30
-                   -close_fd_mask=2 -artifact_prefix=${NAME}- ${corpus} ${seeds})
+                   -close_fd_mask=2 -artifact_prefix=${NAME}- ${length_options} ${corpus} ${seeds})
   set_tests_properties(fuzz_${NAME} PROPERTIES LABELS fuzz)
 endfunction()
 

@@ -30,14 +30,15 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 10> kPredece
     {"release", "offer"},
 }};
 
-/// Whether a node that is `role`, or lies in it, may have been killed before it wrote an event.
+/// Whether a node in `role`, such as "decode/" or "pod/3", may have been stopped between an action
+/// within `interval` and writing its event.
 bool may_have_lost_event(const Evidence& evidence, std::string_view role, Interval interval) {
   const std::vector<FaultRecord>& faults = evidence.record.faults;
   return std::ranges::any_of(faults, [&](const FaultRecord& fault) {
-    const bool is_on_role = fault.target == "all" || fault.target.starts_with(role) ||
+    const bool is_on_role = (role.ends_with('/') && fault.target.starts_with(role)) ||
                             evidence.faults.affects_node(fault, role);
-    const bool is_final = has_action(fault, {"kill", "restart", "pause"});
-    return is_on_role && is_final &&
+    const bool stops_node = has_action(fault, {"kill", "restart", "pause"});
+    return is_on_role && stops_node &&
            interval.widen(0, kWriteDelayMs).overlaps({fault.start_ms, fault.applied_ms});
   });
 }

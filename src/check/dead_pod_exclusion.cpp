@@ -59,14 +59,11 @@ std::optional<Interval> get_outage(const Evidence& evidence, const FaultRecord& 
   if (!stops_heartbeats || !evidence.faults.affects_node(fault, pod)) return std::nullopt;
   std::optional<Interval> outage = get_certain_interval(fault);
   for (const FaultRecord& other : evidence.record.faults) {
-    // Another fault's recovery may start or resume the pod before this fault's recorded end.
-    const double recovery_ms =
-        has_action(other, {"restart", "graceful_restart", "heal"}) ? other.start_ms : kForever;
-    if (outage && recovery_ms >= fault.start_ms &&
-        evidence.faults.is_inside(
-            pod, get_pod_name(other.target).empty() ? other.target : get_pod_name(other.target))) {
-      outage->end_ms = std::min(outage->end_ms, recovery_ms);
-    }
+    // These bring the pod back, whatever end the fault itself has.
+    const bool is_recovery = has_action(other, {"restart", "graceful_restart", "heal"}) &&
+                             other.start_ms >= fault.start_ms &&
+                             evidence.faults.affects_node(other, pod);
+    if (outage && is_recovery) outage->end_ms = std::min(outage->end_ms, other.start_ms);
   }
   return outage;
 }
@@ -123,10 +120,8 @@ double get_last_admission_ms(const Evidence& evidence, std::string_view pod, dou
   for (const std::string_view name : {"readmit", "view"}) {
     for (const EventRecord* event : evidence.index.get_events(name)) {
       const Interval time = get_possible_interval(*event);
-      // A node that was just paused or cut off reports old news.
       if (event->pod == pod && time.end_ms < time_ms &&
-          (name == "readmit" || event->verdict == "healthy") &&
-          !evidence.faults.has_node_fault(event->node, time.widen(kPromiseBoundMs, 0))) {
+          (name == "readmit" || event->verdict == "healthy") && !evidence.may_be_outdated(*event)) {
         admission_ms = std::max(admission_ms, time.begin_ms);
       }
     }

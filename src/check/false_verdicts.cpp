@@ -46,13 +46,14 @@ std::vector<FalseVerdict> find_false_verdicts(const Evidence& evidence) {
   std::map<std::tuple<std::string_view, std::uint64_t, std::string_view>, VerdictState> states;
   std::vector<FalseVerdict> false_verdicts;
   for (const EventRecord* event : list_verdict_events(evidence)) {
-    // Consumers' views repeat every verdict, and their clocks are bounded.
-    if (event->uncertainty_ms >= kUnboundedUncertaintyMs) continue;
+    // Every node reports a verdict, so those whose times mean little can be left out.
+    if (event->uncertainty_ms >= kUnboundedUncertaintyMs || evidence.may_be_outdated(*event))
+      continue;
     const std::uint64_t incarnation = event->incarnation.value_or(0);
     const auto [entry, is_first] =
         states.try_emplace({event->pod, incarnation, event->verdict}, VerdictState{event->time_ms});
     VerdictState& state = entry->second;
-    // Every node reports a verdict, some of them late. Only a quarantine can really recur within
+    // Some report it late. Only a quarantine can really recur within
     // one incarnation, and then the same tracker has readmitted the pod in between.
     const auto is_readmission = [&](const EventRecord* readmit) {
       return readmit->pod == event->pod && readmit->node == event->node &&
@@ -60,9 +61,7 @@ std::vector<FalseVerdict> find_false_verdicts(const Evidence& evidence) {
     };
     const bool is_recurrence =
         event->verdict == "quarantined" && event->event == "verdict" &&
-        std::ranges::any_of(evidence.index.get_events("readmit"), is_readmission) &&
-        !evidence.faults.has_node_fault(event->node,
-                                        get_possible_interval(*event).widen(kPromiseBoundMs, 0));
+        std::ranges::any_of(evidence.index.get_events("readmit"), is_readmission);
     if (state.is_counted || !(is_first || is_recurrence) || is_justified(evidence, *event))
       continue;
     state.is_counted = true;

@@ -59,12 +59,13 @@ bool FaultTimeline::affects_node(const FaultRecord& fault, std::string_view node
     const std::string_view pod = get_pod_name(target);
     return is_inside(node, pod.empty() ? target : pod);
   };
-  return fault.action != "heal" && (shares_fate(fault.target) || shares_fate(fault.peer));
+  return shares_fate(fault.target) || shares_fate(fault.peer);
 }
 
 bool FaultTimeline::has_fault(Interval interval, const Predicate& predicate) const {
   return std::ranges::any_of(record_.faults, [&](const FaultRecord& fault) {
-    return get_possible_interval(fault).overlaps(interval) && predicate(fault);
+    return get_possible_interval(fault).overlaps(interval) && fault.action != "heal" &&
+           predicate(fault);
   });
 }
 

@@ -48,11 +48,15 @@ void read_json_lines(const std::filesystem::path& path, TornLinePolicy policy,
   std::ifstream file = open_input_file(path);
   std::string line;
   for (std::size_t line_number = 1; std::getline(file, line); ++line_number) {
-    const bool may_be_torn = policy == TornLinePolicy::kSkip && file.eof();
     try {
-      if (!line.empty() && !parse_object(line, on_object) && !may_be_torn) {
-        throw std::invalid_argument("not valid JSON");
-      }
+      if (line.empty() || parse_object(line, on_object)) continue;
+      // A restarted node appends its first line to whatever its predecessor left.
+      const std::size_t restart_offset = line.rfind('{');
+      const bool has_restart = line.find("\"node_start\"", restart_offset) != std::string::npos;
+      const bool is_torn =
+          policy == TornLinePolicy::kSkip &&
+          (file.eof() || (has_restart && parse_object(line.substr(restart_offset), on_object)));
+      if (!is_torn) throw std::invalid_argument("not valid JSON");
     } catch (const std::invalid_argument& error) {
       throw std::runtime_error(
           fmt::format("{}: line {}: {}", path.string(), line_number, error.what()));

@@ -19,7 +19,7 @@ namespace kvhandoff::check {
 
 using ObjectCallback = std::function<void(const boost::json::object&)>;
 
-/// What to do with a line that a killed writer may have left incomplete.
+/// What to do with a process's last line in an event file, which SIGKILL may have cut short.
 enum class TornLinePolicy { kReject, kSkip };
 
 // Both throw std::runtime_error with the path and line, also for an exception from `on_object`.

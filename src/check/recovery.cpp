@@ -1,5 +1,6 @@
 // After the drain nothing is leaked, and a pod whose faults ended serves transfers again.
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "check/rules.h"
@@ -7,10 +8,11 @@
 namespace kvhandoff::check {
 namespace {
 
-/// How long readmission may take after a pod's first fault. Each further fault doubles it, as a pod
-/// that flaps is readmitted with back-off.
-constexpr double kReadmissionMs = 5000;
-constexpr double kMaxReadmissionMs = 60000;
+/// How long reconnecting and probing may take.
+constexpr double kReadmissionMs = 4000;
+/// A pod that flaps waits longer: this much, doubled for each vote against it, up to the maximum.
+constexpr double kBackoffMs = 100;
+constexpr double kMaxBackoffMs = 26000;
 /// With this many expected transfers, even random placement skips a pod once in 500 million runs.
 constexpr std::size_t kExpectedTransferCount = 20;
 
@@ -58,16 +60,20 @@ void check_offers_released(const Evidence& evidence, const FinalState& state, Fi
 std::optional<double> get_recovery_ms(const Evidence& evidence, std::string_view pod) {
   const bool is_host_scope = evidence.record.run.settings.failure_domain == "host";
   std::optional<double> fault_end_ms;
-  double allowance_ms = kReadmissionMs / 2;
   for (const FaultRecord& fault : evidence.record.faults) {
     const bool is_on_host =
         evidence.faults.get_host_name(fault.target) == evidence.faults.get_host_name(pod);
     if (!evidence.faults.affects_node(fault, pod) && !(is_host_scope && is_on_host)) continue;
     fault_end_ms = std::max(fault_end_ms.value_or(-kForever), get_possible_interval(fault).end_ms);
-    allowance_ms = std::min(2 * allowance_ms, kMaxReadmissionMs);
   }
   if (!fault_end_ms) return std::nullopt;
-  return *fault_end_ms + allowance_ms;
+  std::map<std::string_view, int> vote_counts;
+  int max_vote_count = 0;
+  for (const EventRecord* vote : evidence.index.get_events("vote")) {
+    if (vote->pod == pod) max_vote_count = std::max(max_vote_count, ++vote_counts[vote->node]);
+  }
+  return *fault_end_ms + kReadmissionMs +
+         std::min(kBackoffMs * std::exp2(max_vote_count), kMaxBackoffMs);
 }
 
 /// Returns whether the pod served a transfer after its faults, or enough traffic expected it to.

@@ -22,6 +22,10 @@ double Evidence::get_running_ms(const EventRecord& event, double later_time_ms) 
                               interval.widen(event.uncertainty_ms, event.uncertainty_ms));
 }
 
+bool Evidence::may_be_outdated(const EventRecord& event) const {
+  return faults.has_node_fault(event.node, get_possible_interval(event).widen(kPromiseBoundMs, 0));
+}
+
 bool Evidence::has_gateway_fault(const RequestRecord& request) const {
   return faults.has_node_fault(fmt::format("gateway/{}", request.gateway),
                                {request.sent_ms - kPromiseBoundMs, request.end_ms});

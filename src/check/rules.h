@@ -22,6 +22,8 @@ struct Evidence {
   [[nodiscard]] bool was_drained_after(const EventRecord& event) const;
   /// For how long the node of `event` certainly ran from then until `later_time_ms` on its clock.
   [[nodiscard]] double get_running_ms(const EventRecord& event, double later_time_ms) const;
+  /// Whether the node of `event` had a fault shortly before, so that it may report old news.
+  [[nodiscard]] bool may_be_outdated(const EventRecord& event) const;
   /// Whether a fault affected the gateway of `request` while it was open or shortly before.
   [[nodiscard]] bool has_gateway_fault(const RequestRecord& request) const;
   /// The ranks, decode workers, gateways and trackers that the settings imply.

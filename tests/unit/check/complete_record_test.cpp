@@ -1,0 +1,77 @@
+#include "unit/check/record_fixture.h"
+
+namespace kvhandoff::check {
+namespace {
+
+class CompleteRecordTest : public RecordFixture {
+ protected:
+  CompleteRecordTest() { add_transfer(1000); }
+};
+
+TEST_F(CompleteRecordTest, RejectsMissingRequest) {
+  record_.requests.clear();
+  EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_request"));
+}
+
+TEST_F(CompleteRecordTest, RejectsRepeatedRequestIdAndUnknownOutcome) {
+  record_.requests.push_back(get_request());
+  ++record_.run.request_count;
+  get_request().outcome = "done";
+  EXPECT_THAT(list_violations(),
+              ElementsAre("complete_record: invalid_request", "complete_record: invalid_request"));
+}
+
+TEST_F(CompleteRecordTest, RejectsRecordThatLacksAnyOneEventOfTransfer) {
+  add_final_state();
+  const Record complete = record_;
+  for (const char* name :
+       {"request", "dispatch", "admit", "offer", "transfer_start", "prefill_start", "transfer_end",
+        "release", "first_token", "decode_end", "finish"}) {
+    record_ = complete;
+    remove_events(name);
+    EXPECT_THAT(list_violations(), testing::Not(IsEmpty())) << name;
+  }
+}
+
+TEST_F(CompleteRecordTest, AcceptsEventThatKilledNodeCouldNotWrite) {
+  remove_events("first_token");
+  FaultRecord& kill = add_fault("kill", "decode/0", 9000);
+  EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_event"));
+  kill.start_ms = kill.applied_ms = 1060;
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(CompleteRecordTest, RejectsNodeWithoutEventFile) {
+  record_.run.settings.decode_workers = 3;
+  EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_node"));
+}
+
+TEST_F(CompleteRecordTest, RejectsEventsWithoutTheFieldsThatRulesNeed) {
+  get_event("transfer_start").incarnation.reset();
+  get_event("transfer_end").longest_stall_ms.reset();
+  EXPECT_THAT(list_violations(),
+              ElementsAre("complete_record: missing_field", "complete_record: missing_field"));
+}
+
+TEST_F(CompleteRecordTest, RejectsSampledRunWithoutFinalState) {
+  record_.samples.push_back({.node = "decode/0"});
+  EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_final_state"));
+}
+
+using FormatResultTest = RecordFixture;
+
+TEST_F(FormatResultTest, NamesEachStatusAndLimitsExamples) {
+  for (const char* request_id : {"first\x1b[2J", "second", "third"}) {
+    add_transfer(1000, request_id);
+    get_request().correct = false;
+  }
+  const std::string text = format_result(run_check(), 2);
+  EXPECT_THAT(text, testing::ContainsRegex("exactly_once +VIOLATED"));
+  EXPECT_THAT(text, testing::ContainsRegex("stall_bound +not exercised"));
+  EXPECT_THAT(text, testing::ContainsRegex("complete_record +held"));
+  EXPECT_THAT(text, HasSubstr("exactly_once: wrong_output (3)\n  at 1501 ms: request first?[2J:"));
+  EXPECT_THAT(text, HasSubstr("and 1 more"));
+}
+
+}  // namespace
+}  // namespace kvhandoff::check

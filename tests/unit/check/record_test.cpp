@@ -1,0 +1,131 @@
+#include "check/record.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <stdexcept>
+
+namespace kvhandoff::check {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr const char* kNodeStart =
+    R"({"time_ms":4000,"node":"decode/0","event":"node_start","clock_id":"a","wall_time_ms":1})"
+    "\n";
+constexpr const char* kAbandon =
+    R"({"time_ms":5100.25,"node":"decode/0","event":"abandon","request_id":"a\"b","attempt":2,)"
+    R"("incarnation":18446744073709551615,"rank":0,"last_progress_ms":5050})"
+    "\n";
+
+class RecordFileTest : public testing::Test {
+ protected:
+  RecordFileTest() {
+    fs::create_directories(directory_);
+    write_file("run.json", R"({"settings": {"pods": 1, "ranks_per_pod": 1, "decode_workers": 1,
+        "gateways": 1, "trackers": 3, "unknown_key": true}, "request_count": 1, "end_ms": 1000,
+        "clock_id": "a", "zero_monotonic_ms": 5000, "zero_unix_ms": 1e12})");
+    write_file(
+        "requests.jsonl",
+        R"({"request_id": "r", "sent_ms": 0, "deadline_ms": 9, "status": 429, "pod": null,)"
+        R"( "outcome": "refused", "end_ms": 2.5, "correct": false, "first_token_ms": null})");
+    write_file("faults.jsonl", R"({"action": "kill", "target": "host/0", "start_ms": 1,)"
+                               R"( "applied_ms": 2, "end_ms": null, "pods": ["pod/0"]})");
+    write_file("events.jsonl", "");
+  }
+  ~RecordFileTest() override { fs::remove_all(directory_); }
+
+  fs::path write_file(const std::string& name, const std::string& text) {
+    std::ofstream(directory_ / name) << text;
+    return directory_ / name;
+  }
+
+  Record merge_text(const std::string& text) {
+    return merge_event_files(directory_, {write_file("node.jsonl", text)});
+  }
+
+  void expect_read_error(const std::string& message) {
+    EXPECT_THAT([&] { return read_record(directory_); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(message)));
+  }
+
+  void expect_merge_error(const std::string& text, const std::string& message) {
+    EXPECT_THAT([&] { return merge_text(text); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(message)));
+  }
+
+  const fs::path directory_ =
+      fs::path(testing::TempDir()) / ("kvhandoff-record-" + std::to_string(getpid()));
+};
+
+TEST_F(RecordFileTest, ReadsNullFieldsAsEmpty) {
+  const Record record = read_record(directory_);
+  EXPECT_EQ(record.run.settings.trackers, 3);
+  EXPECT_EQ(record.requests.at(0).end_ms, 2.5);
+  EXPECT_EQ(record.requests.at(0).first_token_ms, std::nullopt);
+  EXPECT_EQ(record.faults.at(0).end_ms, std::nullopt);
+  EXPECT_THAT(record.faults.at(0).pods, testing::ElementsAre("pod/0"));
+  EXPECT_FALSE(record.final_state);
+}
+
+TEST_F(RecordFileTest, NamesMissingFile) {
+  fs::remove(directory_ / "faults.jsonl");
+  expect_read_error("faults.jsonl");
+}
+
+TEST_F(RecordFileTest, NamesLineAndFieldOfBadValue) {
+  write_file("events.jsonl", std::string(kAbandon) + R"({"time_ms":"1","node":"n","event":"e"})");
+  expect_read_error("events.jsonl: line 2: field time_ms has the wrong type");
+  write_file("events.jsonl", R"({"time_ms":1,"node":"n","event":"e","attempt":-1})");
+  expect_read_error("line 1: field attempt has the wrong type or range");
+  write_file("events.jsonl", R"({"time_ms":1,"node":"n"})");
+  expect_read_error("line 1: field event is missing");
+  write_file("events.jsonl", "[]");
+  expect_read_error("line 1: expected a JSON object");
+}
+
+TEST_F(RecordFileTest, RejectsTornLineInMergedFile) {
+  write_file("events.jsonl", R"({"time_ms":1,"no)");
+  expect_read_error("line 1: not valid JSON");
+}
+
+TEST_F(RecordFileTest, MergedFileHoldsRunTimesUpToTheEnd) {
+  merge_text(std::string(kNodeStart) + kAbandon +
+             R"({"time_ms":6001,"node":"decode/0","event":"view"})");
+  const Record record = read_record(directory_);
+  ASSERT_EQ(record.events.size(), 2);
+  EXPECT_EQ(record.events[0].time_ms, -1000);
+  const EventRecord& abandon = record.events[1];
+  EXPECT_EQ(abandon.time_ms, 100.25);
+  EXPECT_EQ(abandon.last_progress_ms, 50);
+  EXPECT_EQ(abandon.request_id, "a\"b");
+  EXPECT_EQ(abandon.attempt, 2);
+  EXPECT_EQ(abandon.rank, 0);
+  EXPECT_EQ(abandon.incarnation, UINT64_MAX);
+  EXPECT_EQ(abandon.uncertainty_ms, 0);
+}
+
+TEST_F(RecordFileTest, SkipsOnlyTheLastLineOfEachProcess) {
+  const std::string torn = std::string(kNodeStart) + R"({"time_ms":5001,"no)";
+  EXPECT_EQ(merge_text(torn).events.size(), 1);
+  EXPECT_EQ(merge_text(torn + kNodeStart + kAbandon).events.size(), 3);
+  expect_merge_error(torn + kAbandon, "node.jsonl: line 2: not valid JSON");
+  expect_merge_error(torn + "\n" + kAbandon, "node.jsonl: line 2: not valid JSON");
+}
+
+TEST_F(RecordFileTest, RejectsEventFileWithoutNodeStart) {
+  expect_merge_error(kAbandon, "line 1: the first event must be node_start");
+}
+
+TEST_F(RecordFileTest, EstimatesOtherClockFromWallTime) {
+  const Record record = merge_text(R"({"time_ms":77,"node":"tracker/0","event":"node_start",)"
+                                   R"("clock_id":"b","wall_time_ms":999999999700})");
+  EXPECT_EQ(record.events.at(0).time_ms, -300);
+  EXPECT_GT(record.events.at(0).uncertainty_ms, 60'000);
+}
+
+}  // namespace
+}  // namespace kvhandoff::check

@@ -1,0 +1,103 @@
+#include "unit/check/record_fixture.h"
+
+namespace kvhandoff::check {
+namespace {
+
+using StallBoundTest = RecordFixture;
+
+TEST_F(StallBoundTest, AcceptsAbandonJustBeforeTwoSeconds) {
+  add_fallback(1000, 3019);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  EXPECT_TRUE(is_exercised(Promise::kStallBound));
+}
+
+TEST_F(StallBoundTest, RejectsAbandonAtTwoSecondsWhateverTheReportedStall) {
+  add_fallback(1000, 3020);
+  get_event("abandon").longest_stall_ms = 100;
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_too_long"));
+}
+
+TEST_F(StallBoundTest, RejectsLongStallInLoadThatCompleted) {
+  add_transfer(1000);
+  EXPECT_FALSE(is_exercised(Promise::kStallBound));
+  get_event("transfer_end").longest_stall_ms = 2000;
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_too_long"));
+}
+
+TEST_F(StallBoundTest, SubtractsOnlyThePausesOfTheConsumer) {
+  add_fallback(1000, 6000);
+  add_fault("pause", "decode/1", 1100, 5900);
+  add_fault("pause", "decode/0", 1100, 2600);
+  add_fault("pause", "decode/0", 1200, 2700);
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_too_long"));
+  add_fault("pause", "decode/0", 3000, 5000);
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+class UnreportedStallTest : public RecordFixture {
+ protected:
+  UnreportedStallTest() {
+    add_fallback(1000, 6000);
+    get_event("abandon").last_progress_ms.reset();
+    get_event("abandon").longest_stall_ms.reset();
+  }
+};
+
+TEST_F(UnreportedStallTest, RejectsLoadThatOutlastsFreezeOfItsRank) {
+  FaultRecord& freeze = add_fault("freeze_data", "pod/0/rank/1", 500);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  freeze.target = "pod/0/rank/0";
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_not_detected"));
+}
+
+TEST_F(UnreportedStallTest, RejectsLoadThatOutlastsPartitionFromItsConsumer) {
+  FaultRecord& partition = add_fault("partition", "decode/1", 500);
+  partition.peer = "host/0";
+  EXPECT_THAT(list_violations(), IsEmpty());
+  partition.target = "decode/0";
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_not_detected"));
+}
+
+TEST_F(UnreportedStallTest, AcceptsLoadThatWaitsForPrefill) {
+  add_fault("freeze_data", "pod/0", 500);
+  get_event("prefill_start").time_ms = 5000;
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(UnreportedStallTest, AcceptsFreezeOfStripeThatMayBeComplete) {
+  add_fault("freeze_data", "pod/0/rank/0", 1100);
+  EventRecord other_offer = get_event("offer");
+  other_offer.node = "pod/0/rank/1";
+  add_event(other_offer);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  get_event("prefill_end").time_ms = 1200;
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_not_detected"));
+}
+
+TEST_F(StallBoundTest, RejectsLoadWithoutEndUnlessConsumerWasKilled) {
+  add_fallback(1000, 1500);
+  remove_events("abandon");
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: load_never_ended"));
+  add_fault("kill", "decode/0", 1400);
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(StallBoundTest, RejectsLateFallback) {
+  add_fallback(1000, 1500);
+  get_event("fallback").time_ms = 2001;
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: missing_fallback"));
+}
+
+TEST_F(StallBoundTest, AcceptsCancellationInsteadOfFallback) {
+  add_fallback(1000, 1500);
+  remove_events("fallback");
+  get_request().status = 0;
+  get_request().outcome = "cancelled";
+  get_event("decode_end").time_ms = 1501;
+  EXPECT_THAT(list_violations(), IsEmpty());
+  remove_events("decode_end");
+  EXPECT_THAT(list_violations(), Contains("stall_bound: missing_fallback"));
+}
+
+}  // namespace
+}  // namespace kvhandoff::check

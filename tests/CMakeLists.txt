@@ -18,9 +18,15 @@ if(KVHANDOFF_BUILD_CLUSTER)
   kvhandoff_add_unit_tests(model kvhandoff_model)
   kvhandoff_add_unit_tests(http kvhandoff_http)
   kvhandoff_add_unit_tests(telemetry kvhandoff_telemetry)
+  kvhandoff_add_unit_tests(check kvhandoff_check)
 
   find_package(benchmark REQUIRED)
   add_executable(microbenchmarks EXCLUDE_FROM_ALL benchmarks/model_benchmark.cpp
                  benchmarks/streaming_benchmark.cpp)
   target_link_libraries(microbenchmarks PRIVATE kvhandoff_http benchmark::benchmark_main)
 endif()
+
+foreach(model verdict buffer_release)
+  add_test(NAME spin.${model} COMMAND ${PROJECT_SOURCE_DIR}/spin/verify.sh
+                                      ${PROJECT_SOURCE_DIR}/spin/${model}.pml)
+endforeach()

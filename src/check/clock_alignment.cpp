@@ -15,6 +15,8 @@ namespace kvhandoff::check {
 namespace {
 
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
+/// How fast two machines' monotonic clocks are assumed to diverge, until the pairs show more.
+constexpr double kDriftRate = 100e-6;
 /// The most that drift may displace an effect relative to its cause.
 constexpr double kMaxDriftMs = 1024;
 
@@ -144,7 +146,8 @@ std::vector<Correction> compute_corrections(const ClockAssignment& clocks, const
   if (clock_count == 1) return corrections;
 
   const Constraints constraints = ConstraintCollector(clocks, record).collect_constraints();
-  double drift_ms = 1;
+  // Drift can hide in message delays, so a consistent solution does not show that there was none.
+  double drift_ms = 1 + kDriftRate * std::max(0.0, record.run.end_ms);
   std::optional<OffsetBounds> bounds;
   while (!(bounds = solve_constraints(constraints, clock_count, drift_ms))) {
     if ((drift_ms *= 2) <= kMaxDriftMs) continue;

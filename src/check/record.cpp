@@ -131,7 +131,7 @@ void write_events(const std::vector<EventRecord>& events, const fs::path& path) 
   std::ofstream file(path, std::ios::binary);
   std::string line;
   for (const EventRecord& event : events) {
-    line = "{";
+    line.assign(1, '{');
     visit_members(event, [&]<typename T>(std::string_view key, const T& member) {
       if (member != T{} || key == "time_ms") append_field(key, member, line);
     });

@@ -43,6 +43,7 @@ class ClockAlignmentTest : public RecordFixture {
 };
 
 TEST_F(ClockAlignmentTest, BoundsOffsetsByMessageDelays) {
+  record_.run.end_ms = 2000;
   add_transfer(1000);
   skew_and_align();
   expect_true_times_within_uncertainty();

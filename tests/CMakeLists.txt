@@ -18,6 +18,7 @@ if(KVHANDOFF_BUILD_CLUSTER)
   kvhandoff_add_unit_tests(model kvhandoff_model)
   kvhandoff_add_unit_tests(http kvhandoff_http)
   kvhandoff_add_unit_tests(telemetry kvhandoff_telemetry)
+  kvhandoff_add_unit_tests(cluster kvhandoff_cluster kvhandoff_world)
   kvhandoff_add_unit_tests(check kvhandoff_check)
 
   find_package(benchmark REQUIRED)

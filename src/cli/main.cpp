@@ -4,6 +4,8 @@
 
 #include "cli/bench_transfer_command.h"
 #include "cli/check_command.h"
+#include "cli/run_directory_commands.h"
+#include "cli/up_command.h"
 
 namespace kvhandoff::cli {
 namespace {
@@ -12,6 +14,8 @@ constexpr int kErrorExitCode = 2;
 
 void add_commands(CLI::App& app) {
   app.require_subcommand(1);
+  add_up_command(app);
+  add_run_directory_commands(app);
   add_check_command(app);
   add_bench_transfer_command(app);
 }

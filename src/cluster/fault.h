@@ -28,6 +28,8 @@ enum class FaultAction {
 /// Whether the nodes themselves carry out `action`, which requires `enable_fault_injection`.
 [[nodiscard]] bool is_cooperative(FaultAction action);
 
+using FaultId = std::uint64_t;
+
 struct Fault {
   FaultAction action = FaultAction::kKill;
   Target target;

@@ -3,11 +3,11 @@
 
 #include <filesystem>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/fault.h"
+#include "cluster/run_directory.h"
 #include "cluster/settings.h"
 
 namespace kvhandoff::cluster {
@@ -17,25 +17,11 @@ struct LauncherOptions {
   /// Created if it is missing. The logs and events of an earlier run in it are removed.
   std::filesystem::path run_directory;
   bool enable_fault_injection = false;
+  /// Passed to each node's `Telemetry`.
+  std::string log_level = "warning";
+  /// Receives one line for each fault, exit and background error, on the launcher's thread.
+  std::function<void(const std::string&)> on_message = [](const std::string& /*line*/) {};
 };
-
-struct NodeInfo {
-  Target target;
-  /// Empty while the node is down.
-  std::optional<int> pid;
-  /// A supervisor has no address.
-  std::optional<Address> admin_address;
-  /// A tracker's port, the RPC port of a rank or decode worker, or a gateway's API.
-  std::optional<Address> service_address;
-  /// Ranks only.
-  std::optional<Address> data_address;
-  /// Empty for a supervisor. All are in `RUN_DIRECTORY/events`.
-  std::filesystem::path event_file;
-  /// The processes of a pod share one.
-  std::filesystem::path log_file;
-};
-
-using FaultId = std::uint64_t;
 
 /// Thread-safe. It works on a thread of its own, and serves the `fault` command while it exists. No
 /// node outlives this process, however that ends. It reaps only the processes that it started.

@@ -1,0 +1,12 @@
+#pragma once
+
+namespace CLI {
+class App;
+}  // namespace CLI
+
+namespace kvhandoff::cli {
+
+/// Adds `status`, `fault` and `reference`, which work on the cluster of a run directory.
+void add_run_directory_commands(CLI::App& app);
+
+}  // namespace kvhandoff::cli

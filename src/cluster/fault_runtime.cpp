@@ -1,0 +1,71 @@
+#include "cluster/fault_runtime.h"
+
+#include "cluster/fault_link.h"
+
+namespace kvhandoff::cluster {
+namespace {
+
+/// The caller's handle. The link outlives it while its close is held.
+class FaultStream final : public Stream {
+ public:
+  explicit FaultStream(std::shared_ptr<FaultLink> link) : link_(std::move(link)) {}
+  ~FaultStream() override { link_->close(); }
+
+  IoResult read_some(std::span<const MutableBytes> buffers) override {
+    return link_->read_some(buffers);
+  }
+  IoResult write_some(std::span<const ConstBytes> buffers, WriteMode mode) override {
+    return link_->write_some(buffers, mode);
+  }
+  void wait_readable(Task task) override { link_->wait_readable(std::move(task)); }
+  void wait_writable(Task task) override { link_->wait_writable(std::move(task)); }
+  [[nodiscard]] bool is_one_sided() const override { return link_->is_one_sided(); }
+
+ private:
+  std::shared_ptr<FaultLink> link_;
+};
+
+class FaultRuntime final : public Runtime {
+ public:
+  FaultRuntime(Runtime& inner, FaultTable table, std::uint32_t node_index)
+      : inner_(inner),
+        scheduler_(std::make_unique<FaultScheduler>(inner, std::move(table), node_index)) {}
+  ~FaultRuntime() override {
+    inner_.run_and_wait([this] { scheduler_.reset(); });
+  }
+
+  [[nodiscard]] TimePoint get_time() const override { return inner_.get_time(); }
+  [[nodiscard]] Duration get_wall_time() const override { return inner_.get_wall_time(); }
+  void fill_random(MutableBytes output) override { inner_.fill_random(output); }
+  void post(Task task) override { inner_.post(std::move(task)); }
+  void run_and_wait(const Task& task) override { inner_.run_and_wait(task); }
+  std::unique_ptr<Timer> create_timer() override { return inner_.create_timer(); }
+
+  std::unique_ptr<Stream> connect(const Address& address, Traffic traffic) override {
+    return std::make_unique<FaultStream>(
+        std::make_shared<FaultLink>(*scheduler_, traffic, address));
+  }
+
+  std::unique_ptr<Listener> listen(const Address& address, Traffic traffic,
+                                   AcceptHandler on_accept) override {
+    return inner_.listen(
+        address, traffic,
+        [this, traffic, handler = std::move(on_accept)](std::unique_ptr<Stream> stream) {
+          handler(std::make_unique<FaultStream>(
+              std::make_shared<FaultLink>(*scheduler_, traffic, std::move(stream))));
+        });
+  }
+
+ private:
+  Runtime& inner_;
+  std::unique_ptr<FaultScheduler> scheduler_;
+};
+
+}  // namespace
+
+std::unique_ptr<Runtime> create_fault_runtime(Runtime& inner, FaultTable table,
+                                              std::uint32_t node_index) {
+  return std::make_unique<FaultRuntime>(inner, std::move(table), node_index);
+}
+
+}  // namespace kvhandoff::cluster

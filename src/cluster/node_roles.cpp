@@ -1,0 +1,197 @@
+#include "cluster/node_roles.h"
+
+#include <algorithm>
+#include <set>
+
+#include "cluster/credentials.h"
+#include "cluster/resources.h"
+#include "http/openai_api.h"
+#include "kvhandoff/tracker.h"
+
+namespace kvhandoff::cluster {
+namespace {
+
+std::size_t count_healthy_pods(const std::vector<PodStatus>& pods) {
+  return static_cast<std::size_t>(std::count_if(pods.begin(), pods.end(), [](const PodStatus& pod) {
+    return pod.verdict == Verdict::kHealthy;
+  }));
+}
+
+void override_duration(Duration& duration, std::optional<std::uint32_t> milliseconds) {
+  if (milliseconds) duration = std::chrono::milliseconds(*milliseconds);
+}
+
+/// The topology that shares this machine. A node started by hand does not know its neighbours, and
+/// assumes one pod and one decode worker.
+Settings get_local_topology(const NodeOptions& options) {
+  Settings settings = options.settings;
+  if (!options.notifies_launcher) settings.pods = settings.decode_workers = 1;
+  return settings;
+}
+
+BlockPool create_pool(const NodeOptions& options, PoolOwner owner) {
+  return BlockPool(get_pool_options(get_local_topology(options), owner, get_machine_resources()));
+}
+
+class TrackerService final : public Service {
+ public:
+  TrackerService(Runtime& runtime, TrackerOptions options)
+      : tracker_(runtime, std::move(options)) {}
+
+  [[nodiscard]] bool is_ready() const override { return true; }
+  [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
+    const std::vector<PodStatus> pods = get_pods();
+    return {{"known_pods", "Pods that this tracker knows.", static_cast<double>(pods.size())},
+            {"healthy_pods", "Pods that a majority of the trackers vouch for.",
+             static_cast<double>(count_healthy_pods(pods))}};
+  }
+  /// A tracker holds no requests.
+  void start_drain() override {}
+  [[nodiscard]] bool is_drained() const override { return true; }
+  [[nodiscard]] std::vector<PodStatus> get_pods() const override { return tracker_.get_pods(); }
+
+ private:
+  Tracker tracker_;
+};
+
+/// A rank or a decode worker.
+class WorkerService final : public Service {
+ public:
+  WorkerService(std::unique_ptr<serving::Role> role, std::function<bool()> sees_whole_fleet)
+      : role_(std::move(role)), sees_whole_fleet_(std::move(sees_whole_fleet)) {}
+
+  [[nodiscard]] bool is_ready() const override { return role_->is_ready(); }
+  [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
+    return role_->get_gauges();
+  }
+  void start_drain() override { role_->start_drain(); }
+  [[nodiscard]] bool is_drained() const override { return role_->is_drained(); }
+  [[nodiscard]] bool sees_whole_fleet() const override { return sees_whole_fleet_(); }
+
+ private:
+  std::unique_ptr<serving::Role> role_;
+  std::function<bool()> sees_whole_fleet_;
+};
+
+class GatewayService final : public Service {
+ public:
+  GatewayService(Runtime& runtime, Node& node, serving::DispatcherOptions options)
+      : settings_(node.get_options().settings),
+        dispatcher_(serving::create_dispatcher(runtime, std::move(options))),
+        server_(http::start_server(runtime, {.address = {settings_.listen_host, settings_.port},
+                                             .api_key = read_api_key(settings_)})) {
+    http::add_openai_routes(*server_, runtime, *dispatcher_);
+    node.get_telemetry().add_admin_routes(*server_, *dispatcher_);
+  }
+
+  [[nodiscard]] bool is_ready() const override { return dispatcher_->is_ready(); }
+  [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
+    return dispatcher_->get_gauges();
+  }
+  void start_drain() override {
+    server_->stop_accepting();
+    dispatcher_->start_drain();
+  }
+  [[nodiscard]] bool is_drained() const override {
+    return dispatcher_->is_drained() && server_->get_statistics().open_request_count == 0;
+  }
+  [[nodiscard]] std::vector<PodStatus> get_pods() const override { return dispatcher_->get_pods(); }
+  [[nodiscard]] bool sees_whole_fleet() const override {
+    return dispatcher_->get_connected_worker_count() >= settings_.decode_workers &&
+           count_healthy_pods(get_pods()) >= settings_.pods;
+  }
+
+ private:
+  const Settings& settings_;
+  std::unique_ptr<serving::Dispatcher> dispatcher_;
+  std::unique_ptr<http::Server> server_;
+};
+
+/// Keeps `healthy_pods` equal to the node's own view, and passes every event on to `sink`.
+EventSink track_healthy_pods(std::set<std::string>& healthy_pods, EventSink sink) {
+  return [&healthy_pods, next = std::move(sink)](const Event& event) {
+    if (event.name == "view" && event.verdict == to_string(Verdict::kHealthy)) {
+      healthy_pods.insert(event.domain.pod);
+    } else if (event.name == "view") {
+      healthy_pods.erase(event.domain.pod);
+    }
+    next(event);
+  };
+}
+
+}  // namespace
+
+void run_tracker(NodeOptions options) {
+  Node node(std::move(options));
+  const Settings& settings = node.get_options().settings;
+  const serving::FleetOptions fleet = node.get_fleet_options();
+  TrackerOptions tracker{.listen_address = {settings.listen_host, settings.port},
+                         .trackers = fleet.trackers,
+                         .secret = fleet.secret,
+                         .failure_scope = fleet.failure_scope,
+                         .on_event = fleet.on_event};
+  override_duration(tracker.heartbeat_timeout, settings.heartbeat_timeout_ms);
+  node.run_service(
+      [&](Runtime& runtime) { return std::make_unique<TrackerService>(runtime, tracker); });
+}
+
+void run_decode_worker(NodeOptions options) {
+  std::set<std::string> healthy_pods;
+  Node node(std::move(options));
+  const NodeOptions& node_options = node.get_options();
+  const Settings& settings = node_options.settings;
+  serving::DecodeWorkerOptions worker{
+      .fleet = node.get_fleet_options(),
+      .name = node_options.name,
+      .rpc_address = {settings.listen_host, settings.port},
+      .advertised_host = node_options.advertised_host,
+      .admission_policy = settings.admission == Admission::kQueueLimit
+                              ? serving::AdmissionPolicy::kQueueLimit
+                              : serving::AdmissionPolicy::kDomainLoss};
+  worker.fleet.on_event = track_healthy_pods(healthy_pods, worker.fleet.on_event);
+  override_duration(worker.silence_timeout, settings.silence_timeout_ms);
+  if (settings.max_streams) worker.max_stream_count = *settings.max_streams;
+  worker.receive_runtimes.resize(
+      get_receive_thread_count(get_local_topology(node_options), get_machine_resources()));
+  for (Runtime*& runtime : worker.receive_runtimes) runtime = &node.start_runtime();
+
+  BlockPool pool = create_pool(node_options, PoolOwner::kDecodeWorker);
+  node.run_service([&](Runtime& runtime) {
+    return std::make_unique<WorkerService>(
+        serving::create_decode_worker(runtime, serving::start_compute_thread(runtime), pool,
+                                      worker),
+        [&] { return healthy_pods.size() >= settings.pods; });
+  });
+}
+
+void run_gateway(NodeOptions options) {
+  Node node(std::move(options));
+  const Settings& settings = node.get_options().settings;
+  serving::DispatcherOptions dispatcher{.fleet = node.get_fleet_options(),
+                                        .is_striped = settings.sharding == Sharding::kStriped};
+  override_duration(dispatcher.max_queue_wait, settings.max_queue_wait_ms);
+  node.run_service([&](Runtime& runtime) {
+    return std::make_unique<GatewayService>(runtime, node, dispatcher);
+  });
+}
+
+void run_prefill_rank(NodeOptions options, const RankOptions& rank) {
+  Node node(std::move(options));
+  const NodeOptions& node_options = node.get_options();
+  const Settings& settings = node_options.settings;
+  const serving::PrefillRankOptions role{.fleet = node.get_fleet_options(),
+                                         .domain = rank.domain,
+                                         .rank = rank.rank,
+                                         .rank_count = settings.ranks_per_pod,
+                                         .rpc_address = {settings.listen_host, rank.rpc_port},
+                                         .data_address = {settings.listen_host, rank.data_port},
+                                         .advertised_host = node_options.advertised_host};
+  BlockPool pool = create_pool(node_options, PoolOwner::kRank);
+  node.run_service([&](Runtime& runtime) {
+    return std::make_unique<WorkerService>(
+        serving::create_prefill_rank(runtime, serving::start_compute_thread(runtime), pool, role),
+        [] { return true; });
+  });
+}
+
+}  // namespace kvhandoff::cluster

@@ -1,0 +1,60 @@
+#include "cluster/resources.h"
+
+#include "test_support.h"
+
+namespace kvhandoff::cluster {
+namespace {
+
+constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
+constexpr std::uint64_t kGibibyte = std::uint64_t{1} << 30;
+constexpr MachineResources kSmallMachine{.cpu_count = 2, .memory_bytes = 24 * kGibibyte};
+
+Settings get_fleet_settings(std::uint64_t kv_bytes_per_token) {
+  return {.pods = 64,
+          .ranks_per_pod = 8,
+          .decode_workers = 200,
+          .kv_bytes_per_token = kv_bytes_per_token,
+          .block_bytes = 65536};
+}
+
+TEST(ResourcesTest, DefaultClusterPrefaultsOneTypicalHandoffWithinItsMemoryShare) {
+  const BlockPoolOptions rank = get_pool_options({}, PoolOwner::kRank, kSmallMachine);
+  const BlockPoolOptions worker = get_pool_options({}, PoolOwner::kDecodeWorker, kSmallMachine);
+  EXPECT_GE(rank.prefault_bytes, 300 * kMebibyte);
+  EXPECT_EQ(worker.capacity_bytes, 2 * rank.capacity_bytes);
+  EXPECT_LE(4 * rank.capacity_bytes + 2 * worker.capacity_bytes, 15 * kGibibyte);
+}
+
+TEST(ResourcesTest, PoolFitsTheLongestPromptUpToTwoGibibytes) {
+  const auto get_pool = [](std::uint64_t kv_bytes_per_token) {
+    return get_pool_options(get_fleet_settings(kv_bytes_per_token), PoolOwner::kRank,
+                            kSmallMachine);
+  };
+  EXPECT_EQ(get_pool(16384).capacity_bytes, 2 * kGibibyte);
+  EXPECT_LT(get_pool(16384).resident_bytes, 20 * kMebibyte);
+  EXPECT_EQ(get_pool(131072).capacity_bytes, kMebibyte * 4 * 300);
+}
+
+TEST(ResourcesTest, ExplicitSizesWinAndBoundThePrefault) {
+  const Settings settings{.pool_bytes = 8 * kMebibyte, .decode_pool_bytes = 16 * kMebibyte};
+  const BlockPoolOptions rank = get_pool_options(settings, PoolOwner::kRank, kSmallMachine);
+  EXPECT_EQ(rank.capacity_bytes, 8 * kMebibyte);
+  EXPECT_EQ(rank.prefault_bytes, 8 * kMebibyte);
+  EXPECT_EQ(get_pool_options(settings, PoolOwner::kDecodeWorker, kSmallMachine).capacity_bytes,
+            16 * kMebibyte);
+}
+
+TEST(ResourcesTest, ReceiveThreadsRequireStripingAndSpareCores) {
+  const MachineResources large_machine{.cpu_count = 32};
+  const Settings striped{.ranks_per_pod = 8, .sharding = Sharding::kStriped};
+  EXPECT_EQ(get_receive_thread_count(striped, large_machine), 4);
+  EXPECT_EQ(get_receive_thread_count(striped, kSmallMachine), 0);
+  EXPECT_EQ(get_receive_thread_count({.ranks_per_pod = 8}, large_machine), 0);
+}
+
+TEST(ResourcesTest, UnreachableFileLimitIsExplained) {
+  EXPECT_THAT([] { raise_file_limit(std::uint64_t{1} << 40); }, throws_error("RLIMIT_NOFILE"));
+}
+
+}  // namespace
+}  // namespace kvhandoff::cluster

@@ -1,0 +1,56 @@
+#include "cluster/status_report.h"
+
+#include <algorithm>
+#include <boost/json.hpp>
+
+#include "test_support.h"
+
+namespace kvhandoff::cluster {
+namespace {
+
+using testing::HasSubstr;
+
+/// A fleet in which pod/5 is down and declared dead, and tracker/0 does not answer.
+StatusReport create_report(std::uint32_t pods_per_host) {
+  const Settings settings{
+      .pods = 64, .ranks_per_pod = 8, .pods_per_host = pods_per_host, .decode_workers = 200};
+  StatusReport report{.cluster = {.settings = settings}};
+  for (const Target& target : list_nodes(settings)) {
+    report.cluster.nodes.push_back({.target = target, .pid = 100});
+    report.statuses.emplace_back(NodeStatus{.is_ready = true, .gauges = {{"open_requests", 1}}});
+  }
+  std::vector<PodSummary> pods;
+  for (std::uint32_t index = 0; index < settings.pods; ++index) {
+    pods.push_back({.domain = get_pod_domain(settings, index), .verdict = "healthy"});
+  }
+  pods[5].verdict = "dead";
+  pods[5].evidence = "rank 0 is silent";
+  report.statuses[0].reset();
+  report.statuses[1] = NodeStatus{.is_ready = true, .pods = pods};
+  const NodeRange range = get_node_range(settings, Target::parse("pod/5"));
+  for (auto index = range.begin; index < range.end; ++index) {
+    report.cluster.nodes[index].pid.reset();
+    report.statuses[index].reset();
+  }
+  return report;
+}
+
+TEST(StatusReportTest, FleetFitsOneScreenAndExplainsExclusions) {
+  for (const std::uint32_t pods_per_host : {1U, 2U, 4U, 64U}) {
+    const std::string text = format_status(create_report(pods_per_host));
+    EXPECT_LE(std::count(text.begin(), text.end(), '\n'), 30) << text;
+    EXPECT_THAT(text, HasSubstr("pod/63 ok 8"));
+    EXPECT_THAT(text, HasSubstr("pod/5 is dead: rank 0 is silent"));
+    EXPECT_THAT(text, HasSubstr("tracker/0 is unresponsive\n  pod/5 is down\n"));
+  }
+}
+
+TEST(StatusReportTest, JsonGroupsPodsByHost) {
+  const boost::json::value document = to_json(create_report(4));
+  EXPECT_EQ(document.at_pointer("/hosts/1/pods/1"), "pod/5");
+  EXPECT_EQ(document.at_pointer("/pods/5/verdict"), "dead");
+  EXPECT_EQ(document.at_pointer("/processes/0/state"), "unresponsive");
+}
+
+}  // namespace
+}  // namespace kvhandoff::cluster

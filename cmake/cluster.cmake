@@ -10,7 +10,7 @@ kvhandoff_add_component(serving kvhandoff_model)
 kvhandoff_add_protos(kvhandoff_serving serving)
 kvhandoff_add_component(http kvhandoff_model Boost::json spdlog::spdlog PkgConfig::sodium)
 kvhandoff_add_component(telemetry kvhandoff_http PkgConfig::prometheus)
-kvhandoff_add_component(cluster kvhandoff_telemetry PkgConfig::tomlplusplus)
+kvhandoff_add_component(cluster kvhandoff_serving kvhandoff_telemetry PkgConfig::tomlplusplus)
 kvhandoff_add_component(check Boost::json)
 kvhandoff_add_component(transfer_bench Boost::json)
 

@@ -4,6 +4,7 @@
 
 #include "cli/bench_transfer_command.h"
 #include "cli/check_command.h"
+#include "cli/role_commands.h"
 #include "cli/run_directory_commands.h"
 #include "cli/up_command.h"
 
@@ -15,6 +16,7 @@ constexpr int kErrorExitCode = 2;
 void add_commands(CLI::App& app) {
   app.require_subcommand(1);
   add_up_command(app);
+  add_role_commands(app);
   add_run_directory_commands(app);
   add_check_command(app);
   add_bench_transfer_command(app);

@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/json/serialize.hpp>
 
 #include "cluster/credentials.h"
@@ -35,6 +36,14 @@ bool evaluate_condition(Runtime& runtime, const std::function<bool()>& condition
   bool result = false;
   runtime.run_and_wait([&] { result = condition(); });
   return result;
+}
+
+/// Whether the first request would use a transfer, as far as this node is concerned.
+bool sees_whole_fleet(const Service& service, const Settings& settings) {
+  return std::ranges::none_of(service.get_gauges(), [&](const serving::Gauge& gauge) {
+    return (gauge.name == "healthy_pods" && gauge.value < settings.pods) ||
+           (gauge.name == "connected_workers" && gauge.value < settings.decode_workers);
+  });
 }
 
 NodeStatus get_status(const std::string& node_name, const Service& service) {
@@ -108,7 +117,8 @@ std::unique_ptr<http::Server> Node::start_admin_server(Runtime& runtime, const S
 
 int Node::wait_for_stop_signal(Runtime& runtime, const Service& service) const {
   const auto is_ready = [&] {
-    return service.is_ready() && (!options_.awaits_fleet || service.sees_whole_fleet());
+    return service.is_ready() &&
+           (!options_.awaits_fleet || sees_whole_fleet(service, options_.settings));
   };
   bool is_notification_due = options_.notifies_launcher;
   while (true) {

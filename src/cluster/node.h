@@ -43,8 +43,6 @@ class Service : public serving::Role {
  public:
   /// The verdicts that it holds, if it keeps a view of the fleet.
   [[nodiscard]] virtual std::vector<PodStatus> get_pods() const { return {}; }
-  /// Whether it is connected to every peer of the topology that it needs for a transfer.
-  [[nodiscard]] virtual bool sees_whole_fleet() const { return true; }
 };
 
 /// One process: its telemetry, event loops, admin endpoints and signals. Use it on the main thread.

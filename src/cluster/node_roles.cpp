@@ -1,21 +1,15 @@
 #include "cluster/node_roles.h"
 
 #include <algorithm>
-#include <set>
 
 #include "cluster/credentials.h"
 #include "cluster/resources.h"
 #include "http/openai_api.h"
 #include "kvhandoff/tracker.h"
+#include "serving/gauges.h"
 
 namespace kvhandoff::cluster {
 namespace {
-
-std::size_t count_healthy_pods(const std::vector<PodStatus>& pods) {
-  return static_cast<std::size_t>(std::count_if(pods.begin(), pods.end(), [](const PodStatus& pod) {
-    return pod.verdict == Verdict::kHealthy;
-  }));
-}
 
 void override_duration(Duration& duration, std::optional<std::uint32_t> milliseconds) {
   if (milliseconds) duration = std::chrono::milliseconds(*milliseconds);
@@ -40,10 +34,9 @@ class TrackerService final : public Service {
 
   [[nodiscard]] bool is_ready() const override { return true; }
   [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
-    const std::vector<PodStatus> pods = get_pods();
-    return {{"known_pods", "Pods that this tracker knows.", static_cast<double>(pods.size())},
-            {"healthy_pods", "Pods that a majority of the trackers vouch for.",
-             static_cast<double>(count_healthy_pods(pods))}};
+    return {serving::create_gauge(
+        "healthy_pods", "Pods that are healthy in this node's view.",
+        std::ranges::count(get_pods(), Verdict::kHealthy, &PodStatus::verdict))};
   }
   /// A tracker holds no requests.
   void start_drain() override {}
@@ -57,8 +50,7 @@ class TrackerService final : public Service {
 /// A rank or a decode worker.
 class WorkerService final : public Service {
  public:
-  WorkerService(std::unique_ptr<serving::Role> role, std::function<bool()> sees_whole_fleet)
-      : role_(std::move(role)), sees_whole_fleet_(std::move(sees_whole_fleet)) {}
+  explicit WorkerService(std::unique_ptr<serving::Role> role) : role_(std::move(role)) {}
 
   [[nodiscard]] bool is_ready() const override { return role_->is_ready(); }
   [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
@@ -66,11 +58,9 @@ class WorkerService final : public Service {
   }
   void start_drain() override { role_->start_drain(); }
   [[nodiscard]] bool is_drained() const override { return role_->is_drained(); }
-  [[nodiscard]] bool sees_whole_fleet() const override { return sees_whole_fleet_(); }
 
  private:
   std::unique_ptr<serving::Role> role_;
-  std::function<bool()> sees_whole_fleet_;
 };
 
 class GatewayService final : public Service {
@@ -93,31 +83,15 @@ class GatewayService final : public Service {
     dispatcher_->start_drain();
   }
   [[nodiscard]] bool is_drained() const override {
-    return dispatcher_->is_drained() && server_->get_statistics().open_request_count == 0;
+    return dispatcher_->is_drained() && server_->get_statistics().connection_count == 0;
   }
   [[nodiscard]] std::vector<PodStatus> get_pods() const override { return dispatcher_->get_pods(); }
-  [[nodiscard]] bool sees_whole_fleet() const override {
-    return dispatcher_->get_connected_worker_count() >= settings_.decode_workers &&
-           count_healthy_pods(get_pods()) >= settings_.pods;
-  }
 
  private:
   const Settings& settings_;
   std::unique_ptr<serving::Dispatcher> dispatcher_;
   std::unique_ptr<http::Server> server_;
 };
-
-/// Keeps `healthy_pods` equal to the node's own view, and passes every event on to `sink`.
-EventSink track_healthy_pods(std::set<std::string>& healthy_pods, EventSink sink) {
-  return [&healthy_pods, next = std::move(sink)](const Event& event) {
-    if (event.name == "view" && event.verdict == to_string(Verdict::kHealthy)) {
-      healthy_pods.insert(event.domain.pod);
-    } else if (event.name == "view") {
-      healthy_pods.erase(event.domain.pod);
-    }
-    next(event);
-  };
-}
 
 }  // namespace
 
@@ -136,7 +110,6 @@ void run_tracker(NodeOptions options) {
 }
 
 void run_decode_worker(NodeOptions options) {
-  std::set<std::string> healthy_pods;
   Node node(std::move(options));
   const NodeOptions& node_options = node.get_options();
   const Settings& settings = node_options.settings;
@@ -148,7 +121,6 @@ void run_decode_worker(NodeOptions options) {
       .admission_policy = settings.admission == Admission::kQueueLimit
                               ? serving::AdmissionPolicy::kQueueLimit
                               : serving::AdmissionPolicy::kDomainLoss};
-  worker.fleet.on_event = track_healthy_pods(healthy_pods, worker.fleet.on_event);
   override_duration(worker.silence_timeout, settings.silence_timeout_ms);
   if (settings.max_streams) worker.max_stream_count = *settings.max_streams;
   worker.receive_runtimes.resize(
@@ -157,10 +129,8 @@ void run_decode_worker(NodeOptions options) {
 
   BlockPool pool = create_pool(node_options, PoolOwner::kDecodeWorker);
   node.run_service([&](Runtime& runtime) {
-    return std::make_unique<WorkerService>(
-        serving::create_decode_worker(runtime, serving::start_compute_thread(runtime), pool,
-                                      worker),
-        [&] { return healthy_pods.size() >= settings.pods; });
+    return std::make_unique<WorkerService>(serving::create_decode_worker(
+        runtime, serving::start_compute_thread(runtime), pool, worker));
   });
 }
 
@@ -189,8 +159,7 @@ void run_prefill_rank(NodeOptions options, const RankOptions& rank) {
   BlockPool pool = create_pool(node_options, PoolOwner::kRank);
   node.run_service([&](Runtime& runtime) {
     return std::make_unique<WorkerService>(
-        serving::create_prefill_rank(runtime, serving::start_compute_thread(runtime), pool, role),
-        [] { return true; });
+        serving::create_prefill_rank(runtime, serving::start_compute_thread(runtime), pool, role));
   });
 }
 

@@ -27,7 +27,7 @@ class ProcessTable {
   /// Widens `range` to whole groups.
   [[nodiscard]] NodeRange get_group_range(NodeRange range) const;
 
-  /// The first start. Gateways and decode workers then report ready only once they see every node.
+  /// The first start. Nodes then report ready only once they see the whole fleet.
   void start_all();
   /// Also cancels a pending start.
   void kill_nodes(NodeRange range);

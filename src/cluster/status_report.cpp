@@ -19,7 +19,7 @@ constexpr Duration kQueryTimeout = std::chrono::seconds(1);
 constexpr std::uint32_t kPodsPerLine = 4;
 constexpr std::size_t kMaxListedCount = 8;
 constexpr const char* kOpenRequestsGauge = "open_requests";
-constexpr const char* kPoolUsedGauge = "pool_used_bytes";
+constexpr const char* kPoolUsedGauge = "pool_blocks_used";
 
 std::string_view get_process_state(const StatusReport& report, std::size_t node_index) {
   const NodeInfo& node = report.cluster.nodes[node_index];
@@ -92,7 +92,8 @@ std::string format_role(const StatusReport& report, Kind kind, std::string_view 
     line += fmt::format("{:>8.0f} open requests", sums[kOpenRequestsGauge]);
   }
   if (sums.contains(kPoolUsedGauge)) {
-    line += fmt::format("{:>10.1f} MiB of blocks in use", sums[kPoolUsedGauge] / (1 << 20));
+    line +=
+        fmt::format("{:>8.0f} of {:.0f} blocks in use", sums[kPoolUsedGauge], sums["pool_blocks"]);
   }
   return line + '\n';
 }

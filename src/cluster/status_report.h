@@ -20,7 +20,7 @@ struct StatusReport {
 [[nodiscard]] StatusReport collect_status(const std::filesystem::path& run_directory);
 
 [[nodiscard]] boost::json::object to_json(const StatusReport& report);
-/// A fleet of 64 pods takes about 30 lines of 100 columns.
+/// A fleet of 64 pods takes about 30 lines.
 [[nodiscard]] std::string format_status(const StatusReport& report);
 
 }  // namespace kvhandoff::cluster

@@ -18,6 +18,7 @@ StatusReport create_report(std::uint32_t pods_per_host) {
   for (const Target& target : list_nodes(settings)) {
     report.cluster.nodes.push_back({.target = target, .pid = 100});
     report.statuses.emplace_back(NodeStatus{.is_ready = true, .gauges = {{"open_requests", 1}}});
+    if (target.kind == Target::Kind::kSupervisor) report.statuses.back().reset();
   }
   std::vector<PodSummary> pods;
   for (std::uint32_t index = 0; index < settings.pods; ++index) {

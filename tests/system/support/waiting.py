@@ -13,7 +13,7 @@ POLL_INTERVAL_S = 0.01
 
 def get_time_ms() -> float:
     """Returns the current time on the clock of the events' `time_ms`."""
-    return time.time() * 1000
+    return time.monotonic() * 1000
 
 
 def wait_until(

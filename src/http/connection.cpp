@@ -165,8 +165,11 @@ void Connection::start_stream(const Response& response) {
 void Connection::write_chunk(std::string_view data) {
   if (state_ != State::kResponding) return;
   append_body(data);
-  flush_output();
-  if (state_ == State::kResponding && output_.size() > context_.options.max_buffered_output_bytes) {
+  if (output_.size() <= context_.options.max_buffered_output_bytes) {
+    context_.flush_queue.add_entry(*this);
+  } else if (!is_write_blocked_) {
+    flush_output();
+  } else {
     ++context_.statistics.slow_client_count;
     abort_response();
   }
@@ -198,12 +201,13 @@ void Connection::append_body(std::string_view data) {
 
 void Connection::end_response() {
   state_ = State::kFlushing;
+  unlink();
   flush_output();
   if (state_ == State::kFlushing && !output_.empty()) close_after(context_.options.idle_timeout);
 }
 
 void Connection::flush_output() {
-  if (is_write_blocked_) return;
+  if (is_write_blocked_ || state_ == State::kClosing) return;
   const ConstBytes buffer = std::as_bytes(std::span(output_));
   const IoResult result = stream_->write_some({&buffer, 1}, WriteMode::kMessage);
   if (result.error) {
@@ -215,7 +219,7 @@ void Connection::flush_output() {
     is_write_blocked_ = true;
     stream_->wait_writable([this] {
       is_write_blocked_ = false;
-      if (state_ != State::kClosing) flush_output();
+      flush_output();
     });
   } else if (state_ == State::kFlushing) {
     timer_->start(Duration::zero(), [this] { finish_request(); });

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "http/flush_queue.h"
 #include "http/request_reader.h"
 #include "http/response_format.h"
 #include "http/router.h"
@@ -20,6 +21,7 @@ struct ServerContext {
   ServerOptions options;
   Router router;
   std::function<void(Connection&)> destroy_connection;
+  FlushQueue flush_queue{runtime};
   ServerStatistics statistics{};
   bool is_draining = false;
   std::size_t total_body_bytes = 0;
@@ -31,7 +33,7 @@ struct ServerContext {
 ///
 /// A `Responder` call may come from inside the `PendingResponse`, so whatever destroys that or the
 /// connection after such a call runs later, from the timer.
-class Connection final : public Responder {
+class Connection final : public Responder, public FlushQueue::Entry {
  public:
   Connection(ServerContext& context, std::unique_ptr<Stream> stream);
   ~Connection() override;
@@ -70,7 +72,7 @@ class Connection final : public Responder {
   void begin_response(const Response& response, Framing framing);
   void append_body(std::string_view data);
   void end_response();
-  void flush_output();
+  void flush_output() override;
   void finish_request();
   void linger();
   void close_after(Duration delay);

@@ -38,7 +38,7 @@ class Responder {
   virtual void send_response(const Response& response) = 0;
   /// The body of `response` is the first chunk.
   virtual void start_stream(const Response& response) = 0;
-  /// Costs one write and no allocation while the client keeps up.
+  /// Costs at most one write, in a later pass of the loop, and no allocation in the steady state.
   virtual void write_chunk(std::string_view data) = 0;
   /// `data` is the last chunk, and may be empty.
   virtual void end_stream(std::string_view data) = 0;

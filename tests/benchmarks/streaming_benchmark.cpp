@@ -22,7 +22,7 @@ using asio::ip::tcp;
 /// Both ends are in this process, and they fit an RLIMIT_NOFILE of 20,000.
 constexpr std::size_t kConnectionCount = 9'900;
 constexpr std::size_t kChatEventBytes = 222;
-constexpr int kStepCount = 100;
+constexpr int kStepCount = 30;
 
 struct ManualGenerator : serving::Generator {
   std::unique_ptr<serving::Generation> start_generation(
@@ -50,17 +50,22 @@ std::size_t drain_clients(std::vector<tcp::socket>& clients) {
   return byte_count / clients.size();
 }
 
+double get_cpu_seconds(Runtime& runtime) {
+  timespec time{};
+  runtime.run_and_wait([&] { clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time); });
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
+
 void measure_steps(benchmark::State& state, Runtime& runtime, std::vector<tcp::socket>& clients,
                    const Task& write_events) {
   while (state.KeepRunning()) {
-    runtime.run_and_wait([&] {
-      const TimePoint start = runtime.get_time();
-      write_events();
-      state.SetIterationTime(std::chrono::duration<double>(runtime.get_time() - start).count());
-    });
-    state.counters["event_bytes"] = static_cast<double>(drain_clients(clients));
+    const double start_seconds = get_cpu_seconds(runtime);
+    runtime.run_and_wait(write_events);
+    clients.back().wait(tcp::socket::wait_read);
+    state.SetIterationTime(get_cpu_seconds(runtime) - start_seconds);
+    state.counters["step_bytes"] = static_cast<double>(drain_clients(clients));
   }
-  state.SetItemsProcessed(state.iterations() * std::ssize(clients));
+  state.SetItemsProcessed(state.iterations() * std::ssize(clients) * state.range(0));
 }
 
 void send_bare_events(benchmark::State& state) {
@@ -103,12 +108,15 @@ void stream_chat_tokens(benchmark::State& state) {
     asio::write(clients.back(), asio::buffer(request));
   }
   generator.all_started.wait();
-  std::uint32_t token_index = 0;
+  std::uint32_t token_index = 1;
   const Task write_events = [&] {
-    for (auto* observer : generator.observers) observer->on_token(token_index, token_index);
-    ++token_index;
+    for (int step = 0; step < state.range(0); ++step, ++token_index) {
+      for (auto* observer : generator.observers) observer->on_token(token_index, token_index);
+    }
   };
-  runtime->run_and_wait(write_events);  // The first event carries the response header.
+  runtime->run_and_wait([&] {  // The first event carries the response header.
+    for (auto* observer : generator.observers) observer->on_token(0, 0);
+  });
   drain_clients(clients);
   measure_steps(state, *runtime, clients, write_events);
   runtime->run_and_wait([&] { server.reset(); });
@@ -124,8 +132,9 @@ void parse_body_of_2400_token_ids(benchmark::State& state) {
   state.SetItemsProcessed(state.iterations());
 }
 
-BENCHMARK(send_bare_events)->UseManualTime()->Iterations(kStepCount);
-BENCHMARK(stream_chat_tokens)->UseManualTime()->Iterations(kStepCount);
+BENCHMARK(send_bare_events)->Arg(1)->UseManualTime()->Iterations(kStepCount);
+// The argument is how many decode steps arrive at once; more than 1 means that the thread lags.
+BENCHMARK(stream_chat_tokens)->Arg(1)->Arg(2)->Arg(4)->UseManualTime()->Iterations(kStepCount);
 BENCHMARK(parse_body_of_2400_token_ids);
 
 }  // namespace

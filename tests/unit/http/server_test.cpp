@@ -106,6 +106,17 @@ TEST_F(HttpServer, StreamsChunksAndKeepsTheConnection) {
   EXPECT_EQ(client.read_response().body, "ok");
 }
 
+TEST_F(HttpServer, WritesEachChunkWithoutWaitingForTheNext) {
+  start_with();
+  TestClient client(address);
+  client.send_bytes(kGetStream);
+  respond_when_held([](Responder& responder) { responder.start_stream({}); });
+  for (const char* chunk : {"<first>", "<second>"}) {
+    respond_when_held([&](Responder& responder) { responder.write_chunk(chunk); });
+    EXPECT_THAT(client.read_bytes_until(chunk), HasSubstr(chunk));
+  }
+}
+
 TEST_F(HttpServer, StreamsWithoutChunksToAnHttp10Client) {
   start_with();
   TestClient client(address);
@@ -243,7 +254,9 @@ TEST_F(HttpServer, StopAcceptingClosesIdleConnectionsAndFinishesStreams) {
 }
 
 TEST_F(HttpServer, RequiresTheApiKeyExceptOnPublicRoutes) {
-  start_with({.api_key = "key"});
+  ServerOptions options;
+  options.api_key = "key";
+  start_with(options);
   const auto get_status = [this](std::string_view credentials) {
     const std::string header = fmt::format("Authorization: {}\r\n", credentials);
     return fetch_response(format_post("/echo", "x", header)).status;

@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/buffers_to_string.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -43,6 +44,12 @@ ReceivedResponse TestClient::read_response() {
     response.headers[boost::to_lower_copy(std::string(field.name_string()))] = field.value();
   }
   return response;
+}
+
+std::string TestClient::read_bytes_until(std::string_view delimiter) {
+  std::string bytes;
+  asio::read_until(socket_->stream, asio::dynamic_buffer(bytes), delimiter);
+  return bytes;
 }
 
 std::string TestClient::read_remaining_bytes() {

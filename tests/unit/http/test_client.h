@@ -26,6 +26,8 @@ class TestClient {
   void send_bytes(std::string_view bytes);
   /// Throws if the connection ends before the response does.
   ReceivedResponse read_response();
+  /// Reads until `delimiter` has arrived.
+  std::string read_bytes_until(std::string_view delimiter);
   /// Reads until the server closes the connection.
   std::string read_remaining_bytes();
 

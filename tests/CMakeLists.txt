@@ -20,6 +20,9 @@ if(KVHANDOFF_BUILD_CLUSTER)
   kvhandoff_add_unit_tests(telemetry kvhandoff_telemetry)
   kvhandoff_add_unit_tests(cluster kvhandoff_cluster kvhandoff_world)
   kvhandoff_add_unit_tests(check kvhandoff_check)
+  kvhandoff_add_unit_tests(bench kvhandoff_bench)
+  target_compile_definitions(bench_test PRIVATE
+                             KVHANDOFF_SCENARIO_DIRECTORY="${PROJECT_SOURCE_DIR}/scenarios")
 
   find_package(benchmark REQUIRED)
   add_executable(microbenchmarks EXCLUDE_FROM_ALL benchmarks/model_benchmark.cpp

@@ -2,6 +2,7 @@
 #include <exception>
 #include <iostream>
 
+#include "cli/bench_command.h"
 #include "cli/bench_transfer_command.h"
 #include "cli/check_command.h"
 #include "cli/role_commands.h"
@@ -18,6 +19,7 @@ void add_commands(CLI::App& app) {
   add_up_command(app);
   add_role_commands(app);
   add_run_directory_commands(app);
+  add_bench_commands(app);
   add_check_command(app);
   add_bench_transfer_command(app);
 }

@@ -41,8 +41,7 @@ void SettingsFlags::add_flags(CLI::App& command,
   }
 }
 
-cluster::Settings SettingsFlags::get_settings() const {
-  cluster::Settings settings;
+cluster::Settings SettingsFlags::get_settings(cluster::Settings settings) const {
   if (config_file_) cluster::apply_settings_file(settings, *config_file_);
   for (const auto& [key, text] : values_) {
     try {

@@ -17,8 +17,8 @@ class SettingsFlags {
  public:
   /// The keys in `omitted_keys` get no flag, but are still accepted in the file.
   void add_flags(CLI::App& command, std::initializer_list<std::string_view> omitted_keys = {});
-  /// The defaults, then the file, then the flags. Throws std::exception that names a bad value.
-  [[nodiscard]] cluster::Settings get_settings() const;
+  /// `settings`, then the file, then the flags. Throws std::exception that names a bad value.
+  [[nodiscard]] cluster::Settings get_settings(cluster::Settings settings = {}) const;
 
  private:
   std::optional<std::string> config_file_;

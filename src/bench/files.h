@@ -1,0 +1,39 @@
+// Whole-file and JSON Lines I/O. Everything throws an exception that names the path.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <filesystem>
+#include <functional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+namespace kvhandoff::bench {
+
+[[nodiscard]] std::string read_file(const std::filesystem::path& path);
+
+/// Replaces the file with what `write_content` writes.
+void write_file(const std::filesystem::path& path,
+                const std::function<void(std::ostream&)>& write_content);
+
+void write_json_file(const std::filesystem::path& path, const boost::json::value& value);
+
+/// Returns `parse(text of the file)`, and puts the path before a std::invalid_argument's message.
+template <typename Parse>
+auto parse_file(const std::filesystem::path& path, const Parse& parse) {
+  try {
+    return parse(read_file(path));
+  } catch (const std::invalid_argument& error) {
+    throw std::invalid_argument(path.string() + ": " + error.what());
+  }
+}
+
+/// Calls `on_line` with each non-blank line's value and number, until it returns false.
+void visit_json_lines(std::string_view text,
+                      const std::function<bool(boost::json::value&, std::size_t)>& on_line);
+
+/// Like boost::json::serialize, but it rounds fractions to 6 decimals and prints 2.5 as 2.5, not as
+/// 2.5E0. It puts the elements of the outermost `expanded_depth` levels on their own lines.
+[[nodiscard]] std::string format_json(const boost::json::value& value, int expanded_depth = 0);
+
+}  // namespace kvhandoff::bench

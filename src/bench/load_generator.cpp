@@ -1,0 +1,172 @@
+#include "bench/load_generator.h"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <csignal>
+#include <cstdlib>
+#include <stdexcept>
+#include <thread>
+
+#include "bench/load_worker.h"
+#include "bench/shared_array.h"
+#include "bench/statistics.h"
+#include "cluster/resources.h"
+#include "cluster/signals.h"
+
+namespace kvhandoff::bench {
+namespace {
+
+/// 100,000 token events each second. journal/load-generator.md has the cost of one event.
+constexpr std::size_t kStreamsPerWorker = 5000;
+constexpr std::size_t kMaxWorkerCount = 64;
+constexpr std::size_t kReservedDescriptorCount = 32;
+/// Faults and overload keep streams open for longer than planned.
+constexpr std::size_t kDescriptorSlackFactor = 3;
+constexpr auto kStartPollInterval = std::chrono::milliseconds(20);
+constexpr double kStartDelayMs = kPrepareAheadMs + 50;
+
+struct SharedControl {
+  /// Written before `is_started`.
+  RunClock clock;
+  std::atomic<bool> is_started;
+  LoadCounters counters;
+};
+
+std::size_t compute_worker_count(const Trace& trace) {
+  const std::size_t stream_count = estimate_peak_stream_count(trace);
+  const std::size_t file_limit = raise_descriptor_limit();
+  const std::size_t usable_count = file_limit - std::min(file_limit, kReservedDescriptorCount);
+  if (usable_count * kMaxWorkerCount <= stream_count) {
+    throw std::runtime_error(fmt::format(
+        "the traffic opens about {} streams at once, which {} load generator processes cannot hold "
+        "with a descriptor limit of {}; raise it with ulimit -n",
+        stream_count, kMaxWorkerCount, file_limit));
+  }
+  const std::size_t count = 1 + std::max(stream_count / kStreamsPerWorker,
+                                         stream_count * kDescriptorSlackFactor / usable_count);
+  return std::min(count, kMaxWorkerCount);
+}
+
+GatewayEndpoint resolve_gateway(const Address& address) {
+  boost::asio::io_context context;
+  boost::system::error_code error;
+  const auto results = boost::asio::ip::tcp::resolver(context).resolve(
+      address.host, std::to_string(address.port), error);
+  if (error) {
+    throw std::runtime_error(
+        fmt::format("cannot resolve gateway {}: {}", address.to_string(), error.message()));
+  }
+  // "localhost" resolves to ::1 first, and gateways listen on IPv4 by default.
+  const auto ipv4 = std::find_if(results.begin(), results.end(), [](const auto& result) {
+    return result.endpoint().address().is_v4();
+  });
+  GatewayEndpoint gateway{.endpoint = *(ipv4 == results.end() ? results.begin() : ipv4)};
+  assign_printable_text(gateway.authority, address.to_string());
+  return gateway;
+}
+
+}  // namespace
+
+struct LoadGenerator::State {
+  explicit State(const LoadPlan& load_plan)
+      : plan(load_plan), gateways(plan.gateway_count), responses(plan.trace.size()) {}
+
+  ~State() {
+    for (const pid_t pid : worker_pids) {
+      kill(pid, SIGKILL);
+      waitpid(pid, nullptr, 0);
+    }
+  }
+
+  [[noreturn]] void run_worker_process(pid_t parent_pid, std::size_t worker_index,
+                                       std::size_t worker_count) {
+    cluster::set_parent_death_signal(parent_pid);
+    // Ctrl-C reaches the whole process group, and the parent ends the workers.
+    cluster::block_signals(cluster::get_stop_signals());
+    while (!control.is_started) std::this_thread::sleep_for(kStartPollInterval);
+    try {
+      run_load_worker({plan, worker_index, worker_count, control.clock, gateways.get_elements(),
+                       responses.get_elements(), control.counters});
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "load generator process {}: {}\n", worker_index, error.what());
+      std::_Exit(EXIT_FAILURE);
+    }
+    std::_Exit(EXIT_SUCCESS);
+  }
+
+  const LoadPlan& plan;
+  SharedArray<SharedControl> control_memory{1};
+  SharedControl& control = control_memory.get_elements().front();
+  SharedArray<GatewayEndpoint> gateways;
+  SharedArray<Response> responses;
+  /// The workers that have not been reaped.
+  std::vector<pid_t> worker_pids;
+};
+
+LoadGenerator::LoadGenerator(const LoadPlan& plan) : state_(std::make_unique<State>(plan)) {
+  const std::size_t worker_count = compute_worker_count(plan.trace);
+  const pid_t parent_pid = getpid();
+  for (std::size_t worker_index = 0; worker_index < worker_count; ++worker_index) {
+    const pid_t pid = fork();
+    if (pid < 0) throw std::system_error(errno, std::generic_category(), "fork a load generator");
+    if (pid == 0) state_->run_worker_process(parent_pid, worker_index, worker_count);
+    state_->worker_pids.push_back(pid);
+  }
+}
+
+LoadGenerator::~LoadGenerator() = default;
+
+RunClock LoadGenerator::start(std::span<const Address> gateways) {
+  std::transform(gateways.begin(), gateways.end(), state_->gateways.get_elements().begin(),
+                 resolve_gateway);
+  state_->control.clock = {
+      RunClock{std::chrono::steady_clock::now()}.get_time_point(kStartDelayMs)};
+  state_->control.is_started = true;
+  return state_->control.clock;
+}
+
+bool LoadGenerator::poll_completion() {
+  int failure_status = 0;
+  std::erase_if(state_->worker_pids, [&](pid_t pid) {
+    int status = 0;
+    const bool has_exited = waitpid(pid, &status, WNOHANG) != 0;
+    if (status != 0) failure_status = status;
+    return has_exited;
+  });
+  if (failure_status != 0) {
+    throw std::runtime_error(
+        fmt::format("a load generator process {}", cluster::describe_exit(failure_status)));
+  }
+  return state_->worker_pids.empty();
+}
+
+LoadProgress LoadGenerator::get_progress() const {
+  const LoadCounters& counters = state_->control.counters;
+  return {counters.sent_count,     counters.open_count,    counters.completed_count,
+          counters.fallback_count, counters.refused_count, counters.error_count};
+}
+
+std::span<const Response> LoadGenerator::get_responses() const {
+  return state_->responses.get_elements();
+}
+
+std::size_t raise_descriptor_limit() {
+  cluster::raise_file_limit();
+  return sysconf(_SC_OPEN_MAX);
+}
+
+std::size_t estimate_peak_stream_count(const Trace& trace) {
+  std::vector<std::pair<double, double>> intervals;
+  intervals.reserve(trace.size());
+  for (const TraceRequest& request : trace) {
+    intervals.emplace_back(request.timestamp_ms,
+                           request.timestamp_ms + get_generation_time_ms(request.output_length));
+  }
+  return compute_peak_overlap(intervals);
+}
+
+}  // namespace kvhandoff::bench

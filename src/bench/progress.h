@@ -1,0 +1,41 @@
+// What the user sees and does during a run: progress on standard error, and Ctrl-C.
+#pragma once
+
+#include <csignal>
+#include <stdexcept>
+#include <string_view>
+
+#include "bench/load_generator.h"
+
+namespace kvhandoff::bench {
+
+/// SIGINT or SIGTERM ended the run. Unwinding stops the cluster and the load generator.
+class Interrupted : public std::runtime_error {
+ public:
+  explicit Interrupted(int number) : std::runtime_error("interrupted"), signal_number(number) {}
+  int signal_number;
+};
+
+/// While it exists, SIGINT and SIGTERM only make `sleep_interruptibly` throw. Create it while the
+/// process has one thread.
+class InterruptGuard {
+ public:
+  InterruptGuard();
+  ~InterruptGuard();
+  InterruptGuard(const InterruptGuard&) = delete;
+  InterruptGuard& operator=(const InterruptGuard&) = delete;
+
+ private:
+  sigset_t previous_mask_{};
+};
+
+void sleep_interruptibly(Duration duration);
+
+/// Prints one line. It is thread-safe.
+void print_progress(std::string_view message);
+void print_progress(double time_ms, std::string_view message);
+
+/// Prints the load's counters periodically, until every request has ended.
+void wait_for_load(LoadGenerator& load, const RunClock& clock, double traffic_end_ms);
+
+}  // namespace kvhandoff::bench

@@ -1,0 +1,181 @@
+#include "bench/figures.h"
+
+#include <gmock/gmock.h>
+
+#include "bench/html_report.h"
+
+namespace kvhandoff::bench {
+namespace {
+
+namespace json = boost::json;
+
+double get_number(const json::value& figures, std::string_view pointer) {
+  return figures.at_pointer(pointer).to_number<double>();
+}
+
+/// Every prompt takes 100 ms to prefill, and pod/0 has a fault from 1,000 to 3,000 ms.
+class FiguresTest : public testing::Test {
+ protected:
+  FiguresTest() {
+    record_.run = {
+        .settings = {.kv_bytes_per_token = 1, .block_bytes = 64, .prefill_us_per_token = 100},
+        .traffic_end_ms = 10'000,
+        .end_ms = 11'000};
+    add_fault("pause", "pod/0", 1000, 3000);
+  }
+
+  void add_fault(const char* action, const char* target, double start_ms, double end_ms) {
+    record_.faults.push_back({.action = action,
+                              .target = target,
+                              .start_ms = start_ms,
+                              .end_ms = end_ms,
+                              .pods = {"pod/0"}});
+  }
+
+  check::RequestRecord& add_request(const char* id, double sent_ms, const char* outcome) {
+    return record_.requests.emplace_back(check::RequestRecord{.request_id = id,
+                                                              .input_length = 1000,
+                                                              .sent_ms = sent_ms,
+                                                              .outcome = outcome,
+                                                              .end_ms = sent_ms + 5});
+  }
+
+  check::EventRecord& add_event(double time_ms, const char* name, const char* id = "",
+                                const char* pod = "pod/0") {
+    return record_.events.emplace_back(check::EventRecord{.time_ms = time_ms,
+                                                          .node = "decode/0",
+                                                          .event = name,
+                                                          .request_id = id,
+                                                          .attempt = 1,
+                                                          .pod = pod});
+  }
+
+  /// `end_event` ends the handoff 100 ms before the first token.
+  void add_turn(const char* id, const char* pod, double sent_ms, const char* end_event,
+                double first_token_ms) {
+    check::RequestRecord& request = add_request(id, sent_ms, "completed");
+    request.correct = true;
+    request.first_token_ms = first_token_ms;
+    request.end_ms = first_token_ms + 500;
+    add_event(sent_ms, "dispatch", id, pod);
+    add_event(sent_ms + 1, "transfer_start", id, pod);
+    add_event(first_token_ms - 100, end_event, id, pod);
+  }
+
+  RunAnalysis analyze_record(std::vector<TokenGapInterval> gaps = {}) {
+    std::stable_sort(
+        record_.events.begin(), record_.events.end(),
+        [](const auto& left, const auto& right) { return left.time_ms < right.time_ms; });
+    return {record_, std::move(gaps)};
+  }
+
+  check::Record record_;
+};
+
+TEST_F(FiguresTest, DelaysCountFromTheFaultOrTheLaterAssignment) {
+  add_turn("before", "pod/0", 500, "transfer_end", 1050);
+  add_turn("in-flight", "pod/0", 900, "fallback", 1500);
+  add_turn("slow", "pod/0", 1200, "fallback", 2400);
+  add_turn("other-pod", "pod/1", 1200, "transfer_end", 1400);
+  add_turn("after", "pod/0", 3250, "transfer_end", 3400);
+  const json::value figures = compute_fault_figures(analyze_record(), std::nullopt);
+  EXPECT_EQ(get_number(figures, "/affected/count"), 2);
+  EXPECT_EQ(get_number(figures, "/affected/fault_goodput"), 0.5);
+  EXPECT_EQ(get_number(figures, "/affected/fallback_delay_ms/p50"), 400);
+  EXPECT_EQ(get_number(figures, "/affected/added_ttft_ms/p50"), 400);
+  EXPECT_EQ(get_number(figures, "/affected/added_ttft_ms/max"), 1100);
+  EXPECT_EQ(get_number(figures, "/affected/ttft_ms/p50"), 600);
+  EXPECT_EQ(figures.at_pointer("/slowest_affected/0/request_id"), "slow");
+  EXPECT_EQ(get_number(figures, "/episodes/0/transfers_in_flight"), 1);
+  EXPECT_EQ(get_number(figures, "/episodes/0/recovery_to_transfer_ms"), 251);
+}
+
+TEST_F(FiguresTest, RefusalsAreMissesDuringAFaultOrBeyondTheBaseline) {
+  add_turn("good", "pod/0", 1100, "fallback", 1500);
+  add_request("during", 2000, "refused");
+  for (const char* id : {"later-1", "later-2", "later-3"}) add_request(id, 8000, "refused");
+  const auto get_goodput = [&](std::optional<std::uint64_t> baseline_refused_count) {
+    return get_number(compute_fault_figures(analyze_record(), baseline_refused_count),
+                      "/affected/fault_goodput");
+  };
+  EXPECT_EQ(get_goodput(std::nullopt), 0.5);
+  EXPECT_EQ(get_goodput(1), 0.25);
+  EXPECT_EQ(get_goodput(9), 1);
+}
+
+TEST_F(FiguresTest, AnErrorAfterAdmissionIsAFailureAndAMiss) {
+  add_request("lost", 1500, "refused");
+  add_event(1501, "admit", "lost");
+  add_event(1504, "finish", "lost").reason = "failed";
+  const json::value traffic = compute_traffic_figures(analyze_record());
+  EXPECT_EQ(get_number(traffic, "/failed"), 1);
+  EXPECT_EQ(get_number(traffic, "/refused"), 0);
+  EXPECT_EQ(get_number(compute_fault_figures(analyze_record(), 0), "/affected/fault_goodput"), 0);
+}
+
+TEST_F(FiguresTest, OverlappingFaultsFormOneEpisode) {
+  add_fault("kill", "pod/0/rank/0", 1001, 3500);
+  add_fault("restart", "pod/0", 3499, 3500);
+  add_fault("freeze_data", "pod/0/rank/1", 6000, 7000);
+  add_event(1400, "verdict").verdict = "dead";
+  add_event(1410, "transfer_start");
+  add_event(1430, "view").verdict = "dead";
+  add_event(3600, "readmit");
+  add_event(3700, "transfer_start");
+  const std::vector<Episode> episodes = analyze_record().episodes;
+  ASSERT_EQ(episodes.size(), 2);
+  EXPECT_EQ(episodes[0].kind, "pause pod + kill rank");
+  EXPECT_EQ(episodes[0].end_ms, 3500);
+  EXPECT_EQ(episodes[0].detection_ms, 400);
+  EXPECT_EQ(episodes[0].last_transfer_start_ms, 10);
+  EXPECT_EQ(episodes[0].last_view_ms, 30);
+  EXPECT_EQ(episodes[0].recovery_ms, 200);
+  EXPECT_EQ(episodes[1].detection_ms, std::nullopt);
+}
+
+TEST_F(FiguresTest, GoodputExcludesWarmupAndSlowTurns) {
+  record_.run.warmup_ms = 5000;
+  add_turn("warmup", "pod/1", 100, "transfer_end", 9000);
+  add_turn("good", "pod/1", 6000, "transfer_end", 8100);
+  add_turn("late", "pod/1", 6000, "transfer_end", 8101);
+  add_turn("uneven", "pod/1", 6000, "transfer_end", 6200);
+  record_.requests.back().p99_token_gap_ms = 101;
+  const json::value figures = compute_traffic_figures(analyze_record());
+  EXPECT_EQ(get_number(figures, "/succeeded"), 4);
+  EXPECT_DOUBLE_EQ(get_number(figures, "/turns_per_second"), 0.6);
+  EXPECT_DOUBLE_EQ(get_number(figures, "/goodput"), 0.2);
+  EXPECT_EQ(get_number(figures, "/ttft_ms/max"), 2101);
+  EXPECT_EQ(get_number(figures, "/peak_open_streams"), 4);
+}
+
+TEST_F(FiguresTest, TokenGapsAreSplitByFaultAndPath) {
+  const json::value figures = compute_traffic_figures(analyze_record({
+      {0, "transfer", {{50, 99}, {200, 1}}},
+      {2000, "transfer", {{70, 10}}},
+      {2000, "local_prefill", {{900, 10}}},
+  }));
+  EXPECT_NEAR(get_number(figures, "/fault_free_inter_token_ms/p99"), 50, 0.3);
+  EXPECT_NEAR(get_number(figures, "/unaffected_inter_token_ms/max"), 70, 0.4);
+  EXPECT_NEAR(get_number(figures, "/inter_token_ms/p99"), 900, 5);
+}
+
+TEST_F(FiguresTest, CpuTimeExcludesStartupAndSurvivesRestarts) {
+  record_.samples = {{0, "pod/0/rank/0", 10, 5},
+                     {1000, "pod/0/rank/0", 10, 7},
+                     {2000, "pod/0/rank/0", 11, 1},
+                     {0, "decode/0", 12, 1},
+                     {2000, "decode/0", 12, 2}};
+  const json::value figures = compute_resource_figures(record_);
+  EXPECT_EQ(get_number(figures, "/roles/rank/cpu_seconds"), 3);
+  EXPECT_EQ(get_number(figures, "/cpu_seconds"), 4);
+}
+
+TEST_F(FiguresTest, ThePageKeepsMarkupInTheRecordAsText) {
+  add_event(1400, "verdict").detail = "</script><b>evidence";
+  const std::string page = render_html_report(analyze_record(), {});
+  EXPECT_THAT(page, testing::HasSubstr("\\u003c/script>\\u003cb>evidence"));
+  EXPECT_THAT(page, testing::Not(testing::HasSubstr("<b>")));
+}
+
+}  // namespace
+}  // namespace kvhandoff::bench

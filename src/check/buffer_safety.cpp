@@ -66,7 +66,8 @@ void check_release(const Evidence& evidence, const EventRecord& release, Finding
   }
 }
 
-/// Without injected corruption, a mismatch means that the source overwrote a block being read.
+/// Without injected corruption, a mismatch means that the source overwrote a block while it was
+/// read, or that bytes went to the wrong load.
 void check_mismatch(const Evidence& evidence, const EventRecord& abandon, Findings& findings) {
   const EventRecord* start = evidence.index.get_attempt(abandon).find_event("transfer_start");
   if (start == nullptr) return;
@@ -78,7 +79,7 @@ void check_mismatch(const Evidence& evidence, const EventRecord& abandon, Findin
   };
   if (evidence.faults.has_fault(load, corrupts_load)) return;
   findings.add_violation(
-      "block_overwritten", abandon,
+      "unexplained_checksum_mismatch", abandon,
       fmt::format("a block from {} failed its checksum without a corrupt_data fault", start->pod));
 }
 

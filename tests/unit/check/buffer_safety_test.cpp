@@ -56,7 +56,7 @@ TEST_F(BufferSafetyTest, RejectsChecksumMismatchUnlessThatPodCorruptedDataThen) 
   get_event("abandon").reason = "checksum_mismatch";
   add_fault("corrupt_data", "pod/1", 0);
   add_fault("corrupt_data", "pod/0", 0, 900);
-  EXPECT_THAT(list_violations(), ElementsAre("buffer_safety: block_overwritten"));
+  EXPECT_THAT(list_violations(), ElementsAre("buffer_safety: unexplained_checksum_mismatch"));
   add_fault("corrupt_data", "pod/0/rank/0", 1010, 1020);
   EXPECT_THAT(list_violations(), IsEmpty());
 }

@@ -1,0 +1,174 @@
+"""Deliberate defects, each with a run in which `kvhandoff check` must notice it."""
+
+from dataclasses import dataclass, field
+
+
+@dataclass(frozen=True)
+class Replacement:
+    """Replaces `anchor`, which must occur exactly once in the file, ignoring line wrapping."""
+
+    path: str
+    anchor: str
+    text: str
+
+
+@dataclass(frozen=True)
+class Mutation:
+    name: str
+    replacements: list[Replacement]
+    # "promise: rule", as `check` prints it.
+    expected_violation: str
+    trace: list[dict]
+    faults: list[dict] = field(default_factory=list)
+    settings: dict = field(default_factory=dict)
+
+
+def create_trace(timestamps_ms, input_length, output_length=4, **fields):
+    block_count = -(-input_length // 512)
+    return [
+        {
+            "timestamp": timestamp_ms,
+            "input_length": input_length,
+            "output_length": output_length,
+            "hash_ids": [index * block_count + block for block in range(block_count)],
+            **fields,
+        }
+        for index, timestamp_ms in enumerate(timestamps_ms)
+    ]
+
+
+# A token takes 100 us of prefill, and 256 tokens are 1 MiB.
+DEFAULT_SETTINGS = {
+    "pods": 1,
+    "ranks_per_pod": 1,
+    "decode_workers": 1,
+    "kv_bytes_per_token": 4096,
+    "block_bytes": 65536,
+    "prefill_us_per_token": 100,
+}
+# One request whose transfer runs from 0 to about 1,500 ms.
+LONG_PREFILL = create_trace([0], input_length=15_000, timeout_ms=12_000)
+SHORT_PREFILLS = create_trace(range(0, 6000, 50), input_length=100)
+ONE_RANK_PAUSED = [{"at_ms": 1000, "action": "pause", "target": "pod/0/rank/0", "duration_ms": 4500}]
+
+MUTATIONS = [
+    Mutation(
+        "no_stall_timer",
+        [
+            Replacement(
+                "src/transfer/receive_connection.cpp", "if (!options_.detects_stalls) return;", "return;"
+            )
+        ],
+        "stall_bound: stall_too_long",
+        LONG_PREFILL,
+        [{"at_ms": 700, "action": "freeze_data", "target": "pod/0/rank/0", "duration_ms": 4000}],
+    ),
+    # A pod counts as alive while any of its ranks is.
+    Mutation(
+        "no_pod_wide_verdict",
+        [
+            Replacement(
+                "src/liveness/vote_ledger.cpp",
+                "if (!pod.is_vouched_for()) pod.restart_probes(now);",
+                "if (std::ranges::any_of(pod.ranks, &RankRecord::is_alive)) return;",
+            )
+        ],
+        "dead_pod_exclusion: missing_verdict",
+        SHORT_PREFILLS,
+        ONE_RANK_PAUSED,
+        {"ranks_per_pod": 4},
+    ),
+    # The verdict is reached, but the surviving ranks of the pod keep getting loads.
+    Mutation(
+        "verdict_ignored",
+        [
+            Replacement(
+                "src/serving/rank_placement.cpp", "if (pod.status.verdict == Verdict::kHealthy)", ""
+            ),
+            Replacement(
+                "src/transfer/load_table.cpp",
+                "watcher != nullptr && !watcher->has_lease(domain.pod, incarnation)",
+                "false",
+            ),
+        ],
+        "dead_pod_exclusion: late_transfer_start",
+        SHORT_PREFILLS,
+        ONE_RANK_PAUSED,
+        {"ranks_per_pod": 4},
+    ),
+    # The source takes its own timeout for the consumer's close, and keeps the pages.
+    Mutation(
+        "release_on_timeout",
+        [
+            Replacement(
+                "src/transfer/offer_lifecycle.cpp",
+                "if (!state.is_connection_closed) return std::nullopt;",
+                "if (!state.is_connection_closed) return std::nullopt;"
+                "return ReleaseProof::kConsumerClosed;",
+            )
+        ],
+        "buffer_safety: release_without_proof",
+        LONG_PREFILL,
+        [{"at_ms": 700, "action": "pause", "target": "decode/0", "duration_ms": 4000}],
+    ),
+    # The rest of an abandoned load's chunk goes to another load on the same connection.
+    Mutation(
+        "no_attempt_check",
+        [
+            Replacement(
+                "src/transfer/receive_connection.cpp",
+                "const auto entry = reads_.extract(read_id);",
+                "const auto entry = reads_.extract(read_id);"
+                "if (read_id == chunk_read_id_ && !reads_.empty()) {"
+                "  chunk_read_id_ = reads_.begin()->first;"
+                "}",
+            )
+        ],
+        "buffer_safety: unexplained_checksum_mismatch",
+        create_trace(range(0, 4000, 50), input_length=200),
+        [{"at_ms": 0, "action": "throttle_data", "target": "pod/0", "bytes_per_second": 400_000}],
+        {"block_bytes": 4096},
+    ),
+    # Decode starts from whatever an abandoned load left in its destination.
+    Mutation(
+        "abandoned_attempt_used",
+        [Replacement("src/serving/state_acquirer.cpp", "if (fallback_reason.empty()) {", "if (true) {")],
+        "exactly_once: wrong_output",
+        LONG_PREFILL,
+        [{"at_ms": 700, "action": "kill", "target": "pod/0"}],
+    ),
+    # After the loss of its decode worker, a stream starts again from its first token.
+    Mutation(
+        "no_resume_index",
+        [
+            Replacement(
+                "src/serving/routed_request.cpp",
+                "void RoutedRequest::handle_worker_loss() {",
+                "void RoutedRequest::handle_worker_loss() {"
+                "next_token_index_ = std::min(next_token_index_, 1U);",
+            )
+        ],
+        "exactly_once: token_sequence",
+        create_trace(range(0, 400, 50), input_length=100, output_length=40),
+        [{"at_ms": 1000, "action": "kill", "target": "decode/0"}],
+        {"decode_workers": 2},
+    ),
+    # Every request is admitted, and then waits for as long as it takes.
+    Mutation(
+        "no_deadline_check",
+        [
+            Replacement(
+                "src/serving/state_acquirer.cpp",
+                'if (!schedule.can_admit(candidate)) return "deadline";',
+                "",
+            ),
+            Replacement(
+                "src/serving/routed_request.cpp",
+                "deadline_timer_->start(timeout,",
+                "deadline_timer_->start(timeout + std::chrono::hours(1),",
+            ),
+        ],
+        "overload_refusal: queued_past_deadline",
+        create_trace([0] * 40, input_length=2500, timeout_ms=3000),
+    ),
+]

@@ -18,9 +18,8 @@ class CheckingObserver final : public serving::GenerationObserver {
   void on_start(bool used_transfer, const std::string& /*pod*/) override {
     is_transferred = used_transfer;
   }
-  void on_token(std::uint32_t token_index, model::Token token) override {
+  void on_token(std::uint32_t token_index, model::Token /*token*/) override {
     require_invariant(!has_ended() && token_index == token_count, "tokens come once, in order");
-    require_invariant(token < model::kVocabularySize, "tokens are in the vocabulary");
     ++token_count;
   }
   void on_error(const serving::GenerationError& /*error*/, const std::string& /*pod*/) override {

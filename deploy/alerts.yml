@@ -1,0 +1,68 @@
+# Prometheus alerting rules. They expect one cluster, with one scrape job for each role:
+# kvhandoff-gateway, kvhandoff-decode, kvhandoff-prefill and kvhandoff-tracker.
+groups:
+  - name: kvhandoff
+    rules:
+      - alert: KvhandoffRequestsFailed
+        expr: sum(increase(kvhandoff_events_total{event="finish", reason="failed"}[5m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Accepted requests failed, so several domains or decode workers were lost at once.
+
+      - alert: KvhandoffOverloaded
+        expr: >-
+          sum(rate(kvhandoff_events_total{event="finish", reason="refused"}[5m]))
+          / sum(rate(kvhandoff_events_total{event="finish"}[5m])) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: More than 5% of requests are refused.
+
+      - alert: KvhandoffNoDecodeWorker
+        expr: kvhandoff_connected_workers == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} reaches no decode worker."
+
+      - alert: KvhandoffTrackerMajorityLost
+        expr: avg(up{job="kvhandoff-tracker"}) <= 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No majority of trackers is up, so every request is prefilled locally.
+
+      - alert: KvhandoffPodExcluded
+        expr: sum by (verdict) (increase(kvhandoff_events_total{event="verdict"}[5m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A pod was declared {{ $labels.verdict }}. The trackers' logs have the evidence."
+
+      - alert: KvhandoffHighFallbackRatio
+        expr: >-
+          sum(rate(kvhandoff_events_total{event="first_token", reason="local_prefill"}[5m]))
+          / sum(rate(kvhandoff_events_total{event="first_token"}[5m])) > 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: More than 10% of requests are prefilled on decode workers.
+
+      - alert: KvhandoffChecksumMismatch
+        expr: increase(kvhandoff_events_total{event="abandon", reason="checksum_mismatch"}[5m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Decode worker {{ $labels.instance }} received and discarded corrupt blocks."
+
+      - alert: KvhandoffPoolNearlyFull
+        expr: kvhandoff_pool_blocks_used / kvhandoff_pool_blocks > 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The KV pool of {{ $labels.instance }} is more than 90% allocated."
+
+      - alert: KvhandoffConnectionLimitNear
+        expr: kvhandoff_http_connections / kvhandoff_http_max_connections > 0.9
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is near its connection limit. Raise RLIMIT_NOFILE."

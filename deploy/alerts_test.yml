@@ -1,0 +1,66 @@
+# Run with `promtool test rules deploy/alerts_test.yml`.
+rule_files: [alerts.yml]
+
+tests:
+  - name: a healthy cluster with one tracker down fires nothing
+    input_series:
+      - {series: 'kvhandoff_events_total{event="finish", reason="completed"}', values: 0+100x10}
+      - {series: 'kvhandoff_events_total{event="finish", reason="refused"}', values: 0+4x10}
+      - {series: 'kvhandoff_events_total{event="finish", reason="failed"}', values: 0+0x10}
+      - {series: 'kvhandoff_events_total{event="first_token", reason="transfer"}', values: 0+95x10}
+      - series: 'kvhandoff_events_total{event="first_token", reason="local_prefill"}'
+        values: 0+5x10
+      - {series: 'kvhandoff_events_total{event="verdict", verdict="dead"}', values: 3+0x10}
+      - {series: 'kvhandoff_events_total{event="abandon", reason="stalled"}', values: 0+1x10}
+      - {series: kvhandoff_connected_workers, values: 2+0x10}
+      - {series: kvhandoff_pool_blocks, values: 100+0x10}
+      - {series: kvhandoff_pool_blocks_used, values: 90+0x10}
+      - {series: kvhandoff_http_max_connections, values: 100+0x10}
+      - {series: kvhandoff_http_connections, values: 90+0x10}
+      - {series: 'up{job="kvhandoff-tracker", instance="a"}', values: 1+0x10}
+      - {series: 'up{job="kvhandoff-tracker", instance="b"}', values: 1+0x10}
+      - {series: 'up{job="kvhandoff-tracker", instance="c"}', values: 0+0x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m, exp_samples: []}
+
+  - name: a single event fires at once and resolves after five minutes
+    input_series:
+      - {series: 'kvhandoff_events_total{event="finish", reason="failed"}', values: 0 1+0x10}
+      - {series: 'kvhandoff_events_total{event="verdict", verdict="dead"}', values: 0 1+0x10}
+      - series: 'kvhandoff_events_total{event="abandon", reason="checksum_mismatch"}'
+        values: 0 1+0x10
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="KvhandoffRequestsFailed"}', value: 1}
+          - {labels: '{alertname="KvhandoffPodExcluded"}', value: 1}
+          - {labels: '{alertname="KvhandoffChecksumMismatch"}', value: 1}
+      - {expr: ALERTS, eval_time: 8m, exp_samples: []}
+
+  - name: a condition fires only when it lasts
+    input_series:
+      - {series: 'kvhandoff_events_total{event="finish", reason="completed"}', values: 0+90x10}
+      - {series: 'kvhandoff_events_total{event="finish", reason="refused"}', values: 0+10x10}
+      - {series: 'kvhandoff_events_total{event="first_token", reason="transfer"}', values: 0+80x10}
+      - series: 'kvhandoff_events_total{event="first_token", reason="local_prefill"}'
+        values: 0+20x10
+      - {series: kvhandoff_connected_workers, values: 0+0x10}
+      - {series: kvhandoff_pool_blocks, values: 100+0x10}
+      - {series: kvhandoff_pool_blocks_used, values: 91+0x10}
+      - {series: kvhandoff_http_max_connections, values: 100+0x10}
+      - {series: kvhandoff_http_connections, values: 91+0x10}
+      - {series: 'up{job="kvhandoff-tracker", instance="a"}', values: 1+0x10}
+      - {series: 'up{job="kvhandoff-tracker", instance="b"}', values: 0+0x10}
+      - {series: 'up{job="kvhandoff-tracker", instance="c"}', values: 0+0x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 0m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="KvhandoffOverloaded"}', value: 1}
+          - {labels: '{alertname="KvhandoffNoDecodeWorker"}', value: 1}
+          - {labels: '{alertname="KvhandoffTrackerMajorityLost"}', value: 1}
+          - {labels: '{alertname="KvhandoffHighFallbackRatio"}', value: 1}
+          - {labels: '{alertname="KvhandoffPoolNearlyFull"}', value: 1}
+          - {labels: '{alertname="KvhandoffConnectionLimitNear"}', value: 1}

@@ -1,0 +1,126 @@
+"""Metrics as a real Prometheus sees them, the alert rules, and logs."""
+
+import json
+import re
+import subprocess
+import urllib.parse
+import urllib.request
+from collections import defaultdict
+from pathlib import Path
+
+from support.client import fetch_text
+from support.waiting import wait_until
+
+REPOSITORY = Path(__file__).parents[2]
+ROLES = {"gateway": "gateway", "decode": "decode", "pod": "prefill", "tracker": "tracker"}
+
+
+def run_promtool(*arguments, stdin=None):
+    result = subprocess.run(["promtool", *arguments], input=stdin, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def get_admin_urls(cluster):
+    return {t: p["admin_url"] for t, p in cluster.get_processes().items() if "admin_url" in p}
+
+
+def start_prometheus(cluster, directory, exit_stack):
+    """Returns a function that evaluates a query, and returns its values."""
+    addresses = defaultdict(list)
+    for target, url in get_admin_urls(cluster).items():
+        addresses[ROLES[target.split("/")[0]]].append(urllib.parse.urlsplit(url).netloc)
+    config = {
+        "global": {"scrape_interval": "500ms", "evaluation_interval": "500ms"},
+        "rule_files": [str(REPOSITORY / "deploy" / "alerts.yml")],
+        "scrape_configs": [
+            {"job_name": f"kvhandoff-{role}", "static_configs": [{"targets": targets}]}
+            for role, targets in addresses.items()
+        ],
+    }
+    config_path, log_path = directory / "prometheus.yml", directory / "prometheus.log"
+    config_path.write_text(json.dumps(config))
+    command = ["prometheus", f"--config.file={config_path}", "--web.listen-address=127.0.0.1:0"]
+    command.append(f"--storage.tsdb.path={directory / 'prometheus'}")
+    with log_path.open("w") as log_file:
+        process = exit_stack.enter_context(subprocess.Popen(command, stderr=log_file))
+    exit_stack.callback(process.kill)
+    address = wait_until(
+        lambda: re.search(r'"Listening on" address=(\S+).*is ready', log_path.read_text(), re.S),
+        "Prometheus to be ready",
+    )[1]
+
+    def evaluate_query(query):
+        url = f"http://{address}/api/v1/query?query={urllib.parse.quote(query)}"
+        with urllib.request.urlopen(url, timeout=30) as response:
+            return [float(sample["value"][1]) for sample in json.load(response)["data"]["result"]]
+
+    return evaluate_query
+
+
+def test_alert_rules_pass_their_unit_tests():
+    run_promtool("test", "rules", REPOSITORY / "deploy" / "alerts_test.yml")
+
+
+def test_every_role_is_healthy_and_its_metrics_are_valid_and_documented(shared_cluster):
+    shared_cluster.complete()
+    exported_names = set()
+    for url in get_admin_urls(shared_cluster).values():
+        assert [fetch_text(url + path)[0] for path in ("/healthz", "/readyz")] == [200, 200]
+        _, text = fetch_text(url + "/metrics")
+        run_promtool("check", "metrics", stdin=text)
+        exported_names.update(re.findall(r"^# TYPE kvhandoff_(\w+)", text, re.M))
+
+    documented_names = re.findall(r"`(\w+)`", (REPOSITORY / "docs" / "metrics.md").read_text())
+    alert_names = re.findall(r"kvhandoff_(\w+)", (REPOSITORY / "deploy" / "alerts.yml").read_text())
+    assert exported_names - set(documented_names) == set()
+    assert set(alert_names) - exported_names == set()
+
+
+def test_prometheus_scrapes_every_role_and_alerts_on_a_dead_pod(
+    start_cluster, tmp_path, exit_stack
+):
+    cluster = start_cluster()
+    evaluate_query = start_prometheus(cluster, tmp_path, exit_stack)
+    for _ in range(3):
+        cluster.complete()
+    expected_values = {
+        "sum(up)": len(get_admin_urls(cluster)),
+        "count(count by (job) (up))": len(ROLES),
+        'sum(kvhandoff_time_to_first_token_seconds_count{path="transfer"})': 3,
+        "sum(kvhandoff_transfer_seconds_count)": 3,
+        'sum(kvhandoff_request_seconds_count{outcome="completed"})': 3,
+    }
+    for query, value in expected_values.items():
+        wait_until(lambda query=query, value=value: evaluate_query(query) == [value], query)
+    assert evaluate_query("ALERTS") == []
+
+    cluster.inject_fault("kill", "pod/0")
+    alert = 'ALERTS{alertname="KvhandoffPodExcluded", alertstate="firing", verdict="dead"}'
+    wait_until(lambda: evaluate_query(alert), alert)
+
+
+def test_default_logs_have_a_requests_story_and_a_verdicts_evidence_but_no_api_key(
+    start_cluster, secret_file
+):
+    cluster = start_cluster(api_key_file=secret_file)
+    request = urllib.request.Request(
+        cluster.gateways[0] + "/v1/completions",
+        b'{"prompt":"confidential words","max_tokens":2}',
+        {"Authorization": f"Bearer {secret_file.read_text()}"},
+    )
+    with urllib.request.urlopen(request, timeout=60) as response:
+        request_id = response.headers["X-Request-Id"]
+    cluster.wait_until_idle()
+    cluster.inject_fault("kill", "pod/1")
+    cluster.events.wait_for("verdict")
+    cluster.stop()
+    log = "".join(path.read_text() for path in cluster.run_directory.rglob("*.log"))
+
+    story = re.findall(rf'^\S+ info (\w+)\S* (\w+) request_id="{request_id}"', log, re.M)
+    assert set(story) >= {
+        *(("gateway", event) for event in ("request", "dispatch", "finish")),
+        *(("decode", event) for event in ("admit", "transfer_end", "first_token", "decode_end")),
+    }
+    assert re.search(r'warning tracker/\d verdict .*pod="pod/1".* verdict="dead".* detail="', log)
+    assert "confidential" not in log
+    assert secret_file.read_text() not in log

@@ -3,6 +3,7 @@ rule_files: [alerts.yml]
 
 tests:
   - name: a healthy cluster with one tracker down fires nothing
+    interval: 1m
     input_series:
       - {series: 'kvhandoff_events_total{event="finish", reason="completed"}', values: 0+100x10}
       - {series: 'kvhandoff_events_total{event="finish", reason="refused"}', values: 0+4x10}
@@ -24,6 +25,7 @@ tests:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
 
   - name: a single event fires at once and resolves after five minutes
+    interval: 1m
     input_series:
       - {series: 'kvhandoff_events_total{event="finish", reason="failed"}', values: 0 1+0x10}
       - {series: 'kvhandoff_events_total{event="verdict", verdict="dead"}', values: 0 1+0x10}
@@ -39,6 +41,7 @@ tests:
       - {expr: ALERTS, eval_time: 8m, exp_samples: []}
 
   - name: a condition fires only when it lasts
+    interval: 1m
     input_series:
       - {series: 'kvhandoff_events_total{event="finish", reason="completed"}', values: 0+90x10}
       - {series: 'kvhandoff_events_total{event="finish", reason="refused"}', values: 0+10x10}

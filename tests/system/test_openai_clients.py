@@ -22,7 +22,9 @@ def openai():
 def create_client(openai, exit_stack):
     def create(cluster, api_key="unused", **options):
         base_url = cluster.gateways[0] + "/v1"
-        return exit_stack.enter_context(openai.OpenAI(base_url=base_url, api_key=api_key, **options))
+        return exit_stack.enter_context(
+            openai.OpenAI(base_url=base_url, api_key=api_key, **options)
+        )
 
     return create
 

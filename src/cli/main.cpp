@@ -15,7 +15,7 @@ namespace {
 constexpr int kErrorExitCode = 2;
 
 void add_commands(CLI::App& app) {
-  app.require_subcommand(1);
+  app.require_subcommand(0, 1);
   add_up_command(app);
   add_role_commands(app);
   add_run_directory_commands(app);
@@ -36,7 +36,9 @@ int run_command(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kErrorExitCode;
   }
-  return 0;
+  if (!app.get_subcommands().empty()) return 0;
+  std::cerr << app.help();
+  return kErrorExitCode;
 }
 
 }  // namespace

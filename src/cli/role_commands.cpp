@@ -45,7 +45,8 @@ CLI::App& add_role_command(CLI::App& app, const std::string& name, const std::st
       ->type_name("HOST");
   command
       .add_option("--admin-host", node.admin_host,
-                  "Serves /metrics, /healthz, /readyz and /status; default: --listen-host")
+                  "Serves /metrics, /healthz, /readyz and /status; default: --listen-host, or "
+                  "loopback if the admin port is not set")
       ->type_name("HOST");
   command
       .add_option("--event-file", node.event_file,

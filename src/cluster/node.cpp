@@ -32,6 +32,13 @@ NodeOptions prepare_process(NodeOptions options) {
   return options;
 }
 
+/// The admin endpoints are unauthenticated, so only a port that the operator chose is exposed.
+Address get_admin_address(const NodeOptions& options) {
+  if (!options.admin_host.empty()) return {options.admin_host, options.admin_port};
+  if (options.admin_port == 0) return {};
+  return {options.settings.listen_host, options.admin_port};
+}
+
 bool evaluate_condition(Runtime& runtime, const std::function<bool()>& condition) {
   bool result = false;
   runtime.run_and_wait([&] { result = condition(); });
@@ -103,9 +110,7 @@ void Node::run_service(const std::function<std::unique_ptr<Service>(Runtime&)>& 
 }
 
 std::unique_ptr<http::Server> Node::start_admin_server(Runtime& runtime, const Service& service) {
-  const std::string& host =
-      options_.admin_host.empty() ? options_.settings.listen_host : options_.admin_host;
-  auto server = http::start_server(runtime, {.address = {host, options_.admin_port}});
+  auto server = http::start_server(runtime, {.address = get_admin_address(options_)});
   telemetry_.add_admin_routes(*server, service);
   server->add_get_route("/status", http::Access::kPublic, [this, &service] {
     return http::Response{.body =

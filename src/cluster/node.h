@@ -20,7 +20,7 @@ struct NodeOptions {
   std::vector<Address> trackers;
   /// The address that peers connect to. Empty means `settings.listen_host`.
   std::string advertised_host;
-  /// Empty means `settings.listen_host`.
+  /// Empty means `settings.listen_host`, or loopback if `admin_port` is 0.
   std::string admin_host;
   std::uint16_t admin_port = 0;
   std::filesystem::path event_file;

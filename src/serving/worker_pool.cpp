@@ -86,7 +86,10 @@ void WorkerPool::update_listing(const ConsumerInfo& info, bool is_listed) {
 
 void WorkerPool::poll_workers() {
   for (const auto& worker : workers_) {
-    const Duration idle_timeout = worker->is_connected() ? Duration::max() : kConnectTimeout;
+    // The next dispatch reveals a connection that broke silently. A draining worker gets none, so
+    // only a new connection finds the process that replaced it after a power loss.
+    const Duration idle_timeout =
+        worker->get_available_pool_bytes() > 0 ? Duration::max() : kConnectTimeout;
     worker->poll(worker->stream_ids_.empty() ? idle_timeout : kBusySilenceTimeout);
   }
   std::erase_if(workers_,

@@ -29,10 +29,14 @@ void CommitmentSchedule::visit_schedule(std::string_view host, Visitor visit) co
   }
 }
 
-bool CommitmentSchedule::can_admit(const Commitment& candidate) const {
+CommitmentSchedule CommitmentSchedule::add_commitment(const Commitment& commitment) const {
   std::vector<Commitment> commitments = commitments_;
-  commitments.push_back(candidate);
-  const CommitmentSchedule extended(now_, detection_time_, std::move(commitments));
+  commitments.push_back(commitment);
+  return {now_, detection_time_, std::move(commitments)};
+}
+
+bool CommitmentSchedule::can_admit(const Commitment& candidate) const {
+  const CommitmentSchedule extended = add_commitment(candidate);
   const auto survives = [&](std::string_view host) {
     return extended.survives_loss_of(host, candidate.first_token_deadline);
   };
@@ -87,20 +91,37 @@ std::optional<std::uint64_t> CommitmentSchedule::select_local_request() const {
 
 std::vector<std::uint64_t> CommitmentSchedule::select_late_handoffs() const {
   std::vector<std::uint64_t> late_handoffs;
+  // Admission reserved time for the fallbacks of one host, but handoffs of several can be late. So
+  // each one falls back only if the local requests, with those selected so far, have room for it.
+  CommitmentSchedule local(now_, detection_time_, commitments_);
+  std::erase_if(local.commitments_, [](const Commitment& entry) { return !entry.host.empty(); });
+  for (const Commitment* handoff : find_urgent_handoffs()) {
+    Commitment fallback = *handoff;
+    fallback.host = {};
+    if (!local.can_admit(fallback)) continue;
+    local = local.add_commitment(fallback);
+    late_handoffs.push_back(fallback.request_index);
+  }
+  return late_handoffs;
+}
+
+std::vector<const Commitment*> CommitmentSchedule::find_urgent_handoffs() const {
+  std::vector<const Commitment*> urgent_handoffs;
   for (const std::string_view host : get_hosts()) {
-    std::vector<std::uint64_t> overdue_handoffs;
+    std::vector<const Commitment*> overdue_handoffs;
     visit_schedule(host, [&](const Commitment& commitment, Duration laxity) {
       if (!commitment.host.empty() && now_ > commitment.expected_end) {
-        overdue_handoffs.push_back(commitment.request_index);
+        overdue_handoffs.push_back(&commitment);
       }
       // Once local prefill would be too late as well, the handoff is the better chance.
       if (laxity < kUrgentLaxity && laxity >= Duration::zero()) {
-        late_handoffs.insert(late_handoffs.end(), overdue_handoffs.begin(), overdue_handoffs.end());
+        urgent_handoffs.insert(urgent_handoffs.end(), overdue_handoffs.begin(),
+                               overdue_handoffs.end());
         overdue_handoffs.clear();
       }
     });
   }
-  return late_handoffs;
+  return urgent_handoffs;
 }
 
 std::vector<std::string_view> CommitmentSchedule::get_hosts() const {

@@ -31,12 +31,15 @@ class CommitmentSchedule {
   /// Whether, with `candidate` added, every deadline holds even if any one host fails at the worst
   /// moment. A deadline that is lost without `candidate` counts only if `candidate` precedes it.
   [[nodiscard]] bool can_admit(const Commitment& candidate) const;
+  /// Whether every deadline from `earliest_deadline` on holds if `host` fails at the worst moment.
+  [[nodiscard]] bool survives_loss_of(std::string_view host, TimePoint earliest_deadline) const;
   /// The local prefill that would be queued if `host` failed now.
   [[nodiscard]] Duration get_exposure(std::string_view host) const;
   /// The local request to work on: the one that would finish first, so that few wait long, unless
   /// a deadline is close. Then it is the earliest deadline.
   [[nodiscard]] std::optional<std::uint64_t> select_local_request() const;
-  /// The overdue handoffs that must fall back now to meet their deadlines.
+  /// The overdue handoffs that must fall back now to meet their deadlines, and that can do so
+  /// without making a local request miss its own.
   [[nodiscard]] std::vector<std::uint64_t> select_late_handoffs() const;
 
  private:
@@ -44,7 +47,10 @@ class CommitmentSchedule {
   /// `host`, as if they all ran locally from now on.
   template <typename Visitor>
   void visit_schedule(std::string_view host, Visitor visit) const;
-  [[nodiscard]] bool survives_loss_of(std::string_view host, TimePoint earliest_deadline) const;
+  /// Returns a copy that also has `commitment`.
+  [[nodiscard]] CommitmentSchedule add_commitment(const Commitment& commitment) const;
+  /// The overdue handoffs for which local prefill is about to be too late.
+  [[nodiscard]] std::vector<const Commitment*> find_urgent_handoffs() const;
   [[nodiscard]] std::vector<std::string_view> get_hosts() const;
 
   TimePoint now_;

@@ -41,6 +41,7 @@ class DecodeWorker final : public Role {
         fleet_watcher_(runtime, get_watcher_options()),
         acquirer_(runtime, std::move(device), pool, fleet_watcher_, options_,
                   {.on_fallback = std::bind_front(&DecodeWorker::report_fallback, this),
+                   .on_refusal = std::bind_front(&DecodeWorker::refuse_request, this),
                    .on_ready = std::bind_front(&DecodeWorker::start_decoding, this)}),
         step_timer_(runtime.create_timer()),
         status_timer_(runtime, kIdleStatusInterval, [this] { broadcast_status(); }) {
@@ -155,10 +156,7 @@ class DecodeWorker final : public Role {
         TokenStream{&connection, dispatch.stream_id(), dispatch.request_id(), dispatch.attempt(),
                     dispatch.first_token_index(), dispatch.max_tokens()});
     if (const auto refusal = admit_request(request_index, dispatch)) {
-      proto::WorkerMessage message;
-      message.set_refused_stream_id(dispatch.stream_id());
-      connection.send(message);
-      remove_stream(request_index, "refuse", *refusal);
+      refuse_request(request_index, *refusal);
     } else if (streams_.size() == 1) {
       schedule_step(runtime_.get_time() + model::kDecodeStepInterval);
     }
@@ -169,6 +167,14 @@ class DecodeWorker final : public Role {
     if (drain_.is_started()) return "draining";
     if (streams_.size() > options_.max_stream_count) return "streams";
     return acquirer_.admit_request(request_index, dispatch);
+  }
+
+  void refuse_request(RequestIndex request_index, std::string_view reason) {
+    const TokenStream& stream = streams_.at(request_index);
+    proto::WorkerMessage message;
+    message.set_refused_stream_id(stream.stream_id);
+    stream.connection->send(message);
+    remove_stream(request_index, "refuse", reason);
   }
 
   void report_fallback(RequestIndex request_index) {

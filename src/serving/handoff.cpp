@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "net/units.h"
+
 namespace kvhandoff::serving {
 namespace {
 
@@ -11,7 +13,7 @@ constexpr std::string_view kPrefillRefused = "prefill_refused";
 }  // namespace
 
 Handoff::Handoff(Services services, const proto::Dispatch& dispatch, BlockList destination,
-                 const LoadOptions& load_options, Callback on_done)
+                 const LoadOptions& load_options, TicketCallback on_tickets, Callback on_done)
     : services_(services),
       expected_ticket_{dispatch.request_id(),
                        dispatch.attempt(),
@@ -19,6 +21,7 @@ Handoff::Handoff(Services services, const proto::Dispatch& dispatch, BlockList d
                        destination.get_layout()},
       destination_(std::move(destination)),
       load_options_(load_options),
+      on_tickets_(std::move(on_tickets)),
       on_done_(std::move(on_done)),
       tickets_(dispatch.assignment().ranks_size()) {
   for (const proto::Dispatch::Rank& rank : dispatch.assignment().ranks()) {
@@ -59,6 +62,7 @@ void Handoff::handle_reply(std::size_t stripe_index, const proto::PrefillReply& 
   }
   if (load_id_) return;
   if (!reply.has_ticket()) return abandon(kPrefillRefused);
+  completion_time_ = std::max(completion_time_, net::from_microseconds(reply.completion_us()));
   try {
     tickets_[stripe_index] = Ticket::from_bytes(reply.ticket());
     if (std::ranges::none_of(tickets_,
@@ -80,6 +84,7 @@ void Handoff::start_load() {
   const Ticket ticket = Ticket::merge(tickets_);
   expected_ticket_.stripes = ticket.stripes;
   if (ticket != expected_ticket_) throw std::invalid_argument("the ticket names another attempt");
+  if (const TicketCallback on_tickets = on_tickets_; !on_tickets(completion_time_)) return;
   load_id_ = services_.loader.start_load(ticket, std::move(destination_), load_options_,
                                          [this, observer = lifetime_.observe()](LoadResult result) {
                                            if (observer.expired()) return;

@@ -24,11 +24,14 @@ class Handoff {
 
   /// `fallback_reason` is empty if `blocks` hold the verified state. It may destroy the handoff.
   using Callback = std::function<void(std::string_view fallback_reason, BlockList blocks)>;
+  /// Runs when every rank has answered, with the longest of their estimates. It returns false if it
+  /// has destroyed the handoff.
+  using TicketCallback = std::function<bool(Duration completion_time)>;
 
   /// Throws std::invalid_argument if the assignment of `dispatch` has a malformed address.
   /// `on_done` runs at most once, and never in the constructor.
   Handoff(Services services, const proto::Dispatch& dispatch, BlockList destination,
-          const LoadOptions& load_options, Callback on_done);
+          const LoadOptions& load_options, TicketCallback on_tickets, Callback on_done);
   ~Handoff();
 
   /// Gives up, now or as soon as the loader has let go of the blocks. It may run `on_done`.
@@ -56,7 +59,9 @@ class Handoff {
   Ticket expected_ticket_;
   BlockList destination_;
   LoadOptions load_options_;
+  TicketCallback on_tickets_;
   Callback on_done_;
+  Duration completion_time_{};
   std::vector<Stripe> stripes_;
   std::vector<Ticket> tickets_;
   std::optional<LoadId> load_id_;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "net/server.h"
+#include "net/units.h"
 #include "serving.pb.h"
 #include "serving/drain_state.h"
 #include "serving/gauges.h"
@@ -91,6 +92,8 @@ class PrefillRank final : public Role {
       if (const Job* job = rank_.add_job(connection_id_, request)) {
         job_indexes_[request.job_id()] = rank_.last_job_index_;
         reply.set_ticket(job->offer.get_ticket().to_bytes());
+        reply.set_completion_us(
+            net::to_microseconds(rank_.pipeline_.estimate_time(rank_.backlog_bytes_)));
       } else {
         reply.mutable_refusal();
       }

@@ -12,6 +12,8 @@ constexpr Duration kDeadlineCheckInterval = milliseconds(50);
 constexpr Duration kBaselineLoadTimeout = std::chrono::seconds(30);
 /// With this much local prefill ahead of it, a fallback still adds less than a second.
 constexpr Duration kMaxSpreadExposure = milliseconds(400);
+/// The RPC's own round trip makes every handoff end this little later than the gateway expected.
+constexpr Duration kMaxEstimateError = milliseconds(25);
 
 }  // namespace
 
@@ -69,11 +71,10 @@ std::optional<std::string_view> StateAcquirer::admit_request(RequestIndex reques
   if (!blocks) return "memory";
   if (!local_reason) start_handoff(request_index, request, dispatch, std::move(*blocks));
 
-  Event event = request.event;
-  event.name = "admit";
-  event.time = now;
-  if (local_reason) event.domain = {};
-  options_.fleet.on_event(event);
+  request.reservation_time = now;
+  if (local_reason || is_baseline() || options_.admission_policy == AdmissionPolicy::kQueueLimit) {
+    confirm_admission(request, !local_reason);
+  }
   requests_.emplace(request_index, std::move(request));
   if (local_reason) start_local_prefill(request_index, *local_reason, std::move(*blocks));
   return std::nullopt;
@@ -108,7 +109,9 @@ void StateAcquirer::start_handoff(RequestIndex request_index, Request& request,
                         get_schedule().get_exposure(request.event.domain.host)};
   request.handoff = std::make_unique<Handoff>(
       Handoff::Services{prefill_client_, loader_, fleet_watcher_}, dispatch, std::move(blocks),
-      load_options, [this, request_index](std::string_view fallback_reason, BlockList result) {
+      load_options, std::bind_front(&StateAcquirer::review_reservation, this, request_index),
+      [this, request_index](std::string_view fallback_reason, BlockList result) {
+        confirm_admission(requests_.at(request_index));
         requests_.at(request_index).handoff.reset();
         if (fallback_reason.empty()) {
           read_state(request_index, std::make_shared<BlockList>(std::move(result)), true);
@@ -119,8 +122,34 @@ void StateAcquirer::start_handoff(RequestIndex request_index, Request& request,
   if (!is_baseline()) deadline_timer_.start();
 }
 
+// Gateways that place a burst at the same moment each see the ranks as idle, so only the ranks know
+// the real wait. The client has received nothing yet, so a refusal is still possible.
+bool StateAcquirer::review_reservation(RequestIndex request_index, Duration completion_time) {
+  Request& request = requests_.at(request_index);
+  const TimePoint expected_end = runtime_.get_time() + completion_time;
+  const Duration estimate_error = expected_end - request.expected_end;
+  request.expected_end = std::max(request.expected_end, expected_end);
+  if (request.reservation_time && estimate_error > kMaxEstimateError &&
+      !get_schedule().survives_loss_of(request.event.domain.host, request.first_token_deadline)) {
+    requests_.erase(request_index);
+    callbacks_.on_refusal(request_index, "deadline");
+    return false;
+  }
+  confirm_admission(request);
+  return true;
+}
+
+void StateAcquirer::confirm_admission(Request& request, bool uses_transfer) const {
+  if (!request.reservation_time) return;
+  Event event = request.event;
+  event.name = "admit";
+  event.time = *std::exchange(request.reservation_time, std::nullopt);
+  if (!uses_transfer) event.domain = {};
+  options_.fleet.on_event(event);
+}
+
 void StateAcquirer::cancel_request(RequestIndex request_index) {
-  requests_.erase(request_index);
+  if (const auto entry = requests_.extract(request_index)) confirm_admission(entry.mapped());
 }
 
 // Local prefill overwrites every byte, so nothing of the abandoned attempt is used.

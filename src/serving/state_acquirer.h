@@ -23,6 +23,8 @@ class StateAcquirer {
   /// `on_fallback` may run inside `admit_request`, and must not call the acquirer.
   struct Callbacks {
     std::function<void(RequestIndex)> on_fallback;
+    /// The ranks' queues are too long after all. The request has left the acquirer.
+    std::function<void(RequestIndex, std::string_view reason)> on_refusal;
     /// The request has left the acquirer, and its blocks are free.
     std::function<void(RequestIndex, const model::Decoder&, bool used_transfer)> on_ready;
   };
@@ -31,7 +33,8 @@ class StateAcquirer {
                 FleetWatcher& fleet_watcher, const DecodeWorkerOptions& options,
                 Callbacks callbacks);
 
-  /// Returns why the request is refused, or nothing if it is accepted. Throws
+  /// Returns why the request is refused, or nothing if it is accepted. A request with a handoff
+  /// can still be refused, through `on_refusal`, when its ranks answer. Throws
   /// std::invalid_argument if `dispatch` has a malformed address.
   [[nodiscard]] std::optional<std::string_view> admit_request(RequestIndex request_index,
                                                               const proto::Dispatch& dispatch);
@@ -50,6 +53,8 @@ class StateAcquirer {
     std::vector<model::Token> prompt;
     TimePoint first_token_deadline;
     TimePoint expected_end;
+    /// When its capacity was reserved, until the `admit` event makes the admission final.
+    std::optional<TimePoint> reservation_time;
     /// At most one of these two is set. With neither, the state is complete and being read.
     std::unique_ptr<Handoff> handoff;
     std::shared_ptr<LocalState> local_state;
@@ -62,6 +67,9 @@ class StateAcquirer {
                                                              bool requires_spread) const;
   void start_handoff(RequestIndex request_index, Request& request, const proto::Dispatch& dispatch,
                      BlockList blocks);
+  /// Returns false if it refused the request.
+  bool review_reservation(RequestIndex request_index, Duration completion_time);
+  void confirm_admission(Request& request, bool uses_transfer = true) const;
   void start_local_prefill(RequestIndex request_index, std::string_view reason, BlockList blocks);
   void run_local_prefill();
   void read_state(RequestIndex request_index, std::shared_ptr<const BlockList> blocks,

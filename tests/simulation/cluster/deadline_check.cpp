@@ -25,14 +25,18 @@ class DeadlineCheck final : public Check {
     }
     const auto request = requests_.find(event.request_id);
     if (request == requests_.end()) return;
-    if (event.name == "admit") request->second.is_accepted = true;
+    if (event.name == "admit") {
+      request->second.is_accepted = true;
+      request->second.worker_deadline = *event.deadline - member.process->get_clock_offset();
+    }
     if (event.name == "first_token") request->second.has_first_token = true;
     if (event.name != "finish") return;
 
     if (context_.fault_extent != FaultExtent::kAnyNode && request->second.is_accepted &&
-        event.reason != "completed" && event.reason != "cancelled") {
-      context_.on_violation(fmt::format("failure: accepted request {} ended as {}: {}",
-                                        event.request_id, event.reason, event.detail));
+        !is_delayed_by_loss(request->second) && event.reason != "completed" &&
+        event.reason != "cancelled") {
+      context_.on_violation(
+          fmt::format("failure: accepted request {} ended as {}", event.request_id, event.reason));
     }
     check_request(request->first, request->second);
     requests_.erase(request);
@@ -50,9 +54,18 @@ class DeadlineCheck final : public Check {
   struct Request {
     const Member* gateway = nullptr;
     TimePoint deadline;
+    TimePoint worker_deadline;
     bool is_accepted = false;
     bool has_first_token = false;
   };
+
+  /// A retransmission between gateway and worker is a fault of the worker's path. It delayed the
+  /// dispatch, which shifts the worker's deadline, or else a first token that the worker has sent.
+  [[nodiscard]] bool is_delayed_by_loss(const Request& request) const {
+    return context_.world.get_network().get_options().loss_probability > 0 &&
+           (request.worker_deadline > request.deadline + kDelayAllowance ||
+            request.has_first_token);
+  }
 
   void check_request(const std::string& request_id, const Request& request) const {
     const TimePoint now = context_.world.get_time();

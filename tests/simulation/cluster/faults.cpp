@@ -83,7 +83,7 @@ Task FaultInjector::apply_fault(const FaultRecord& record, Member& member) {
     case FaultKind::kResetData:
       world_.get_network().reset_connections(
           process.get_node(), kind == FaultKind::kResetData ? Traffic::kData : Traffic::kControl,
-          world_.get_random().draw_choice({0.3, 1.0}));
+          record.fault.reset_probability);
       return nullptr;
     default:
       return change_data_conditions(record.fault, process.get_node());

@@ -38,6 +38,8 @@ struct Fault {
   std::string peer;
   /// Throttling only.
   std::uint64_t bytes_per_second = 0;
+  /// Resets only: the chance of each connection.
+  double reset_probability = 1;
 };
 
 /// A fault that has started.

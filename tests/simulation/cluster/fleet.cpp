@@ -114,7 +114,7 @@ void Fleet::create_role(Member& member) {
         BlockPoolOptions{.block_bytes = block_bytes, .capacity_bytes = block_count * block_bytes});
     return *member.pool;
   };
-  auto device = std::make_unique<VirtualDevice>(process, world_.get_random());
+  auto device = std::make_unique<VirtualDevice>(world_.get_network(), process);
 
   switch (member.kind) {
     case RoleKind::kTracker:

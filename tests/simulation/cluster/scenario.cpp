@@ -17,7 +17,7 @@ Topology draw_topology(Random& random) {
       .ranks_per_pod = random.draw_integer(1, 3),
       .pods_per_host = random.draw_integer(1, 2),
       .worker_count = random.draw_integer(1, 3),
-      .gateway_count = random.draw_integer(1, 2),
+      .gateway_count = random.draw_choice<std::size_t>({1, 1, 2, 2, 4}),
       .tracker_count = random.draw_choice<std::size_t>({1, 3, 3, 3, 3, 3, 3, 3, 3, 5}),
       .model = {.kv_bytes_per_token = random.draw_choice<std::size_t>({3, 8, 16}),
                 .block_bytes = random.draw_choice<std::size_t>({500, 1024, 4096}),
@@ -41,7 +41,8 @@ NetworkOptions draw_network(Random& random) {
           .split_probability = random.draw_choice({0.0, 0.02, 0.2}),
           .control_buffer_bytes = random.draw_choice<std::size_t>({4 << 10, 256 << 10}),
           .data_buffer_bytes = random.draw_choice<std::size_t>({4 << 10, 256 << 10}),
-          .is_one_sided = random.draw_boolean(0.3)};
+          .is_one_sided = random.draw_boolean(0.3),
+          .max_task_delay = random.draw_choice<Duration>({0ms, 100us, 2ms})};
 }
 
 serving::GenerationRequest draw_request(Random& random, std::size_t request_index) {
@@ -57,7 +58,7 @@ serving::GenerationRequest draw_request(Random& random, std::size_t request_inde
 }
 
 void draw_requests(Random& random, Scenario& scenario) {
-  const std::size_t request_count = random.draw_choice({10, 30, 60});
+  const std::size_t request_count = random.draw_choice({10, 10, 30, 30, 60, 200});
   const double cancel_probability = random.draw_choice({0.0, 0.1, 0.5});
   const double burst_probability = random.draw_choice({0.0, 0.5, 0.9});
   for (std::size_t index = 0; index < request_count; ++index) {
@@ -116,7 +117,8 @@ PlannedFault draw_fault(Random& random, const Scenario& scenario) {
   constexpr auto kLastKind = static_cast<std::uint64_t>(FaultKind::kCorruptData);
   Fault fault{.kind = static_cast<FaultKind>(random.draw_integer(0, kLastKind)),
               .target = draw_target(random, scenario),
-              .bytes_per_second = random.draw_choice<std::uint64_t>({1, 200, 5'000, 100'000})};
+              .bytes_per_second = random.draw_choice<std::uint64_t>({1, 200, 5'000, 100'000}),
+              .reset_probability = random.draw_choice({0.3, 1.0})};
   if (fault.kind == FaultKind::kKillAndPauseSiblings &&
       fault.target.find("rank") == std::string::npos) {
     fault.kind = FaultKind::kPause;

@@ -12,8 +12,8 @@ using namespace std::chrono_literals;
 /// A started prefill publishes its first bytes within this time.
 constexpr Duration kPublishInterval = 100ms;
 
-/// Follows each handoff from its admission, so a worker that waits for a ticket is covered too.
-/// Progress is what the network saw the worker read, not what the loader reports.
+/// Follows each handoff from its admission. Progress is what the network saw the worker read, not
+/// what the loader reports.
 class StallCheck final : public Check {
  public:
   explicit StallCheck(const CheckContext& context) : context_(context) {}
@@ -25,14 +25,17 @@ class StallCheck final : public Check {
       Members ranks = context_.fleet.find_members(event.domain.pod);
       handoffs_[key].ranks = event.rank ? Members{ranks.at(*event.rank)} : ranks;
     }
-    if (event.longest_stall) check_reported_stall(member, event);
+    if (event.longest_stall) check_reported_stall(member, event, *event.longest_stall);
+    // The event is written when the ranks have answered, and has the time at which they were asked.
+    if (event.name == "admit")
+      check_reported_stall(member, event, member.process->get_time() - event.time);
 
     const auto handoff = handoffs_.find(key);
     if (handoff == handoffs_.end()) return;
     const TimePoint now = context_.world.get_time();
     if (event.name == "admit") {
       handoff->second.worker = &member;
-      handoff->second.admit_time = now;
+      handoff->second.admit_time = event.time - member.process->get_clock_offset();
     } else if (event.name == "prefill_start") {
       handoff->second.due_times.emplace(&member, now + kPublishInterval);
     } else if (event.name == "transfer_end" || event.name == "fallback" ||
@@ -92,12 +95,12 @@ class StallCheck final : public Check {
     return now - since;
   }
 
-  void check_reported_stall(const Member& worker, const Event& event) const {
-    if (*event.longest_stall <= kPromisedBound) return;
+  void check_reported_stall(const Member& worker, const Event& event, Duration stall) const {
+    if (stall <= kPromisedBound) return;
     // A paused worker cannot act, and its timers fire when it resumes.
     if (context_.faults.get_resume_time(worker) != TimePoint()) return;
     context_.on_violation(fmt::format("stall: {} reports {} ms without progress: request {}",
-                                      worker.name, *event.longest_stall / 1ms, event.request_id));
+                                      worker.name, stall / 1ms, event.request_id));
   }
 
   const CheckContext context_;

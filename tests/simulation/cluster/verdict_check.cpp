@@ -21,6 +21,9 @@ class VerdictCheck final : public Check {
 
   void observe_event(const Member& member, const Event& event) override {
     if (event.name == "vote" && event.verdict == "dead") record_vote(member, event);
+    if (event.name == "offer") {
+      source_start_times_[{event.request_id, *event.attempt}] = member.process->get_start_time();
+    }
     if (event.name == "transfer_start") check_exclusion(member, event);
     if ((event.name == "verdict" || event.name == "view") &&
         (event.verdict == "dead" || event.verdict == "quarantined")) {
@@ -65,11 +68,16 @@ class VerdictCheck final : public Check {
     for (const auto& [name, incarnation] : pod.votes_by_tracker) votes.push_back(incarnation);
     if (votes.size() < get_majority()) return;
     std::ranges::sort(votes, std::greater{});
-    pod.declarations.push_back({votes[get_majority() - 1], context_.world.get_time()});
+    const Incarnation dead_through = votes[get_majority() - 1];
+    if (!pod.declarations.empty() && dead_through == pod.declarations.back().dead_through) return;
+    pod.declarations.push_back({dead_through, context_.world.get_time()});
   }
 
   void check_exclusion(const Member& worker, const Event& event) {
     for (const Declaration& declaration : pods_[event.domain.pod].declarations) {
+      // A later process is not the one that was declared dead. Its incarnation can still be lower,
+      // if its wall clock is behind and every tracker has lost its state.
+      if (source_start_times_.at({event.request_id, *event.attempt}) > declaration.time) continue;
       const Duration delay = context_.world.get_time() - declaration.time;
       if (event.incarnation.value() > declaration.dead_through || delay <= kPromisedBound) continue;
       context_.on_violation(
@@ -78,10 +86,12 @@ class VerdictCheck final : public Check {
     }
   }
 
-  /// Only trackers are judged by the 2 s window: another node may learn of a verdict late.
+  /// The 2 s window applies when a tracker is the first to see a verdict. Others may learn late.
   void check_justification(const Member& observer, const Event& event) {
-    const bool is_fresh =
-        observer.kind == RoleKind::kTracker && context_.fault_extent != FaultExtent::kAnyNode;
+    const bool is_first =
+        verdicts_.emplace(event.domain.pod, event.incarnation.value(), event.verdict).second;
+    const bool is_fresh = is_first && observer.kind == RoleKind::kTracker &&
+                          context_.fault_extent != FaultExtent::kAnyNode;
     const TimePoint since = is_fresh ? context_.world.get_time() - kPromisedBound : TimePoint();
     if (is_justified(event, since)) return;
     // A tracker that was itself away learns of the others' verdicts late.
@@ -123,6 +133,8 @@ class VerdictCheck final : public Check {
 
   const CheckContext context_;
   std::map<std::string, PodVotes> pods_;
+  std::set<std::tuple<std::string, Incarnation, std::string_view>> verdicts_;
+  std::map<std::pair<std::string, std::uint32_t>, TimePoint> source_start_times_;
   std::map<const Member*, TimePoint> down_times_;
 };
 

@@ -44,6 +44,8 @@ struct NetworkOptions {
   /// Whether data connections read borrowed payload by address, as RDMA does.
   bool is_one_sided = false;
   CpuCosts cpu_costs;
+  /// Posted tasks and timers run late by up to this much, as if other threads or tasks came first.
+  Duration max_task_delay{};
 };
 
 /// Routes connections between nodes, and applies the faults of the network.

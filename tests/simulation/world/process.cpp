@@ -7,6 +7,28 @@ namespace {
 
 constexpr Duration kWallTimeAtClockZero = std::chrono::seconds(1'800'000'000);
 
+Duration draw_task_delay(const Network& network) {
+  const Duration max_delay = network.get_options().max_task_delay;
+  return max_delay > Duration::zero() ? network.get_random().draw_duration({}, max_delay)
+                                      : max_delay;
+}
+
+class LateTimer final : public Timer {
+ public:
+  LateTimer(const Network& network, Executor& executor)
+      : network_(network), timer_(network.get_scheduler(), &executor) {}
+
+  void start(Duration delay, Task task) override {
+    const Duration lateness = draw_task_delay(network_);
+    timer_.start(std::min(delay, Duration::max() - lateness) + lateness, std::move(task));
+  }
+  void cancel() override { timer_.cancel(); }
+
+ private:
+  const Network& network_;
+  VirtualTimer timer_;
+};
+
 }  // namespace
 
 Process::Process(Network& network, Node& node, Duration clock_offset)
@@ -38,11 +60,12 @@ void Process::fill_random(MutableBytes output) {
 
 void Process::post(Task task) {
   Scheduler& scheduler = network_.get_scheduler();
-  scheduler.schedule_task(scheduler.get_time(), std::move(task), &executor_);
+  last_post_time_ = std::max(last_post_time_, scheduler.get_time() + draw_task_delay(network_));
+  scheduler.schedule_task(last_post_time_, std::move(task), &executor_);
 }
 
 std::unique_ptr<Timer> Process::create_timer() {
-  return std::make_unique<VirtualTimer>(network_.get_scheduler(), &executor_);
+  return std::make_unique<LateTimer>(network_, executor_);
 }
 
 std::unique_ptr<Stream> Process::connect(const Address& address, Traffic traffic) {

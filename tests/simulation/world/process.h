@@ -16,6 +16,8 @@ class Process final : public Runtime {
   [[nodiscard]] bool is_alive() const { return !executor_.is_stopped(); }
   [[nodiscard]] bool is_paused() const { return executor_.is_paused(); }
   [[nodiscard]] Duration get_clock_offset() const { return clock_offset_; }
+  /// On the scheduler's clock.
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
 
   /// Like SIGSTOP: its sockets still accept connections and buffer bytes. Pauses nest.
   void pause() { executor_.pause(); }
@@ -39,7 +41,10 @@ class Process final : public Runtime {
   Network& network_;
   Node& node_;
   const Duration clock_offset_;
+  const TimePoint start_time_ = network_.get_scheduler().get_time();
   Executor executor_;
+  /// Keeps delayed posts in order.
+  TimePoint last_post_time_;
 };
 
 }  // namespace kvhandoff::simulation

@@ -1,10 +1,9 @@
 #pragma once
 
 #include <deque>
-#include <memory>
 
 #include "serving/compute_device.h"
-#include "simulation/world/random.h"
+#include "simulation/world/process.h"
 
 namespace kvhandoff::simulation {
 
@@ -12,8 +11,8 @@ namespace kvhandoff::simulation {
 /// this one takes effect at a random moment within its interval.
 class VirtualDevice final : public serving::ComputeDevice {
  public:
-  VirtualDevice(Runtime& runtime, Random& random)
-      : random_(random), timer_(runtime.create_timer()) {}
+  VirtualDevice(Network& network, Process& process)
+      : random_(network.get_random()), timer_(network.get_scheduler(), &process.get_executor()) {}
 
   void submit(Duration cpu_time, Task kernel, Task on_done) override {
     jobs_.push_back({std::max(cpu_time, kMinKernelTime), std::move(kernel), std::move(on_done)});
@@ -31,9 +30,9 @@ class VirtualDevice final : public serving::ComputeDevice {
 
   void start_job() {
     const Duration kernel_delay = random_.draw_duration({}, jobs_.front().cpu_time);
-    timer_->start(kernel_delay, [this, kernel_delay] {
+    timer_.start(kernel_delay, [this, kernel_delay] {
       if (jobs_.front().kernel) jobs_.front().kernel();
-      timer_->start(jobs_.front().cpu_time - kernel_delay, [this] { finish_job(); });
+      timer_.start(jobs_.front().cpu_time - kernel_delay, [this] { finish_job(); });
     });
   }
   void finish_job() {
@@ -45,7 +44,7 @@ class VirtualDevice final : public serving::ComputeDevice {
 
   Random& random_;
   std::deque<Job> jobs_;
-  std::unique_ptr<Timer> timer_;
+  VirtualTimer timer_;
 };
 
 }  // namespace kvhandoff::simulation

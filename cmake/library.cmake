@@ -1,16 +1,19 @@
 # libkvhandoff: what an inference engine embeds.
 find_package(Boost 1.81 REQUIRED)
 include(cmake/library_dependencies.cmake)
+# Only the headers: libucp is loaded when a process selects that transport.
+pkg_check_modules(ucx REQUIRED ucx)
 
-kvhandoff_list_sources(library_sources net transport transfer liveness)
+kvhandoff_list_sources(library_sources net transport transport/ucx transfer liveness)
 add_library(kvhandoff STATIC ${library_sources})
 add_library(kvhandoff::kvhandoff ALIAS kvhandoff)
 kvhandoff_add_protos(kvhandoff handshake transfer liveness)
 target_compile_features(kvhandoff PUBLIC cxx_std_20)
 target_include_directories(kvhandoff PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                            PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_include_directories(kvhandoff SYSTEM PRIVATE ${ucx_INCLUDE_DIRS})
 target_link_libraries(kvhandoff PRIVATE $<BUILD_INTERFACE:Boost::headers> protobuf::libprotobuf
-                      fmt::fmt PkgConfig::isal PkgConfig::sodium Threads::Threads)
+                      fmt::fmt PkgConfig::isal PkgConfig::sodium Threads::Threads ${CMAKE_DL_LIBS})
 
 # The library together with its private headers, for the cluster and the tests.
 add_library(kvhandoff_internal INTERFACE)

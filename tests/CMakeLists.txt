@@ -11,6 +11,7 @@ function(kvhandoff_add_unit_tests NAME)
 endfunction()
 
 add_subdirectory(simulation)
+kvhandoff_add_unit_tests(transport kvhandoff_internal)
 kvhandoff_add_unit_tests(world kvhandoff_world)
 find_package(rapidcheck REQUIRED)
 kvhandoff_add_unit_tests(library kvhandoff_world rapidcheck)

@@ -29,6 +29,8 @@ struct Address {
   /// Parses "host:port" or "[ipv6]:port". Throws std::invalid_argument on any other text.
   static Address parse(std::string_view text);
   [[nodiscard]] std::string to_string() const;
+  /// Whether `host` is "localhost" or a loopback IP address. It resolves no name.
+  [[nodiscard]] bool is_loopback() const;
   auto operator<=>(const Address&) const = default;
 };
 

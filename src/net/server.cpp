@@ -2,16 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <boost/asio/ip/address.hpp>
 #include <stdexcept>
 
 namespace kvhandoff::net {
 
 void require_secret(const Address& address, const std::string& secret) {
-  boost::system::error_code error;
-  const bool is_loopback = address.host == "localhost" ||
-                           boost::asio::ip::make_address(address.host, error).is_loopback();
-  if (!is_loopback && secret.empty()) {
+  if (!address.is_loopback() && secret.empty()) {
     throw std::invalid_argument(
         fmt::format("listen address {} is not a loopback address, so it requires a cluster secret",
                     address.to_string()));

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/ip/address.hpp>
 #include <charconv>
 #include <stdexcept>
 
@@ -23,6 +24,11 @@ Address Address::parse(std::string_view text) {
   }
   throw std::invalid_argument(
       fmt::format("address {:?} is not HOST:PORT with a port from 0 to 65535", text));
+}
+
+bool Address::is_loopback() const {
+  boost::system::error_code error;
+  return host == "localhost" || boost::asio::ip::make_address(host, error).is_loopback();
 }
 
 std::string Address::to_string() const {

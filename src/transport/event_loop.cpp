@@ -10,12 +10,14 @@
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
 #include <exception>
+#include <optional>
 #include <stdexcept>
 #include <thread>
 
 #include "transport/task_queue.h"
 #include "transport/task_slot.h"
 #include "transport/tcp_transport.h"
+#include "transport/ucx/transport.h"
 
 namespace kvhandoff {
 namespace transport {
@@ -79,10 +81,8 @@ class EventLoop final : public Runtime {
   explicit EventLoop(const EventLoopOptions& options)
       : data_context_{io_context_, options.congestion_control} {
     if (sodium_init() < 0) throw std::runtime_error("sodium_init failed");
-    if (options.transport != Transport::kTcp) {
-      throw std::invalid_argument("transport: this build supports only tcp");
-    }
     const ScopedSignalMask signal_mask;
+    if (options.transport == Transport::kUcx) ucx_transport_.emplace(*this, data_context_);
     thread_ = std::thread([this] { run_loop(); });
   }
 
@@ -136,11 +136,15 @@ class EventLoop final : public Runtime {
   }
 
   [[nodiscard]] std::unique_ptr<Stream> connect(const Address& address, Traffic traffic) override {
+    if (traffic == Traffic::kData && ucx_transport_) return ucx_transport_->connect(address);
     return connect_tcp(get_tcp_context(traffic), address);
   }
 
   [[nodiscard]] std::unique_ptr<Listener> listen(const Address& address, Traffic traffic,
                                                  AcceptHandler on_accept) override {
+    if (traffic == Traffic::kData && ucx_transport_) {
+      return ucx_transport_->listen(address, std::move(on_accept));
+    }
     return listen_tcp(get_tcp_context(traffic), address, std::move(on_accept));
   }
 
@@ -179,6 +183,7 @@ class EventLoop final : public Runtime {
   asio::io_context io_context_{1};
   TcpContext control_context_{io_context_, ""};
   TcpContext data_context_;
+  std::optional<ucx::Transport> ucx_transport_;
   const int wakeup_descriptor_ = open_eventfd();
   asio::posix::stream_descriptor wakeup_{io_context_, wakeup_descriptor_};
   eventfd_t wakeup_count_ = 0;

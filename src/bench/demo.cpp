@@ -13,11 +13,11 @@
 namespace kvhandoff::bench {
 namespace {
 
-/// Uses about a third of 2 cores.
+/// Leaves most of 2 cores idle.
 constexpr std::string_view kScenario = R"({
   "pods": 3, "ranks_per_pod": 2, "decode_workers": 4,
-  "kv_bytes_per_token": 2048, "block_bytes": 65536,
-  "traffic": {"requests_per_second": 50, "duration_ms": 9000, "max_input_length": 16384,
+  "kv_bytes_per_token": 1024, "block_bytes": 65536,
+  "traffic": {"requests_per_second": 100, "duration_ms": 9000, "max_input_length": 16384,
               "mean_output_length": 20},
   "faults": [{"at_ms": 3000, "action": "pause", "target": "pod/1", "duration_ms": 3000}]
 })";

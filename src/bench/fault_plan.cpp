@@ -148,7 +148,7 @@ void filter_kinds(JsonFields& options, std::string_view key,
   std::erase_if(kinds, [&](const RandomFaultKind& kind) {
     return std::find(names.begin(), names.end(), kind.*member) == names.end();
   });
-  if (kinds.empty()) options.throw_error(key, "leaves no action that suits one of the roles");
+  if (kinds.empty()) options.throw_error(key, "leaves no fault that applies to this cluster");
 }
 
 std::string draw_target(std::string_view role, const cluster::Settings& settings,
@@ -157,7 +157,7 @@ std::string draw_target(std::string_view role, const cluster::Settings& settings
     const std::uint64_t pod_index = random() % settings.pods;
     return fmt::format("pod/{}/rank/{}", pod_index, random() % settings.ranks_per_pod);
   }
-  return fmt::format("{}/{}", role, random() % std::max(get_role_size(role, settings), 1U));
+  return fmt::format("{}/{}", role, random() % get_role_size(role, settings));
 }
 
 /// Whether applying `later` ends `earlier`.
@@ -200,6 +200,9 @@ FaultPlan draw_random_faults(JsonFields& options, const cluster::Settings& setti
   const double max_duration_ms =
       options.find_number("max_duration_ms", kPositiveTimeRangeMs).value_or(3000);
   std::vector<RandomFaultKind> kinds(kRandomFaultKinds.begin(), kRandomFaultKinds.end());
+  std::erase_if(kinds, [&](const RandomFaultKind& kind) {
+    return get_role_size(kind.role == "rank" ? "pod" : kind.role, settings) == 0;
+  });
   filter_kinds(options, "actions", &RandomFaultKind::action, kinds);
   filter_kinds(options, "roles", &RandomFaultKind::role, kinds);
   options.reject_unread_fields();

@@ -33,8 +33,9 @@ double compute_default_rate(const TrafficOptions& traffic, const cluster::Settin
        static_cast<double>(model.kv_bytes_per_token) / kHandoffBytesPerCpuSecond);
   const double request_seconds = state_seconds + kCpuSecondsPerRequest +
                                  traffic.output_length.mean * kCpuSecondsPerOutputToken;
-  const double device_count =
-      std::min(settings.pods * settings.ranks_per_pod, settings.decode_workers);
+  const double device_count = settings.pods == 0 ? settings.decode_workers
+                                                 : std::min(settings.pods * settings.ranks_per_pod,
+                                                            settings.decode_workers);
   return kUtilization *
          std::min(static_cast<double>(cpu_count) / request_seconds, device_count / state_seconds);
 }

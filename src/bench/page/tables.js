@@ -16,8 +16,8 @@ function formatNumber(value, maximumFractionDigits = 0) {
 
 function formatDuration(ms) {
   if (ms === null) return "–";
-  if (Math.abs(ms) >= 1000) return `${formatNumber(ms / 1000, ms < 10000 ? 2 : 1)} s`;
-  return `${formatNumber(ms, Math.abs(ms) < 10 ? 1 : 0)} ms`;
+  if (Math.abs(ms) >= 1000) return `${formatNumber(ms / 1000, ms < 10000 ? 2 : 1)}\u00a0s`;
+  return `${formatNumber(ms, Math.abs(ms) < 10 ? 1 : 0)}\u00a0ms`;
 }
 
 function formatPercentile(percentiles, key) {

@@ -34,6 +34,13 @@ TEST(ScenarioTest, DefaultTrafficCoversTheFaultsAndFollowsTheMachine) {
   EXPECT_GT(parse_scenario(text, {.cpu_count = 8}).trace.size(), 3 * scenario.trace.size());
 }
 
+TEST(ScenarioTest, AClusterWithoutPodsGetsTrafficAndFaultsOnItsOtherRoles) {
+  const Scenario scenario =
+      parse_scenario(R"({"pods": 0, "traffic": {"duration_ms": 100000}, "random_faults": {}})");
+  EXPECT_FALSE(scenario.faults.empty());
+  EXPECT_THAT(describe_faults(scenario), testing::Each(testing::Not(HasSubstr("pod/"))));
+}
+
 TEST(ScenarioTest, RepeatsCycleThroughTargetsInTimeOrder) {
   EXPECT_THAT(describe_faults(parse_scenario(R"({"faults": [
       {"at_ms": 100, "action": "kill", "target": "pod/*/rank/1", "repeat_count": 3, "repeat_interval_ms": 50},
@@ -86,7 +93,7 @@ TEST(ScenarioTest, ErrorsNameTheKey) {
       {"{\n\"pods\": 2,\n}", "line 3"},
       {"[]", "must be a JSON object"},
       {R"({"podz": 2})", "podz"},
-      {R"({"pods": 0})", "pods"},
+      {R"({"pods": -1})", "pods"},
       {R"({"traffic": {"rate": 2}})", "traffic.rate is not a known key"},
       {R"({"traffic": {"phases": [{}]}})", "traffic.phases[0].duration_ms is missing"},
       {R"({"traffic": {"bursts": {"factor": 0}}})", "traffic.bursts.factor must be"},

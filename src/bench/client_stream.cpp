@@ -17,9 +17,8 @@ using boost::system::error_code;
 /// tokens is never cut.
 constexpr double kSilenceAfterDeadlineMs = 5000;
 
-/// Its pending operations own it, and its timer is pending until it has ended.
-class ClientStream : public std::enable_shared_from_this<ClientStream>,
-                     public StreamPoller::Reader {
+/// Its pending operations own it.
+class ClientStream : public std::enable_shared_from_this<ClientStream> {
  public:
   ClientStream(asio::io_context& context, const TraceRequest& request, Response& response,
                ClientStreamOptions options)
@@ -27,7 +26,7 @@ class ClientStream : public std::enable_shared_from_this<ClientStream>,
         response_(response),
         options_(std::move(options)),
         parser_(response, std::move(options_.on_token_gap)),
-        socket_(context),
+        socket_(context.get_executor()),
         timer_(context) {}
 
   void start() {
@@ -37,21 +36,9 @@ class ClientStream : public std::enable_shared_from_this<ClientStream>,
     });
   }
 
-  [[nodiscard]] int get_descriptor() const override { return polled_socket_.get(); }
-
-  void handle_read(error_code error, std::string_view bytes) override {
-    if (!continue_after("read", error)) return;
-    last_read_ms_ = options_.clock.get_now_ms();
-    if (!parser_.consume_bytes(bytes, last_read_ms_)) return;
-    // A reset leaves no TIME_WAIT entry. At 3,000 requests/s those would use every local port.
-    const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
-    setsockopt(is_polled() ? polled_socket_.get() : socket_.native_handle(), SOL_SOCKET, SO_LINGER,
-               &reset_on_close, sizeof(reset_on_close));
-    end_stream(response_.outcome);
-  }
-
  private:
-  [[nodiscard]] bool is_polled() const { return polled_socket_.get() >= 0; }
+  /// Names the executor's type, so that each operation does not copy a polymorphic one.
+  using Socket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
 
   void write_request() {
     error_code ignored;
@@ -67,19 +54,23 @@ class ClientStream : public std::enable_shared_from_this<ClientStream>,
                       });
   }
 
-  /// The first token is timed exactly. The poller reads the rest at a lower cost.
   void read_response() {
-    if (has_ended_) return;
-    if (response_.first_token_ms) {
-      polled_socket_ = transport::FileDescriptor(socket_.release());
-      options_.poller.add_reader(*this);
-      return;
-    }
     socket_.async_read_some(asio::buffer(buffer_),
                             [self = shared_from_this()](error_code error, std::size_t size) {
-                              self->handle_read(error, {self->buffer_.data(), size});
-                              self->read_response();
+                              if (self->continue_after("read", error)) self->consume_bytes(size);
                             });
+  }
+
+  void consume_bytes(std::size_t size) {
+    last_read_ms_ = options_.clock.get_now_ms();
+    if (!parser_.consume_bytes({buffer_.data(), size}, last_read_ms_)) {
+      read_response();
+      return;
+    }
+    // A reset leaves no TIME_WAIT entry. At 3,000 requests/s those would use every local port.
+    error_code ignored;
+    socket_.set_option(asio::socket_base::linger(true, 0), ignored);
+    end_stream(response_.outcome);
   }
 
   bool continue_after(const char* operation, error_code error) {
@@ -124,8 +115,6 @@ class ClientStream : public std::enable_shared_from_this<ClientStream>,
     parser_.summarize_tokens();
     error_code ignored;
     socket_.close(ignored);
-    if (is_polled()) options_.poller.remove_reader(*this);
-    polled_socket_ = {};
     timer_.cancel();
     options_.on_end();
   }
@@ -134,9 +123,7 @@ class ClientStream : public std::enable_shared_from_this<ClientStream>,
   Response& response_;
   ClientStreamOptions options_;
   ResponseParser parser_;
-  /// Holds the connection until the first token, and `polled_socket_` holds it afterwards.
-  asio::ip::tcp::socket socket_;
-  transport::FileDescriptor polled_socket_;
+  Socket socket_;
   asio::steady_timer timer_;
   std::array<char, 1024> buffer_{};
   double last_read_ms_ = 0;

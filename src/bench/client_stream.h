@@ -7,7 +7,6 @@
 #include "bench/response.h"
 #include "bench/response_parser.h"
 #include "bench/run_clock.h"
-#include "bench/stream_poller.h"
 #include "bench/trace.h"
 
 namespace kvhandoff::bench {
@@ -17,7 +16,6 @@ struct ClientStreamOptions {
   /// The whole HTTP request.
   std::string message;
   RunClock clock;
-  StreamPoller& poller;
   ResponseParser::GapCallback on_token_gap;
   /// Called once, when `response` is final.
   Task on_end;

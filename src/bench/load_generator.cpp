@@ -20,8 +20,8 @@
 namespace kvhandoff::bench {
 namespace {
 
-/// 100,000 token events each second. journal/load-generator.md has the cost of one event.
-constexpr std::size_t kStreamsPerWorker = 5000;
+/// 50,000 token events each second. journal/load-generator.md has the cost of one event.
+constexpr std::size_t kStreamsPerWorker = 2500;
 constexpr std::size_t kMaxWorkerCount = 64;
 constexpr std::size_t kReservedDescriptorCount = 32;
 /// Faults and overload keep streams open for longer than planned.

@@ -121,7 +121,6 @@ class LoadWorker {
                         {.endpoint = gateway.endpoint,
                          .message = build_message(request, gateway, body),
                          .clock = options_.clock,
-                         .poller = poller_,
                          .on_token_gap =
                              [this, &response](double now_ms, double gap_ms) {
                                token_gaps_.add_gap(response.path.c_str(), now_ms, gap_ms);
@@ -150,7 +149,6 @@ class LoadWorker {
   TokenGapWriter token_gaps_;
   asio::io_context context_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE};
   asio::steady_timer timer_{context_};
-  StreamPoller poller_{context_};
   /// The bodies of this worker's requests from `next_send_index_` on.
   std::deque<std::string> prepared_bodies_;
   std::size_t next_send_index_;

@@ -55,7 +55,11 @@ class ResponseParser::Implementation {
   }
 
   bool consume_bytes(std::string_view bytes, double now_ms) {
-    const boost::beast::error_code error = parse_http(bytes);
+    unparsed_bytes_ += bytes;
+    boost::beast::error_code error;
+    while (!error && !unparsed_bytes_.empty() && !parser_.is_done()) {
+      unparsed_bytes_.erase(0, parser_.put(boost::asio::buffer(unparsed_bytes_), error));
+    }
     if (response_.status == 0 && parser_.is_header_done()) read_header();
     if (response_.status == 200) consume_event_lines(now_ms);
     if (error && error != http::error::need_more) {
@@ -79,17 +83,6 @@ class ResponseParser::Implementation {
   }
 
  private:
-  /// Keeps the bytes of an incomplete header or chunk header for the next call.
-  boost::beast::error_code parse_http(std::string_view bytes) {
-    if (!unparsed_bytes_.empty()) bytes = unparsed_bytes_.append(bytes);
-    boost::beast::error_code error;
-    while (!error && !bytes.empty() && !parser_.is_done()) {
-      bytes.remove_prefix(parser_.put(boost::asio::buffer(bytes), error));
-    }
-    unparsed_bytes_ = std::string(bytes);
-    return error;
-  }
-
   void set_error(std::string_view message) {
     if (response_.error.empty()) assign_printable_text(response_.error, message);
   }

@@ -24,7 +24,7 @@ struct NodeOptions {
   std::string admin_host;
   std::uint16_t admin_port = 0;
   std::filesystem::path event_file;
-  std::string log_level = "warning";
+  std::string log_level = "info";
 
   // Only a launcher or a supervisor sets the rest.
 

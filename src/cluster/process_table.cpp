@@ -107,11 +107,17 @@ void ProcessTable::set_paused_nodes(std::vector<bool> is_paused) {
 }
 
 void ProcessTable::stop_all(int signal) {
-  for (Group& group : groups_) {
-    group.is_start_pending = false;
-    group.is_stopping = true;
-    group.processes.send_signal(signal);
-    group.processes.send_signal(SIGCONT);
+  // Trackers and gateways go first, so that they do not report the shutdown as failures.
+  std::vector<Group*> groups = find_groups({0, static_cast<std::uint32_t>(nodes_.size())});
+  std::stable_partition(groups.begin(), groups.end(), [this](const Group* group) {
+    const Target::Kind kind = nodes_[group->members.begin].target.kind;
+    return kind == Target::Kind::kTracker || kind == Target::Kind::kGateway;
+  });
+  for (Group* group : groups) {
+    group->is_start_pending = false;
+    group->is_stopping = true;
+    group->processes.send_signal(signal);
+    group->processes.send_signal(SIGCONT);
   }
 }
 

@@ -50,7 +50,8 @@ class ResponseParser::Implementation {
   Implementation(Response& response, GapCallback on_token_gap)
       : response_(response), on_token_gap_(std::move(on_token_gap)) {
     parser_.eager(true);
-    parser_.body_limit(std::numeric_limits<std::uint64_t>::max());
+    // The parser allocates whatever Content-Length announces, up to this limit.
+    parser_.body_limit(kMaxBufferedBytes);
     XXH64_reset(&text_hash_, 0);
   }
 
@@ -88,6 +89,7 @@ class ResponseParser::Implementation {
   }
 
   void read_header() {
+    parser_.body_limit(std::numeric_limits<std::uint64_t>::max());  // A stream may be longer.
     const auto& header = parser_.get();
     response_.status = static_cast<int>(header.result_int());
     assign_printable_text(response_.path, header["X-KV-Path"]);

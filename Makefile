@@ -24,7 +24,8 @@ run_system_tests = PYTHONPATH=$(CURDIR)/$(PYTHON_TOOLS)/lib/python3.11/site-pack
 
 .NOTPARALLEL:
 .PHONY: build demo install package wheel test build-tests test-unit test-system test-python \
-  test-package asan tsan fuzz lint lint-cpp lint-python format python-tools clean help
+  test-package asan tsan mutation-test fuzz lint lint-cpp lint-python format python-tools clean \
+  help
 
 build: ## Build the program at build/bin/kvhandoff
 	@$(INSTALL_PACKAGES) build
@@ -73,6 +74,11 @@ asan tsan: python-tools
 	cmake --preset $@ --log-level=WARNING
 	cmake --build build-$@
 	ctest --preset $@
+	$(call run_system_tests,build-$@) -m 'not heavy'
+
+mutation-test: ## Check that `kvhandoff check` catches deliberately broken builds
+	@$(INSTALL_PACKAGES) build test
+	$(PYTHON) -m pytest tests/mutation $(PYTEST_FLAGS)
 
 fuzz: ## Run each fuzzer for FUZZ_SECONDS
 	@$(INSTALL_PACKAGES) build test sanitize

@@ -65,3 +65,21 @@ and is cold again the second time; the noise between runs is about as large. It 
 rate exactly when the thread is saturated. The gap between a client's reads is then bounded by one round
 of the queue, about 11 us for each stream, so one gateway should hold about 9,000 streams within a
 100 ms gap. That last figure is arithmetic, not a measurement.
+
+## Both designs in a real cluster
+
+One gateway and four decode workers, with streams opened at 2,000 /s and then measured for 5 s. The
+cluster and the client shared 12 cores with compilers, at a load average of 36 to 66, so the gateway had
+a fraction of a core. These runs show how each design degrades, not its capacity. The first three runs
+of each row alternated; "at once" is the same commit with the queue bypassed.
+
+| Streams | Design | Tokens/s delivered, in thousands | p99 gap between reads, ms |
+|---|---|---|---|
+| 3,000 (60,000 tokens/s) | at once | 46, 40, 44 | 616, 831, 629 |
+| 3,000 | queue | 60, 60, 60 | 112, 108, 107 |
+| 10,000 (200,000 tokens/s) | at once | 13, 15, 9; most streams never started | 16,140, 19,604, 11,078 |
+| 10,000 | queue | 204, **0**, 198, 203, 203, 201, 200 | 551, 6,910, 419, 558, 466, 463, 385 |
+
+In the one run that collapsed, the gateway recorded 11 `worker_lost` events, and half of the streams
+never started. Its record was not kept, and four more runs did not repeat it. The likely cause is that
+the compilers starved the workers' idle-priority compute threads, but that is not established.

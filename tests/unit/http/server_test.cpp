@@ -27,8 +27,8 @@ struct HeldResponse : PendingResponse {
 
 class HttpServer : public ServerFixture {
  protected:
-  void start_with(ServerOptions options = {}) {
-    start(std::move(options), [this](Server& routes) {
+  void start_with(const ServerOptions& options = {}) {
+    start(options, [this](Server& routes) {
       routes.add_get_route("/health", Access::kPublic, [] { return Response{.body = "ok"}; });
       routes.add_get_route("/throw", Access::kPublic,
                            []() -> Response { throw std::logic_error("internal detail"); });

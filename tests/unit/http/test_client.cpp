@@ -65,9 +65,10 @@ std::string format_post(std::string_view path, std::string_view body,
                      body.size(), extra_headers, body);
 }
 
-void ServerFixture::start(ServerOptions options, const std::function<void(Server&)>& add_routes) {
+void ServerFixture::start(const ServerOptions& options,
+                          const std::function<void(Server&)>& add_routes) {
   runtime->run_and_wait([&] {
-    server = start_server(*runtime, std::move(options));
+    server = start_server(*runtime, options);
     add_routes(*server);
     address = server->get_address();
   });

@@ -42,7 +42,7 @@ std::string format_post(std::string_view path, std::string_view body,
 
 class ServerFixture : public testing::Test {
  protected:
-  void start(ServerOptions options, const std::function<void(Server&)>& add_routes);
+  void start(const ServerOptions& options, const std::function<void(Server&)>& add_routes);
   void TearDown() override;
 
   /// Sends `request` on a new connection.

@@ -16,6 +16,10 @@ namespace {
 constexpr int kPipeBytes = 1 << 20;
 /// Below this size, one copying system call costs less than vmsplice and splice.
 constexpr std::size_t kMinZeroCopyBytes = std::size_t{32} << 10;
+/// TCP_RTO_MIN_US. Kernels before Linux 6.15 refuse it and keep their 200 ms, with which one lost
+/// packet uses up most of the silence timeout. See journal/lossy-networks.md.
+constexpr int kMinRetransmitTimeoutOption = 45;
+constexpr int kMinRetransmitTimeoutMicroseconds = 50'000;
 
 /// The first IOV_MAX non-empty buffers of a request, as the kernel takes them.
 class IoVectors {
@@ -72,6 +76,8 @@ FileDescriptor open_tcp_socket(int family, std::string_view congestion_control) 
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
   // On connecting sockets too: otherwise one in TIME_WAIT keeps a listener from binding its port.
   ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  ::setsockopt(socket.get(), IPPROTO_TCP, kMinRetransmitTimeoutOption,
+               &kMinRetransmitTimeoutMicroseconds, sizeof(kMinRetransmitTimeoutMicroseconds));
   if (!congestion_control.empty()) {
     ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, congestion_control.data(),
                  static_cast<socklen_t>(congestion_control.size()));

@@ -25,6 +25,10 @@ using Descriptor = asio::posix::stream_descriptor;
 constexpr int kListenBacklog = 65535;
 constexpr int kMaxAcceptsPerTurn = 64;
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(20);
+/// The kernel repeats a lost SYN only after 1 s, long past the silence timeout. So a connect starts
+/// over after this delay, which doubles each time until the kernel is the faster one.
+constexpr auto kFirstConnectRestartDelay = std::chrono::milliseconds(80);
+constexpr auto kKernelSynTimeout = std::chrono::seconds(1);
 
 /// Moves `socket` into `descriptor`, which registers it with the reactor.
 std::error_code register_socket(Descriptor& descriptor, FileDescriptor socket) {
@@ -42,7 +46,9 @@ class TcpStream final : public Stream {
         error_(register_socket(socket_, std::move(accepted_socket))) {}
 
   TcpStream(TcpContext& context, const Address& address)
-      : context_(context), socket_(context.io_context), attempt_(std::make_unique<Attempt>()) {
+      : context_(context),
+        socket_(context.io_context),
+        attempt_(std::make_unique<Attempt>(context.io_context)) {
     boost::system::error_code parse_error;
     const asio::ip::address ip_address = asio::ip::make_address(address.host, parse_error);
     if (parse_error) {
@@ -81,9 +87,13 @@ class TcpStream final : public Stream {
  private:
   /// Exists until the connection is established or has failed.
   struct Attempt {
+    explicit Attempt(asio::io_context& io_context) : restart_timer(io_context) {}
+
     std::optional<Resolver> resolver;
     std::vector<Endpoint> endpoints;
     std::size_t next_endpoint_index = 0;
+    asio::steady_timer restart_timer;
+    Duration restart_delay = kFirstConnectRestartDelay;
     TaskSlot on_step;
   };
 
@@ -117,7 +127,12 @@ class TcpStream final : public Stream {
   void connect_next_endpoint(std::error_code error) {
     while (attempt_->next_endpoint_index < attempt_->endpoints.size()) {
       error = start_connect(attempt_->endpoints[attempt_->next_endpoint_index++]);
-      if (!error) return wait_connected();
+      if (error) continue;
+      const bool can_restart = attempt_->restart_delay < kKernelSynTimeout;
+      attempt_->restart_timer.expires_at(can_restart ? std::chrono::steady_clock::now() +
+                                                           attempt_->restart_delay
+                                                     : TimePoint::max());
+      return wait_connected();
     }
     finish_attempt(error);
   }
@@ -141,12 +156,17 @@ class TcpStream final : public Stream {
       if (::connect(socket_.native_handle(), endpoint.data(), endpoint.size()) == 0 ||
           errno == EISCONN) {
         finish_attempt({});
-      } else if (errno == EALREADY) {
+      } else if (errno != EALREADY) {
+        connect_next_endpoint(get_last_error());
+      } else if (std::chrono::steady_clock::now() < attempt_->restart_timer.expiry()) {
         wait_connected();
       } else {
-        connect_next_endpoint(get_last_error());
+        attempt_->restart_delay *= 2;
+        --attempt_->next_endpoint_index;
+        connect_next_endpoint({});
       }
     });
+    attempt_->restart_timer.async_wait(attempt_->on_step.make_handler());
     socket_.async_wait(Descriptor::wait_write, attempt_->on_step.make_handler());
   }
 

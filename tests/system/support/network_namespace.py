@@ -11,8 +11,8 @@ from dataclasses import dataclass
 import pytest
 
 CLONE_NEWNET = 0x40000000
-SERVING_HOST = "10.77.0.1"
-POD_HOST = "10.77.0.2"
+SERVING_HOST = "10.203.0.1"
+POD_HOST = "10.203.0.2"
 EMPTY_TABLE = """
 table inet fault {
   chain input { type filter hook input priority 0; }

@@ -24,8 +24,8 @@ namespace {
 constexpr std::size_t kStreamsPerWorker = 2500;
 constexpr std::size_t kMaxWorkerCount = 64;
 constexpr std::size_t kReservedDescriptorCount = 32;
-/// Faults and overload keep streams open for longer than planned.
-constexpr std::size_t kDescriptorSlackFactor = 3;
+/// Workers get unequal shares of the open streams, and streams may run past their deadline.
+constexpr std::size_t kDescriptorSlackFactor = 2;
 constexpr auto kStartPollInterval = std::chrono::milliseconds(20);
 constexpr double kStartDelayMs = kPrepareAheadMs + 50;
 
@@ -35,6 +35,17 @@ struct SharedControl {
   std::atomic<bool> is_started;
   LoadCounters counters;
 };
+
+/// `get_duration_ms` returns how long a request stays open.
+template <typename GetDuration>
+std::size_t count_peak_streams(const Trace& trace, const GetDuration& get_duration_ms) {
+  std::vector<std::pair<double, double>> intervals;
+  intervals.reserve(trace.size());
+  for (const TraceRequest& request : trace) {
+    intervals.emplace_back(request.timestamp_ms, request.timestamp_ms + get_duration_ms(request));
+  }
+  return compute_peak_overlap(intervals);
+}
 
 std::size_t compute_worker_count(const Trace& trace) {
   const std::size_t stream_count = estimate_peak_stream_count(trace);
@@ -46,8 +57,11 @@ std::size_t compute_worker_count(const Trace& trace) {
         "with a descriptor limit of {}; raise it with ulimit -n",
         stream_count, kMaxWorkerCount, file_limit));
   }
+  // A stalled cluster keeps every request open until its deadline.
+  const std::size_t stalled_count =
+      count_peak_streams(trace, [](const TraceRequest& request) { return request.timeout_ms; });
   const std::size_t count = 1 + std::max(stream_count / kStreamsPerWorker,
-                                         stream_count * kDescriptorSlackFactor / usable_count);
+                                         stalled_count * kDescriptorSlackFactor / usable_count);
   return std::min(count, kMaxWorkerCount);
 }
 
@@ -160,13 +174,9 @@ std::size_t raise_descriptor_limit() {
 }
 
 std::size_t estimate_peak_stream_count(const Trace& trace) {
-  std::vector<std::pair<double, double>> intervals;
-  intervals.reserve(trace.size());
-  for (const TraceRequest& request : trace) {
-    intervals.emplace_back(request.timestamp_ms,
-                           request.timestamp_ms + get_generation_time_ms(request.output_length));
-  }
-  return compute_peak_overlap(intervals);
+  return count_peak_streams(trace, [](const TraceRequest& request) {
+    return get_generation_time_ms(request.output_length);
+  });
 }
 
 }  // namespace kvhandoff::bench

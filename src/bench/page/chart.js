@@ -5,7 +5,7 @@ const CATEGORY_COLORS = {
 };
 const STATE_COLORS = { fault: "#f6c1bd", dead: "#2a3140", quarantined: "#12907d" };
 const LABEL_WIDTH = 76;
-const LINE_HEIGHT = 14;
+const LINE_HEIGHT = 12;
 const canvas = document.getElementById("chart");
 const context = canvas.getContext("2d");
 const tooltip = document.getElementById("tooltip");
@@ -22,7 +22,7 @@ const laneNames = new Set([
   ...data.other_faults.map((fault) => fault.target).sort(),
 ]);
 const laneIndices = new Map([...laneNames].map((name, index) => [name, index]));
-const laneHeight = Math.max(3, Math.min(18, Math.floor(450 / laneNames.size)));
+const laneHeight = Math.max(3, Math.min(18, Math.floor(540 / laneNames.size)));
 const scatterPanel = { top: 24, height: 300 };
 const lanePanel = { top: 350, height: laneHeight * laneNames.size };
 const streamPanel = { top: lanePanel.top + lanePanel.height + 28, height: 50 };
@@ -144,7 +144,7 @@ function drawRequests() {
         context.fillRect(x - 1, getWaitY(request.waitMs) - 1, 2, 2);
       } else {
         context.beginPath();
-        context.arc(x, getWaitY(request.waitMs), category === "transfer" ? 2 : 3, 0, 2 * Math.PI);
+        context.arc(x, getWaitY(request.waitMs), ["transfer", "cancelled"].includes(category) ? 2 : 3, 0, 2 * Math.PI);
         context.fill();
       }
     }

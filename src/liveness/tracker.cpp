@@ -211,8 +211,14 @@ class Tracker::Impl {
     for (const std::string& pod : pods) messages.push_back(create_opinion(pod));
     for (const auto& [connection_id, watcher] : watchers_) {
       for (const proto::TrackerMessage& message : messages) watcher->queue(message);
-      watcher->flush();
     }
+    // A flush costs one system call for each watcher, so the changes of one turn of the event loop
+    // share it. See journal/liveness-topology.md.
+    if (std::exchange(is_flush_pending_, true)) return;
+    runtime_.post(lifetime_.guard([this] {
+      is_flush_pending_ = false;
+      for (const auto& [connection_id, watcher] : watchers_) watcher->flush();
+    }));
   }
 
   [[nodiscard]] proto::TrackerMessage create_opinion(const std::string& pod) const {
@@ -260,7 +266,9 @@ class Tracker::Impl {
   /// isolation. No vote depends on another tracker's opinion.
   liveness::ViewClient peers_;
   TimePoint next_sweep_time_;
+  bool is_flush_pending_ = false;
   net::PeriodicTimer timer_;
+  net::Lifetime lifetime_;
 };
 
 Tracker::Tracker(Runtime& runtime, TrackerOptions options) : runtime_(runtime) {

@@ -72,6 +72,9 @@ class Fleet {
   ~Fleet();
 
   [[nodiscard]] const Topology& get_topology() const { return topology_; }
+  [[nodiscard]] const std::vector<Address>& get_tracker_addresses() const {
+    return tracker_addresses_;
+  }
   [[nodiscard]] Members get_members(RoleKind kind);
   /// The members that a target such as "pod/3", "host/1" or "decode/0" names. "" names all.
   [[nodiscard]] Members find_members(std::string_view target);

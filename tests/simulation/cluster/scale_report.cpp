@@ -9,6 +9,7 @@
 
 #include "simulation/cluster/client.h"
 #include "simulation/cluster/faults.h"
+#include "simulation/cluster/mock_watcher.h"
 #include "simulation/world/connection.h"
 
 namespace kvhandoff::simulation {
@@ -29,6 +30,12 @@ constexpr std::array kRoles{
 /// Each stands for 50 real tokens, so a request has the prefill time of 2,400.
 constexpr std::size_t kPromptTokens = 48;
 
+constexpr std::size_t kWorkersPerScale = 200;
+/// Above this scale, `kWorkersPerScale` decode workers are real and the rest are mocks.
+constexpr double kMaxScaleWithoutMocks = 4;
+/// Each real decode worker gets 5 turns/s.
+constexpr Duration kRequestIntervalPerWorker = 200ms;
+
 Topology create_topology(double scale) {
   const auto scale_count = [scale](double count) -> std::size_t {
     return std::ceil(scale * count);
@@ -36,7 +43,8 @@ Topology create_topology(double scale) {
   return {.pod_count = scale_count(64),
           .ranks_per_pod = 8,
           .pods_per_host = 4,
-          .worker_count = scale_count(200),
+          .worker_count =
+              scale > kMaxScaleWithoutMocks ? kWorkersPerScale : scale_count(kWorkersPerScale),
           .gateway_count = scale_count(4),
           .model = {.kv_bytes_per_token = 8, .block_bytes = 128, .prefill_us_per_token = 50 * 110}};
 }
@@ -66,9 +74,9 @@ class ScaleRun {
  public:
   ScaleRun(double scale, std::ostream& output)
       : output_(output),
-        request_interval_(std::chrono::duration_cast<Duration>(Seconds(1) / (1000 * scale))),
+        worker_count_(static_cast<std::size_t>(std::ceil(scale * kWorkersPerScale))),
         fleet_(world_, create_topology(scale),
-               {.on_event = std::bind_front(&ScaleRun::handle_event, this)}) {}
+               {.on_event = [this](const Member&, const Event& event) { handle_event(event); }}) {}
 
   bool run_phases() {
     if (!start_fleet()) return false;
@@ -97,18 +105,29 @@ class ScaleRun {
   bool start_fleet() {
     const Topology& topology = fleet_.get_topology();
     for (Member* member : fleet_.find_members("")) fleet_.restart_member(*member);
-    watcher_count_ = topology.worker_count + topology.gateway_count;
+    for (std::size_t index = topology.worker_count; index < worker_count_; ++index) {
+      mock_watchers_.emplace_back(world_.start_process(fmt::format("mock/{}", index)),
+                                  fleet_.get_tracker_addresses(),
+                                  std::bind_front(&ScaleRun::handle_event, this));
+    }
+    watcher_count_ = worker_count_ + topology.gateway_count;
     const TimePoint start_time = world_.get_time();
     const bool is_ready = world_.run_until(
         [&] { return healthy_view_count_ >= watcher_count_ * topology.pod_count; }, 30s);
-    output_ << fmt::format("{} pods, {} decode workers, {} gateways: {} after {:.2f} s\n",
-                           topology.pod_count, topology.worker_count, topology.gateway_count,
-                           is_ready ? "every view is complete" : "still starting",
-                           Seconds(world_.get_time() - start_time).count());
+    output_ << fmt::format(
+        "{} pods, {} decode workers and {} mocks, {} gateways: {} after {:.2f} s\n",
+        topology.pod_count, topology.worker_count, mock_watchers_.size(), topology.gateway_count,
+        is_ready ? "every view is complete" : "still starting",
+        Seconds(world_.get_time() - start_time).count());
+    const Usage usage = sum_usage({fleet_.get_members(RoleKind::kTracker).front()});
+    output_ << fmt::format(
+        "until then a tracker made {} writes of {:.1f} MB in {:.2f} s of I/O CPU\n",
+        usage.writes.sent_count, static_cast<double>(usage.writes.sent_bytes) / 1e6,
+        Seconds(usage.cpu_time).count());
     return is_ready;
   }
 
-  void handle_event(const Member& /*member*/, const Event& event) {
+  void handle_event(const Event& event) {
     const bool is_faulty = faulty_pods_.contains(event.domain.pod);
     if (event.name == "verdict" && !is_faulty) ++false_verdict_count_;
     if (event.name != "view") return;
@@ -125,7 +144,8 @@ class ScaleRun {
                                    .prompt = std::vector<model::Token>(kPromptTokens, index % 1000),
                                    .max_tokens = 1},
         [this](const std::string& /*message*/) { ++violation_count_; });
-    world_.schedule_task(world_.get_random().draw_duration({}, 2 * request_interval_),
+    const Duration mean_interval = kRequestIntervalPerWorker / fleet_.get_topology().worker_count;
+    world_.schedule_task(world_.get_random().draw_duration({}, 2 * mean_interval),
                          [this] { send_requests(); });
   }
 
@@ -175,11 +195,13 @@ class ScaleRun {
   }
 
   std::ostream& output_;
-  const Duration request_interval_;
+  /// Real ones and mocks.
+  const std::size_t worker_count_;
   World world_{1, kNetwork};
   Fleet fleet_;
   FaultInjector faults_{world_, fleet_};
   const Members gateways_ = fleet_.get_members(RoleKind::kGateway);
+  std::deque<MockWatcher> mock_watchers_;
   std::deque<Client> clients_;
   bool is_sending_ = false;
   std::size_t watcher_count_ = 0;

@@ -34,12 +34,22 @@ class Network::VirtualListener final : public Listener {
   void schedule_accept() {
     if (accept_queue_.empty() || accept_timer_.is_pending()) return;
     accept_timer_.start({}, [this, on_accept = on_accept_] {
-      std::unique_ptr<Stream> stream = std::move(accept_queue_.front());
-      accept_queue_.pop_front();
+      // A batch for each turn, as in the TCP transport. The handler may destroy this listener.
+      std::vector<std::unique_ptr<Stream>> streams;
+      while (!accept_queue_.empty() && streams.size() < kMaxAcceptsPerTurn) {
+        streams.push_back(std::move(accept_queue_.front()));
+        accept_queue_.pop_front();
+      }
       schedule_accept();
-      on_accept(std::move(stream));
+      const Port& port = port_;
+      const VirtualListener* const listener = this;
+      for (std::unique_ptr<Stream>& stream : streams) {
+        if (port.listener == listener) on_accept(std::move(stream));
+      }
     });
   }
+
+  static constexpr std::size_t kMaxAcceptsPerTurn = 64;
 
   Port& port_;
   Executor& executor_;

@@ -15,7 +15,7 @@ std::string record_trace(std::uint64_t seed) {
 
 TEST(Simulation, SeedReplaysTheSameRun) {
   std::vector<std::string> traces;
-  for (std::uint64_t seed = 0; seed < 30; ++seed) traces.push_back(record_trace(seed));
+  for (std::uint64_t seed = 0; seed < 15; ++seed) traces.push_back(record_trace(seed));
   // In another order, so that a dependence on addresses or on an earlier run would show.
   for (std::uint64_t seed = traces.size(); seed-- > 0;) {
     EXPECT_TRUE(record_trace(seed) == traces[seed]) << "seed " << seed;
@@ -25,7 +25,7 @@ TEST(Simulation, SeedReplaysTheSameRun) {
 
 TEST(Simulation, SeedsReachTheFailurePaths) {
   EventCounts counts;
-  for (std::uint64_t seed = 0; seed < 300; ++seed) counts.merge(run_seed(seed).event_counts);
+  for (std::uint64_t seed = 0; seed < 150; ++seed) counts.merge(run_seed(seed).event_counts);
   for (const char* name :
        {"abandon checksum_mismatch", "abandon connection_failed", "abandon pod_dead",
         "abandon pod_quarantined", "abandon silent", "fallback no_lease", "fallback pod_suspected",

@@ -7,7 +7,7 @@ from support.waiting import get_time_ms, sleep_until, wait_until
 
 LEASE_MS = 1500
 CONSUMER_TIMEOUT_MS = 2000
-POOL_BYTES = 32 << 20
+POOL_BYTES = 12 << 20
 SMALL_POOLS = {"pods": 1, "ranks_per_pod": 1, "pool_bytes": POOL_BYTES}
 
 
@@ -50,7 +50,7 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(start_cluster, 
 def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_cluster, transport):
     """https://github.com/sgl-project/sglang/issues/24527: a late write hit another request."""
     cluster = start_cluster(
-        ranks_per_pod=1, decode_workers=1, decode_pool_bytes=12 << 20, transport=transport
+        ranks_per_pod=1, decode_workers=1, decode_pool_bytes=POOL_BYTES, transport=transport
     )
     abandoned, prefill = cluster.start_long_transfer()
     cluster.inject_fault("freeze_data", prefill["pod"])
@@ -69,7 +69,7 @@ def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_clu
 def test_cancelled_loads_from_a_pod_that_then_dies_return_their_blocks(start_cluster, transport):
     """https://github.com/vllm-project/vllm/issues/46283: aborted loads were held permanently."""
     cluster = start_cluster(
-        **SMALL_POOLS, decode_workers=1, decode_pool_bytes=12 << 20, transport=transport
+        **SMALL_POOLS, decode_workers=1, transport=transport
     )
     # Each request takes two thirds of the pool, so one leak would refuse the next request.
     for _ in range(4):

@@ -5,33 +5,24 @@ import pytest
 from support.promises import PROMISE_MS, assert_fell_back, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until
 
-TEMPORARY_ACTIONS = ["pause", "partition", "freeze_data", "throttle_data", "corrupt_data"]
-# Longer than PROMISE_MS, so that the end of the fault cannot be what ends the wait.
-FAULT_DURATION_MS = 2500
+ACTIONS = ["kill", "restart", "pause", "partition", "freeze_data", "throttle_data", "corrupt_data"]
 SETTINGS = {"pods": 4, "pods_per_host": 2, "ranks_per_pod": 2}
 
 
-def inject_and_recover(cluster, action, target):
-    """Returns the time of the fault. A killed target is restarted after the verdict."""
-    options = {"duration_ms": FAULT_DURATION_MS} if action in TEMPORARY_ACTIONS else {}
-    if action == "throttle_data":
-        options["bytes_per_second"] = 20_000
-    fault_ms = cluster.inject_fault(action, target, **options)
-    if action == "kill":
-        cluster.events.wait_for("verdict", fault_ms, verdict="dead")
-        cluster.inject_fault("restart", target)
-    return fault_ms
-
-
 def run_prefill_fault(cluster, action, target_kind):
+    """The fault lasts until the affected request has ended, so its end cannot end that wait."""
+    options = {"bytes_per_second": 20_000} if action == "throttle_data" else {}
     with cluster.generate_traffic():
         completion, prefill = cluster.start_long_transfer()
         pod_index = int(prefill["pod"].removeprefix("pod/"))
         host_index = pod_index // SETTINGS["pods_per_host"]
         targets = {"rank": prefill["node"], "pod": prefill["pod"], "host": f"host/{host_index}"}
-        fault_ms = inject_and_recover(cluster, action, targets[target_kind])
+        fault_ms = cluster.inject_fault(action, targets[target_kind], **options)
         assert_fell_back(cluster, completion, fault_ms)
-        sleep_until(fault_ms + (FAULT_DURATION_MS if action in TEMPORARY_ACTIONS else 0))
+        if action != "throttle_data":
+            verdict = cluster.events.wait_for("verdict", pod=prefill["pod"])
+            assert verdict["time_ms"] - fault_ms <= PROMISE_MS
+        cluster.inject_fault("restart" if action == "kill" else "heal", targets[target_kind])
         cluster.events.wait_for("transfer_end", get_time_ms(), pod=prefill["pod"])
 
     cluster.assert_all_succeeded()
@@ -45,14 +36,14 @@ def run_prefill_fault(cluster, action, target_kind):
 
 
 @pytest.mark.parametrize("target_kind", ["rank", "host"])
-@pytest.mark.parametrize("action", ["kill", "restart", *TEMPORARY_ACTIONS])
+@pytest.mark.parametrize("action", ACTIONS)
 def test_rank_or_host_fault_fails_no_request_and_ends_in_recovery(
     start_cluster, action, target_kind
 ):
     run_prefill_fault(start_cluster(**SETTINGS), action, target_kind)
 
 
-@pytest.mark.parametrize("action", ["kill", "restart", *TEMPORARY_ACTIONS])
+@pytest.mark.parametrize("action", ACTIONS)
 def test_pod_fault_fails_no_request_and_ends_in_recovery(start_cluster, action, transport):
     run_prefill_fault(start_cluster(**SETTINGS, transport=transport), action, "pod")
 

@@ -112,11 +112,10 @@ def test_client_disconnect_cancels_the_request_on_every_node(start_cluster, phas
     cluster.assert_promises()
 
 
-@pytest.mark.parametrize("seed", [1])
-def test_random_cancellations_during_fallback_storms_leak_nothing(start_cluster, transport, seed):
+def test_random_cancellations_during_fallback_storms_leak_nothing(start_cluster, transport):
     """The brief's third failure, and https://github.com/NVIDIA/TensorRT-LLM/pull/13713."""
     cluster = start_cluster(transport=transport, prefill_us_per_token=20)
-    generator = random.Random(seed)
+    generator = random.Random(1)
     for round_index in range(5):
         pod = f"pod/{round_index % 2}"
         round_start_ms = get_time_ms()

@@ -98,8 +98,10 @@ def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, delivered_block_c
     cluster, data_relay, _ = relayed
 
     def drop_later_blocks(link, block):
+        # No further block is announced, so only the stall bound can end the load.
         if block.index < delivered_block_count:
-            forward_block(link, block)
+            published_bytes = (block.index + 1) * BLOCK_BYTES
+            forward_block(link, dataclasses.replace(block, published_bytes=published_bytes))
 
     def answer_with_noise(link, message):
         if message.acknowledge.requests_pong:

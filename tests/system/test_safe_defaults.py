@@ -26,20 +26,21 @@ def test_every_node_listens_on_loopback_by_default(shared_cluster):
     assert all(ipaddress.ip_address(host).is_loopback for host in hosts)
 
 
-@pytest.mark.parametrize("command", ["up", "tracker", "prefill", "decode"])
-def test_non_loopback_address_requires_a_secret(binary, tmp_path, shared_cluster, command):
+@pytest.mark.parametrize("command", ["tracker", "prefill", "decode", "gateway", "up"])
+def test_non_loopback_address_requires_a_credential(binary, tmp_path, shared_cluster, command):
     trackers = shared_cluster.get_processes()["tracker/0"]["address"]
     role_options = {"trackers": trackers, "advertised_host": "127.0.0.1"}
-    options = {
-        "up": {"run_dir": tmp_path / "run", "port": 0},
-        "tracker": {"trackers": trackers, "port": 0},
-        "prefill": {**role_options, "host": "host/9", "pod": "pod/9"},
-        "decode": {**role_options, "name": "decode/9", "port": 0},
+    options, expected_flag = {
+        "tracker": ({"trackers": trackers, "port": 0}, "--secret-file"),
+        "prefill": ({**role_options, "pod": "pod/9"}, "--secret-file"),
+        "decode": ({**role_options, "port": 0}, "--secret-file"),
+        "gateway": ({"trackers": trackers, "port": 0}, "--api-key-file"),
+        "up": ({"run_dir": tmp_path / "run", "port": 0}, "--api-key-file"),
     }[command]
     result = binary.run(command, check=False, listen_host="0.0.0.0", **options)
 
     assert result.returncode != 0
-    assert "secret" in result.stderr
+    assert expected_flag in result.stderr
 
 
 @pytest.mark.parametrize("secret", [b"", b"wrong secret"], ids=["no_secret", "wrong_secret"])

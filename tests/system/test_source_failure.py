@@ -14,6 +14,7 @@ STORM_SETTINGS = {
     "decode_workers": 4,
     "kv_bytes_per_token": 256,
     "prefill_us_per_token": 20,
+    "max_queue_wait_ms": 60_000,
 }
 
 

@@ -3,7 +3,7 @@
 import contextlib
 import socket
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -77,6 +77,7 @@ class Relay:
         self._listener.close()
         for link in self.links:
             link.consumer.shut_down()
+            link.source.shut_down()
         self.resume()
 
     def handle_consumer_frame(self, link: Link, frame: Frame) -> None:
@@ -95,31 +96,35 @@ class Relay:
 
     def _serve_link(self, consumer: FrameSocket) -> None:
         with contextlib.closing(consumer), contextlib.suppress(ConnectionError):
-            source = FrameSocket.connect(self.source_address, timeout_s=None)
-            link = Link(consumer, source)
-            self.links.append(link)
-            arguments = (link, source, consumer, self.handle_source_frame)
-            thread = threading.Thread(target=self._forward_frames, args=arguments, daemon=True)
-            thread.start()
-            self._forward_frames(link, consumer, source, self.handle_consumer_frame)
-            thread.join()
-            source.close()
+            link = Link(consumer, FrameSocket.connect(self.source_address, timeout_s=None))
+            with contextlib.closing(link.source):
+                self.links.append(link)
+                self._exchange_frames(link)
 
-    def _forward_frames(
-        self,
-        link: Link,
-        sender: FrameSocket,
-        receiver: FrameSocket,
-        handle_frame: Callable[[Link, Frame], None],
-    ) -> None:
-        for frame_index, frame in enumerate(sender.receive_frames()):
+    def _exchange_frames(self, link: Link) -> None:
+        consumer_frames = self._receive_frames(link.consumer)
+        source_frames = self._receive_frames(link.source)
+        # The handshake is one frame in each direction, and no hook may write before it ends.
+        link.source.send(next(consumer_frames, b""))
+        link.consumer.send(next(source_frames, b""))
+
+        def forward_source_frames() -> None:
+            for frame in source_frames:
+                self.handle_source_frame(link, frame)
+            link.consumer.shut_down()
+
+        thread = threading.Thread(target=forward_source_frames, daemon=True)
+        thread.start()
+        for frame in consumer_frames:
+            self.handle_consumer_frame(link, frame)
+        link.source.shut_down()
+        thread.join()
+
+    def _receive_frames(self, sender: FrameSocket) -> Iterator[Frame]:
+        for frame in sender.receive_frames():
             self.wait_until_resumed()
-            if frame_index == 0:  # The handshake.
-                receiver.send(frame)
-            else:
-                handle_frame(link, frame)
+            yield frame
         self.wait_until_resumed()
-        receiver.shut_down()
 
 
 class DataRelay(Relay):

@@ -41,11 +41,13 @@ class RoleCluster(Cluster):
     def start_serving_roles(self) -> None:
         """Starts the trackers, one decode worker and one gateway."""
         for index, (_, port) in enumerate(self.tracker_addresses):
-            self._start_node("tracker", f"tracker/{index}", port)
-        self._start_node("decode", "decode/0", self._allocate_ports(1))
+            self._start_node("tracker", f"tracker/{index}", self.host, port)
+        self._start_node("decode", "decode/0", self.host, self._allocate_ports(1))
         gateway_port = self._allocate_ports(1)
-        self._start_node("gateway", "gateway/0", gateway_port)
-        self.gateways = [f"http://{self.host}:{gateway_port}"]
+        # On any other address, the gateway would require an API key.
+        gateway_host = get_loopback_host(0)
+        self._start_node("gateway", "gateway/0", gateway_host, gateway_port)
+        self.gateways = [f"http://{gateway_host}:{gateway_port}"]
 
     def start_pod(
         self, pod_index: int, rank_count: int = 1, prefix: Sequence[str] = (), **options: Any
@@ -78,19 +80,18 @@ class RoleCluster(Cluster):
                 self.events.wait_for("view", node=node, pod=pod, verdict="healthy")
 
     def get_processes(self) -> dict[str, dict[str, Any]]:
-        """A rank has the `pid` of its supervisor."""
-        processes: dict[str, dict[str, Any]] = {
-            target: {"pid": child.pid} for target, child in self._children.items()
-        }
-        for target, admin_url in self._admin_urls.items():
-            owner = processes.get(target) or processes[target.split("/rank/")[0] + "/supervisor"]
-            processes[target] = {"pid": owner["pid"], "admin_url": admin_url}
+        processes = {target: {"pid": child.pid} for target, child in self._children.items()}
+        for start in self.events.find("node_start"):
+            node = start["node"]
+            processes[node] = {"pid": start["pid"], "admin_url": self._admin_urls[node]}
         return processes
 
     def stop(self) -> None:
+        """Returns once the ranks have exited too, so that the next test can bind their ports."""
         for child in self._children.values():
             child.kill()
             child.wait()
+        wait_until(lambda: not any(map(self.is_running, self.get_targets())), "the ranks to exit")
 
     def _allocate_ports(self, port_count: int) -> int:
         self._next_port += port_count
@@ -100,10 +101,12 @@ class RoleCluster(Cluster):
         directory = self.run_directory / "events" if suffix == ".jsonl" else self.run_directory
         return directory / (target.replace("/", "-") + suffix)
 
-    def _start_node(self, role: str, target: str, port: int) -> None:
+    def _start_node(self, role: str, target: str, host: str, port: int) -> None:
         admin_port = self._allocate_ports(1)
-        self._admin_urls[target] = f"http://{self.host}:{admin_port}"
-        self._start_process(role, target, (), name=target, port=port, admin_port=admin_port)
+        self._admin_urls[target] = f"http://{host}:{admin_port}"
+        self._start_process(
+            role, target, (), name=target, listen_host=host, port=port, admin_port=admin_port
+        )
 
     def _start_process(self, role: str, target: str, prefix: Sequence[str], **options: Any) -> None:
         flags = {

@@ -107,9 +107,15 @@ std::vector<std::uint64_t> CommitmentSchedule::select_late_handoffs() const {
 
 std::vector<const Commitment*> CommitmentSchedule::find_urgent_handoffs() const {
   std::vector<const Commitment*> urgent_handoffs;
+  const std::optional<std::uint64_t> running_request = select_local_request();
   for (const std::string_view host : get_hosts()) {
     std::vector<const Commitment*> overdue_handoffs;
+    bool follows_running_request = false;
     visit_schedule(host, [&](const Commitment& commitment, Duration laxity) {
+      // While the device works on an earlier deadline, a fallback would only queue, and the laxity
+      // does not shrink. The handoff may finish meanwhile, which matters most in a fallback storm.
+      if (commitment.request_index == running_request) follows_running_request = true;
+      if (follows_running_request) return;
       if (!commitment.host.empty() && now_ > commitment.expected_end) {
         overdue_handoffs.push_back(&commitment);
       }

@@ -30,17 +30,17 @@ def test_every_node_listens_on_loopback_by_default(shared_cluster):
 def test_non_loopback_address_requires_a_credential(binary, tmp_path, shared_cluster, command):
     trackers = shared_cluster.get_processes()["tracker/0"]["address"]
     role_options = {"trackers": trackers, "advertised_host": "127.0.0.1"}
-    options, expected_flag = {
-        "tracker": ({"trackers": trackers, "port": 0}, "--secret-file"),
-        "prefill": ({**role_options, "pod": "pod/9"}, "--secret-file"),
-        "decode": ({**role_options, "port": 0}, "--secret-file"),
-        "gateway": ({"trackers": trackers, "port": 0}, "--api-key-file"),
-        "up": ({"run_dir": tmp_path / "run", "port": 0}, "--api-key-file"),
+    options, credential = {
+        "tracker": ({"trackers": trackers, "port": 0}, "secret"),
+        "prefill": ({**role_options, "pod": "pod/9"}, "secret"),
+        "decode": ({**role_options, "port": 0}, "secret"),
+        "gateway": ({"trackers": trackers, "port": 0}, "API key"),
+        "up": ({"run_dir": tmp_path / "run", "port": 0}, "API key"),
     }[command]
     result = binary.run(command, check=False, listen_host="0.0.0.0", **options)
 
     assert result.returncode != 0
-    assert expected_flag in result.stderr
+    assert credential in result.stderr
 
 
 @pytest.mark.parametrize("secret", [b"", b"wrong secret"], ids=["no_secret", "wrong_secret"])

@@ -9,12 +9,21 @@ from pathlib import Path
 from typing import Any
 
 COMMAND_TIMEOUT_S = 180
+EXIT_TIMEOUT_S = 30
 SANITIZER_REPORT = re.compile(r"(ERROR|WARNING|FATAL): \w+Sanitizer|: runtime error: ")
 
 
 def assert_no_sanitizer_report(text: str, origin: object) -> None:
     if match := SANITIZER_REPORT.search(text):
         raise AssertionError(f"sanitizer report in {origin}:\n{text[match.start() :][:8000]}")
+
+
+def wait_for_exit(process: subprocess.Popen[bytes]) -> None:
+    """Raises after EXIT_TIMEOUT_S, and leaves no process behind in either case."""
+    try:
+        process.wait(EXIT_TIMEOUT_S)
+    finally:
+        process.kill()
 
 
 def format_flags(options: Mapping[str, object]) -> list[str]:

@@ -1,17 +1,15 @@
 """A cluster that `kvhandoff up` starts, with the faults of `kvhandoff fault`."""
 
 import json
-import subprocess
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 from support.cluster import MODEL_SETTINGS, Cluster
-from support.command import Binary
+from support.command import Binary, wait_for_exit
 from support.waiting import get_time_ms, wait_until
 
 START_TIMEOUT_S = 120
-STOP_TIMEOUT_S = 30
 DEFAULT_SETTINGS = {
     **MODEL_SETTINGS,
     "pods": 2,
@@ -59,11 +57,7 @@ class LaunchedCluster(Cluster):
 
     def stop(self) -> None:
         self.launcher.terminate()
-        try:
-            self.launcher.wait(STOP_TIMEOUT_S)
-        except subprocess.TimeoutExpired:
-            self.launcher.kill()
-            raise
+        wait_for_exit(self.launcher)
 
     def _read_manifest(self) -> Any:
         return json.loads((self.run_directory / "cluster.json").read_text())

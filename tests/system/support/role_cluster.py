@@ -3,6 +3,7 @@
 import contextlib
 import ipaddress
 import os
+import signal
 import subprocess
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -10,7 +11,7 @@ from typing import Any
 
 from support.client import fetch_text
 from support.cluster import MODEL_SETTINGS, Cluster
-from support.command import Binary
+from support.command import Binary, wait_for_exit
 from support.waiting import wait_until
 
 TRACKER_COUNT = 3
@@ -89,8 +90,9 @@ class RoleCluster(Cluster):
     def stop(self) -> None:
         """Returns once the ranks have exited too, so that the next test can bind their ports."""
         for child in self._children.values():
-            child.kill()
-            child.wait()
+            child.send_signal(signal.SIGQUIT)  # Stops without a drain.
+        for child in self._children.values():
+            wait_for_exit(child)
         wait_until(lambda: not any(map(self.is_running, self.get_targets())), "the ranks to exit")
 
     def _allocate_ports(self, port_count: int) -> int:

@@ -72,6 +72,12 @@ TEST(LateHandoffs, OverdueHandoffFallsBackAtItsLastChance) {
   EXPECT_THAT(select_for(900ms, -1ms), IsEmpty()) << "local prefill would be late too";
 }
 
+TEST(LateHandoffs, HandoffContinuesWhileTheDeviceWorksOnAnEarlierDeadline) {
+  const Commitment handoff = create_commitment(2, "a", 2100ms, -1ms);
+  EXPECT_THAT(create_schedule({create_commitment(1, kLocal, 2s), handoff}).select_late_handoffs(),
+              IsEmpty());
+}
+
 TEST(LateHandoffs, FallbacksOfSeveralHostsDoNotOverbookTheDevice) {
   EXPECT_THAT(create_schedule({create_commitment(1, "a", 1100ms, -1ms),
                                create_commitment(2, "b", 1200ms, -1ms)})

@@ -12,6 +12,12 @@
 #include <bit>
 #include <cstring>
 
+#ifdef __has_feature
+#if __has_feature(thread_sanitizer) && !defined(__SANITIZE_THREAD__)
+#define __SANITIZE_THREAD__  // NOLINT(bugprone-reserved-identifier): as GCC defines it.
+#endif
+#endif
+
 // ThreadSanitizer's runtime is not initialized yet when the dynamic loader selects a clone.
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
 #define KVHANDOFF_VECTOR_CLONES __attribute__((target_clones("avx512f", "avx2", "default")))

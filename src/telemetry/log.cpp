@@ -59,6 +59,7 @@ Log::Log(const std::string& node_name, const std::string& level_name)
 
 Log::~Log() {
   spdlog::set_default_logger(previous_logger_);
+  writer_thread_.reset();  // Joins the thread while the logger and its sink still exist.
 }
 
 void Log::write_event(const Event& event) {

@@ -31,6 +31,16 @@ alarms or blind spots at the edges.
 An excuse is limited in time. A node that is killed at 30 s is not excused for a request that it left
 open at 1 s, although "killed later" would have been the simpler rule.
 
+## False alarms that real runs found
+
+The hand-built records and three runs of one fault at a time showed none. Six runs with about 40
+overlapping faults each showed two, both from believing the fault file's `end_ms`:
+
+- A graceful restart returns at once, but the gateway refused connections for up to 10 s more.
+- A paused pod was killed and restarted by another fault, 3 s before its pause "ended".
+
+Both intervals now also use the next `node_start` of the affected nodes.
+
 ## What remains unchecked
 
 - A `detached` or `copied` release is believed unless a checksum then fails.

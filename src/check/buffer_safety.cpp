@@ -24,11 +24,11 @@ bool was_consumer_paused(const Evidence& evidence, const EventRecord& release,
   // A kill closes the connection, and a fault on the source delays the news of an earlier close.
   const bool has_other_cause =
       evidence.faults.has_node_fault(release.node, before_release) ||
-      evidence.faults.has_fault(before_release, [&](const FaultRecord& fault) {
+      evidence.faults.has_fault(before_release, [&](const TimedFault& fault) {
         return fault.action != "pause" && evidence.faults.affects_node(fault, start.node);
       });
   return !has_other_cause && evidence.faults.has_fault(before_release, [&](const auto& fault) {
-    const std::optional<Interval> active = get_certain_interval(fault);
+    const std::optional<Interval> active = fault.certain;
     return fault.action == "pause" && evidence.faults.is_inside(start.node, fault.target) &&
            active && active->contains(before_release);
   });
@@ -73,7 +73,7 @@ void check_mismatch(const Evidence& evidence, const EventRecord& abandon, Findin
   if (start == nullptr) return;
   const Interval load{get_possible_interval(*start).begin_ms,
                       get_possible_interval(abandon).end_ms};
-  const auto corrupts_load = [&](const FaultRecord& fault) {
+  const auto corrupts_load = [&](const TimedFault& fault) {
     return fault.action == "corrupt_data" && (evidence.faults.affects_node(fault, start->pod) ||
                                               evidence.faults.affects_node(fault, start->node));
   };

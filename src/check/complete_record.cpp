@@ -33,8 +33,8 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 10> kPredece
 /// Whether a node in `role`, such as "decode/" or "pod/3", may have been stopped between an action
 /// within `interval` and writing its event.
 bool may_have_lost_event(const Evidence& evidence, std::string_view role, Interval interval) {
-  const std::vector<FaultRecord>& faults = evidence.record.faults;
-  return std::ranges::any_of(faults, [&](const FaultRecord& fault) {
+  const std::vector<TimedFault>& faults = evidence.faults.get_faults();
+  return std::ranges::any_of(faults, [&](const TimedFault& fault) {
     const bool is_on_role = (role.ends_with('/') && fault.target.starts_with(role)) ||
                             evidence.faults.affects_node(fault, role);
     const bool stops_node = has_action(fault, {"kill", "restart", "pause"});
@@ -60,7 +60,7 @@ void check_requests(const Evidence& evidence, Findings& findings) {
                              fmt::format("outcome `{}` is unknown", request.outcome));
     }
     if (request.status != 200) continue;
-    const std::string_view state_event = request.path == "transfer" ? "transfer_end" : "fallback";
+    const std::string_view state_event = request.path == "transfer" ? "transfer_start" : "fallback";
     using Expectation = std::pair<std::string_view, std::string_view>;
     for (const auto& [name, role] : {Expectation{"request", "gateway/"},
                                      {"first_token", "decode/"},

@@ -50,22 +50,14 @@ DeclarationsByPod collect_declarations(const Evidence& evidence) {
 }
 
 /// When the fault certainly kept at least one rank of `pod` from sending heartbeats.
-std::optional<Interval> get_outage(const Evidence& evidence, const FaultRecord& fault,
+std::optional<Interval> get_outage(const Evidence& evidence, const TimedFault& fault,
                                    std::string_view pod) {
   const bool is_supervisor = fault.target.ends_with("/supervisor");
   const bool stops_heartbeats =
       fault.action == "kill" || (!is_supervisor && fault.peer.empty() && fault.target != "all" &&
                                  has_action(fault, {"pause", "partition"}));
-  if (!stops_heartbeats || !evidence.faults.affects_node(fault, pod)) return std::nullopt;
-  std::optional<Interval> outage = get_certain_interval(fault);
-  for (const FaultRecord& other : evidence.record.faults) {
-    // These bring the pod back, whatever end the fault itself has.
-    const bool is_recovery = has_action(other, {"restart", "graceful_restart", "heal"}) &&
-                             other.start_ms >= fault.start_ms &&
-                             evidence.faults.affects_node(other, pod);
-    if (outage && is_recovery) outage->end_ms = std::min(outage->end_ms, other.start_ms);
-  }
-  return outage;
+  return stops_heartbeats && evidence.faults.affects_node(fault, pod) ? fault.certain
+                                                                      : std::nullopt;
 }
 
 /// Returns the longest time from a verdict to a transfer that it should have prevented.
@@ -80,7 +72,7 @@ double check_transfer_starts(const Evidence& evidence, const DeclarationsByPod& 
     for (const Declaration& declaration : entry->second) {
       // While the outage lasts, no incarnation number makes the pod alive.
       const Interval since_verdict{declaration.earliest_ms, get_possible_interval(*start).end_ms};
-      const auto spans_interval = [&](const FaultRecord& fault) {
+      const auto spans_interval = [&](const TimedFault& fault) {
         const std::optional<Interval> outage = get_outage(evidence, fault, start->pod);
         return outage && outage->contains(since_verdict);
       };
@@ -100,7 +92,7 @@ double check_transfer_starts(const Evidence& evidence, const DeclarationsByPod& 
 }
 
 /// Whether the trackers owed a verdict on `pod`: they had admitted it, and a majority was well.
-bool is_verdict_due(const Evidence& evidence, const FaultRecord& fault, std::string_view pod) {
+bool is_verdict_due(const Evidence& evidence, const TimedFault& fault, std::string_view pod) {
   const std::optional<Interval> outage = get_outage(evidence, fault, pod);
   const Interval detection{fault.applied_ms, fault.applied_ms + kPromiseBoundMs};
   if (!outage || !outage->contains(detection) || detection.end_ms > evidence.record.run.end_ms ||
@@ -132,7 +124,7 @@ double get_last_admission_ms(const Evidence& evidence, std::string_view pod, dou
 /// Without this rule, a system that never declares a pod dead would keep the promise.
 void check_verdicts_arrive(const Evidence& evidence, const DeclarationsByPod& declarations,
                            Findings& findings) {
-  for (const FaultRecord& fault : evidence.record.faults) {
+  for (const TimedFault& fault : evidence.faults.get_faults()) {
     for (const std::string& pod : fault.pods) {
       if (!is_verdict_due(evidence, fault, pod)) continue;
       // A verdict from before the fault counts if the pod has not been admitted since.

@@ -12,14 +12,14 @@ namespace {
 bool is_justified(const Evidence& evidence, const EventRecord& verdict) {
   const RunSettings& settings = evidence.record.run.settings;
   const std::string host = evidence.faults.get_host_name(verdict.pod);
-  const auto affects_domain = [&](const FaultRecord& fault) {
+  const auto affects_domain = [&](const TimedFault& fault) {
     if (evidence.faults.affects_node(fault, verdict.pod)) return true;
     return settings.failure_domain == "host" &&
            (evidence.faults.get_host_name(fault.target) == host ||
             evidence.faults.get_host_name(fault.peer) == host);
   };
   return evidence.faults.has_fault(
-      get_possible_interval(verdict).widen(kPromiseBoundMs, 0), [&](const FaultRecord& fault) {
+      get_possible_interval(verdict).widen(kPromiseBoundMs, 0), [&](const TimedFault& fault) {
         return !(fault.action == "throttle_data" && verdict.verdict == "dead") &&
                affects_domain(fault);
       });

@@ -29,28 +29,34 @@ struct Interval {
 
 /// When the event may have happened.
 [[nodiscard]] Interval get_possible_interval(const EventRecord& event);
-/// When the fault may have been in effect. This is what excuses the system.
-[[nodiscard]] Interval get_possible_interval(const FaultRecord& fault);
-/// When the fault was certainly in effect. This is what obliges the system to react.
-[[nodiscard]] std::optional<Interval> get_certain_interval(const FaultRecord& fault);
 
-[[nodiscard]] bool has_action(const FaultRecord& fault,
+struct TimedFault : FaultRecord {
+  /// When the fault may have been in effect. This is what excuses the system.
+  Interval possible;
+  /// When it certainly was. This is what obliges the system to react.
+  std::optional<Interval> certain;
+};
+
+[[nodiscard]] bool has_action(const TimedFault& fault,
                               std::initializer_list<std::string_view> actions);
 /// "pod/3" for "pod/3" and its processes, and empty for any other name.
 [[nodiscard]] std::string_view get_pod_name(std::string_view node);
 
 class FaultTimeline {
  public:
-  using Predicate = std::function<bool(const FaultRecord&)>;
+  using Predicate = std::function<bool(const TimedFault&)>;
 
   explicit FaultTimeline(const Record& record);
+
+  /// Without `heal`, which only ends other faults.
+  [[nodiscard]] const std::vector<TimedFault>& get_faults() const { return faults_; }
 
   /// "host/1" for a pod of that host or one of its processes, and empty for any other name.
   [[nodiscard]] std::string get_host_name(std::string_view node) const;
   /// Whether `node`, which may be a pod, is `target` or a part of it.
   [[nodiscard]] bool is_inside(std::string_view node, std::string_view target) const;
   /// Whether the fault acts on `node` or on a process that shares its pod, or cuts either off.
-  [[nodiscard]] bool affects_node(const FaultRecord& fault, std::string_view node) const;
+  [[nodiscard]] bool affects_node(const TimedFault& fault, std::string_view node) const;
 
   /// Whether a fault that matches `predicate` may have been in effect within `interval`.
   [[nodiscard]] bool has_fault(Interval interval, const Predicate& predicate) const;
@@ -65,7 +71,11 @@ class FaultTimeline {
   [[nodiscard]] bool has_tracker_majority(Interval interval) const;
 
  private:
-  const Record& record_;
+  [[nodiscard]] TimedFault compute_intervals(
+      const FaultRecord& record, const std::vector<const EventRecord*>& node_starts) const;
+
+  const RunSettings& settings_;
+  std::vector<TimedFault> faults_;
 };
 
 }  // namespace kvhandoff::check

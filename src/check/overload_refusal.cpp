@@ -27,10 +27,8 @@ bool has_worker_fault(const Evidence& evidence, const RequestRecord& request,
 /// Admission reserves for the loss of any one host, with all of its pods.
 bool has_several_host_faults(const Evidence& evidence, const RequestRecord& request) {
   std::set<std::string> hosts;
-  for (const FaultRecord& fault : evidence.record.faults) {
-    if (fault.action == "heal" || !get_possible_interval(fault).overlaps(get_exposure(request))) {
-      continue;
-    }
+  for (const TimedFault& fault : evidence.faults.get_faults()) {
+    if (!fault.possible.overlaps(get_exposure(request))) continue;
     for (const std::string& pod : fault.pods) hosts.insert(evidence.faults.get_host_name(pod));
     if (!get_pod_name(fault.peer).empty()) hosts.insert(evidence.faults.get_host_name(fault.peer));
     if (fault.peer.starts_with("host/")) hosts.insert(fault.peer);

@@ -19,7 +19,7 @@ constexpr std::size_t kExpectedTransferCount = 20;
 /// On a one-sided transport, a consumer that is unreachable but alive keeps source blocks.
 bool may_hold_blocks(const Evidence& evidence, std::string_view node, Interval end) {
   return evidence.record.run.settings.transport != "tcp" && !get_pod_name(node).empty() &&
-         evidence.faults.has_fault(end, [](const FaultRecord& fault) {
+         evidence.faults.has_fault(end, [](const TimedFault& fault) {
            return has_action(fault, {"pause", "partition"}) &&
                   (fault.target.starts_with("decode/") || fault.peer.starts_with("decode/"));
          });
@@ -60,11 +60,11 @@ void check_offers_released(const Evidence& evidence, const FinalState& state, Fi
 std::optional<double> get_recovery_ms(const Evidence& evidence, std::string_view pod) {
   const bool is_host_scope = evidence.record.run.settings.failure_domain == "host";
   std::optional<double> fault_end_ms;
-  for (const FaultRecord& fault : evidence.record.faults) {
+  for (const TimedFault& fault : evidence.faults.get_faults()) {
     const bool is_on_host =
         evidence.faults.get_host_name(fault.target) == evidence.faults.get_host_name(pod);
     if (!evidence.faults.affects_node(fault, pod) && !(is_host_scope && is_on_host)) continue;
-    fault_end_ms = std::max(fault_end_ms.value_or(-kForever), get_possible_interval(fault).end_ms);
+    fault_end_ms = std::max(fault_end_ms.value_or(-kForever), fault.possible.end_ms);
   }
   if (!fault_end_ms) return std::nullopt;
   std::map<std::string_view, int> vote_counts;

@@ -32,7 +32,7 @@ double get_reported_stall_ms(const Evidence& evidence, const Load& load) {
   return stall_ms;
 }
 
-bool blocks_payload(const Evidence& evidence, const FaultRecord& fault, std::string_view rank,
+bool blocks_payload(const Evidence& evidence, const TimedFault& fault, std::string_view rank,
                     std::string_view consumer) {
   const auto separates = [&](std::string_view inside, std::string_view outside) {
     return evidence.faults.is_inside(inside, fault.target) &&
@@ -48,8 +48,8 @@ bool blocks_payload(const Evidence& evidence, const FaultRecord& fault, std::str
 /// none of the consumer's figures, so it also finds a stall clock that never started.
 double get_blocked_ms(const Evidence& evidence, const Load& load) {
   double max_blocked_ms = 0;
-  for (const FaultRecord& fault : evidence.record.faults) {
-    const std::optional<Interval> active = get_certain_interval(fault);
+  for (const TimedFault& fault : evidence.faults.get_faults()) {
+    const std::optional<Interval> active = fault.certain;
     if (!active || !active->overlaps({load.start.time_ms, load.end->time_ms})) continue;
     const bool is_striped = load.events.select_events("offer").size() > 1;
     for (const EventRecord* prefill : load.events.select_events("prefill_start")) {

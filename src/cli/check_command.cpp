@@ -12,16 +12,11 @@ namespace {
 
 struct CheckOptions {
   std::filesystem::path directory;
-  std::vector<std::filesystem::path> event_files;
   std::size_t max_violations_per_rule = 3;
 };
 
 void run_check(const CheckOptions& options) {
-  const check::Record record =
-      options.event_files.empty()
-          ? check::read_record(options.directory)
-          : check::merge_event_files(options.directory, options.event_files);
-  const check::CheckResult result = check::check_record(record);
+  const check::CheckResult result = check::check_record(check::read_record(options.directory));
   std::cout << check::format_result(result, options.max_violations_per_rule);
   if (!result.violations.empty()) throw CLI::RuntimeError(1);
 }
@@ -35,10 +30,6 @@ void add_check_command(CLI::App& app) {
   command->add_option("DIR", options->directory, "The output directory of `bench`")
       ->required()
       ->check(CLI::ExistingDirectory);
-  command
-      ->add_option("--events", options->event_files,
-                   "Event files of all nodes, from any machines. They replace DIR/events.jsonl")
-      ->check(CLI::ExistingFile);
   command
       ->add_option("--max-violations-per-rule", options->max_violations_per_rule,
                    "How many violations of each rule to print")

@@ -36,6 +36,15 @@ TEST_F(DeadPodExclusionTest, RejectsLaterIncarnationWhileRankIsStillPaused) {
   EXPECT_THAT(list_violations(), ElementsAre("dead_pod_exclusion: late_transfer_start"));
 }
 
+TEST_F(DeadPodExclusionTest, AllowsLaterIncarnationOncePausedPodWasRestarted) {
+  add_fault("pause", "pod/0", 500);
+  add_verdict(1000, "pod/0", "dead", 6);
+  add_fault("kill", "host/0", 4000, 4500);
+  add_event({.time_ms = 4510, .node = "pod/0/rank/0", .event = "node_start"});
+  add_transfer(9000);
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
 TEST_F(DeadPodExclusionTest, CountsFromMajorityOfVotes) {
   add_vote(900, "tracker/1");
   add_vote(950, "tracker/1");

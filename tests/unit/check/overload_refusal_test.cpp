@@ -38,6 +38,16 @@ TEST_F(OverloadRefusalTest, RejectsOtherErrorsExceptForInvalidRequests) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+TEST_F(OverloadRefusalTest, AcceptsRefusedConnectionUntilDrainedGatewayHasRestarted) {
+  add_refusal(9000);
+  get_request().outcome = "disconnected";
+  add_fault("graceful_restart", "gateway/0", 1000, 1001);
+  add_event({.time_ms = 9500, .node = "gateway/0", .event = "node_start"});
+  EXPECT_THAT(list_violations(), IsEmpty());
+  get_event("node_start").time_ms = 2000;
+  EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: not_retryable"));
+}
+
 TEST_F(OverloadRefusalTest, RejectsRefusalAfterDeadline) {
   add_refusal(1000);
   get_request().end_ms = 11'251;

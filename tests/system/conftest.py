@@ -14,7 +14,11 @@ from support.role_cluster import RoleCluster, get_loopback_host
 
 DEFAULT_BINARY = Path(__file__).parents[2] / "build" / "bin" / "kvhandoff"
 # The name of each variant, its --transport, and its UCX_TLS.
-TRANSPORT_VARIANTS = {"tcp": ("tcp", None)}
+TRANSPORT_VARIANTS = {
+    "tcp": ("tcp", None),
+    "ucx_tcp": ("ucx", "tcp"),
+    "ucx_shared_memory": ("ucx", "posix,cma"),
+}
 
 
 def pytest_addoption(parser):

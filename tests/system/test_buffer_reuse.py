@@ -39,6 +39,11 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(start_cluster, 
     reuse_ms = get_time_ms()
     while count_transferred_bytes(cluster, reuse_ms) < POOL_BYTES:
         assert cluster.complete(token_count=4000, gateway_index=1).path == "transfer"
+    if phase == "during_the_read":
+        # Detached pages protect a TCP reader. A one-sided reader keeps its blocks until it answers.
+        releases = cluster.events.find("release", request_id=completion.request_id)
+        expected_proofs = ["detached"] if transport == "tcp" else []
+        assert [release["reason"] for release in releases] == expected_proofs
     cluster.send_signal("SIGCONT", worker, "gateway/0")
 
     cluster.assert_all_succeeded()
@@ -68,9 +73,7 @@ def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_clu
 
 def test_cancelled_loads_from_a_pod_that_then_dies_return_their_blocks(start_cluster, transport):
     """https://github.com/vllm-project/vllm/issues/46283: aborted loads were held permanently."""
-    cluster = start_cluster(
-        **SMALL_POOLS, decode_workers=1, transport=transport
-    )
+    cluster = start_cluster(**SMALL_POOLS, decode_workers=1, transport=transport)
     # Each request takes two thirds of the pool, so one leak would refuse the next request.
     for _ in range(4):
         completion, _ = cluster.start_long_transfer()
@@ -84,6 +87,20 @@ def test_cancelled_loads_from_a_pod_that_then_dies_return_their_blocks(start_clu
         cluster.wait_for_transfer("pod/0")
 
     assert not cluster.events.find("refuse", reason="memory")
+    cluster.assert_promises()
+
+
+def test_exit_of_a_paused_consumer_releases_its_blocks(start_cluster, transport):
+    cluster = start_cluster(**SMALL_POOLS, transport=transport)
+    completion, _ = cluster.start_long_transfer(token_count=4000)
+    worker = cluster.get_decode_worker(completion)
+    cluster.send_signal("SIGSTOP", worker)
+    cluster.events.wait_for("worker_lost", peer=worker)
+    kill_ms = cluster.send_signal("SIGKILL", worker)
+
+    release = cluster.events.wait_for("release", request_id=completion.request_id, attempt=1)
+    assert release["time_ms"] - kill_ms <= PROMISE_MS
+    cluster.assert_all_succeeded()
     cluster.assert_promises()
 
 

@@ -79,7 +79,12 @@ def test_2400_tokens_move_300_mib_and_give_one_output_on_every_path(start_cluste
     """Unset sizes and cost select the defaults."""
     defaults = dict.fromkeys(["kv_bytes_per_token", "block_bytes", "prefill_us_per_token"])
     cluster = start_cluster(
-        **defaults, pool_bytes=320 * MIB, pods=1, ranks_per_pod=1, decode_workers=1, transport=transport
+        **defaults,
+        pool_bytes=320 * MIB,
+        pods=1,
+        ranks_per_pod=1,
+        decode_workers=1,
+        transport=transport,
     )
     prompt = create_prompt(2400)
     transferred = cluster.complete(prompt=prompt, max_tokens=16)

@@ -31,7 +31,7 @@ def test_streams_of_a_lost_decode_worker_resume_without_gap_or_duplicate(start_c
     cluster.assert_promises()
 
 
-@pytest.mark.parametrize("action", LOSS_ACTIONS)
+@pytest.mark.parametrize("action", ["pause", "partition"])
 def test_decode_worker_lost_in_mid_transfer_leaks_no_source_block(start_cluster, action):
     cluster = start_cluster()
     completion, _ = cluster.start_long_transfer()

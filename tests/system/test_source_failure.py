@@ -91,6 +91,11 @@ def test_frozen_data_path_is_detected_behind_healthy_heartbeats(start_cluster, t
     assert not cluster.events.find("verdict", verdict="dead"), "heartbeats must have continued"
     assert not cluster.events.find("readmit", verdict["time_ms"]), "readmitted by heartbeats alone"
     assert not cluster.events.find("transfer_start", verdict["time_ms"] + PROMISE_MS)
+    if transport == "ucx":
+        # The frozen rank cannot see its one-sided consumer close, so it has no release proof.
+        assert not cluster.events.find("release", request_id=completion.request_id)
+    cluster.inject_fault("heal", prefill["node"])
+    cluster.wait_for_transfer("pod/0")
     cluster.assert_all_succeeded()
     cluster.assert_promises()
 

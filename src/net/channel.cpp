@@ -16,11 +16,10 @@ struct FrameHeader {
 
 constexpr std::size_t kMaxHandshakeBytes = 256;
 constexpr std::size_t kMinInputBytes = 4096;
-/// Small enough that the bytes are still in the core's cache when they are checksummed.
-/// A one-sided stream gets the whole payload instead, because a partial read costs it a copy.
-constexpr std::size_t kMaxPayloadReadBytes = std::size_t{256} << 10;
+/// Small enough that the bytes are still in cache when they are checksummed.
+constexpr std::size_t kMaxPayloadReadBytes = std::size_t{1} << 20;
 /// Bounds how long one connection keeps the event loop from the others.
-constexpr int kMaxReadsPerTurn = 8;
+constexpr int kMaxReadsPerTurn = 4;
 
 void append_frame(const google::protobuf::MessageLite& message, std::size_t payload_bytes,
                   std::string& output) {
@@ -74,9 +73,7 @@ void Channel::read_input() {
     // of the next frame.
     read_buffers_.clear();
     if (unread_payload_bytes_ > 0) {
-      get_payload_buffers(is_one_sided_ ? unread_payload_bytes_
-                                        : std::min(unread_payload_bytes_, kMaxPayloadReadBytes),
-                          read_buffers_);
+      get_payload_buffers(std::min(unread_payload_bytes_, kMaxPayloadReadBytes), read_buffers_);
     }
     const std::size_t payload_capacity = sum_sizes(read_buffers_);
     if (payload_capacity == unread_payload_bytes_) {

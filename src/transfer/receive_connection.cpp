@@ -78,7 +78,9 @@ void ReceiveConnection::end_read(ReadId read_id, ReadOutcome outcome) {
   if (outcome.failure) {
     proto::ConsumerMessage message;
     message.mutable_cancel()->set_read_id(read_id);
-    send(message);
+    queue(message);
+    // The source needs the deferred acknowledgements to release the read's blocks.
+    send_acknowledge(false);
   }
   outcome.stall_clock = entry.mapped().stall_clock;
   entry.mapped().request.on_done(outcome);
@@ -100,6 +102,7 @@ void ReceiveConnection::handle_message_with_payload(const proto::SourceMessage& 
   const proto::SourceMessage::Chunk& chunk = message.chunk();
   chunk_read_id_ = chunk.read_id();
   chunk_remaining_bytes_ = payload_bytes;
+  chunk_defers_acknowledge_ = chunk.defers_acknowledge();
   expected_checksums_.assign(chunk.checksums().begin(), chunk.checksums().end());
   computed_checksums_.clear();
 
@@ -144,7 +147,7 @@ void ReceiveConnection::handle_payload(std::size_t byte_count) {
   }
   if (chunk_remaining_bytes_ > 0) return;
   if (chunk_late_bytes_ > 0) options_.on_late_bytes(address_, std::exchange(chunk_late_bytes_, 0));
-  send_acknowledge(false);
+  if (!chunk_defers_acknowledge_ || !reads_.contains(chunk_read_id_)) send_acknowledge(false);
 }
 
 void ReceiveConnection::verify_payload(Read& read, std::size_t byte_count) {

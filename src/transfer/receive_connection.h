@@ -96,6 +96,7 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   ReadId chunk_read_id_ = 0;
   std::size_t chunk_remaining_bytes_ = 0;
   std::size_t chunk_late_bytes_ = 0;
+  bool chunk_defers_acknowledge_ = false;
   std::vector<std::uint32_t> expected_checksums_;
   std::vector<std::uint32_t> computed_checksums_;
   std::vector<std::byte> discard_buffer_;

@@ -166,6 +166,11 @@ void SendConnection::send_chunk(std::uint64_t read_id, Send& send) {
   last_chunk_bytes_ = end - begin;
   last_chunk_time_ = get_runtime().get_time();
   sent_payload_bytes_ += last_chunk_bytes_;
+  // Each acknowledgement wakes this thread, so it asks for two in a window.
+  chunk.set_defers_acknowledge(end < published_bytes &&
+                               sent_payload_bytes_ - acknowledge_request_bytes_ <
+                                   options_.window_bytes / 2);
+  if (!chunk.defers_acknowledge()) acknowledge_request_bytes_ = sent_payload_bytes_;
   unacknowledged_chunks_.push_back({read_id, last_chunk_bytes_, sent_payload_bytes_});
   send_with_payload(message, std::move(payload),
                     send.state.is_borrowed ? WriteMode::kBorrowPayload : WriteMode::kCopyPayload);

@@ -82,6 +82,8 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   std::uint64_t last_read_id_ = 0;
   std::uint64_t sent_payload_bytes_ = 0;
   std::uint64_t acknowledged_payload_bytes_ = 0;
+  /// The payload count after the last chunk that the consumer has to acknowledge.
+  std::uint64_t acknowledge_request_bytes_ = 0;
   std::size_t max_chunk_bytes_;
   std::size_t last_chunk_bytes_ = 0;
   TimePoint last_chunk_time_;

@@ -45,10 +45,11 @@ class ReceiveStream final : public Stream {
 
   void wait_readable(Task task) override {
     on_readable_.set(std::move(task));
+    if (notify_if_readable()) return;
     // Also while a segment is awaited, because only the socket tells that the peer is gone.
-    if (!notify_if_readable() && !socket_error_ && unread_input_.size() < input_.size()) {
-      socket_->wait_readable(on_readable_.make_handler());
-    }
+    if (unread_input_.size() < input_.size()) socket_->wait_readable(on_readable_.make_handler());
+    // Between records, the socket announces the next segment.
+    worker_->set_wakeups_enabled(record_bytes_ > 0 || !worker_->uses_cross_memory_attach());
   }
 
   void wait_writable(Task task) override {
@@ -161,7 +162,7 @@ class ReceiveStream final : public Stream {
       if (!worker_->has_segment() && !(worker_->poll() && worker_->has_segment())) {
         return check_socket();
       }
-      if (record_kind_ == RecordKind::kBorrowedSegment && can_receive_directly_.value_or(false)) {
+      if (record_kind_ == RecordKind::kBorrowedSegment && worker_->uses_cross_memory_attach()) {
         if (buffer.size() >= record_bytes_) return receive_directly(buffer.first(record_bytes_));
         // The caller's next buffer probably fits, once it has parsed what it has.
         if (!is_first) return 0;
@@ -172,11 +173,11 @@ class ReceiveStream final : public Stream {
       unread_bounce_ = destination;
     }
     if (!poll_until_received()) return check_socket();
-    if (!can_receive_directly_) can_receive_directly_ = worker_->uses_cross_memory_attach();
     return move_bytes(unread_bounce_, buffer);
   }
 
   std::size_t receive_directly(MutableBytes destination) {
+    worker_->set_wakeups_enabled(false);
     worker_->start_receive(destination);
     // If UCX waits for the peer after all, the failure destroys the worker before the read returns.
     for (int attempt = 0; !poll_until_received(); ++attempt) {
@@ -240,8 +241,6 @@ class ReceiveStream final : public Stream {
   /// What is left of the current record.
   std::size_t record_bytes_ = 0;
   bool is_worker_connected_ = false;
-  /// Unknown until the first segment has arrived, which may have to wait for the endpoint's setup.
-  std::optional<bool> can_receive_directly_;
 
   /// Becomes `error_` when the buffered input has been read.
   std::error_code socket_error_;

@@ -12,8 +12,9 @@ constexpr std::size_t kMaxInlineBytes = std::size_t{64} << 10;
 /// Smaller buffers are packed into one segment, which costs less than a rendezvous for each.
 constexpr std::size_t kMinBorrowedBytes = std::size_t{32} << 10;
 constexpr std::size_t kMaxCopiedSegmentBytes = std::size_t{256} << 10;
-/// Fewer than the 64 entries of a shared-memory queue, which the announcements must not fill.
-constexpr std::size_t kMaxPendingSegments = 48;
+/// A shared-memory queue has 64 entries and frees them 32 at a time, so it always has room for the
+/// announcements of this many segments.
+constexpr std::size_t kMaxPendingSegments = 30;
 
 class SendStream final : public Stream {
  public:
@@ -42,6 +43,9 @@ class SendStream final : public Stream {
     } else {
       try {
         byte_count = send_segments(buffers, mode == WriteMode::kBorrowPayload);
+        // The peer reads borrowed segments without help, so a wake-up for each would be wasted.
+        worker_->set_wakeups_enabled(!can_send_segment() || worker_->has_pending_copy() ||
+                                     !worker_->uses_cross_memory_attach());
       } catch (const std::system_error& error) {
         // Reads go on: only the end of the socket proves that the peer has stopped reading.
         write_error_ = error.code();
@@ -121,6 +125,7 @@ class SendStream final : public Stream {
 
   std::size_t send_segments(std::span<const ConstBytes> buffers, bool may_borrow) {
     if (!worker_) connect_worker();
+    worker_->poll();
     std::size_t byte_count = 0;
     std::vector<std::byte> copy;
     for (ConstBytes buffer : buffers) {

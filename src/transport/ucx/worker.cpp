@@ -67,6 +67,16 @@ std::shared_ptr<ucp_worker> create_worker(ucp_context_h context) {
           }};
 }
 
+/// UCX 1.13 reports an endpoint's transports only as text.
+bool has_cma_lane(ucp_ep_h endpoint) {
+  std::string description(4096, '\0');
+  const std::unique_ptr<FILE, int (*)(FILE*)> stream(
+      ::fmemopen(description.data(), description.size(), "w"), std::fclose);
+  if (!stream) return false;
+  get_library().ep_print_info(endpoint, stream.get());
+  return std::fflush(stream.get()) == 0 && description.find(":cma/") != std::string::npos;
+}
+
 }  // namespace
 
 struct Worker::State {
@@ -84,10 +94,13 @@ struct Worker::State {
   ucp_tag_message_h announced_segment = nullptr;
   std::size_t announced_bytes = 0;
   Request receive;
+  bool has_transferred_segment = false;
+  std::optional<bool> has_cma_lane;
 
   Descriptor event_descriptor;
   TaskSlot on_event;
   std::unique_ptr<Timer> progress_timer;
+  bool are_wakeups_enabled = true;
   bool is_progress_due = false;
   Duration retry_delay = kMinRetryDelay;
 };
@@ -150,16 +163,15 @@ void Worker::connect(const std::string& peer_address) {
                "ucp_ep_create");
 }
 
-bool Worker::uses_cross_memory_attach() const {
-  // With other network devices, UCX may split a segment between this lane and RDMA.
-  if (!state_->is_loopback) return false;
-  // UCX 1.13 reports an endpoint's transports only as text.
-  std::string description(4096, '\0');
-  const std::unique_ptr<FILE, int (*)(FILE*)> stream(
-      ::fmemopen(description.data(), description.size(), "w"), std::fclose);
-  if (!stream) return false;
-  state_->library.ep_print_info(state_->endpoint, stream.get());
-  return std::fflush(stream.get()) == 0 && description.find(":cma/") != std::string::npos;
+bool Worker::uses_cross_memory_attach() {
+  // With other network devices, UCX may split a segment between that lane and RDMA.
+  if (!state_->is_loopback || !state_->has_transferred_segment) return false;
+  if (!state_->has_cma_lane) state_->has_cma_lane = has_cma_lane(state_->endpoint);
+  return *state_->has_cma_lane;
+}
+
+void Worker::set_wakeups_enabled(bool are_enabled) {
+  if (!std::exchange(state_->are_wakeups_enabled, are_enabled)) schedule_progress();
 }
 
 void Worker::send_borrowed(ConstBytes segment) {
@@ -186,8 +198,15 @@ void Worker::send_copy(std::vector<std::byte> segment) {
 std::size_t Worker::count_pending_sends() {
   check_status(state_->endpoint_status, "endpoint");
   std::deque<PendingSend>& sends = state_->sends;
-  while (!sends.empty() && !sends.front().request.is_pending()) sends.pop_front();
+  while (!sends.empty() && !sends.front().request.is_pending()) {
+    sends.pop_front();
+    state_->has_transferred_segment = true;
+  }
   return sends.size();
+}
+
+bool Worker::has_pending_copy() const {
+  return std::ranges::any_of(state_->sends, [](const auto& send) { return !send.copy.empty(); });
 }
 
 bool Worker::has_segment() {
@@ -214,7 +233,9 @@ void Worker::start_receive(MutableBytes destination) {
 }
 
 bool Worker::is_receiving() {
-  return state_->receive.is_pending();
+  if (state_->receive.is_pending()) return true;
+  state_->has_transferred_segment = state_->next_tag > 0;
+  return false;
 }
 
 bool Worker::poll() {
@@ -223,7 +244,7 @@ bool Worker::poll() {
 }
 
 void Worker::schedule_progress(Duration delay) {
-  if (state_->is_progress_due) return;
+  if (state_->is_progress_due || !state_->are_wakeups_enabled) return;
   state_->is_progress_due = delay == Duration::zero();
   state_->progress_timer->start(delay, [this] {
     state_->is_progress_due = false;

@@ -34,7 +34,10 @@ class Worker {
   [[nodiscard]] std::string get_address() const;
   void connect(const std::string& peer_address);
   /// Whether a borrowed segment is received by a system call, which the peer cannot delay.
-  [[nodiscard]] bool uses_cross_memory_attach() const;
+  /// False until the first segment has been transferred, which completes the endpoint's setup.
+  [[nodiscard]] bool uses_cross_memory_attach();
+  /// While they are off, operations advance only in `poll`, and the peer sends no signals.
+  void set_wakeups_enabled(bool are_enabled);
 
   /// Sends the next segment, which the peer may read by address until it has received it.
   void send_borrowed(ConstBytes segment);
@@ -42,6 +45,7 @@ class Worker {
   void send_copy(std::vector<std::byte> segment);
   /// The number of segments that the peer has not received yet.
   [[nodiscard]] std::size_t count_pending_sends();
+  [[nodiscard]] bool has_pending_copy() const;
 
   /// Whether the next segment has been announced, without polling.
   [[nodiscard]] bool has_segment();

@@ -60,6 +60,10 @@ std::string format_percentiles(const json::value& figures, const std::string& po
 }
 
 std::string format_fault_kind(std::string_view kind, const json::value& impact) {
+  if (get_number(impact, "/count") + get_number(impact, "/refusal_miss_count") == 0) {
+    return fmt::format("\nFault: {}\n  affected        no request\n  detection       {}\n", kind,
+                       format_percentiles(impact, "/detection_ms"));
+  }
   return fmt::format(
       "\nFault: {}\n"
       "  affected        {} requests, fault goodput {:.1f}% ({:.0f} refusals counted as misses)\n"

@@ -41,6 +41,17 @@ def start_bench(binary, directory, exit_stack, scenario, **options):
     return process
 
 
+def move_to_skewed_clock(event_path, skew_ms):
+    """Rewrites an event file as if its node had run on another machine."""
+    events = [json.loads(line) for line in event_path.read_text().splitlines()]
+    for event in events:
+        for key in event.keys() & {"time_ms", "deadline_ms", "last_progress_ms", "wall_time_ms"}:
+            event[key] += skew_ms
+        if "clock_id" in event:
+            event["clock_id"] = "another-machine"
+    event_path.write_text("".join(json.dumps(event) + "\n" for event in events))
+
+
 def test_demo_reports_the_wait_and_correct_outputs(binary, tmp_path):
     result = binary.run("demo", output_dir=tmp_path)
     report = json.loads((tmp_path / "report.json").read_text())
@@ -109,7 +120,7 @@ def test_baseline_must_be_the_same_traffic_without_faults(binary, tmp_path):
     assert "request_count" in result.output
 
 
-def test_running_cluster_with_an_external_fault(binary, tmp_path, start_cluster, exit_stack):
+def test_running_cluster_with_an_external_fault_and_a_skewed_clock(binary, tmp_path, start_cluster, exit_stack):
     key_path = tmp_path / "key"
     key_path.write_text("test-api-key\n")
     cluster = start_cluster(**SETTINGS, prefill_us_per_token=1, api_key_file=key_path)
@@ -128,13 +139,17 @@ def test_running_cluster_with_an_external_fault(binary, tmp_path, start_cluster,
     (tmp_path / "faults.jsonl").write_text(json.dumps(fault))
     event_directory = cluster.run_directory / "events"
     cluster.stop()
+    decode_paths = list(event_directory.glob("decode*.jsonl"))
+    assert len(decode_paths) == 2
+    for path in decode_paths:
+        move_to_skewed_clock(path, 60_000)
 
     output = tmp_path / "output"
     binary.run("report", output, events=event_directory, faults=tmp_path / "faults.jsonl")
     report = json.loads((output / "report.json").read_text())
     assert report["promises_checked"]
     assert report["succeeded"] == report["request_count"]
-    assert report["affected"]["count"] > 0
+    assert 0 < report["affected"]["fallback_delay_ms"]["max"] < 2000
     assert report["false_verdict_count"] == 0
 
 

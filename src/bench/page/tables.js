@@ -120,7 +120,7 @@ function renderFaultTables() {
     Episodes: (row) => row.episode_count,
     Affected: (row) => formatNumber(row.count),
     Refused: (row) => formatNumber(row.refusal_miss_count),
-    "Fault goodput": (row) => formatShare(row.fault_goodput),
+    "Fault goodput": (row) => (row.count + row.refusal_miss_count > 0 ? formatShare(row.fault_goodput) : "–"),
     "Detection max": (row) => formatPercentile(row.detection_ms, "max"),
     "Fallback delay p99": (row) => formatPercentile(row.fallback_delay_ms, "p99"),
     "Added TTFT p99": (row) => formatPercentile(row.added_ttft_ms, "p99"),

@@ -77,11 +77,7 @@ void SendConnection::handle_acknowledge(const proto::ConsumerMessage::Acknowledg
       stop_send(chunk.read_id);
     }
   }
-  if (acknowledge.requests_pong()) {
-    proto::SourceMessage pong;
-    pong.mutable_pong();
-    send(pong);
-  }
+  if (acknowledge.requests_pong()) send_pong();
   send_chunks();
 }
 
@@ -120,6 +116,12 @@ void SendConnection::stop_send(std::uint64_t read_id) {
 void SendConnection::send_unavailable(std::uint64_t read_id) {
   proto::SourceMessage message;
   message.mutable_unavailable()->set_read_id(read_id);
+  send(message);
+}
+
+void SendConnection::send_pong() {
+  proto::SourceMessage message;
+  message.mutable_pong();
   send(message);
 }
 
@@ -214,6 +216,9 @@ void SendConnection::check_consumer() {
   }
   if (can_close) return shut_down();
   for (const std::uint64_t read_id : read_ids) withdraw_send(read_id);
+  // A host that lost power and restarted resets the connection only when it receives something.
+  send_pong();
+  last_input_time_ += silence;
 }
 
 void SendConnection::shut_down() {

@@ -65,6 +65,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   void handle_acknowledge(const proto::ConsumerMessage::Acknowledge& acknowledge);
 
   void send_unavailable(std::uint64_t read_id);
+  void send_pong();
   void send_chunks();
   void send_chunk(std::uint64_t read_id, Send& send);
   void adapt_chunk_size();

@@ -142,6 +142,16 @@ TEST_F(OneSidedRelease, BlocksAreHeldUntilThePausedReaderExits) {
   EXPECT_EQ(events_.count_events("release", "consumer_closed"), 1);
 }
 
+TEST_F(OneSidedRelease, BlocksReturnWhenTheHostOfAVanishedReaderRestarts) {
+  const TestOffer& offer = send_to_paused_consumer(rank_);
+  consumer_.process.cut_power();
+  world_.run_for(10s);
+  EXPECT_THAT(offer.releases, IsEmpty());
+  world_.start_process(consumer_.process.get_node().name);
+  world_.run_for(kDefaults.consumer_timeout + 1s);
+  EXPECT_THAT(offer.releases, ElementsAre(false));
+}
+
 TEST_F(OneSidedRelease, PausedReaderHoldsNoMoreThanItsWindow) {
   Rank& rank = start_rank({.domain = {"host/1", "pod/1"}, .window_bytes = 16 * kBlockBytes});
   TestOffer& offer = rank.create_offer({kBlockBytes, kPoolBlocks * kBlockBytes});

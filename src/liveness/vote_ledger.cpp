@@ -159,10 +159,14 @@ void VoteLedger::record_probe(TimePoint now, const LedgerActions::Probe& probe,
 }
 
 void VoteLedger::doubt_self(TimePoint now) {
+  extend_doubt(now + kSelfDoubtDuration);
+}
+
+void VoteLedger::extend_doubt(TimePoint end_time) {
   for (auto& [name, pod] : pods_) {
     for (RankRecord& rank : pod.ranks) {
       if (!rank.is_alive()) continue;
-      doubt_end_ = now + kSelfDoubtDuration;
+      doubt_end_ = std::max(doubt_end_, end_time);
       rank.heartbeat_deadline = doubt_end_;
     }
   }
@@ -170,9 +174,11 @@ void VoteLedger::doubt_self(TimePoint now) {
 
 void VoteLedger::tick(TimePoint now, bool hears_tracker_majority) {
   // A tracker that hears neither a rank nor its peers is more likely cut off than they all are.
-  if (!hears_tracker_majority && now - last_heartbeat_time_ > options_.heartbeat_timeout / 2) {
-    doubt_self(now);
-  }
+  // Retransmissions back off, so the ranks need longer to get through the longer it was cut off.
+  const Duration min_isolation = options_.heartbeat_timeout / 2;
+  if (hears_tracker_majority) last_peer_time_ = now - min_isolation;
+  const Duration isolation = now - std::max(last_heartbeat_time_, last_peer_time_);
+  if (isolation > min_isolation) extend_doubt(now + std::min(2 * isolation, kSelfDoubtDuration));
   for (auto entry = pods_.begin(); entry != pods_.end();) {
     PodRecord& pod = entry->second;
     for (std::size_t rank_index = 0; rank_index < pod.ranks.size(); ++rank_index) {

@@ -61,6 +61,7 @@ class VoteLedger {
   };
 
   PodRecord& get_registered_pod(TimePoint now, const proto::Registration& registration);
+  void extend_doubt(TimePoint end_time);
   void end_session(RankRecord& rank);
   void lose_rank(TimePoint now, PodRecord& pod, std::size_t rank_index, std::string_view cause);
   /// Turns this tracker's opinion of `pod`, and of all that share its fate, to `state`.
@@ -82,6 +83,8 @@ class VoteLedger {
   LedgerActions actions_;
   ProbeId last_probe_id_ = 0;
   TimePoint last_heartbeat_time_;
+  /// A majority of the trackers has answered since then.
+  TimePoint last_peer_time_;
   TimePoint doubt_end_;
 };
 

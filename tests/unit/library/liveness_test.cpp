@@ -197,6 +197,15 @@ TEST_F(Liveness, TrackersIsolatedInTurnDeclareNoPodDead) {
   EXPECT_EQ(events_.count_events("verdict"), 0);
 }
 
+TEST_F(Liveness, BriefIsolationOfATrackerDelaysAVerdictOnlyBriefly) {
+  get_tracker(0).cut_power();
+  for (Rank& rank : ranks_) rank.process.pause();
+  set_partitioned(true, get_tracker(1), &get_tracker(2));
+  world_.run_for(300ms);
+  set_partitioned(false, get_tracker(1), &get_tracker(2));
+  EXPECT_TRUE(wait_for_pod(Verdict::kDead, 1s));
+}
+
 TEST_F(Liveness, ReportQuarantinesAFrozenPodAndHeartbeatsDoNotClearIt) {
   Consumer& bystander = start_consumer();
   set_data_conditions(*pod_[1], {.is_frozen = true});

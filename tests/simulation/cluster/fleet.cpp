@@ -49,8 +49,8 @@ Members Fleet::get_members(RoleKind kind) {
 Members Fleet::find_members(std::string_view target) {
   Members members;
   for (Member& member : members_) {
-    if (target.empty() || target == member.name || target == member.domain.pod ||
-        target == member.domain.host) {
+    const bool is_prefix = member.name.starts_with(target) && member.name[target.size()] == '/';
+    if (target.empty() || is_prefix || target == member.name || target == member.domain.host) {
       members.push_back(&member);
     }
   }

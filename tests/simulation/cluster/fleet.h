@@ -76,7 +76,8 @@ class Fleet {
     return tracker_addresses_;
   }
   [[nodiscard]] Members get_members(RoleKind kind);
-  /// The members that a target such as "pod/3", "host/1" or "decode/0" names. "" names all.
+  /// The members that a target such as "pod/3", "host/1", "decode/0" or "tracker" names. "" names
+  /// all.
   [[nodiscard]] Members find_members(std::string_view target);
   /// Whether every live gateway sees every pod healthy and reaches every decode worker.
   [[nodiscard]] bool is_healthy();

@@ -91,7 +91,7 @@ std::string draw_prefill_target(Random& random, const Topology& topology, std::s
 }
 
 std::string draw_any_target(Random& random, const Topology& topology) {
-  switch (random.draw_index(8)) {
+  switch (random.draw_index(10)) {
     case 0:
     case 1:
       return fmt::format("tracker/{}", random.draw_index(topology.tracker_count));
@@ -100,6 +100,8 @@ std::string draw_any_target(Random& random, const Topology& topology) {
       return fmt::format("decode/{}", random.draw_index(topology.worker_count));
     case 4:
       return fmt::format("gateway/{}", random.draw_index(topology.gateway_count));
+    case 5:
+      return random.draw_choice({"tracker", "tracker", "decode"});
     default:
       return draw_prefill_target(random, topology, topology.pod_count);
   }
@@ -119,6 +121,8 @@ PlannedFault draw_fault(Random& random, const Scenario& scenario) {
               .target = draw_target(random, scenario),
               .bytes_per_second = random.draw_choice<std::uint64_t>({1, 200, 5'000, 100'000}),
               .reset_probability = random.draw_choice({0.3, 1.0})};
+  // A pause leaves the most stale state behind, so it gets more than its share.
+  if (random.draw_boolean(0.15)) fault.kind = FaultKind::kPause;
   if (fault.kind == FaultKind::kKillAndPauseSiblings &&
       fault.target.find("rank") == std::string::npos) {
     fault.kind = FaultKind::kPause;
@@ -135,7 +139,9 @@ PlannedFault draw_fault(Random& random, const Scenario& scenario) {
       random.draw_boolean(0.5)
           ? request_offset + random.draw_duration(0s, random.draw_choice<Duration>({10ms, 300ms}))
           : random.draw_duration(0s, scenario.duration));
-  fault.duration = random.draw_duration(1ms, random.draw_choice<Duration>({100ms, 1s, 5s}));
+  fault.duration = random.draw_boolean(0.2)
+                       ? random.draw_duration(2s, 4s)
+                       : random.draw_duration(1ms, random.draw_choice<Duration>({100ms, 1s, 5s}));
   return {start_offset, std::move(fault)};
 }
 

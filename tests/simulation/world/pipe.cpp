@@ -88,7 +88,9 @@ void Pipe::queue_arrival(TimePoint send_time) {
 }
 
 void Pipe::retry_delivery() {
-  if (arrivals_.empty() || delivery_timer_.is_pending()) return;
+  // TCP probes a closed window, which is how a blocked sender finds that its peer has restarted.
+  if (arrivals_.empty() && !has_space()) queue_arrival(network_.get_scheduler().get_time());
+  if (arrivals_.empty() || (delivery_timer_.is_pending() && !is_throttled_)) return;
   schedule_delivery(network_.get_scheduler().get_time() + network_.draw_recovery_delay());
 }
 
@@ -120,7 +122,8 @@ void Pipe::deliver_bytes() {
 
 std::size_t Pipe::limit_delivery(std::size_t due_bytes, TimePoint& next_time) {
   const std::uint64_t rate = sender_.data_conditions.bytes_per_second;
-  if (traffic_ != Traffic::kData || rate == 0 || is_discarded_) {
+  is_throttled_ = traffic_ == Traffic::kData && rate > 0 && !is_discarded_;
+  if (!is_throttled_) {
     const std::size_t byte_count = network_.draw_segment_size(due_bytes);
     if (byte_count < due_bytes) next_time += network_.get_options().min_delay;
     return byte_count;

@@ -79,6 +79,7 @@ class Pipe {
   std::uint64_t write_offset_ = 0;
   std::deque<Arrival> arrivals_;
   std::deque<Payload> payloads_;
+  bool is_throttled_ = false;
   bool is_finished_ = false;
   bool has_ended_ = false;
   bool is_discarded_ = false;

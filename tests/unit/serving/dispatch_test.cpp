@@ -71,7 +71,7 @@ TEST_F(Dispatch, OverloadIsRefusedAtOnceAndTheRestMeetTheirDeadlines) {
 TEST_F(Dispatch, GatewaysThatBookTheSameRanksAtOnceFailNoAcceptedRequest) {
   start_cluster({.pod_count = 8,
                  .ranks_per_pod = 1,
-                 .worker_count = 2,
+                 .worker_count = 8,
                  .gateway_count = 16,
                  .worker_pool_blocks = 4096});
   for (std::size_t index = 0; index < 400; ++index) start_request(200, 1, 3s, index % 16);

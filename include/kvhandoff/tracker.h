@@ -35,6 +35,9 @@ class Tracker {
   ~Tracker();
 
   [[nodiscard]] Address get_address() const;
+  /// Whether it has an opinion of every pod that its peers know, or has waited 3 s for that. Wait
+  /// for it before restarting the next tracker.
+  [[nodiscard]] bool has_caught_up() const;
   /// The majority's verdicts, as this tracker sees them.
   [[nodiscard]] std::vector<PodStatus> get_pods() const;
 

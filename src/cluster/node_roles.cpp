@@ -32,7 +32,7 @@ class TrackerService final : public Service {
   TrackerService(Runtime& runtime, TrackerOptions options)
       : tracker_(runtime, std::move(options)) {}
 
-  [[nodiscard]] bool is_ready() const override { return true; }
+  [[nodiscard]] bool is_ready() const override { return tracker_.has_caught_up(); }
   [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
     return {serving::create_gauge(
         "healthy_pods", "Pods that are healthy in this node's view.",

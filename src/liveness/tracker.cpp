@@ -24,6 +24,9 @@ constexpr Duration kPeerRenewInterval = milliseconds(100);
 constexpr Duration kMinTimeout = milliseconds(200);
 /// A shorter pause of the tracker is too short for any rank to drop its connection.
 constexpr Duration kSelfDoubtGap = milliseconds(700);
+constexpr Duration kMaxCatchUpTime = std::chrono::seconds(3);
+/// Longer than ranks and watchers take to reconnect.
+constexpr Duration kMinCatchUpTime = milliseconds(700);
 /// Watchers and ranks send something several times a second.
 constexpr Duration kClientSilenceTimeout = std::chrono::seconds(30);
 
@@ -69,6 +72,17 @@ class Tracker::Impl {
 
   [[nodiscard]] Address get_address() const { return server_.get_address(); }
   [[nodiscard]] std::vector<PodStatus> get_pods() const { return peers_.get_pods(); }
+
+  [[nodiscard]] bool has_caught_up() const {
+    const Duration uptime = runtime_.get_time() - start_time_;
+    const auto has_opinion = [&](const auto& status) {
+      const auto pod = ledger_.get_pods().find(status.first);
+      return pod != ledger_.get_pods().end() && pod->second.state != proto::Opinion::JOINING;
+    };
+    return uptime >= kMaxCatchUpTime ||
+           (uptime >= kMinCatchUpTime &&
+            std::ranges::all_of(peers_.get_view().get_statuses(), has_opinion));
+  }
 
  private:
   class Connection final : public net::MessageChannel<proto::ClientMessage> {
@@ -257,6 +271,7 @@ class Tracker::Impl {
 
   Runtime& runtime_;
   TrackerOptions options_;
+  TimePoint start_time_ = runtime_.get_time();
   net::ObservedClock clock_{kTickInterval};
   liveness::VoteLedger ledger_;
   transfer::Receiver prober_;
@@ -281,6 +296,10 @@ Tracker::~Tracker() {
 
 Address Tracker::get_address() const {
   return net::call_on(runtime_, [&] { return impl_->get_address(); });
+}
+
+bool Tracker::has_caught_up() const {
+  return net::call_on(runtime_, [&] { return impl_->has_caught_up(); });
 }
 
 std::vector<PodStatus> Tracker::get_pods() const {

@@ -17,7 +17,7 @@ class ComputeDevice {
 };
 
 /// A thread at the lowest scheduling priority that burns thread CPU time. Use and destroy it on the
-/// thread of `runtime`.
+/// thread of `runtime`, and start it before opening any socket whose close signals a failure.
 [[nodiscard]] std::unique_ptr<ComputeDevice> start_compute_thread(Runtime& runtime);
 
 }  // namespace kvhandoff::serving

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <ctime>
 #include <deque>
+#include <latch>
 #include <thread>
 
 #include "net/lifetime.h"
@@ -35,8 +36,13 @@ class ComputeThread final : public ComputeDevice {
       : runtime_(runtime),
         finish_oldest_job_(lifetime_.guard([this] { finish_oldest_job(); })),
         thread_([this, first_job = &jobs_.emplace_back()](const std::stop_token& stop_token) {
+          // A killed process closes a socket when the last thread that shares it has exited, and
+          // this thread can wait long for the CPU. So it shares none that is opened from now on.
+          unshare(CLONE_FILES);
+          started_.count_down();
           run_jobs(stop_token, first_job);
         }) {
+    started_.wait();
     const sched_param parameters{};
     pthread_setschedparam(thread_.native_handle(), SCHED_IDLE, &parameters);
     pthread_setname_np(thread_.native_handle(), "compute");
@@ -103,6 +109,7 @@ class ComputeThread final : public ComputeDevice {
   /// Owned by the runtime's thread. The last entry is empty, and the next job fills it.
   std::deque<Job> jobs_;
   std::atomic<unsigned> wake_count_ = 0;
+  std::latch started_{1};
   std::jthread thread_;
 };
 

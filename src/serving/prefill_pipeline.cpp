@@ -59,7 +59,7 @@ void PrefillPipeline::submit_slice(const std::shared_ptr<PrefillWork>& work, Tas
   const std::size_t begin =
       std::exchange(work->submitted_bytes, work->submitted_bytes + byte_count);
   if (pending_slice_count_++ == 0) slice_start_ = runtime_.get_time();
-  device_->submit(
+  submit(
       model_.get_prefill_time(byte_count),
       [work, begin, byte_count, prologue = std::move(prologue)] {
         prologue();
@@ -69,7 +69,19 @@ void PrefillPipeline::submit_slice(const std::shared_ptr<PrefillWork>& work, Tas
 }
 
 void PrefillPipeline::submit_kernel(Task kernel, Task on_done) {
-  device_->submit({}, std::move(kernel), std::move(on_done));
+  submit({}, std::move(kernel), std::move(on_done));
+}
+
+void PrefillPipeline::submit(Duration cpu_time, Task kernel, Task on_done) {
+  submit_times_.push_back(runtime_.get_time());
+  device_->submit(cpu_time, std::move(kernel), [this, on_done = std::move(on_done)] {
+    submit_times_.pop_front();
+    on_done();
+  });
+}
+
+Duration PrefillPipeline::get_queue_delay() const {
+  return submit_times_.empty() ? Duration{} : runtime_.get_time() - submit_times_.front();
 }
 
 void PrefillPipeline::finish_slice(Duration nominal_time) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "model/fake_model.h"
@@ -38,8 +39,11 @@ class PrefillPipeline {
   void submit_kernel(Task kernel, Task on_done);
   /// The wall time of prefilling `byte_count` bytes at the device's recent speed.
   [[nodiscard]] Duration estimate_time(std::size_t byte_count) const;
+  /// How long ago the oldest unfinished kernel was submitted.
+  [[nodiscard]] Duration get_queue_delay() const;
 
  private:
+  void submit(Duration cpu_time, Task kernel, Task on_done);
   void finish_slice(Duration nominal_time);
   [[nodiscard]] double get_decay(TimePoint now) const;
 
@@ -48,6 +52,8 @@ class PrefillPipeline {
   Task on_capacity_;
   std::size_t slice_bytes_;
   std::size_t pending_slice_count_ = 0;
+  /// One for each unfinished kernel, oldest first.
+  std::deque<TimePoint> submit_times_;
   /// When the running slice started.
   TimePoint slice_start_;
   /// Exponentially decayed sums over the slices that finished up to `last_sample_time_`.

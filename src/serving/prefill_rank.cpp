@@ -64,6 +64,8 @@ class PrefillRank final : public Role {
     Offer offer;
     net::ConnectionId connection_id;
     std::uint64_t job_id;
+    /// As estimated when it arrived.
+    TimePoint expected_end;
   };
 
   class Connection final : public net::MessageChannel<proto::PrefillRequest> {
@@ -92,8 +94,7 @@ class PrefillRank final : public Role {
       if (const Job* job = rank_.add_job(connection_id_, request)) {
         job_indexes_[request.job_id()] = rank_.last_job_index_;
         reply.set_ticket(job->offer.get_ticket().to_bytes());
-        reply.set_completion_us(
-            net::to_microseconds(rank_.pipeline_.estimate_time(rank_.backlog_bytes_)));
+        reply.set_completion_us(net::to_microseconds(rank_.get_backlog()));
       } else {
         reply.mutable_refusal();
       }
@@ -167,10 +168,11 @@ class PrefillRank final : public Role {
     PrefillWork work{.generator = model::KvGenerator(model, prompt),
                      .stripe_index = start.stripe_index(),
                      .stripe_count = start.stripe_count()};
-    const auto job = std::make_shared<Job>(
-        Job{std::move(work), std::move(offer), connection_id, request.job_id()});
-    jobs_.emplace(job_index, job);
     backlog_bytes_ += layout.total_bytes;
+    const TimePoint expected_end = runtime_.get_time() + pipeline_.estimate_time(backlog_bytes_);
+    const auto job = std::make_shared<Job>(
+        Job{std::move(work), std::move(offer), connection_id, request.job_id(), expected_end});
+    jobs_.emplace(job_index, job);
     return job.get();
   }
 
@@ -203,7 +205,15 @@ class PrefillRank final : public Role {
       if (computed_bytes == 0 && job->get_remaining_bytes() > 0) announce_first_block(job);
       if (job->get_remaining_bytes() == 0) finish_job(job_index, job);
     }
-    source_.set_backlog(pipeline_.estimate_time(backlog_bytes_));
+    source_.set_backlog(get_backlog());
+  }
+
+  /// A starved device or a full pool makes every estimate too low. New work then waits about as
+  /// much longer as the oldest job has.
+  [[nodiscard]] Duration get_backlog() const {
+    if (jobs_.empty()) return {};
+    const Duration lateness = runtime_.get_time() - jobs_.begin()->second->expected_end;
+    return pipeline_.estimate_time(backlog_bytes_) + std::max(lateness, Duration{});
   }
 
   /// Returns false while the pool lacks blocks.

@@ -12,6 +12,8 @@ constexpr Duration kDeadlineCheckInterval = milliseconds(50);
 constexpr Duration kBaselineLoadTimeout = std::chrono::seconds(30);
 /// With this much local prefill ahead of it, a fallback still adds less than a second.
 constexpr Duration kMaxSpreadExposure = milliseconds(400);
+/// A device that is this far behind is starved, and the schedule's estimates do not hold.
+constexpr Duration kMaxDeviceDelay = std::chrono::seconds(1);
 /// The RPC's own round trip makes every handoff end this little later than the gateway expected.
 constexpr Duration kMaxEstimateError = milliseconds(25);
 
@@ -91,6 +93,7 @@ std::optional<std::string_view> StateAcquirer::find_reason_for_local_prefill(
 std::optional<std::string_view> StateAcquirer::find_refusal(const Commitment& candidate,
                                                             bool requires_spread) const {
   if (options_.admission_policy == AdmissionPolicy::kQueueLimit) return std::nullopt;
+  if (pipeline_.get_queue_delay() > kMaxDeviceDelay) return "device";
   const CommitmentSchedule schedule = get_schedule();
   if (!schedule.can_admit(candidate)) return "deadline";
   // Of two requests that fall back together, the longer one waits for the shorter one.

@@ -202,8 +202,9 @@ void ReceiveConnection::check_progress() {
   for (auto entry = reads_.begin(); entry != reads_.end();) {
     const auto& [read_id, read] = *entry++;
     if (const auto failure = assess_read(read, now, link.saturated_rate)) {
+      // With a backlog and no silence, payload is arriving for other reads, so the path works.
       end_read(read_id, {.failure = failure,
-                         .is_evidence = was_running && failure != FallbackReason::kSlow});
+                         .is_evidence = was_running && (!has_backlog || read.request.is_probe)});
     }
   }
 }

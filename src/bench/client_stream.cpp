@@ -17,6 +17,10 @@ using boost::system::error_code;
 /// tokens is never cut.
 constexpr double kSilenceAfterDeadlineMs = 5000;
 
+/// IP_LOCAL_PORT_RANGE, which Debian 12's headers lack, and a value that adds no bounds.
+constexpr int kLocalPortRangeOption = 51;
+constexpr std::uint32_t kWholePortRange = 0xFFFF'0001;
+
 /// Its pending operations own it.
 class ClientStream : public std::enable_shared_from_this<ClientStream> {
  public:
@@ -31,6 +35,12 @@ class ClientStream : public std::enable_shared_from_this<ClientStream> {
 
   void start() {
     arm_timer();
+    error_code open_error;
+    socket_.open(options_.endpoint.protocol(), open_error);
+    if (!continue_after("socket", open_error)) return;
+    // Otherwise connect() scans every even port first, once 14,000 streams go to one gateway.
+    setsockopt(socket_.native_handle(), IPPROTO_IP, kLocalPortRangeOption, &kWholePortRange,
+               sizeof(kWholePortRange));
     socket_.async_connect(options_.endpoint, [self = shared_from_this()](error_code error) {
       if (self->continue_after("connect", error)) self->write_request();
     });

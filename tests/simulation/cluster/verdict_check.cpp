@@ -37,9 +37,9 @@ class VerdictCheck final : public Check {
     const TimePoint now = context_.world.get_time();
     for (const Member* rank : context_.fleet.get_members(RoleKind::kRank)) {
       if (rank->is_alive() && !rank->process->is_paused()) {
-        down_times_.erase(rank);
-      } else if (now - down_times_.emplace(rank, now).first->second > kPromisedBound) {
-        down_times_.erase(rank);
+        down_times_.erase(rank->process);
+      } else if (now - down_times_.emplace(rank->process, now).first->second > kPromisedBound) {
+        down_times_.erase(rank->process);
         check_detection(*rank);
       }
     }
@@ -135,7 +135,7 @@ class VerdictCheck final : public Check {
   std::map<std::string, PodVotes> pods_;
   std::set<std::tuple<std::string, Incarnation, std::string_view>> verdicts_;
   std::map<std::pair<std::string, std::uint32_t>, TimePoint> source_start_times_;
-  std::map<const Member*, TimePoint> down_times_;
+  std::map<const Process*, TimePoint> down_times_;
 };
 
 }  // namespace

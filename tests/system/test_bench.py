@@ -120,7 +120,9 @@ def test_baseline_must_be_the_same_traffic_without_faults(binary, tmp_path):
     assert "request_count" in result.output
 
 
-def test_running_cluster_with_an_external_fault_and_a_skewed_clock(binary, tmp_path, start_cluster, exit_stack):
+def test_running_cluster_with_an_external_fault_and_a_skewed_clock(
+    binary, tmp_path, start_cluster, exit_stack
+):
     key_path = tmp_path / "key"
     key_path.write_text("test-api-key\n")
     cluster = start_cluster(**SETTINGS, prefill_us_per_token=1, api_key_file=key_path)

@@ -67,7 +67,7 @@ struct FleetWatcherOptions {
 struct FleetCallbacks {
   /// A pod's status changed. A pod that the trackers forgot is reported once more, without ranks.
   std::function<void(const PodStatus&)> on_pod;
-  /// Routers only. The wait that each rank of `pod` reported within about the last 200 ms.
+  /// Routers only. The wait that each rank of `pod` reported within about the last 250 ms.
   std::function<void(const std::string& pod, std::span<const Duration> backlogs)> on_backlogs;
   /// Routers only. A consumer appeared, or no tracker lists it any more.
   std::function<void(const ConsumerInfo&, bool is_listed)> on_consumer;

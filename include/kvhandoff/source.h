@@ -26,7 +26,7 @@ struct SourceOptions {
   std::vector<Address> trackers;
   /// Authenticates every connection. The same on all nodes.
   std::string secret;
-  Duration heartbeat_interval = std::chrono::milliseconds(100);
+  Duration heartbeat_interval = std::chrono::milliseconds(150);
   /// An offer that no consumer claims within this time is cancelled.
   Duration claim_timeout = std::chrono::seconds(30);
   /// The offers of a consumer that is silent for this long are cancelled.

@@ -18,7 +18,7 @@ struct TrackerOptions {
   std::string secret;
   /// `kConnection` makes the tracker a plain directory that neither votes nor quarantines.
   FailureScope failure_scope = FailureScope::kPod;
-  Duration heartbeat_timeout = std::chrono::milliseconds(500);
+  Duration heartbeat_timeout = std::chrono::milliseconds(550);
   /// A probe fails when its connection is silent for this long.
   Duration probe_timeout = std::chrono::milliseconds(350);
   /// How often each rank of a healthy pod is probed without a report.

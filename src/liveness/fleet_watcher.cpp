@@ -12,7 +12,7 @@ namespace {
 
 /// A router's renewals also fetch the ranks' backlogs, which change faster than a lease expires.
 constexpr Duration kRouterRenewInterval = std::chrono::milliseconds(100);
-constexpr Duration kConsumerRenewInterval = std::chrono::milliseconds(300);
+constexpr Duration kConsumerRenewInterval = std::chrono::milliseconds(450);
 
 }  // namespace
 

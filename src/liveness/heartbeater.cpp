@@ -11,9 +11,9 @@ namespace kvhandoff::liveness {
 namespace {
 
 /// Replies only show that the connection works, so most heartbeats need none.
-constexpr Duration kReplyInterval = std::chrono::milliseconds(500);
+constexpr Duration kReplyInterval = std::chrono::milliseconds(800);
 /// After a partition, a new connection recovers sooner than TCP's retransmission back-off.
-constexpr Duration kTrackerSilenceTimeout = std::chrono::milliseconds(1500);
+constexpr Duration kTrackerSilenceTimeout = std::chrono::milliseconds(1900);
 
 }  // namespace
 

@@ -8,10 +8,17 @@
 namespace kvhandoff::net {
 
 /// Runs a task at an interval while started. The task may stop or destroy the timer.
+///
+/// It fires at multiples of the interval on the machine's clock. So the processes of one machine
+/// wake together, and a tracker reads their messages in one batch instead of waking for each. See
+/// journal/idle-cost.md.
 class PeriodicTimer {
  public:
   PeriodicTimer(Runtime& runtime, Duration interval, Task task)
-      : timer_(runtime.create_timer()), interval_(interval), task_(std::move(task)) {}
+      : runtime_(runtime),
+        timer_(runtime.create_timer()),
+        interval_(interval),
+        task_(std::move(task)) {}
   PeriodicTimer(const PeriodicTimer&) = delete;
   PeriodicTimer& operator=(const PeriodicTimer&) = delete;
 
@@ -26,13 +33,14 @@ class PeriodicTimer {
 
  private:
   void schedule_task() {
-    timer_->start(interval_, [this] {
+    timer_->start(interval_ - runtime_.get_time().time_since_epoch() % interval_, [this] {
       schedule_task();
       const Task task = task_;
       task();
     });
   }
 
+  Runtime& runtime_;
   std::unique_ptr<Timer> timer_;
   Duration interval_;
   Task task_;

@@ -33,3 +33,11 @@ particular tracker. The only pair is that a rank starts before a tracker admits 
 one side. Instead of adding a message for this, `check` marks such a clock as unbounded and takes the
 verdict's time from the first consumer's `view` event. That is later than the true verdict by one
 message delay when any consumer is connected.
+
+## On real records
+
+Ten runs of 50 to 70 s with random faults had their event files rewritten to 10 clocks with random
+zeros and wall clocks up to a minute off. They aligned within 19 to 27 ms, with no violation and no
+false verdict, as on one clock. Short runs exposed a defect: a tracker whose wall clock was a minute
+ahead lost all its events as "after the end", and was reported missing. Events whose absence is a
+violation are now dropped only if they are certainly after the end.

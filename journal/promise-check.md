@@ -53,3 +53,17 @@ A generated record of 170,000 requests, 2.04 million events (411 MB) and 100 fau
 to read and check, with 0.7 GB resident, on one core of a busy machine. Merging its 716 node files
 first takes 12.3 s in all. Events hold views of interned strings instead of nine `std::string`s. The
 profile is flat (interning 9%, `memcmp` 7%), so it was left there.
+
+## Mutations
+
+Each of the 8 mutants in `tests/mutation` fails `check` with the expected rule, and the unmodified
+build passes the same run with that promise exercised. Two needed thought:
+
+- **No attempt check.** Removing the gateway's check of the stream id would change nothing, because
+  it closes a lost worker's connection and no old frame can arrive. The place where late bytes do
+  arrive is a shared data connection, so the mutant gives the rest of an abandoned chunk to another
+  load. The checksum still protects the output, and `check` sees the unexplained mismatch.
+- **Release on timeout.** A mutant that only skips the detach writes a true-looking record, and a
+  resumed consumer may abandon its load before it verifies a byte. So the mutant takes the timeout for
+  the consumer's close, which the fault file refutes. Skipped detaches are left to the tests that read
+  the old pages on purpose.

@@ -113,6 +113,13 @@ void read_event_file(const fs::path& path, Record& record, ClockAssignment& cloc
   });
 }
 
+/// In doubt it keeps the events whose absence would be a violation, and drops the others, such as
+/// verdicts on the pods that the shutdown ended.
+bool is_from_shutdown(const EventRecord& event, const RunInfo& run) {
+  const bool is_required = !event.request_id.empty() || event.event == "node_start";
+  return event.time_ms - (is_required ? event.uncertainty_ms : 0) > run.end_ms;
+}
+
 template <typename T>
 void append_field(std::string_view key, const T& value, std::string& line) {
   if constexpr (kIsOptional<T>) {
@@ -165,7 +172,7 @@ Record merge_event_files(const fs::path& directory, const std::vector<fs::path>&
   for (const fs::path& path : event_files) read_event_file(path, record, clocks, clock_indices);
   align_clocks(clocks, record);
   std::erase_if(record.events,
-                [&](const EventRecord& event) { return event.time_ms > record.run.end_ms; });
+                [&](const EventRecord& event) { return is_from_shutdown(event, record.run); });
   sort_events(record.events);
   write_events(record.events, directory / "events.jsonl");
   return record;

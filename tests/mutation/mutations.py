@@ -49,14 +49,18 @@ DEFAULT_SETTINGS = {
 # One request whose transfer runs from 0 to about 1,500 ms.
 LONG_PREFILL = create_trace([0], input_length=15_000, timeout_ms=12_000)
 SHORT_PREFILLS = create_trace(range(0, 6000, 50), input_length=100)
-ONE_RANK_PAUSED = [{"at_ms": 1000, "action": "pause", "target": "pod/0/rank/0", "duration_ms": 4500}]
+ONE_RANK_PAUSED = [
+    {"at_ms": 1000, "action": "pause", "target": "pod/0/rank/0", "duration_ms": 4500}
+]
 
 MUTATIONS = [
     Mutation(
         "no_stall_timer",
         [
             Replacement(
-                "src/transfer/receive_connection.cpp", "if (!options_.detects_stalls) return;", "return;"
+                "src/transfer/receive_connection.cpp",
+                "if (!options_.detects_stalls) return;",
+                "return;",
             )
         ],
         "stall_bound: stall_too_long",
@@ -132,7 +136,11 @@ MUTATIONS = [
     # Decode starts from whatever an abandoned load left in its destination.
     Mutation(
         "abandoned_attempt_used",
-        [Replacement("src/serving/state_acquirer.cpp", "if (fallback_reason.empty()) {", "if (true) {")],
+        [
+            Replacement(
+                "src/serving/state_acquirer.cpp", "if (fallback_reason.empty()) {", "if (true) {"
+            )
+        ],
         "exactly_once: wrong_output",
         LONG_PREFILL,
         [{"at_ms": 700, "action": "kill", "target": "pod/0"}],

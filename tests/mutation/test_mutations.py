@@ -37,7 +37,7 @@ def run_command(*arguments, expected_exit_code=0, timeout_seconds=RUN_TIMEOUT_SE
 
 
 class SourceCopy:
-    """A copy of the repository's sources, with one build directory that is rebuilt incrementally."""
+    """A copy of the sources, with one build directory that is rebuilt incrementally."""
 
     def __init__(self, directory):
         self._source_directory = directory / "source"

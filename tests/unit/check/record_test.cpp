@@ -120,6 +120,12 @@ TEST_F(RecordFileTest, RejectsEventFileWithoutNodeStart) {
   expect_merge_error(kAbandon, "line 1: the first event must be node_start");
 }
 
+TEST_F(RecordFileTest, KeepsStartOfNodeWhoseWallClockIsPastTheEnd) {
+  const Record record = merge_text(R"({"time_ms":77,"node":"tracker/0","event":"node_start",)"
+                                   R"("clock_id":"b","wall_time_ms":1000000060000})");
+  EXPECT_EQ(record.events.size(), 1);
+}
+
 TEST_F(RecordFileTest, EstimatesOtherClockFromWallTime) {
   const Record record = merge_text(R"({"time_ms":77,"node":"tracker/0","event":"node_start",)"
                                    R"("clock_id":"b","wall_time_ms":999999999700})");

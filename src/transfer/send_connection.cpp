@@ -14,6 +14,9 @@ constexpr std::size_t kInitialChunkBytes = std::size_t{64} << 10;
 constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
 /// How long one read may occupy a slow link while the others wait.
 constexpr Duration kTargetChunkTime = milliseconds(10);
+/// The read with the fewest bytes left goes first, until another has waited this long.
+constexpr Duration kMaxPreemptionTime = milliseconds(20);
+constexpr std::ptrdiff_t kMaxCandidateCount = 64;
 constexpr std::size_t kMaxReadCount = 16'384;
 constexpr Duration kCheckInterval = milliseconds(100);
 /// Consumers close their idle connections sooner, so this only removes those that vanished.
@@ -92,7 +95,7 @@ void SendConnection::start_send(std::uint64_t read_id,
 void SendConnection::resume_send(std::uint64_t read_id) {
   const auto entry = sends_.find(read_id);
   if (entry == sends_.end() || std::exchange(entry->second.is_queued, true)) return;
-  send_queue_.push_back(read_id);
+  send_queue_.push_back({read_id, get_runtime().get_time()});
   send_chunks();
 }
 
@@ -128,17 +131,32 @@ void SendConnection::send_pong() {
 void SendConnection::send_chunks() {
   while (is_open() && !send_queue_.empty() && !has_pending_payload() &&
          sent_payload_bytes_ - acknowledged_payload_bytes_ < options_.window_bytes) {
-    const std::uint64_t read_id = send_queue_.front();
-    send_queue_.pop_front();
+    const std::uint64_t read_id = dequeue_next_read();
     const auto entry = sends_.find(read_id);
     if (entry == sends_.end()) continue;
     Send& send = entry->second;
     send.is_queued = !send.is_stopped && send.state.sent_bytes < send.blocks->get_published_bytes();
     if (!send.is_queued) continue;
-    send_queue_.push_back(read_id);
+    send_queue_.push_back({read_id, get_runtime().get_time()});
     send_chunk(read_id, send);
     if (!has_pending_payload()) adapt_chunk_size();
   }
+}
+
+std::uint64_t SendConnection::dequeue_next_read() {
+  const auto count_unsent_bytes = [this](const QueuedRead& read) -> std::size_t {
+    const auto entry = sends_.find(read.read_id);
+    if (entry == sends_.end()) return 0;
+    return entry->second.blocks->get_layout().total_bytes - entry->second.state.sent_bytes;
+  };
+  auto next = send_queue_.begin();
+  if (get_runtime().get_time() - next->queue_time < kMaxPreemptionTime) {
+    const auto end = next + std::min(std::ssize(send_queue_), kMaxCandidateCount);
+    next = std::ranges::min_element(next, end, {}, count_unsent_bytes);
+  }
+  const std::uint64_t read_id = next->read_id;
+  send_queue_.erase(next);
+  return read_id;
 }
 
 void SendConnection::send_chunk(std::uint64_t read_id, Send& send) {

@@ -50,6 +50,11 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
     bool is_stopped = false;
   };
 
+  struct QueuedRead {
+    std::uint64_t read_id;
+    TimePoint queue_time;
+  };
+
   struct UnacknowledgedChunk {
     std::uint64_t read_id;
     std::size_t byte_count;
@@ -67,6 +72,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   void send_unavailable(std::uint64_t read_id);
   void send_pong();
   void send_chunks();
+  std::uint64_t dequeue_next_read();
   void send_chunk(std::uint64_t read_id, Send& send);
   void adapt_chunk_size();
   void stop_send(std::uint64_t read_id);
@@ -77,8 +83,8 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   std::shared_ptr<const PublishedBlocks> probe_block_;
   Callbacks callbacks_;
   std::map<std::uint64_t, Send> sends_;
-  /// The reads that may have unsent bytes, in round-robin order.
-  std::deque<std::uint64_t> send_queue_;
+  /// The reads that may have unsent bytes, the longest-waiting first.
+  std::deque<QueuedRead> send_queue_;
   std::deque<UnacknowledgedChunk> unacknowledged_chunks_;
   std::uint64_t last_read_id_ = 0;
   std::uint64_t sent_payload_bytes_ = 0;

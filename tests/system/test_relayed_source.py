@@ -107,6 +107,9 @@ def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, delivered_block_c
         if message.acknowledge.requests_pong:
             link.consumer.send(Frame.create("SourceMessage", pong={}))
             link.consumer.send(Frame.create("SourceMessage", b"noise", chunk={"read_id": 2**40}))
+        if message.HasField("acknowledge"):
+            # The source would reject an acknowledgement of the noise, which it never sent.
+            message.acknowledge.payload_bytes = 0
         forward_consumer_message(link, message)
 
     data_relay.on_block = drop_later_blocks
@@ -114,6 +117,7 @@ def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, delivered_block_c
     assert send_request_and_assert_fallback(cluster)["reason"] == "stalled"
     assert cluster.events.find("late_bytes")
     assert_no_verdict(cluster)
+    data_relay.close_links()
     assert_recovery(cluster, data_relay)
 
 
@@ -162,6 +166,7 @@ def test_failure_at_any_block_gives_identical_prompts_the_same_output(relayed, m
         for completion in twins:
             assert_fell_back(cluster, completion, completion.sent_ms)
         assert cluster.events.find("abandon", twins[0].sent_ms)
+        data_relay.close_links()
         assert_recovery(cluster, data_relay)
 
 
@@ -174,6 +179,7 @@ def test_decode_never_starts_on_incomplete_state(relayed, misbehave, block_index
 
     send_request_and_assert_fallback(cluster)
     assert not cluster.events.find("transfer_end")
+    data_relay.close_links()
     assert_recovery(cluster, data_relay)
 
 

@@ -17,6 +17,7 @@ class Link:
     consumer: FrameSocket
     source: FrameSocket
     pending_payloads: dict[int, bytes] = field(default_factory=dict)
+    has_loads: bool = False
 
 
 @dataclass(frozen=True)
@@ -52,7 +53,7 @@ class Relay:
 
     def __init__(self, listen_address: Address, source_address: Address) -> None:
         self.source_address = source_address
-        self.links: list[Link] = []
+        self._links: list[Link] = []
         self._is_flowing = threading.Event()
         self._is_flowing.set()
         self._listener = socket.create_server(listen_address)
@@ -72,12 +73,16 @@ class Relay:
         with contextlib.suppress(OSError):
             self._listener.shutdown(socket.SHUT_RDWR)
 
+    def close_links(self) -> None:
+        """Ends the open connections. After a hook dropped payload, their byte counts disagree."""
+        for link in self._links:
+            link.consumer.shut_down()
+            link.source.shut_down()
+
     def close(self) -> None:
         self.refuse_connections()
         self._listener.close()
-        for link in self.links:
-            link.consumer.shut_down()
-            link.source.shut_down()
+        self.close_links()
         self.resume()
 
     def handle_consumer_frame(self, link: Link, frame: Frame) -> None:
@@ -98,7 +103,7 @@ class Relay:
         with contextlib.closing(consumer), contextlib.suppress(ConnectionError):
             link = Link(consumer, FrameSocket.connect(self.source_address, timeout_s=None))
             with contextlib.closing(link.source):
-                self.links.append(link)
+                self._links.append(link)
                 self._exchange_frames(link)
 
     def _exchange_frames(self, link: Link) -> None:
@@ -138,6 +143,7 @@ class DataRelay(Relay):
         self.on_block: Callable[[Link, Block], None] = forward_block
         self.on_consumer_message: Callable[[Link, Any], None] = forward_consumer_message
         self._block_bytes = block_bytes
+        self._pending_lock = threading.Lock()
         super().__init__(listen_address, source_address)
 
     def remove_hooks(self) -> None:
@@ -147,22 +153,34 @@ class DataRelay(Relay):
     def handle_consumer_frame(self, link: Link, frame: Frame) -> None:
         message = frame.parse("ConsumerMessage")
         if message.HasField("read"):
+            link.has_loads = True
             link.pending_payloads[message.read.read_id] = b""
-        if link.pending_payloads:
-            self.on_consumer_message(link, message)
-        else:
-            link.source.send(frame)
+        if message.HasField("cancel"):
+            self._flush_partial_block(link, message.cancel.read_id)
+        (self.on_consumer_message if link.has_loads else forward_consumer_message)(link, message)
 
     def handle_source_frame(self, link: Link, frame: Frame) -> None:
         chunk = frame.parse("SourceMessage").chunk
-        if chunk.read_id not in link.pending_payloads:
+        with self._pending_lock:
+            is_load = chunk.read_id in link.pending_payloads
+            if is_load:
+                data = link.pending_payloads[chunk.read_id] + frame.payload
+                complete_bytes = len(chunk.checksums) * self._block_bytes
+                link.pending_payloads[chunk.read_id] = data[complete_bytes:]
+        if not is_load:
             link.consumer.send(frame)
             return
-        pending = link.pending_payloads[chunk.read_id] + frame.payload
         first_index = chunk.offset // self._block_bytes
-        for index, checksum in enumerate(chunk.checksums, first_index):
-            payload, pending = pending[: self._block_bytes], pending[self._block_bytes :]
+        for offset, checksum in enumerate(chunk.checksums):
+            payload = data[offset * self._block_bytes :][: self._block_bytes]
+            index = first_index + offset
             self.on_block(
                 link, Block(chunk.read_id, index, chunk.published_bytes, [checksum], payload)
             )
-        link.pending_payloads[chunk.read_id] = pending
+
+    def _flush_partial_block(self, link: Link, read_id: int) -> None:
+        """The source keeps a cancelled offer until the consumer has acknowledged these bytes."""
+        with self._pending_lock:
+            payload = link.pending_payloads.pop(read_id, b"")
+        if payload:
+            link.consumer.send(Frame.create("SourceMessage", payload, chunk={"read_id": read_id}))

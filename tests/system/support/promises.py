@@ -65,8 +65,8 @@ def _is_faulted(cluster: Cluster, node: str) -> bool:
 
 
 def _assert_no_unexpected_exit(cluster: Cluster) -> None:
-    for target in cluster.get_targets():
-        assert cluster.is_running(target) or _is_faulted(cluster, target), f"{target} exited"
+    for node in {start["node"] for start in cluster.events.find("node_start")}:
+        assert cluster.is_running(node) or _is_faulted(cluster, node), f"{node} exited"
 
 
 def _assert_ends_once(cluster: Cluster, start_name: str, *end_names: str) -> None:

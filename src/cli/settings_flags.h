@@ -6,7 +6,7 @@
 
 #include "cluster/settings.h"
 
-namespace CLI {  // NOLINT(readability-identifier-naming)
+namespace CLI {
 class App;
 }  // namespace CLI
 

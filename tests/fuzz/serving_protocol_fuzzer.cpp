@@ -40,19 +40,21 @@ void fuzz_input(std::string_view input) {
   BlockPool worker_pool({.block_bytes = 4096, .capacity_bytes = 64 << 10});
   simulation::World world;
   EditScript script("");
-  MutatingRuntime rank_runtime(world.start_process("rank"), script);
-  MutatingRuntime worker_runtime(world.start_process("decode"), script);
+  simulation::Process& rank_process = world.start_process("rank");
+  MutatingRuntime rank_runtime(rank_process, script);
+  simulation::Process& worker_process = world.start_process("decode");
+  MutatingRuntime worker_runtime(worker_process, script);
   MutatingRuntime gateway_runtime(world.start_process("gateway"), script);
-  const auto create_device = [&](Runtime& runtime) {
-    return std::make_unique<simulation::VirtualDevice>(runtime, world.get_random());
+  const auto create_device = [&](simulation::Process& process) {
+    return std::make_unique<simulation::VirtualDevice>(world.get_network(), process);
   };
 
   const Tracker tracker(world.start_process("tracker"), {});
   const serving::FleetOptions fleet{.model = {.kv_bytes_per_token = 1024, .block_bytes = 4096},
                                     .trackers = {tracker.get_address()}};
-  const auto rank = serving::create_prefill_rank(rank_runtime, create_device(rank_runtime),
+  const auto rank = serving::create_prefill_rank(rank_runtime, create_device(rank_process),
                                                  rank_pool, {fleet, {"host", "pod"}});
-  const auto worker = serving::create_decode_worker(worker_runtime, create_device(worker_runtime),
+  const auto worker = serving::create_decode_worker(worker_runtime, create_device(worker_process),
                                                     worker_pool, {fleet, "decode/0"});
   const auto dispatcher = serving::create_dispatcher(gateway_runtime, {fleet});
   world.run_for(milliseconds(500));

@@ -151,6 +151,7 @@ class ScaleRun {
 
   void report_usage(std::string_view phase, Duration duration) {
     std::vector<Usage> start_usages;
+    start_usages.reserve(std::size(kRoles));
     for (const auto& [kind, name] : kRoles)
       start_usages.push_back(sum_usage(fleet_.get_members(kind)));
     world_.run_for(duration);

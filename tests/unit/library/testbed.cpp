@@ -69,8 +69,8 @@ void Testbed::TearDown() {
 
 void Testbed::start_trackers(std::size_t tracker_count, FailureScope scope) {
   tracker_options_.failure_scope = scope;
-  for (std::uint16_t port = 1; port <= tracker_count; ++port) {
-    tracker_options_.trackers.push_back({.port = port});
+  for (std::size_t port = 1; port <= tracker_count; ++port) {
+    tracker_options_.trackers.push_back({.port = static_cast<std::uint16_t>(port)});
   }
   trackers_.resize(tracker_count);
   for (std::size_t index = 0; index < tracker_count; ++index) restart_tracker(index);

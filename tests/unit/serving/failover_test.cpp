@@ -20,8 +20,8 @@ class PodFault : public ClusterFixture, public ::testing::WithParamInterface<Pod
 
 TEST_P(PodFault, FourHundredTransfersFallBackAndComplete) {
   start_cluster({.pod_count = 1, .ranks_per_pod = 8, .worker_count = 8});
-  std::vector<const Client*> clients;
-  for (int index = 0; index < 400; ++index) clients.push_back(&start_request(20));
+  std::vector<const Client*> clients(400);
+  for (const Client*& client : clients) client = &start_request(20);
   simulation_->run_for(10ms);
   ASSERT_EQ(events_->count_events("transfer_start") - events_->count_events("transfer_end"), 400);
 

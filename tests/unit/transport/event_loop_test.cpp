@@ -43,6 +43,7 @@ TEST_F(EventLoopTest, RunsTheTasksOfEachThreadInOrder) {
   std::array<int, 4> next_indices{};
   {
     std::vector<std::jthread> threads;
+    threads.reserve(next_indices.size());
     for (int& next_index : next_indices) {
       threads.emplace_back([&] {
         for (int index = 0; index < kTaskCount; ++index) {

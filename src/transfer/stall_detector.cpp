@@ -12,6 +12,8 @@ using Seconds = std::chrono::duration<double>;
 /// Pings repeat while unanswered, so that TCP repairs a lost one without a retransmission timeout.
 constexpr Duration kPingInterval = milliseconds(50);
 constexpr Duration kRateWindow = milliseconds(400);
+/// A read this large found its bytes waiting in the socket, so the consumer was the slower side.
+constexpr std::size_t kBackloggedReadBytes = std::size_t{256} << 10;
 /// A fallback costs the decode worker compute, so a near tie goes to the transfer.
 constexpr Duration kSlowMargin = milliseconds(250);
 
@@ -32,7 +34,7 @@ Duration StallClock::get_longest_stall(TimePoint now) const {
 
 void LinkMonitor::start_waiting(TimePoint now) {
   last_input_time_ = last_delivery_time_ = last_ping_time_ = window_start_ = now;
-  window_bytes_ = 0;
+  window_bytes_ = window_backlogged_bytes_ = 0;
   is_late_ = false;
 }
 
@@ -43,6 +45,7 @@ void LinkMonitor::record_input(TimePoint now) {
 void LinkMonitor::record_payload(std::size_t byte_count) {
   last_delivery_time_ = last_input_time_;
   window_bytes_ += byte_count;
+  if (byte_count >= kBackloggedReadBytes) window_backlogged_bytes_ += byte_count;
 }
 
 LinkMonitor::Assessment LinkMonitor::assess(TimePoint now, bool has_backlog) {
@@ -57,11 +60,12 @@ LinkMonitor::Assessment LinkMonitor::assess(TimePoint now, bool has_backlog) {
 
   const Duration window_time = now - window_start_;
   if (has_backlog && window_time < kRateWindow) return assessment;
-  if (has_backlog) {
+  // Page faults or a busy thread on this side would slow local prefill just as much.
+  if (has_backlog && window_backlogged_bytes_ <= window_bytes_ / 4) {
     assessment.saturated_rate = static_cast<double>(window_bytes_) / Seconds(window_time).count();
   }
   window_start_ = now;
-  window_bytes_ = 0;
+  window_bytes_ = window_backlogged_bytes_ = 0;
   return assessment;
 }
 

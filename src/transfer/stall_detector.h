@@ -56,6 +56,7 @@ class LinkMonitor {
   bool is_late_ = false;
   TimePoint window_start_;
   std::size_t window_bytes_ = 0;
+  std::size_t window_backlogged_bytes_ = 0;
 };
 
 /// Whether recomputing would clearly finish before `remaining_bytes` arrive at `bytes_per_second`.

@@ -17,7 +17,7 @@ DEFAULT_BINARY = Path(__file__).parents[2] / "build" / "bin" / "kvhandoff"
 TRANSPORT_VARIANTS = {
     "tcp": ("tcp", None),
     "ucx_tcp": ("ucx", "tcp"),
-    "ucx_shared_memory": ("ucx", "posix,cma"),
+    "ucx_shared_memory": ("ucx", "sysv,cma"),
 }
 
 

@@ -24,6 +24,9 @@ constexpr auto kRequiredSettings = std::to_array<std::pair<const char*, const ch
     // Each connection has its own queue, and the source holds borrowed blocks until it has proof.
     {"MM_ERROR_HANDLING", "y"},
     {"MEMORY_INVALIDATE", "y"},
+    // Otherwise a POSIX segment is named /proc/PID/fd/N. A peer that was paused connects to a
+    // destroyed worker's address, and would write to whatever has that descriptor number now.
+    {"USE_PROC_LINK", "n"},
     // The default reserves 4 MiB for each shared-memory transport of each worker.
     {"MM_RX_BUFS_GROW", "80"},
 });
@@ -59,6 +62,7 @@ Library load_library() {
   Library library{};
   load_symbol(handle, "ucp_cleanup", library.cleanup);
   load_symbol(handle, "ucp_config_modify", library.config_modify);
+  load_symbol(handle, "ucp_config_print", library.config_print);
   load_symbol(handle, "ucp_config_read", library.config_read);
   load_symbol(handle, "ucp_config_release", library.config_release);
   load_symbol(handle, "ucp_ep_close_nbx", library.ep_close_nbx);
@@ -84,6 +88,13 @@ Library load_library() {
   return library;
 }
 
+bool allows_all_transports(const ucp_config_t* config) {
+  const std::string settings = capture_output([config](FILE* stream) {
+    get_library().config_print(config, stream, nullptr, UCS_CONFIG_PRINT_CONFIG);
+  });
+  return settings.find("UCX_TLS=all\n") != std::string::npos;
+}
+
 }  // namespace
 
 const Library& get_library() {
@@ -102,6 +113,15 @@ void run_without_warnings(const Task& task) {
   are_warnings_muted = false;
 }
 
+std::string capture_output(const std::function<void(FILE*)>& print) {
+  std::string text(4096, '\0');
+  if (FILE* const stream = ::fmemopen(text.data(), text.size(), "w")) {
+    print(stream);
+    std::fclose(stream);
+  }
+  return text;
+}
+
 std::shared_ptr<ucp_context> create_context(bool is_loopback) {
   const Library& library = get_library();
   ucp_config_t* config = nullptr;
@@ -109,6 +129,10 @@ std::shared_ptr<ucp_context> create_context(bool is_loopback) {
   const std::shared_ptr<ucp_config_t> config_owner(config, library.config_release);
   for (const auto& [name, value] : kRequiredSettings) {
     check_status(library.config_modify(config, name, value), name);
+  }
+  // Named POSIX segments outlive a killed process. System V segments do not.
+  if (allows_all_transports(config)) {
+    check_status(library.config_modify(config, "TLS", "^posix"), "TLS");
   }
   if (is_loopback) check_status(library.config_modify(config, "NET_DEVICES", "lo"), "NET_DEVICES");
   const ucp_params_t parameters{.field_mask = UCP_PARAM_FIELD_FEATURES,

@@ -4,7 +4,9 @@
 
 #include <ucp/api/ucp.h>
 
+#include <cstdio>
 #include <memory>
+#include <string>
 
 #include "kvhandoff/types.h"
 
@@ -13,6 +15,7 @@ namespace kvhandoff::transport::ucx {
 struct Library {
   decltype(&ucp_cleanup) cleanup;
   decltype(&ucp_config_modify) config_modify;
+  decltype(&ucp_config_print) config_print;
   decltype(&ucp_config_read) config_read;
   decltype(&ucp_config_release) config_release;
   decltype(&ucp_ep_close_nbx) ep_close_nbx;
@@ -46,5 +49,8 @@ void run_without_warnings(const Task& task);
 /// Creates a context from the UCX_* variables and the settings that buffer safety depends on. With
 /// `is_loopback`, UCX listens on no other network device.
 [[nodiscard]] std::shared_ptr<ucp_context> create_context(bool is_loopback);
+
+/// Returns the first 4 KiB that `print` writes. UCX reports some of its state only to a stream.
+[[nodiscard]] std::string capture_output(const std::function<void(FILE*)>& print);
 
 }  // namespace kvhandoff::transport::ucx

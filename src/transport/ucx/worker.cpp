@@ -69,12 +69,9 @@ std::shared_ptr<ucp_worker> create_worker(ucp_context_h context) {
 
 /// UCX 1.13 reports an endpoint's transports only as text.
 bool has_cma_lane(ucp_ep_h endpoint) {
-  std::string description(4096, '\0');
-  const std::unique_ptr<FILE, int (*)(FILE*)> stream(
-      ::fmemopen(description.data(), description.size(), "w"), std::fclose);
-  if (!stream) return false;
-  get_library().ep_print_info(endpoint, stream.get());
-  return std::fflush(stream.get()) == 0 && description.find(":cma/") != std::string::npos;
+  const std::string description =
+      capture_output([endpoint](FILE* stream) { get_library().ep_print_info(endpoint, stream); });
+  return description.find(":cma/") != std::string::npos;
 }
 
 }  // namespace

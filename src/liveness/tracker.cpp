@@ -139,16 +139,17 @@ class Tracker::Impl {
     proto::ClientMessage::Watch watch_;
   };
 
+  /// Messages do not advance the clock. An overloaded tracker handles them without a break while
+  /// other sockets wait, but each tick waits behind every socket that was ready before it.
   TimePoint get_observed_time() {
     const TimePoint now = runtime_.get_time();
-    const bool was_paused = clock_.get_gap(now) >= kSelfDoubtGap;
-    const TimePoint observed_time = clock_.advance(now);
-    if (was_paused) ledger_.doubt_self(observed_time);
-    return observed_time;
+    if (clock_.get_gap(now) >= kSelfDoubtGap) ledger_.doubt_self(clock_.advance(now));
+    return clock_.get_time(now);
   }
 
   void tick() {
     const TimePoint now = get_observed_time();
+    clock_.advance(runtime_.get_time());
     ledger_.tick(now,
                  peers_.get_view().has_quorum(runtime_.get_time(), options_.heartbeat_timeout / 2));
     apply_actions();

@@ -15,9 +15,14 @@ class ObservedClock {
 
   /// Returns the observed time that corresponds to the real time `now`.
   TimePoint advance(TimePoint now) {
-    observed_time_ += std::min(now - real_time_, max_step_);
+    observed_time_ = get_time(now);
     real_time_ = now;
     return observed_time_;
+  }
+
+  /// What `advance` would return.
+  [[nodiscard]] TimePoint get_time(TimePoint now) const {
+    return observed_time_ + std::min(now - real_time_, max_step_);
   }
 
   /// The real time since the last call to `advance`.

@@ -299,6 +299,24 @@ TEST_F(Liveness, RouterLearnsOfConsumersAndBacklogs) {
   EXPECT_FALSE(is_listed);
 }
 
+/// A read costs so much that a tracker takes longer than the heartbeat timeout to visit each
+/// socket.
+class OverloadedTracker : public Testbed {
+ protected:
+  OverloadedTracker() : Testbed({.cpu_costs = {.read_time = 5ms}}) {}
+};
+
+TEST_F(OverloadedTracker, ReadsItsSocketsBeforeItJudgesSilence) {
+  start_trackers(1);
+  for (int pod = 0; pod < 120; ++pod) {
+    start_rank({.domain = {"host/0", "pod/" + std::to_string(pod)}});
+    world_.run_for(200ms);
+  }
+  world_.run_for(10s);
+  EXPECT_GT(events_.count_events("readmit"), 10);
+  EXPECT_EQ(events_.count_events("vote"), 0);
+}
+
 class HostLiveness : public Liveness {
  protected:
   HostLiveness() : Liveness(FailureScope::kHost) {}

@@ -26,7 +26,7 @@ class MockWatcher {
   }
 
  private:
-  static constexpr Duration kRenewInterval = std::chrono::milliseconds(300);
+  static constexpr Duration kRenewInterval = std::chrono::milliseconds(450);
 
   class TrackerClient final : public net::PersistentClient<proto::TrackerMessage> {
    public:

@@ -46,7 +46,9 @@ Topology create_topology(double scale) {
           .worker_count =
               scale > kMaxScaleWithoutMocks ? kWorkersPerScale : scale_count(kWorkersPerScale),
           .gateway_count = scale_count(4),
-          .model = {.kv_bytes_per_token = 8, .block_bytes = 128, .prefill_us_per_token = 50 * 110}};
+          .model = {.kv_bytes_per_token = 8, .block_bytes = 128, .prefill_us_per_token = 50 * 110},
+          // Machines do not share a clock, so their periodic timers are out of phase.
+          .max_clock_offset = 1s};
 }
 
 /// Sums over the members of one role.

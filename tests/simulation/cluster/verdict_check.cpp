@@ -24,6 +24,7 @@ class VerdictCheck final : public Check {
     if (event.name == "offer") {
       source_start_times_[{event.request_id, *event.attempt}] = member.process->get_start_time();
     }
+    if (event.name == "readmit") admitted_pods_.emplace(&member, event.domain.pod);
     if (event.name == "transfer_start") check_exclusion(member, event);
     if ((event.name == "verdict" || event.name == "view") &&
         (event.verdict == "dead" || event.verdict == "quarantined")) {
@@ -34,14 +35,8 @@ class VerdictCheck final : public Check {
   /// With working trackers, a pod that is down for 2 s is healthy in no gateway's view.
   void check_timeouts() override {
     if (context_.fault_extent == FaultExtent::kAnyNode) return;
-    const TimePoint now = context_.world.get_time();
     for (const Member* rank : context_.fleet.get_members(RoleKind::kRank)) {
-      if (rank->is_alive() && !rank->process->is_paused()) {
-        down_times_.erase(rank->process);
-      } else if (now - down_times_.emplace(rank->process, now).first->second > kPromisedBound) {
-        down_times_.erase(rank->process);
-        check_detection(*rank);
-      }
+      if (rank->process->get_executor().get_downtime() > kPromisedBound) check_detection(*rank);
     }
   }
 
@@ -86,12 +81,14 @@ class VerdictCheck final : public Check {
     }
   }
 
-  /// The 2 s window applies when a tracker is the first to see a verdict. Others may learn late.
+  /// The 2 s window applies to the first verdict on a pod that was in service. Other nodes may
+  /// learn of it late, and the label of a pod that stays out of service may change.
   void check_justification(const Member& observer, const Event& event) {
     const bool is_first =
         verdicts_.emplace(event.domain.pod, event.incarnation.value(), event.verdict).second;
-    const bool is_fresh = is_first && observer.kind == RoleKind::kTracker &&
-                          context_.fault_extent != FaultExtent::kAnyNode;
+    const bool was_admitted = admitted_pods_.erase({&observer, event.domain.pod}) > 0;
+    const bool is_fresh =
+        is_first && was_admitted && context_.fault_extent != FaultExtent::kAnyNode;
     const TimePoint since = is_fresh ? context_.world.get_time() - kPromisedBound : TimePoint();
     if (is_justified(event, since)) return;
     // A tracker that was itself away learns of the others' verdicts late.
@@ -135,7 +132,8 @@ class VerdictCheck final : public Check {
   std::map<std::string, PodVotes> pods_;
   std::set<std::tuple<std::string, Incarnation, std::string_view>> verdicts_;
   std::map<std::pair<std::string, std::uint32_t>, TimePoint> source_start_times_;
-  std::map<const Process*, TimePoint> down_times_;
+  /// The pods that each tracker last saw admitted.
+  std::set<std::pair<const Member*, std::string>> admitted_pods_;
 };
 
 }  // namespace

@@ -85,12 +85,18 @@ void Executor::charge_cpu_time(Duration cpu_time) {
   cpu_time_ += cpu_time;
 }
 
+void Executor::pause() {
+  halt_time_ = scheduler_.get_time() - get_downtime();
+  ++pause_count_;
+}
+
 void Executor::resume() {
   --pause_count_;
   schedule_backlog();
 }
 
 void Executor::stop() {
+  halt_time_ = scheduler_.get_time() - get_downtime();
   is_stopped_ = true;
   backlog_timer_.cancel();
   std::exchange(backlog_, {}).clear();

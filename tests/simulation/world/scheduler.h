@@ -77,10 +77,14 @@ class Executor {
   [[nodiscard]] Duration get_cpu_time() const { return cpu_time_; }
   [[nodiscard]] bool is_paused() const { return pause_count_ > 0; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+  /// For how long it has been paused or stopped without a break. Zero while it runs.
+  [[nodiscard]] Duration get_downtime() const {
+    return is_paused() || is_stopped_ ? scheduler_.get_time() - halt_time_ : Duration{};
+  }
 
   void charge_cpu_time(Duration cpu_time);
   /// Pauses nest: the thread runs again after as many calls of `resume`.
-  void pause() { ++pause_count_; }
+  void pause();
   void resume();
   /// No task runs after this call.
   void stop();
@@ -91,6 +95,7 @@ class Executor {
 
   Scheduler& scheduler_;
   TimePoint busy_until_;
+  TimePoint halt_time_;
   Duration cpu_time_{};
   int pause_count_ = 0;
   bool is_stopped_ = false;

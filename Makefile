@@ -69,6 +69,7 @@ build-tests:
 
 asan: ## Unit and system tests under AddressSanitizer and UndefinedBehaviorSanitizer
 tsan: ## Unit and system tests under ThreadSanitizer
+asan: export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/leak-suppressions.txt:print_suppressions=0
 asan tsan: python-tools
 	@$(INSTALL_PACKAGES) build test sanitize
 	cmake --preset $@ --log-level=WARNING

@@ -1,5 +1,7 @@
 #include <pthread.h>
 #include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <ctime>
@@ -12,6 +14,8 @@
 
 namespace kvhandoff::serving {
 namespace {
+
+constexpr int kLowestPriority = 19;
 
 Duration get_thread_cpu_time() {
   timespec time{};
@@ -39,12 +43,13 @@ class ComputeThread final : public ComputeDevice {
           // A killed process closes a socket when the last thread that shares it has exited, and
           // this thread can wait long for the CPU. So it shares none that is opened from now on.
           unshare(CLONE_FILES);
+          // SCHED_IDLE would make its core look idle, so the kernel would wake other threads there
+          // while cores are free. See journal/compute-priority.md.
+          setpriority(PRIO_PROCESS, gettid(), kLowestPriority);
           started_.count_down();
           run_jobs(stop_token, first_job);
         }) {
     started_.wait();
-    const sched_param parameters{};
-    pthread_setschedparam(thread_.native_handle(), SCHED_IDLE, &parameters);
     pthread_setname_np(thread_.native_handle(), "compute");
   }
 

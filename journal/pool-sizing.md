@@ -33,3 +33,13 @@ pages. Three other starts took 4.9, 5.6 and 5.8 s.
 A time limit on prefaulting would hold start-up to 2 s, but it would stop early exactly when faults
 are slow, and then the first request falls back on a healthy cluster. A slower start is the smaller
 harm, so the bound stays in bytes.
+
+## Full-size handoffs on a large machine
+
+With 4 GiB touched in all, or even with 1.2 GB for each node, a fault-free run at 37 full-size
+requests a second collapsed: 107 refusals and 5 missed deadlines in 561 requests. `perf` put 46% of
+the machine in `init_pages_in_batches`. Concurrent first touches share about 3 GB/s on this
+hypervisor, however many cores ask. Slower handoffs hold blocks longer, which touches more cold pages.
+
+So the budget is up to 24 GiB when a typical handoff is 64 MiB or more, and the peak-load scenario
+touches its whole pools. An operator should do the same: set `prefault_bytes` to `pool_bytes`.

@@ -31,7 +31,7 @@ int spawn_process(char* const* argv, const std::array<int, 4>& descriptors) {
   if (pid != 0) return pid;
   set_parent_death_signal(parent_pid);
   // A process group keeps the terminal's SIGINT away. A session would also be a scheduler
-  // autogroup, in which the idle priority of fake compute no longer yields to other nodes.
+  // autogroup, in which the low priority of fake compute no longer yields to other nodes.
   ::setpgid(0, 0);
   for (std::size_t index = 0; index < descriptors.size(); ++index) {
     ::dup2(descriptors[index], static_cast<int>(index));

@@ -26,7 +26,10 @@ constexpr std::uint64_t kMaxPoolBytes = 32 * kGibibyte;
 constexpr std::uint64_t kMaxPoolTokens = 32 * model::kMaxPromptTokens;
 constexpr std::uint64_t kPrefaultBytesPerCpu = 1280 * kMebibyte;
 constexpr std::uint64_t kMaxTotalPrefaultBytes = 4 * kGibibyte;
-constexpr std::uint64_t kMaxPrefaultTokens = 32'768;
+constexpr std::uint64_t kMaxPrefaultTokens = 8192;
+/// From this size of a typical handoff on, first-touch page faults can cost a request seconds.
+constexpr std::uint64_t kLargeHandoffBytes = 64 * kMebibyte;
+constexpr std::uint64_t kMaxLargeTotalPrefaultBytes = 24 * kGibibyte;
 constexpr std::uint32_t kMaxReceiveThreadCount = 4;
 
 /// The lowest value of `file_name` in `group` and its ancestors. A missing file or "max" is no
@@ -121,8 +124,11 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
                   useful_bytes, kMaxBlockCount * settings.block_bytes});
     options.capacity_bytes = std::max(options.resident_bytes, get_minimum_capacity(settings));
   }
+  const bool has_large_handoffs =
+      get_allocation_size(settings, kTypicalPromptTokens) >= kLargeHandoffBytes;
   const std::uint64_t total_prefault_bytes =
-      std::min(kPrefaultBytesPerCpu * machine.cpu_count, kMaxTotalPrefaultBytes);
+      std::min(kPrefaultBytesPerCpu * machine.cpu_count,
+               has_large_handoffs ? kMaxLargeTotalPrefaultBytes : kMaxTotalPrefaultBytes);
   const std::uint64_t default_prefault_bytes =
       std::min({get_share(total_prefault_bytes), options.resident_bytes,
                 weight * get_allocation_size(settings, kMaxPrefaultTokens)});

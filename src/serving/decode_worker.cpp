@@ -172,7 +172,11 @@ class DecodeWorker final : public Role {
   void refuse_request(RequestIndex request_index, std::string_view reason) {
     const TokenStream& stream = streams_.at(request_index);
     proto::WorkerMessage message;
-    message.set_refused_stream_id(stream.stream_id);
+    if (reason == StateAcquirer::kSpreadRefusal) {
+      message.set_crowded_stream_id(stream.stream_id);
+    } else {
+      message.set_refused_stream_id(stream.stream_id);
+    }
     stream.connection->send(message);
     remove_stream(request_index, "refuse", reason);
   }

@@ -21,7 +21,10 @@ class FleetDispatcher final : public Dispatcher {
                                  .is_router = true,
                                  .on_event = options_.fleet.on_event}),
         subscription_(fleet_watcher_.subscribe(
-            {.on_pod = std::bind_front(&RankPlacement::update_pod, &placement_),
+            {.on_pod =
+                 [this](const PodStatus& status) {
+                   placement_.update_pod(context_.runtime.get_time(), status);
+                 },
              .on_backlogs =
                  [this](const std::string& pod, std::span<const Duration> backlogs) {
                    placement_.update_backlogs(context_.runtime.get_time(), pod, backlogs);
@@ -77,7 +80,9 @@ class FleetDispatcher final : public Dispatcher {
     } else if (message.has_fallback_stream_id()) {
       notify_request(message.fallback_stream_id(), &RoutedRequest::handle_fallback);
     } else if (message.has_refused_stream_id()) {
-      notify_request(message.refused_stream_id(), &RoutedRequest::handle_refusal);
+      notify_request(message.refused_stream_id(), &RoutedRequest::handle_refusal, false);
+    } else if (message.has_crowded_stream_id()) {
+      notify_request(message.crowded_stream_id(), &RoutedRequest::handle_refusal, true);
     }
   }
 

@@ -9,6 +9,7 @@ namespace {
 
 /// An assignment this old is included in the rank's reports.
 constexpr Duration kReportDelay = std::chrono::milliseconds(300);
+constexpr Duration kRecoveryTime = std::chrono::seconds(3);
 constexpr Duration kBurstWindow = std::chrono::milliseconds(750);
 
 }  // namespace
@@ -20,9 +21,12 @@ std::vector<RankPlacement::Pod>::iterator RankPlacement::find_pod(const std::str
   return pod != pods_.end() && pod->status.domain.pod == pod_name ? pod : pods_.end();
 }
 
-void RankPlacement::update_pod(const PodStatus& status) {
+void RankPlacement::update_pod(TimePoint now, const PodStatus& status) {
   std::vector<RankLoad> loads;
   if (const auto pod = find_pod(status.domain.pod); pod != pods_.end()) {
+    if (pod->status.verdict == Verdict::kDead || pod->status.verdict == Verdict::kQuarantined) {
+      recovery_end_ = now + kRecoveryTime;
+    }
     if (status.verdict != Verdict::kDead) loads = std::move(pod->loads);
     pods_.erase(pod);
   }
@@ -99,9 +103,10 @@ void RankPlacement::add_work(TimePoint now, const proto::Dispatch::Assignment& a
   }
 }
 
-bool RankPlacement::is_degraded() const {
-  return std::ranges::any_of(
-      pods_, [](const Pod& pod) { return pod.status.verdict != Verdict::kHealthy; });
+bool RankPlacement::is_degraded(TimePoint now) const {
+  return now < recovery_end_ || std::ranges::any_of(pods_, [](const Pod& pod) {
+           return pod.status.verdict != Verdict::kHealthy;
+         });
 }
 
 bool QueueGate::try_enter(TimePoint now, Duration queue_wait) {

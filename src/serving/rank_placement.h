@@ -17,7 +17,7 @@ class RankPlacement {
  public:
   explicit RankPlacement(std::uint64_t seed) : random_(seed) {}
 
-  void update_pod(const PodStatus& status);
+  void update_pod(TimePoint now, const PodStatus& status);
   void update_backlogs(TimePoint now, const std::string& pod_name,
                        std::span<const Duration> backlogs);
 
@@ -28,8 +28,9 @@ class RankPlacement {
   /// Spreads `prefill_time` over the ranks of `assignment`. A negative time undoes that.
   void add_work(TimePoint now, const proto::Dispatch::Assignment& assignment,
                 Duration prefill_time);
-  /// Whether a known pod is out of service.
-  [[nodiscard]] bool is_degraded() const;
+  /// Whether a known pod is out of service, or has returned so recently that the queues that built
+  /// up without it may remain.
+  [[nodiscard]] bool is_degraded(TimePoint now) const;
 
  private:
   struct RankLoad {
@@ -62,6 +63,7 @@ class RankPlacement {
   std::minstd_rand random_;
   /// Sorted by name.
   std::vector<Pod> pods_;
+  TimePoint recovery_end_;
 };
 
 /// Lets a burst queue up to its deadlines, but keeps a standing queue short, so that under

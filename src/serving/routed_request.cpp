@@ -73,6 +73,7 @@ void RoutedRequest::start_round() {
     fail(Kind::kFailed, "no decode worker produced the next token before the deadline");
   });
   tried_workers_.clear();
+  crowded_workers_.clear();
   try_count_ = 0;
   if (!assign_ranks()) return fail(Kind::kOverloaded, "every prefill rank has a full queue");
   try_next_worker();
@@ -86,7 +87,7 @@ bool RoutedRequest::assign_ranks() {
   if (!assignment || is_overdue_) return true;
   if (!context_.queue_gate.try_enter(now, net::from_microseconds(assignment->queue_wait_us()))) {
     // Decode workers make up for lost pods. Otherwise their compute stays in reserve for failures.
-    return is_accepted_ || context_.placement.is_degraded();
+    return is_accepted_ || context_.placement.is_degraded(now);
   }
   assignment_ = std::move(*assignment);
   context_.placement.add_work(now, assignment_, prefill_time_);
@@ -100,7 +101,7 @@ void RoutedRequest::try_next_worker() {
   };
   WorkerClient* worker = try_count_ < kMaxTryCount ? select_worker() : nullptr;
   if (try_count_ <= kMaxSpreadTryCount && (worker == nullptr || try_count_ == kMaxSpreadTryCount)) {
-    tried_workers_.clear();
+    for (const ConsumerInfo& info : crowded_workers_) tried_workers_.erase(info);
     try_count_ = kMaxSpreadTryCount;
     worker = select_worker();
   }
@@ -156,7 +157,8 @@ void RoutedRequest::handle_exhausted_round() {
                    request_.prompt.size(), layout_.total_bytes, pool_bytes));
 }
 
-void RoutedRequest::handle_refusal() {
+void RoutedRequest::handle_refusal(bool is_crowded) {
+  if (is_crowded) crowded_workers_.push_back(worker_->get_info());
   end_attempt(false);
   try_next_worker();
 }
@@ -191,9 +193,9 @@ void RoutedRequest::handle_worker_loss() {
 }
 
 void RoutedRequest::set_exposure(std::optional<std::string> host) {
-  if (exposed_host_) worker_->add_exposure(*exposed_host_, -prefill_time_);
+  if (exposed_host_) worker_->remove_exposure(*exposed_host_, prefill_time_, layout_.total_bytes);
   exposed_host_ = std::move(host);
-  if (exposed_host_) worker_->add_exposure(*exposed_host_, prefill_time_);
+  if (exposed_host_) worker_->add_exposure(*exposed_host_, prefill_time_, layout_.total_bytes);
 }
 
 void RoutedRequest::end_attempt(bool cancels_stream) {

@@ -98,7 +98,7 @@ std::optional<std::string_view> StateAcquirer::find_refusal(const Commitment& ca
   if (!schedule.can_admit(candidate)) return "deadline";
   // Of two requests that fall back together, the longer one waits for the shorter one.
   if (requires_spread && schedule.get_exposure(candidate.host) > kMaxSpreadExposure) {
-    return "spread";
+    return kSpreadRefusal;
   }
   return std::nullopt;
 }

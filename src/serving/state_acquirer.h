@@ -20,6 +20,9 @@ class StateAcquirer {
   /// Chosen by the caller, and never reused.
   using RequestIndex = std::uint64_t;
 
+  /// The reason for refusing a request that would be accepted without `requires_spread`.
+  static constexpr std::string_view kSpreadRefusal = "spread";
+
   /// `on_fallback` may run inside `admit_request`, and must not call the acquirer.
   struct Callbacks {
     std::function<void(RequestIndex)> on_fallback;

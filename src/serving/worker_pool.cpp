@@ -30,15 +30,26 @@ void WorkerClient::add_stream(std::uint64_t stream_id) {
   stream_ids_.insert(stream_id);
 }
 
-void WorkerClient::add_exposure(const std::string& host, Duration prefill_time) {
+void WorkerClient::add_exposure(const std::string& host, Duration prefill_time,
+                                std::size_t state_bytes) {
   total_exposure_ += prefill_time;
-  if ((exposures_[host] += prefill_time) == Duration::zero()) exposures_.erase(host);
+  reserved_bytes_ += state_bytes;
+  exposures_[host] += prefill_time;
 }
 
-Duration WorkerClient::get_placement_cost(const std::string& host) const {
+void WorkerClient::remove_exposure(const std::string& host, Duration prefill_time,
+                                   std::size_t state_bytes) {
+  total_exposure_ -= prefill_time;
+  reserved_bytes_ -= state_bytes;
+  if ((exposures_[host] -= prefill_time) == Duration::zero()) exposures_.erase(host);
+}
+
+Duration WorkerClient::get_placement_cost(const std::string& host, std::size_t state_bytes) const {
   constexpr int kSharedFateWeight = 8;
   constexpr Duration kStreamCost = std::chrono::microseconds(100);
+  constexpr Duration kFullPoolCost = std::chrono::hours(1);
   Duration cost = total_exposure_ + std::ssize(stream_ids_) * kStreamCost;
+  if (reserved_bytes_ + state_bytes > get_available_pool_bytes()) cost += kFullPoolCost;
   for (const auto& [exposed_host, exposure] : exposures_) {
     if (exposed_host.empty() || exposed_host == host) cost += kSharedFateWeight * exposure;
   }
@@ -108,7 +119,7 @@ WorkerClient* WorkerPool::select_worker(const std::string& host, std::size_t sta
     if (worker.get_available_pool_bytes() < state_bytes || excluded.contains(worker.info_))
       continue;
     ++candidate_count;
-    const Duration cost = worker.get_placement_cost(host);
+    const Duration cost = worker.get_placement_cost(host, state_bytes);
     if (cost < best_cost) {
       best = &worker;
       best_cost = cost;

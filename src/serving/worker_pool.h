@@ -25,9 +25,10 @@ class WorkerClient final : public net::PersistentClient<proto::WorkerMessage> {
   [[nodiscard]] const std::set<std::uint64_t>& get_stream_ids() const { return stream_ids_; }
   void add_stream(std::uint64_t stream_id);
   void remove_stream(std::uint64_t stream_id) { stream_ids_.erase(stream_id); }
-  /// Counts prefill that the worker must do if `host` fails, or in any case if `host` is empty. A
-  /// negative time removes it again.
-  void add_exposure(const std::string& host, Duration prefill_time);
+  /// Counts prefill that the worker must do if `host` fails, or in any case if `host` is empty, and
+  /// the pool bytes that the request holds meanwhile.
+  void add_exposure(const std::string& host, Duration prefill_time, std::size_t state_bytes);
+  void remove_exposure(const std::string& host, Duration prefill_time, std::size_t state_bytes);
 
  private:
   friend class WorkerPool;
@@ -41,7 +42,7 @@ class WorkerClient final : public net::PersistentClient<proto::WorkerMessage> {
     return status_ && !status_->is_draining() ? status_->pool_bytes() : 0;
   }
   /// Lower is better for a request that depends on `host`.
-  [[nodiscard]] Duration get_placement_cost(const std::string& host) const;
+  [[nodiscard]] Duration get_placement_cost(const std::string& host, std::size_t state_bytes) const;
 
   WorkerPool& pool_;
   ConsumerInfo info_;
@@ -51,6 +52,7 @@ class WorkerClient final : public net::PersistentClient<proto::WorkerMessage> {
   std::set<std::uint64_t> stream_ids_;
   std::map<std::string, Duration> exposures_;
   Duration total_exposure_{};
+  std::size_t reserved_bytes_ = 0;
 };
 
 /// The decode workers that a gateway knows. It learns of them from the trackers, but judges them by

@@ -18,21 +18,30 @@ PodStatus create_pod(const std::string& name, Verdict verdict = Verdict::kHealth
 }
 
 TEST(RankPlacement, UsesOnlyHealthyPods) {
-  RankPlacement placement(1);
   for (const Verdict verdict :
        {Verdict::kUnknown, Verdict::kDraining, Verdict::kQuarantined, Verdict::kDead}) {
-    placement.update_pod(create_pod("a"));
-    EXPECT_FALSE(placement.is_degraded());
-    placement.update_pod(create_pod("a", verdict));
+    RankPlacement placement(1);
+    placement.update_pod(kNow, create_pod("a"));
+    EXPECT_FALSE(placement.is_degraded(kNow));
+    placement.update_pod(kNow, create_pod("a", verdict));
     EXPECT_FALSE(placement.select_ranks(kNow, 1));
-    EXPECT_TRUE(placement.is_degraded());
+    EXPECT_TRUE(placement.is_degraded(kNow));
   }
+}
+
+TEST(RankPlacement, StaysDegradedForThreeSecondsAfterAPodReturns) {
+  RankPlacement placement(1);
+  placement.update_pod(kNow, create_pod("a", Verdict::kDead));
+  placement.update_pod(kNow + 1s, create_pod("a"));
+  EXPECT_TRUE(placement.select_ranks(kNow + 1s, 1));
+  EXPECT_TRUE(placement.is_degraded(kNow + 3999ms));
+  EXPECT_FALSE(placement.is_degraded(kNow + 4s));
 }
 
 TEST(RankPlacement, BurstFillsEveryRankBeforeAnyQueues) {
   RankPlacement placement(1);
-  placement.update_pod(create_pod("a"));
-  placement.update_pod(create_pod("b"));
+  placement.update_pod(kNow, create_pod("a"));
+  placement.update_pod(kNow, create_pod("b"));
   std::set<std::pair<std::string, std::uint32_t>> ranks;
   for (int index = 0; index < 6; ++index) {
     const auto assignment = placement.select_ranks(kNow, 1).value();
@@ -45,7 +54,7 @@ TEST(RankPlacement, BurstFillsEveryRankBeforeAnyQueues) {
 
 TEST(RankPlacement, PrefersTheShortestReportedBacklog) {
   RankPlacement placement(1);
-  placement.update_pod(create_pod("a"));
+  placement.update_pod(kNow, create_pod("a"));
   placement.update_backlogs(kNow, "a", std::array<Duration, 3>{3s, 1s, 2s});
   EXPECT_EQ(placement.select_ranks(kNow, 1).value().ranks(0).rank(), 1);
   const auto striped = placement.select_ranks(kNow, 100).value();

@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.client import create_prompt
 from support.promises import PROMISE_MS, assert_fell_back, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until, wait_until
 
@@ -109,15 +110,26 @@ def test_idle_rank_with_a_frozen_data_path_is_found_by_probes(start_cluster):
     assert_no_verdict(cluster, pod="pod/0")
 
 
-def test_paused_pod_does_not_delay_streams_or_transfers_of_other_pods(start_cluster):
+@pytest.mark.heavy
+def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(start_cluster):
     """https://github.com/sgl-project/sglang/pull/31144: a blocked send froze the decode worker."""
-    cluster = start_cluster(decode_workers=1, prefill_us_per_token=5)
-    stream = cluster.start_completion(max_tokens=80)
+    # Timeouts above the defaults leave time to fill the socket before it is closed.
+    cluster = start_cluster(
+        ranks_per_pod=1,
+        decode_workers=1,
+        kv_bytes_per_token=4,
+        prefill_us_per_token=0.1,
+        silence_timeout_ms=1500,
+        heartbeat_timeout_ms=1500,
+    )
+    # Each takes 390 kB on the wire, so 14 exceed Linux's largest default send buffer of 4 MiB.
+    prompt = create_prompt(131_072)
+    stream = cluster.start_completion(max_tokens=60)
     stream.wait_for_tokens(1)
     fault_ms = cluster.inject_fault("pause", "pod/0")
-    # Each prompt is sent to a rank, and together they exceed the socket buffers of a paused one.
-    for _ in range(12):
-        cluster.start_completion(token_count=30_000, timeout_ms=60_000)
+    while len(cluster.events.find("dispatch", fault_ms, pod="pod/0")) < 14:
+        assert not cluster.events.find("fallback"), "the socket was closed before it was full"
+        cluster.start_completion(prompt=prompt)
     verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="dead")
     cluster.assert_all_succeeded()
 

@@ -1,0 +1,65 @@
+# The seeded simulator
+
+## Problem
+The dangerous bugs need two or three faults within milliseconds of each other. A test on real
+processes takes seconds for each such coincidence and cannot replay it.
+
+## Options
+- Drive only the state machines (votes, admission, release proofs). Cheap, but it leaves out the
+  connections, timers and callbacks between them. Not built.
+- Run whole nodes unchanged on a simulated `Runtime`. Chosen. 100,000 seeds, 1.9 billion steps, take
+  292 s on 8 threads of a busy machine.
+
+A borrowed write keeps the sender's address and a copy. The two are compared when the receiver reads
+or closes, so reuse is found even if the bytes would have been discarded. The pool's real
+`madvise(MADV_DONTNEED)` is observed through the linker's `--wrap`, so the library has no test hook.
+Stalls are judged from the payload that the simulated network saw a worker read.
+
+## Bugs found
+Each has a regression test. None gave a wrong output.
+
+| Bug | Seen in | Fix | Test |
+|---|---|---|---|
+| Accepted requests failed without any fault. Several gateways placed a burst on the same "idle" ranks, handoffs of several hosts became late together, and their fallbacks overbooked the worker. | 9 of 6,000 overloaded seeds | A rank returns its real wait with the ticket, and the worker may still refuse then | `GatewaysThatBookTheSameRanksAtOnce...` |
+| A gateway never used a worker again that lost power while draining: it sends nothing to such a worker, so the half-open connection stayed. | 1 of 20,000 | Reconnect when it is silent | `GatewayFindsAWorkerThatLostPower...` |
+| One-sided blocks leaked for good when a paused consumer lost power. The source waited for a reset, and sent nothing that could cause one. | 3 of about 25,000, two of them also needing window probes in the simulator | Write to a silent consumer every 2 s | `BlocksReturnWhenTheHostOf...` |
+| One lost packet between two trackers, while all pods were paused, delayed a verdict by 2 s of self-doubt. | 1 of about 25,000 | The doubt lasts twice as long as the isolation, up to 2 s | `BriefIsolationOfATracker...` |
+| An overloaded tracker voted against healthy pods. Every message advanced its observed clock, so time spent on other sockets counted as a rank's silence, and each vote added load. | Not by seeds: 581 and 704 false votes on a real tracker at 4x on busy cores, then 143 in a unit test | Only ticks advance that clock | `OverloadedTracker` |
+
+For the first bug we guessed that it was enough to let a late handoff fall back only if local work has
+room. That alone left 7 of 6,000 seeds failing, because the handoffs themselves were then too late. With
+the ranks' real wait as well, none failed.
+
+## Failures that were the simulator's own
+- A restarted pod can get a lower incarnation than one declared dead, if its clock is behind and every
+  tracker has lost its state. It is a new, live process, so the check now compares processes.
+- Polling for "down for 2 s" missed a process that ran for 14 ms between two pauses.
+- The label of a pod that stays out of service can go from `dead` to `unknown` and back when a paused
+  tracker returns. The 2 s window of a false verdict now applies to the verdict that took it out.
+- A throttle that had ended still delayed bytes, and a blocked sender never probed the closed window.
+
+One limit is real. A deadline travels as a duration, so a dispatch that is retransmitted after 200 ms
+gives the worker a deadline that is 200 ms late, and a tight request then fails at the gateway. The check
+counts that loss as a fault of the worker's path.
+
+## Does it notice defects?
+No seed failed in the first 1,000, which proved nothing. So we broke the code, one line at a time:
+
+| Defect | Failing seeds of 2,000 | Unit tests fail |
+|---|---|---|
+| Redispatch starts again from the first token | 191 | yes |
+| Admission accepts everything | 128 | yes |
+| Checksums are not compared | 94 | yes |
+| No stall or silence timer | 75 | yes |
+| Detaching is trusted on a one-sided transport | 16 | yes |
+| Pages are not detached | 5 | yes |
+| Leases last 15 s | 4 | yes |
+| A lease counts from the reply instead of the request | 0 | yes |
+| The observed clock counts pauses | 0 | yes |
+
+The 15 s lease passed 2,000 seeds at first. It needed a fault of all trackers at once, which the
+generator now draws, along with more long pauses.
+
+## Not simulated
+Data races, `receive_runtimes`, the HTTP server, the supervisor, the kernel's TCP and UCX. A process is
+paused only between two tasks. The sanitizers and the tests on real processes cover those.

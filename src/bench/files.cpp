@@ -3,10 +3,8 @@
 #include <fmt/format.h>
 
 #include <boost/json/serialize.hpp>
-#include <cerrno>
 #include <cmath>
 #include <fstream>
-#include <sstream>
 #include <system_error>
 
 #include "bench/json_fields.h"
@@ -16,12 +14,6 @@ namespace kvhandoff::bench {
 namespace json = boost::json;
 
 namespace {
-
-[[noreturn]] void throw_file_error(int code, std::string_view verb,
-                                   const std::filesystem::path& path) {
-  throw std::system_error(code, std::generic_category(),
-                          fmt::format("cannot {} {}", verb, path.string()));
-}
 
 void append_json(const json::value& value, int depth, int expanded_depth, std::string& text) {
   if (value.is_double()) {
@@ -52,20 +44,11 @@ void append_json(const json::value& value, int depth, int expanded_depth, std::s
 
 }  // namespace
 
-std::string read_file(const std::filesystem::path& path) {
-  if (std::filesystem::is_directory(path)) throw_file_error(EISDIR, "read", path);
-  const std::ifstream file(path, std::ios::binary);
-  if (!file) throw_file_error(errno, "read", path);
-  std::ostringstream text;
-  text << file.rdbuf();
-  return std::move(text).str();
-}
-
 void write_file(const std::filesystem::path& path,
                 const std::function<void(std::ostream&)>& write_content) {
   std::ofstream file(path, std::ios::binary);
   if (file) write_content(file);
-  if (!file.flush()) throw_file_error(errno, "write", path);
+  if (!file.flush()) throw std::system_error(os::get_last_error(), "cannot write " + path.string());
 }
 
 void write_json_file(const std::filesystem::path& path, const json::value& value) {

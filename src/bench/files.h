@@ -8,9 +8,9 @@
 #include <string>
 #include <string_view>
 
-namespace kvhandoff::bench {
+#include "os/files.h"
 
-[[nodiscard]] std::string read_file(const std::filesystem::path& path);
+namespace kvhandoff::bench {
 
 /// Replaces the file with what `write_content` writes.
 void write_file(const std::filesystem::path& path,
@@ -22,7 +22,7 @@ void write_json_file(const std::filesystem::path& path, const boost::json::value
 template <typename Parse>
 auto parse_file(const std::filesystem::path& path, const Parse& parse) {
   try {
-    return parse(read_file(path));
+    return parse(os::read_file(path, SIZE_MAX));
   } catch (const std::invalid_argument& error) {
     throw std::invalid_argument(path.string() + ": " + error.what());
   }

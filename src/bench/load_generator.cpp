@@ -1,21 +1,18 @@
 #include "bench/load_generator.h"
 
 #include <fmt/format.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
-#include <csignal>
-#include <cstdlib>
 #include <stdexcept>
 #include <thread>
 
 #include "bench/load_worker.h"
-#include "bench/shared_array.h"
 #include "bench/statistics.h"
-#include "cluster/resources.h"
-#include "cluster/signals.h"
+#include "os/child_processes.h"
+#include "os/limits.h"
+#include "os/shared_array.h"
+#include "os/signals.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -49,7 +46,7 @@ std::size_t count_peak_streams(const Trace& trace, const GetDuration& get_durati
 
 std::size_t compute_worker_count(const Trace& trace) {
   const std::size_t stream_count = estimate_peak_stream_count(trace);
-  const std::size_t file_limit = raise_descriptor_limit();
+  const std::size_t file_limit = os::raise_descriptor_limit();
   const std::size_t usable_count = file_limit - std::min(file_limit, kReservedDescriptorCount);
   if (usable_count * kMaxWorkerCount <= stream_count) {
     throw std::runtime_error(fmt::format(
@@ -89,46 +86,26 @@ struct LoadGenerator::State {
   explicit State(const LoadPlan& load_plan)
       : plan(load_plan), gateways(plan.gateway_count), responses(plan.trace.size()) {}
 
-  ~State() {
-    for (const pid_t pid : worker_pids) {
-      kill(pid, SIGKILL);
-      waitpid(pid, nullptr, 0);
-    }
-  }
-
-  [[noreturn]] void run_worker_process(pid_t parent_pid, std::size_t worker_index,
-                                       std::size_t worker_count) {
-    cluster::set_parent_death_signal(parent_pid);
+  void run_worker_process(std::size_t worker_index, std::size_t worker_count) {
     // Ctrl-C reaches the whole process group, and the parent ends the workers.
-    cluster::block_signals(cluster::get_stop_signals());
+    os::block_signals(os::get_stop_signals());
     while (!control.is_started) std::this_thread::sleep_for(kStartPollInterval);
-    try {
-      run_load_worker({plan, worker_index, worker_count, control.clock, gateways.get_elements(),
-                       responses.get_elements(), control.counters});
-    } catch (const std::exception& error) {
-      fmt::print(stderr, "load generator process {}: {}\n", worker_index, error.what());
-      std::_Exit(EXIT_FAILURE);
-    }
-    std::_Exit(EXIT_SUCCESS);
+    run_load_worker({plan, worker_index, worker_count, control.clock, gateways.get_elements(),
+                     responses.get_elements(), control.counters});
   }
 
   const LoadPlan& plan;
-  SharedArray<SharedControl> control_memory{1};
+  os::SharedArray<SharedControl> control_memory{1};
   SharedControl& control = control_memory.get_elements().front();
-  SharedArray<GatewayEndpoint> gateways;
-  SharedArray<Response> responses;
-  /// The workers that have not been reaped.
-  std::vector<pid_t> worker_pids;
+  os::SharedArray<GatewayEndpoint> gateways;
+  os::SharedArray<Response> responses;
+  os::ChildProcesses workers{"load generator"};
 };
 
 LoadGenerator::LoadGenerator(const LoadPlan& plan) : state_(std::make_unique<State>(plan)) {
   const std::size_t worker_count = compute_worker_count(plan.trace);
-  const pid_t parent_pid = getpid();
   for (std::size_t worker_index = 0; worker_index < worker_count; ++worker_index) {
-    const pid_t pid = fork();
-    if (pid < 0) throw std::system_error(errno, std::generic_category(), "fork a load generator");
-    if (pid == 0) state_->run_worker_process(parent_pid, worker_index, worker_count);
-    state_->worker_pids.push_back(pid);
+    state_->workers.start_process([&] { state_->run_worker_process(worker_index, worker_count); });
   }
 }
 
@@ -144,18 +121,7 @@ RunClock LoadGenerator::start(std::span<const Address> gateways) {
 }
 
 bool LoadGenerator::poll_completion() {
-  int failure_status = 0;
-  std::erase_if(state_->worker_pids, [&](pid_t pid) {
-    int status = 0;
-    const bool has_exited = waitpid(pid, &status, WNOHANG) != 0;
-    if (status != 0) failure_status = status;
-    return has_exited;
-  });
-  if (failure_status != 0) {
-    throw std::runtime_error(
-        fmt::format("a load generator process {}", cluster::describe_exit(failure_status)));
-  }
-  return state_->worker_pids.empty();
+  return state_->workers.poll_completion();
 }
 
 LoadProgress LoadGenerator::get_progress() const {
@@ -166,11 +132,6 @@ LoadProgress LoadGenerator::get_progress() const {
 
 std::span<const Response> LoadGenerator::get_responses() const {
   return state_->responses.get_elements();
-}
-
-std::size_t raise_descriptor_limit() {
-  cluster::raise_file_limit();
-  return sysconf(_SC_OPEN_MAX);
 }
 
 std::size_t estimate_peak_stream_count(const Trace& trace) {

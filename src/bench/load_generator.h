@@ -44,9 +44,6 @@ class LoadGenerator {
   std::unique_ptr<State> state_;
 };
 
-/// Raises this process's descriptor limit as far as it may, and returns it.
-std::size_t raise_descriptor_limit();
-
 /// The most streams that are open at once if every request is served without delay.
 [[nodiscard]] std::size_t estimate_peak_stream_count(const Trace& trace);
 

@@ -14,6 +14,7 @@
 #include "bench/record_writer.h"
 #include "cluster/credentials.h"
 #include "cluster/launcher.h"
+#include "os/limits.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -36,7 +37,7 @@ bool sleep_until(TimePoint time, const std::stop_token& stop) {
 void warn_about_descriptor_limit(const Scenario& scenario) {
   const std::size_t gateway_stream_count =
       estimate_peak_stream_count(scenario.trace) / scenario.settings.gateways;
-  const std::size_t file_limit = raise_descriptor_limit();
+  const std::size_t file_limit = os::raise_descriptor_limit();
   if (gateway_stream_count + scenario.settings.decode_workers < file_limit) return;
   print_progress(fmt::format(
       "warning: the traffic opens about {} streams on each gateway, but a process may have only {} "
@@ -162,7 +163,7 @@ check::Record run_local_scenario(const Scenario& scenario,
   LoadGenerator load(plan);
   std::vector<std::filesystem::path> event_files;
   {
-    const InterruptGuard interrupt_guard;
+    const os::ScopedSignalMask interrupt_guard = defer_interrupts();
     print_progress(fmt::format("Starting {} pods of {} ranks and {} decode workers", settings.pods,
                                settings.ranks_per_pod, settings.decode_workers));
     event_files = LocalRun(scenario, output_directory).execute(load);

@@ -5,8 +5,8 @@
 #include <atomic>
 #include <thread>
 
-#include "cluster/resources.h"
 #include "model/tokenizer.h"
+#include "os/limits.h"
 
 namespace kvhandoff::bench {
 
@@ -26,7 +26,7 @@ std::vector<bool> find_wrong_outputs(const model::ModelOptions& model, const Tra
   // Threads cannot write to neighboring elements of a vector<bool>.
   std::vector<std::uint8_t> flags(trace.size());
   std::atomic<std::size_t> next_index = 0;
-  std::vector<std::jthread> threads(cluster::get_cpu_count());
+  std::vector<std::jthread> threads(os::get_cpu_count());
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       for (std::size_t index = next_index++; index < trace.size(); index = next_index++) {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cluster/signals.h"
+#include "os/signals.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -16,17 +16,12 @@ constexpr double kTargetLineCount = 120;
 
 }  // namespace
 
-InterruptGuard::InterruptGuard() {
-  const sigset_t signals = cluster::get_stop_signals();
-  pthread_sigmask(SIG_BLOCK, &signals, &previous_mask_);
-}
-
-InterruptGuard::~InterruptGuard() {
-  pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr);
+os::ScopedSignalMask defer_interrupts() {
+  return os::ScopedSignalMask(os::get_stop_signals());
 }
 
 void sleep_interruptibly(Duration duration) {
-  if (const auto number = cluster::wait_for_signal(cluster::get_stop_signals(), duration)) {
+  if (const auto number = os::wait_for_signal(os::get_stop_signals(), duration)) {
     throw Interrupted(*number);
   }
 }

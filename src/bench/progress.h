@@ -1,11 +1,11 @@
 // What the user sees and does during a run: progress on standard error, and Ctrl-C.
 #pragma once
 
-#include <csignal>
 #include <stdexcept>
 #include <string_view>
 
 #include "bench/load_generator.h"
+#include "os/signal_mask.h"
 
 namespace kvhandoff::bench {
 
@@ -16,19 +16,9 @@ class Interrupted : public std::runtime_error {
   int signal_number;
 };
 
-/// While it exists, SIGINT and SIGTERM only make `sleep_interruptibly` throw. Create it while the
-/// process has one thread.
-class InterruptGuard {
- public:
-  InterruptGuard();
-  ~InterruptGuard();
-  InterruptGuard(const InterruptGuard&) = delete;
-  InterruptGuard& operator=(const InterruptGuard&) = delete;
-
- private:
-  sigset_t previous_mask_{};
-};
-
+/// While the result exists, SIGINT and SIGTERM only make `sleep_interruptibly` throw. Call it while
+/// the process has one thread.
+[[nodiscard]] os::ScopedSignalMask defer_interrupts();
 void sleep_interruptibly(Duration duration);
 
 /// Prints one line. It is thread-safe.

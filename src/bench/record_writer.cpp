@@ -7,7 +7,7 @@
 #include "bench/files.h"
 #include "bench/output_check.h"
 #include "bench/token_gaps.h"
-#include "cluster/resources.h"
+#include "os/limits.h"
 #include "telemetry/telemetry.h"
 
 namespace kvhandoff::bench {
@@ -95,7 +95,7 @@ void write_run_info(const std::filesystem::path& directory, const Scenario& scen
       {"traffic_end_ms", scenario.traffic_end_ms},
       {"end_ms", times.end_ms},
       {"ready_ms", times.ready_ms},
-      {"cpu_count", cluster::get_cpu_count()}};
+      {"cpu_count", os::get_cpu_count()}};
   write_json_file(directory / "run.json", run);
 }
 

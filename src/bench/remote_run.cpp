@@ -61,7 +61,7 @@ check::Record run_remote_scenario(const Scenario& scenario, std::span<const Addr
   LoadGenerator load(plan);
   RunTimes times{.clock = load.start(gateways)};
   {
-    const InterruptGuard interrupt_guard;
+    const os::ScopedSignalMask interrupt_guard = defer_interrupts();
     wait_for_load(load, times.clock, scenario.traffic_end_ms);
   }
   times.end_ms = times.clock.get_now_ms() + kRemoteDrainMs;

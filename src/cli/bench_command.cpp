@@ -13,7 +13,7 @@
 #include "bench/remote_run.h"
 #include "bench/report.h"
 #include "cli/settings_flags.h"
-#include "cluster/resources.h"
+#include "os/limits.h"
 
 namespace kvhandoff::cli {
 namespace {
@@ -53,7 +53,7 @@ void run_interruptibly(const Task& command) {
 
 bench::Scenario load_scenario(const BenchOptions& options) {
   bench::ScenarioInputs inputs = options.inputs;
-  inputs.cpu_count = cluster::get_cpu_count();
+  inputs.cpu_count = os::get_cpu_count();
   inputs.override_settings = [&](cluster::Settings settings) {
     return options.settings.get_settings(std::move(settings));
   };

@@ -7,7 +7,7 @@
 
 #include "cli/settings_flags.h"
 #include "cluster/launcher.h"
-#include "cluster/signals.h"
+#include "os/signals.h"
 
 namespace kvhandoff::cli {
 namespace {
@@ -19,12 +19,12 @@ void print_line(const std::string& line) {
 }
 
 void run_cluster(const cluster::LauncherOptions& options) {
-  const sigset_t signals = cluster::get_stop_signals();
-  cluster::block_signals(signals);
+  const sigset_t signals = os::get_stop_signals();
+  os::block_signals(signals);
   const auto start_time = std::chrono::steady_clock::now();
   cluster::Launcher launcher(options);
   while (!launcher.wait_until_ready(kSignalPollInterval)) {
-    if (cluster::wait_for_signal(signals, Duration::zero())) return;
+    if (os::wait_for_signal(signals, Duration::zero())) return;
   }
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
   print_line(fmt::format("ready: {} processes in {:.1f} s; logs and events are in {}",
@@ -33,7 +33,7 @@ void run_cluster(const cluster::LauncherOptions& options) {
   for (const Address& address : launcher.get_gateway_addresses()) {
     print_line("gateway: " + cluster::format_url(address));
   }
-  std::ignore = cluster::wait_for_signal(signals);
+  std::ignore = os::wait_for_signal(signals);
 }
 
 }  // namespace

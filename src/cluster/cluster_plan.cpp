@@ -6,7 +6,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <system_error>
 
-#include "cluster/resources.h"
+#include "os/files.h"
+#include "os/limits.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -28,10 +29,11 @@ tcp::endpoint resolve_address(const Address& address) {
   return {endpoints->endpoint().address(), address.port};
 }
 
-void allow_address_reuse(const FileDescriptor& socket) {
+void allow_address_reuse(const os::FileDescriptor& socket) {
   const int enabled = 1;
-  check_system_call(::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)),
-                    "cannot set SO_REUSEADDR");
+  os::check_system_call(
+      ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)),
+      "cannot set SO_REUSEADDR");
 }
 
 std::string get_role_name(Kind kind) {
@@ -50,9 +52,9 @@ Settings with_absolute_paths(Settings settings) {
 
 ClusterPlan::ClusterPlan(LauncherOptions options) : options_(std::move(options)) {
   const std::vector<Target> targets = list_nodes(options_.settings);
-  raise_file_limit(kDescriptorsPerNode * targets.size() + kSpareDescriptorCount);
-  replace_file(options_.run_directory / kSettingsFileName,
-               to_toml(with_absolute_paths(options_.settings)));
+  os::raise_descriptor_limit(kDescriptorsPerNode * targets.size() + kSpareDescriptorCount);
+  os::replace_file(options_.run_directory / kSettingsFileName,
+                   to_toml(with_absolute_paths(options_.settings)));
   if (options_.enable_fault_injection) {
     fault_table_ = FaultTable::create_file(options_.run_directory / kFaultTableFileName);
   }
@@ -81,17 +83,17 @@ void ClusterPlan::add_node(const Target& target) {
 
 Address ClusterPlan::reserve_port(const Address& address) {
   tcp::endpoint endpoint = resolve_address(address);
-  FileDescriptor socket(
-      check_system_call(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0),
-                        "cannot open a socket"));
+  os::FileDescriptor socket(
+      os::check_system_call(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0),
+                            "cannot open a socket"));
   // A fixed port may have connections in TIME_WAIT. A free port is chosen without SO_REUSEADDR,
   // because with it the kernel may return a port that another launcher has reserved.
   if (address.port != 0) allow_address_reuse(socket);
   auto size = static_cast<socklen_t>(endpoint.size());
   const std::string description = fmt::format("cannot bind {}{}", address.to_string(),
                                               address.port != 0 ? " (see --port)" : "");
-  check_system_call(::bind(socket.get(), endpoint.data(), size), description);
-  check_system_call(::getsockname(socket.get(), endpoint.data(), &size), description);
+  os::check_system_call(::bind(socket.get(), endpoint.data(), size), description);
+  os::check_system_call(::getsockname(socket.get(), endpoint.data(), &size), description);
   allow_address_reuse(socket);
   reserved_sockets_.push_back(std::move(socket));
   if (fault_table_) {

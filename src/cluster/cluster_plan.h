@@ -5,6 +5,7 @@
 
 #include "cluster/fault_table.h"
 #include "cluster/launcher.h"
+#include "os/file_descriptor.h"
 
 namespace kvhandoff::cluster {
 
@@ -30,7 +31,7 @@ class ClusterPlan {
   LauncherOptions options_;
   std::optional<FaultTable> fault_table_;
   std::vector<NodeInfo> nodes_;
-  std::vector<FileDescriptor> reserved_sockets_;
+  std::vector<os::FileDescriptor> reserved_sockets_;
 };
 
 }  // namespace kvhandoff::cluster

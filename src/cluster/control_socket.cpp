@@ -11,7 +11,7 @@
 #include <boost/json.hpp>
 #include <stdexcept>
 
-#include "cluster/files.h"
+#include "os/files.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -25,7 +25,7 @@ constexpr std::size_t kMaxLineBytes = 4096;
 constexpr auto kReplyTimeout = std::chrono::seconds(30);
 
 /// A socket path has at most 107 bytes, so it names the directory by a descriptor.
-Protocol::endpoint get_endpoint(const FileDescriptor& directory) {
+Protocol::endpoint get_endpoint(const os::FileDescriptor& directory) {
   return {fmt::format("/proc/self/fd/{}/{}", directory.get(), kSocketFileName)};
 }
 
@@ -40,8 +40,8 @@ class ControlServer::Impl {
         acceptor_(context, Protocol()) {
     std::filesystem::remove(path_);
     // Linux creates the file with the socket's mode, so it is never open to other users.
-    check_system_call(::fchmod(acceptor_.native_handle(), S_IRUSR | S_IWUSR), "fchmod");
-    acceptor_.bind(get_endpoint(open_file(run_directory, O_PATH | O_DIRECTORY)));
+    os::check_system_call(::fchmod(acceptor_.native_handle(), S_IRUSR | S_IWUSR), "fchmod");
+    acceptor_.bind(get_endpoint(os::open_file(run_directory, O_PATH | O_DIRECTORY)));
     acceptor_.listen();
     accept_client();
   }
@@ -98,7 +98,7 @@ void send_fault(const std::filesystem::path& run_directory, const Fault& fault) 
   asio::io_context context;
   Protocol::socket socket(context);
   error_code error;
-  socket.connect(get_endpoint(open_file(run_directory, O_PATH | O_DIRECTORY)), error);
+  socket.connect(get_endpoint(os::open_file(run_directory, O_PATH | O_DIRECTORY)), error);
   if (!error)
     asio::write(socket, asio::buffer(boost::json::serialize(fault.to_json()) + '\n'), error);
   std::string reply;

@@ -7,7 +7,7 @@
 #include <cstdlib>
 #include <stdexcept>
 
-#include "cluster/files.h"
+#include "os/files.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -18,7 +18,7 @@ std::string read_credential(const std::string& path, const char* variable_name) 
     const char* value = std::getenv(variable_name);
     return boost::trim_copy(std::string(value == nullptr ? "" : value));
   }
-  std::string credential = boost::trim_copy(read_file(path));
+  std::string credential = boost::trim_copy(os::read_file(path));
   if (credential.empty()) throw std::invalid_argument(path + " is empty");
   return credential;
 }

@@ -10,7 +10,7 @@
 #include <atomic>
 #include <stdexcept>
 
-#include "cluster/files.h"
+#include "os/files.h"
 
 namespace kvhandoff::cluster {
 
@@ -26,20 +26,20 @@ struct FaultTable::Layout {
 
 FaultTable::FaultTable(int descriptor, int protection) {
   void* memory = ::mmap(nullptr, sizeof(Layout), protection, MAP_SHARED, descriptor, 0);
-  check_system_call(memory == MAP_FAILED ? -1 : 0, "cannot map the fault table");
+  os::check_system_call(memory == MAP_FAILED ? -1 : 0, "cannot map the fault table");
   layout_.reset(static_cast<Layout*>(memory),
                 [](Layout* layout) { ::munmap(layout, sizeof(Layout)); });
 }
 
 FaultTable FaultTable::create_file(const std::filesystem::path& path) {
   std::filesystem::remove(path);
-  const FileDescriptor file = cluster::open_file(path, O_RDWR | O_CREAT | O_EXCL, 0600);
-  check_system_call(::ftruncate(file.get(), sizeof(Layout)), "cannot resize " + path.string());
+  const os::FileDescriptor file = os::open_file(path, O_RDWR | O_CREAT | O_EXCL, 0600);
+  os::check_system_call(::ftruncate(file.get(), sizeof(Layout)), "cannot resize " + path.string());
   return {file.get(), PROT_READ | PROT_WRITE};
 }
 
 FaultTable FaultTable::open_file(const std::filesystem::path& path) {
-  const FileDescriptor file = cluster::open_file(path, O_RDONLY);
+  const os::FileDescriptor file = os::open_file(path, O_RDONLY);
   if (std::filesystem::file_size(path) != sizeof(Layout)) {
     throw std::invalid_argument(path.string() + " is not a fault table");
   }

@@ -15,7 +15,8 @@
 #include "cluster/control_socket.h"
 #include "cluster/credentials.h"
 #include "cluster/fault_controller.h"
-#include "cluster/signals.h"
+#include "os/files.h"
+#include "os/signals.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -41,7 +42,7 @@ LauncherOptions validate_options(LauncherOptions options) {
 }
 
 std::string read_log_excerpt(const std::filesystem::path& log_file) {
-  std::string log = read_file(log_file);
+  std::string log = os::read_file(log_file);
   if (const std::size_t offset = log.find("error: "); offset != std::string::npos) {
     log = log.substr(offset, log.find('\n', offset) - offset);
   }
@@ -65,7 +66,7 @@ class Launcher::Impl {
         control_server_(context_, options_.run_directory,
                         [this](const Fault& fault) { apply_fault(fault); }) {
     // Otherwise the ranks of a killed supervisor stay zombies wherever init does not reap.
-    check_system_call(::prctl(PR_SET_CHILD_SUBREAPER, 1), "PR_SET_CHILD_SUBREAPER");
+    os::check_system_call(::prctl(PR_SET_CHILD_SUBREAPER, 1), "PR_SET_CHILD_SUBREAPER");
     asio::post(context_, [this] { start_nodes(); });
     thread_ = std::thread([this] { run_loop(); });
   }
@@ -116,7 +117,7 @@ class Launcher::Impl {
   void run_loop() {
     sigset_t signals;
     sigfillset(&signals);
-    block_signals(signals);
+    os::block_signals(signals);
     const auto work = asio::make_work_guard(context_);
     while (!context_.stopped()) {
       try {
@@ -153,7 +154,7 @@ class Launcher::Impl {
   }
 
   void handle_exit(const NodeInfo& leader, int wait_status) {
-    const std::string message = leader.target.to_string() + " " + describe_exit(wait_status);
+    const std::string message = leader.target.to_string() + " " + os::describe_exit(wait_status);
     if (phase_ == Phase::kStarting) {
       fail_start(message + " during start-up\n" + read_log_excerpt(leader.log_file));
     } else if (phase_ == Phase::kRunning) {
@@ -196,7 +197,7 @@ class Launcher::Impl {
   }
 
   LauncherOptions options_;
-  FileDescriptor lock_;
+  os::FileDescriptor lock_;
   ClusterPlan plan_;
   asio::io_context context_{1};
   ProcessTable processes_;

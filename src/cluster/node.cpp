@@ -11,8 +11,8 @@
 #include "cluster/fault_runtime.h"
 #include "cluster/node_status.h"
 #include "cluster/notification.h"
-#include "cluster/resources.h"
-#include "cluster/signals.h"
+#include "os/limits.h"
+#include "os/signals.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -21,14 +21,14 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(25);
 constexpr std::uint64_t kSpareDescriptorCount = 64;
 
 NodeOptions prepare_process(NodeOptions options) {
-  block_signals(get_stop_signals());
+  os::block_signals(os::get_stop_signals());
   // The launcher runs /proc/self/exe, which would name the process "exe".
   ::prctl(PR_SET_NAME, "kvhandoff");
   // A tracker or decode worker can have two connections to each peer.
   const Settings& settings = options.settings;
   const std::uint64_t peer_count = std::uint64_t{settings.pods} * settings.ranks_per_pod +
                                    settings.decode_workers + settings.gateways + settings.trackers;
-  raise_file_limit(2 * peer_count + kSpareDescriptorCount);
+  os::raise_descriptor_limit(2 * peer_count + kSpareDescriptorCount);
   return options;
 }
 
@@ -133,7 +133,7 @@ int Node::wait_for_stop_signal(Runtime& runtime, const Service& service) const {
       is_notification_due = false;
     }
     const auto timeout = is_notification_due ? std::optional(kPollInterval) : std::nullopt;
-    if (const auto signal = wait_for_signal(get_stop_signals(), timeout)) return *signal;
+    if (const auto signal = os::wait_for_signal(os::get_stop_signals(), timeout)) return *signal;
   }
 }
 
@@ -148,7 +148,7 @@ void Node::drain_service(Runtime& runtime, Service& service) const {
     }
     // A rank gets a terminal's SIGINT twice: directly, and as SIGTERM from its supervisor.
     const bool is_rank = options_.member_index != 0;
-    const std::optional<int> signal = wait_for_signal(get_stop_signals(), kPollInterval);
+    const std::optional<int> signal = os::wait_for_signal(os::get_stop_signals(), kPollInterval);
     if (signal && (*signal == SIGQUIT || !is_rank)) return;
   }
 }

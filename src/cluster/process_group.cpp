@@ -8,8 +8,8 @@
 #include <boost/asio/read_until.hpp>
 #include <cerrno>
 
-#include "cluster/files.h"
-#include "cluster/signals.h"
+#include "os/files.h"
+#include "os/signals.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -23,13 +23,13 @@ constexpr auto kReapInterval = std::chrono::milliseconds(2);
 /// signal, and fork would copy the page tables of a large caller such as the load generator.
 int spawn_process(char* const* argv, const std::array<int, 4>& descriptors) {
   // Blocked from the start, so a node that is asked to stop early still exits in order.
-  const sigset_t signals = get_stop_signals();
+  const sigset_t signals = os::get_stop_signals();
   const int parent_pid = ::getpid();
   // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork): the child
   // makes only system calls, and the calling thread blocks every signal.
   const int pid = ::vfork();
   if (pid != 0) return pid;
-  set_parent_death_signal(parent_pid);
+  os::set_parent_death_signal(parent_pid);
   // A process group keeps the terminal's SIGINT away. A session would also be a scheduler
   // autogroup, in which the low priority of fake compute no longer yields to other nodes.
   ::setpgid(0, 0);
@@ -53,15 +53,15 @@ int ProcessGroup::start(std::vector<std::string> arguments, const std::filesyste
   for (std::string& argument : arguments) argv.push_back(argument.data());
   argv.push_back(nullptr);
 
-  const FileDescriptor input = open_file("/dev/null", O_RDONLY);
-  const FileDescriptor log = open_file(log_file, O_WRONLY | O_CREAT | O_APPEND);
+  const os::FileDescriptor input = os::open_file("/dev/null", O_RDONLY);
+  const os::FileDescriptor log = os::open_file(log_file, O_WRONLY | O_CREAT | O_APPEND);
   std::array<int, 2> pipe_ends{};
-  check_system_call(::pipe2(pipe_ends.data(), O_CLOEXEC), "cannot create a pipe");
-  FileDescriptor read_end(pipe_ends[0]);
-  const FileDescriptor write_end(pipe_ends[1]);
+  os::check_system_call(::pipe2(pipe_ends.data(), O_CLOEXEC), "cannot create a pipe");
+  os::FileDescriptor read_end(pipe_ends[0]);
+  const os::FileDescriptor write_end(pipe_ends[1]);
 
   static_assert(kNotificationDescriptor == 3);
-  leader_pid_ = check_system_call(
+  leader_pid_ = os::check_system_call(
       spawn_process(argv.data(), {input.get(), log.get(), log.get(), write_end.get()}),
       "cannot start a process");
   pipe_.assign(read_end.release());

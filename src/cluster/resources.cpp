@@ -1,15 +1,8 @@
 #include "cluster/resources.h"
 
-#include <fmt/format.h>
-#include <sched.h>
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <fstream>
-#include <stdexcept>
 
-#include "cluster/files.h"
+#include "os/limits.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -32,36 +25,6 @@ constexpr std::uint64_t kLargeHandoffBytes = 64 * kMebibyte;
 constexpr std::uint64_t kMaxLargeTotalPrefaultBytes = 24 * kGibibyte;
 constexpr std::uint32_t kMaxReceiveThreadCount = 4;
 
-/// The lowest value of `file_name` in `group` and its ancestors. A missing file or "max" is no
-/// limit.
-std::uint64_t read_cgroup_limit(const std::filesystem::path& mount, std::filesystem::path group,
-                                std::string_view file_name) {
-  std::uint64_t lowest_limit = UINT64_MAX;
-  for (;; group = group.parent_path()) {
-    std::ifstream file(mount / group.relative_path() / file_name);
-    if (std::uint64_t limit = 0; file >> limit) lowest_limit = std::min(lowest_limit, limit);
-    if (!group.has_relative_path()) return lowest_limit;
-  }
-}
-
-std::uint64_t get_memory_limit() {
-  auto limit = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-  std::ifstream groups("/proc/self/cgroup");
-  std::string hierarchy;
-  std::string controllers;
-  std::string group;
-  while (std::getline(groups, hierarchy, ':') && std::getline(groups, controllers, ':') &&
-         std::getline(groups, group)) {
-    if (controllers.empty()) {
-      limit = std::min(limit, read_cgroup_limit("/sys/fs/cgroup", group, "memory.max"));
-    } else if (controllers == "memory") {
-      limit = std::min(limit,
-                       read_cgroup_limit("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"));
-    }
-  }
-  return limit;
-}
-
 /// The pool bytes that a prompt occupies: whole blocks.
 std::uint64_t get_allocation_size(const Settings& settings, std::uint64_t token_count) {
   const std::uint64_t state_bytes = token_count * settings.kv_bytes_per_token;
@@ -78,27 +41,8 @@ std::uint64_t get_minimum_capacity(const Settings& settings) {
 
 }  // namespace
 
-std::uint32_t get_cpu_count() {
-  cpu_set_t cpus;
-  check_system_call(::sched_getaffinity(0, sizeof(cpus), &cpus), "sched_getaffinity");
-  return static_cast<std::uint32_t>(CPU_COUNT(&cpus));
-}
-
 MachineResources get_machine_resources() {
-  return {.cpu_count = get_cpu_count(), .memory_bytes = get_memory_limit()};
-}
-
-void raise_file_limit(std::uint64_t required_count) {
-  rlimit limit{};
-  check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
-  if (limit.rlim_max < required_count) {
-    throw std::runtime_error(fmt::format(
-        "this topology needs {} file descriptors in one process, but the hard RLIMIT_NOFILE is {}; "
-        "raise it (ulimit -Hn) or use fewer nodes",
-        required_count, limit.rlim_max));
-  }
-  limit.rlim_cur = limit.rlim_max;
-  check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+  return {.cpu_count = os::get_cpu_count(), .memory_bytes = os::get_memory_limit()};
 }
 
 BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,

@@ -1,4 +1,4 @@
-// What this process may use of the machine, and the defaults that follow from it.
+// The defaults that follow from the machine's CPUs and memory.
 #pragma once
 
 #include <cstdint>
@@ -13,14 +13,7 @@ struct MachineResources {
   std::uint64_t memory_bytes = 0;
 };
 
-/// The size of the affinity mask.
-[[nodiscard]] std::uint32_t get_cpu_count();
-/// Memory is the lowest of the physical memory and the limits of this process's cgroups.
 [[nodiscard]] MachineResources get_machine_resources();
-
-/// Raises the soft RLIMIT_NOFILE to the hard limit. Throws std::runtime_error if that is below
-/// `required_count`.
-void raise_file_limit(std::uint64_t required_count = 0);
 
 enum class PoolOwner { kRank, kDecodeWorker };
 

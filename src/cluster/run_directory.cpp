@@ -8,6 +8,8 @@
 #include <boost/json.hpp>
 #include <stdexcept>
 
+#include "os/files.h"
+
 namespace kvhandoff::cluster {
 namespace {
 
@@ -37,11 +39,11 @@ void remove_node_files(const fs::path& directory, std::string_view extension) {
 
 bool is_locked(const fs::path& run_directory) {
   if (!fs::exists(run_directory / kLockFileName)) return false;
-  const FileDescriptor file = open_file(run_directory / kLockFileName, O_RDONLY);
+  const os::FileDescriptor file = os::open_file(run_directory / kLockFileName, O_RDONLY);
   struct flock lock {
     .l_type = F_WRLCK
   };
-  check_system_call(::fcntl(file.get(), F_OFD_GETLK, &lock), "cannot test the launcher's lock");
+  os::check_system_call(::fcntl(file.get(), F_OFD_GETLK, &lock), "cannot test the launcher's lock");
   return lock.l_type != F_UNLCK;
 }
 
@@ -107,9 +109,9 @@ fs::path get_log_file(const fs::path& run_directory, const Target& node) {
   return run_directory / "logs" / (get_file_stem(owner) + ".log");
 }
 
-FileDescriptor claim_run_directory(const fs::path& run_directory) {
+os::FileDescriptor claim_run_directory(const fs::path& run_directory) {
   fs::create_directories(run_directory);
-  FileDescriptor file = open_file(run_directory / kLockFileName, O_RDWR | O_CREAT);
+  os::FileDescriptor file = os::open_file(run_directory / kLockFileName, O_RDWR | O_CREAT);
   struct flock lock {
     .l_type = F_WRLCK
   };
@@ -118,7 +120,7 @@ FileDescriptor claim_run_directory(const fs::path& run_directory) {
     throw std::runtime_error(
         fmt::format("the run directory {} is in use by another cluster", run_directory.string()));
   }
-  check_system_call(result, "cannot lock the run directory");
+  os::check_system_call(result, "cannot lock the run directory");
   fs::remove(run_directory / kClusterFileName);
   remove_node_files(run_directory / "events", ".jsonl");
   remove_node_files(run_directory / "logs", ".log");
@@ -140,7 +142,7 @@ void write_cluster_state(const fs::path& run_directory, const ClusterState& stat
                               {"processes", std::move(processes)},
                               {"faults", std::move(faults)},
                               {"settings", to_json(state.settings)}};
-  replace_file(run_directory / kClusterFileName, json::serialize(document) + '\n');
+  os::replace_file(run_directory / kClusterFileName, json::serialize(document) + '\n');
 }
 
 ClusterState read_cluster_state(const fs::path& run_directory) {
@@ -151,7 +153,7 @@ ClusterState read_cluster_state(const fs::path& run_directory) {
     throw std::runtime_error(
         fmt::format("the cluster in {} is starting or stopping", run_directory.string()));
   }
-  return parse_cluster_state(json::parse(read_file(run_directory / kClusterFileName)));
+  return parse_cluster_state(json::parse(os::read_file(run_directory / kClusterFileName)));
 }
 
 }  // namespace kvhandoff::cluster

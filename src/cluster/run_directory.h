@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cluster/fault.h"
-#include "cluster/files.h"
+#include "os/files.h"
 
 namespace kvhandoff::cluster {
 
@@ -50,7 +50,7 @@ struct ClusterState {
 
 /// Creates `run_directory`, removes what an earlier run left, and returns a lock on it. Throws
 /// std::runtime_error if another launcher holds that lock.
-[[nodiscard]] FileDescriptor claim_run_directory(const std::filesystem::path& run_directory);
+[[nodiscard]] os::FileDescriptor claim_run_directory(const std::filesystem::path& run_directory);
 
 void write_cluster_state(const std::filesystem::path& run_directory, const ClusterState& state);
 /// Throws std::runtime_error unless a ready cluster runs in `run_directory`.

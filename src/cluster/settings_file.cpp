@@ -7,8 +7,8 @@
 #include <sstream>
 #include <stdexcept>
 
-#include "cluster/files.h"
 #include "cluster/settings.h"
+#include "os/files.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -28,7 +28,7 @@ json::value convert_to_json(std::string_view key, const toml::node& node) {
 
 toml::table parse_table(const std::filesystem::path& path) {
   try {
-    return toml::parse(read_file(path));
+    return toml::parse(os::read_file(path));
   } catch (const toml::parse_error& error) {
     throw std::invalid_argument(
         fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));

@@ -6,7 +6,7 @@
 #include <boost/json.hpp>
 #include <map>
 
-#include "cluster/resources.h"
+#include "os/limits.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -165,7 +165,7 @@ std::string describe_fault(const Fault& fault) {
 
 StatusReport collect_status(const std::filesystem::path& run_directory) {
   StatusReport report{.cluster = read_cluster_state(run_directory)};
-  raise_file_limit();
+  os::raise_descriptor_limit();
   std::vector<Address> addresses;
   for (const NodeInfo& node : report.cluster.nodes) {
     if (node.admin_address) addresses.push_back(*node.admin_address);

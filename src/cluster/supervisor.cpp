@@ -9,10 +9,10 @@
 #include <map>
 #include <stdexcept>
 
-#include "cluster/files.h"
 #include "cluster/node_roles.h"
 #include "cluster/notification.h"
-#include "cluster/signals.h"
+#include "os/files.h"
+#include "os/signals.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -49,7 +49,7 @@ class Supervisor {
  public:
   explicit Supervisor(const PodOptions& options) : options_(options) {
     sigaddset(&signals_, SIGCHLD);
-    block_signals(signals_);
+    os::block_signals(signals_);
     // An inherited SIG_IGN would discard the ranks' exit statuses.
     std::ignore = std::signal(SIGCHLD, SIG_DFL);
     ::prctl(PR_SET_NAME, "kvhandoff");
@@ -59,9 +59,9 @@ class Supervisor {
   void start_ranks() {
     const int supervisor_pid = ::getpid();
     for (std::uint32_t rank = 0; rank < options_.node.settings.ranks_per_pod; ++rank) {
-      const int pid = check_system_call(::fork(), "cannot start a rank");
+      const int pid = os::check_system_call(::fork(), "cannot start a rank");
       if (pid == 0) {
-        set_parent_death_signal(supervisor_pid);
+        os::set_parent_death_signal(supervisor_pid);
         run_rank_process(options_, rank);
       }
       ranks_by_pid_[pid] = rank;
@@ -74,7 +74,7 @@ class Supervisor {
     while (!ranks_by_pid_.empty()) {
       std::optional<Duration> timeout;
       if (kill_time_) timeout = std::max<Duration>(*kill_time_ - Clock::now(), Duration::zero());
-      const std::optional<int> signal = wait_for_signal(signals_, timeout);
+      const std::optional<int> signal = os::wait_for_signal(signals_, timeout);
       if (!signal) {
         kill_ranks("its ranks did not exit in time");
       } else if (*signal == SIGCHLD) {
@@ -121,13 +121,13 @@ class Supervisor {
       if (status == 0) {
         drain_ranks();
       } else {
-        kill_ranks(get_rank_name(options_, entry.mapped()) + " " + describe_exit(status));
+        kill_ranks(get_rank_name(options_, entry.mapped()) + " " + os::describe_exit(status));
       }
     }
   }
 
   const PodOptions& options_;
-  sigset_t signals_ = get_stop_signals();
+  sigset_t signals_ = os::get_stop_signals();
   std::map<int, std::uint32_t> ranks_by_pid_;
   std::optional<TimePoint> kill_time_;
   bool has_stop_signal_ = false;

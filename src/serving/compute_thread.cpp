@@ -4,12 +4,12 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <ctime>
 #include <deque>
 #include <latch>
 #include <thread>
 
 #include "net/lifetime.h"
+#include "os/cpu_time.h"
 #include "serving/compute_device.h"
 
 namespace kvhandoff::serving {
@@ -18,9 +18,7 @@ namespace {
 constexpr int kLowestPriority = 19;
 
 Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  return os::get_cpu_time(CLOCK_THREAD_CPUTIME_ID);
 }
 
 void burn_cpu_until(Duration cpu_time) {

@@ -4,8 +4,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include <csignal>
-
+#include "os/signal_mask.h"
 #include "telemetry/event_format.h"
 
 namespace kvhandoff::telemetry {
@@ -32,16 +31,11 @@ spdlog::level::level_enum get_event_level(const Event& event) {
   return event.name == "view" ? spdlog::level::debug : spdlog::level::info;
 }
 
-/// The thread inherits a full signal mask. So it never takes a signal that the main thread waits
+/// The thread inherits a signal mask. So it never takes a signal that the main thread waits
 /// for, and a closed standard error does not raise SIGPIPE.
 std::shared_ptr<spdlog::details::thread_pool> start_writer_thread() {
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  auto thread = std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLines, 1);
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  return thread;
+  const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
+  return std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLines, 1);
 }
 
 }  // namespace

@@ -5,31 +5,25 @@
 #include <algorithm>
 #include <cstring>
 #include <random>
-#include <system_error>
+
+#include "os/files.h"
 
 namespace kvhandoff::transfer_bench {
 namespace {
 
 std::shared_ptr<std::byte> map_caller_memory(std::size_t byte_count, bool use_small_pages) {
-  std::shared_ptr<std::byte> memory = map_memory(byte_count, MAP_PRIVATE);
-  ::madvise(memory.get(), byte_count, use_small_pages ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
-  // Untouched pages would all map the zero page, which stays in cache.
-  std::memset(memory.get(), 1, byte_count);
-  return memory;
-}
-
-}  // namespace
-
-std::shared_ptr<std::byte> map_memory(std::size_t byte_count, int flags) {
   void* const memory =
-      ::mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) {
-    throw std::system_error(errno, std::system_category(),
-                            "cannot map " + std::to_string(byte_count) + " bytes");
-  }
+      ::mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  os::check_system_call(memory == MAP_FAILED ? -1 : 0,
+                        "cannot map " + std::to_string(byte_count) + " bytes");
+  ::madvise(memory, byte_count, use_small_pages ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
+  // Untouched pages would all map the zero page, which stays in cache.
+  std::memset(memory, 1, byte_count);
   return {static_cast<std::byte*>(memory),
           [byte_count](std::byte* address) { ::munmap(address, byte_count); }};
 }
+
+}  // namespace
 
 void fill_block(MutableBytes block, std::uint64_t seed) {
   constexpr std::uint64_t kSeedMultiplier = 0xD1342543DE82EF95;

@@ -13,9 +13,6 @@ namespace kvhandoff::transfer_bench {
 /// The memory that the blocks of all background handoffs in one process cycle through.
 inline constexpr std::size_t kBackgroundMemoryBytes = std::size_t{256} << 20;
 
-/// Maps zeroed memory with `flags` (MAP_PRIVATE or MAP_SHARED). Throws std::system_error.
-[[nodiscard]] std::shared_ptr<std::byte> map_memory(std::size_t byte_count, int flags);
-
 /// Writes bytes that are a function of `seed` and their offset.
 void fill_block(MutableBytes block, std::uint64_t seed);
 

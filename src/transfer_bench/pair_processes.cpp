@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <cstring>
-#include <ctime>
 #include <future>
 #include <stdexcept>
 #include <thread>
@@ -11,6 +10,7 @@
 
 #include "kvhandoff/loader.h"
 #include "kvhandoff/source.h"
+#include "os/cpu_time.h"
 
 namespace kvhandoff::transfer_bench {
 namespace {
@@ -21,12 +21,6 @@ constexpr std::size_t kPublishBytes = std::size_t{512} << 10;
 constexpr auto kBackgroundRampTime = std::chrono::milliseconds(50);
 /// An oversubscribed machine should give a low figure, not a fallback.
 constexpr auto kTimeout = std::chrono::seconds(60);
-
-Duration get_cpu_time(clockid_t clock = CLOCK_PROCESS_CPUTIME_ID) {
-  timespec time{};
-  ::clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 class SourceProcess {
  public:
@@ -41,25 +35,28 @@ class SourceProcess {
         source_(*runtime_, make_options()) {}
 
   void run_round(std::size_t round_index) {
-    const Duration publish_start = get_cpu_time();
+    const Duration publish_start = os::get_cpu_time(CLOCK_PROCESS_CPUTIME_ID);
     Duration fill_time{};
     for (std::size_t index = 0; index < settings_.handoffs_per_round; ++index) {
       Offer offer = create_offer(round_index, index, memory_.allocate_handoff(index));
       fill_time += produce_blocks(offer, round_index, index);
     }
-    const Duration publish_time = get_cpu_time() - publish_start - fill_time;
+    const Duration publish_time =
+        os::get_cpu_time(CLOCK_PROCESS_CPUTIME_ID) - publish_start - fill_time;
     for (std::size_t index = 0; index < settings_.background_count; ++index) {
       const BlockLayout layout = get_stripe(settings_.background_bytes);
       create_offer(round_index, settings_.handoffs_per_round + index,
                    memory_.allocate_background(layout))
           .publish(layout.total_bytes);
     }
-    const Duration transfer_start = get_cpu_time();
+    const Duration transfer_start = os::get_cpu_time(CLOCK_PROCESS_CPUTIME_ID);
     shared_state_.wait_at_barrier();
     for (const std::future<void>& release : std::exchange(releases_, {})) release.wait();
     shared_state_.wait_at_barrier();
-    shared_state_.add_usage(round_index, {.transfer_cpu_time = get_cpu_time() - transfer_start,
-                                          .publish_cpu_time = publish_time});
+    shared_state_.add_usage(
+        round_index,
+        {.transfer_cpu_time = os::get_cpu_time(CLOCK_PROCESS_CPUTIME_ID) - transfer_start,
+         .publish_cpu_time = publish_time});
   }
 
  private:
@@ -95,7 +92,7 @@ class SourceProcess {
     Duration fill_time{};
     std::size_t filled_bytes = 0;
     for (std::size_t block_index = 0; block_index < block_count;) {
-      const Duration fill_start = get_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+      const Duration fill_start = os::get_cpu_time(CLOCK_THREAD_CPUTIME_ID);
       const std::size_t publish_at = filled_bytes + kPublishBytes;
       for (; block_index < block_count && filled_bytes < publish_at; ++block_index) {
         const MutableBytes block = blocks.get_block(block_index);
@@ -103,7 +100,7 @@ class SourceProcess {
                                                        block_index * settings_.rank_count + rank_));
         filled_bytes += block.size();
       }
-      fill_time += get_cpu_time(CLOCK_THREAD_CPUTIME_ID) - fill_start;
+      fill_time += os::get_cpu_time(CLOCK_THREAD_CPUTIME_ID) - fill_start;
       offer.publish(filled_bytes);
     }
     return fill_time;
@@ -137,13 +134,13 @@ class LoaderProcess {
   }
 
   void run_round(std::size_t round_index) {
-    const Duration transfer_start = get_cpu_time();
+    const Duration transfer_start = os::get_cpu_time(CLOCK_PROCESS_CPUTIME_ID);
     shared_state_.wait_at_barrier();
     std::vector<Load> background_loads = start_background_loads();
     const std::vector<BlockList> handoffs = load_handoffs(round_index);
     cancel_background_loads(background_loads);
     shared_state_.wait_at_barrier();
-    Result usage{.transfer_cpu_time = get_cpu_time() - transfer_start};
+    Result usage{.transfer_cpu_time = os::get_cpu_time(CLOCK_PROCESS_CPUTIME_ID) - transfer_start};
     for (std::size_t index = 0; index < handoffs.size(); ++index) {
       usage.verified_bytes += verify_handoff(handoffs[index], round_index, index);
     }

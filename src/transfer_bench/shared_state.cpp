@@ -16,13 +16,13 @@ SharedState::SharedState(const Settings& settings)
   pthread_barrierattr_t attributes;
   pthread_barrierattr_init(&attributes);
   pthread_barrierattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
-  pthread_barrier_init(&totals_[0].barrier, &attributes,
+  pthread_barrier_init(&totals_.barrier, &attributes,
                        static_cast<unsigned>(settings.pair_count * (settings.rank_count + 1)));
   pthread_barrierattr_destroy(&attributes);
 }
 
 void SharedState::wait_at_barrier() const {
-  pthread_barrier_wait(&totals_[0].barrier);
+  pthread_barrier_wait(&totals_.barrier);
 }
 
 std::span<SharedState::TicketSlot> SharedState::get_ticket_slots(std::size_t pair_index,
@@ -64,15 +64,15 @@ std::span<LoadInterval> SharedState::get_intervals(std::size_t round_index) cons
 
 void SharedState::add_usage(std::size_t round_index, const Result& usage) const {
   if (round_index == 0) return;
-  totals_[0].verified_bytes += usage.verified_bytes;
-  totals_[0].transfer_cpu_nanoseconds += usage.transfer_cpu_time.count();
-  totals_[0].publish_cpu_nanoseconds += usage.publish_cpu_time.count();
+  totals_.verified_bytes += usage.verified_bytes;
+  totals_.transfer_cpu_nanoseconds += usage.transfer_cpu_time.count();
+  totals_.publish_cpu_nanoseconds += usage.publish_cpu_time.count();
 }
 
 Result SharedState::get_result() const {
-  Result result{.verified_bytes = totals_[0].verified_bytes,
-                .transfer_cpu_time = Duration(totals_[0].transfer_cpu_nanoseconds),
-                .publish_cpu_time = Duration(totals_[0].publish_cpu_nanoseconds)};
+  Result result{.verified_bytes = totals_.verified_bytes,
+                .transfer_cpu_time = Duration(totals_.transfer_cpu_nanoseconds),
+                .publish_cpu_time = Duration(totals_.publish_cpu_nanoseconds)};
   std::vector<Duration> handoff_times;
   for (std::size_t round_index = 1; round_index <= settings_.round_count; ++round_index) {
     LoadInterval round{TimePoint::max(), TimePoint::min()};

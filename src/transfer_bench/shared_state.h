@@ -2,35 +2,17 @@
 #pragma once
 
 #include <pthread.h>
-#include <sys/mman.h>
 
 #include <array>
 #include <atomic>
-#include <memory>
 #include <span>
 
 #include "kvhandoff/ticket.h"
+#include "os/shared_array.h"
 #include "transfer_bench/handoff_memory.h"
 #include "transfer_bench/transfer_bench.h"
 
 namespace kvhandoff::transfer_bench {
-
-/// Zero-initialized elements that stay shared after a fork.
-template <typename Element>
-class SharedArray {
- public:
-  explicit SharedArray(std::size_t size)
-      : memory_(map_memory(size * sizeof(Element), MAP_SHARED)), size_(size) {}
-
-  [[nodiscard]] std::span<Element> get_elements() const {
-    return {reinterpret_cast<Element*>(memory_.get()), size_};
-  }
-  Element& operator[](std::size_t index) const { return get_elements()[index]; }
-
- private:
-  std::shared_ptr<std::byte> memory_;
-  std::size_t size_;
-};
 
 struct LoadInterval {
   TimePoint start;
@@ -81,9 +63,10 @@ class SharedState {
 
   Settings settings_;
   std::uint64_t run_seed_;
-  SharedArray<Totals> totals_{1};
-  SharedArray<TicketSlot> tickets_;
-  SharedArray<LoadInterval> intervals_;
+  os::SharedArray<Totals> totals_memory_{1};
+  Totals& totals_ = totals_memory_.get_elements().front();
+  os::SharedArray<TicketSlot> tickets_;
+  os::SharedArray<LoadInterval> intervals_;
 };
 
 }  // namespace kvhandoff::transfer_bench

@@ -1,65 +1,16 @@
 #include "transfer_bench/transfer_bench.h"
 
 #include <fmt/format.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <boost/json.hpp>
-#include <csignal>
-#include <set>
 #include <stdexcept>
 
+#include "os/child_processes.h"
 #include "transfer_bench/pair_processes.h"
 
 namespace kvhandoff::transfer_bench {
 namespace {
-
-/// Child processes that end together: the others would wait at the barrier for one that failed.
-class ProcessGroup {
- public:
-  ProcessGroup() = default;
-  ProcessGroup(const ProcessGroup&) = delete;
-  ProcessGroup& operator=(const ProcessGroup&) = delete;
-  ~ProcessGroup() {
-    for (const pid_t pid : pids_) ::kill(pid, SIGKILL);
-    for (const pid_t pid : pids_) ::waitpid(pid, nullptr, 0);
-  }
-
-  void start_process(const Task& body) {
-    const pid_t parent_pid = ::getpid();
-    const pid_t pid = ::fork();
-    if (pid < 0) throw std::system_error(errno, std::system_category(), "fork");
-    if (pid > 0) {
-      pids_.insert(pid);
-      return;
-    }
-    if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent_pid) ::_exit(1);
-    try {
-      body();
-    } catch (const std::exception& error) {
-      fmt::print(stderr, "error: {}\n", error.what());
-      ::_exit(1);
-    }
-    ::_exit(0);
-  }
-
-  void wait_for_success() {
-    while (!pids_.empty()) {
-      int status = 0;
-      const pid_t pid = ::wait(&status);
-      if (pid < 0) throw std::system_error(errno, std::system_category(), "wait");
-      if (pids_.erase(pid) == 0 || status == 0) continue;
-      throw std::runtime_error(
-          WIFSIGNALED(status)
-              ? fmt::format("benchmark process {} was ended by signal {}", pid, WTERMSIG(status))
-              : fmt::format("benchmark process {} failed", pid));
-    }
-  }
-
- private:
-  std::set<pid_t> pids_;
-};
 
 void validate_handoff_size(const Settings& settings, std::string_view flag,
                            std::size_t total_bytes) {
@@ -116,7 +67,7 @@ double to_milliseconds(Duration time) {
 Result run_benchmark(const Settings& settings) {
   validate_settings(settings);
   const SharedState shared_state(settings);
-  ProcessGroup processes;
+  os::ChildProcesses processes("benchmark");
   for (std::size_t pair_index = 0; pair_index < settings.pair_count; ++pair_index) {
     for (std::size_t rank = 0; rank < settings.rank_count; ++rank) {
       processes.start_process(
@@ -124,7 +75,7 @@ Result run_benchmark(const Settings& settings) {
     }
     processes.start_process([&] { run_loader_process(settings, shared_state, pair_index); });
   }
-  processes.wait_for_success();
+  processes.wait_for_completion();
   return shared_state.get_result();
 }
 

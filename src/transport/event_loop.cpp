@@ -8,12 +8,12 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <csignal>
 #include <exception>
 #include <optional>
 #include <stdexcept>
 #include <thread>
 
+#include "os/signal_mask.h"
 #include "transport/task_queue.h"
 #include "transport/task_slot.h"
 #include "transport/tcp_transport.h"
@@ -51,25 +51,6 @@ class LoopTimer final : public Timer {
   TaskSlot on_expiry_;
 };
 
-/// Blocks the asynchronous signals of the calling thread, so that new threads inherit that mask.
-class ScopedSignalMask {
- public:
-  ScopedSignalMask() {
-    sigset_t blocked;
-    sigfillset(&blocked);
-    for (const int signal : {SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP}) {
-      sigdelset(&blocked, signal);
-    }
-    pthread_sigmask(SIG_BLOCK, &blocked, &previous_);
-  }
-  ScopedSignalMask(const ScopedSignalMask&) = delete;
-  ScopedSignalMask& operator=(const ScopedSignalMask&) = delete;
-  ~ScopedSignalMask() { pthread_sigmask(SIG_SETMASK, &previous_, nullptr); }
-
- private:
-  sigset_t previous_{};
-};
-
 int open_eventfd() {
   const int descriptor = ::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC);
   if (descriptor < 0) throw std::system_error(get_last_error(), "eventfd");
@@ -81,7 +62,7 @@ class EventLoop final : public Runtime {
   explicit EventLoop(const EventLoopOptions& options)
       : data_context_{io_context_, options.congestion_control} {
     if (sodium_init() < 0) throw std::runtime_error("sodium_init failed");
-    const ScopedSignalMask signal_mask;
+    const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
     if (options.transport == Transport::kUcx) ucx_transport_.emplace(*this, data_context_);
     thread_ = std::thread([this] { run_loop(); });
   }

@@ -5,9 +5,12 @@
 #include <string_view>
 
 #include "kvhandoff/runtime.h"
-#include "transport/file_descriptor.h"
+#include "os/file_descriptor.h"
 
 namespace kvhandoff::transport {
+
+using os::FileDescriptor;
+using os::get_last_error;
 
 /// Opens a non-blocking TCP socket, or returns a closed descriptor and sets errno. The host's
 /// default algorithm stays if `congestion_control` is empty or refused.

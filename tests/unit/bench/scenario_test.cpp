@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "bench/files.h"
+#include "os/files.h"
 #include "unit/bench/error_message.h"
 
 namespace kvhandoff::bench {
@@ -116,7 +117,7 @@ TEST(ScenarioTest, ErrorsNameTheKey) {
 TEST(ScenarioTest, EveryShippedScenarioIsValid) {
   int file_count = 0;
   for (const auto& entry : std::filesystem::directory_iterator(KVHANDOFF_SCENARIO_DIRECTORY)) {
-    EXPECT_FALSE(parse_scenario(read_file(entry.path())).trace.empty()) << entry.path();
+    EXPECT_FALSE(parse_scenario(os::read_file(entry.path())).trace.empty()) << entry.path();
     ++file_count;
   }
   EXPECT_GT(file_count, 0);

@@ -1,5 +1,6 @@
 #include "cluster/resources.h"
 
+#include "os/limits.h"
 #include "test_support.h"
 
 namespace kvhandoff::cluster {
@@ -53,7 +54,8 @@ TEST(ResourcesTest, ReceiveThreadsRequireStripingAndSpareCores) {
 }
 
 TEST(ResourcesTest, UnreachableFileLimitIsExplained) {
-  EXPECT_THAT([] { raise_file_limit(std::uint64_t{1} << 40); }, throws_error("RLIMIT_NOFILE"));
+  EXPECT_THAT([] { os::raise_descriptor_limit(std::uint64_t{1} << 40); },
+              throws_error("RLIMIT_NOFILE"));
 }
 
 }  // namespace

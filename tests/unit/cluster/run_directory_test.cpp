@@ -1,5 +1,6 @@
 #include "cluster/run_directory.h"
 
+#include "os/files.h"
 #include "test_support.h"
 
 namespace kvhandoff::cluster {
@@ -9,7 +10,7 @@ TEST(RunDirectoryTest, IsExclusiveWhileClaimed) {
   const TemporaryDirectory directory;
   const auto claim_directory = [&] { return claim_run_directory(directory.get_path()); };
   {
-    const FileDescriptor lock = claim_directory();
+    const os::FileDescriptor lock = claim_directory();
     EXPECT_THAT(claim_directory, throws_error("is in use"));
     write_cluster_state(directory.get_path(), {});
     EXPECT_EQ(read_cluster_state(directory.get_path()).settings, Settings{});
@@ -24,11 +25,11 @@ TEST(RunDirectoryTest, ClaimRemovesOnlyTheFilesOfAnEarlierRun) {
   const auto node_log = get_log_file(directory.get_path(), Target::parse("pod/7/rank/1"));
   const auto user_log = node_log.parent_path() / "notes.log";
   std::filesystem::create_directories(node_log.parent_path());
-  replace_file(node_log, "old");
-  replace_file(user_log, "kept");
-  const FileDescriptor lock = claim_run_directory(directory.get_path());
+  os::replace_file(node_log, "old");
+  os::replace_file(user_log, "kept");
+  const os::FileDescriptor lock = claim_run_directory(directory.get_path());
   EXPECT_FALSE(std::filesystem::exists(node_log));
-  EXPECT_EQ(read_file(user_log), "kept");
+  EXPECT_EQ(os::read_file(user_log), "kept");
 }
 
 }  // namespace

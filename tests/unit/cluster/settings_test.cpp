@@ -3,7 +3,7 @@
 #include <boost/json.hpp>
 
 #include "cluster/credentials.h"
-#include "cluster/files.h"
+#include "os/files.h"
 #include "test_support.h"
 
 namespace kvhandoff::cluster {
@@ -12,7 +12,7 @@ namespace {
 class SettingsFileTest : public testing::Test {
  protected:
   Settings parse_file(std::string_view content) {
-    replace_file(path_, content);
+    os::replace_file(path_, content);
     Settings settings;
     apply_settings_file(settings, path_);
     return settings;
@@ -93,9 +93,9 @@ TEST_F(SettingsFileTest, ErrorsNameTheLine) {
 }
 
 TEST_F(SettingsFileTest, SecretFileIsRelativeToTheSettingsFile) {
-  replace_file(directory_.get_path() / "secret", "two words\r\n");
+  os::replace_file(directory_.get_path() / "secret", "two words\r\n");
   EXPECT_EQ(read_secret(parse_file("secret_file = 'secret'")), "two words");
-  replace_file(directory_.get_path() / "secret", "\n");
+  os::replace_file(directory_.get_path() / "secret", "\n");
   EXPECT_THAT([&] { return read_secret(parse_file("secret_file = 'secret'")); },
               throws_invalid_argument("is empty"));
 }

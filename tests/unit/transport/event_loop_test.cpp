@@ -5,7 +5,7 @@
 #include <csignal>
 #include <thread>
 
-#include "transport/file_descriptor.h"
+#include "os/file_descriptor.h"
 #include "unit/transport/stream_test_support.h"
 
 namespace kvhandoff::transport {
@@ -137,7 +137,7 @@ TEST_F(EventLoopTest, AcceptsAgainAfterDescriptorsRanOut) {
   runtime_->run_and_wait([&] {
     listener = runtime_->listen({}, Traffic::kControl, [&](auto) { accepted.make_task()(); });
   });
-  const FileDescriptor client(::socket(AF_INET, SOCK_STREAM, 0));
+  const os::FileDescriptor client(::socket(AF_INET, SOCK_STREAM, 0));
   const sockaddr_in address{.sin_family = AF_INET,
                             .sin_port = htons(listener->get_address().port),
                             .sin_addr = {htonl(INADDR_LOOPBACK)}};

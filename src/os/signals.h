@@ -1,4 +1,4 @@
-// Nodes, supervisors and `up` receive their signals synchronously, in their main thread.
+// Every process of the program receives its signals synchronously, in its main thread.
 #pragma once
 
 #include <csignal>
@@ -7,7 +7,7 @@
 
 #include "kvhandoff/types.h"
 
-namespace kvhandoff::cluster {
+namespace kvhandoff::os {
 
 /// SIGTERM and SIGINT, which request a drain, and SIGQUIT, which requests an immediate exit.
 [[nodiscard]] sigset_t get_stop_signals();
@@ -24,4 +24,4 @@ void set_parent_death_signal(int parent_pid);
 /// Such as "exited with status 2" or "was killed by SIGKILL".
 [[nodiscard]] std::string describe_exit(int wait_status);
 
-}  // namespace kvhandoff::cluster
+}  // namespace kvhandoff::os

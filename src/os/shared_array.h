@@ -6,7 +6,7 @@
 #include <span>
 #include <type_traits>
 
-namespace kvhandoff::bench {
+namespace kvhandoff::os {
 
 /// Value-initialized elements that this process shares with the children that it forks later.
 template <typename T>
@@ -28,4 +28,4 @@ class SharedArray {
   std::span<T> elements_;
 };
 
-}  // namespace kvhandoff::bench
+}  // namespace kvhandoff::os

@@ -1,4 +1,4 @@
-#include "cluster/signals.h"
+#include "os/signals.h"
 
 #include <fmt/format.h>
 #include <sys/prctl.h>
@@ -8,7 +8,7 @@
 #include <cerrno>
 #include <cstring>
 
-namespace kvhandoff::cluster {
+namespace kvhandoff::os {
 
 sigset_t get_stop_signals() {
   sigset_t signals;
@@ -44,4 +44,4 @@ std::string describe_exit(int wait_status) {
                          : fmt::format("was killed by signal {}", WTERMSIG(wait_status));
 }
 
-}  // namespace kvhandoff::cluster
+}  // namespace kvhandoff::os

@@ -1,4 +1,4 @@
-#include "cluster/files.h"
+#include "os/files.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -7,12 +7,7 @@
 #include <cerrno>
 #include <system_error>
 
-namespace kvhandoff::cluster {
-namespace {
-
-constexpr std::size_t kMaxFileBytes = std::size_t{64} << 20;
-
-}  // namespace
+namespace kvhandoff::os {
 
 int check_system_call(int result, const std::string& description) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), description);
@@ -25,7 +20,7 @@ FileDescriptor open_file(const std::filesystem::path& path, int flags, unsigned 
       check_system_call(::open(path.c_str(), flags | O_CLOEXEC, mode), description));
 }
 
-std::string read_file(const std::filesystem::path& path) {
+std::string read_file(const std::filesystem::path& path, std::size_t max_bytes) {
   const FileDescriptor file = open_file(path, O_RDONLY);
   const std::string description = "cannot read " + path.string();
   std::string content;
@@ -33,7 +28,7 @@ std::string read_file(const std::filesystem::path& path) {
   while (const int byte_count = check_system_call(
              static_cast<int>(::read(file.get(), buffer.data(), buffer.size())), description)) {
     content.append(buffer.data(), static_cast<std::size_t>(byte_count));
-    if (content.size() > kMaxFileBytes) {
+    if (content.size() > max_bytes) {
       throw std::system_error(std::make_error_code(std::errc::file_too_large), description);
     }
   }
@@ -51,4 +46,4 @@ void replace_file(const std::filesystem::path& path, std::string_view content) {
   std::filesystem::rename(temporary_path, path);
 }
 
-}  // namespace kvhandoff::cluster
+}  // namespace kvhandoff::os

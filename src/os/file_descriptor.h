@@ -6,7 +6,7 @@
 #include <system_error>
 #include <utility>
 
-namespace kvhandoff::transport {
+namespace kvhandoff::os {
 
 [[nodiscard]] inline std::error_code get_last_error() {
   return {errno, std::system_category()};
@@ -34,4 +34,4 @@ class FileDescriptor {
   int descriptor_ = -1;
 };
 
-}  // namespace kvhandoff::transport
+}  // namespace kvhandoff::os

@@ -43,7 +43,8 @@ def test_rank_or_host_fault_fails_no_request_and_ends_in_recovery(
     run_prefill_fault(start_cluster(**SETTINGS), action, target_kind)
 
 
-@pytest.mark.parametrize("action", ACTIONS)
+# test_source_failure.py restarts a pod on each transport.
+@pytest.mark.parametrize("action", [action for action in ACTIONS if action != "restart"])
 def test_pod_fault_fails_no_request_and_ends_in_recovery(start_cluster, action, transport):
     run_prefill_fault(start_cluster(**SETTINGS, transport=transport), action, "pod")
 

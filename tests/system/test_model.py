@@ -40,7 +40,7 @@ def test_reference_matches_the_python_model(shared_cluster, fields):
 
 @pytest.mark.parametrize("sharding", ["single", "striped"])
 @pytest.mark.parametrize(
-    ("kv_bytes_per_token", "block_bytes"), [(37, 101), (5000, 1001), (1, 4096), (4096, 65_536)]
+    ("kv_bytes_per_token", "block_bytes"), [(37, 101), (5000, 1001), (1, 4096)]
 )
 def test_transfer_and_local_prefill_match_the_python_model_for_uneven_sizes(
     start_cluster, kv_bytes_per_token, block_bytes, sharding

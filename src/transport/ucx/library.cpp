@@ -27,6 +27,8 @@ constexpr auto kRequiredSettings = std::to_array<std::pair<const char*, const ch
     // Otherwise a POSIX segment is named /proc/PID/fd/N. A peer that was paused connects to a
     // destroyed worker's address, and would write to whatever has that descriptor number now.
     {"USE_PROC_LINK", "n"},
+    // One system call for each segment.
+    {"SCOPY_SEG_SIZE", "1M"},
     // The default reserves 4 MiB for each shared-memory transport of each worker.
     {"MM_RX_BUFS_GROW", "80"},
 });

@@ -8,7 +8,7 @@
 namespace kvhandoff::transport::ucx {
 namespace {
 
-/// Cross-memory attach copies at least 512 KiB in each poll, by default.
+/// Cross-memory attach needs one poll for each segment; the others copy 8 KiB in each.
 constexpr int kMaxPollsPerRead = 64;
 
 [[noreturn]] void throw_error(std::errc error) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/endian/conversion.hpp>
 #include <cstdio>
 #include <deque>
 #include <optional>
@@ -86,8 +87,11 @@ struct Worker::State {
   ucs_status_t endpoint_status = UCS_OK;
   std::shared_ptr<ucp_worker> worker = create_worker(context.get());
   ucp_ep_h endpoint = nullptr;
-  /// Segments are tagged with their index.
-  ucp_tag_t next_tag = 0;
+  /// Tags count up from a random value that the receiver puts in its address. A peer that was
+  /// paused may connect to a port that has since passed to another worker, where its tags match
+  /// nothing.
+  ucp_tag_t receive_tag = 0;
+  ucp_tag_t send_tag = 0;
   ucp_tag_message_h announced_segment = nullptr;
   std::size_t announced_bytes = 0;
   Request receive;
@@ -108,6 +112,7 @@ Worker::Worker(const WorkerEnvironment& environment, Task on_progress)
                        .on_progress = std::move(on_progress),
                        .event_descriptor = Descriptor(environment.io_context),
                        .progress_timer = environment.runtime.create_timer()}) {
+  environment.runtime.fill_random(std::as_writable_bytes(std::span(&state_->receive_tag, 1)));
   int descriptor = -1;
   check_status(state_->library.worker_get_efd(state_->worker.get(), &descriptor),
                "ucp_worker_get_efd");
@@ -141,16 +146,22 @@ std::string Worker::get_address() const {
   std::size_t size = 0;
   check_status(state_->library.worker_get_address(state_->worker.get(), &address, &size),
                "ucp_worker_get_address");
-  std::string bytes(reinterpret_cast<const char*>(address), size);
+  std::string bytes(sizeof(ucp_tag_t), '\0');
+  boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(bytes.data()),
+                                  state_->receive_tag);
+  bytes.append(reinterpret_cast<const char*>(address), size);
   state_->library.worker_release_address(state_->worker.get(), address);
   return bytes;
 }
 
 void Worker::connect(const std::string& peer_address) {
+  if (peer_address.size() <= sizeof(ucp_tag_t)) check_status(UCS_ERR_INVALID_ADDR, "peer_address");
+  const auto* bytes = reinterpret_cast<const unsigned char*>(peer_address.data());
+  state_->send_tag = boost::endian::load_little_u64(bytes);
   const ucp_ep_params_t parameters{
       .field_mask = UCP_EP_PARAM_FIELD_REMOTE_ADDRESS | UCP_EP_PARAM_FIELD_ERR_HANDLING_MODE |
                     UCP_EP_PARAM_FIELD_ERR_HANDLER,
-      .address = reinterpret_cast<const ucp_address_t*>(peer_address.data()),
+      .address = reinterpret_cast<const ucp_address_t*>(bytes + sizeof(ucp_tag_t)),
       .err_mode = UCP_ERR_HANDLING_MODE_PEER,
       .err_handler = {
           .cb = [](void* state, ucp_ep_h /*endpoint*/,
@@ -175,7 +186,7 @@ void Worker::send_borrowed(ConstBytes segment) {
   const ucp_request_param_t parameters{};
   state_->sends.emplace_back().request =
       Request(state_->library.tag_send_sync_nbx(state_->endpoint, segment.data(), segment.size(),
-                                                state_->next_tag++, &parameters),
+                                                state_->send_tag++, &parameters),
               "ucp_tag_send_sync_nbx");
   schedule_progress();
 }
@@ -187,7 +198,7 @@ void Worker::send_copy(std::vector<std::byte> segment) {
   const ucp_request_param_t parameters{.op_attr_mask = UCP_OP_ATTR_FIELD_DATATYPE,
                                        .datatype = ucp_dt_make_iov()};
   send.request = Request(state_->library.tag_send_sync_nbx(state_->endpoint, &send.vector, 1,
-                                                           state_->next_tag++, &parameters),
+                                                           state_->send_tag++, &parameters),
                          "ucp_tag_send_sync_nbx");
   schedule_progress();
 }
@@ -209,8 +220,8 @@ bool Worker::has_pending_copy() const {
 bool Worker::has_segment() {
   if (state_->announced_segment == nullptr) {
     ucp_tag_recv_info_t info{};
-    state_->announced_segment = state_->library.tag_probe_nb(state_->worker.get(), state_->next_tag,
-                                                             ~ucp_tag_t{0}, /*remove=*/1, &info);
+    state_->announced_segment = state_->library.tag_probe_nb(
+        state_->worker.get(), state_->receive_tag, ~ucp_tag_t{0}, /*remove=*/1, &info);
     state_->announced_bytes = info.length;
   }
   return state_->announced_segment != nullptr;
@@ -220,7 +231,7 @@ void Worker::start_receive(MutableBytes destination) {
   if (destination.size() != state_->announced_bytes) {
     throw std::system_error(std::make_error_code(std::errc::protocol_error), "segment size");
   }
-  ++state_->next_tag;
+  ++state_->receive_tag;
   const ucp_request_param_t parameters{};
   state_->receive = Request(state_->library.tag_msg_recv_nbx(
                                 state_->worker.get(), destination.data(), destination.size(),
@@ -231,7 +242,7 @@ void Worker::start_receive(MutableBytes destination) {
 
 bool Worker::is_receiving() {
   if (state_->receive.is_pending()) return true;
-  state_->has_transferred_segment = state_->next_tag > 0;
+  state_->has_transferred_segment = true;
   return false;
 }
 

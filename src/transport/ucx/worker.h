@@ -51,6 +51,7 @@ class Worker {
   [[nodiscard]] bool has_segment();
   /// Requires `has_segment`. UCX may write to `destination` until `is_receiving` returns false.
   void start_receive(MutableBytes destination);
+  /// Requires an earlier `start_receive`.
   [[nodiscard]] bool is_receiving();
 
   /// Polls the transports once, and returns whether anything happened.

@@ -4,7 +4,7 @@ include(cmake/library_dependencies.cmake)
 # Only the headers: libucp is loaded when a process selects that transport.
 pkg_check_modules(ucx REQUIRED ucx)
 
-kvhandoff_list_sources(library_sources net transport transport/ucx transfer liveness)
+kvhandoff_list_sources(library_sources net transport transport/ucx liveness transfer tracker)
 add_library(kvhandoff STATIC ${library_sources})
 add_library(kvhandoff::kvhandoff ALIAS kvhandoff)
 kvhandoff_add_protos(kvhandoff handshake transfer liveness)

@@ -72,7 +72,7 @@ MUTATIONS = [
         "no_pod_wide_verdict",
         [
             Replacement(
-                "src/liveness/vote_ledger.cpp",
+                "src/tracker/vote_ledger.cpp",
                 "if (!pod.is_vouched_for()) pod.restart_probes(now);",
                 "if (std::ranges::any_of(pod.ranks, &RankRecord::is_alive)) return;",
             )

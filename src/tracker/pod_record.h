@@ -9,7 +9,7 @@
 #include "kvhandoff/types.h"
 #include "liveness.pb.h"
 
-namespace kvhandoff::liveness {
+namespace kvhandoff::tracker {
 
 /// Names one connection from a rank. Zero is none.
 using SessionId = std::uint64_t;
@@ -109,4 +109,4 @@ struct PodRecord {
   }
 };
 
-}  // namespace kvhandoff::liveness
+}  // namespace kvhandoff::tracker

@@ -6,12 +6,12 @@
 #include <stdexcept>
 
 #include "liveness/view_client.h"
-#include "liveness/vote_ledger.h"
 #include "net/call.h"
 #include "net/observed_clock.h"
 #include "net/random.h"
 #include "net/server.h"
 #include "net/units.h"
+#include "tracker/vote_ledger.h"
 #include "transfer/receiver.h"
 
 namespace kvhandoff {
@@ -112,7 +112,7 @@ class Tracker::Impl {
     }
 
     void apply_message(const proto::ClientMessage& message, TimePoint now) {
-      liveness::VoteLedger& ledger = tracker_.ledger_;
+      tracker::VoteLedger& ledger = tracker_.ledger_;
       if (message.has_heartbeat()) {
         ledger.record_heartbeat(now, connection_id_, message.heartbeat());
       } else if (message.has_renew()) {
@@ -196,7 +196,7 @@ class Tracker::Impl {
 
   /// Runs after every input of the ledger, so a lease never overtakes a vote.
   void apply_actions() {
-    const liveness::LedgerActions actions = ledger_.take_actions();
+    const tracker::LedgerActions actions = ledger_.take_actions();
     for (const proto::Opinion& vote : actions.votes) {
       const bool is_dead = vote.state() == proto::Opinion::DEAD;
       options_.on_event(liveness::create_status_event(
@@ -212,7 +212,7 @@ class Tracker::Impl {
         connection->send(instruction);
       }
     }
-    for (const liveness::LedgerActions::Probe& probe : actions.probes) {
+    for (const tracker::LedgerActions::Probe& probe : actions.probes) {
       prober_.start_probe(probe.probe_id, probe.address, [this, probe](const auto& outcome) {
         ledger_.record_probe(get_observed_time(), probe, describe_failure(outcome));
         apply_actions();
@@ -255,7 +255,7 @@ class Tracker::Impl {
       if (pod.state != proto::Opinion::HEALTHY) continue;
       proto::TrackerMessage::Lease::Backlogs& backlogs = *lease.add_backlogs();
       backlogs.set_pod(name);
-      for (const liveness::RankRecord& rank : pod.ranks) {
+      for (const tracker::RankRecord& rank : pod.ranks) {
         backlogs.add_backlog_us(net::to_microseconds(rank.backlog_end - now));
       }
     }
@@ -274,7 +274,7 @@ class Tracker::Impl {
   TrackerOptions options_;
   TimePoint start_time_ = runtime_.get_time();
   net::ObservedClock clock_{kTickInterval};
-  liveness::VoteLedger ledger_;
+  tracker::VoteLedger ledger_;
   transfer::Receiver prober_;
   net::Server<Connection> server_;
   std::map<net::ConnectionId, Connection*> watchers_;

@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "kvhandoff/tracker.h"
-#include "liveness/pod_record.h"
+#include "tracker/pod_record.h"
 
-namespace kvhandoff::liveness {
+namespace kvhandoff::tracker {
 
 /// What the ledger's owner has to do.
 struct LedgerActions {
@@ -88,4 +88,4 @@ class VoteLedger {
   TimePoint doubt_end_;
 };
 
-}  // namespace kvhandoff::liveness
+}  // namespace kvhandoff::tracker

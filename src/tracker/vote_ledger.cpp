@@ -1,4 +1,4 @@
-#include "liveness/vote_ledger.h"
+#include "tracker/vote_ledger.h"
 
 #include <fmt/format.h>
 
@@ -7,7 +7,7 @@
 #include "kvhandoff/ticket.h"
 #include "net/units.h"
 
-namespace kvhandoff::liveness {
+namespace kvhandoff::tracker {
 namespace {
 
 using proto::Opinion;
@@ -303,4 +303,4 @@ Duration VoteLedger::add_jitter(Duration duration) {
          Duration(std::uniform_int_distribution<Duration::rep>(0, duration.count() / 4)(random_));
 }
 
-}  // namespace kvhandoff::liveness
+}  // namespace kvhandoff::tracker

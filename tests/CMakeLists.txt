@@ -29,7 +29,7 @@ if(KVHANDOFF_BUILD_CLUSTER)
   find_package(benchmark REQUIRED)
   add_executable(microbenchmarks EXCLUDE_FROM_ALL benchmarks/model_benchmark.cpp
                  benchmarks/streaming_benchmark.cpp)
-  target_link_libraries(microbenchmarks PRIVATE kvhandoff_http benchmark::benchmark_main)
+  target_link_libraries(microbenchmarks PRIVATE kvhandoff_http kvhandoff_os benchmark::benchmark_main)
 endif()
 
 foreach(model verdict buffer_release)

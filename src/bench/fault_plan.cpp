@@ -165,17 +165,13 @@ bool is_ended_by(const Fault& earlier, const Fault& later, const cluster::Settin
   const cluster::NodeRange target = cluster::get_node_range(settings, earlier.target);
   if (later.action == FaultAction::kHeal) {
     const cluster::NodeRange healed = cluster::get_node_range(settings, later.target);
-    return earlier.action != FaultAction::kKill && earlier.action != FaultAction::kDrain &&
+    return !cluster::is_terminating(earlier.action) &&
            (healed.overlaps(target) ||
             (earlier.peer && healed.overlaps(cluster::get_node_range(settings, *earlier.peer))));
   }
-  const bool is_restart =
-      later.action == FaultAction::kRestart || later.action == FaultAction::kGracefulRestart;
-  if (!is_restart || cluster::is_cooperative(earlier.action)) return false;
-  const bool is_part_of_pod =
-      later.target.kind == Kind::kRank || later.target.kind == Kind::kSupervisor;
-  const cluster::NodeRange restarted = cluster::get_node_range(
-      settings, is_part_of_pod ? Target{Kind::kPod, later.target.index} : later.target);
+  if (!cluster::is_restart(later.action) || cluster::is_cooperative(earlier.action)) return false;
+  const cluster::NodeRange restarted =
+      cluster::get_node_range(settings, later.target.widen_to_pod());
   return restarted.begin <= target.begin && target.end <= restarted.end;
 }
 
@@ -227,9 +223,7 @@ FaultPlan draw_random_faults(JsonFields& options, const cluster::Settings& setti
 std::optional<double> find_fault_end_ms(std::span<const AppliedFault> faults, std::size_t index,
                                         const cluster::Settings& settings) {
   const AppliedFault& applied = faults[index];
-  const FaultAction action = applied.fault.action;
-  if (action == FaultAction::kRestart || action == FaultAction::kGracefulRestart ||
-      action == FaultAction::kHeal || !applied.error.empty()) {
+  if (cluster::is_instantaneous(applied.fault.action) || !applied.error.empty()) {
     return applied.applied_ms;
   }
   std::optional<double> end_ms;

@@ -105,11 +105,9 @@ class LocalRun {
         applied.error = error.what();
       }
       applied.applied_ms = times_.clock.get_now_ms();
-      print_progress(
-          applied.start_ms,
-          fmt::format("fault: {} {}{}{}", to_string(fault.action), fault.target.to_string(),
-                      fault.duration ? fmt::format(" for {} ms", fault.duration->count()) : "",
-                      applied.error.empty() ? "" : " failed: " + applied.error));
+      print_progress(applied.start_ms,
+                     fmt::format("fault: {}{}", fault.to_string(),
+                                 applied.error.empty() ? "" : " failed: " + applied.error));
     }
   }
 
@@ -132,8 +130,8 @@ class LocalRun {
   boost::json::object wait_for_drain() {
     const double timeout_ms = times_.clock.get_now_ms() + kDrainTimeoutMs;
     while (true) {
-      ClusterState state =
-          fetch_cluster_state(launcher_.get_nodes(), scenario_.settings.block_bytes, times_.clock);
+      FinalState state =
+          fetch_final_state(launcher_.get_nodes(), scenario_.settings.block_bytes, times_.clock);
       if (state.is_drained || times_.clock.get_now_ms() > timeout_ms) return state.document;
       sleep_interruptibly(milliseconds(200));
     }

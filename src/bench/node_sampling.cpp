@@ -79,8 +79,8 @@ std::vector<json::object> sample_nodes(std::span<const cluster::NodeInfo> nodes,
   return samples;
 }
 
-ClusterState fetch_cluster_state(std::span<const cluster::NodeInfo> nodes,
-                                 std::uint64_t block_bytes, const RunClock& clock) {
+FinalState fetch_final_state(std::span<const cluster::NodeInfo> nodes, std::uint64_t block_bytes,
+                             const RunClock& clock) {
   std::vector<const cluster::NodeInfo*> live_nodes;
   std::vector<Address> addresses;
   for (const cluster::NodeInfo& node : nodes) {
@@ -90,7 +90,7 @@ ClusterState fetch_cluster_state(std::span<const cluster::NodeInfo> nodes,
   }
   const auto statuses = cluster::fetch_node_statuses(addresses, kStatusTimeout);
 
-  ClusterState state;
+  FinalState state;
   json::array entries;
   json::array verdicts;
   for (std::size_t index = 0; index < statuses.size(); ++index) {

@@ -14,14 +14,14 @@ namespace kvhandoff::bench {
 [[nodiscard]] std::vector<boost::json::object> sample_nodes(
     std::span<const cluster::NodeInfo> nodes, const RunClock& clock);
 
-struct ClusterState {
+struct FinalState {
   /// The content of final_state.json.
   boost::json::object document;
   /// Whether every node that answered has no open request and an unused pool.
   bool is_drained = true;
 };
 
-[[nodiscard]] ClusterState fetch_cluster_state(std::span<const cluster::NodeInfo> nodes,
-                                               std::uint64_t block_bytes, const RunClock& clock);
+[[nodiscard]] FinalState fetch_final_state(std::span<const cluster::NodeInfo> nodes,
+                                           std::uint64_t block_bytes, const RunClock& clock);
 
 }  // namespace kvhandoff::bench

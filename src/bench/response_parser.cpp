@@ -45,9 +45,9 @@ Outcome classify_error_status(int status) {
 
 }  // namespace
 
-class ResponseParser::Implementation {
+class ResponseParser::Impl {
  public:
-  Implementation(Response& response, GapCallback on_token_gap)
+  Impl(Response& response, GapCallback on_token_gap)
       : response_(response), on_token_gap_(std::move(on_token_gap)) {
     parser_.eager(true);
     // The parser allocates whatever Content-Length announces, up to this limit.
@@ -182,16 +182,16 @@ class ResponseParser::Implementation {
 };
 
 ResponseParser::ResponseParser(Response& response, GapCallback on_token_gap)
-    : implementation_(std::make_unique<Implementation>(response, std::move(on_token_gap))) {}
+    : impl_(std::make_unique<Impl>(response, std::move(on_token_gap))) {}
 
 ResponseParser::~ResponseParser() = default;
 
 bool ResponseParser::consume_bytes(std::string_view bytes, double now_ms) {
-  return implementation_->consume_bytes(bytes, now_ms);
+  return impl_->consume_bytes(bytes, now_ms);
 }
 
 void ResponseParser::summarize_tokens() {
-  implementation_->summarize_tokens();
+  impl_->summarize_tokens();
 }
 
 }  // namespace kvhandoff::bench

@@ -27,8 +27,8 @@ class ResponseParser {
   void summarize_tokens();
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  class Impl;
+  std::unique_ptr<Impl> impl_;
 };
 
 }  // namespace kvhandoff::bench

@@ -71,13 +71,9 @@ void add_status_command(CLI::App& app) {
 bool wait_for_nodes(const fs::path& run_directory, const cluster::Target& target, Duration timeout,
                     const std::function<bool(const cluster::NodeInfo&)>& condition) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
-  const bool is_in_pod = target.kind == cluster::Target::Kind::kRank ||
-                         target.kind == cluster::Target::Kind::kSupervisor;
-  const cluster::Target group =
-      is_in_pod ? cluster::Target{cluster::Target::Kind::kPod, target.index} : target;
   while (std::chrono::steady_clock::now() < deadline) {
     const cluster::ClusterState state = cluster::read_cluster_state(run_directory);
-    const cluster::NodeRange range = get_node_range(state.settings, group);
+    const cluster::NodeRange range = get_node_range(state.settings, target.widen_to_pod());
     if (std::all_of(state.nodes.begin() + range.begin, state.nodes.begin() + range.end,
                     condition)) {
       return true;

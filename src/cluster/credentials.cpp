@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/trim.hpp>
-#include <boost/asio/ip/address.hpp>
 #include <cstdlib>
 #include <stdexcept>
 
@@ -23,12 +22,6 @@ std::string read_credential(const std::string& path, const char* variable_name) 
   return credential;
 }
 
-bool is_loopback(const std::string& host) {
-  boost::system::error_code error;
-  const auto address = boost::asio::ip::make_address(host, error);
-  return error ? host == "localhost" : address.is_loopback();
-}
-
 }  // namespace
 
 std::string read_secret(const Settings& settings) {
@@ -37,7 +30,7 @@ std::string read_secret(const Settings& settings) {
 
 std::string read_api_key(const Settings& settings) {
   std::string api_key = read_credential(settings.api_key_file, "KVHANDOFF_API_KEY");
-  if (api_key.empty() && !is_loopback(settings.listen_host)) {
+  if (api_key.empty() && !Address{settings.listen_host}.is_loopback()) {
     throw std::invalid_argument(
         fmt::format("listen_host {} is not a loopback address, so the gateway requires an API key: "
                     "set --api-key-file or KVHANDOFF_API_KEY",

@@ -68,6 +68,18 @@ bool is_cooperative(FaultAction action) {
          action == FaultAction::kThrottleData || action == FaultAction::kCorruptData;
 }
 
+bool is_terminating(FaultAction action) {
+  return action == FaultAction::kKill || action == FaultAction::kDrain;
+}
+
+bool is_restart(FaultAction action) {
+  return action == FaultAction::kRestart || action == FaultAction::kGracefulRestart;
+}
+
+bool is_instantaneous(FaultAction action) {
+  return is_restart(action) || action == FaultAction::kHeal;
+}
+
 Fault Fault::from_json(const json::object& object) {
   Fault fault;
   for (const auto& entry : object) {
@@ -93,22 +105,29 @@ Fault Fault::from_json(const json::object& object) {
 }
 
 json::object Fault::to_json() const {
-  json::object object{{"action", to_string(action)}, {"target", target.to_string()}};
+  json::object object{{"action", cluster::to_string(action)}, {"target", target.to_string()}};
   if (duration) object["duration_ms"] = duration->count();
   if (peer) object["peer"] = peer->to_string();
   if (bytes_per_second) object["bytes_per_second"] = *bytes_per_second;
   return object;
 }
 
+std::string Fault::to_string() const {
+  std::string text = fmt::format("{} {}", cluster::to_string(action), target.to_string());
+  if (peer) text += " from " + peer->to_string();
+  if (bytes_per_second) text += fmt::format(" to {} bytes/s", *bytes_per_second);
+  if (duration) text += fmt::format(" for {} ms", duration->count());
+  return text;
+}
+
 void Fault::validate(const Settings& settings) const {
   const auto require = [&](bool condition, std::string_view message) {
-    if (!condition) throw std::invalid_argument(fmt::format("{} {}", to_string(action), message));
+    if (!condition)
+      throw std::invalid_argument(fmt::format("{} {}", cluster::to_string(action), message));
   };
   const NodeRange range = get_node_range(settings, target);
   require(is_valid_target(action, target.kind), "does not apply to " + target.to_string());
-  const bool is_instant = action == FaultAction::kRestart || action == FaultAction::kHeal ||
-                          action == FaultAction::kGracefulRestart;
-  require(!duration || !is_instant, "takes no duration_ms");
+  require(!duration || !is_instantaneous(action), "takes no duration_ms");
   if (action == FaultAction::kThrottleData) {
     require(bytes_per_second.value_or(0) > 0, "requires bytes_per_second");
   } else {

@@ -27,6 +27,11 @@ enum class FaultAction {
 [[nodiscard]] std::string_view to_string(FaultAction action);
 /// Whether the nodes themselves carry out `action`, which requires `enable_fault_injection`.
 [[nodiscard]] bool is_cooperative(FaultAction action);
+/// Whether `action` leaves its target down until a restart.
+[[nodiscard]] bool is_terminating(FaultAction action);
+[[nodiscard]] bool is_restart(FaultAction action);
+/// Whether `action` has no duration: a restart or `kHeal`.
+[[nodiscard]] bool is_instantaneous(FaultAction action);
 
 using FaultId = std::uint64_t;
 
@@ -44,6 +49,8 @@ struct Fault {
   /// std::invalid_argument that names any other key or a bad value.
   static Fault from_json(const boost::json::object& object);
   [[nodiscard]] boost::json::object to_json() const;
+  /// Such as "pause pod/1 for 3000 ms".
+  [[nodiscard]] std::string to_string() const;
   /// Throws std::invalid_argument if a target does not exist or a member does not suit `action`.
   void validate(const Settings& settings) const;
   bool operator==(const Fault&) const = default;

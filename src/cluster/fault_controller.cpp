@@ -5,13 +5,6 @@
 #include <stdexcept>
 
 namespace kvhandoff::cluster {
-namespace {
-
-bool is_terminating(FaultAction action) {
-  return action == FaultAction::kKill || action == FaultAction::kDrain;
-}
-
-}  // namespace
 
 FaultController::FaultController(boost::asio::io_context& context, Settings settings,
                                  ProcessTable& processes, FaultTable* table, Task on_change)
@@ -34,7 +27,7 @@ FaultId FaultController::apply_fault(const Fault& fault) {
   }
   const FaultId fault_id = ++last_fault_id_;
   const NodeRange range = get_node_range(settings_, fault.target);
-  if (fault.action == FaultAction::kRestart || fault.action == FaultAction::kGracefulRestart) {
+  if (is_restart(fault.action)) {
     restart_groups(range, fault.action == FaultAction::kGracefulRestart);
   } else if (fault.action == FaultAction::kHeal) {
     heal_nodes(range);

@@ -11,6 +11,7 @@
 #include "cluster/fault_runtime.h"
 #include "cluster/node_status.h"
 #include "cluster/notification.h"
+#include "net/call.h"
 #include "os/limits.h"
 #include "os/signals.h"
 
@@ -39,14 +40,8 @@ Address get_admin_address(const NodeOptions& options) {
   return {options.settings.listen_host, options.admin_port};
 }
 
-bool evaluate_condition(Runtime& runtime, const std::function<bool()>& condition) {
-  bool result = false;
-  runtime.run_and_wait([&] { result = condition(); });
-  return result;
-}
-
 /// Whether the first request would use a transfer, as far as this node is concerned.
-bool sees_whole_fleet(const Service& service, const Settings& settings) {
+bool has_complete_fleet_view(const Service& service, const Settings& settings) {
   return std::ranges::none_of(service.get_gauges(), [&](const serving::Gauge& gauge) {
     return (gauge.name == "healthy_pods" && gauge.value < settings.pods) ||
            (gauge.name == "connected_workers" && gauge.value < settings.decode_workers);
@@ -123,11 +118,11 @@ std::unique_ptr<http::Server> Node::start_admin_server(Runtime& runtime, const S
 int Node::wait_for_stop_signal(Runtime& runtime, const Service& service) const {
   const auto is_ready = [&] {
     return service.is_ready() &&
-           (!options_.awaits_fleet || sees_whole_fleet(service, options_.settings));
+           (!options_.awaits_fleet || has_complete_fleet_view(service, options_.settings));
   };
   bool is_notification_due = options_.notifies_launcher;
   while (true) {
-    if (is_notification_due && evaluate_condition(runtime, is_ready)) {
+    if (is_notification_due && net::call_on(runtime, is_ready)) {
       send_notification(
           {.member_index = options_.member_index, .pid = ::getpid(), .is_ready = true});
       is_notification_due = false;
@@ -141,7 +136,7 @@ void Node::drain_service(Runtime& runtime, Service& service) const {
   const std::chrono::milliseconds timeout(options_.settings.drain_timeout_ms);
   const TimePoint deadline = runtime.get_time() + timeout;
   runtime.run_and_wait([&] { service.start_drain(); });
-  while (!evaluate_condition(runtime, [&] { return service.is_drained(); })) {
+  while (!net::call_on(runtime, [&] { return service.is_drained(); })) {
     if (runtime.get_time() >= deadline) {
       spdlog::warn("exiting with open requests after drain_timeout_ms ({})", timeout.count());
       return;

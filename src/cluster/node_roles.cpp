@@ -34,9 +34,7 @@ class TrackerService final : public Service {
 
   [[nodiscard]] bool is_ready() const override { return tracker_.has_caught_up(); }
   [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
-    return {serving::create_gauge(
-        "healthy_pods", "Pods that are healthy in this node's view.",
-        std::ranges::count(get_pods(), Verdict::kHealthy, &PodStatus::verdict))};
+    return {serving::get_healthy_pods_gauge(get_pods())};
   }
   /// A tracker holds no requests.
   void start_drain() override {}

@@ -104,9 +104,7 @@ fs::path get_event_file(const fs::path& run_directory, const Target& node) {
 }
 
 fs::path get_log_file(const fs::path& run_directory, const Target& node) {
-  const bool is_in_pod = node.kind == Target::Kind::kSupervisor || node.kind == Target::Kind::kRank;
-  const Target owner = is_in_pod ? Target{Target::Kind::kPod, node.index} : node;
-  return run_directory / "logs" / (get_file_stem(owner) + ".log");
+  return run_directory / "logs" / (get_file_stem(node.widen_to_pod()) + ".log");
 }
 
 os::FileDescriptor claim_run_directory(const fs::path& run_directory) {

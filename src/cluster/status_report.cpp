@@ -153,14 +153,6 @@ std::string format_section(std::string_view title, const std::vector<std::string
   return text;
 }
 
-std::string describe_fault(const Fault& fault) {
-  std::string text = fmt::format("{} {}", to_string(fault.action), fault.target.to_string());
-  if (fault.peer) text += " from " + fault.peer->to_string();
-  if (fault.bytes_per_second) text += fmt::format(" to {} bytes/s", *fault.bytes_per_second);
-  if (fault.duration) text += fmt::format(" for {} ms", fault.duration->count());
-  return text;
-}
-
 }  // namespace
 
 StatusReport collect_status(const std::filesystem::path& run_directory) {
@@ -218,7 +210,7 @@ std::string format_status(const StatusReport& report) {
                                         pod.evidence.empty() ? "" : ": ", pod.evidence));
   }
   std::vector<std::string> faults;
-  for (const Fault& fault : report.cluster.faults) faults.push_back(describe_fault(fault));
+  for (const Fault& fault : report.cluster.faults) faults.push_back(fault.to_string());
   return format_role(report, Kind::kGateway, "gateways") +
          format_role(report, Kind::kDecode, "decode workers") +
          format_role(report, Kind::kRank, "prefill ranks") +

@@ -70,6 +70,10 @@ std::string Target::to_string() const {
   return "all";
 }
 
+Target Target::widen_to_pod() const {
+  return kind == Kind::kRank || kind == Kind::kSupervisor ? Target{Kind::kPod, index} : *this;
+}
+
 std::vector<Target> list_nodes(const Settings& settings) {
   std::vector<Target> nodes;
   const auto append_nodes = [&](Kind kind, std::uint32_t count) {

@@ -22,6 +22,8 @@ struct Target {
   /// or "tracker/2". Throws std::invalid_argument on any other text.
   static Target parse(std::string_view text);
   [[nodiscard]] std::string to_string() const;
+  /// The whole pod for a rank or a supervisor, and otherwise the target itself.
+  [[nodiscard]] Target widen_to_pod() const;
   bool operator==(const Target&) const = default;
 };
 

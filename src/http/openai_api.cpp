@@ -10,6 +10,7 @@
 
 #include "http/completion_response.h"
 #include "kvhandoff/ticket.h"
+#include "net/random.h"
 
 namespace kvhandoff::http {
 namespace {
@@ -25,8 +26,7 @@ std::int64_t get_unix_seconds(const Runtime& runtime) {
 std::string read_request_id(const Request& request, Runtime& runtime) {
   const std::string_view id = request.find_header(kRequestIdHeader).value_or("");
   if (id.empty()) {
-    std::array<std::uint64_t, 2> random{};
-    runtime.fill_random(std::as_writable_bytes(std::span(random)));
+    const auto random = net::generate_random<std::array<std::uint64_t, 2>>(runtime);
     return fmt::format("{:016x}{:016x}", random[0], random[1]);
   }
   const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };

@@ -55,7 +55,7 @@ class DecodeWorker final : public Role {
   [[nodiscard]] std::vector<Gauge> get_gauges() const override {
     std::vector<Gauge> gauges = get_pool_gauges(pool_);
     gauges.push_back(create_open_requests_gauge(streams_.size()));
-    gauges.push_back(get_healthy_pods_gauge(fleet_watcher_));
+    gauges.push_back(get_healthy_pods_gauge(fleet_watcher_.get_pods()));
     return gauges;
   }
 

@@ -44,7 +44,7 @@ class FleetDispatcher final : public Dispatcher {
     return {create_open_requests_gauge(context_.open_request_count),
             create_gauge("connected_workers", "Decode workers that take this gateway's requests.",
                          get_connected_worker_count()),
-            get_healthy_pods_gauge(fleet_watcher_)};
+            get_healthy_pods_gauge(fleet_watcher_.get_pods())};
   }
 
   void start_drain() override { is_draining_ = true; }

@@ -20,10 +20,9 @@ inline std::vector<Gauge> get_pool_gauges(const BlockPool& pool) {
                        pool.get_block_count() - pool.get_free_block_count())};
 }
 
-inline Gauge get_healthy_pods_gauge(const FleetWatcher& watcher) {
-  return create_gauge(
-      "healthy_pods", "Pods that are healthy in this node's view.",
-      std::ranges::count(watcher.get_pods(), Verdict::kHealthy, &PodStatus::verdict));
+inline Gauge get_healthy_pods_gauge(const std::vector<PodStatus>& pods) {
+  return create_gauge("healthy_pods", "Pods that are healthy in this node's view.",
+                      std::ranges::count(pods, Verdict::kHealthy, &PodStatus::verdict));
 }
 
 inline Gauge create_open_requests_gauge(std::size_t request_count) {

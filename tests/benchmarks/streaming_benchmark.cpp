@@ -2,7 +2,6 @@
 // iteration writes one event to each connection. Clients read between iterations, untimed.
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <array>
 #include <boost/asio/ip/tcp.hpp>
@@ -12,6 +11,7 @@
 #include "http/completion_request.h"
 #include "http/openai_api.h"
 #include "kvhandoff/event_loop.h"
+#include "os/limits.h"
 
 namespace kvhandoff::http {
 namespace {
@@ -34,13 +34,6 @@ struct ManualGenerator : serving::Generator {
   std::vector<serving::GenerationObserver*> observers;
   std::latch all_started{kConnectionCount};
 };
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 /// Returns the mean number of bytes read.
 std::size_t drain_clients(std::vector<tcp::socket>& clients) {
@@ -69,7 +62,7 @@ void measure_steps(benchmark::State& state, Runtime& runtime, std::vector<tcp::s
 }
 
 void send_bare_events(benchmark::State& state) {
-  raise_descriptor_limit();
+  os::raise_descriptor_limit();
   asio::io_context io_context;
   tcp::acceptor acceptor(io_context, {asio::ip::address_v4::loopback(), 0});
   std::vector<tcp::socket> clients;
@@ -87,7 +80,7 @@ void send_bare_events(benchmark::State& state) {
 }
 
 void stream_chat_tokens(benchmark::State& state) {
-  raise_descriptor_limit();
+  os::raise_descriptor_limit();
   const std::unique_ptr<Runtime> runtime = start_event_loop();
   ManualGenerator generator;
   std::unique_ptr<Server> server;

@@ -14,10 +14,6 @@
 
 namespace kvhandoff {
 
-namespace net {
-class TimeoutEstimator;
-}  // namespace net
-
 /// Why the caller has to compute the state itself.
 enum class FallbackReason {
   kPodDead,           ///< A majority of the trackers voted against the ticket's incarnation.
@@ -45,10 +41,6 @@ struct LoaderOptions {
   /// `kConnection` also turns off stall detection, which leaves only each load's `timeout`.
   FailureScope failure_scope = FailureScope::kPod;
   Duration silence_timeout = std::chrono::milliseconds(300);
-  /// The silence after which a connection is late. Empty means half of the silence timeout.
-  std::optional<Duration> late_timeout;
-  /// If set, it replaces `silence_timeout` once it has enough samples.
-  std::shared_ptr<net::TimeoutEstimator> timeout_estimator;
   /// Below 2 s by enough that a late timer still keeps that bound.
   Duration stall_timeout = std::chrono::milliseconds(1700);
   /// A connection without loads is closed after this time.
@@ -63,8 +55,6 @@ struct LoadOptions {
   Duration timeout = std::chrono::seconds(30);
   /// How long the caller would take to compute the state. If set, a slower transfer is abandoned.
   std::optional<Duration> recompute_time;
-  /// Runs at most once for each stripe, when its connection is late.
-  Task on_late;
 };
 
 struct LoadResult {

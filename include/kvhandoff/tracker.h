@@ -10,10 +10,6 @@
 
 namespace kvhandoff {
 
-namespace net {
-class TimeoutEstimator;
-}  // namespace net
-
 struct TrackerOptions {
   /// Any address other than loopback requires `secret`.
   Address listen_address;
@@ -23,8 +19,6 @@ struct TrackerOptions {
   /// `kConnection` makes the tracker a plain directory that neither votes nor quarantines.
   FailureScope failure_scope = FailureScope::kPod;
   Duration heartbeat_timeout = std::chrono::milliseconds(550);
-  /// If set, it replaces `heartbeat_timeout` once it has enough samples.
-  std::shared_ptr<net::TimeoutEstimator> timeout_estimator;
   /// A probe fails when its connection is silent for this long.
   Duration probe_timeout = std::chrono::milliseconds(350);
   /// How often each rank of a healthy pod is probed without a report.

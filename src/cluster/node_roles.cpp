@@ -6,7 +6,6 @@
 #include "cluster/resources.h"
 #include "http/openai_api.h"
 #include "kvhandoff/tracker.h"
-#include "net/timeout_estimator.h"
 #include "serving/gauges.h"
 
 namespace kvhandoff::cluster {
@@ -14,15 +13,6 @@ namespace {
 
 void override_duration(Duration& duration, std::optional<std::uint32_t> milliseconds) {
   if (milliseconds) duration = std::chrono::milliseconds(*milliseconds);
-}
-
-std::shared_ptr<net::TimeoutEstimator> create_estimator(const Settings& settings,
-                                                        int min_timeout_ms) {
-  using Method = net::TimeoutEstimator::Method;
-  if (settings.timeouts == Timeouts::kFixed) return nullptr;
-  return std::make_shared<net::TimeoutEstimator>(
-      settings.timeouts == Timeouts::kPhi ? Method::kPhi : Method::kPeak,
-      std::chrono::milliseconds(min_timeout_ms));
 }
 
 /// The topology that shares this machine. A node started by hand does not know its neighbours, and
@@ -112,7 +102,6 @@ void run_tracker(NodeOptions options) {
                          .secret = fleet.secret,
                          .failure_scope = fleet.failure_scope,
                          .on_event = fleet.on_event};
-  tracker.timeout_estimator = create_estimator(settings, 200);
   override_duration(tracker.heartbeat_timeout, settings.heartbeat_timeout_ms);
   node.run_service(
       [&](Runtime& runtime) { return std::make_unique<TrackerService>(runtime, tracker); });
@@ -130,10 +119,6 @@ void run_decode_worker(NodeOptions options) {
       .admission_policy = settings.admission == Admission::kQueueLimit
                               ? serving::AdmissionPolicy::kQueueLimit
                               : serving::AdmissionPolicy::kDomainLoss};
-  worker.timeout_estimator = create_estimator(settings, 100);
-  worker.uses_deadline_order = settings.local_order == LocalOrder::kDeadline;
-  if (settings.hedge_delay_ms)
-    worker.hedge_delay = std::chrono::milliseconds(*settings.hedge_delay_ms);
   override_duration(worker.silence_timeout, settings.silence_timeout_ms);
   if (settings.max_streams) worker.max_stream_count = *settings.max_streams;
   worker.receive_runtimes.resize(
@@ -152,10 +137,6 @@ void run_gateway(NodeOptions options) {
   const Settings& settings = node.get_options().settings;
   serving::DispatcherOptions dispatcher{.fleet = node.get_fleet_options(),
                                         .is_striped = settings.sharding == Sharding::kStriped};
-  dispatcher.uses_spread_cost =
-      settings.spread == Spread::kBoth || settings.spread == Spread::kCost;
-  dispatcher.uses_spread_check =
-      settings.spread == Spread::kBoth || settings.spread == Spread::kCheck;
   override_duration(dispatcher.max_queue_wait, settings.max_queue_wait_ms);
   node.run_service([&](Runtime& runtime) {
     return std::make_unique<GatewayService>(runtime, node, dispatcher);

@@ -16,9 +16,6 @@ namespace kvhandoff::cluster {
 
 enum class Sharding { kSingle, kStriped };
 enum class Liveness { kDomain, kConnection };
-enum class Timeouts { kFixed, kPhi, kPeak };
-enum class Spread { kBoth, kCost, kCheck, kNone };
-enum class LocalOrder { kShortest, kDeadline };
 enum class Admission { kDomainLoss, kQueueLimit };
 
 /// Each member has the name of its key; `get_setting_definitions` describes them. An empty optional
@@ -38,10 +35,6 @@ struct Settings {
   Liveness liveness = Liveness::kDomain;
   FailureScope failure_domain = FailureScope::kPod;
   Admission admission = Admission::kDomainLoss;
-  Timeouts timeouts = Timeouts::kFixed;
-  Spread spread = Spread::kBoth;
-  LocalOrder local_order = LocalOrder::kShortest;
-  std::optional<std::uint32_t> hedge_delay_ms;
   std::string listen_host = "127.0.0.1";
   std::uint16_t port = 8000;
   std::optional<std::uint64_t> pool_bytes;

@@ -76,11 +76,10 @@ Duration CommitmentSchedule::get_exposure(std::string_view host) const {
   return exposure;
 }
 
-std::optional<std::uint64_t> CommitmentSchedule::select_local_request(
-    bool uses_deadline_order) const {
+std::optional<std::uint64_t> CommitmentSchedule::select_local_request() const {
   const Commitment* earliest_deadline = nullptr;
   const Commitment* earliest_end = nullptr;
-  bool is_urgent = uses_deadline_order;
+  bool is_urgent = false;
   visit_schedule({}, [&](const Commitment& commitment, Duration laxity) {
     if (earliest_deadline == nullptr) earliest_deadline = earliest_end = &commitment;
     if (commitment.expected_end < earliest_end->expected_end) earliest_end = &commitment;

@@ -37,8 +37,7 @@ class CommitmentSchedule {
   [[nodiscard]] Duration get_exposure(std::string_view host) const;
   /// The local request to work on: the one that would finish first, so that few wait long, unless
   /// a deadline is close. Then it is the earliest deadline.
-  [[nodiscard]] std::optional<std::uint64_t> select_local_request(
-      bool uses_deadline_order = false) const;
+  [[nodiscard]] std::optional<std::uint64_t> select_local_request() const;
   /// The overdue handoffs that must fall back now to meet their deadlines, and that can do so
   /// without making a local request miss its own.
   [[nodiscard]] std::vector<std::uint64_t> select_late_handoffs() const;

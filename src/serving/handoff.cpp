@@ -39,7 +39,6 @@ Handoff::Handoff(Services services, const proto::Dispatch& dispatch, BlockList d
         stripes_[stripe_index].service_address, std::move(start),
         {.on_reply = std::bind_front(&Handoff::handle_reply, this, stripe_index),
          .on_late = [this] { services_.fleet_watcher.report_pod(expected_ticket_.domain.pod); },
-         .on_job_late = load_options.on_late,
          .on_failure = std::bind_front(&Handoff::handle_rpc_failure, this, stripe_index)});
   }
 }

@@ -4,7 +4,6 @@
 
 #include "net/channel.h"
 #include "net/observed_clock.h"
-#include "net/timeout_estimator.h"
 
 namespace kvhandoff::serving {
 namespace {
@@ -81,16 +80,9 @@ class PrefillClient::Connection final : public net::MessageChannel<proto::Prefil
   void check_silence() {
     if (unanswered_jobs_.empty()) return;
     const Duration silence = clock_.advance(get_runtime().get_time()) - last_input_time_;
-    const auto& estimator = client_.timeout_estimator_;
-    const Duration timeout =
-        estimator ? estimator->get_timeout(client_.reply_timeout_) : client_.reply_timeout_;
-    if (silence >= timeout) return close({});
+    if (silence >= client_.reply_timeout_) return close({});
     schedule_check();
-    if (silence < client_.late_timeout_.value_or(timeout / 2)) return;
-    for (const JobId job_id : unanswered_jobs_) {
-      if (const Task on_job_late = std::exchange(jobs_.at(job_id).on_job_late, {})) on_job_late();
-    }
-    if (!std::exchange(is_late_, true)) {
+    if (silence >= client_.reply_timeout_ / 2 && !std::exchange(is_late_, true)) {
       const Task on_late = jobs_.at(*unanswered_jobs_.begin()).on_late;
       on_late();
     }

@@ -21,21 +21,12 @@ class PrefillClient {
     std::function<void(const proto::PrefillReply&)> on_reply;
     /// The rank has left the job unanswered for half of the reply timeout.
     Task on_late;
-    /// If set, it runs once for this job when the connection is late. It must end no job.
-    Task on_job_late;
     /// The connection broke or stayed silent before the job was answered.
     std::function<void(FallbackReason)> on_failure;
   };
 
   PrefillClient(Runtime& runtime, std::string secret, Duration reply_timeout);
   ~PrefillClient();
-
-  /// The parameters mean the same as in `LoaderOptions`.
-  void set_timeouts(std::optional<Duration> late_timeout,
-                    std::shared_ptr<net::TimeoutEstimator> timeout_estimator) {
-    late_timeout_ = late_timeout;
-    timeout_estimator_ = std::move(timeout_estimator);
-  }
 
   /// No callback runs inline.
   [[nodiscard]] JobId start_job(const Address& address, proto::PrefillRequest::Start start,
@@ -49,8 +40,6 @@ class PrefillClient {
   Runtime& runtime_;
   std::string secret_;
   Duration reply_timeout_;
-  std::optional<Duration> late_timeout_;
-  std::shared_ptr<net::TimeoutEstimator> timeout_estimator_;
   JobId last_job_id_ = 0;
   std::map<Address, std::unique_ptr<Connection>> connections_;
 };

@@ -52,11 +52,6 @@ struct DecodeWorkerOptions {
   std::string advertised_host;
   Duration silence_timeout = LoaderOptions{}.silence_timeout;
   AdmissionPolicy admission_policy = AdmissionPolicy::kDomainLoss;
-  /// If set, a handoff that is silent for this long races a local prefill. See journal/hedging.md.
-  std::optional<Duration> hedge_delay;
-  std::shared_ptr<net::TimeoutEstimator> timeout_estimator;
-  /// Prefill locally in deadline order even when no deadline is close. See journal/admission.md.
-  bool uses_deadline_order = false;
   std::size_t max_stream_count = 4096;
   /// Passed to `LoaderOptions`.
   std::vector<Runtime*> receive_runtimes;
@@ -66,10 +61,6 @@ struct DispatcherOptions {
   FleetOptions fleet;
   /// Spread each handoff over all ranks of a pod instead of using one rank.
   bool is_striped = false;
-  /// Prefer a worker with little work pinned to the same host. See journal/admission.md.
-  bool uses_spread_cost = true;
-  /// Let the first workers refuse a request if they have much work pinned to the same host.
-  bool uses_spread_check = true;
   /// The longest wait for a rank that the gateway accepts under sustained load.
   Duration max_queue_wait = std::chrono::milliseconds(1500);
 };

@@ -97,9 +97,7 @@ bool RoutedRequest::assign_ranks() {
 
 void RoutedRequest::try_next_worker() {
   const auto select_worker = [&] {
-    return context_.workers.select_worker(
-        context_.options.uses_spread_cost ? assignment_.host() : "", layout_.total_bytes,
-        tried_workers_);
+    return context_.workers.select_worker(assignment_.host(), layout_.total_bytes, tried_workers_);
   };
   WorkerClient* worker = try_count_ < kMaxTryCount ? select_worker() : nullptr;
   if (try_count_ <= kMaxSpreadTryCount && (worker == nullptr || try_count_ == kMaxSpreadTryCount)) {
@@ -139,7 +137,7 @@ void RoutedRequest::dispatch_to(WorkerClient& worker, bool requires_spread) {
   dispatch.set_first_token_timeout_us(net::to_microseconds(
       timeout - kDeliveryMargin - (is_overdue_ ? Duration{} : get_remaining_decode_time())));
   *dispatch.mutable_assignment() = assignment_;
-  dispatch.set_requires_spread(requires_spread && context_.options.uses_spread_check);
+  dispatch.set_requires_spread(requires_spread);
   worker.send(message);
 }
 

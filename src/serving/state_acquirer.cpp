@@ -33,16 +33,12 @@ StateAcquirer::StateAcquirer(Runtime& runtime, std::unique_ptr<ComputeDevice> de
                         .secret = options.fleet.secret,
                         .failure_scope = options.fleet.failure_scope,
                         .silence_timeout = options.silence_timeout,
-                        .late_timeout = options.hedge_delay,
-                        .timeout_estimator = options.timeout_estimator,
                         .receive_runtimes = options.receive_runtimes,
                         .on_event = options.fleet.on_event}),
       pipeline_(runtime, std::move(device), options.fleet.model, [this] { run_local_prefill(); }),
       deadline_timer_(runtime, kDeadlineCheckInterval, [this] { abandon_late_handoffs(); }),
       subscription_(fleet_watcher.subscribe(
-          {.on_pod = std::bind_front(&StateAcquirer::handle_pod_status, this)})) {
-  prefill_client_.set_timeouts(options.hedge_delay, options.timeout_estimator);
-}
+          {.on_pod = std::bind_front(&StateAcquirer::handle_pod_status, this)})) {}
 
 bool StateAcquirer::is_baseline() const {
   return options_.fleet.failure_scope == FailureScope::kConnection;
@@ -109,27 +105,17 @@ std::optional<std::string_view> StateAcquirer::find_refusal(const Commitment& ca
 
 void StateAcquirer::start_handoff(RequestIndex request_index, Request& request,
                                   const proto::Dispatch& dispatch, BlockList blocks) {
-  LoadOptions load_options{
+  const LoadOptions load_options{
       .timeout =
           is_baseline() ? kBaselineLoadTimeout : net::from_microseconds(dispatch.timeout_us()),
       .recompute_time = pipeline_.estimate_time(blocks.get_layout().total_bytes) +
                         get_schedule().get_exposure(request.event.domain.host)};
-  if (options_.hedge_delay) {
-    load_options.on_late = [this, request_index] {
-      runtime_.post(lifetime_.guard([this, request_index] { start_hedge(request_index); }));
-    };
-  }
   request.handoff = std::make_unique<Handoff>(
       Handoff::Services{prefill_client_, loader_, fleet_watcher_}, dispatch, std::move(blocks),
       load_options, std::bind_front(&StateAcquirer::review_reservation, this, request_index),
       [this, request_index](std::string_view fallback_reason, BlockList result) {
         confirm_admission(requests_.at(request_index));
         requests_.at(request_index).handoff.reset();
-        if (auto& state = requests_.at(request_index).local_state) {
-          end_hedge(requests_.at(request_index), fallback_reason.empty() ? "transfer" : "failure");
-          if (!fallback_reason.empty()) return report_fallback(request_index, fallback_reason);
-          state.reset();
-        }
         if (fallback_reason.empty()) {
           read_state(request_index, std::make_shared<BlockList>(std::move(result)), true);
         } else {
@@ -172,58 +158,24 @@ void StateAcquirer::cancel_request(RequestIndex request_index) {
 // Local prefill overwrites every byte, so nothing of the abandoned attempt is used.
 void StateAcquirer::start_local_prefill(RequestIndex request_index, std::string_view reason,
                                         BlockList blocks) {
-  create_local_state(requests_.at(request_index), std::move(blocks));
-  report_fallback(request_index, reason);
-  run_local_prefill();
-}
-
-void StateAcquirer::create_local_state(Request& request, BlockList blocks) {
+  Request& request = requests_.at(request_index);
   request.expected_end =
       runtime_.get_time() + pipeline_.estimate_time(blocks.get_layout().total_bytes);
   request.local_state = std::make_shared<LocalState>(
       LocalState{{model::KvGenerator(options_.fleet.model, request.prompt)}, std::move(blocks)});
   request.local_state->blocks = &request.local_state->owned_blocks;
-}
-
-void StateAcquirer::report_fallback(RequestIndex request_index, std::string_view reason) {
-  emit_event("fallback", requests_.at(request_index), reason);
+  emit_event("fallback", request, reason);
   callbacks_.on_fallback(request_index);
-}
-
-void StateAcquirer::start_hedge(RequestIndex request_index) {
-  const auto entry = requests_.find(request_index);
-  if (entry == requests_.end() || !entry->second.handoff || entry->second.local_state) return;
-  Request& request = entry->second;
-  std::optional<BlockList> blocks = pool_.allocate(request.event.byte_count.value_or(0));
-  if (!blocks) return;
-  confirm_admission(request);
-  create_local_state(request, std::move(*blocks));
-  emit_event("hedge", request, {});
   run_local_prefill();
-}
-
-void StateAcquirer::end_hedge(const Request& request, std::string_view winner) const {
-  Event event = request.event;
-  event.name = "hedge_end";
-  event.time = runtime_.get_time();
-  event.reason = winner;
-  event.byte_count = request.local_state->submitted_bytes;
-  options_.fleet.on_event(event);
 }
 
 void StateAcquirer::run_local_prefill() {
   while (pipeline_.has_capacity()) {
-    const std::optional<RequestIndex> request_index =
-        get_schedule().select_local_request(options_.uses_deadline_order);
+    const std::optional<RequestIndex> request_index = get_schedule().select_local_request();
     if (!request_index) return;
     std::shared_ptr<LocalState>& state = requests_.at(*request_index).local_state;
     pipeline_.submit_slice(state);
     if (state->get_remaining_bytes() > 0) continue;
-    if (Request& request = requests_.at(*request_index); request.handoff) {
-      end_hedge(request, "local_prefill");
-      request.handoff.reset();
-      report_fallback(*request_index, "hedge");
-    }
     read_state(*request_index, {state, state->blocks}, false);
     state.reset();
   }
@@ -267,9 +219,7 @@ void StateAcquirer::abandon_late_handoffs() {
 }
 
 CommitmentSchedule StateAcquirer::create_schedule(std::vector<Commitment> commitments) const {
-  return {runtime_.get_time(),
-          options_.hedge_delay ? 4 * *options_.hedge_delay : 2 * options_.silence_timeout,
-          std::move(commitments)};
+  return {runtime_.get_time(), 2 * options_.silence_timeout, std::move(commitments)};
 }
 
 CommitmentSchedule StateAcquirer::get_schedule() const {
@@ -278,7 +228,7 @@ CommitmentSchedule StateAcquirer::get_schedule() const {
     Commitment commitment{.request_index = request_index,
                           .first_token_deadline = request.first_token_deadline,
                           .expected_end = request.expected_end};
-    if (request.handoff && !request.local_state) {
+    if (request.handoff) {
       commitment.host = request.event.domain.host;
       commitment.prefill_time = pipeline_.estimate_time(request.event.byte_count.value_or(0));
     } else if (request.local_state) {

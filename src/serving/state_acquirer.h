@@ -58,7 +58,7 @@ class StateAcquirer {
     TimePoint expected_end;
     /// When its capacity was reserved, until the `admit` event makes the admission final.
     std::optional<TimePoint> reservation_time;
-    /// Both are set only during a hedge. With neither, the state is complete and being read.
+    /// At most one of these two is set. With neither, the state is complete and being read.
     std::unique_ptr<Handoff> handoff;
     std::shared_ptr<LocalState> local_state;
   };
@@ -74,11 +74,6 @@ class StateAcquirer {
   bool review_reservation(RequestIndex request_index, Duration completion_time);
   void confirm_admission(Request& request, bool uses_transfer = true) const;
   void start_local_prefill(RequestIndex request_index, std::string_view reason, BlockList blocks);
-  void create_local_state(Request& request, BlockList blocks);
-  void start_hedge(RequestIndex request_index);
-  /// Records the winner of a hedge and the bytes that were prefilled locally until then.
-  void end_hedge(const Request& request, std::string_view winner) const;
-  void report_fallback(RequestIndex request_index, std::string_view reason);
   void run_local_prefill();
   void read_state(RequestIndex request_index, std::shared_ptr<const BlockList> blocks,
                   bool used_transfer);
@@ -100,7 +95,6 @@ class StateAcquirer {
   std::map<RequestIndex, Request> requests_;
   net::PeriodicTimer deadline_timer_;
   FleetWatcher::Subscription subscription_;
-  net::Lifetime lifetime_;
 };
 
 }  // namespace kvhandoff::serving

@@ -25,7 +25,6 @@ struct RankRecord {
   Incarnation incarnation = 0;
   /// Empty once the rank is lost or has left, so that each loss causes one vote.
   std::optional<TimePoint> heartbeat_deadline;
-  std::optional<TimePoint> last_heartbeat_time;
   bool is_draining = false;
   TimePoint backlog_end;
 

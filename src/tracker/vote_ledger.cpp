@@ -5,7 +5,6 @@
 #include <stdexcept>
 
 #include "kvhandoff/ticket.h"
-#include "net/timeout_estimator.h"
 #include "net/units.h"
 
 namespace kvhandoff::tracker {
@@ -78,14 +77,7 @@ void VoteLedger::record_heartbeat(TimePoint now, SessionId session_id,
   PodRecord& pod = *session->second.pod;
   RankRecord& rank = pod.ranks[session->second.rank];
   last_heartbeat_time_ = pod.last_heartbeat_time = now;
-  Duration timeout = options_.heartbeat_timeout;
-  if (const auto& estimator = options_.timeout_estimator) {
-    if (const auto previous_time = std::exchange(rank.last_heartbeat_time, now)) {
-      estimator->record_gap(now, now - *previous_time);
-    }
-    timeout = estimator->get_timeout(timeout);
-  }
-  rank.heartbeat_deadline = now + timeout;
+  rank.heartbeat_deadline = now + options_.heartbeat_timeout;
   rank.incarnation = heartbeat.incarnation();
   rank.backlog_end = now + net::from_microseconds(heartbeat.backlog_us());
   pod.incarnation = std::max(pod.incarnation, rank.incarnation);

@@ -12,8 +12,6 @@ ReceiveOptions get_receive_options(const LoaderOptions& options) {
   return {.secret = options.secret,
           .detects_stalls = options.failure_scope != FailureScope::kConnection,
           .silence_timeout = options.silence_timeout,
-          .late_timeout = options.late_timeout,
-          .timeout_estimator = options.timeout_estimator,
           .stall_timeout = options.stall_timeout,
           .idle_timeout = options.idle_timeout};
 }
@@ -97,8 +95,7 @@ LoadId LoadTable::start_load(const Ticket& ticket, BlockList destination,
   Load& load = loads_[load_id] = {.ticket = ticket,
                                   .destination = std::move(destination),
                                   .on_done = std::move(on_done),
-                                  .timer = runtime_.create_timer(),
-                                  .on_late = options.on_late};
+                                  .timer = runtime_.create_timer()};
   // The event's time precedes the lease check, so the lease was valid at that time.
   const Event start_event = create_event("transfer_start", load);
   load.failure = check_domain(ticket.domain, get_oldest_incarnation(ticket));
@@ -130,13 +127,6 @@ void LoadTable::start_read(LoadId load_id, const Load& load, std::size_t stripe_
   if (options_.fleet_watcher != nullptr) {
     request.on_late = [this, pod = load.ticket.domain.pod] {
       runtime_.post(lifetime_.guard([this, pod] { options_.fleet_watcher->report_pod(pod); }));
-    };
-  }
-  if (load.on_late) {
-    request.on_read_late = [this, load_id] {
-      runtime_.post(lifetime_.guard([this, load_id] {
-        if (const auto entry = loads_.find(load_id); entry != loads_.end()) entry->second.on_late();
-      }));
     };
   }
   post_to_receiver(load, stripe_index,

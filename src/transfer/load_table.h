@@ -41,7 +41,6 @@ class LoadTable {
     BlockList destination;
     LoadCallback on_done;
     std::unique_ptr<Timer> timer;
-    Task on_late;
     /// Stripe `i` has the read id `first_read_id + i`. Zero if the load was refused.
     ReadId first_read_id = 0;
     std::size_t pending_read_count = 0;

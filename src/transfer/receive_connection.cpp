@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "net/timeout_estimator.h"
 #include "net/units.h"
 
 namespace kvhandoff::transfer {
@@ -88,14 +87,7 @@ void ReceiveConnection::end_read(ReadId read_id, ReadOutcome outcome) {
 }
 
 void ReceiveConnection::handle_input() {
-  const TimePoint now = get_runtime().get_time();
-  const TimePoint observed_time = clock_.advance(now);
-  const Duration gap = observed_time - monitor_.get_last_input_time();
-  // The gaps within a burst of payload would outnumber those that say something about the peer.
-  if (options_.timeout_estimator && !reads_.empty() && gap >= kCheckInterval) {
-    options_.timeout_estimator->record_gap(now, gap);
-  }
-  monitor_.record_input(observed_time);
+  monitor_.record_input(clock_.advance(get_runtime().get_time()));
 }
 
 void ReceiveConnection::handle_message(const proto::SourceMessage& message) {
@@ -196,10 +188,6 @@ void ReceiveConnection::check_progress() {
   const bool has_backlog = std::ranges::any_of(reads_, [](const auto& entry) {
     return entry.second.checksummer.get_offset() < entry.second.published_bytes;
   });
-  const auto& estimator = options_.timeout_estimator;
-  monitor_.set_timeouts(
-      estimator ? estimator->get_timeout(options_.silence_timeout) : options_.silence_timeout,
-      options_.late_timeout);
   const LinkMonitor::Assessment link = monitor_.assess(clock_.advance(now), has_backlog);
   if (link.needs_ping || now - last_acknowledge_time_ >= kMaxAcknowledgeInterval) {
     send_acknowledge(link.needs_ping);
@@ -212,8 +200,7 @@ void ReceiveConnection::check_progress() {
   }
   if (link.has_become_late) reads_.begin()->second.request.on_late();
   for (auto entry = reads_.begin(); entry != reads_.end();) {
-    auto& [read_id, read] = *entry++;
-    if (link.is_late && read.request.on_read_late) std::exchange(read.request.on_read_late, {})();
+    const auto& [read_id, read] = *entry++;
     if (const auto failure = assess_read(read, now, link.saturated_rate)) {
       // With a backlog and no silence, payload is arriving for other reads, so the path works.
       end_read(read_id, {.failure = failure,

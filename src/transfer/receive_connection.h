@@ -35,16 +35,12 @@ struct ReadRequest {
   /// afterwards. `on_late` warns that the connection is halfway to its silence timeout.
   std::function<void(const ReadOutcome&)> on_done;
   Task on_late = [] {};
-  /// If set, it runs once for this read when the connection is late.
-  Task on_read_late;
 };
 
 struct ReceiveOptions {
   std::string secret;
   bool detects_stalls = true;
   Duration silence_timeout = LoaderOptions{}.silence_timeout;
-  std::optional<Duration> late_timeout;
-  std::shared_ptr<net::TimeoutEstimator> timeout_estimator;
   Duration stall_timeout = LoaderOptions{}.stall_timeout;
   Duration idle_timeout = LoaderOptions{}.idle_timeout;
   /// Payload arrived for a read that had ended, and was discarded.

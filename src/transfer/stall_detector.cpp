@@ -53,8 +53,7 @@ LinkMonitor::Assessment LinkMonitor::assess(TimePoint now, bool has_backlog) {
   if (!has_backlog) last_delivery_time_ = now;
   const Duration silence = now - std::min(last_input_time_, last_delivery_time_);
   assessment.is_silent = silence >= silence_timeout_;
-  const bool is_late = silence >= late_timeout_.value_or(silence_timeout_ / 2);
-  assessment.is_late = is_late;
+  const bool is_late = silence >= silence_timeout_ / 2;
   assessment.has_become_late = !std::exchange(is_late_, is_late) && is_late;
   assessment.needs_ping = now - std::max(last_input_time_, last_ping_time_) >= kPingInterval;
   if (assessment.needs_ping) last_ping_time_ = now;

@@ -33,7 +33,6 @@ class LinkMonitor {
     bool is_silent = false;
     /// The silence has just reached half the timeout, so the trackers can start to probe.
     bool has_become_late = false;
-    bool is_late = false;
     bool needs_ping = false;
     /// In bytes per second. Set when the link was the bottleneck for a whole measurement window.
     std::optional<double> saturated_rate;
@@ -41,11 +40,6 @@ class LinkMonitor {
 
   explicit LinkMonitor(Duration silence_timeout) : silence_timeout_(silence_timeout) {}
 
-  void set_timeouts(Duration silence_timeout, std::optional<Duration> late_timeout) {
-    silence_timeout_ = silence_timeout;
-    late_timeout_ = late_timeout;
-  }
-  [[nodiscard]] TimePoint get_last_input_time() const { return last_input_time_; }
   /// The connection has a read again after it had none.
   void start_waiting(TimePoint now);
   void record_input(TimePoint now);
@@ -55,7 +49,6 @@ class LinkMonitor {
 
  private:
   Duration silence_timeout_;
-  std::optional<Duration> late_timeout_;
   TimePoint last_input_time_;
   /// The last time at which payload arrived or none was due.
   TimePoint last_delivery_time_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "net/timeout_estimator.h"
-
 namespace kvhandoff::transfer {
 namespace {
 
@@ -30,10 +28,6 @@ void SuspicionList::suspect_domain(const FailureDomain& domain, const Address& d
                    .data_address = data_address,
                    .probe_timer = runtime_.create_timer(),
                    .last_query_time = runtime_.get_time()};
-  if (options_.timeout_estimator && reason == FallbackReason::kSilent) {
-    entry->second.silence_start =
-        runtime_.get_time() - options_.timeout_estimator->get_timeout(options_.silence_timeout);
-  }
   options_.on_event({.name = "suspect",
                      .time = runtime_.get_time(),
                      .domain = domain,
@@ -72,10 +66,6 @@ void SuspicionList::handle_probe(const FailureDomain& domain, ReadId probe_id,
   if (outcome.failure && runtime_.get_time() - entry->second.last_query_time < kForgetTimeout) {
     schedule_probe(entry->second);
   } else {
-    // A timeout closes the connection, so only the probe shows how long that gap really was.
-    if (const std::optional<TimePoint> start = entry->second.silence_start) {
-      options_.timeout_estimator->record_gap(runtime_.get_time(), runtime_.get_time() - *start);
-    }
     remove_suspicion(domain);
   }
 }

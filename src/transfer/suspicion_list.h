@@ -30,8 +30,6 @@ class SuspicionList {
     Duration probe_delay{};
     ReadId probe_id = 0;
     TimePoint last_query_time;
-    /// Set if the evidence was silence and the timeout is adaptive.
-    std::optional<TimePoint> silence_start;
   };
 
   [[nodiscard]] const std::string& get_key(const FailureDomain& domain) const;

@@ -23,7 +23,7 @@ Each has a regression test. None gave a wrong output.
 | Accepted requests failed without any fault. Several gateways placed a burst on the same "idle" ranks, handoffs of several hosts became late together, and their fallbacks overbooked the worker. | 9 of 6,000 overloaded seeds | A rank returns its real wait with the ticket, and the worker may still refuse then | `GatewaysThatBookTheSameRanksAtOnce...` |
 | A gateway never used a worker again that lost power while draining: it sends nothing to such a worker, so the half-open connection stayed. | 1 of 20,000 | Reconnect when it is silent | `GatewayFindsAWorkerThatLostPower...` |
 | One-sided blocks leaked for good when a paused consumer lost power. The source waited for a reset, and sent nothing that could cause one. | 3 of about 25,000, two of them also needing window probes in the simulator | Write to a silent consumer every 2 s | `BlocksReturnWhenTheHostOf...` |
-| One lost packet between two trackers, while all pods were paused, delayed a verdict by 2 s of self-doubt. | 1 of about 25,000 | The doubt lasts twice as long as the isolation, up to 2 s | `BriefIsolationOfATracker...` |
+| One lost packet between two trackers, while all pods were paused, delayed a verdict by the tracker's whole 2 s grace period. | 1 of about 25,000 | The grace period lasts twice as long as the isolation, up to 2 s | `BriefIsolationOfATracker...` |
 | An overloaded tracker voted against healthy pods. Every message advanced its observed clock, so time spent on other sockets counted as a rank's silence, and each vote added load. | Not by seeds: 581 and 704 false votes on a real tracker at 4x on busy cores, then 143 in a unit test | Only ticks advance that clock | `OverloadedTracker` |
 
 For the first bug we guessed that it was enough to let a late handoff fall back only if local work has

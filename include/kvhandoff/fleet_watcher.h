@@ -14,7 +14,7 @@ namespace kvhandoff {
 enum class Verdict {
   kUnknown,      ///< No majority holds an opinion: the pod starts, has left, or trackers are lost.
   kHealthy,      ///< A majority vouches for the pod.
-  kDraining,     ///< Healthy, but it wants no new work.
+  kDraining,     ///< Healthy, but it takes no new work.
   kQuarantined,  ///< Its data path failed. Loads that progress may finish.
   kDead,         ///< A majority voted against its latest incarnation.
 };

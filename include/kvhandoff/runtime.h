@@ -1,5 +1,5 @@
-// The clock, timers and network on which the library runs. `EventLoop` is the production
-// implementation; a fault injector or a simulator implements the same interfaces.
+// The clock, timers and network on which the library runs. `start_event_loop` returns the
+// production implementation; a fault injector or a simulator implements the same interfaces.
 #pragma once
 
 #include <memory>

@@ -21,7 +21,7 @@ bool was_consumer_paused(const Evidence& evidence, const EventRecord& release,
   if (load_end != nullptr && get_possible_interval(*load_end).begin_ms < before_release.end_ms) {
     return false;
   }
-  // A kill closes the connection, and a fault on the source delays the news of an earlier close.
+  // A kill closes the connection, and a fault on the source delays its notice of an earlier close.
   const bool has_other_cause =
       evidence.faults.has_node_fault(release.node, before_release) ||
       evidence.faults.has_fault(before_release, [&](const TimedFault& fault) {

@@ -91,7 +91,7 @@ double check_transfer_starts(const Evidence& evidence, const DeclarationsByPod& 
   return max_delay_ms;
 }
 
-/// Whether the trackers owed a verdict on `pod`: they had admitted it, and a majority was well.
+/// Whether a verdict on `pod` is required: the trackers had admitted it, and most had no fault.
 bool is_verdict_due(const Evidence& evidence, const TimedFault& fault, std::string_view pod) {
   const std::optional<Interval> outage = get_outage(evidence, fault, pod);
   const Interval detection{fault.applied_ms, fault.applied_ms + kPromiseBoundMs};

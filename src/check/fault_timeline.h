@@ -31,9 +31,9 @@ struct Interval {
 [[nodiscard]] Interval get_possible_interval(const EventRecord& event);
 
 struct TimedFault : FaultRecord {
-  /// When the fault may have been in effect. This is what excuses the system.
+  /// When the fault may have been in effect. Exemptions use this interval.
   Interval possible;
-  /// When it certainly was. This is what obliges the system to react.
+  /// When it certainly was. Required reactions use this one.
   std::optional<Interval> certain;
 };
 
@@ -63,7 +63,7 @@ class FaultTimeline {
   /// The same, for any fault that affects `node`.
   [[nodiscard]] bool has_node_fault(std::string_view node, Interval interval) const;
   /// Whether `node` may have been killed, or paused until the run's end, within `interval`. The
-  /// events that it owed at that time are then missing for a reason.
+  /// events that were due at that time may then be missing.
   [[nodiscard]] bool was_terminated(std::string_view node, Interval interval) const;
   /// For how much of `interval` the process may have been stopped.
   [[nodiscard]] double get_paused_ms(std::string_view node, Interval interval) const;

@@ -58,27 +58,27 @@ void check_request(const Evidence& evidence, const RequestRecord& request, Findi
   if (evidence.has_gateway_fault(request)) return;
   const EventList& events = evidence.index.get_history(request.request_id).events;
   const bool is_accepted = events.find_event("admit") != nullptr;
-  const bool is_excused =
+  const bool is_exempt =
       has_worker_fault(evidence, request, events) || has_several_host_faults(evidence, request);
 
   if (request.outcome != "cancelled") check_retryable(request, is_accepted, findings);
   const bool has_failed =
       request.outcome == "failed" || request.outcome == "refused" || request.outcome == "rejected";
-  if (is_accepted && has_failed && !is_excused) {
+  if (is_accepted && has_failed && !is_exempt) {
     findings.add_violation(
         "accepted_request_failed", request,
-        fmt::format("its worker was well and at most one host failed, but it has {}",
+        fmt::format("its worker had no fault and at most one host failed, but it has {}",
                     describe_response(request)));
   }
 
-  // A stream is never cut, so after an excused failure it may end late. It may not start late.
+  // A stream is never cut, so after an exempt failure it may end late. It may not start late.
   const double deadline_ms = request.deadline_ms + request.send_lag_ms;
   const double response_ms = request.first_token_ms.value_or(request.end_ms);
   if (response_ms > deadline_ms + kDeliveryMs) {
     findings.add_violation("queued_past_deadline", request,
                            fmt::format("nothing arrived until {:.0f} ms after the deadline ({})",
                                        response_ms - deadline_ms, describe_response(request)));
-  } else if (request.end_ms > deadline_ms + kDeliveryMs && !is_excused) {
+  } else if (request.end_ms > deadline_ms + kDeliveryMs && !is_exempt) {
     findings.add_violation("ended_past_deadline", request,
                            fmt::format("it ended {:.0f} ms after the deadline ({})",
                                        request.end_ms - deadline_ms, describe_response(request)));

@@ -113,8 +113,8 @@ void read_event_file(const fs::path& path, Record& record, ClockAssignment& cloc
   });
 }
 
-/// In doubt it keeps the events whose absence would be a violation, and drops the others, such as
-/// verdicts on the pods that the shutdown ended.
+/// Within the clock uncertainty it keeps the events whose absence would be a violation, and drops
+/// the others, such as verdicts on the pods that the shutdown ended.
 bool is_from_shutdown(const EventRecord& event, const RunInfo& run) {
   const bool is_required = !event.request_id.empty() || event.event == "node_start";
   return event.time_ms - (is_required ? event.uncertainty_ms : 0) > run.end_ms;

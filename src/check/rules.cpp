@@ -4,7 +4,7 @@ namespace kvhandoff::check {
 
 bool Evidence::has_outlived(const EventRecord& event, double duration_ms) const {
   const Interval time = get_possible_interval(event);
-  // Pauses delay what the node owes, so they extend the interval in which a kill excuses it.
+  // Pauses delay the node's events, so they extend the interval in which a kill exempts it.
   const double paused_ms = faults.get_paused_ms(event.node, {time.begin_ms, record.run.end_ms});
   const Interval interval = time.widen(0, duration_ms + paused_ms);
   return interval.end_ms <= record.run.end_ms && !faults.was_terminated(event.node, interval);

@@ -16,13 +16,13 @@ struct Evidence {
   explicit Evidence(const Record& source) : record(source), index(source), faults(source) {}
 
   /// Whether the node of `event` ran on for at least `duration_ms` within the record, so that an
-  /// event that it owed by then must be there.
+  /// event that was due by then must be there.
   [[nodiscard]] bool has_outlived(const EventRecord& event, double duration_ms) const;
   /// Whether the run waited for the node of `event` to end its work, and no fault prevented that.
   [[nodiscard]] bool was_drained_after(const EventRecord& event) const;
   /// For how long the node of `event` certainly ran from then until `later_time_ms` on its clock.
   [[nodiscard]] double get_running_ms(const EventRecord& event, double later_time_ms) const;
-  /// Whether the node of `event` had a fault shortly before, so that it may report old news.
+  /// Whether the node of `event` had a fault shortly before, so that it may report stale state.
   [[nodiscard]] bool may_be_outdated(const EventRecord& event) const;
   /// Whether a fault affected the gateway of `request` while it was open or shortly before.
   [[nodiscard]] bool has_gateway_fault(const RequestRecord& request) const;

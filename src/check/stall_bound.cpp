@@ -44,8 +44,8 @@ bool blocks_payload(const Evidence& evidence, const TimedFault& fault, std::stri
          evidence.faults.is_inside(rank, fault.target);
 }
 
-/// For how long the load stayed open while a fault stopped payload that a rank owed it. This uses
-/// none of the consumer's figures, so it also finds a stall clock that never started.
+/// For how long the load stayed open while a fault stopped payload that was due from a rank. This
+/// uses none of the consumer's figures, so it also finds a stall clock that never started.
 double get_blocked_ms(const Evidence& evidence, const Load& load) {
   double max_blocked_ms = 0;
   for (const TimedFault& fault : evidence.faults.get_faults()) {

@@ -27,23 +27,23 @@ Verdict count_verdict(const std::vector<const Opinion*>& opinions, std::size_t m
 
 std::string describe_evidence(const std::vector<const Opinion*>& opinions,
                               std::size_t tracker_count) {
-  std::map<std::string, std::size_t> witness_counts;
+  std::map<std::string, std::size_t> report_counts;
   for (const Opinion* opinion : opinions) {
-    if (!opinion->evidence().empty()) ++witness_counts[opinion->evidence()];
+    if (!opinion->evidence().empty()) ++report_counts[opinion->evidence()];
   }
   std::vector<std::string> parts;
   if (opinions.size() < get_majority(tracker_count)) {
     parts.push_back(
         fmt::format("only {} of {} trackers report on it", opinions.size(), tracker_count));
   }
-  for (const auto& [evidence, witness_count] : witness_counts) {
-    parts.push_back(fmt::format("{} ({} of {} trackers)", evidence, witness_count, tracker_count));
+  for (const auto& [evidence, report_count] : report_counts) {
+    parts.push_back(fmt::format("{} ({} of {} trackers)", evidence, report_count, tracker_count));
   }
   return fmt::format("{}", fmt::join(parts, "; "));
 }
 
 /// Prefers the opinion that has the current addresses.
-bool is_less_informed(const Opinion& left, const Opinion& right) {
+bool is_less_current(const Opinion& left, const Opinion& right) {
   const auto get_key = [](const Opinion& opinion) {
     return std::pair(opinion.state() == Opinion::HEALTHY, opinion.incarnation());
   };
@@ -105,7 +105,7 @@ PodStatus FleetView::compute_status(TimePoint now, const std::string& pod) const
     const auto entry = tracker.opinions.find(pod);
     const Opinion* opinion = entry == tracker.opinions.end() ? nullptr : &entry->second;
     voted_through.push_back(opinion == nullptr ? 0 : opinion->voted_through());
-    if (opinion != nullptr && (best == nullptr || is_less_informed(*best, *opinion))) {
+    if (opinion != nullptr && (best == nullptr || is_less_current(*best, *opinion))) {
       best = opinion;
     }
   }

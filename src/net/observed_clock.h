@@ -7,7 +7,7 @@
 namespace kvhandoff::net {
 
 /// Counts only the time during which its owner was running. Silence is measured on this clock, so
-/// a paused or starved observer polls its sockets several times before it can accuse a peer.
+/// a paused or starved observer polls its sockets several times before a peer's timeout expires.
 class ObservedClock {
  public:
   /// The owner calls `advance` at least every `tick_interval` while it measures silence.

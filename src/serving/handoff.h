@@ -34,7 +34,7 @@ class Handoff {
           const LoadOptions& load_options, TicketCallback on_tickets, Callback on_done);
   ~Handoff();
 
-  /// Gives up, now or as soon as the loader has let go of the blocks. It may run `on_done`.
+  /// Ends the attempt, now or once the loader has returned the blocks. It may run `on_done`.
   void abandon(std::string_view fallback_reason);
   /// Whether the loader has taken over, and applies the trackers' verdicts itself.
   [[nodiscard]] bool is_loading() const { return load_id_.has_value(); }

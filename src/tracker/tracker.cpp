@@ -23,7 +23,7 @@ constexpr Duration kTickInterval = milliseconds(25);
 constexpr Duration kPeerRenewInterval = milliseconds(100);
 constexpr Duration kMinTimeout = milliseconds(200);
 /// A shorter pause of the tracker is too short for any rank to drop its connection.
-constexpr Duration kSelfDoubtGap = milliseconds(700);
+constexpr Duration kMinPauseDuration = milliseconds(700);
 constexpr Duration kMaxCatchUpTime = std::chrono::seconds(3);
 /// Longer than ranks and watchers take to reconnect.
 constexpr Duration kMinCatchUpTime = milliseconds(700);
@@ -66,7 +66,7 @@ class Tracker::Impl {
              .secret = options_.secret,
              .on_event = options_.on_event},
             kPeerRenewInterval, std::bind_front(&Impl::report_verdict, this)),
-        timer_(runtime, kTickInterval, [this] { tick(); }) {
+        timer_(runtime, kTickInterval, [this] { run_tick(); }) {
     timer_.start();
   }
 
@@ -143,15 +143,15 @@ class Tracker::Impl {
   /// other sockets wait, but each tick waits behind every socket that was ready before it.
   TimePoint get_observed_time() {
     const TimePoint now = runtime_.get_time();
-    if (clock_.get_gap(now) >= kSelfDoubtGap) ledger_.doubt_self(clock_.advance(now));
+    if (clock_.get_gap(now) >= kMinPauseDuration) ledger_.record_own_pause(clock_.advance(now));
     return clock_.get_time(now);
   }
 
-  void tick() {
+  void run_tick() {
     const TimePoint now = get_observed_time();
     clock_.advance(runtime_.get_time());
-    ledger_.tick(now,
-                 peers_.get_view().has_quorum(runtime_.get_time(), options_.heartbeat_timeout / 2));
+    ledger_.check_timeouts(
+        now, peers_.get_view().has_quorum(runtime_.get_time(), options_.heartbeat_timeout / 2));
     apply_actions();
     if (now < next_sweep_time_) return;
     next_sweep_time_ = now + std::chrono::seconds(1);

@@ -18,7 +18,7 @@ using std::chrono::seconds;
 constexpr Duration kMinProbeInterval = milliseconds(100);
 constexpr Duration kProbeRetryDelay = milliseconds(200);
 /// Long enough for a rank to replace its connection.
-constexpr Duration kSelfDoubtDuration = seconds(2);
+constexpr Duration kMaxGracePeriod = seconds(2);
 /// A failure this soon after a readmission is a flap.
 constexpr Duration kFlapWindow = seconds(5);
 constexpr Duration kFirstReadmitDelay = milliseconds(250);
@@ -109,10 +109,10 @@ void VoteLedger::record_disconnect(TimePoint now, SessionId session_id) {
   RankRecord& rank = pod->ranks[rank_index];
   end_session(rank);
   if (pod->is_vouched_for()) actions_.changed_pods.insert(pod->domain.pod);
-  if (now >= doubt_end_) {
+  if (now >= grace_period_end_) {
     lose_rank(now, *pod, rank_index, "closed its heartbeat connection");
   } else if (rank.is_alive()) {
-    rank.heartbeat_deadline = std::max(doubt_end_, now + options_.heartbeat_timeout);
+    rank.heartbeat_deadline = std::max(grace_period_end_, now + options_.heartbeat_timeout);
   }
 }
 
@@ -151,34 +151,35 @@ void VoteLedger::record_probe(TimePoint now, const LedgerActions::Probe& probe,
   if (!pod.is_vouched_for()) {
     pod.restart_probes(now + kProbeRetryDelay);
     if (pod.state == Opinion::JOINING) set_state(pod, pod.state, evidence);
-  } else if (pod.state == Opinion::HEALTHY && was_under_suspicion && now >= doubt_end_) {
+  } else if (pod.state == Opinion::HEALTHY && was_under_suspicion && now >= grace_period_end_) {
     vote_against(now, pod, Opinion::QUARANTINED, evidence);
   } else {
     rank.next_probe_time = rank.last_probe_time + kMinProbeInterval;
   }
 }
 
-void VoteLedger::doubt_self(TimePoint now) {
-  extend_doubt(now + kSelfDoubtDuration);
+void VoteLedger::record_own_pause(TimePoint now) {
+  extend_grace_period(now + kMaxGracePeriod);
 }
 
-void VoteLedger::extend_doubt(TimePoint end_time) {
+void VoteLedger::extend_grace_period(TimePoint end_time) {
   for (auto& [name, pod] : pods_) {
     for (RankRecord& rank : pod.ranks) {
       if (!rank.is_alive()) continue;
-      doubt_end_ = std::max(doubt_end_, end_time);
-      rank.heartbeat_deadline = doubt_end_;
+      grace_period_end_ = std::max(grace_period_end_, end_time);
+      rank.heartbeat_deadline = grace_period_end_;
     }
   }
 }
 
-void VoteLedger::tick(TimePoint now, bool hears_tracker_majority) {
-  // A tracker that hears neither a rank nor its peers is more likely cut off than they all are.
-  // Retransmissions back off, so the ranks need longer to get through the longer it was cut off.
+void VoteLedger::check_timeouts(TimePoint now, bool has_tracker_quorum) {
+  // A tracker without input from any rank or peer is more likely partitioned than they all are.
+  // Retransmissions back off, so the time that ranks need to reach it grows with the partition.
   const Duration min_isolation = options_.heartbeat_timeout / 2;
-  if (hears_tracker_majority) last_peer_time_ = now - min_isolation;
+  if (has_tracker_quorum) last_peer_time_ = now - min_isolation;
   const Duration isolation = now - std::max(last_heartbeat_time_, last_peer_time_);
-  if (isolation > min_isolation) extend_doubt(now + std::min(2 * isolation, kSelfDoubtDuration));
+  if (isolation > min_isolation)
+    extend_grace_period(now + std::min(2 * isolation, kMaxGracePeriod));
   for (auto entry = pods_.begin(); entry != pods_.end();) {
     PodRecord& pod = entry->second;
     for (std::size_t rank_index = 0; rank_index < pod.ranks.size(); ++rank_index) {

@@ -45,11 +45,11 @@ class VoteLedger {
   void record_report(TimePoint now, const std::string& pod_name);
   /// `failure` describes why the probe failed, and is empty if it passed.
   void record_probe(TimePoint now, const LedgerActions::Probe& probe, const std::string& failure);
-  /// The tracker itself was paused. Ranks may have given up on their connections meanwhile, so for
-  /// a while neither silence nor a closed connection is evidence against them.
-  void doubt_self(TimePoint now);
-  /// Judges silence and starts the probes that are due.
-  void tick(TimePoint now, bool hears_tracker_majority);
+  /// The tracker itself was paused. Ranks may have closed their connections meanwhile, so for a
+  /// grace period neither silence nor a closed connection is evidence against them.
+  void record_own_pause(TimePoint now);
+  /// Applies the heartbeat timeout and starts the probes that are due.
+  void check_timeouts(TimePoint now, bool has_tracker_quorum);
 
   [[nodiscard]] LedgerActions take_actions() { return std::exchange(actions_, {}); }
   [[nodiscard]] const std::map<std::string, PodRecord>& get_pods() const { return pods_; }
@@ -61,7 +61,7 @@ class VoteLedger {
   };
 
   PodRecord& get_registered_pod(TimePoint now, const proto::Registration& registration);
-  void extend_doubt(TimePoint end_time);
+  void extend_grace_period(TimePoint end_time);
   void end_session(RankRecord& rank);
   void lose_rank(TimePoint now, PodRecord& pod, std::size_t rank_index, std::string_view cause);
   /// Turns this tracker's opinion of `pod`, and of all that share its fate, to `state`.
@@ -85,7 +85,7 @@ class VoteLedger {
   TimePoint last_heartbeat_time_;
   /// A majority of the trackers has answered since then.
   TimePoint last_peer_time_;
-  TimePoint doubt_end_;
+  TimePoint grace_period_end_;
 };
 
 }  // namespace kvhandoff::tracker

@@ -27,7 +27,7 @@ struct SendState {
 /// Returns nothing while the consumer might still read the memory.
 [[nodiscard]] std::optional<ReleaseProof> find_release_proof(const SendState& state);
 
-/// The two parties that must both let go of an offer: its producer and its one reader.
+/// The two parties that must both finish with an offer: its producer and its one reader.
 class OfferLifecycle {
  public:
   /// Returns false if the offer was claimed before, or cancelled.

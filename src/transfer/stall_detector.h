@@ -1,4 +1,4 @@
-// Decides when to give up on a read or on its connection. No I/O and no clock.
+// Decides when to abandon a read or its connection. No I/O and no clock.
 #pragma once
 
 #include <optional>
@@ -24,8 +24,8 @@ class StallClock {
   Duration longest_stall_{};
 };
 
-/// The fast path of one connection. It runs on observed time, so it accuses nobody for a pause of
-/// the consumer itself.
+/// The fast path of one connection. It runs on observed time, so a pause of the consumer itself
+/// does not count as silence.
 class LinkMonitor {
  public:
   struct Assessment {

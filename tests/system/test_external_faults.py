@@ -49,7 +49,7 @@ def test_partitioned_host_is_declared_dead_and_readmitted(network, incoming, out
 
 
 def test_blocked_data_port_is_quarantined_while_heartbeats_continue(network):
-    """The brief's second failure, and https://github.com/sgl-project/sglang/issues/23342."""
+    """Reproduces https://github.com/sgl-project/sglang/issues/23342."""
     cluster, namespace, data_ports = network
     completion, prefill = cluster.start_long_transfer()
     data_port = data_ports[prefill["rank"]]

@@ -116,8 +116,8 @@ def test_default_logs_have_a_requests_story_and_a_verdicts_evidence_but_no_api_k
     cluster.stop()
     log = "".join(path.read_text() for path in cluster.run_directory.rglob("*.log"))
 
-    story = re.findall(rf'^\S+ info (\w+)\S* (\w+) request_id="{request_id}"', log, re.M)
-    assert set(story) >= {
+    logged_events = re.findall(rf'^\S+ info (\w+)\S* (\w+) request_id="{request_id}"', log, re.M)
+    assert set(logged_events) >= {
         *(("gateway", event) for event in ("request", "dispatch", "finish")),
         *(("decode", event) for event in ("admit", "transfer_end", "first_token", "decode_end")),
     }

@@ -1,4 +1,4 @@
-"""Admission, deadlines, cancellation and fallback storms: the brief's third failure."""
+"""Admission, deadlines, cancellation and fallback storms."""
 
 import random
 
@@ -113,7 +113,7 @@ def test_client_disconnect_cancels_the_request_on_every_node(start_cluster, phas
 
 
 def test_random_cancellations_during_fallback_storms_leak_nothing(start_cluster, transport):
-    """The brief's third failure, and https://github.com/NVIDIA/TensorRT-LLM/pull/13713."""
+    """Reproduces https://github.com/NVIDIA/TensorRT-LLM/pull/13713."""
     cluster = start_cluster(transport=transport, prefill_us_per_token=20)
     generator = random.Random(1)
     for round_index in range(5):

@@ -192,8 +192,8 @@ def test_valid_block_with_its_valid_checksum_is_rejected_in_another_position(rel
     def record_block(link, block):
         seen_blocks.append(block)
         if len(seen_blocks) == BLOCK_COUNT + 4:
-            donor = seen_blocks[-2 if origin == "previous_index" else block.index]
-            block = dataclasses.replace(block, payload=donor.payload, checksums=donor.checksums)
+            stale = seen_blocks[-2 if origin == "previous_index" else block.index]
+            block = dataclasses.replace(block, payload=stale.payload, checksums=stale.checksums)
         forward_block(link, block)
 
     data_relay.on_block = record_block

@@ -1,4 +1,4 @@
-"""A dead, paused or frozen prefill pod: the brief's first two failures, and readmission."""
+"""A dead, paused or frozen prefill pod, and its readmission."""
 
 import pytest
 
@@ -41,7 +41,7 @@ def kill_rank_zero_under_load(cluster):
 
 @pytest.mark.heavy
 def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_cluster):
-    """The brief's first failure, and https://github.com/vllm-project/vllm/issues/56828."""
+    """Reproduces https://github.com/vllm-project/vllm/issues/56828."""
     cluster = start_cluster(**STORM_SETTINGS)
     fault_ms, in_flight = kill_rank_zero_under_load(cluster)
     with cluster.generate_traffic(timeout_ms=120_000):
@@ -78,7 +78,7 @@ def test_per_connection_liveness_waits_30_s_for_the_siblings_of_a_dead_rank(star
 
 
 def test_frozen_data_path_is_detected_behind_healthy_heartbeats(start_cluster, transport):
-    """The brief's second failure, and https://github.com/sgl-project/sglang/issues/23342."""
+    """Reproduces https://github.com/sgl-project/sglang/issues/23342."""
     cluster = start_cluster(pods=1, transport=transport)
     completion, prefill = cluster.start_long_transfer()
     fault_ms = cluster.inject_fault("freeze_data", prefill["node"])

@@ -84,7 +84,7 @@ TEST_F(OverloadRefusalTest, RejectsFailureAfterAdmissionUnlessSeveralHostsFailed
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
-TEST_F(OverloadRefusalTest, RequiresExcusedFailureToBeRetryable) {
+TEST_F(OverloadRefusalTest, RequiresExemptFailureToBeRetryable) {
   add_failure_after_admission();
   add_fault("kill", "decode/0", 1100);
   EXPECT_THAT(list_violations(), IsEmpty());

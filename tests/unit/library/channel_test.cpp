@@ -49,9 +49,9 @@ TEST_F(Channel, RankWithoutTheSecretCannotReplaceALiveOne) {
   start_trackers(1);
   start_rank({.secret = "right"});
   world_.run_for(1s);
-  const Source intruder(client_, {.trackers = tracker_options_.trackers});
+  const Source unauthenticated_source(client_, {.trackers = tracker_options_.trackers});
   world_.run_for(1s);
-  EXPECT_FALSE(intruder.is_registered());
+  EXPECT_FALSE(unauthenticated_source.is_registered());
   EXPECT_EQ(events_.count_events("vote"), 0);
   EXPECT_EQ(trackers_[0]->tracker->get_pods().at(0).verdict, Verdict::kHealthy);
 }

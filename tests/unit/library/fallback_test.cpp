@@ -162,7 +162,7 @@ TEST_F(Fallback, CallersOwnEvidenceExcludesThePodUntilAProbePasses) {
   EXPECT_TRUE(wait_until_trusted(consumer_, 2s));
 }
 
-TEST_F(Fallback, PausedConsumerAccusesNobody) {
+TEST_F(Fallback, PausedConsumerSuspectsNoPod) {
   TestOffer& offer = pod_[0]->create_offer();
   const TestLoad& load = consumer_.start_load(offer.ticket);
   for (Duration running_time = 1ms; running_time < 200ms; running_time += 7ms) {

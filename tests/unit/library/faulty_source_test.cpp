@@ -20,7 +20,7 @@ class FaultySource : public Testbed {
     read_id_ = peer_.value().messages.at(0).read().read_id();
   }
 
-  /// The header that an honest source of `ticket` would send for one block.
+  /// The header that a correct source of `ticket` would send for one block.
   [[nodiscard]] proto::SourceMessage create_chunk(std::size_t block_index,
                                                   const Ticket& ticket) const {
     std::vector<std::uint32_t> checksums;

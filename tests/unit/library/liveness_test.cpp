@@ -149,7 +149,7 @@ TEST_F(Liveness, RollingRestartOfTheTrackersKeepsTheLease) {
   EXPECT_EQ(events_.count_events("verdict"), 0);
 }
 
-TEST_F(Liveness, RestartedTrackersDoNotReviveADeadIncarnation) {
+TEST_F(Liveness, RestartedTrackersDoNotReadmitADeadIncarnation) {
   const Incarnation incarnation = pod_[0]->publish_offer().ticket.stripes[0].incarnation;
   for (Rank* rank : pod_) rank->process.pause();
   ASSERT_TRUE(wait_for_pod(Verdict::kDead, 600ms));
@@ -178,7 +178,7 @@ TEST_F(Liveness, VoteOfOneCutOffTrackerHarmsNoLoad) {
   EXPECT_EQ(events_.count_events("verdict"), 0);
 }
 
-TEST_F(Liveness, PausedTrackersAccuseNobody) {
+TEST_F(Liveness, PausedTrackersCastNoVote) {
   for (std::size_t index = 0; index < 3; ++index) get_tracker(index).pause();
   world_.run_for(5s);
   for (std::size_t index = 0; index < 3; ++index) get_tracker(index).resume();
@@ -207,11 +207,11 @@ TEST_F(Liveness, BriefIsolationOfATrackerDelaysAVerdictOnlyBriefly) {
 }
 
 TEST_F(Liveness, ReportQuarantinesAFrozenPodAndHeartbeatsDoNotClearIt) {
-  Consumer& bystander = start_consumer();
+  Consumer& idle_consumer = start_consumer();
   set_data_conditions(*pod_[1], {.is_frozen = true});
   EXPECT_EQ(transfer_request(*pod_[1], *consumer_), FallbackReason::kSilent);
-  EXPECT_TRUE(wait_for_verdict(bystander, "pod/0", Verdict::kQuarantined, 500ms));
-  EXPECT_EQ(transfer_request(*pod_[0], bystander), FallbackReason::kPodQuarantined);
+  EXPECT_TRUE(wait_for_verdict(idle_consumer, "pod/0", Verdict::kQuarantined, 500ms));
+  EXPECT_EQ(transfer_request(*pod_[0], idle_consumer), FallbackReason::kPodQuarantined);
   EXPECT_FALSE(wait_for_pod(Verdict::kHealthy, 10s));
   set_data_conditions(*pod_[1], {});
   EXPECT_TRUE(wait_for_pod(Verdict::kHealthy, 2s));

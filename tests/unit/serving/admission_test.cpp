@@ -78,7 +78,7 @@ TEST(LateHandoffs, HandoffContinuesWhileTheDeviceWorksOnAnEarlierDeadline) {
               IsEmpty());
 }
 
-TEST(LateHandoffs, FallbacksOfSeveralHostsDoNotOverbookTheDevice) {
+TEST(LateHandoffs, FallbacksOfSeveralHostsDoNotOvercommitTheDevice) {
   EXPECT_THAT(create_schedule({create_commitment(1, "a", 1100ms, -1ms),
                                create_commitment(2, "b", 1200ms, -1ms)})
                   .select_late_handoffs(),

@@ -33,6 +33,8 @@ enum class FallbackReason {
 /// The name in snake case without the prefix, such as "pod_dead".
 [[nodiscard]] std::string_view to_string(FallbackReason reason);
 
+inline constexpr Duration kMinSilenceTimeout = std::chrono::milliseconds(100);
+
 struct LoaderOptions {
   /// Applies the trackers' verdicts and leases. It runs on the loader's runtime and outlives the
   /// loader. Without it, the loader works from its own evidence.
@@ -40,6 +42,7 @@ struct LoaderOptions {
   std::string secret;
   /// `kConnection` also turns off stall detection, which leaves only each load's `timeout`.
   FailureScope failure_scope = FailureScope::kPod;
+  /// From kMinSilenceTimeout to `stall_timeout`.
   Duration silence_timeout = std::chrono::milliseconds(300);
   /// Below 2 s by enough that a late timer still keeps that bound.
   Duration stall_timeout = std::chrono::milliseconds(1700);
@@ -71,6 +74,7 @@ using LoadCallback = std::function<void(LoadResult)>;
 /// may call the loader, but not destroy it.
 class Loader {
  public:
+  /// Throws std::invalid_argument on bad options.
   explicit Loader(Runtime& runtime, LoaderOptions options = {});
   /// Ends the remaining loads with `kCancelled`, and runs their callbacks before it returns.
   ~Loader();

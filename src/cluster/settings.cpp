@@ -8,7 +8,9 @@
 #include <utility>
 #include <vector>
 
+#include "kvhandoff/loader.h"
 #include "kvhandoff/ticket.h"
+#include "net/units.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -138,7 +140,9 @@ std::vector<SettingDefinition> create_definitions() {
                     "Overrides pool_bytes for decode workers"),
       define_number("prefault_bytes", &S::prefault_bytes, 0, kMaxPoolBytes,
                     "How much of each pool to touch at start-up; default: about 1 s of work"),
-      define_number("silence_timeout_ms", &S::silence_timeout_ms, 10, kMaxTimeoutMs,
+      define_number("silence_timeout_ms", &S::silence_timeout_ms,
+                    net::to_milliseconds(kMinSilenceTimeout),
+                    net::to_milliseconds(LoaderOptions{}.stall_timeout),
                     "A load falls back when its data connection is silent for this long"),
       define_number("heartbeat_timeout_ms", &S::heartbeat_timeout_ms, 200, kMaxTimeoutMs,
                     "A tracker votes against a pod when a rank is silent for this long"),

@@ -13,8 +13,6 @@
 namespace kvhandoff {
 namespace {
 
-constexpr Duration kMinSilenceTimeout = std::chrono::milliseconds(100);
-
 void validate_options(const LoaderOptions& options) {
   if (options.silence_timeout < kMinSilenceTimeout ||
       options.silence_timeout > options.stall_timeout) {

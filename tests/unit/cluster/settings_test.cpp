@@ -53,6 +53,14 @@ TEST(SettingsTest, BadValuesNameTheirKey) {
   EXPECT_EQ(settings, Settings{});
 }
 
+TEST(SettingsTest, SilenceTimeoutHasTheRangeThatTheLoaderAccepts) {
+  Settings settings;
+  for (const char* text : {"99", "1701"}) {
+    EXPECT_THAT([&] { apply_setting_text(settings, "silence_timeout_ms", text); },
+                throws_invalid_argument("silence_timeout_ms must be an integer from 100 to 1700"));
+  }
+}
+
 TEST(SettingsTest, RelatedSettingsAreValidatedTogether) {
   EXPECT_THAT([] { Settings{.pool_bytes = 1000}.validate(); },
               throws_invalid_argument("pool_bytes"));

@@ -101,7 +101,9 @@ Ticket Ticket::from_json(std::string_view json) {
   const auto status =
       google::protobuf::util::JsonStringToMessage(std::string(json), &message, options);
   if (!status.ok()) {
-    throw std::invalid_argument("ticket JSON is invalid: " + std::string(status.message()));
+    // The lines after the first quote the input, which may include a capability.
+    const std::string problem(status.message());
+    throw std::invalid_argument("ticket JSON is invalid: " + problem.substr(0, problem.find('\n')));
   }
   return decode_ticket(message);
 }

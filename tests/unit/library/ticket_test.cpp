@@ -81,6 +81,16 @@ TEST(Ticket, DamagedEncodingIsRejectedOrValid) {
   }));
 }
 
+TEST(Ticket, SyntaxErrorDoesNotQuoteTheCapability) {
+  std::string json = create_ticket().to_json();
+  const std::string key = R"("capability":")";
+  const std::size_t end = json.find('"', json.find(key) + key.size());
+  const std::string capability_suffix = json.substr(end - 12, 12);
+  json.insert(end + 1, "x");
+  EXPECT_THAT([&] { return Ticket::from_json(json); },
+              ThrowsMessage<std::invalid_argument>(testing::Not(HasSubstr(capability_suffix))));
+}
+
 TEST(Ticket, ValidationNamesTheField) {
   const std::vector<std::pair<std::string, std::function<void(Ticket&)>>> cases{
       {"request_id", [](Ticket& ticket) { ticket.request_id.resize(kMaxRequestIdBytes + 1, 'x'); }},

@@ -33,8 +33,11 @@ json::value parse_json(std::string_view text, std::size_t first_line) {
   if (!error) parser.finish(error);
   if (error) {
     const auto line_offset = std::count(parsed.begin(), parsed.end(), '\n');
-    throw std::invalid_argument(fmt::format("line {}: not valid UTF-8 JSON: {}",
-                                            first_line + line_offset, error.message()));
+    std::string_view rest = text.substr(parsed.size(), kMaxQuotedBytes);
+    rest = rest.substr(0, rest.find('\n'));
+    throw std::invalid_argument(fmt::format(
+        "line {}: not valid UTF-8 JSON: {} at {}", first_line + line_offset, error.message(),
+        rest.empty() ? "the end of the line" : fmt::format("{:?}", rest)));
   }
   return parser.release();
 }

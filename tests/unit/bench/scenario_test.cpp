@@ -92,6 +92,7 @@ TEST(ScenarioTest, AFaultEndsWithItsDurationOrALaterRestartOrHeal) {
 TEST(ScenarioTest, ErrorsNameTheKey) {
   const std::vector<std::pair<std::string_view, std::string>> cases{
       {"{\n\"pods\": 2,\n}", "line 3"},
+      {R"({"pods": NaN})", R"(syntax error at "NaN}")"},
       {"[]", "must be a JSON object"},
       {R"({"podz": 2})", "podz"},
       {R"({"pods": -1})", "pods"},

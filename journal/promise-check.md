@@ -25,15 +25,15 @@ Chosen: 3.
 | the outcome and the deadline | the client's record |
 
 A fault has two intervals. The possible one, from before the injection until after the undoing, is
-what excuses the system. The certain one is what obliges it. One interval for both gives either false
+used for exemptions, and the certain one for required reactions. One interval for both gives either false
 alarms or blind spots at the edges.
 
-An excuse is limited in time. A node that is killed at 30 s is not excused for a request that it left
+An exemption is limited in time. A node that is killed at 30 s is not exempt for a request that it left
 open at 1 s, although "killed later" would have been the simpler rule.
 
 ## False alarms that real runs found
 
-The hand-built records and three runs of one fault at a time showed none. Six runs with about 40
+The synthetic records and three runs of one fault at a time showed none. Six runs with about 40
 overlapping faults each showed two, both from believing the fault file's `end_ms`:
 
 - A graceful restart returns at once, but the gateway refused connections for up to 10 s more.

@@ -6,7 +6,8 @@
 the last. The goal was 150,000 tokens/s from one gateway thread over 10,000 connections, with one write
 for each event, and 1,000 bodies/s of 2,400 token ids.
 
-All numbers are from `microbenchmarks` on a shared 2.6 GHz AMD EPYC virtual machine, over loopback, with
+All numbers are from `cmake --build build --target microbenchmarks && build/bin/microbenchmarks`,
+on a shared 2.6 GHz AMD EPYC virtual machine, over loopback, with
 compilers running on other cores. The hard `RLIMIT_NOFILE` was 20,000 and both ends are in one process,
 so there are 9,900 connections. Clients read between steps, so the cost of waking a reader is left out.
 

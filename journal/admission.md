@@ -53,11 +53,11 @@ column has bursts and a silent kill; the others have no faults.
 
 The combined rows ran last, with the same seeds on other machines, so a difference of 3 in their
 goodput may be the machine's. With a silent kill instead of the pause, at 2.5 s, only the default pool
-failed requests (2, and 73 late).
+failed requests (2, and 73 late), and goodput was 102.8 for domain-loss against 99.2 for 80,000 tokens.
 
 ### What we learned
 Wrong guess: we expected no single limit to be both safe and cheap. **A limit of 80,000 tokens failed
-nothing at any timeout, and had slightly more goodput than domain-loss in every storm.** Its weakness is
+nothing at any timeout, and its goodput was within 4% of domain-loss's, usually above.** Its weakness is
 that it must be tuned: twice that value fails requests at 1.2 s, and at 10 s it refuses 7% of requests
 that domain-loss completes in time. The right value depends on the prefill rate, the number of hosts and
 the clients' timeouts, and the last differs between requests.

@@ -58,7 +58,7 @@ class LocalRun {
 
   /// Writes every file of the record but requests.jsonl and events.jsonl, and returns the nodes'
   /// event files.
-  std::vector<std::filesystem::path> execute(LoadGenerator& load) {
+  std::vector<std::filesystem::path> run_scenario(LoadGenerator& load) {
     while (!launcher_.wait_until_ready(milliseconds(50))) sleep_interruptibly({});
     times_.ready_ms = launch_clock_.get_now_ms();
     print_progress(fmt::format("{} processes were ready in {:.1f} s; sending {} requests",
@@ -164,7 +164,7 @@ check::Record run_local_scenario(const Scenario& scenario,
     const os::ScopedSignalMask interrupt_guard = defer_interrupts();
     print_progress(fmt::format("Starting {} pods of {} ranks and {} decode workers", settings.pods,
                                settings.ranks_per_pod, settings.decode_workers));
-    event_files = LocalRun(scenario, output_directory).execute(load);
+    event_files = LocalRun(scenario, output_directory).run_scenario(load);
   }
   print_progress("Checking every output against the reference model");
   write_requests(plan, settings.get_model_options(), load.get_responses());

@@ -58,7 +58,7 @@ void Connection::read_input() {
     return;
   }
   if (state_ == State::kLingering) {
-    linger();
+    continue_lingering();
     return;
   }
   input_.append(context_.read_buffer.data(), result.byte_count);
@@ -238,11 +238,11 @@ void Connection::finish_request() {
     state_ = State::kLingering;
     input_.clear();
     linger_deadline_ = context_.runtime.get_time() + context_.options.body_timeout;
-    linger();
+    continue_lingering();
   }
 }
 
-void Connection::linger() {
+void Connection::continue_lingering() {
   const Duration remaining = linger_deadline_ - context_.runtime.get_time();
   if (remaining <= Duration::zero()) {
     context_.destroy_connection(*this);

@@ -74,7 +74,7 @@ class Connection final : public Responder, public FlushQueue::Entry {
   void end_response();
   void flush_output() override;
   void finish_request();
-  void linger();
+  void continue_lingering();
   void close_after(Duration delay);
   void abort_response();
 

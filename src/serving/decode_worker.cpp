@@ -173,7 +173,7 @@ class DecodeWorker final : public Role {
     const TokenStream& stream = streams_.at(request_index);
     proto::WorkerMessage message;
     if (reason == StateAcquirer::kSpreadRefusal) {
-      message.set_crowded_stream_id(stream.stream_id);
+      message.set_spread_refused_stream_id(stream.stream_id);
     } else {
       message.set_refused_stream_id(stream.stream_id);
     }

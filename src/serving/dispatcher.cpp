@@ -81,8 +81,8 @@ class FleetDispatcher final : public Dispatcher {
       notify_request(message.fallback_stream_id(), &RoutedRequest::handle_fallback);
     } else if (message.has_refused_stream_id()) {
       notify_request(message.refused_stream_id(), &RoutedRequest::handle_refusal, false);
-    } else if (message.has_crowded_stream_id()) {
-      notify_request(message.crowded_stream_id(), &RoutedRequest::handle_refusal, true);
+    } else if (message.has_spread_refused_stream_id()) {
+      notify_request(message.spread_refused_stream_id(), &RoutedRequest::handle_refusal, true);
     }
   }
 

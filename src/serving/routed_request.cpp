@@ -73,7 +73,7 @@ void RoutedRequest::start_round() {
     fail(Kind::kFailed, "no decode worker produced the next token before the deadline");
   });
   tried_workers_.clear();
-  crowded_workers_.clear();
+  spread_refusing_workers_.clear();
   try_count_ = 0;
   if (!assign_ranks()) return fail(Kind::kOverloaded, "every prefill rank has a full queue");
   try_next_worker();
@@ -101,7 +101,7 @@ void RoutedRequest::try_next_worker() {
   };
   WorkerClient* worker = try_count_ < kMaxTryCount ? select_worker() : nullptr;
   if (try_count_ <= kMaxSpreadTryCount && (worker == nullptr || try_count_ == kMaxSpreadTryCount)) {
-    for (const ConsumerInfo& info : crowded_workers_) tried_workers_.erase(info);
+    for (const ConsumerInfo& info : spread_refusing_workers_) tried_workers_.erase(info);
     try_count_ = kMaxSpreadTryCount;
     worker = select_worker();
   }
@@ -157,8 +157,8 @@ void RoutedRequest::handle_exhausted_round() {
                    request_.prompt.size(), layout_.total_bytes, pool_bytes));
 }
 
-void RoutedRequest::handle_refusal(bool is_crowded) {
-  if (is_crowded) crowded_workers_.push_back(worker_->get_info());
+void RoutedRequest::handle_refusal(bool is_spread_refusal) {
+  if (is_spread_refusal) spread_refusing_workers_.push_back(worker_->get_info());
   end_attempt(false);
   try_next_worker();
 }

@@ -34,8 +34,8 @@ class RoutedRequest final : public Generation {
   RoutedRequest(RoutingContext& context, GenerationRequest request, GenerationObserver& observer);
   ~RoutedRequest() override;
 
-  /// `is_crowded` means that the worker would accept the request if nothing better is found.
-  void handle_refusal(bool is_crowded);
+  /// `is_spread_refusal` means that the worker would accept it without `requires_spread`.
+  void handle_refusal(bool is_spread_refusal);
   void handle_fallback();
   void handle_first_token(bool used_transfer, model::Token token);
   void handle_token(std::uint32_t token_index, model::Token token);
@@ -73,7 +73,7 @@ class RoutedRequest final : public Generation {
 
   proto::Dispatch::Assignment assignment_;
   std::set<ConsumerInfo> tried_workers_;
-  std::vector<ConsumerInfo> crowded_workers_;
+  std::vector<ConsumerInfo> spread_refusing_workers_;
   std::size_t try_count_ = 0;
 
   std::uint32_t attempt_ = 0;

@@ -112,7 +112,7 @@ void StateAcquirer::start_handoff(RequestIndex request_index, Request& request,
                         get_schedule().get_exposure(request.event.domain.host)};
   request.handoff = std::make_unique<Handoff>(
       Handoff::Services{prefill_client_, loader_, fleet_watcher_}, dispatch, std::move(blocks),
-      load_options, std::bind_front(&StateAcquirer::review_reservation, this, request_index),
+      load_options, std::bind_front(&StateAcquirer::revalidate_reservation, this, request_index),
       [this, request_index](std::string_view fallback_reason, BlockList result) {
         confirm_admission(requests_.at(request_index));
         requests_.at(request_index).handoff.reset();
@@ -127,7 +127,7 @@ void StateAcquirer::start_handoff(RequestIndex request_index, Request& request,
 
 // Gateways that place a burst at the same moment each see the ranks as idle, so only the ranks know
 // the real wait. The client has received nothing yet, so a refusal is still possible.
-bool StateAcquirer::review_reservation(RequestIndex request_index, Duration completion_time) {
+bool StateAcquirer::revalidate_reservation(RequestIndex request_index, Duration completion_time) {
   Request& request = requests_.at(request_index);
   const TimePoint expected_end = runtime_.get_time() + completion_time;
   const Duration estimate_error = expected_end - request.expected_end;

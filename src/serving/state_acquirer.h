@@ -71,7 +71,7 @@ class StateAcquirer {
   void start_handoff(RequestIndex request_index, Request& request, const proto::Dispatch& dispatch,
                      BlockList blocks);
   /// Returns false if it refused the request.
-  bool review_reservation(RequestIndex request_index, Duration completion_time);
+  bool revalidate_reservation(RequestIndex request_index, Duration completion_time);
   void confirm_admission(Request& request, bool uses_transfer = true) const;
   void start_local_prefill(RequestIndex request_index, std::string_view reason, BlockList blocks);
   void run_local_prefill();

@@ -18,8 +18,10 @@ struct BlockLayout {
   std::size_t total_bytes = 0;
 
   [[nodiscard]] std::size_t get_block_count() const;
+  /// Requires `block_index < get_block_count()`.
   [[nodiscard]] std::size_t get_block_size(std::size_t block_index) const;
-  /// The layout of blocks `stripe_index`, `stripe_index + stripe_count`, and so on.
+  /// The layout of blocks `stripe_index`, `stripe_index + stripe_count`, and so on. Throws
+  /// std::invalid_argument unless `stripe_index < stripe_count`.
   [[nodiscard]] BlockLayout get_stripe(std::size_t stripe_index, std::size_t stripe_count) const;
   /// Throws std::invalid_argument if a size is 0, or exceeds kMaxBlockBytes or kMaxBlockCount.
   void validate() const;
@@ -44,6 +46,7 @@ class BlockList {
   ~BlockList();
 
   [[nodiscard]] const BlockLayout& get_layout() const { return layout_; }
+  /// Throws std::out_of_range if the list does not hold that block.
   [[nodiscard]] MutableBytes get_block(std::size_t block_index) const;
   [[nodiscard]] bool is_pooled() const { return pool_ != nullptr; }
 
@@ -75,10 +78,12 @@ struct BlockPoolOptions {
 /// touched part stays small. Thread-safe. Its memory lives until the last list is destroyed.
 class BlockPool {
  public:
-  /// Throws std::invalid_argument if not even one block fits.
+  /// Throws std::invalid_argument if not even one block fits, and std::system_error if the
+  /// capacity cannot be mapped.
   explicit BlockPool(const BlockPoolOptions& options);
 
-  /// Returns blocks for `total_bytes`, or nothing if too few are free.
+  /// Returns blocks for `total_bytes`, or nothing if too few are free. Their contents are
+  /// unspecified. Throws std::invalid_argument if `total_bytes` is 0.
   [[nodiscard]] std::optional<BlockList> allocate(std::size_t total_bytes);
   [[nodiscard]] std::size_t get_block_count() const;
   [[nodiscard]] std::size_t get_free_block_count() const;

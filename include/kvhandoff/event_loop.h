@@ -19,7 +19,7 @@ struct EventLoopOptions {
 
 /// Starts one I/O thread and returns its runtime. Destroying the runtime, from another thread, runs
 /// the tasks that were already posted and joins the thread. The thread blocks all asynchronous
-/// signals, SIGPIPE included.
+/// signals, SIGPIPE included. Throws std::exception if `options.transport` is unavailable.
 [[nodiscard]] std::unique_ptr<Runtime> start_event_loop(const EventLoopOptions& options = {});
 
 }  // namespace kvhandoff

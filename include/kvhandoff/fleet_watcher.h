@@ -85,7 +85,9 @@ class FleetWatcher {
 
   /// Reports changes from now on.
   [[nodiscard]] Subscription subscribe(FleetCallbacks callbacks);
+  /// Every pod that a connected tracker lists, sorted by name.
   [[nodiscard]] std::vector<PodStatus> get_pods() const;
+  /// `kUnknown` for any other pod. A verdict is for display and routing; a transfer needs a lease.
   [[nodiscard]] Verdict get_verdict(const std::string& pod) const;
   /// Whether a majority vouched for `incarnation` of `pod` in replies to requests that were sent
   /// within the last 1.5 s. Without `incarnation`, it checks the latest one.

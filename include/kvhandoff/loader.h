@@ -86,7 +86,8 @@ class Loader {
   /// Abandons the load with `reason`. Does nothing if it has ended.
   void cancel_load(LoadId load_id, FallbackReason reason = FallbackReason::kCancelled);
   /// Starts the stall clock of one stripe, for a caller that hears of the first block on a channel
-  /// of its own. Otherwise the first payload starts it.
+  /// of its own. Otherwise the first payload starts it. Does nothing if the load has ended. Throws
+  /// std::invalid_argument if the ticket has no such stripe.
   void announce_first_block(LoadId load_id, std::size_t stripe_index);
 
   /// Returns why a load from `domain` would be refused now, so the caller can skip remote prefill.

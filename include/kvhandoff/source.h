@@ -62,10 +62,12 @@ class Offer {
   Offer& operator=(Offer&& other) noexcept;
   ~Offer();
 
+  /// Valid for as long as this handle exists. It may be sent before any byte is published.
   [[nodiscard]] const Ticket& get_ticket() const;
   /// Supplies the memory, once, before the first `publish`. A queued request needs none until then.
   /// Throws std::invalid_argument if the layout differs from the offer's.
   void attach(BlockList blocks);
+  /// Empty before `attach`. The producer may write only the bytes that it has not published.
   [[nodiscard]] const BlockList& get_blocks() const;
   /// Declares the first `byte_count` bytes final. It checksums the new ones on the calling thread,
   /// while they are in its cache. After the first call, call it at least every 100 ms until all
@@ -102,6 +104,7 @@ class Source {
   /// source afterwards is not a failure.
   void start_drain();
 
+  /// The address that tickets name: the advertised host and the bound port.
   [[nodiscard]] Address get_address() const;
   /// The number of offers that are not released yet.
   [[nodiscard]] std::size_t get_offer_count() const;

@@ -18,8 +18,9 @@ struct TrackerOptions {
   std::string secret;
   /// `kConnection` makes the tracker a plain directory that neither votes nor quarantines.
   FailureScope failure_scope = FailureScope::kPod;
+  /// A rank that is silent for this long causes a vote against its pod. At least 200 ms.
   Duration heartbeat_timeout = std::chrono::milliseconds(550);
-  /// A probe fails when its connection is silent for this long.
+  /// A probe fails when its connection is silent for this long. At least 200 ms.
   Duration probe_timeout = std::chrono::milliseconds(350);
   /// How often each rank of a healthy pod is probed without a report.
   Duration idle_probe_interval = std::chrono::seconds(3);
@@ -34,6 +35,7 @@ class Tracker {
   Tracker(Runtime& runtime, TrackerOptions options);
   ~Tracker();
 
+  /// The bound address, with the port that was chosen if 0 was requested.
   [[nodiscard]] Address get_address() const;
   /// Whether it has an opinion of every pod that its peers know, or has waited 3 s for that. Wait
   /// for it before restarting the next tracker.

@@ -2,6 +2,7 @@
 #include <map>
 
 #include "bench/figures.h"
+#include "bench/json_format.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -140,10 +141,6 @@ json::object describe_impact(const FaultImpact& impact, double refusal_miss_coun
        summarize_episodes(impact, &Episode::last_transfer_start_ms)},
       {"verdict_to_last_view_ms", summarize_episodes(impact, &Episode::last_view_ms)},
       {"recovery_to_transfer_ms", summarize_episodes(impact, &Episode::recovery_ms)}};
-}
-
-json::value to_nullable(std::optional<double> value) {
-  return value.value_or(kNeverMs) == kNeverMs ? json::value(nullptr) : json::value(*value);
 }
 
 json::array list_slowest_requests(std::vector<AffectedRequest> requests) {

@@ -32,8 +32,4 @@ auto parse_file(const std::filesystem::path& path, const Parse& parse) {
 void visit_json_lines(std::string_view text,
                       const std::function<bool(boost::json::value&, std::size_t)>& on_line);
 
-/// Like boost::json::serialize, but it rounds fractions to 6 decimals and prints 2.5 as 2.5, not as
-/// 2.5E0. It puts the elements of the outermost `expanded_depth` levels on their own lines.
-[[nodiscard]] std::string format_json(const boost::json::value& value, int expanded_depth = 0);
-
 }  // namespace kvhandoff::bench

@@ -3,7 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 
-#include "bench/files.h"
+#include "bench/json_format.h"
 
 namespace kvhandoff::bench {
 namespace {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "bench/files.h"
+#include "bench/json_format.h"
 #include "bench/load_generator.h"
 #include "bench/node_sampling.h"
 #include "bench/progress.h"

@@ -5,6 +5,7 @@
 #include <ostream>
 
 #include "bench/files.h"
+#include "bench/json_format.h"
 #include "bench/output_check.h"
 #include "bench/token_gaps.h"
 #include "os/limits.h"
@@ -19,12 +20,7 @@ namespace json = boost::json;
 constexpr std::array kOutcomeNames = {"failed",    "completed",    "refused",  "rejected",
                                       "cancelled", "disconnected", "timed_out"};
 
-template <typename T>
-json::value to_nullable(const std::optional<T>& value) {
-  return value ? json::value(*value) : json::value(nullptr);
-}
-
-json::value to_nullable(const char* text) {
+json::value to_nullable_text(const char* text) {
   return *text == '\0' ? json::value(nullptr) : json::value(text);
 }
 
@@ -40,8 +36,8 @@ json::object describe_request(const LoadPlan& plan, const TraceRequest& request,
                     {"deadline_ms", request.timestamp_ms + request.timeout_ms},
                     {"status", response.status},
                     {"outcome", kOutcomeNames.at(static_cast<std::size_t>(response.outcome))},
-                    {"path", to_nullable(response.path.c_str())},
-                    {"pod", to_nullable(response.pod.c_str())},
+                    {"path", to_nullable_text(response.path.c_str())},
+                    {"pod", to_nullable_text(response.pod.c_str())},
                     {"first_token_ms", to_nullable(response.first_token_ms)},
                     {"end_ms", response.end_ms},
                     {"token_count", response.token_count},

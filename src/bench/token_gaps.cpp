@@ -8,6 +8,7 @@
 
 #include "bench/files.h"
 #include "bench/json_fields.h"
+#include "bench/json_format.h"
 
 namespace kvhandoff::bench {
 

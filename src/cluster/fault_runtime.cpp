@@ -1,6 +1,7 @@
 #include "cluster/fault_runtime.h"
 
 #include "cluster/fault_link.h"
+#include "net/forwarding_runtime.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -25,21 +26,14 @@ class FaultStream final : public Stream {
   std::shared_ptr<FaultLink> link_;
 };
 
-class FaultRuntime final : public Runtime {
+class FaultRuntime final : public net::ForwardingRuntime {
  public:
   FaultRuntime(Runtime& inner, FaultTable table, std::uint32_t node_index)
-      : inner_(inner),
+      : ForwardingRuntime(inner),
         scheduler_(std::make_unique<FaultScheduler>(inner, std::move(table), node_index)) {}
   ~FaultRuntime() override {
-    inner_.run_and_wait([this] { scheduler_.reset(); });
+    get_inner().run_and_wait([this] { scheduler_.reset(); });
   }
-
-  [[nodiscard]] TimePoint get_time() const override { return inner_.get_time(); }
-  [[nodiscard]] Duration get_wall_time() const override { return inner_.get_wall_time(); }
-  void fill_random(MutableBytes output) override { inner_.fill_random(output); }
-  void post(Task task) override { inner_.post(std::move(task)); }
-  void run_and_wait(const Task& task) override { inner_.run_and_wait(task); }
-  std::unique_ptr<Timer> create_timer() override { return inner_.create_timer(); }
 
   std::unique_ptr<Stream> connect(const Address& address, Traffic traffic) override {
     return std::make_unique<FaultStream>(
@@ -48,7 +42,7 @@ class FaultRuntime final : public Runtime {
 
   std::unique_ptr<Listener> listen(const Address& address, Traffic traffic,
                                    AcceptHandler on_accept) override {
-    return inner_.listen(
+    return get_inner().listen(
         address, traffic,
         [this, traffic, handler = std::move(on_accept)](std::unique_ptr<Stream> stream) {
           handler(std::make_unique<FaultStream>(
@@ -57,7 +51,6 @@ class FaultRuntime final : public Runtime {
   }
 
  private:
-  Runtime& inner_;
   std::unique_ptr<FaultScheduler> scheduler_;
 };
 

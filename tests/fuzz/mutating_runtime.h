@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "kvhandoff/runtime.h"
+#include "net/forwarding_runtime.h"
 
 namespace kvhandoff::fuzz {
 
@@ -112,28 +112,22 @@ class MutatingStream final : public Stream {
 };
 
 /// `runtime` must be simulated, because an edit can make a node connect to any address.
-class MutatingRuntime final : public Runtime {
+class MutatingRuntime final : public net::ForwardingRuntime {
  public:
-  MutatingRuntime(Runtime& runtime, EditScript& script) : runtime_(runtime), script_(script) {}
+  MutatingRuntime(Runtime& runtime, EditScript& script)
+      : ForwardingRuntime(runtime), script_(script) {}
 
   std::unique_ptr<Stream> connect(const Address& address, Traffic traffic) override {
-    return std::make_unique<MutatingStream>(runtime_.connect(address, traffic), script_);
+    return std::make_unique<MutatingStream>(get_inner().connect(address, traffic), script_);
   }
   std::unique_ptr<Listener> listen(const Address& address, Traffic traffic,
                                    AcceptHandler on_accept) override {
-    return runtime_.listen(address, traffic, [this, on_accept](std::unique_ptr<Stream> stream) {
+    return get_inner().listen(address, traffic, [this, on_accept](std::unique_ptr<Stream> stream) {
       on_accept(std::make_unique<MutatingStream>(std::move(stream), script_));
     });
   }
-  [[nodiscard]] TimePoint get_time() const override { return runtime_.get_time(); }
-  [[nodiscard]] Duration get_wall_time() const override { return runtime_.get_wall_time(); }
-  void fill_random(MutableBytes output) override { runtime_.fill_random(output); }
-  void post(Task task) override { runtime_.post(std::move(task)); }
-  void run_and_wait(const Task& task) override { runtime_.run_and_wait(task); }
-  std::unique_ptr<Timer> create_timer() override { return runtime_.create_timer(); }
 
  private:
-  Runtime& runtime_;
   EditScript& script_;
 };
 

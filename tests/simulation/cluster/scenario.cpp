@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 namespace kvhandoff::simulation {
 namespace {
@@ -190,7 +191,8 @@ std::string describe_scenario(const Scenario& scenario) {
       topology.model.prefill_us_per_token, to_milliseconds(network.max_delay),
       network.loss_probability, network.split_probability, network.data_buffer_bytes,
       network.is_one_sided, scenario.requests.size(),
-      scenario.fault_extent == FaultExtent::kAnyNode ? "any_node" : "one_host");
+      std::array{"none", "one_host", "any_node"}.at(
+          static_cast<std::size_t>(scenario.fault_extent)));
   for (const auto& [start_offset, fault] : scenario.faults) {
     text += fmt::format("fault: {:.1f} to {:.1f} ms {} {} {}{}\n", to_milliseconds(start_offset),
                         to_milliseconds(start_offset + fault.duration), to_string(fault.kind),

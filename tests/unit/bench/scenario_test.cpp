@@ -5,7 +5,7 @@
 
 #include "bench/files.h"
 #include "os/files.h"
-#include "unit/bench/error_message.h"
+#include "unit/test_support.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -111,7 +111,7 @@ TEST(ScenarioTest, ErrorsNameTheKey) {
       {R"({"random_faults": {"roles": ["disk"]}})", "random_faults.roles has \"disk\""},
   };
   for (const auto& entry : cases) {
-    EXPECT_THAT(get_error_message([&] { parse_scenario(entry.first); }), HasSubstr(entry.second));
+    EXPECT_THAT([&] { parse_scenario(entry.first); }, throws_invalid_argument(entry.second));
   }
 }
 

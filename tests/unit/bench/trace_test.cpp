@@ -2,20 +2,18 @@
 
 #include <gmock/gmock.h>
 
-#include "unit/bench/error_message.h"
+#include "unit/test_support.h"
 
 namespace kvhandoff::bench {
 namespace {
-
-using testing::HasSubstr;
 
 const std::string kFirstLine =
     R"({"timestamp": 0, "input_length": 700, "output_length": 10, "hash_ids": [1, 2]})";
 const std::string kSecondLine =
     R"({"timestamp": 50, "input_length": 600, "output_length": 4, "hash_ids": [1, 3], "timeout_ms": 900})";
 
-std::string get_trace_error(const std::string& text) {
-  return get_error_message([&] { (void)parse_trace(text, {}); });
+void expect_trace_error(const std::string& text, const std::string& message) {
+  EXPECT_THAT([&] { return parse_trace(text, {}); }, throws_invalid_argument(message));
 }
 
 TEST(TraceTest, ReadsFieldsAndDefaultsTheTimeout) {
@@ -62,10 +60,9 @@ TEST(TraceTest, ErrorsNameTheLineAndField) {
       {R"({"timestamp": 1, "input_length": 1, "output_length": 1, "hash_ids": ["a"]})", "hash_ids"},
   };
   for (const auto& [line, expected] : cases) {
-    EXPECT_THAT(get_trace_error(std::string(kFirstLine).append("\n").append(line)),
-                HasSubstr(expected));
+    expect_trace_error(std::string(kFirstLine).append("\n").append(line), expected);
   }
-  EXPECT_THAT(get_trace_error("\n"), HasSubstr("no requests"));
+  expect_trace_error("\n", "no requests");
 }
 
 TEST(TraceTest, EqualHashIdsGiveEqualTokensAndOtherBlocksDiffer) {

@@ -1,17 +1,16 @@
 #include "check/record.h"
 
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <fstream>
 #include <stdexcept>
+
+#include "unit/test_support.h"
 
 namespace kvhandoff::check {
 namespace {
 
 namespace fs = std::filesystem;
-using testing::HasSubstr;
-using testing::ThrowsMessage;
 
 constexpr const char* kNodeStart =
     R"({"time_ms":4000,"node":"decode/0","event":"node_start","clock_id":"a","wall_time_ms":1})"
@@ -24,7 +23,6 @@ constexpr const char* kAbandon =
 class RecordFileTest : public testing::Test {
  protected:
   RecordFileTest() {
-    fs::create_directories(directory_);
     write_file("run.json", R"({"settings": {"pods": 1, "ranks_per_pod": 1, "decode_workers": 1,
         "gateways": 1, "trackers": 3, "unknown_key": true}, "request_count": 1, "end_ms": 1000,
         "clock_id": "a", "zero_monotonic_ms": 5000, "zero_unix_ms": 1e12})");
@@ -36,7 +34,6 @@ class RecordFileTest : public testing::Test {
                                R"( "applied_ms": 2, "end_ms": null, "pods": ["pod/0"]})");
     write_file("events.jsonl", "");
   }
-  ~RecordFileTest() override { fs::remove_all(directory_); }
 
   fs::path write_file(const std::string& name, const std::string& text) {
     std::ofstream(directory_ / name) << text;
@@ -48,17 +45,15 @@ class RecordFileTest : public testing::Test {
   }
 
   void expect_read_error(const std::string& message) {
-    EXPECT_THAT([&] { return read_record(directory_); },
-                ThrowsMessage<std::runtime_error>(HasSubstr(message)));
+    EXPECT_THAT([&] { return read_record(directory_); }, throws_error(message));
   }
 
   void expect_merge_error(const std::string& text, const std::string& message) {
-    EXPECT_THAT([&] { return merge_text(text); },
-                ThrowsMessage<std::runtime_error>(HasSubstr(message)));
+    EXPECT_THAT([&] { return merge_text(text); }, throws_error(message));
   }
 
-  const fs::path directory_ =
-      fs::path(testing::TempDir()) / ("kvhandoff-record-" + std::to_string(getpid()));
+  const TemporaryDirectory temporary_directory_;
+  const fs::path& directory_ = temporary_directory_.get_path();
 };
 
 TEST_F(RecordFileTest, ReadsNullFieldsAsEmpty) {

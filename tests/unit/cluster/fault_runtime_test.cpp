@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "simulation/world/world.h"
-#include "test_support.h"
+#include "unit/test_support.h"
 
 namespace kvhandoff::cluster {
 namespace {

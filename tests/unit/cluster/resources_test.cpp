@@ -1,7 +1,7 @@
 #include "cluster/resources.h"
 
 #include "os/limits.h"
-#include "test_support.h"
+#include "unit/test_support.h"
 
 namespace kvhandoff::cluster {
 namespace {

@@ -1,7 +1,7 @@
 #include "cluster/run_directory.h"
 
 #include "os/files.h"
-#include "test_support.h"
+#include "unit/test_support.h"
 
 namespace kvhandoff::cluster {
 namespace {

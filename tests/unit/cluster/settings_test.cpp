@@ -4,7 +4,7 @@
 
 #include "cluster/credentials.h"
 #include "os/files.h"
-#include "test_support.h"
+#include "unit/test_support.h"
 
 namespace kvhandoff::cluster {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <boost/json.hpp>
 
-#include "test_support.h"
+#include "unit/test_support.h"
 
 namespace kvhandoff::cluster {
 namespace {

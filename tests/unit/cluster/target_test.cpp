@@ -3,7 +3,7 @@
 #include <boost/json.hpp>
 
 #include "cluster/fault.h"
-#include "test_support.h"
+#include "unit/test_support.h"
 
 namespace kvhandoff::cluster {
 namespace {

@@ -8,7 +8,7 @@
 #include <stdexcept>
 #include <string>
 
-namespace kvhandoff::cluster {
+namespace kvhandoff {
 
 class TemporaryDirectory {
  public:
@@ -35,4 +35,4 @@ inline auto throws_invalid_argument(const std::string& text) {
   return testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr(text));
 }
 
-}  // namespace kvhandoff::cluster
+}  // namespace kvhandoff

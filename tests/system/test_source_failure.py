@@ -1,5 +1,7 @@
 """A dead, paused or frozen prefill pod, and its readmission."""
 
+import os
+
 import pytest
 
 from support.client import create_prompt
@@ -25,8 +27,10 @@ def kill_rank_zero_under_load(cluster):
     The supervisor and the siblings are paused first, so that their sockets stay open as those of a
     vanished pod do. Killing all of them would reset every connection at once.
     """
+    # The pod finishes 100 prefills a second on any machine, so that the requests accumulate.
+    token_count = 500 * min(RANK_COUNT, len(os.sched_getaffinity(0)))
     for _ in range(IN_FLIGHT_COUNT + 160):
-        cluster.start_completion(token_count=1000, timeout_ms=120_000)
+        cluster.start_completion(token_count=token_count, timeout_ms=120_000)
     wait_until(
         lambda: len(cluster.events.find_open_transfers(get_time_ms())) >= IN_FLIGHT_COUNT + 20,
         f"more than {IN_FLIGHT_COUNT} transfers in flight",

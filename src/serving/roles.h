@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,7 @@
 #include "kvhandoff/source.h"
 #include "model/fake_model.h"
 #include "serving/compute_device.h"
+#include "serving/contention_limit.h"
 #include "serving/generation.h"
 #include "serving/role.h"
 
@@ -63,6 +65,8 @@ struct DispatcherOptions {
   bool is_striped = false;
   /// The longest wait for a rank that the gateway accepts under sustained load.
   Duration max_queue_wait = std::chrono::milliseconds(1500);
+  /// Set if the whole cluster runs on one machine.
+  std::optional<SharedMachine> shared_machine;
 };
 
 /// The gateway without its HTTP side: placement, admission retries and exactly-once delivery.

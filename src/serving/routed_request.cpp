@@ -39,7 +39,8 @@ RoutedRequest::RoutedRequest(RoutingContext& context, GenerationRequest request,
       deadline_timer_(context.runtime.create_timer()) {
   ++context_.open_request_count;
   Event event = create_event("request");
-  deadline_ = event.time + request_.timeout.value_or(kDefaultFirstTokenTimeout + prefill_time_ +
+  deadline_ = event.time + request_.timeout.value_or(kDefaultFirstTokenTimeout +
+                                                     add_prefill_slack(prefill_time_) +
                                                      get_remaining_decode_time());
   event.deadline = deadline_;
   event.byte_count = layout_.total_bytes;
@@ -76,6 +77,10 @@ void RoutedRequest::start_round() {
   spread_refusing_workers_.clear();
   try_count_ = 0;
   if (!assign_ranks()) return fail(Kind::kOverloaded, "every prefill rank has a full queue");
+  if (!claim_devices()) {
+    context_.placement.add_work(context_.runtime.get_time(), assignment_, -prefill_time_);
+    return fail(Kind::kOverloaded, "the machine's CPUs cannot prefill another request in time");
+  }
   try_next_worker();
 }
 
@@ -93,6 +98,21 @@ bool RoutedRequest::assign_ranks() {
   context_.placement.add_work(now, assignment_, prefill_time_);
   if (attempt_ == 0) first_pod_ = assignment_.pod();
   return true;
+}
+
+bool RoutedRequest::claim_devices() {
+  release_devices();
+  const DeviceClaim claim = context_.contention_limit.create_claim(
+      assignment_.ranks_size(), prefill_time_, layout_.total_bytes,
+      deadline_ - kDeliveryMargin - get_remaining_decode_time() - context_.runtime.get_time());
+  if (!is_accepted_ && !context_.contention_limit.can_add_claim(claim)) return false;
+  context_.contention_limit.add_claim(device_claim_.emplace(claim));
+  return true;
+}
+
+void RoutedRequest::release_devices() {
+  if (device_claim_) context_.contention_limit.remove_claim(*device_claim_);
+  device_claim_.reset();
 }
 
 void RoutedRequest::try_next_worker() {
@@ -142,6 +162,7 @@ void RoutedRequest::dispatch_to(WorkerClient& worker, bool requires_spread) {
 }
 
 void RoutedRequest::handle_exhausted_round() {
+  release_devices();
   context_.placement.add_work(context_.runtime.get_time(), assignment_, -prefill_time_);
   if (is_accepted_) {
     const Duration delay = std::exchange(is_overdue_, true) ? kRetryInterval : Duration{};
@@ -170,6 +191,7 @@ void RoutedRequest::handle_fallback() {
 void RoutedRequest::handle_first_token(bool used_transfer, model::Token token) {
   // From here on the stream produces tokens, so the deadline does not cut it.
   deadline_timer_->cancel();
+  release_devices();
   set_exposure(std::nullopt);
   if (next_token_index_ == request_.first_token_index) {
     const auto observer = lifetime_.observe();
@@ -217,6 +239,7 @@ void RoutedRequest::fail(Kind kind, std::string message) {
 
 void RoutedRequest::finish(std::string_view reason) {
   is_finished_ = true;
+  release_devices();
   end_attempt(next_token_index_ < request_.max_tokens);
   retry_timer_->cancel();
   deadline_timer_->cancel();

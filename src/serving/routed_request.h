@@ -19,6 +19,7 @@ struct RoutingContext {
   RankPlacement& placement;
   WorkerPool& workers;
   QueueGate queue_gate;
+  ContentionLimit contention_limit;
   /// Each request's current attempt, by stream id. A frame with any other id is dropped.
   std::unordered_map<std::uint64_t, RoutedRequest*> streams;
   std::uint64_t last_stream_id = 0;
@@ -47,6 +48,9 @@ class RoutedRequest final : public Generation {
   void start_round();
   /// Returns false if the fleet is overloaded.
   [[nodiscard]] bool assign_ranks();
+  /// Returns false if the devices of `assignment_` would slow a request past its deadline.
+  [[nodiscard]] bool claim_devices();
+  void release_devices();
   void try_next_worker();
   void dispatch_to(WorkerClient& worker, bool requires_spread);
   void handle_exhausted_round();
@@ -72,6 +76,7 @@ class RoutedRequest final : public Generation {
   bool is_finished_ = false;
 
   proto::Dispatch::Assignment assignment_;
+  std::optional<DeviceClaim> device_claim_;
   std::set<ConsumerInfo> tried_workers_;
   std::vector<ConsumerInfo> spread_refusing_workers_;
   std::size_t try_count_ = 0;

@@ -42,6 +42,15 @@ def test_overload_gives_retryable_refusals_and_admitted_requests_meet_their_dead
     cluster.assert_promises()
 
 
+def test_overload_of_more_ranks_than_cpus_fails_no_accepted_request(start_cluster):
+    cluster = start_cluster(pods=8, ranks_per_pod=4, decode_workers=8, kv_bytes_per_token=256)
+    # 80 s of prefill with a 4 s deadline. It would fit if each rank had its own CPU.
+    burst = [cluster.start_completion(token_count=2000, timeout_ms=4000) for _ in range(400)]
+
+    assert len(assert_finished_or_refused(cluster, burst, timeout_ms=4000)) < len(burst)
+    cluster.assert_promises()
+
+
 def test_request_that_cannot_meet_its_deadline_on_an_idle_cluster_is_not_retryable(start_cluster):
     cluster = start_cluster()
     completion = cluster.start_completion(max_tokens=100, timeout_ms=500).wait_for_end()

@@ -48,6 +48,13 @@ TEST_F(Dispatch, TightDeadlineSkipsTheHandoff) {
   EXPECT_EQ(events_->count_events("first_token", "local_prefill"), 1);
 }
 
+TEST_F(Dispatch, DefaultDeadlineFitsAPrefillOfAnyLength) {
+  start_cluster({.worker_pool_blocks = 1024});
+  const Client& client = start_request(50'000);
+  wait_for_end(client);
+  EXPECT_EQ(client.get_state(), Client::State::kCompleted);
+}
+
 TEST_F(Dispatch, CancellationStopsTheRank) {
   start_cluster({.pod_count = 1, .ranks_per_pod = 1});
   Client& cancelled = start_request(3000);

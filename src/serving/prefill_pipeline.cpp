@@ -18,8 +18,10 @@ constexpr std::size_t kMaxSliceBytes = std::size_t{1} << 20;
 /// Bounds the gap between two publications, and how long urgent work waits for the device.
 constexpr Duration kMaxSliceTime = milliseconds(5);
 constexpr Seconds kSpeedHorizon{1.0};
-/// The weight of the assumption that the device runs at its nominal speed.
-constexpr Seconds kPriorTime{0.1};
+/// The weight of the assumption that the device runs at its nominal speed. It is small next to
+/// the nominal work that even a slow device finishes in `kSpeedHorizon`, or it would hide a
+/// slowdown.
+constexpr Seconds kPriorTime{0.02};
 /// Keeps one pause of the process from looking like a slow device.
 constexpr Duration kMaxSampleTime = milliseconds(200);
 

@@ -27,6 +27,9 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(start_cluster, 
     other worker, and whatever the paused one reads would never reach a client.
     """
     cluster = start_cluster(**SMALL_POOLS, gateways=2, transport=transport)
+    # With its data connection already open, a worker claims an offer as soon as it has the ticket.
+    while len({end["node"] for end in cluster.events.find("transfer_end")}) < 2:
+        assert cluster.complete(max_tokens=1).path == "transfer"
     if phase == "before_the_read":
         cluster.start_long_transfer(token_count=5000)
     completion = cluster.start_completion(token_count=3000, timeout_ms=60_000)

@@ -29,8 +29,13 @@ def kill_rank_zero_under_load(cluster):
     """
     # The pod finishes 100 prefills a second on any machine, so that the requests accumulate.
     token_count = 500 * min(RANK_COUNT, len(os.sched_getaffinity(0)))
-    for _ in range(IN_FLIGHT_COUNT + 160):
-        cluster.start_completion(token_count=token_count, timeout_ms=120_000)
+    # They arrive at once, because a busy test process sends barely faster than that.
+    burst = [
+        cluster.start_completion(token_count, timeout_ms=120_000, withholds_last_byte=True)
+        for _ in range(IN_FLIGHT_COUNT + 160)
+    ]
+    for completion in burst:
+        completion.send_last_byte()
     wait_until(
         lambda: len(cluster.events.find_open_transfers(get_time_ms())) >= IN_FLIGHT_COUNT + 20,
         f"more than {IN_FLIGHT_COUNT} transfers in flight",

@@ -37,7 +37,10 @@ def fetch_text(url: str) -> tuple[int, str]:
 
 
 class Completion:
-    """One streaming POST to /v1/completions. A thread fills in the attributes as data arrives."""
+    """One streaming POST to /v1/completions. A thread fills in the attributes as data arrives.
+
+    The request is incomplete until `send_last_byte`, so that a test can release many at once.
+    """
 
     def __init__(self, gateway_url: str, body: dict[str, Any], headers: Mapping[str, str]) -> None:
         self.body = body
@@ -56,12 +59,12 @@ class Completion:
         self.sent_ms = get_time_ms()
         self.end_ms = float("inf")
         self._connection = open_connection(gateway_url)
+        data = json.dumps(body).encode()
+        content_headers = {"Content-Type": "application/json", "Content-Length": str(len(data))}
         self._connection.request(
-            "POST",
-            "/v1/completions",
-            json.dumps(body).encode(),
-            {"Content-Type": "application/json", **headers},
+            "POST", "/v1/completions", data[:-1], {**content_headers, **headers}
         )
+        self._last_byte = data[-1:]
         self._socket = self._connection.sock
         self._thread = threading.Thread(target=self._receive_response, daemon=True)
         self._thread.start()
@@ -79,6 +82,11 @@ class Completion:
     @property
     def pod(self) -> str | None:
         return self.headers.get("X-KV-Pod")
+
+    def send_last_byte(self) -> None:
+        # The gateway may already have refused the request, which the receiving thread records.
+        with contextlib.suppress(OSError):
+            self._socket.sendall(self._last_byte)
 
     def get_max_token_gap_ms(self) -> float:
         return max(later - earlier for earlier, later in itertools.pairwise(self.event_times_ms))

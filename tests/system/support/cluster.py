@@ -91,6 +91,7 @@ class Cluster(ABC):
         timeout_ms: int | None = None,
         last_event_id: int | None = None,
         gateway_index: int = 0,
+        withholds_last_byte: bool = False,
         **body_fields: object,
     ) -> Completion:
         """Sends `prompt`, or else `token_count` new tokens, and returns without the response."""
@@ -112,6 +113,8 @@ class Cluster(ABC):
             {name: str(value) for name, value in headers.items() if value is not None},
         )
         self.completions.append(completion)
+        if not withholds_last_byte:
+            completion.send_last_byte()
         return completion
 
     def complete(self, **options: Any) -> Completion:

@@ -25,6 +25,7 @@ struct DeviceClaim {
   std::size_t rank_count = 0;
   /// Summed over those devices.
   Duration cpu_time{};
+  TimePoint first_token_deadline;
   /// It meets its deadline while devices take at most this multiple of their nominal time.
   double max_slowdown = 1;
 };
@@ -34,13 +35,13 @@ class ContentionLimit {
   /// Without `machine`, every device has its own CPU and every claim is allowed.
   explicit ContentionLimit(std::optional<SharedMachine> machine) : machine_(machine) {}
 
-  /// The claim of a request that would wait behind the open claims, and whose first token is due
-  /// after `first_token_timeout`.
-  [[nodiscard]] DeviceClaim create_claim(std::size_t rank_count, Duration prefill_time,
-                                         std::size_t state_bytes,
-                                         Duration first_token_timeout) const;
-  /// Whether the slowdown with `claim` added is within its own limit and that of every open claim.
-  [[nodiscard]] bool can_add_claim(const DeviceClaim& claim) const;
+  /// The claim of a request that would wait behind the open claims.
+  [[nodiscard]] DeviceClaim create_claim(TimePoint now, std::size_t rank_count,
+                                         Duration prefill_time, std::size_t state_bytes,
+                                         TimePoint first_token_deadline) const;
+  /// Whether, with `claim` added, the CPUs finish all claims before the earliest deadline, or the
+  /// slowdown is within the limit of every claim.
+  [[nodiscard]] bool can_add_claim(TimePoint now, const DeviceClaim& claim) const;
   void add_claim(const DeviceClaim& claim);
   /// `claim` equals one that was added.
   void remove_claim(const DeviceClaim& claim);
@@ -55,6 +56,7 @@ class ContentionLimit {
   Usage rank_usage_;
   Usage worker_usage_;
   std::multiset<double> max_slowdowns_;
+  std::multiset<TimePoint> deadlines_;
 };
 
 }  // namespace kvhandoff::serving

@@ -102,10 +102,11 @@ bool RoutedRequest::assign_ranks() {
 
 bool RoutedRequest::claim_devices() {
   release_devices();
+  const TimePoint now = context_.runtime.get_time();
   const DeviceClaim claim = context_.contention_limit.create_claim(
-      assignment_.ranks_size(), prefill_time_, layout_.total_bytes,
-      deadline_ - kDeliveryMargin - get_remaining_decode_time() - context_.runtime.get_time());
-  if (!is_accepted_ && !context_.contention_limit.can_add_claim(claim)) return false;
+      now, assignment_.ranks_size(), prefill_time_, layout_.total_bytes,
+      deadline_ - kDeliveryMargin - get_remaining_decode_time());
+  if (!is_accepted_ && !context_.contention_limit.can_add_claim(now, claim)) return false;
   context_.contention_limit.add_claim(device_claim_.emplace(claim));
   return true;
 }

@@ -7,14 +7,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr TimePoint kNow{1h};
 constexpr SharedMachine kTwoCpus{.cpu_count = 2, .rank_count = 64, .worker_count = 16};
 
 /// Adds handoffs of 50 ms until one is refused or 1,000 are open, and returns how many it added.
 std::size_t add_handoffs(ContentionLimit& limit, Duration timeout) {
   std::size_t count = 0;
   for (; count < 1000; ++count) {
-    const DeviceClaim claim = limit.create_claim(1, 50ms, 0, timeout);
-    if (!limit.can_add_claim(claim)) break;
+    const DeviceClaim claim = limit.create_claim(kNow, 1, 50ms, 0, kNow + timeout);
+    if (!limit.can_add_claim(kNow, claim)) break;
     limit.add_claim(claim);
   }
   return count;
@@ -36,6 +37,17 @@ TEST(ContentionLimit, AllowsOnlyWorkThatTheCpusFinishInTime) {
   }
 }
 
+TEST(ContentionLimit, LongPrefillDoesNotBlockShortOnesThatAllFinishInTime) {
+  ContentionLimit limit(kTwoCpus);
+  limit.add_claim(limit.create_claim(kNow, 1, 5s, 0, kNow + 30s));
+  EXPECT_GT(add_handoffs(limit, 30s), 100);
+}
+
+TEST(ContentionLimit, WaitingConnectionsAreLimitedWhateverTheDeadline) {
+  ContentionLimit limit(kTwoCpus);
+  EXPECT_LT(add_handoffs(limit, 24h), 600);
+}
+
 TEST(ContentionLimit, OtherGatewaysTakeTheirShare) {
   SharedMachine machine = kTwoCpus;
   machine.gateway_count = 4;
@@ -46,12 +58,12 @@ TEST(ContentionLimit, OtherGatewaysTakeTheirShare) {
 
 TEST(ContentionLimit, TightDeadlineLimitsLaterRequestsUntilItsClaimIsRemoved) {
   ContentionLimit limit(kTwoCpus);
-  const DeviceClaim tight_claim = limit.create_claim(0, 50ms, 0, 60ms);
-  ASSERT_TRUE(limit.can_add_claim(tight_claim));
+  const DeviceClaim tight_claim = limit.create_claim(kNow, 0, 50ms, 0, kNow + 60ms);
+  ASSERT_TRUE(limit.can_add_claim(kNow, tight_claim));
   limit.add_claim(tight_claim);
   EXPECT_EQ(add_handoffs(limit, 1h), 1);
   limit.remove_claim(tight_claim);
-  EXPECT_EQ(add_handoffs(limit, 1h), 1000);
+  EXPECT_GT(add_handoffs(limit, 1h), 100);
 }
 
 }  // namespace

@@ -1,0 +1,79 @@
+# The independent promise check
+
+Done by a language model that wrote none of the code, with its own client and checker. They are
+Python, are kept outside this repository, and share nothing with `bench` or `check`.
+
+## What was checked
+
+The client records each request and every byte of its response while nodes fail. Faults come from
+`fault` and from raw signals to the pids in `cluster.json`. Each cluster has 2 CPUs.
+
+| Promise | Rule |
+|---|---|
+| Exactly once | Every text, partial or resumed, equals `reference` or a second implementation of `docs/fake-model.md`. Event ids have no gap. Each request and admission ends once. No accepted request fails unless a decode worker or several hosts did. |
+| Exclusion | A verdict comes within 2 s of the fault, and no transfer starts 2 s after either. |
+| Stalls | No load stays open for 2,250 ms under a fault that blocks it, and none records a 2 s stall. |
+| Buffers | One release for each offer, no checksum failure without corruption, no token from an unverified load, and empty pools afterwards. |
+| Overload | Errors are 429 or 503 with `Retry-After`, and they and complete responses come by the deadline. |
+| Others | No false verdict, every pod serves again, no process outlives `up`, and the headers, files and exit statuses are as documented. |
+
+The 31 scenarios cover every action and every kind of target, overlapping faults, striping, the
+host domain, UCX, one tracker, 300 MiB handoffs, blocks of 101 to 2,097,152 bytes, prompts of 1 to
+131,072 tokens, 0 to 1 s of prefill for each token, deadlines from 1 ms to a day, cancellation,
+`Last-Event-ID`, throttling from 1 B/s to 50 MB/s, and a killed worker with 1,300 of 4,000 streams.
+In four `bench` runs, `check` and this checker agreed, and both failed `--liveness connection`.
+
+Outside overload, nothing was violated: no wrong byte, late transfer, missed stall, leak or false verdict.
+
+## Finding: accepted requests failed when ranks outnumbered CPUs
+
+Admission assumed that a device keeps its recent speed. On a shared machine every rank looks idle
+when a burst is admitted, and then they all slow each other down. The workers' reserve for fallback
+is on the same CPUs, so it does not help. The existing overload tests had a CPU for each rank.
+
+Each cell is failed accepted requests / succeeded, from one run on 2 CPUs.
+
+| Change, cumulative | A | B | C | D |
+|---|---|---|---|---|
+| None | 437 / 91 | 18 / 483 | 5 / 44 | |
+| Limit busy devices to the slowdown that every open deadline tolerates | 173 / 154 | 2 / 489 | 12 / 37 | |
+| Use the gateway's own count of queued work, and add the costs of I/O and first touches | 0 / 243 | 2 / 516 | 0 / 63 | |
+| Lower the speed estimate's prior from 0.1 s to 0.02 s | | 0 / 524 | | 105 / 372 |
+| Count waiting connections | 0 / 186 | | | 0 / 439 |
+| Also admit whatever drains before the earliest deadline | 0 / 197 | 0 / 552 | 0 / 46 | 0 / 433 |
+
+- A: 64 ranks, 16 workers, 48 ms prefills at 120/s, a 5 s deadline, no fault.
+- B: 12 ranks, 3 workers, uneven prompts at 150/s, deadlines of 1.5 to 10 s, one pod killed.
+- C: the default cluster, 300 MiB handoffs at 25/s, one pod paused.
+- D: as A, but striped, with 3 gateways, 8 ms prefills at 200/s and a paused host.
+
+The result is `ContentionLimit`. It acts only under `up`, and only while more devices are busy than
+there are CPUs.
+
+- **Wrong guess: compute gets the CPUs.** In A, `perf` showed 39% compute and 51% I/O threads.
+- **Wrong guess: the ranks' reported backlog is enough.** It is near 0 for the first second of a burst.
+- **The prior hid slowdowns.** By the formula, a device that ran 7 times slower read as 4.5 times.
+- **The slowdown rule alone refused too much.** One 8,192-token prompt caused 4 refusals in
+  `full_size.json` while its deadline was still 28 s away. The last row is the remedy.
+- **Rejected without a run:** assuming the worst slowdown always. It would refuse tight deadlines
+  on an idle cluster.
+
+The cost is smaller bursts. With 4 ranks on 2 CPUs, a case that had failed nothing admitted 64
+requests instead of 77.
+
+## Finding: the default deadline of a very long prefill could not be met
+
+It allowed 10 s over the prefill time, but admission requires 25% over. So a prefill of more than
+40 s was refused with 429 even by an idle cluster. This came from reading the code. The default now
+includes that slack.
+
+## What remains
+
+- The three constants of `ContentionLimit` were fitted on one virtual machine.
+- Admission cannot foresee other programs on the same CPUs. One of 7 runs of B after the fourth
+  change had a quarter of the usual throughput and failed 46 accepted requests. Another benchmark had
+  been seen on those CPUs, and the same seed passed later, but the cause was not proved. The checker
+  now reports foreign CPU time.
+- Pages that the hypervisor has not backed made a 264 ms prefill take 1.3 to 3 s. That breaks no
+  promise, but added TTFT in `full_size.json` was then 3 to 5 s instead of 0.3 s.
+- The record cannot show that a released page was really detached. `test_buffer_reuse.py` covers that.

@@ -65,6 +65,9 @@ void RoutedRequest::start() {
                             net::to_milliseconds(*request_.timeout),
                             net::to_milliseconds(min_timeout) + 1));
   }
+  if (context_.lateness_gate.is_closed(context_.runtime.get_time())) {
+    return fail(Kind::kOverloaded, "the cluster is far behind with the requests that it has");
+  }
   start_round();
 }
 
@@ -217,6 +220,14 @@ void RoutedRequest::handle_worker_loss() {
 
 void RoutedRequest::set_exposure(std::optional<std::string> host) {
   if (exposed_host_) worker_->remove_exposure(*exposed_host_, prefill_time_, layout_.total_bytes);
+  if (lateness_handle_) context_.lateness_gate.remove_handoff(*lateness_handle_);
+  lateness_handle_.reset();
+  // The baseline's handoffs from a dead pod stay late for 30 s, which is not overload.
+  if (host && !host->empty() && context_.options.fleet.failure_scope != FailureScope::kConnection) {
+    lateness_handle_ = context_.lateness_gate.add_handoff(
+        context_.runtime.get_time(),
+        net::from_microseconds(assignment_.queue_wait_us()) + prefill_time_);
+  }
   exposed_host_ = std::move(host);
   if (exposed_host_) worker_->add_exposure(*exposed_host_, prefill_time_, layout_.total_bytes);
 }

@@ -54,5 +54,16 @@ a rendezvous of its own.
   unique names, and System V segments are the default because they do not outlive a killed process.
   A TCP port can be reused in the same way, so tags start at a random value for each connection.
   UCX still logs an error for each stale greeting.
+- **Closing during an endpoint's setup aborted the process.** A tracker died in one system test of
+  about 200, and a loop that closes either side just after the first write then aborted in 11 of 12
+  processes. UCX 1.13 asserts if an endpoint ends while its reply to the setup request is queued,
+  which it is until that side's own TCP connection is acknowledged. Our first guess, that both sides
+  connecting at once caused it, was wrong: connecting later still aborted in 12 of 12. Now the
+  receiver connects first and sends an empty message, and only then does the sender request the
+  setup. That passed 34,560 closes, with each process in its own network namespace.
+- **Not solved:** in one shared namespace, that loop left 25,000 of the 28,000 ephemeral ports in
+  TIME_WAIT and still tripped two assertions. We attribute them to late connections reaching new
+  workers on reused ports. The receiver has since checked that the socket is open before it connects,
+  which narrows that window but cannot close it.
 - A source whose data path is frozen cannot see its consumer close, so it keeps those blocks until the
   freeze ends. Over TCP it detaches them. That is the price of one-sided reads.

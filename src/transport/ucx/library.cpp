@@ -18,6 +18,8 @@ constexpr auto kRequiredSettings = std::to_array<std::pair<const char*, const ch
     {"PUT_ENABLE", "n"},
     // Every borrowed segment is read from the sender's memory, not pushed.
     {"RNDV_THRESH", "16K"},
+    // Only the sender may request an endpoint's setup: see `Worker::connect_to_sender`.
+    {"RESOLVE_REMOTE_EP_ID", "off"},
     // The TCP transport connects with a blocking call otherwise.
     {"CONN_NB", "y"},
     // These let endpoints that report a peer's failure use shared memory and cross-memory attach.
@@ -75,6 +77,7 @@ Library load_library() {
   load_symbol(handle, "ucp_request_free", library.request_free);
   load_symbol(handle, "ucp_tag_msg_recv_nbx", library.tag_msg_recv_nbx);
   load_symbol(handle, "ucp_tag_probe_nb", library.tag_probe_nb);
+  load_symbol(handle, "ucp_tag_send_nbx", library.tag_send_nbx);
   load_symbol(handle, "ucp_tag_send_sync_nbx", library.tag_send_sync_nbx);
   load_symbol(handle, "ucp_worker_arm", library.worker_arm);
   load_symbol(handle, "ucp_worker_create", library.worker_create);

@@ -26,6 +26,7 @@ struct Library {
   decltype(&ucp_request_free) request_free;
   decltype(&ucp_tag_msg_recv_nbx) tag_msg_recv_nbx;
   decltype(&ucp_tag_probe_nb) tag_probe_nb;
+  decltype(&ucp_tag_send_nbx) tag_send_nbx;
   decltype(&ucp_tag_send_sync_nbx) tag_send_sync_nbx;
   decltype(&ucp_worker_arm) worker_arm;
   decltype(&ucp_worker_create) worker_create;

@@ -146,7 +146,10 @@ class ReceiveStream final : public Stream {
   /// This side sends nothing, but only closing an endpoint of its own cancels a receive.
   bool connect_worker() {
     if (!require_input(record_bytes_)) return false;
-    worker_->connect({reinterpret_cast<const char*>(unread_input_.data()), record_bytes_});
+    // The port of a worker that has been destroyed may belong to another one by now.
+    check_socket();
+    worker_->connect_to_sender(
+        {reinterpret_cast<const char*>(unread_input_.data()), record_bytes_});
     unread_input_ = unread_input_.subspan(std::exchange(record_bytes_, 0));
     is_worker_connected_ = true;
     return true;

@@ -155,7 +155,7 @@ class SendStream final : public Stream {
 
   void connect_worker() {
     worker_.emplace(environment_, [this] { notify_if_writable(); });
-    worker_->connect(*peer_address_);
+    worker_->connect_to_receiver(*peer_address_);
     append_address_record(*worker_, output_);
   }
 
@@ -184,8 +184,9 @@ class SendStream final : public Stream {
   }
 
   WorkerEnvironment environment_;
-  std::unique_ptr<Stream> socket_;
   std::optional<Worker> worker_;
+  /// Closed before the worker is destroyed, so that the peer does not connect to its stale address.
+  std::unique_ptr<Stream> socket_;
 
   std::string greeting_ = std::string(sizeof(RecordHeader), '\0');
   std::size_t greeting_size_ = 0;

@@ -84,6 +84,9 @@ struct Worker::State {
   Task on_progress;
   /// Declared before the worker, so that the copies outlive it.
   std::deque<PendingSend> sends;
+  /// These wait for the endpoint.
+  std::deque<PendingSend> queued_sends;
+  std::string receiver_address;
   ucs_status_t endpoint_status = UCS_OK;
   std::shared_ptr<ucp_worker> worker = create_worker(context.get());
   ucp_ep_h endpoint = nullptr;
@@ -154,7 +157,21 @@ std::string Worker::get_address() const {
   return bytes;
 }
 
-void Worker::connect(const std::string& peer_address) {
+void Worker::connect_to_sender(const std::string& peer_address) {
+  create_endpoint(peer_address);
+  const ucp_request_param_t parameters{};
+  // Dropping the request does not cancel it.
+  const Request request(
+      state_->library.tag_send_nbx(state_->endpoint, nullptr, 0, state_->send_tag, &parameters),
+      "ucp_tag_send_nbx");
+  schedule_progress();
+}
+
+void Worker::connect_to_receiver(const std::string& peer_address) {
+  state_->receiver_address = peer_address;
+}
+
+void Worker::create_endpoint(const std::string& peer_address) {
   if (peer_address.size() <= sizeof(ucp_tag_t)) check_status(UCS_ERR_INVALID_ADDR, "peer_address");
   const auto* bytes = reinterpret_cast<const unsigned char*>(peer_address.data());
   state_->send_tag = boost::endian::load_little_u64(bytes);
@@ -183,23 +200,40 @@ void Worker::set_wakeups_enabled(bool are_enabled) {
 }
 
 void Worker::send_borrowed(ConstBytes segment) {
-  const ucp_request_param_t parameters{};
-  state_->sends.emplace_back().request =
-      Request(state_->library.tag_send_sync_nbx(state_->endpoint, segment.data(), segment.size(),
-                                                state_->send_tag++, &parameters),
-              "ucp_tag_send_sync_nbx");
+  state_->queued_sends.push_back(
+      {.vector = {const_cast<std::byte*>(segment.data()), segment.size()}});
+  start_queued_sends();
   schedule_progress();
 }
 
 void Worker::send_copy(std::vector<std::byte> segment) {
-  PendingSend& send = state_->sends.emplace_back(PendingSend{.copy = std::move(segment)});
-  // UCX gives the peer the address of a contiguous buffer, but not that of a vector.
-  send.vector = {send.copy.data(), send.copy.size()};
-  const ucp_request_param_t parameters{.op_attr_mask = UCP_OP_ATTR_FIELD_DATATYPE,
-                                       .datatype = ucp_dt_make_iov()};
-  send.request = Request(state_->library.tag_send_sync_nbx(state_->endpoint, &send.vector, 1,
-                                                           state_->send_tag++, &parameters),
-                         "ucp_tag_send_sync_nbx");
+  const ucp_dt_iov_t vector{segment.data(), segment.size()};
+  state_->queued_sends.push_back({.copy = std::move(segment), .vector = vector});
+  start_queued_sends();
+  schedule_progress();
+}
+
+void Worker::start_queued_sends() {
+  State& state = *state_;
+  if (state.queued_sends.empty()) return;
+  check_status(state.endpoint_status, "endpoint");
+  if (state.endpoint == nullptr) {
+    if (!has_segment()) return;
+    create_endpoint(state.receiver_address);
+  }
+  while (!state.queued_sends.empty()) {
+    PendingSend& send = state.sends.emplace_back(std::move(state.queued_sends.front()));
+    state.queued_sends.pop_front();
+    // UCX gives the peer the address of a contiguous buffer, but not that of a vector.
+    const bool is_copy = !send.copy.empty();
+    const ucp_request_param_t parameters{
+        .op_attr_mask = UCP_OP_ATTR_FIELD_DATATYPE,
+        .datatype = is_copy ? ucp_dt_make_iov() : ucp_dt_make_contig(1)};
+    send.request = Request(state.library.tag_send_sync_nbx(
+                               state.endpoint, is_copy ? &send.vector : send.vector.buffer,
+                               is_copy ? 1 : send.vector.length, state.send_tag++, &parameters),
+                           "ucp_tag_send_sync_nbx");
+  }
   schedule_progress();
 }
 
@@ -210,7 +244,7 @@ std::size_t Worker::count_pending_sends() {
     sends.pop_front();
     state_->has_transferred_segment = true;
   }
-  return sends.size();
+  return sends.size() + state_->queued_sends.size();
 }
 
 bool Worker::has_pending_copy() const {
@@ -265,6 +299,11 @@ void Worker::run_progress() {
   int poll_count = 0;
   while (poll_count < kMaxPollsPerTurn && state.library.worker_progress(state.worker.get()) > 0) {
     ++poll_count;
+  }
+  try {
+    start_queued_sends();
+  } catch (const std::system_error& error) {
+    state.endpoint_status = static_cast<ucs_status_t>(error.code().value());
   }
   if (poll_count > 0) state.retry_delay = kMinRetryDelay;
   if (poll_count == kMaxPollsPerTurn || state.library.worker_arm(state.worker.get()) != UCS_OK) {

@@ -32,7 +32,12 @@ class Worker {
   ~Worker();
 
   [[nodiscard]] std::string get_address() const;
-  void connect(const std::string& peer_address);
+  /// The receiver connects first and sends an empty message, and the sender connects when that has
+  /// arrived. In any other order, the reply to UCX's setup request may have to be queued, and UCX
+  /// 1.13 aborts the process if an endpoint ends in that state.
+  void connect_to_sender(const std::string& peer_address);
+  /// Segments may be sent at once. They are queued until the connection is made.
+  void connect_to_receiver(const std::string& peer_address);
   /// Whether a borrowed segment is received by a system call, which the peer cannot delay.
   /// False until the first segment has been transferred, which completes the endpoint's setup.
   [[nodiscard]] bool uses_cross_memory_attach();
@@ -60,6 +65,8 @@ class Worker {
  private:
   struct State;
 
+  void create_endpoint(const std::string& peer_address);
+  void start_queued_sends();
   void schedule_progress(Duration delay = {});
   void run_progress();
   void close_endpoint();

@@ -129,6 +129,22 @@ TEST_P(StreamTest, WriterSeesAReaderCloseDuringATransfer) {
   server_.close();
 }
 
+// UCX 1.13 aborts if an endpoint ends while its reply to the peer's setup request is queued.
+TEST_P(StreamTest, EitherSideMayCloseWhileThePayloadPathIsSetUp) {
+  const std::vector<std::byte> payload = make_pattern(60'000);
+  std::vector<std::byte> buffer(payload.size() + 1);
+  for (int iteration = 0; iteration < 120; ++iteration) {
+    Connection connection(*server_runtime_, *client_runtime_);
+    const bool closes_server = iteration % 2 == 0;
+    BlockingStream& closing_side = closes_server ? *connection.server : *connection.client;
+    BlockingStream& other_side = closes_server ? *connection.client : *connection.server;
+    connection.server->write(payload, WriteMode::kBorrowPayload);
+    connection.client->read(buffer, std::chrono::microseconds(iteration / 2 % 20 * 10));
+    closing_side.close();
+    ASSERT_TRUE(other_side.read(buffer).error) << iteration;
+  }
+}
+
 TEST_P(StreamTest, ReportsARefusedConnection) {
   Address address;
   server_runtime_->run_and_wait([&] {

@@ -8,8 +8,9 @@ CORE_COUNT := $(shell nproc)
 # One compiler for each core, as far as each gets 2 GiB.
 JOBS ?= $(shell awk -v cores=$(CORE_COUNT) '/MemAvailable/ { jobs = int($$2 / 2^21); \
   print (jobs > cores ? cores : jobs < 1 ? 1 : jobs) }' /proc/meminfo)
-# Each system test runs a cluster with real timeouts, so it gets 4 cores.
-SYSTEM_TEST_JOBS ?= $(shell expr $(CORE_COUNT) / 4)
+# Each system test runs a cluster with real timeouts, so it gets cores of its own.
+CORES_PER_SYSTEM_TEST := 4
+SYSTEM_TEST_JOBS ?= $(shell expr $(CORE_COUNT) / $(CORES_PER_SYSTEM_TEST))
 
 PYTHON_TOOLS := .cache/python-tools
 INSTALL_PACKAGES := scripts/install-packages.sh
@@ -70,6 +71,7 @@ build-tests:
 asan: ## Unit and system tests under AddressSanitizer and UndefinedBehaviorSanitizer
 tsan: ## Unit and system tests under ThreadSanitizer
 asan: export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/leak-suppressions.txt:print_suppressions=0
+asan tsan: CORES_PER_SYSTEM_TEST := 6
 asan tsan: python-tools
 	@$(INSTALL_PACKAGES) build test sanitize
 	cmake --preset $@ --log-level=WARNING

@@ -30,6 +30,14 @@ def pytest_addoption(parser):
     )
 
 
+def pytest_configure(config):
+    """Gives each xdist worker its own CPUs, so that no cluster starves another one's compute."""
+    if worker := getattr(config, "workerinput", None):
+        worker_index = int(worker["workerid"].removeprefix("gw"))
+        cpus = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cpus[worker_index :: worker["workercount"]] or cpus)
+
+
 @pytest.fixture(scope="session")
 def binary(pytestconfig):
     path = pytestconfig.getoption("kvhandoff_binary").resolve()

@@ -1,5 +1,6 @@
 """Admission, deadlines, cancellation and fallback storms."""
 
+import os
 import random
 
 import pytest
@@ -123,7 +124,9 @@ def test_client_disconnect_cancels_the_request_on_every_node(start_cluster, phas
 
 def test_random_cancellations_during_fallback_storms_leak_nothing(start_cluster, transport):
     """Reproduces https://github.com/NVIDIA/TensorRT-LLM/pull/13713."""
-    cluster = start_cluster(transport=transport, prefill_us_per_token=20)
+    # The 4 ranks finish 200 prefills a second on any machine, so each kill finds requests waiting.
+    prefill_us_per_token = 10 * min(4, len(os.sched_getaffinity(0)))
+    cluster = start_cluster(transport=transport, prefill_us_per_token=prefill_us_per_token)
     generator = random.Random(1)
     for round_index in range(5):
         pod = f"pod/{round_index % 2}"

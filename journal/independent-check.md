@@ -20,7 +20,7 @@ The client records each request and every byte of its response while nodes fail.
 The 31 scenarios cover every action and every kind of target, overlapping faults, striping, the
 host domain, UCX, one tracker, 300 MiB handoffs, blocks of 101 to 2,097,152 bytes, prompts of 1 to
 131,072 tokens, 0 to 1 s of prefill for each token, deadlines from 1 ms to a day, cancellation,
-`Last-Event-ID`, throttling from 1 B/s to 50 MB/s, and a killed worker with 1,300 of 4,000 streams.
+`Last-Event-ID`, throttling from 1 B/s to 50 MB/s, and a killed worker with a third of 3,000 to 4,000 streams.
 In four `bench` runs, `check` and this checker agreed, and both failed `--liveness connection`.
 
 Outside overload, nothing was violated: no wrong byte, late transfer, missed stall, leak or false verdict.
@@ -66,6 +66,11 @@ requests instead of 77.
 It allowed 10 s over the prefill time, but admission requires 25% over. So a prefill of more than
 40 s was refused with 429 even by an idle cluster. This came from reading the code. The default now
 includes that slack.
+
+## After the fixes
+
+All 31 scenarios passed in one run: 25,271 outputs, 189 dead-verdict events, 182 blocked loads, 36,097
+releases and 3,357 refusals, under 130 faults.
 
 ## What remains
 

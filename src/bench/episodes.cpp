@@ -59,6 +59,11 @@ void time_exclusion(EventSpan events, double verdict_ms, Episode& episode) {
   std::unordered_set<std::string_view> informed_nodes;
   for (const EventRecord* event : events) {
     const double delay_ms = std::max(0.0, event->time_ms - verdict_ms);
+    // A decode worker can see the readmission, and use it, before any tracker has logged it.
+    if (event->event == "view" && event->verdict == "healthy" &&
+        informed_nodes.contains(event->node)) {
+      return;
+    }
     if (event->event == "transfer_start") episode.last_transfer_start_ms = delay_ms;
     if (event->event == "view" && (event->verdict == "dead" || event->verdict == "quarantined") &&
         informed_nodes.insert(event->node).second) {

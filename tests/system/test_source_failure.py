@@ -133,9 +133,13 @@ def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(start_cl
     )
     # Each takes 390 kB on the wire, so 14 exceed Linux's largest default send buffer of 4 MiB.
     prompt = create_prompt(131_072)
+    # Encoding them during the fault could take longer than the timeouts.
+    held = [cluster.start_completion(prompt=prompt, withholds_last_byte=True) for _ in range(30)]
     stream = cluster.start_completion(max_tokens=60)
     stream.wait_for_tokens(1)
     fault_ms = cluster.inject_fault("pause", "pod/0")
+    for completion in held:
+        completion.send_last_byte()
     while len(cluster.events.find("dispatch", fault_ms, pod="pod/0")) < 14:
         assert not cluster.events.find("fallback"), "the socket was closed before it was full"
         cluster.start_completion(prompt=prompt)

@@ -1,0 +1,34 @@
+# Following the slowest affected request
+
+## Problem
+Fault goodput has to reach 99% at peak load with 300 MiB handoffs. The first full-size run reached 58
+to 88%, although every fallback was queued within 480 ms. So detection was not the problem.
+
+## Steps
+Four pods of 4 ranks, a fault every 2.5 s, one run of 30 to 60 s each, on a machine with other work.
+
+| What the slowest requests waited for | Change | Fault goodput by kind |
+|---|---|---|
+| Local prefill took 3 times its CPU time (median) | | 58-88% |
+| We guessed the scheduler | nice 19 instead of `SCHED_IDLE` (compute-priority.md) | 52-88% |
+| Page faults: 46% of all CPU time | touch the whole pools at start-up (pool-sizing.md) | 95-100% |
+| Refusals of 1 GiB prompts by full workers, which count as misses | gateways prefer workers with free blocks, and do not ask a full one twice | see docs/benchmarks.md |
+
+The same page faults made healthy transfers fall back as `slow` (54 of 320 requests), into a local
+prefill that paid the same faults. A window in which reads found 256 KiB waiting in the socket now
+counts as the consumer's own slowness.
+
+## Designed in, and not measured alone
+- A consumer reports a pod at half its silence timeout. Without that, a frozen rank would be
+  quarantined after 300 + 350 ms, and requests queued on its healthy siblings would fall back later
+  than 600 ms. They fall back after about 500 ms.
+- Two dead ends were avoided by arithmetic. Pure earliest-deadline-first makes a 100 ms prefill wait
+  behind a 2 s one. A fixed queue limit at the gateway refuses the 400-request burst of a storm.
+  admission.md has the measurements that came later.
+
+## A kill affects almost nobody
+A killed pod is excluded within about 10 ms, so at the fleet's size one kill affects one or two
+requests. Pooling 1,000 takes hundreds of restarts, and `peak_fleet.json` restarts a pod every 150 ms.
+That is a load of its own. In one of six runs the machine fell behind during that phase, and the
+fault goodput of kills dropped to 70%. The hypervisor withheld 470 CPU-seconds from that run, against
+10 to 323 from the others. We did not separate the two causes.

@@ -72,6 +72,21 @@ includes that slack.
 All 31 scenarios passed in one run: 25,271 outputs, 189 dead-verdict events, 182 blocked loads, 36,097
 releases and 3,357 refusals, under 130 faults.
 
+## Repeated at 47fe7a7
+
+A second reader, also a language model that wrote none of the code, ran the check once on 6 CPUs. All
+31 scenarios passed: 26,325 outputs, 189 exclusion cases, 215 stall cases and 38,401 buffer cases.
+It also reviewed two test changes by reading them.
+
+- **Full socket (5923d89): as strict.** Timeouts and assertions are unchanged, 14 dispatches must
+  still follow the pause, and the 30 prepared requests must succeed too.
+- **Cancellation storm (0dfffd1): as strict.** The seed, counts and assertions are unchanged. Prefill
+  costs the same on 2 CPUs and up to twice as much on more. On 1 CPU it costs half.
+- **`time_exclusion` (5923d89) can omit a late transfer from the report's figure.** One informed
+  node's healthy view ends the scan for all nodes, without comparing incarnations. That is normally
+  just before `readmit`, but a wrong healthy view would hide every later transfer. `check` does not
+  use this code and still applies the promise by incarnation. `episodes_test.cpp` covers the change.
+
 ## What remains
 
 - The three constants of `ContentionLimit` were fitted on one virtual machine.

@@ -31,4 +31,13 @@ A killed pod is excluded within about 10 ms, so at the fleet's size one kill aff
 requests. Pooling 1,000 takes hundreds of restarts, and `peak_fleet.json` restarts a pod every 150 ms.
 That is a load of its own. In one of six runs the machine fell behind during that phase, and the
 fault goodput of kills dropped to 70%. The hypervisor withheld 470 CPU-seconds from that run, against
-10 to 323 from the others. We did not separate the two causes.
+10 to 323 from the others. We did not separate the two causes. A seventh run, on another machine whose CPU time
+for each request had doubled within the hour, fell behind in the same phase. That points at the
+hypervisor as the trigger, and at the scenario having no slack for it.
+
+## Against the baseline
+At full size, fault goodput is the same as the baseline commit's: 99.6% over all kinds. The tuning
+removed refusals (47 of 12,519, now 1 of 47,058) and a third of the median queueing time, and it costs
+about 4% more CPU for each turn, for a reason that we did not find. Kills are at 98.9%, just short of
+the target. Nine of their ten misses came from one run, and the slowest had fallen back within 10 ms,
+so they waited for CPU. A restart touches 5 GiB at normal priority, which is our suspect.

@@ -87,6 +87,18 @@ It also reviewed two test changes by reading them.
   just before `readmit`, but a wrong healthy view would hide every later transfer. `check` does not
   use this code and still applies the promise by incarnation. `episodes_test.cpp` covers the change.
 
+A third reader, also a model, read the remaining test changes. 122086e and 273b0bb are as strict,
+although the buffer-reuse test no longer covers a newly opened connection. Two of the simulator's
+corrected checks are weaker than simulator.md says, and have not been tightened yet:
+
+- A verdict is timed only the first time for each pod, incarnation and kind, so a second false
+  quarantine after a readmission escapes. The state should be reset at the readmission.
+- In seeds with packet loss, `is_delayed_by_loss` also exempts failures after the first token. It
+  should cover only first-token timeouts.
+
+It did not review the changes to the network model, or the unit test that accepts any fallback reason
+for an old ticket.
+
 ## What remains
 
 - The three constants of `ContentionLimit` were fitted on one virtual machine.

@@ -1,6 +1,7 @@
 // Checks of the promises. They share no decision code with the system.
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "simulation/cluster/client.h"
@@ -16,6 +17,7 @@ struct CheckContext {
   World& world;
   Fleet& fleet;
   const FaultInjector& faults;
+  const std::deque<Client>& clients;
   FaultExtent fault_extent;
   ViolationSink on_violation;
 };

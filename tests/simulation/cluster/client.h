@@ -24,6 +24,7 @@ class Client final : private serving::GenerationObserver {
   void disconnect();
 
   [[nodiscard]] const Member& get_gateway() const { return gateway_; }
+  [[nodiscard]] const std::string& get_request_id() const { return request_id_; }
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool has_ended() const { return state_ >= State::kCompleted; }
   [[nodiscard]] bool has_used_transfer() const { return used_transfer_; }

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
 #include "simulation/cluster/check.h"
@@ -33,8 +34,9 @@ class DeadlineCheck final : public Check {
     if (event.name != "finish") return;
 
     if (context_.fault_extent != FaultExtent::kAnyNode && request->second.is_accepted &&
-        !is_delayed_by_loss(request->second) && event.reason != "completed" &&
-        event.reason != "cancelled") {
+        event.reason != "completed" && event.reason != "cancelled" &&
+        !(is_first_token_timeout(request->first, request->second) &&
+          is_delayed_by_loss(request->second))) {
       context_.on_violation(
           fmt::format("failure: accepted request {} ended as {}", event.request_id, event.reason));
     }
@@ -58,6 +60,16 @@ class DeadlineCheck final : public Check {
     bool is_accepted = false;
     bool has_first_token = false;
   };
+
+  /// Whether a request that ends now has reached its deadline, and its client has no token.
+  [[nodiscard]] bool is_first_token_timeout(const std::string& request_id,
+                                            const Request& request) const {
+    return context_.world.get_time() >= request.deadline - kDelayAllowance &&
+           std::ranges::any_of(context_.clients, [&](const Client& client) {
+             return client.get_request_id() == request_id &&
+                    client.get_state() == Client::State::kWaiting;
+           });
+  }
 
   /// A retransmission between gateway and worker is a fault of the worker's path. It delayed the
   /// dispatch, which shifts the worker's deadline, or else a first token that the worker has sent.

@@ -46,8 +46,9 @@ Simulation::Simulation(std::uint64_t seed, const Topology& topology, const Netwo
       fleet_(world_, topology,
              {.on_event = std::bind_front(&Simulation::handle_event, this),
               .on_stop = std::bind_front(&Simulation::handle_stop, this)}) {
-  const CheckContext context{world_, fleet_, faults_, fault_extent,
-                             std::bind_front(&Simulation::report_violation, this)};
+  const CheckContext context{world_,       fleet_,
+                             faults_,      clients_,
+                             fault_extent, std::bind_front(&Simulation::report_violation, this)};
   for (const auto create_check :
        {create_lifecycle_check, create_deadline_check, create_stall_check, create_verdict_check}) {
     checks_.push_back(create_check(context));

@@ -24,7 +24,9 @@ class VerdictCheck final : public Check {
     if (event.name == "offer") {
       source_start_times_[{event.request_id, *event.attempt}] = member.process->get_start_time();
     }
-    if (event.name == "readmit") admitted_pods_.emplace(&member, event.domain.pod);
+    if (event.name == "readmit" || (event.name == "view" && event.verdict == "healthy")) {
+      admitted_pods_.emplace(&member, event.domain.pod);
+    }
     if (event.name == "transfer_start") check_exclusion(member, event);
     if ((event.name == "verdict" || event.name == "view") &&
         (event.verdict == "dead" || event.verdict == "quarantined")) {
@@ -81,20 +83,22 @@ class VerdictCheck final : public Check {
     }
   }
 
-  /// The 2 s window applies to the first verdict on a pod that was in service. Other nodes may
-  /// learn of it late, and the label of a pod that stays out of service may change.
+  /// The 2 s window applies whenever a node takes a pod out of service. The label of a pod that
+  /// stays out of service may change later, and a node with a fault may learn of a verdict late.
   void check_justification(const Member& observer, const Event& event) {
-    const bool is_first =
-        verdicts_.emplace(event.domain.pod, event.incarnation.value(), event.verdict).second;
     const bool was_admitted = admitted_pods_.erase({&observer, event.domain.pod}) > 0;
-    const bool is_fresh =
-        is_first && was_admitted && context_.fault_extent != FaultExtent::kAnyNode;
-    const TimePoint since = is_fresh ? context_.world.get_time() - kPromisedBound : TimePoint();
-    if (is_justified(event, since)) return;
-    // A tracker that was itself away learns of the others' verdicts late.
-    if (is_fresh && observer.name == "tracker/0" && is_justified(event, {})) return;
+    const TimePoint window_start = context_.world.get_time() - kPromisedBound;
+    const bool is_fresh = was_admitted && context_.fault_extent != FaultExtent::kAnyNode &&
+                          !has_fault_since(observer, window_start);
+    if (is_justified(event, is_fresh ? window_start : TimePoint())) return;
     context_.on_violation(fmt::format("false verdict: {} sees {} as {}: {}", observer.name,
                                       event.domain.pod, event.verdict, event.detail));
+  }
+
+  [[nodiscard]] bool has_fault_since(const Member& member, TimePoint since) const {
+    return std::ranges::any_of(context_.faults.get_records(), [&](const FaultRecord& record) {
+      return record.end_time >= since && std::ranges::count(record.targets, &member) > 0;
+    });
   }
 
   /// Whether the pod itself, or its path to a majority of the trackers, had a fault after `since`.
@@ -130,9 +134,8 @@ class VerdictCheck final : public Check {
 
   const CheckContext context_;
   std::map<std::string, PodVotes> pods_;
-  std::set<std::tuple<std::string, Incarnation, std::string_view>> verdicts_;
   std::map<std::pair<std::string, std::uint32_t>, TimePoint> source_start_times_;
-  /// The pods that each tracker last saw admitted.
+  /// The pods that each node last saw admitted.
   std::set<std::pair<const Member*, std::string>> admitted_pods_;
 };
 

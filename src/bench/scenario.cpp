@@ -7,6 +7,7 @@
 
 #include "bench/json_fields.h"
 #include "bench/traffic.h"
+#include "http/completion_request.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -40,11 +41,18 @@ double compute_default_rate(const TrafficOptions& traffic, const cluster::Settin
          std::min(static_cast<double>(cpu_count) / request_seconds, device_count / state_seconds);
 }
 
-/// Reads `mean_NAME`, `max_NAME` and `NAME_sigma`. The default maximum is `maximum_factor` times
-/// the mean, but no more than `default_limit`.
-void read_distribution(JsonFields& fields, std::string_view name, double maximum_factor,
-                       double default_limit, LengthDistribution& distribution) {
-  const Range length_range{1, model::kMaxPromptTokens};
+struct LengthLimits {
+  /// The longest that a gateway accepts.
+  double supported_maximum;
+  /// The default maximum is `default_factor` times the mean, but no more than `default_limit`.
+  double default_factor;
+  double default_limit = supported_maximum;
+};
+
+/// Reads `mean_NAME`, `max_NAME` and `NAME_sigma`.
+void read_distribution(JsonFields& fields, std::string_view name, const LengthLimits& limits,
+                       LengthDistribution& distribution) {
+  const Range length_range{1, limits.supported_maximum};
   const std::string mean_key = fmt::format("mean_{}", name);
   const auto mean = fields.find_number(mean_key, length_range);
   const auto maximum = fields.find_integer(fmt::format("max_{}", name), length_range);
@@ -54,8 +62,8 @@ void read_distribution(JsonFields& fields, std::string_view name, double maximum
   if (maximum) distribution.mean = std::min(distribution.mean, static_cast<double>(*maximum) / 2);
   distribution.mean = mean.value_or(distribution.mean);
   const double default_maximum =
-      std::max(distribution.mean,
-               std::min({maximum_factor * distribution.mean, default_limit, length_range.maximum}));
+      std::max(distribution.mean, std::min({limits.default_factor * distribution.mean,
+                                            limits.default_limit, length_range.maximum}));
   distribution.maximum = static_cast<std::uint32_t>(maximum.value_or(std::ceil(default_maximum)));
   distribution.sigma =
       fields.find_number(fmt::format("{}_sigma", name), {0, 4}).value_or(distribution.sigma);
@@ -102,9 +110,14 @@ TrafficOptions read_traffic(JsonFields& fields, const Scenario& scenario,
   TrafficOptions traffic;
   traffic.seed = inputs.seed.value_or(fields.find_integer("seed", kSeedRange).value_or(1));
   const auto kv_bytes_per_token = static_cast<double>(scenario.settings.kv_bytes_per_token);
-  read_distribution(fields, "input_length", 16, kMaxDefaultPromptBytes / kv_bytes_per_token,
+  read_distribution(fields, "input_length",
+                    {.supported_maximum = model::kMaxPromptTokens,
+                     .default_factor = 16,
+                     .default_limit = kMaxDefaultPromptBytes / kv_bytes_per_token},
                     traffic.input_length);
-  read_distribution(fields, "output_length", 3, kMaxOutputLength, traffic.output_length);
+  read_distribution(fields, "output_length",
+                    {.supported_maximum = http::kMaxOutputTokens, .default_factor = 3},
+                    traffic.output_length);
   traffic.phases =
       read_phases(fields, {get_default_duration_ms(scenario.faults),
                            compute_default_rate(traffic, scenario.settings, inputs.cpu_count)});

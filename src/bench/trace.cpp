@@ -10,6 +10,7 @@
 #include "bench/files.h"
 #include "bench/json_fields.h"
 #include "bench/run_clock.h"
+#include "http/completion_request.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -53,7 +54,7 @@ TraceRequest read_request(const boost::json::value& value, std::size_t line,
   request.input_length = read_length(fields, "input_length", options.input_length_scale,
                                      options.max_input_length, model::kMaxPromptTokens);
   request.output_length = read_length(fields, "output_length", options.output_length_scale,
-                                      options.max_output_length, kMaxOutputLength);
+                                      options.max_output_length, http::kMaxOutputTokens);
   request.hash_ids = read_hash_ids(fields);
   request.timeout_ms = std::ceil(
       fields.find_number("timeout_ms", kPositiveTimeRangeMs)

@@ -14,7 +14,6 @@ namespace kvhandoff::bench {
 
 /// The number of tokens that one hash id stands for.
 inline constexpr std::size_t kHashBlockTokens = 512;
-inline constexpr std::uint32_t kMaxOutputLength = 131'072;
 /// The default timeout is this plus the generation time.
 inline constexpr double kDefaultFirstTokenTimeoutMs = 30'000;
 

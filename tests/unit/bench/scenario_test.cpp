@@ -100,6 +100,8 @@ TEST(ScenarioTest, ErrorsNameTheKey) {
       {R"({"traffic": {"phases": [{}]}})", "traffic.phases[0].duration_ms is missing"},
       {R"({"traffic": {"bursts": {"factor": 0}}})", "traffic.bursts.factor must be"},
       {R"({"traffic": {"mean_input_length": 9, "max_input_length": 8}})", "mean_input_length is 9"},
+      {R"({"traffic": {"mean_output_length": 32769}})", "to 32768, got 32769"},
+      {R"({"traffic": {"max_output_length": 32769}})", "to 32768, got 32769"},
       {R"({"traffic": {"warmup_ms": 99000}})", "traffic.warmup_ms"},
       {R"({"traffic": {"requests_per_second": 0}})", "traffic has no requests"},
       {R"({"faults": {}})", "faults must be an array"},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <span>
 #include <unordered_set>
 
@@ -21,12 +22,12 @@ std::string describe_kind(const FaultRecord& fault) {
   return fault.peer.empty() ? kind : kind + " from " + get_target_type(fault.peer);
 }
 
-void add_fault(const FaultRecord& fault, const std::string& pod, double run_end_ms,
+void add_fault(const FaultRecord& fault, std::string_view pod, double run_end_ms,
                std::vector<Episode>& pod_episodes) {
   const double end_ms = std::min(fault.end_ms.value_or(run_end_ms), run_end_ms);
   const std::string kind = describe_kind(fault);
   if (pod_episodes.empty() || pod_episodes.back().end_ms < fault.start_ms) {
-    pod_episodes.push_back({pod, kind, fault.start_ms, end_ms});
+    pod_episodes.push_back({std::string(pod), kind, fault.start_ms, end_ms});
     return;
   }
   Episode& episode = pod_episodes.back();
@@ -35,6 +36,31 @@ void add_fault(const FaultRecord& fault, const std::string& pod, double run_end_
   if (fault.action != "restart" && episode.kind.find(kind) == std::string::npos) {
     episode.kind += " + " + kind;
   }
+}
+
+using HostsByPod = std::map<std::string_view, std::string_view>;
+
+/// Empty unless a host is the failure domain.
+HostsByPod map_pods_to_failure_hosts(const check::Record& record) {
+  HostsByPod hosts;
+  if (record.run.settings.failure_domain != "host") return hosts;
+  for (const EventRecord& event : record.events) {
+    if (!event.host.empty() && !event.pod.empty()) hosts[event.pod] = event.host;
+  }
+  return hosts;
+}
+
+/// The fault's pods, and those that share a host in `hosts` with one of them.
+std::set<std::string_view> list_failed_pods(const FaultRecord& fault, const HostsByPod& hosts) {
+  std::set<std::string_view> pods(fault.pods.begin(), fault.pods.end());
+  for (const std::string& target : fault.pods) {
+    const auto target_host = hosts.find(target);
+    if (target_host == hosts.end()) continue;
+    for (const auto& [pod, host] : hosts) {
+      if (host == target_host->second) pods.insert(pod);
+    }
+  }
+  return pods;
 }
 
 EventSpan select_events(EventSpan events, double begin_ms, double end_ms) {
@@ -52,22 +78,48 @@ std::optional<double> find_first_time(EventSpan events, std::string_view name) {
   return std::nullopt;
 }
 
-/// `events` are the pod's, from the episode's start until its readmission.
+/// `events` are the pod's, from the episode's start until its readmission. No incarnation of
+/// the pod may serve a transfer in that time.
 void time_exclusion(EventSpan events, double verdict_ms, Episode& episode) {
   episode.detection_ms = verdict_ms - episode.start_ms;
   episode.last_transfer_start_ms = 0;
   std::unordered_set<std::string_view> informed_nodes;
+  // A decode worker can see the readmission, and use it, before any tracker has logged it.
+  std::unordered_set<std::string_view> readmitting_nodes;
   for (const EventRecord* event : events) {
     const double delay_ms = std::max(0.0, event->time_ms - verdict_ms);
-    // A decode worker can see the readmission, and use it, before any tracker has logged it.
-    if (event->event == "view" && event->verdict == "healthy" &&
-        informed_nodes.contains(event->node)) {
-      return;
+    if (event->event == "transfer_start" && !readmitting_nodes.contains(event->node)) {
+      episode.last_transfer_start_ms = delay_ms;
     }
-    if (event->event == "transfer_start") episode.last_transfer_start_ms = delay_ms;
-    if (event->event == "view" && (event->verdict == "dead" || event->verdict == "quarantined") &&
-        informed_nodes.insert(event->node).second) {
-      episode.last_view_ms = delay_ms;
+    if (event->event != "view") continue;
+    if (event->verdict == "healthy" && informed_nodes.contains(event->node)) {
+      readmitting_nodes.insert(event->node);
+    } else if (event->verdict == "dead" || event->verdict == "quarantined") {
+      readmitting_nodes.erase(event->node);
+      if (informed_nodes.insert(event->node).second) episode.last_view_ms = delay_ms;
+    }
+  }
+}
+
+/// The highest incarnation that a verdict in `events` declares dead.
+std::optional<std::uint64_t> find_dead_incarnation(EventSpan events) {
+  std::optional<std::uint64_t> incarnation;
+  for (const EventRecord* event : events) {
+    if (event->event == "verdict" && event->verdict == "dead") {
+      incarnation = std::max(event->incarnation.value_or(0), incarnation.value_or(0));
+    }
+  }
+  return incarnation;
+}
+
+/// A dead verdict is final, so its incarnation's transfers count whatever any node saw since.
+/// `events` are all of the pod's.
+void add_dead_transfers(EventSpan events, std::uint64_t dead_incarnation, double verdict_ms,
+                        Episode& episode) {
+  for (const EventRecord* event : events) {
+    if (event->event == "transfer_start" && event->incarnation.value_or(0) <= dead_incarnation) {
+      episode.last_transfer_start_ms =
+          std::max(episode.last_transfer_start_ms.value_or(0), event->time_ms - verdict_ms);
     }
   }
 }
@@ -81,7 +133,11 @@ void time_reaction(EventSpan events, double limit_ms, Episode& episode) {
           find_first_time(select_events(events, episode.start_ms, verdict_limit_ms), "verdict")) {
     const double readmit_ms =
         find_first_time(select_events(events, *verdict_ms, limit_ms), "readmit").value_or(limit_ms);
-    time_exclusion(select_events(events, episode.start_ms, readmit_ms), *verdict_ms, episode);
+    const EventSpan outage_events = select_events(events, episode.start_ms, readmit_ms);
+    time_exclusion(outage_events, *verdict_ms, episode);
+    if (const auto dead_incarnation = find_dead_incarnation(outage_events)) {
+      add_dead_transfers(events, *dead_incarnation, *verdict_ms, episode);
+    }
     readmit_search_ms = *verdict_ms;
   }
   // A restart is recorded as an instant, but requests can meet it until the pod is back.
@@ -107,9 +163,10 @@ std::string get_target_type(const std::string& target) {
 
 std::vector<Episode> list_episodes(const check::Record& record) {
   std::map<std::string_view, std::vector<Episode>> episodes_by_pod;
+  const HostsByPod hosts = map_pods_to_failure_hosts(record);
   for (const FaultRecord& fault : record.faults) {
     if (!fault.error.empty() || fault.action == "heal") continue;
-    for (const std::string& pod : fault.pods) {
+    for (const std::string_view pod : list_failed_pods(fault, hosts)) {
       add_fault(fault, pod, record.run.end_ms, episodes_by_pod[pod]);
     }
   }

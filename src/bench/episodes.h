@@ -10,6 +10,7 @@
 namespace kvhandoff::bench {
 
 /// One fault on one pod, or several that overlap in time. A rank's fault counts against its pod.
+/// If a host is the failure domain, it counts against each pod of that host.
 struct Episode {
   std::string pod;
   /// Each distinct action and type of target, such as "pause supervisor + kill rank".
@@ -20,7 +21,8 @@ struct Episode {
 
   /// From `start_ms` to the first verdict.
   std::optional<double> detection_ms;
-  /// From the first verdict to the last transfer that started before readmission; 0 if none did.
+  /// From the first verdict to the last transfer that started before readmission, or at any time
+  /// from an incarnation that was declared dead; 0 if none did.
   std::optional<double> last_transfer_start_ms;
   /// From the first verdict until the last gateway or decode worker knew of it.
   std::optional<double> last_view_ms;

@@ -184,6 +184,28 @@ json::array describe_episodes(ImpactIndex& index) {
   return entries;
 }
 
+/// The token gaps of streams with a completed transfer, from each episode's start until its last
+/// affected request has a first token. The quiet rest of a long fault would dilute the percentiles.
+json::object summarize_storm_gaps(const RunAnalysis& analysis, const FaultImpact& total) {
+  std::map<const Episode*, double> storm_ends_ms;
+  for (const AffectedRequest& affected : total.requests) {
+    const check::RequestRecord& request = *affected.history->request;
+    double& end_ms = storm_ends_ms[affected.episode];
+    end_ms = std::max(end_ms, request.first_token_ms.value_or(request.end_ms));
+  }
+  Histogram gaps;
+  for (const TokenGapInterval& interval : analysis.token_gaps) {
+    const auto overlaps_interval = [&](const auto& storm) {
+      return storm.first->start_ms < interval.time_ms + kTokenGapIntervalMs &&
+             interval.time_ms <= storm.second;
+    };
+    if (interval.path != "transfer" || std::ranges::none_of(storm_ends_ms, overlaps_interval))
+      continue;
+    for (const auto& [gap_ms, count] : interval.buckets) gaps.add_value(gap_ms, count);
+  }
+  return to_json(gaps.compute_percentiles());
+}
+
 double count_refusal_misses(const RunAnalysis& analysis, const FaultImpact& total,
                             std::optional<std::uint64_t> baseline_refused_count) {
   if (!baseline_refused_count || total.episodes.empty()) {
@@ -217,6 +239,7 @@ json::object compute_fault_figures(const RunAnalysis& analysis,
   return {{"affected", describe_impact(index.total, miss_count)},
           {"fault_kinds", kinds},
           {"slowest_affected", list_slowest_requests(index.total.requests)},
+          {"storm_inter_token_ms", summarize_storm_gaps(analysis, index.total)},
           {"episodes", describe_episodes(index)}};
 }
 

@@ -36,8 +36,9 @@ struct RunAnalysis {
 /// One entry for each second, or for each of at most about 600 longer intervals.
 [[nodiscard]] boost::json::array compute_timeline(const RunAnalysis& analysis);
 
-/// `affected`, `fault_kinds`, `slowest_affected` and `episodes`. `baseline_refused_count` is from
-/// the same run without faults; without it, every refusal during a fault is a miss.
+/// `affected`, `fault_kinds`, `slowest_affected`, `storm_inter_token_ms` and `episodes`.
+/// `baseline_refused_count` is from the same run without faults; without it, every refusal during a
+/// fault is a miss.
 [[nodiscard]] boost::json::object compute_fault_figures(
     const RunAnalysis& analysis, std::optional<std::uint64_t> baseline_refused_count);
 

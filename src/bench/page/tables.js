@@ -157,6 +157,7 @@ function renderCostTables() {
     "Inter-token": report.inter_token_ms,
     "Inter-token outside faults": report.fault_free_inter_token_ms,
     "Inter-token of unaffected streams during faults": report.unaffected_inter_token_ms,
+    "The same, until the last affected first token": report.storm_inter_token_ms,
     Refusal: report.refusal_ms,
     "Send lag of the load generator": report.send_lag_ms,
   });

@@ -5,24 +5,46 @@
 namespace kvhandoff::bench {
 namespace {
 
-/// pod/0 is paused from 1,000 to 5,000 ms. Its verdict is at 1,300 ms, and decode/0 has a dead view
-/// from 1,310 ms. Tests add their events in time order.
+constexpr std::uint64_t kDeadIncarnation = 7;
+constexpr std::uint64_t kNextIncarnation = 8;
+
+/// pod/0 has a fault from 1,000 to 5,000 ms. Tests add their events in time order.
 class ExclusionTest : public testing::Test {
  protected:
   ExclusionTest() {
     record_.run.end_ms = 10'000;
-    record_.faults.push_back({.action = "pause",
-                              .target = "pod/0",
-                              .start_ms = 1000,
-                              .end_ms = 5000,
-                              .pods = {"pod/0"}});
-    add_event(1300, "tracker/0", "verdict", "dead");
-    add_event(1310, "decode/0", "view", "dead");
+    add_fault(1000, 5000);
   }
 
-  void add_event(double time_ms, const char* node, const char* name, const char* verdict = "") {
-    record_.events.push_back(
-        {.time_ms = time_ms, .node = node, .event = name, .pod = "pod/0", .verdict = verdict});
+  void add_fault(double start_ms, double end_ms) {
+    record_.faults.push_back({.action = "pause",
+                              .target = "pod/0",
+                              .start_ms = start_ms,
+                              .end_ms = end_ms,
+                              .pods = {"pod/0"}});
+  }
+
+  void add_event(double time_ms, const char* node, const char* name, std::uint64_t incarnation,
+                 const char* verdict = "") {
+    record_.events.push_back({.time_ms = time_ms,
+                              .node = node,
+                              .event = name,
+                              .pod = "pod/0",
+                              .incarnation = incarnation,
+                              .verdict = verdict});
+  }
+
+  /// The verdict is at 1,300 ms, and decode/0 knows of it from 1,310 ms.
+  void add_verdict(const char* verdict) {
+    add_event(1300, "tracker/0", "verdict", kDeadIncarnation, verdict);
+    add_event(1310, "decode/0", "view", kDeadIncarnation, verdict);
+  }
+
+  /// decode/0 sees the readmission at 5,100 ms, and uses it before a tracker has logged it.
+  void add_readmission(std::uint64_t incarnation) {
+    add_event(5100, "decode/0", "view", incarnation, "healthy");
+    add_event(5101, "decode/0", "transfer_start", incarnation);
+    add_event(5102, "tracker/0", "readmit", incarnation, "healthy");
   }
 
   std::optional<double> get_last_transfer_start_ms() const {
@@ -32,26 +54,65 @@ class ExclusionTest : public testing::Test {
   check::Record record_;
 };
 
-TEST_F(ExclusionTest, EndsAtAHealthyViewThatPrecedesTheReadmitEvent) {
-  add_event(5100, "decode/0", "view", "healthy");
-  add_event(5101, "decode/0", "transfer_start");
-  add_event(5102, "tracker/0", "readmit");
+TEST_F(ExclusionTest, IgnoresTransfersFromTheNextIncarnation) {
+  add_verdict("dead");
+  add_readmission(kNextIncarnation);
   EXPECT_EQ(get_last_transfer_start_ms(), 0);
 }
 
-TEST_F(ExclusionTest, ReportsALateTransferThatPrecedesTheHealthyView) {
-  add_event(4000, "decode/0", "transfer_start");
-  add_event(5100, "decode/0", "view", "healthy");
-  add_event(5101, "decode/0", "transfer_start");
-  add_event(5102, "tracker/0", "readmit");
+TEST_F(ExclusionTest, ReportsALateTransferThatPrecedesTheReadmission) {
+  add_verdict("dead");
+  add_event(4000, "decode/0", "transfer_start", kDeadIncarnation);
+  add_readmission(kNextIncarnation);
+  EXPECT_EQ(get_last_transfer_start_ms(), 2700);
+}
+
+TEST_F(ExclusionTest, AWrongHealthyViewHidesNoTransferAndNoView) {
+  add_verdict("dead");
+  add_event(2000, "decode/0", "view", kDeadIncarnation, "healthy");
+  add_event(2300, "decode/1", "view", kDeadIncarnation, "dead");
+  add_event(4000, "decode/0", "transfer_start", kDeadIncarnation);
+  EXPECT_EQ(get_last_transfer_start_ms(), 2700);
+  EXPECT_EQ(list_episodes(record_).at(0).last_view_ms, 1000);
+}
+
+TEST_F(ExclusionTest, ReportsATransferFromTheDeadIncarnationAfterTheReadmission) {
+  add_verdict("dead");
+  add_readmission(kNextIncarnation);
+  add_fault(6000, 7000);
+  add_event(6300, "decode/1", "transfer_start", kDeadIncarnation);
+  EXPECT_EQ(get_last_transfer_start_ms(), 5000);
+}
+
+TEST_F(ExclusionTest, AQuarantineEndsWithTheReadmissionOfTheSameIncarnation) {
+  add_verdict("quarantined");
+  add_event(1320, "decode/1", "transfer_start", kDeadIncarnation);
+  add_readmission(kDeadIncarnation);
+  add_event(5103, "decode/1", "transfer_start", kDeadIncarnation);
+  EXPECT_EQ(get_last_transfer_start_ms(), 20);
+}
+
+TEST_F(ExclusionTest, AHealthyViewEndsAQuarantineOnlyForItsOwnNode) {
+  add_verdict("quarantined");
+  add_event(2000, "decode/0", "view", kDeadIncarnation, "healthy");
+  add_event(4000, "decode/1", "transfer_start", kDeadIncarnation);
   EXPECT_EQ(get_last_transfer_start_ms(), 2700);
 }
 
 TEST_F(ExclusionTest, IgnoresAHealthyViewOfANodeThatMissedTheVerdict) {
-  add_event(3900, "decode/1", "view", "healthy");
-  add_event(4000, "decode/1", "transfer_start");
-  add_event(5102, "tracker/0", "readmit");
+  add_verdict("quarantined");
+  add_event(3900, "decode/1", "view", kDeadIncarnation, "healthy");
+  add_event(4000, "decode/1", "transfer_start", kDeadIncarnation);
+  add_readmission(kDeadIncarnation);
   EXPECT_EQ(get_last_transfer_start_ms(), 2700);
+}
+
+TEST_F(ExclusionTest, ADeadVerdictAfterAQuarantineIsFinal) {
+  add_verdict("quarantined");
+  add_event(1500, "tracker/0", "verdict", kDeadIncarnation, "dead");
+  add_readmission(kNextIncarnation);
+  add_event(5300, "decode/1", "transfer_start", kDeadIncarnation);
+  EXPECT_EQ(get_last_transfer_start_ms(), 4000);
 }
 
 }  // namespace

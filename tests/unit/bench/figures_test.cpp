@@ -90,6 +90,20 @@ TEST_F(FiguresTest, DelaysCountFromTheFaultOrTheLaterAssignment) {
   EXPECT_EQ(get_number(figures, "/episodes/0/recovery_to_transfer_ms"), 251);
 }
 
+TEST_F(FiguresTest, AFaultAffectsThePodsOfItsHostIfThatIsTheFailureDomain) {
+  add_event(0, "readmit", "", "pod/0").host = "host/0";
+  add_event(0, "readmit", "", "pod/1").host = "host/0";
+  add_event(0, "readmit", "", "pod/2").host = "host/1";
+  add_turn("same-host", "pod/1", 1200, "fallback", 2400);
+  add_turn("other-host", "pod/2", 1200, "transfer_end", 1400);
+  const auto count_affected_requests = [&] {
+    return get_number(compute_fault_figures(analyze_record(), std::nullopt), "/affected/count");
+  };
+  EXPECT_EQ(count_affected_requests(), 0);
+  record_.run.settings.failure_domain = "host";
+  EXPECT_EQ(count_affected_requests(), 1);
+}
+
 TEST_F(FiguresTest, RefusalsAreMissesDuringAFaultOrBeyondTheBaseline) {
   add_turn("good", "pod/0", 1100, "fallback", 1500);
   add_request("during", 2000, "refused");
@@ -121,7 +135,7 @@ TEST_F(FiguresTest, OverlappingFaultsFormOneEpisode) {
   add_event(1410, "transfer_start");
   add_event(1430, "view").verdict = "dead";
   add_event(3600, "readmit");
-  add_event(3700, "transfer_start");
+  add_event(3700, "transfer_start").incarnation = 1;
   const std::vector<Episode> episodes = analyze_record().episodes;
   ASSERT_EQ(episodes.size(), 2);
   EXPECT_EQ(episodes[0].kind, "pause pod + kill rank");
@@ -157,6 +171,21 @@ TEST_F(FiguresTest, TokenGapsAreSplitByFaultAndPath) {
   EXPECT_NEAR(get_number(figures, "/fault_free_inter_token_ms/p99"), 50, 0.3);
   EXPECT_NEAR(get_number(figures, "/unaffected_inter_token_ms/max"), 70, 0.4);
   EXPECT_NEAR(get_number(figures, "/inter_token_ms/p99"), 900, 5);
+}
+
+TEST_F(FiguresTest, TheStormLastsUntilTheLastAffectedRequestHasItsFirstToken) {
+  add_turn("early", "pod/0", 900, "fallback", 1200);
+  add_turn("late", "pod/0", 950, "fallback", 1600);
+  const json::value figures = compute_fault_figures(analyze_record({
+                                                        {500, "transfer", {{300, 10}}},
+                                                        {1000, "transfer", {{60, 10}}},
+                                                        {1500, "transfer", {{70, 10}}},
+                                                        {1500, "local_prefill", {{900, 10}}},
+                                                        {1750, "transfer", {{50, 10'000}}},
+                                                    }),
+                                                    std::nullopt);
+  EXPECT_EQ(get_number(figures, "/storm_inter_token_ms/count"), 20);
+  EXPECT_NEAR(get_number(figures, "/storm_inter_token_ms/p99"), 70, 0.4);
 }
 
 TEST_F(FiguresTest, CpuTimeExcludesStartupAndSurvivesRestarts) {

@@ -19,8 +19,15 @@ def count_transferred_bytes(cluster, after_ms):
     return sum(request["bytes"] for request in requests if request["request_id"] in request_ids)
 
 
+def get_loading_workers(cluster):
+    return {start["node"] for start in cluster.events.find("transfer_start")}
+
+
 @pytest.mark.parametrize("phase", ["before_the_read", "during_the_read"])
-def test_consumer_paused_past_its_lease_never_uses_reused_blocks(start_cluster, transport, phase):
+@pytest.mark.parametrize("connection", ["open", "new"])
+def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
+    start_cluster, transport, phase, connection
+):
     """https://github.com/aws-samples/aws-do-eks/pull/84: requests read released blocks.
 
     The gateway is paused together with the consumer. Otherwise it would move the request to the
@@ -28,10 +35,12 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(start_cluster, 
     """
     cluster = start_cluster(**SMALL_POOLS, gateways=2, transport=transport)
     # With its data connection already open, a worker claims an offer as soon as it has the ticket.
-    while len({end["node"] for end in cluster.events.find("transfer_end")}) < 2:
+    while connection == "open" and len(get_loading_workers(cluster)) < 2:
         assert cluster.complete(max_tokens=1).path == "transfer"
-    if phase == "before_the_read":
+    # Queueing behind another prefill delays the read, so a new connection has time to open first.
+    if phase == "before_the_read" or connection == "new":
         cluster.start_long_transfer(token_count=5000)
+    connected_workers = get_loading_workers(cluster)
     completion = cluster.start_completion(token_count=3000, timeout_ms=60_000)
     phase_event = "transfer_start" if phase == "before_the_read" else "prefill_start"
     cluster.events.wait_for("transfer_start", request_id=completion.request_id)
@@ -39,6 +48,7 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(start_cluster, 
     worker = cluster.get_decode_worker(completion)
     pause_ms = cluster.send_signal("SIGSTOP", "gateway/0", worker)
     assert not cluster.events.find("transfer_end", request_id=completion.request_id)
+    assert (worker in connected_workers) == (connection == "open")
 
     sleep_until(pause_ms + max(LEASE_MS, CONSUMER_TIMEOUT_MS) + 500)
     reuse_ms = get_time_ms()

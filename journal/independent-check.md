@@ -89,7 +89,7 @@ It also reviewed two test changes by reading them.
 
 A third reader, also a model, read the remaining test changes. 122086e and 273b0bb are as strict,
 although the buffer-reuse test no longer covers a newly opened connection. Two of the simulator's
-corrected checks are weaker than simulator.md says, and have not been tightened yet:
+corrected checks were weaker than simulator.md said:
 
 - A verdict is timed only the first time for each pod, incarnation and kind, so a second false
   quarantine after a readmission escapes. The state should be reset at the readmission.
@@ -98,6 +98,24 @@ corrected checks are weaker than simulator.md says, and have not been tightened 
 
 It did not review the changes to the network model, or the unit test that accepts any fallback reason
 for an old ticket.
+
+## Follow-up to those findings
+
+By a fourth reader, also a model. The changes to the network model remain unreviewed.
+
+- **Both simulator checks are tightened.** [simulator.md](simulator.md#checks-that-were-too-weak) has the results.
+- **The relaxed unit test hid a bug.** After a pod's readmission, a ticket of its dead incarnation
+  fell back as `no_lease`, although `loader.h` defines that case as `pod_dead`. The loader looked only
+  at the pod's current verdict. The load was refused either way, so only the reason was wrong.
+- **The buffer-reuse test runs on an open and on a new connection**, with the same assertions. For a
+  new one, the request queues behind another prefill, so the connection opens before the read begins.
+- **`time_exclusion` compares incarnations.** A transfer from an incarnation that was declared dead
+  counts until the end of the run. A quarantine keeps the incarnation, so it still ends at the
+  readmission, but a healthy view ends it only for its own node. Four of the eight tests in
+  `episodes_test.cpp` fail on the old code.
+- **The other figures were compared with their definitions, and one differed.** With
+  `--failure-domain host`, requests on the other pods of the host were not counted as affected. They
+  are now. No scenario in `scenarios/` uses that setting.
 
 ## What remains
 

@@ -42,6 +42,26 @@ One limit is real. A deadline travels as a duration, so a dispatch that is retra
 gives the worker a deadline that is 200 ms late, and a tight request then fails at the gateway. The check
 counts that loss as a fault of the worker's path.
 
+## Checks that were too weak
+A reader found that two of those corrections excused too much.
+
+- **Verdicts** were timed only the first time for each pod, incarnation and kind. Resetting that state
+  at a readmission would not have been enough: a gateway's or worker's `view` often precedes the trackers'
+  `verdict` and then used up the first time, and `tracker/0` was excused even without a fault. Now the 2 s
+  window applies on every node that had the pod in service, unless that node had a fault in the window.
+- **Packet loss** excused any failure once the worker had a first token. Now it excuses only a request
+  that reaches its deadline while its client has no token.
+
+With both, 0 of 50,000 seeds failed. Two defects show that the checks became stronger:
+
+| Defect | Failing seeds of 2,000, before | After |
+|---|---|---|
+| A pod is quarantined without evidence 2.5 s after a quarantine ends | 1 | 8 |
+| A gateway fails a stream after 180 ms without a token, which one retransmission causes | 0 | 52 |
+
+Seeds with faults on any node still require only that the pod had a fault at some earlier time, because
+faults of the trackers can delay a verdict without bound.
+
 ## Does it notice defects?
 No seed failed in the first 1,000, which proved nothing. So we broke the code, one line at a time:
 

@@ -20,6 +20,15 @@ Incarnation get_oldest_incarnation(const Ticket& ticket) {
   return std::ranges::min(ticket.stripes, {}, &TicketStripe::incarnation).incarnation;
 }
 
+/// A verdict is final for its incarnation, even after the pod has returned as a later one.
+bool is_declared_dead(const FleetWatcher& watcher, const std::string& pod,
+                      Incarnation incarnation) {
+  return std::ranges::any_of(watcher.get_pods(), [&](const PodStatus& status) {
+    return status.domain.pod == pod && status.dead_through > 0 &&
+           incarnation <= status.dead_through;
+  });
+}
+
 }  // namespace
 
 // Receive threads call `lifetime_.guard` and `runtime_.post` of this table. That is safe because
@@ -63,7 +72,10 @@ std::optional<FallbackReason> LoadTable::check_domain(const FailureDomain& domai
   const FleetWatcher* watcher = options_.fleet_watcher;
   if (watcher != nullptr && !watcher->has_lease(domain.pod, incarnation)) {
     const Verdict verdict = watcher->get_verdict(domain.pod);
-    if (verdict == Verdict::kDead) return FallbackReason::kPodDead;
+    if (verdict == Verdict::kDead ||
+        (incarnation && is_declared_dead(*watcher, domain.pod, *incarnation))) {
+      return FallbackReason::kPodDead;
+    }
     if (verdict == Verdict::kQuarantined) return FallbackReason::kPodQuarantined;
     return FallbackReason::kNoLease;
   }

@@ -84,7 +84,7 @@ TEST_F(Liveness, PausedPodDiesAndReturnsAsANewIncarnation) {
   EXPECT_TRUE(wait_for_pod(Verdict::kHealthy, 2s));
   const TestLoad& load = consumer_->start_load(old_ticket);
   wait_for_load(load);
-  EXPECT_NE(load.fallback_reason, std::nullopt);
+  EXPECT_EQ(load.fallback_reason, FallbackReason::kPodDead);
   EXPECT_EQ(transfer_request(*pod_[0], *consumer_), std::nullopt);
 }
 

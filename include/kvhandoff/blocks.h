@@ -46,7 +46,8 @@ class BlockList {
   ~BlockList();
 
   [[nodiscard]] const BlockLayout& get_layout() const { return layout_; }
-  /// Throws std::out_of_range if the list does not hold that block.
+  /// Throws std::out_of_range if the list does not hold that block. On a list from
+  /// `BlockPool::reserve`, the first call for a block must not race with another for that block.
   [[nodiscard]] MutableBytes get_block(std::size_t block_index) const;
   [[nodiscard]] bool is_pooled() const { return pool_ != nullptr; }
 
@@ -60,7 +61,11 @@ class BlockList {
   friend class BlockPool;
 
   BlockLayout layout_;
-  std::vector<std::byte*> addresses_;
+  /// Null for a reserved block that has not been used yet.
+  mutable std::vector<std::byte*> addresses_;
+  /// The blocks that `retain_blocks` has left.
+  std::size_t held_begin_ = 0;
+  std::size_t held_end_ = 0;
   std::shared_ptr<void> owner_;
   std::shared_ptr<PoolStorage> pool_;
 };
@@ -75,7 +80,7 @@ struct BlockPoolOptions {
 };
 
 /// Reusable page-aligned blocks on huge pages. It hands out the lowest free addresses first, so the
-/// touched part stays small. Thread-safe. Its memory lives until the last list is destroyed.
+/// touched part stays small. Lock-free. Its memory lives until the last list is destroyed.
 class BlockPool {
  public:
   /// Throws std::invalid_argument if not even one block fits, and std::system_error if the
@@ -85,6 +90,9 @@ class BlockPool {
   /// Returns blocks for `total_bytes`, or nothing if too few are free. Their contents are
   /// unspecified. Throws std::invalid_argument if `total_bytes` is 0.
   [[nodiscard]] std::optional<BlockList> allocate(std::size_t total_bytes);
+  /// Like `allocate`, but each block gets its address at its first `get_block`, which cannot fail.
+  /// Use it for a load that waits for prefill: it then keeps no touched pages from running loads.
+  [[nodiscard]] std::optional<BlockList> reserve(std::size_t total_bytes);
   [[nodiscard]] std::size_t get_block_count() const;
   [[nodiscard]] std::size_t get_free_block_count() const;
 

@@ -69,7 +69,7 @@ std::optional<std::string_view> StateAcquirer::admit_request(RequestIndex reques
   request.expected_end = commitment.expected_end;
 
   if (const auto refusal = find_refusal(commitment, dispatch.requires_spread())) return refusal;
-  std::optional<BlockList> blocks = pool_.allocate(state_bytes);
+  std::optional<BlockList> blocks = pool_.reserve(state_bytes);
   if (!blocks) return "memory";
   if (!local_reason) start_handoff(request_index, request, dispatch, std::move(*blocks));
 

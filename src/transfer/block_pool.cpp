@@ -44,8 +44,11 @@ PoolStorage::PoolStorage(const BlockPoolOptions& options)
       stride_bytes_(round_up(options.block_bytes, get_page_bytes())),
       block_count_(count_pool_blocks(options)),
       resident_bytes_(options.resident_bytes),
-      allocation_words_(round_up(block_count_, kWordBits) / kWordBits),
+      assignment_words_(round_up(block_count_, kWordBits) / kWordBits),
       free_block_count_(block_count_) {
+  if (const std::size_t bit_count = block_count_ % kWordBits; bit_count > 0) {
+    assignment_words_.back() = UINT64_MAX << bit_count;
+  }
   const std::size_t pool_bytes = block_count_ * stride_bytes_;
   const std::size_t mapping_bytes = pool_bytes + kHugePageBytes;
   void* const mapping = ::mmap(nullptr, mapping_bytes, PROT_READ | PROT_WRITE,
@@ -68,35 +71,44 @@ PoolStorage::~PoolStorage() {
   ::munmap(mapping_.data(), mapping_.size());
 }
 
-std::vector<std::byte*> PoolStorage::allocate_blocks(std::size_t block_count) {
-  if (block_count > free_block_count_) return {};
-  std::vector<std::byte*> addresses(block_count);
-  const std::lock_guard lock(mutex_);
-  if (block_count > free_block_count_) return {};
-  free_block_count_ -= block_count;
-  for (std::byte*& address : addresses) {
-    while (allocation_words_[first_free_word_] == UINT64_MAX) ++first_free_word_;
-    std::uint64_t& word = allocation_words_[first_free_word_];
-    const auto bit_index = static_cast<std::size_t>(std::countr_one(word));
-    word |= std::uint64_t{1} << bit_index;
-    address = base_ + (first_free_word_ * kWordBits + bit_index) * stride_bytes_;
+bool PoolStorage::reserve_blocks(std::size_t block_count) {
+  std::size_t free_count = free_block_count_;
+  while (free_count >= block_count) {
+    if (free_block_count_.compare_exchange_weak(free_count, free_count - block_count)) return true;
   }
-  return addresses;
+  return false;
+}
+
+std::byte* PoolStorage::assign_address() {
+  std::size_t first_word_index = first_free_word_;
+  for (std::size_t word_index = first_word_index;;
+       word_index = (word_index + 1) % assignment_words_.size()) {
+    for (std::uint64_t word = assignment_words_[word_index]; word != UINT64_MAX;) {
+      const auto bit_index = static_cast<std::size_t>(std::countr_one(word));
+      if (!assignment_words_[word_index].compare_exchange_weak(
+              word, word | std::uint64_t{1} << bit_index)) {
+        continue;
+      }
+      first_free_word_.compare_exchange_strong(first_word_index, word_index);
+      return base_ + (word_index * kWordBits + bit_index) * stride_bytes_;
+    }
+  }
 }
 
 void PoolStorage::free_blocks(std::span<std::byte* const> addresses) {
   // Before the blocks can have a new owner. A refusal only leaves them resident.
   std::ignore = discard_pages(addresses, resident_bytes_);
-  const std::lock_guard lock(mutex_);
-  std::size_t freed_count = 0;
+  std::size_t lowest_word_index = SIZE_MAX;
   for (const std::byte* address : addresses) {
     if (address == nullptr) continue;
     const std::size_t block_index = static_cast<std::size_t>(address - base_) / stride_bytes_;
-    allocation_words_[block_index / kWordBits] &= ~(std::uint64_t{1} << block_index % kWordBits);
-    first_free_word_ = std::min(first_free_word_, block_index / kWordBits);
-    ++freed_count;
+    assignment_words_[block_index / kWordBits] &= ~(std::uint64_t{1} << block_index % kWordBits);
+    lowest_word_index = std::min(lowest_word_index, block_index / kWordBits);
   }
-  free_block_count_ += freed_count;
+  for (std::size_t word_index = first_free_word_; word_index > lowest_word_index;) {
+    if (first_free_word_.compare_exchange_weak(word_index, lowest_word_index)) break;
+  }
+  free_block_count_ += addresses.size();
 }
 
 void PoolStorage::detach_blocks(std::span<std::byte* const> addresses) const {
@@ -125,13 +137,22 @@ BlockPool::BlockPool(const BlockPoolOptions& options)
     : storage_(std::make_shared<PoolStorage>(options)) {}
 
 std::optional<BlockList> BlockPool::allocate(std::size_t total_bytes) {
+  std::optional<BlockList> blocks = reserve(total_bytes);
+  if (!blocks) return std::nullopt;
+  std::ranges::generate(blocks->addresses_, [this] { return storage_->assign_address(); });
+  return blocks;
+}
+
+std::optional<BlockList> BlockPool::reserve(std::size_t total_bytes) {
   const BlockLayout layout{storage_->get_block_bytes(), total_bytes};
-  if (layout.get_block_count() > get_free_block_count()) return std::nullopt;
+  const std::size_t block_count = layout.get_block_count();
+  if (block_count > get_free_block_count()) return std::nullopt;
   layout.validate();
   BlockList blocks;
-  blocks.addresses_ = storage_->allocate_blocks(layout.get_block_count());
-  if (blocks.addresses_.empty()) return std::nullopt;
+  blocks.addresses_.resize(block_count);
+  if (!storage_->reserve_blocks(block_count)) return std::nullopt;
   blocks.layout_ = layout;
+  blocks.held_end_ = block_count;
   blocks.pool_ = storage_;
   return blocks;
 }

@@ -56,7 +56,10 @@ void BlockLayout::validate() const {
 
 BlockList::BlockList(BlockLayout layout, std::vector<std::byte*> addresses,
                      std::shared_ptr<void> owner)
-    : layout_(layout), addresses_(std::move(addresses)), owner_(std::move(owner)) {
+    : layout_(layout),
+      addresses_(std::move(addresses)),
+      held_end_(addresses_.size()),
+      owner_(std::move(owner)) {
   layout_.validate();
   if (addresses_.size() != layout_.get_block_count()) {
     throw std::invalid_argument(fmt::format("addresses has {} entries, but layout has {} blocks",
@@ -68,7 +71,9 @@ BlockList::BlockList(BlockLayout layout, std::vector<std::byte*> addresses,
 }
 
 BlockList::BlockList(MutableBytes memory, std::size_t block_bytes, std::shared_ptr<void> owner)
-    : layout_{block_bytes, memory.size()}, owner_(std::move(owner)) {
+    : layout_{block_bytes, memory.size()},
+      held_end_(layout_.get_block_count()),
+      owner_(std::move(owner)) {
   layout_.validate();
   addresses_.reserve(layout_.get_block_count());
   for (std::size_t offset = 0; offset < memory.size(); offset += block_bytes) {
@@ -79,6 +84,8 @@ BlockList::BlockList(MutableBytes memory, std::size_t block_bytes, std::shared_p
 BlockList::BlockList(BlockList&& other) noexcept
     : layout_(std::exchange(other.layout_, {})),
       addresses_(std::move(other.addresses_)),
+      held_begin_(std::exchange(other.held_begin_, 0)),
+      held_end_(std::exchange(other.held_end_, 0)),
       owner_(std::move(other.owner_)),
       pool_(std::move(other.pool_)) {}
 
@@ -86,20 +93,25 @@ BlockList& BlockList::operator=(BlockList&& other) noexcept {
   BlockList replaced(std::move(other));
   std::swap(layout_, replaced.layout_);
   addresses_.swap(replaced.addresses_);
+  std::swap(held_begin_, replaced.held_begin_);
+  std::swap(held_end_, replaced.held_end_);
   owner_.swap(replaced.owner_);
   pool_.swap(replaced.pool_);
   return *this;
 }
 
 BlockList::~BlockList() {
-  if (pool_) pool_->free_blocks(addresses_);
+  if (pool_)
+    pool_->free_blocks(std::span(addresses_).subspan(held_begin_, held_end_ - held_begin_));
 }
 
 MutableBytes BlockList::get_block(std::size_t block_index) const {
-  if (block_index >= addresses_.size() || addresses_[block_index] == nullptr) {
+  if (block_index < held_begin_ || block_index >= held_end_) {
     throw std::out_of_range(fmt::format("the list does not hold block_index {}", block_index));
   }
-  return {addresses_[block_index], layout_.get_block_size(block_index)};
+  std::byte*& address = addresses_[block_index];
+  if (address == nullptr) address = pool_->assign_address();
+  return {address, layout_.get_block_size(block_index)};
 }
 
 void BlockList::detach_blocks(std::size_t begin, std::size_t end) {
@@ -109,11 +121,16 @@ void BlockList::detach_blocks(std::size_t begin, std::size_t end) {
 
 void BlockList::retain_blocks(std::size_t begin, std::size_t end) {
   check_pooled_range(*this, begin, end);
+  begin = std::clamp(begin, held_begin_, held_end_);
+  end = std::clamp(end, begin, held_end_);
   const std::span<std::byte*> addresses(addresses_);
-  for (const std::span<std::byte*> returned : {addresses.first(begin), addresses.subspan(end)}) {
+  for (const std::span<std::byte*> returned :
+       {addresses.first(begin).subspan(held_begin_), addresses.first(held_end_).subspan(end)}) {
     pool_->free_blocks(returned);
     std::fill(returned.begin(), returned.end(), nullptr);
   }
+  held_begin_ = begin;
+  held_end_ = end;
 }
 
 }  // namespace kvhandoff

@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <mutex>
 #include <span>
 #include <vector>
 
@@ -18,10 +17,11 @@ class PoolStorage {
   PoolStorage& operator=(const PoolStorage&) = delete;
   ~PoolStorage();
 
-  /// Returns the lowest `block_count` free addresses in ascending order, or none if too few are
-  /// free.
-  [[nodiscard]] std::vector<std::byte*> allocate_blocks(std::size_t block_count);
-  /// `addresses` ascend. Both functions skip null entries.
+  /// Returns false if fewer than `block_count` blocks are free.
+  [[nodiscard]] bool reserve_blocks(std::size_t block_count);
+  /// Returns the lowest unassigned address. Call it at most once for each reserved block.
+  [[nodiscard]] std::byte* assign_address();
+  /// One entry for each reserved block, which is null if it has no address.
   void free_blocks(std::span<std::byte* const> addresses);
   void detach_blocks(std::span<std::byte* const> addresses) const;
 
@@ -44,11 +44,12 @@ class PoolStorage {
   /// The first huge page boundary in `mapping_`.
   std::byte* base_ = nullptr;
 
-  std::mutex mutex_;
-  /// One bit for each block, set while it is allocated.
-  std::vector<std::uint64_t> allocation_words_;
-  /// Every word below this index is full.
-  std::size_t first_free_word_ = 0;
+  /// One bit for each address, set while it is assigned. There is no lock, because a low-priority
+  /// compute thread that held it could block the I/O thread.
+  std::vector<std::atomic<std::uint64_t>> assignment_words_;
+  /// Where the search starts. The words below it are full, unless a search raced with a free.
+  std::atomic<std::size_t> first_free_word_ = 0;
+  /// Not reserved. It never exceeds the number of unassigned addresses that no reservation needs.
   std::atomic<std::size_t> free_block_count_;
 };
 

@@ -13,8 +13,9 @@ using std::chrono::milliseconds;
 using Seconds = std::chrono::duration<double>;
 
 constexpr std::size_t kMaxPendingSliceCount = 4;
-/// Fits a core's cache, so that the checksum pass that follows reads no main memory.
-constexpr std::size_t kMaxSliceBytes = std::size_t{1} << 20;
+/// Each slice wakes the sender and the receiver, and the last one's transfer adds to the TTFT. See
+/// journal/turn-cost.md.
+constexpr std::size_t kMaxSliceBytes = std::size_t{4} << 20;
 /// Bounds the gap between two publications, and how long urgent work waits for the device.
 constexpr Duration kMaxSliceTime = milliseconds(5);
 constexpr Seconds kSpeedHorizon{1.0};

@@ -121,7 +121,7 @@ void RoutedRequest::release_devices() {
 
 void RoutedRequest::try_next_worker() {
   const auto select_worker = [&] {
-    return context_.workers.select_worker(assignment_.host(), layout_.total_bytes, tried_workers_);
+    return context_.workers.select_worker(assignment_, layout_.total_bytes, tried_workers_);
   };
   WorkerClient* worker = try_count_ < kMaxTryCount ? select_worker() : nullptr;
   if (try_count_ <= kMaxSpreadTryCount && (worker == nullptr || try_count_ == kMaxSpreadTryCount)) {

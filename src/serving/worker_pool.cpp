@@ -16,6 +16,11 @@ constexpr Duration kBusySilenceTimeout = milliseconds(500);
 constexpr Duration kConnectTimeout = milliseconds(1500);
 /// Comparing a sample keeps the cost of a request independent of the fleet's size.
 constexpr std::size_t kMaxCandidateCount = 32;
+/// Each rank has this many preferred workers, in an order that all gateways share, so that most
+/// handoffs find their two connections open. See journal/turn-cost.md.
+constexpr std::size_t kPreferredWorkerCount = 8;
+/// Added for each step down that order. It is small next to the cost of sharing a host's fate.
+constexpr Duration kPreferenceStepCost = std::chrono::microseconds(300);
 
 }  // namespace
 
@@ -87,7 +92,8 @@ void WorkerPool::update_listing(const ConsumerInfo& info, bool is_listed) {
   }
   if (!is_listed) return;
   try {
-    workers_.push_back(
+    workers_.insert(
+        std::ranges::upper_bound(workers_, info, {}, &WorkerClient::get_info),
         std::make_unique<WorkerClient>(*this, info, Address::parse(info.service_address)));
   } catch (const std::invalid_argument& error) {
     net::report_rejection(options_.on_event, runtime_.get_time(),
@@ -107,24 +113,35 @@ void WorkerPool::poll_workers() {
                 [](const auto& worker) { return !worker->is_listed_ && !worker->is_connected(); });
 }
 
-WorkerClient* WorkerPool::select_worker(const std::string& host, std::size_t state_bytes,
+WorkerClient* WorkerPool::select_worker(const proto::Dispatch::Assignment& assignment,
+                                        std::size_t state_bytes,
                                         const std::set<ConsumerInfo>& excluded) {
   WorkerClient* best = nullptr;
   Duration best_cost = Duration::max();
   std::size_t candidate_count = 0;
-  const std::size_t first_index = random_();
-  for (std::size_t offset = 0; offset < workers_.size() && candidate_count < kMaxCandidateCount;
-       ++offset) {
-    WorkerClient& worker = *workers_[(first_index + offset) % workers_.size()];
-    if (worker.get_available_pool_bytes() < state_bytes || excluded.contains(worker.info_))
-      continue;
-    ++candidate_count;
-    const Duration cost = worker.get_placement_cost(host, state_bytes);
-    if (cost < best_cost) {
-      best = &worker;
-      best_cost = cost;
+  const auto visit_workers = [&](std::size_t first_index, std::size_t worker_count,
+                                 bool is_preferred) {
+    for (std::size_t offset = 0; offset < worker_count && candidate_count < kMaxCandidateCount;
+         ++offset) {
+      WorkerClient& worker = *workers_[(first_index + offset) % workers_.size()];
+      if (worker.get_available_pool_bytes() < state_bytes || excluded.contains(worker.info_)) {
+        continue;
+      }
+      ++candidate_count;
+      const Duration cost =
+          worker.get_placement_cost(assignment.host(), state_bytes) +
+          static_cast<int>(is_preferred ? offset : kPreferredWorkerCount) * kPreferenceStepCost;
+      if (cost < best_cost) {
+        best = &worker;
+        best_cost = cost;
+      }
     }
+  };
+  if (!assignment.ranks().empty()) {
+    visit_workers(std::hash<std::string>{}(assignment.ranks(0).data_address()),
+                  std::min(kPreferredWorkerCount, workers_.size()), true);
   }
+  visit_workers(random_(), workers_.size(), false);
   return best;
 }
 

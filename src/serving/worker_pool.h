@@ -69,8 +69,9 @@ class WorkerPool {
 
   void update_listing(const ConsumerInfo& info, bool is_listed);
   /// Picks a worker that is not in `excluded` and whose pool holds `state_bytes`, preferring one
-  /// that a failure of `host` would burden least. Returns null if there is none.
-  [[nodiscard]] WorkerClient* select_worker(const std::string& host, std::size_t state_bytes,
+  /// that a failure of the assigned host would burden least. Returns null if there is none.
+  [[nodiscard]] WorkerClient* select_worker(const proto::Dispatch::Assignment& assignment,
+                                            std::size_t state_bytes,
                                             const std::set<ConsumerInfo>& excluded);
   [[nodiscard]] std::size_t get_available_count() const;
   /// The largest pool among the available workers.
@@ -85,6 +86,7 @@ class WorkerPool {
   const FleetOptions& options_;
   Callbacks callbacks_;
   std::minstd_rand random_;
+  /// Sorted by `ConsumerInfo`.
   std::vector<std::unique_ptr<WorkerClient>> workers_;
   net::PeriodicTimer poll_timer_;
 };

@@ -1,6 +1,7 @@
 // The memory of one request's state, from a pool or from the caller.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -54,7 +55,8 @@ class BlockList {
   /// Pooled lists only. Replaces the pages of blocks [begin, end) with new ones, so that the kernel
   /// keeps the old contents for any reader that still references them.
   void detach_blocks(std::size_t begin, std::size_t end);
-  /// Pooled lists only. Returns every block outside [begin, end) to the pool now.
+  /// Pooled lists only. Returns every block outside [begin, end) to the pool now. Another thread
+  /// may use the blocks inside that range meanwhile.
   void retain_blocks(std::size_t begin, std::size_t end);
 
  private:
@@ -64,8 +66,8 @@ class BlockList {
   /// Null for a reserved block that has not been used yet.
   mutable std::vector<std::byte*> addresses_;
   /// The blocks that `retain_blocks` has left.
-  std::size_t held_begin_ = 0;
-  std::size_t held_end_ = 0;
+  std::atomic<std::size_t> held_begin_ = 0;
+  std::atomic<std::size_t> held_end_ = 0;
   std::shared_ptr<void> owner_;
   std::shared_ptr<PoolStorage> pool_;
 };

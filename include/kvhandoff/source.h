@@ -39,6 +39,11 @@ struct SourceOptions {
   /// release without bound. Turn it on if the engine can spare those blocks.
   /// See journal/zero-copy-sends.md.
   bool borrow_caller_memory = false;
+  /// Returns each pooled block as soon as the consumer has acknowledged all of it. With
+  /// `BlockPool::reserve`, an offer then touches about one window of memory, whatever its size. It
+  /// is off by default because the producer must not access a block that it has wholly published.
+  /// Turn it on if the pool only stages copies of device memory. See journal/pool-sizing.md.
+  bool recycle_delivered_blocks = false;
   EventSink on_event = ignore_event;
 };
 

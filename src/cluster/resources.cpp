@@ -19,11 +19,17 @@ constexpr std::uint64_t kMaxPoolBytes = 32 * kGibibyte;
 constexpr std::uint64_t kMaxPoolTokens = 32 * model::kMaxPromptTokens;
 constexpr std::uint64_t kPrefaultBytesPerCpu = 1280 * kMebibyte;
 constexpr std::uint64_t kMaxTotalPrefaultBytes = 4 * kGibibyte;
-constexpr std::uint64_t kMaxPrefaultTokens = 8192;
+constexpr std::uint64_t kLongPromptTokens = 8192;
+/// A rank recycles delivered blocks, so it touches only what it computes ahead of its consumers.
+constexpr std::uint64_t kRankWorkingSetBytes = 128 * kMebibyte;
 /// From this size of a typical handoff on, first-touch page faults can cost a request seconds.
 constexpr std::uint64_t kLargeHandoffBytes = 64 * kMebibyte;
-constexpr std::uint64_t kMaxLargeTotalPrefaultBytes = 24 * kGibibyte;
+constexpr std::uint64_t kMaxLargeTotalPrefaultBytes = 32 * kGibibyte;
 constexpr std::uint32_t kMaxReceiveThreadCount = 4;
+
+std::uint64_t get_rank_count(const Settings& settings) {
+  return std::uint64_t{settings.pods} * settings.ranks_per_pod;
+}
 
 /// The pool bytes that a prompt occupies: whole blocks.
 std::uint64_t get_allocation_size(const Settings& settings, std::uint64_t token_count) {
@@ -39,6 +45,30 @@ std::uint64_t get_minimum_capacity(const Settings& settings) {
       must_fit_longest_prompt ? get_allocation_size(settings, model::kMaxPromptTokens) : 0);
 }
 
+/// The bytes that a busy node touches. A decode worker holds the state that its share of the ranks
+/// is computing, and that of a local prefill.
+std::uint64_t estimate_working_set(const Settings& settings, PoolOwner owner) {
+  const std::uint64_t prompt_bytes = get_allocation_size(settings, kLongPromptTokens);
+  if (owner == PoolOwner::kRank) return std::min(prompt_bytes, kRankWorkingSetBytes);
+  return prompt_bytes + prompt_bytes * get_rank_count(settings) / settings.decode_workers;
+}
+
+/// Every node's working set, or the same fraction of each if start-up would take too long.
+std::uint64_t get_default_prefault_bytes(const Settings& settings, PoolOwner owner,
+                                         const MachineResources& machine) {
+  const bool has_large_handoffs =
+      get_allocation_size(settings, kTypicalPromptTokens) >= kLargeHandoffBytes;
+  const std::uint64_t budget_bytes =
+      std::min(kPrefaultBytesPerCpu * machine.cpu_count,
+               has_large_handoffs ? kMaxLargeTotalPrefaultBytes : kMaxTotalPrefaultBytes);
+  const std::uint64_t total_bytes =
+      get_rank_count(settings) * estimate_working_set(settings, PoolOwner::kRank) +
+      settings.decode_workers * estimate_working_set(settings, PoolOwner::kDecodeWorker);
+  const double fraction = static_cast<double>(budget_bytes) / static_cast<double>(total_bytes);
+  return static_cast<std::uint64_t>(std::min(fraction, 1.0) *
+                                    static_cast<double>(estimate_working_set(settings, owner)));
+}
+
 }  // namespace
 
 MachineResources get_machine_resources() {
@@ -49,8 +79,8 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
                                   const MachineResources& machine) {
   const bool is_decode_worker = owner == PoolOwner::kDecodeWorker;
   const std::uint64_t weight = is_decode_worker ? kDecodeWorkerWeight : 1;
-  const std::uint64_t total_weight = std::uint64_t{settings.pods} * settings.ranks_per_pod +
-                                     kDecodeWorkerWeight * settings.decode_workers;
+  const std::uint64_t total_weight =
+      get_rank_count(settings) + kDecodeWorkerWeight * settings.decode_workers;
   const auto get_share = [&](std::uint64_t total) { return total / total_weight * weight; };
 
   BlockPoolOptions options{.block_bytes = settings.block_bytes};
@@ -68,14 +98,8 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
                   useful_bytes, kMaxBlockCount * settings.block_bytes});
     options.capacity_bytes = std::max(options.resident_bytes, get_minimum_capacity(settings));
   }
-  const bool has_large_handoffs =
-      get_allocation_size(settings, kTypicalPromptTokens) >= kLargeHandoffBytes;
-  const std::uint64_t total_prefault_bytes =
-      std::min(kPrefaultBytesPerCpu * machine.cpu_count,
-               has_large_handoffs ? kMaxLargeTotalPrefaultBytes : kMaxTotalPrefaultBytes);
   const std::uint64_t default_prefault_bytes =
-      std::min({get_share(total_prefault_bytes), options.resident_bytes,
-                weight * get_allocation_size(settings, kMaxPrefaultTokens)});
+      std::min(get_default_prefault_bytes(settings, owner, machine), options.resident_bytes);
   options.prefault_bytes =
       std::min(settings.prefault_bytes.value_or(default_prefault_bytes), options.capacity_bytes);
   options.resident_bytes = std::max(options.resident_bytes, options.prefault_bytes);

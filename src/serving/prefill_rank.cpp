@@ -136,6 +136,7 @@ class PrefillRank final : public Role {
         .trackers = options_.fleet.trackers,
         .secret = options_.fleet.secret,
         .claim_timeout = kClaimTimeout,
+        .recycle_delivered_blocks = true,
         .on_event = options_.fleet.on_event};
     if (options_.fleet.failure_scope == FailureScope::kConnection) {
       source_options.claim_timeout = source_options.consumer_timeout = kBaselineTimeout;
@@ -218,7 +219,7 @@ class PrefillRank final : public Role {
 
   /// Returns false while the pool lacks blocks.
   bool start_job(Job& job) {
-    std::optional<BlockList> blocks = pool_.allocate(job.offer.get_ticket().layout.total_bytes);
+    std::optional<BlockList> blocks = pool_.reserve(job.offer.get_ticket().layout.total_bytes);
     if (!blocks) return false;
     job.offer.attach(std::move(*blocks));
     job.blocks = &job.offer.get_blocks();

@@ -84,8 +84,8 @@ BlockList::BlockList(MutableBytes memory, std::size_t block_bytes, std::shared_p
 BlockList::BlockList(BlockList&& other) noexcept
     : layout_(std::exchange(other.layout_, {})),
       addresses_(std::move(other.addresses_)),
-      held_begin_(std::exchange(other.held_begin_, 0)),
-      held_end_(std::exchange(other.held_end_, 0)),
+      held_begin_(other.held_begin_.exchange(0)),
+      held_end_(other.held_end_.exchange(0)),
       owner_(std::move(other.owner_)),
       pool_(std::move(other.pool_)) {}
 
@@ -93,8 +93,8 @@ BlockList& BlockList::operator=(BlockList&& other) noexcept {
   BlockList replaced(std::move(other));
   std::swap(layout_, replaced.layout_);
   addresses_.swap(replaced.addresses_);
-  std::swap(held_begin_, replaced.held_begin_);
-  std::swap(held_end_, replaced.held_end_);
+  held_begin_ = replaced.held_begin_.exchange(held_begin_);
+  held_end_ = replaced.held_end_.exchange(held_end_);
   owner_.swap(replaced.owner_);
   pool_.swap(replaced.pool_);
   return *this;
@@ -121,8 +121,8 @@ void BlockList::detach_blocks(std::size_t begin, std::size_t end) {
 
 void BlockList::retain_blocks(std::size_t begin, std::size_t end) {
   check_pooled_range(*this, begin, end);
-  begin = std::clamp(begin, held_begin_, held_end_);
-  end = std::clamp(end, begin, held_end_);
+  begin = std::clamp<std::size_t>(begin, held_begin_, held_end_);
+  end = std::clamp<std::size_t>(end, begin, held_end_);
   const std::span<std::byte*> addresses(addresses_);
   for (const std::span<std::byte*> returned :
        {addresses.first(begin).subspan(held_begin_), addresses.first(held_end_).subspan(end)}) {

@@ -50,7 +50,10 @@ bool OfferTable::claim_offer(SendConnection& connection, const proto::ConsumerMe
   entry->read_id = read.read_id();
   connection.start_send(
       read.read_id(), entry->state->blocks,
-      [this, capability](const SendState& state) { handle_send_state(capability, state); });
+      [this, capability](const SendState& state) { handle_send_state(capability, state); },
+      [this, blocks = entry->state->blocks](std::size_t acknowledged_bytes) {
+        if (options_.recycle_delivered_blocks) blocks->recycle_blocks(acknowledged_bytes);
+      });
   return true;
 }
 

@@ -33,4 +33,9 @@ void PublishedBlocks::publish(std::size_t byte_count) {
   published_bytes_ = byte_count;
 }
 
+void PublishedBlocks::recycle_blocks(std::size_t byte_count) {
+  if (!blocks_.is_pooled()) return;
+  blocks_.retain_blocks(byte_count / layout_.block_bytes, layout_.get_block_count());
+}
+
 }  // namespace kvhandoff::transfer

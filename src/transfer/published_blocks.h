@@ -19,6 +19,9 @@ class PublishedBlocks {
   /// These two throw std::invalid_argument as `Offer` describes.
   void attach(BlockList blocks);
   void publish(std::size_t byte_count);
+  /// Returns the blocks that lie wholly within the first `byte_count` bytes, which are published,
+  /// to their pool. Ignores caller-owned memory.
+  void recycle_blocks(std::size_t byte_count);
 
   [[nodiscard]] const BlockLayout& get_layout() const { return layout_; }
   [[nodiscard]] std::size_t get_published_bytes() const { return published_bytes_; }

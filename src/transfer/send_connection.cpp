@@ -76,6 +76,7 @@ void SendConnection::handle_acknowledge(const proto::ConsumerMessage::Acknowledg
     unacknowledged_chunks_.pop_front();
     Send& send = sends_.at(chunk.read_id);
     send.state.acknowledged_bytes += chunk.byte_count;
+    send.on_progress(send.state.acknowledged_bytes);
     if (send.is_stopped || send.state.acknowledged_bytes == send.blocks->get_layout().total_bytes) {
       stop_send(chunk.read_id);
     }
@@ -86,8 +87,10 @@ void SendConnection::handle_acknowledge(const proto::ConsumerMessage::Acknowledg
 
 void SendConnection::start_send(std::uint64_t read_id,
                                 std::shared_ptr<const PublishedBlocks> blocks,
-                                SendStateHandler on_state) {
-  sends_.emplace(read_id, Send{.blocks = std::move(blocks), .on_state = std::move(on_state)});
+                                SendStateHandler on_state, ProgressHandler on_progress) {
+  sends_.emplace(read_id, Send{.blocks = std::move(blocks),
+                               .on_state = std::move(on_state),
+                               .on_progress = std::move(on_progress)});
   if (sends_.size() == 1) schedule_check();
   resume_send(read_id);
 }

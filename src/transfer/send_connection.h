@@ -22,6 +22,9 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   /// release proof. It must not destroy the connection.
   using SendStateHandler = std::function<void(const SendState&)>;
 
+  /// Runs when the consumer has acknowledged more of a read. It must not call the connection.
+  using ProgressHandler = std::function<void(std::size_t acknowledged_bytes)>;
+
   struct Callbacks {
     /// Calls `start_send` and returns true, or returns false to refuse the read.
     std::function<bool(SendConnection&, const proto::ConsumerMessage::Read&)> on_read;
@@ -32,8 +35,9 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   SendConnection(Runtime& runtime, std::unique_ptr<Stream> stream, const SourceOptions& options,
                  std::shared_ptr<const PublishedBlocks> probe_block, Callbacks callbacks);
 
-  void start_send(std::uint64_t read_id, std::shared_ptr<const PublishedBlocks> blocks,
-                  SendStateHandler on_state);
+  void start_send(
+      std::uint64_t read_id, std::shared_ptr<const PublishedBlocks> blocks,
+      SendStateHandler on_state, ProgressHandler on_progress = [](std::size_t) {});
   /// More bytes were published.
   void resume_send(std::uint64_t read_id);
   /// Sends nothing further for the read, and tells the consumer so.
@@ -45,6 +49,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   struct Send {
     std::shared_ptr<const PublishedBlocks> blocks;
     SendStateHandler on_state;
+    ProgressHandler on_progress;
     SendState state;
     bool is_queued = false;
     bool is_stopped = false;

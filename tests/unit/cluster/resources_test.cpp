@@ -21,7 +21,8 @@ Settings get_fleet_settings(std::uint64_t kv_bytes_per_token) {
 TEST(ResourcesTest, DefaultClusterPrefaultsOneTypicalHandoffWithinItsMemoryShare) {
   const BlockPoolOptions rank = get_pool_options({}, PoolOwner::kRank, kSmallMachine);
   const BlockPoolOptions worker = get_pool_options({}, PoolOwner::kDecodeWorker, kSmallMachine);
-  EXPECT_GE(rank.prefault_bytes, 300 * kMebibyte);
+  EXPECT_GE(worker.prefault_bytes, 300 * kMebibyte);
+  EXPECT_GE(rank.prefault_bytes, 32 * kMebibyte);
   EXPECT_EQ(worker.capacity_bytes, 2 * rank.capacity_bytes);
   EXPECT_LE(4 * rank.capacity_bytes + 2 * worker.capacity_bytes, 15 * kGibibyte);
 }

@@ -65,7 +65,7 @@ void RoutedRequest::start() {
                             net::to_milliseconds(*request_.timeout),
                             net::to_milliseconds(min_timeout) + 1));
   }
-  if (context_.lateness_gate.is_closed(context_.runtime.get_time())) {
+  if (!context_.handoff_limit.try_enter(context_.runtime.get_time())) {
     return fail(Kind::kOverloaded, "the cluster is far behind with the requests that it has");
   }
   start_round();
@@ -124,7 +124,10 @@ void RoutedRequest::try_next_worker() {
     return context_.workers.select_worker(assignment_, layout_.total_bytes, tried_workers_);
   };
   WorkerClient* worker = try_count_ < kMaxTryCount ? select_worker() : nullptr;
-  if (try_count_ <= kMaxSpreadTryCount && (worker == nullptr || try_count_ == kMaxSpreadTryCount)) {
+  // This gateway's own requests can show already that even the best worker would refuse to spread.
+  const bool can_spread = try_count_ < kMaxSpreadTryCount && worker != nullptr &&
+                          worker->get_exposure(assignment_.host()) <= kMaxSpreadExposure;
+  if (try_count_ <= kMaxSpreadTryCount && !can_spread) {
     for (const ConsumerInfo& info : spread_refusing_workers_) tried_workers_.erase(info);
     try_count_ = kMaxSpreadTryCount;
     worker = select_worker();
@@ -196,6 +199,9 @@ void RoutedRequest::handle_first_token(bool used_transfer, model::Token token) {
   // From here on the stream produces tokens, so the deadline does not cut it.
   deadline_timer_->cancel();
   release_devices();
+  if (handoff_handle_) {
+    context_.handoff_limit.record_completion(context_.runtime.get_time(), *handoff_handle_);
+  }
   set_exposure(std::nullopt);
   if (next_token_index_ == request_.first_token_index) {
     const auto observer = lifetime_.observe();
@@ -220,11 +226,11 @@ void RoutedRequest::handle_worker_loss() {
 
 void RoutedRequest::set_exposure(std::optional<std::string> host) {
   if (exposed_host_) worker_->remove_exposure(*exposed_host_, prefill_time_, layout_.total_bytes);
-  if (lateness_handle_) context_.lateness_gate.remove_handoff(*lateness_handle_);
-  lateness_handle_.reset();
+  if (handoff_handle_) context_.handoff_limit.remove_handoff(*handoff_handle_);
+  handoff_handle_.reset();
   // The baseline's handoffs from a dead pod stay late for 30 s, which is not overload.
   if (host && !host->empty() && context_.options.fleet.failure_scope != FailureScope::kConnection) {
-    lateness_handle_ = context_.lateness_gate.add_handoff(
+    handoff_handle_ = context_.handoff_limit.add_handoff(
         context_.runtime.get_time(),
         net::from_microseconds(assignment_.queue_wait_us()) + prefill_time_);
   }

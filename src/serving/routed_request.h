@@ -5,7 +5,7 @@
 #include <unordered_map>
 
 #include "serving/generation.h"
-#include "serving/lateness_gate.h"
+#include "serving/handoff_limit.h"
 #include "serving/rank_placement.h"
 #include "serving/worker_pool.h"
 
@@ -21,7 +21,7 @@ struct RoutingContext {
   WorkerPool& workers;
   QueueGate queue_gate;
   ContentionLimit contention_limit;
-  LatenessGate lateness_gate;
+  HandoffLimit handoff_limit;
   /// Each request's current attempt, by stream id. A frame with any other id is dropped.
   std::unordered_map<std::uint64_t, RoutedRequest*> streams;
   std::uint64_t last_stream_id = 0;
@@ -90,7 +90,7 @@ class RoutedRequest final : public Generation {
   /// The key under which `worker_` counts this request's prefill time, until the first token.
   std::optional<std::string> exposed_host_;
   /// Set while the attempt waits for a handoff.
-  std::optional<LatenessGate::Handle> lateness_handle_;
+  std::optional<HandoffLimit::Handle> handoff_handle_;
 
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> deadline_timer_;

@@ -10,8 +10,6 @@ using std::chrono::milliseconds;
 
 constexpr Duration kDeadlineCheckInterval = milliseconds(50);
 constexpr Duration kBaselineLoadTimeout = std::chrono::seconds(30);
-/// With this much local prefill ahead of it, a fallback still adds less than a second.
-constexpr Duration kMaxSpreadExposure = milliseconds(400);
 /// A device that is this far behind is starved, and the schedule's estimates do not hold.
 constexpr Duration kMaxDeviceDelay = std::chrono::seconds(1);
 /// The RPC's own round trip makes every handoff end this little later than the gateway expected.

@@ -49,16 +49,21 @@ void WorkerClient::remove_exposure(const std::string& host, Duration prefill_tim
   if ((exposures_[host] -= prefill_time) == Duration::zero()) exposures_.erase(host);
 }
 
+Duration WorkerClient::get_exposure(const std::string& host) const {
+  Duration sum{};
+  for (const auto& [exposed_host, exposure] : exposures_) {
+    if (exposed_host.empty() || exposed_host == host) sum += exposure;
+  }
+  return sum;
+}
+
 Duration WorkerClient::get_placement_cost(const std::string& host, std::size_t state_bytes) const {
   constexpr int kSharedFateWeight = 8;
   constexpr Duration kStreamCost = std::chrono::microseconds(100);
   constexpr Duration kFullPoolCost = std::chrono::hours(1);
   Duration cost = total_exposure_ + std::ssize(stream_ids_) * kStreamCost;
   if (reserved_bytes_ + state_bytes > get_available_pool_bytes()) cost += kFullPoolCost;
-  for (const auto& [exposed_host, exposure] : exposures_) {
-    if (exposed_host.empty() || exposed_host == host) cost += kSharedFateWeight * exposure;
-  }
-  return cost;
+  return cost + kSharedFateWeight * get_exposure(host);
 }
 
 void WorkerClient::handle_message(const proto::WorkerMessage& message) {

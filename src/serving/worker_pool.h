@@ -29,6 +29,8 @@ class WorkerClient final : public net::PersistentClient<proto::WorkerMessage> {
   /// the pool bytes that the request holds meanwhile.
   void add_exposure(const std::string& host, Duration prefill_time, std::size_t state_bytes);
   void remove_exposure(const std::string& host, Duration prefill_time, std::size_t state_bytes);
+  /// The prefill of this gateway's requests that the worker would have queued if `host` failed now.
+  [[nodiscard]] Duration get_exposure(const std::string& host) const;
 
  private:
   friend class WorkerPool;

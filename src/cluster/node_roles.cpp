@@ -128,7 +128,8 @@ void run_decode_worker(NodeOptions options) {
   BlockPool pool = create_pool(node_options, PoolOwner::kDecodeWorker);
   node.run_service([&](Runtime& runtime) {
     return std::make_unique<WorkerService>(serving::create_decode_worker(
-        runtime, serving::start_compute_thread(runtime), pool, worker));
+        runtime, serving::start_compute_thread(runtime, serving::ComputePriority::kDecodeWorker),
+        pool, worker));
   });
 }
 
@@ -162,8 +163,9 @@ void run_prefill_rank(NodeOptions options, const RankOptions& rank) {
                                          .advertised_host = node_options.advertised_host};
   BlockPool pool = create_pool(node_options, PoolOwner::kRank);
   node.run_service([&](Runtime& runtime) {
-    return std::make_unique<WorkerService>(
-        serving::create_prefill_rank(runtime, serving::start_compute_thread(runtime), pool, role));
+    return std::make_unique<WorkerService>(serving::create_prefill_rank(
+        runtime, serving::start_compute_thread(runtime, serving::ComputePriority::kRank), pool,
+        role));
   });
 }
 

@@ -116,7 +116,8 @@ std::vector<const Commitment*> CommitmentSchedule::find_urgent_handoffs() const 
       // does not shrink. The handoff may finish meanwhile, which matters most in a fallback storm.
       if (commitment.request_index == running_request) follows_running_request = true;
       if (follows_running_request) return;
-      if (!commitment.host.empty() && now_ > commitment.expected_end) {
+      if (!commitment.host.empty() && !commitment.has_stalled_rank &&
+          now_ > commitment.expected_end) {
         overdue_handoffs.push_back(&commitment);
       }
       // Once local prefill would be too late as well, the handoff is the better chance.
@@ -126,6 +127,9 @@ std::vector<const Commitment*> CommitmentSchedule::find_urgent_handoffs() const 
         overdue_handoffs.clear();
       }
     });
+  }
+  for (const Commitment& commitment : commitments_) {
+    if (commitment.has_stalled_rank) urgent_handoffs.push_back(&commitment);
   }
   return urgent_handoffs;
 }

@@ -21,6 +21,8 @@ struct Commitment {
   std::string_view host;
   /// When its handoff should be complete or, if it is local, when it would be if it ran alone.
   TimePoint expected_end;
+  /// Its handoff waits for a rank that computes nothing.
+  bool has_stalled_rank = false;
 };
 
 class CommitmentSchedule {
@@ -38,8 +40,8 @@ class CommitmentSchedule {
   /// The local request to work on: the one that would finish first, so that few wait long, unless
   /// a deadline is close. Then it is the earliest deadline.
   [[nodiscard]] std::optional<std::uint64_t> select_local_request() const;
-  /// The overdue handoffs that must fall back now to meet their deadlines, and that can do so
-  /// without making a local request miss its own.
+  /// The handoffs that must fall back now, because they are overdue and near their deadlines or
+  /// have a stalled rank, and that can do so without making a local request miss its deadline.
   [[nodiscard]] std::vector<std::uint64_t> select_late_handoffs() const;
 
  private:
@@ -49,7 +51,8 @@ class CommitmentSchedule {
   void visit_schedule(std::string_view host, Visitor visit) const;
   /// Returns a copy that also has `commitment`.
   [[nodiscard]] CommitmentSchedule add_commitment(const Commitment& commitment) const;
-  /// The overdue handoffs for which local prefill is about to be too late.
+  /// The overdue handoffs for which local prefill is about to be too late, and then those with a
+  /// stalled rank.
   [[nodiscard]] std::vector<const Commitment*> find_urgent_handoffs() const;
   [[nodiscard]] std::vector<std::string_view> get_hosts() const;
 

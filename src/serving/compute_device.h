@@ -16,8 +16,13 @@ class ComputeDevice {
   virtual void submit(Duration cpu_time, Task kernel, Task on_done) = 0;
 };
 
-/// A thread at the lowest scheduling priority that burns thread CPU time. Use and destroy it on the
+/// Nice values. Both yield to the I/O threads. Where devices share CPUs, a fallback, which has lost
+/// time already, goes before the ranks' work. See journal/compute-priority.md.
+enum class ComputePriority { kDecodeWorker = 10, kRank = 19 };
+
+/// A thread at a low scheduling priority that burns thread CPU time. Use and destroy it on the
 /// thread of `runtime`, and start it before opening any socket whose close signals a failure.
-[[nodiscard]] std::unique_ptr<ComputeDevice> start_compute_thread(Runtime& runtime);
+[[nodiscard]] std::unique_ptr<ComputeDevice> start_compute_thread(Runtime& runtime,
+                                                                  ComputePriority priority);
 
 }  // namespace kvhandoff::serving

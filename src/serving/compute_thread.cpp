@@ -15,8 +15,6 @@
 namespace kvhandoff::serving {
 namespace {
 
-constexpr int kLowestPriority = 19;
-
 Duration get_thread_cpu_time() {
   return os::get_cpu_time(CLOCK_THREAD_CPUTIME_ID);
 }
@@ -34,19 +32,21 @@ void burn_cpu_until(Duration cpu_time) {
 /// The thread can be starved for seconds at any instruction, so it shares no lock with the loop.
 class ComputeThread final : public ComputeDevice {
  public:
-  explicit ComputeThread(Runtime& runtime)
+  ComputeThread(Runtime& runtime, ComputePriority priority)
       : runtime_(runtime),
         finish_oldest_job_(lifetime_.guard([this] { finish_oldest_job(); })),
-        thread_([this, first_job = &jobs_.emplace_back()](const std::stop_token& stop_token) {
-          // A killed process closes a socket when the last thread that shares it has exited, and
-          // this thread can wait long for the CPU. So it shares none that is opened from now on.
-          unshare(CLONE_FILES);
-          // SCHED_IDLE would make its core look idle, so the kernel would wake other threads there
-          // while cores are free. See journal/compute-priority.md.
-          setpriority(PRIO_PROCESS, gettid(), kLowestPriority);
-          started_.count_down();
-          run_jobs(stop_token, first_job);
-        }) {
+        thread_(
+            [this, priority, first_job = &jobs_.emplace_back()](const std::stop_token& stop_token) {
+              // A killed process closes a socket when the last thread that shares it has exited,
+              // and this thread can wait long for the CPU. So it shares none that is opened from
+              // now on.
+              unshare(CLONE_FILES);
+              // SCHED_IDLE would make its core look idle, so the kernel would wake other threads
+              // there while cores are free. See journal/compute-priority.md.
+              setpriority(PRIO_PROCESS, gettid(), static_cast<int>(priority));
+              started_.count_down();
+              run_jobs(stop_token, first_job);
+            }) {
     started_.wait();
     pthread_setname_np(thread_.native_handle(), "compute");
   }
@@ -118,8 +118,8 @@ class ComputeThread final : public ComputeDevice {
 
 }  // namespace
 
-std::unique_ptr<ComputeDevice> start_compute_thread(Runtime& runtime) {
-  return std::make_unique<ComputeThread>(runtime);
+std::unique_ptr<ComputeDevice> start_compute_thread(Runtime& runtime, ComputePriority priority) {
+  return std::make_unique<ComputeThread>(runtime, priority);
 }
 
 }  // namespace kvhandoff::serving

@@ -60,7 +60,8 @@ void Handoff::handle_reply(std::size_t stripe_index, const proto::PrefillReply& 
     if (load_id_) services_.loader.announce_first_block(*load_id_, stripe_index);
     return;
   }
-  if (load_id_) return;
+  has_stalled_rank_ = has_stalled_rank_ || reply.has_stall();
+  if (load_id_ || reply.has_stall()) return;
   if (!reply.has_ticket()) return abandon(kPrefillRefused);
   completion_time_ = std::max(completion_time_, net::from_microseconds(reply.completion_us()));
   try {

@@ -38,6 +38,8 @@ class Handoff {
   void abandon(std::string_view fallback_reason);
   /// Whether the loader has taken over, and applies the trackers' verdicts itself.
   [[nodiscard]] bool is_loading() const { return load_id_.has_value(); }
+  /// Whether a rank has reported that it computes nothing.
+  [[nodiscard]] bool has_stalled_rank() const { return has_stalled_rank_; }
 
  private:
   struct Stripe {
@@ -66,6 +68,7 @@ class Handoff {
   std::vector<Ticket> tickets_;
   std::optional<LoadId> load_id_;
   std::string_view abandon_reason_;
+  bool has_stalled_rank_ = false;
   net::Lifetime lifetime_;
 };
 

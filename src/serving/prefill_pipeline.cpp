@@ -46,10 +46,10 @@ void write_range(const PrefillWork& work, std::size_t begin, std::size_t end) {
 }  // namespace
 
 PrefillPipeline::PrefillPipeline(Runtime& runtime, std::unique_ptr<ComputeDevice> device,
-                                 const model::ModelOptions& model, Task on_capacity)
+                                 const model::ModelOptions& model, Task on_progress)
     : runtime_(runtime),
       model_(model),
-      on_capacity_(std::move(on_capacity)),
+      on_progress_(std::move(on_progress)),
       slice_bytes_(get_slice_bytes(model)),
       device_(std::move(device)) {}
 
@@ -80,6 +80,7 @@ void PrefillPipeline::submit(Duration cpu_time, Task kernel, Task on_done) {
   device_->submit(cpu_time, std::move(kernel), [this, on_done = std::move(on_done)] {
     submit_times_.pop_front();
     on_done();
+    on_progress_();
   });
 }
 
@@ -94,7 +95,6 @@ void PrefillPipeline::finish_slice(Duration nominal_time) {
   nominal_time_ = nominal_time_ * decay + nominal_time;
   slice_start_ = last_sample_time_ = now;
   --pending_slice_count_;
-  on_capacity_();
 }
 
 double PrefillPipeline::get_decay(TimePoint now) const {

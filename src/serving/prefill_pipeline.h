@@ -26,11 +26,12 @@ struct PrefillWork {
 /// it really runs. Ranks and decode workers prefill through the same pipeline.
 class PrefillPipeline {
  public:
-  /// `on_capacity` runs whenever a slice has finished.
+  /// `on_progress` runs whenever a kernel has finished.
   PrefillPipeline(Runtime& runtime, std::unique_ptr<ComputeDevice> device,
-                  const model::ModelOptions& model, Task on_capacity);
+                  const model::ModelOptions& model, Task on_progress);
 
   [[nodiscard]] bool has_capacity() const;
+  [[nodiscard]] bool is_idle() const { return submit_times_.empty(); }
   /// Submits the next slice of `work`, which it keeps alive. `prologue` runs on the device just
   /// before the slice, when all earlier slices have been paid for.
   void submit_slice(
@@ -49,7 +50,7 @@ class PrefillPipeline {
 
   Runtime& runtime_;
   model::ModelOptions model_;
-  Task on_capacity_;
+  Task on_progress_;
   std::size_t slice_bytes_;
   std::size_t pending_slice_count_ = 0;
   /// One for each unfinished kernel, oldest first.

@@ -5,9 +5,11 @@
 #include "net/server.h"
 #include "net/units.h"
 #include "serving.pb.h"
+#include "serving/costs.h"
 #include "serving/drain_state.h"
 #include "serving/gauges.h"
 #include "serving/prefill_pipeline.h"
+#include "serving/progress_watchdog.h"
 #include "serving/roles.h"
 
 namespace kvhandoff::serving {
@@ -17,6 +19,8 @@ constexpr std::size_t kMaxJobCount = 8192;
 /// A decode worker claims its ticket as soon as it has it.
 constexpr Duration kClaimTimeout = std::chrono::seconds(2);
 constexpr Duration kBaselineTimeout = std::chrono::seconds(30);
+/// A hundred times the longest slice.
+constexpr Duration kProgressTimeout = std::chrono::milliseconds(500);
 /// Decode workers close their idle connections sooner, so this only removes those that vanished.
 constexpr Duration kIdleTimeout = std::chrono::seconds(60);
 
@@ -32,7 +36,11 @@ class PrefillRank final : public Role {
                   return std::make_unique<Connection>(*this, connection_id, std::move(stream));
                 }),
         source_(runtime, get_source_options()),
-        pipeline_(runtime, std::move(device), options_.fleet.model, [this] { run_jobs(); }) {}
+        watchdog_(runtime, kProgressTimeout, [this] { report_stall(); }),
+        pipeline_(runtime, std::move(device), options_.fleet.model, [this] {
+          watchdog_.record_progress();
+          run_jobs();
+        }) {}
 
   [[nodiscard]] bool is_ready() const override {
     return source_.is_registered() && !drain_.is_started();
@@ -66,6 +74,7 @@ class PrefillRank final : public Role {
     std::uint64_t job_id;
     /// As estimated when it arrived.
     TimePoint expected_end;
+    bool has_reported_stall = false;
   };
 
   class Connection final : public net::MessageChannel<proto::PrefillRequest> {
@@ -101,6 +110,7 @@ class PrefillRank final : public Role {
       send(reply);
       start_idle_timer();
       rank_.run_jobs();
+      if (rank_.watchdog_.is_stalled()) rank_.report_stall();
     }
 
     void handle_close(const net::CloseReason& reason) override {
@@ -206,7 +216,26 @@ class PrefillRank final : public Role {
       if (computed_bytes == 0 && job->get_remaining_bytes() > 0) announce_first_block(job);
       if (job->get_remaining_bytes() == 0) finish_job(job_index, job);
     }
-    source_.set_backlog(get_backlog());
+    watchdog_.set_has_work(!jobs_.empty() || !pipeline_.is_idle());
+    source_.set_backlog(watchdog_.is_stalled() ? kStalledBacklog : get_backlog());
+  }
+
+  /// Each decode worker decides, because only it knows whether it has time for local prefill.
+  void report_stall() {
+    source_.set_backlog(kStalledBacklog);
+    proto::PrefillReply reply;
+    reply.mutable_stall();
+    for (const auto* jobs : {&finishing_jobs_, &jobs_}) {
+      for (const auto& [job_index, job] : *jobs) {
+        if (!std::exchange(job->has_reported_stall, true)) send_reply(*job, reply);
+      }
+    }
+  }
+
+  void send_reply(const Job& job, proto::PrefillReply reply) {
+    reply.set_job_id(job.job_id);
+    if (Connection* connection = server_.find_connection(job.connection_id))
+      connection->send(reply);
   }
 
   /// A starved device or a full pool makes every estimate too low. New work then waits about as
@@ -230,19 +259,20 @@ class PrefillRank final : public Role {
   /// Starts the consumer's stall clock even if the data connection delivers nothing.
   void announce_first_block(const std::shared_ptr<Job>& job) {
     pipeline_.submit_kernel([] {},
-                            [this, connection_id = job->connection_id, job_id = job->job_id] {
-                              Connection* connection = server_.find_connection(connection_id);
-                              if (connection == nullptr) return;
+                            [this, job] {
                               proto::PrefillReply reply;
-                              reply.set_job_id(job_id);
                               reply.mutable_first_block();
-                              connection->send(reply);
+                              send_reply(*job, reply);
                             });
   }
 
   void finish_job(JobIndex job_index, const std::shared_ptr<Job>& job) {
     pipeline_.submit_kernel([job] { job->offer.publish(job->submitted_bytes); },
-                            [this, job] { emit_event("prefill_end", *job); });
+                            [this, job_index] {
+                              emit_event("prefill_end",
+                                         *finishing_jobs_.extract(job_index).mapped());
+                            });
+    finishing_jobs_.emplace(job_index, job);
     remove_job(job_index);
   }
 
@@ -263,9 +293,12 @@ class PrefillRank final : public Role {
   Source source_;
   /// The jobs that have slices left to submit.
   std::map<JobIndex, std::shared_ptr<Job>> jobs_;
+  /// The jobs whose last slice is on the device.
+  std::map<JobIndex, std::shared_ptr<Job>> finishing_jobs_;
   JobIndex last_job_index_ = 0;
   std::size_t backlog_bytes_ = 0;
   DrainState drain_;
+  ProgressWatchdog watchdog_;
   PrefillPipeline pipeline_;
   net::Lifetime lifetime_;
 };

@@ -83,7 +83,7 @@ void RankPlacement::improve_candidate(TimePoint now, const Pod& pod, std::size_t
     Candidate candidate{&pod, (first_choice + choice) % choice_count, rank_count, now};
     for (std::size_t offset = 0; offset < rank_count; ++offset) {
       const std::size_t rank = (candidate.first_rank + offset) % pod_size;
-      candidate.start_time = pod.status.ranks[rank].connected
+      candidate.start_time = pod.status.ranks[rank].connected && !pod.loads[rank].is_stalled(now)
                                  ? std::max(candidate.start_time, pod.loads[rank].get_end(now))
                                  : TimePoint::max();
     }
@@ -104,8 +104,10 @@ void RankPlacement::add_work(TimePoint now, const proto::Dispatch::Assignment& a
 }
 
 bool RankPlacement::is_degraded(TimePoint now) const {
-  return now < recovery_end_ || std::ranges::any_of(pods_, [](const Pod& pod) {
-           return pod.status.verdict != Verdict::kHealthy;
+  return now < recovery_end_ || std::ranges::any_of(pods_, [now](const Pod& pod) {
+           return pod.status.verdict != Verdict::kHealthy ||
+                  std::ranges::any_of(pod.loads,
+                                      [now](const RankLoad& load) { return load.is_stalled(now); });
          });
 }
 

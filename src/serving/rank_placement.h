@@ -8,6 +8,7 @@
 
 #include "kvhandoff/fleet_watcher.h"
 #include "serving.pb.h"
+#include "serving/costs.h"
 
 namespace kvhandoff::serving {
 
@@ -28,8 +29,8 @@ class RankPlacement {
   /// Spreads `prefill_time` over the ranks of `assignment`. A negative time undoes that.
   void add_work(TimePoint now, const proto::Dispatch::Assignment& assignment,
                 Duration prefill_time);
-  /// Whether a known pod is out of service, or has returned so recently that the queues that built
-  /// up without it may remain.
+  /// Whether a known pod or rank is out of service, or has returned so recently that the queues
+  /// that built up without it may remain.
   [[nodiscard]] bool is_degraded(TimePoint now) const;
 
  private:
@@ -38,6 +39,9 @@ class RankPlacement {
     TimePoint assigned_end;
     TimePoint last_assignment_time;
 
+    [[nodiscard]] bool is_stalled(TimePoint now) const {
+      return reported_end - now >= kStalledBacklog / 2;
+    }
     [[nodiscard]] TimePoint get_end(TimePoint now) const {
       return std::max({now, reported_end, assigned_end});
     }

@@ -212,7 +212,8 @@ void StateAcquirer::handle_pod_status(const PodStatus& status) {
 void StateAcquirer::abandon_late_handoffs() {
   if (requests_.empty()) return deadline_timer_.stop();
   for (const RequestIndex request_index : get_schedule().select_late_handoffs()) {
-    requests_.at(request_index).handoff->abandon("deadline");
+    Handoff& handoff = *requests_.at(request_index).handoff;
+    handoff.abandon(handoff.has_stalled_rank() ? "prefill_stalled" : "deadline");
   }
 }
 
@@ -228,6 +229,7 @@ CommitmentSchedule StateAcquirer::get_schedule() const {
                           .expected_end = request.expected_end};
     if (request.handoff) {
       commitment.host = request.event.domain.host;
+      commitment.has_stalled_rank = request.handoff->has_stalled_rank();
       commitment.prefill_time = pipeline_.estimate_time(request.event.byte_count.value_or(0));
     } else if (request.local_state) {
       commitment.prefill_time = pipeline_.estimate_time(request.local_state->get_remaining_bytes());

@@ -35,8 +35,11 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     """
     cluster = start_cluster(**SMALL_POOLS, gateways=2, transport=transport)
     # With its data connection already open, a worker claims an offer as soon as it has the ticket.
-    while connection == "open" and len(get_loading_workers(cluster)) < 2:
-        assert cluster.complete(max_tokens=1).path == "transfer"
+    if connection == "open":
+        # A request goes to the second worker only while the first one is busy.
+        for warm_up in [cluster.start_long_transfer(token_count=4000)[0], cluster.start_completion()]:
+            assert warm_up.wait_for_end().path == "transfer"
+        assert len(get_loading_workers(cluster)) == 2
     # Queueing behind another prefill delays the read, so a new connection has time to open first.
     if phase == "before_the_read" or connection == "new":
         cluster.start_long_transfer(token_count=5000)

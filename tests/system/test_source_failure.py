@@ -6,6 +6,7 @@ import pytest
 
 from support.client import create_prompt
 from support.promises import PROMISE_MS, assert_fell_back, assert_no_verdict
+from support.thread_stop import stop_thread
 from support.waiting import get_time_ms, sleep_until, wait_until
 
 RANK_COUNT = 8
@@ -106,6 +107,24 @@ def test_frozen_data_path_is_detected_behind_healthy_heartbeats(start_cluster, t
         assert not cluster.events.find("release", request_id=completion.request_id)
     cluster.inject_fault("heal", prefill["node"])
     cluster.wait_for_transfer("pod/0")
+    cluster.assert_all_succeeded()
+    cluster.assert_promises()
+
+
+def test_requests_behind_hung_compute_fall_back_and_later_ones_avoid_the_rank(start_cluster):
+    cluster = start_cluster(pods=1, ranks_per_pod=1)
+    running, prefill = cluster.start_long_transfer()
+    with stop_thread(cluster.get_processes()[prefill["node"]]["pid"], "compute"):
+        fault_ms = get_time_ms()
+        queued = cluster.start_completion()
+        for completion in (running, queued):
+            assert assert_fell_back(cluster, completion, fault_ms)["reason"] == "prefill_stalled"
+        sleep_until(fault_ms + PROMISE_MS)
+        later = cluster.complete()
+        assert cluster.events.wait_for("fallback", request_id=later.request_id)["reason"] == "no_pod"
+
+    cluster.wait_for_transfer("pod/0")
+    assert_no_verdict(cluster)
     cluster.assert_all_succeeded()
     cluster.assert_promises()
 

@@ -78,6 +78,15 @@ TEST(LateHandoffs, HandoffContinuesWhileTheDeviceWorksOnAnEarlierDeadline) {
               IsEmpty());
 }
 
+TEST(LateHandoffs, HandoffsOfAStalledRankFallBackAsFarAsTheirDeadlinesAllow) {
+  std::vector<Commitment> commitments{create_commitment(1, "a", 1500ms, 1s),
+                                      create_commitment(2, "b", 1600ms, 1s),
+                                      create_commitment(3, "b", 10s, 1s)};
+  EXPECT_THAT(create_schedule(commitments).select_late_handoffs(), IsEmpty());
+  for (Commitment& commitment : commitments) commitment.has_stalled_rank = true;
+  EXPECT_THAT(create_schedule(commitments).select_late_handoffs(), ElementsAre(1, 3));
+}
+
 TEST(LateHandoffs, FallbacksOfSeveralHostsDoNotOvercommitTheDevice) {
   EXPECT_THAT(create_schedule({create_commitment(1, "a", 1100ms, -1ms),
                                create_commitment(2, "b", 1200ms, -1ms)})

@@ -38,6 +38,18 @@ TEST(RankPlacement, StaysDegradedForThreeSecondsAfterAPodReturns) {
   EXPECT_FALSE(placement.is_degraded(kNow + 4s));
 }
 
+TEST(RankPlacement, StalledRankIsOutOfServiceUntilItsNextReport) {
+  RankPlacement placement(1);
+  placement.update_pod(kNow, create_pod("a"));
+  placement.update_backlogs(kNow, "a", std::vector<Duration>{kStalledBacklog, 5s, kStalledBacklog});
+  EXPECT_EQ(placement.select_ranks(kNow, 1).value().ranks(0).rank(), 1);
+  EXPECT_FALSE(placement.select_ranks(kNow, 3));
+  EXPECT_TRUE(placement.is_degraded(kNow));
+  placement.update_backlogs(kNow, "a", std::vector<Duration>(3));
+  EXPECT_TRUE(placement.select_ranks(kNow, 3));
+  EXPECT_FALSE(placement.is_degraded(kNow));
+}
+
 TEST(RankPlacement, BurstFillsEveryRankBeforeAnyQueues) {
   RankPlacement placement(1);
   placement.update_pod(kNow, create_pod("a"));

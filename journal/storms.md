@@ -46,3 +46,13 @@ The second row is a miss, and its two low ratios only show a reference that suff
 makes 8 workers touch 10 GiB of their pools for the first time. Those page faults happen on the thread
 that receives blocks, which also runs the decode steps. Touching the pages at start-up removes the
 delay, and so does receiving on other threads.
+
+## Results at af5c322
+By then, reserved blocks got their addresses at first use, and the default prefault had changed. These
+changes were not measured separately here. With them the default pools meet the target, so
+`storm_8.json` sets no pool sizes. No accepted request failed or was late.
+
+| Workers, default pools | In flight | Storm p99, ms | Fault-free p99, ms | Ratio |
+|---|---|---|---|---|
+| 200 (two pairs) | 594, 504 | 54, 53 | 51, 50 | 1.04, 1.05 |
+| 8 | 502, 539, 560 | 63, 50, 51 | 55, 51, 52 | 1.14, 0.99, 0.98 |

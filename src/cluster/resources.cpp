@@ -108,10 +108,14 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
 
 std::uint32_t get_receive_thread_count(const Settings& settings, const MachineResources& machine) {
   if (settings.receive_threads) return *settings.receive_threads;
-  if (settings.sharding != Sharding::kStriped) return 0;
+  // One stream for each stripe, or else for each two of the ranks that a worker serves on average.
+  const std::uint64_t useful_count =
+      settings.sharding == Sharding::kStriped
+          ? settings.ranks_per_pod
+          : (get_rank_count(settings) / settings.decode_workers + 2) / 2;
   // Half of the cores stay for the ranks. A single extra thread would add a hop and no parallelism.
-  const std::uint32_t count = std::min({machine.cpu_count / 2 / settings.decode_workers,
-                                        settings.ranks_per_pod, kMaxReceiveThreadCount});
+  const auto count = std::min<std::uint64_t>(
+      {machine.cpu_count / 2 / settings.decode_workers, useful_count, kMaxReceiveThreadCount});
   return count >= 2 ? count : 0;
 }
 

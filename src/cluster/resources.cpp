@@ -20,8 +20,10 @@ constexpr std::uint64_t kMaxPoolTokens = 32 * model::kMaxPromptTokens;
 constexpr std::uint64_t kPrefaultBytesPerCpu = 1280 * kMebibyte;
 constexpr std::uint64_t kMaxTotalPrefaultBytes = 4 * kGibibyte;
 constexpr std::uint64_t kLongPromptTokens = 8192;
+constexpr std::uint64_t kMaxWorkingSetPromptCount = 4;
 /// A rank recycles delivered blocks, so it touches only what it computes ahead of its consumers.
 constexpr std::uint64_t kRankWorkingSetBytes = 128 * kMebibyte;
+constexpr std::uint64_t kMaxRankResidentBytes = 512 * kMebibyte;
 /// From this size of a typical handoff on, first-touch page faults can cost a request seconds.
 constexpr std::uint64_t kLargeHandoffBytes = 64 * kMebibyte;
 constexpr std::uint64_t kMaxLargeTotalPrefaultBytes = 32 * kGibibyte;
@@ -50,7 +52,8 @@ std::uint64_t get_minimum_capacity(const Settings& settings) {
 std::uint64_t estimate_working_set(const Settings& settings, PoolOwner owner) {
   const std::uint64_t prompt_bytes = get_allocation_size(settings, kLongPromptTokens);
   if (owner == PoolOwner::kRank) return std::min(prompt_bytes, kRankWorkingSetBytes);
-  return prompt_bytes + prompt_bytes * get_rank_count(settings) / settings.decode_workers;
+  return std::min(prompt_bytes + prompt_bytes * get_rank_count(settings) / settings.decode_workers,
+                  kMaxWorkingSetPromptCount * prompt_bytes);
 }
 
 /// Every node's working set, or the same fraction of each if start-up would take too long.
@@ -78,11 +81,6 @@ MachineResources get_machine_resources() {
 BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
                                   const MachineResources& machine) {
   const bool is_decode_worker = owner == PoolOwner::kDecodeWorker;
-  const std::uint64_t weight = is_decode_worker ? kDecodeWorkerWeight : 1;
-  const std::uint64_t total_weight =
-      get_rank_count(settings) + kDecodeWorkerWeight * settings.decode_workers;
-  const auto get_share = [&](std::uint64_t total) { return total / total_weight * weight; };
-
   BlockPoolOptions options{.block_bytes = settings.block_bytes};
   const std::optional<std::uint64_t> configured_bytes =
       is_decode_worker && settings.decode_pool_bytes ? settings.decode_pool_bytes
@@ -93,10 +91,18 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
     // Small prompts take a whole block each, however few bytes a token has.
     const std::uint64_t useful_bytes =
         std::max(get_allocation_size(settings, kMaxPoolTokens), 4096 * settings.block_bytes);
-    options.resident_bytes =
-        std::min({get_share(machine.memory_bytes / 100 * kPoolMemoryPercent), kMaxPoolBytes,
-                  useful_bytes, kMaxBlockCount * settings.block_bytes});
-    options.capacity_bytes = std::max(options.resident_bytes, get_minimum_capacity(settings));
+    const std::uint64_t rank_count = get_rank_count(settings);
+    const std::uint64_t total_bytes = machine.memory_bytes / 100 * kPoolMemoryPercent;
+    const std::uint64_t rank_share =
+        total_bytes / (rank_count + kDecodeWorkerWeight * settings.decode_workers);
+    const std::uint64_t rank_resident_bytes = std::min(rank_share, kMaxRankResidentBytes);
+    const std::uint64_t worker_share =
+        (total_bytes - rank_count * rank_resident_bytes) / settings.decode_workers;
+    const std::uint64_t share =
+        std::min({is_decode_worker ? worker_share : rank_share, kMaxPoolBytes, useful_bytes,
+                  kMaxBlockCount * settings.block_bytes});
+    options.resident_bytes = is_decode_worker ? share : std::min(share, rank_resident_bytes);
+    options.capacity_bytes = std::max(share, get_minimum_capacity(settings));
   }
   const std::uint64_t default_prefault_bytes =
       std::min(get_default_prefault_bytes(settings, owner, machine), options.resident_bytes);

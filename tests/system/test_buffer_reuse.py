@@ -37,7 +37,10 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     # With its data connection already open, a worker claims an offer as soon as it has the ticket.
     if connection == "open":
         # A request goes to the second worker only while the first one is busy.
-        for warm_up in [cluster.start_long_transfer(token_count=4000)[0], cluster.start_completion()]:
+        for warm_up in [
+            cluster.start_long_transfer(token_count=4000)[0],
+            cluster.start_completion(),
+        ]:
             assert warm_up.wait_for_end().path == "transfer"
         assert len(get_loading_workers(cluster)) == 2
     # Queueing behind another prefill delays the read, so a new connection has time to open first.

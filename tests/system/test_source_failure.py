@@ -121,7 +121,9 @@ def test_requests_behind_hung_compute_fall_back_and_later_ones_avoid_the_rank(st
             assert assert_fell_back(cluster, completion, fault_ms)["reason"] == "prefill_stalled"
         sleep_until(fault_ms + PROMISE_MS)
         later = cluster.complete()
-        assert cluster.events.wait_for("fallback", request_id=later.request_id)["reason"] == "no_pod"
+        assert (
+            cluster.events.wait_for("fallback", request_id=later.request_id)["reason"] == "no_pod"
+        )
 
     cluster.wait_for_transfer("pod/0")
     assert_no_verdict(cluster)

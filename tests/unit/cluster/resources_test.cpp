@@ -23,8 +23,20 @@ TEST(ResourcesTest, DefaultClusterPrefaultsOneTypicalHandoffWithinItsMemoryShare
   const BlockPoolOptions worker = get_pool_options({}, PoolOwner::kDecodeWorker, kSmallMachine);
   EXPECT_GE(worker.prefault_bytes, 300 * kMebibyte);
   EXPECT_GE(rank.prefault_bytes, 32 * kMebibyte);
-  EXPECT_EQ(worker.capacity_bytes, 2 * rank.capacity_bytes);
-  EXPECT_LE(4 * rank.capacity_bytes + 2 * worker.capacity_bytes, 15 * kGibibyte);
+  EXPECT_GE(worker.capacity_bytes, 2 * rank.capacity_bytes);
+  EXPECT_LE(4 * rank.resident_bytes + 2 * worker.resident_bytes, 15 * kGibibyte);
+}
+
+TEST(ResourcesTest, WorkerThatServesMoreRanksPrefaultsMoreWithinOneBudget) {
+  const auto get_prefault_bytes = [](std::uint32_t worker_count) {
+    return get_pool_options({.pods = 4, .ranks_per_pod = 4, .decode_workers = worker_count},
+                            PoolOwner::kDecodeWorker,
+                            {.cpu_count = 32, .memory_bytes = 128 * kGibibyte})
+        .prefault_bytes;
+  };
+  EXPECT_EQ(get_prefault_bytes(8), 3 * kGibibyte);
+  EXPECT_EQ(get_prefault_bytes(2), 4 * kGibibyte);
+  EXPECT_LE(40 * get_prefault_bytes(40), 32 * kGibibyte);
 }
 
 TEST(ResourcesTest, PoolFitsTheLongestPromptUpToTwoGibibytes) {
@@ -46,12 +58,13 @@ TEST(ResourcesTest, ExplicitSizesWinAndBoundThePrefault) {
             16 * kMebibyte);
 }
 
-TEST(ResourcesTest, ReceiveThreadsRequireStripingAndSpareCores) {
+TEST(ResourcesTest, ReceiveThreadsRequireConcurrentTransfersAndSpareCores) {
   const MachineResources large_machine{.cpu_count = 32};
   const Settings striped{.ranks_per_pod = 8, .sharding = Sharding::kStriped};
   EXPECT_EQ(get_receive_thread_count(striped, large_machine), 4);
   EXPECT_EQ(get_receive_thread_count(striped, kSmallMachine), 0);
-  EXPECT_EQ(get_receive_thread_count({.ranks_per_pod = 8}, large_machine), 0);
+  EXPECT_EQ(get_receive_thread_count({.pods = 1, .ranks_per_pod = 8}, large_machine), 3);
+  EXPECT_EQ(get_receive_thread_count({.pods = 1, .ranks_per_pod = 2}, large_machine), 0);
 }
 
 TEST(ResourcesTest, UnreachableFileLimitIsExplained) {

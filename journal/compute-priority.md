@@ -21,6 +21,18 @@ We first blamed the scheduler for a fault goodput of 60 to 80% in these runs. Th
 wrong: the main cause was first-touch page faults (pool-sizing.md). Nice 19 stayed because it was no
 worse in any run, and it has five times the weight when other work saturates the machine.
 
+## Local prefill goes first
+A fallback has lost up to 300 ms already, and a 900 ms prefill that runs at half speed misses the 1 s
+target by that alone. So a decode worker's compute has nice 10, which is 7 times a rank's weight and a
+ninth of an I/O thread's. We ran 16 ranks and 20 workers on only 20 CPUs, once each, with 15 faults.
+
+| Workers' nice | Local prefill over its nominal time: p50, p90, p99 | The same on ranks | Decode's read, p99 |
+|---|---|---|---|
+| 19 | 1.08, 1.87, 3.76 | 1.12, 1.30, 1.56 | 104 ms |
+| 10 (chosen) | 1.07, 1.29, 2.37 | 1.13, 1.31, 1.57 | 81 ms |
+
+Fault goodput was 100% in both. It matters only where fake devices share CPUs.
+
 ## A thread that rarely runs
 - It shares no lock with the I/O thread. Asio's `post` wakes the loop while it holds a mutex, so a
   preempted caller would block heartbeats. Both directions use lock-free queues instead.

@@ -18,12 +18,31 @@ own. The load is 400 requests/s, then 2,000 for 12 s, then 400 again. One run ea
 The workers' guard alone made things worse than we expected, because each refused request was
 dispatched up to six times (38,499 refusals by workers). Only a refusal at the gateway is cheap.
 
+## From a gate to a limit
+The gate was on or off, so the load oscillated: each second it refused either nothing or most
+requests. `HandoffLimit` keeps the same trigger, but then limits the open handoffs. Each one that ends
+within 50 ms of twice its estimate adds 1/8 to the limit, and each later one takes 1/2 away.
+
+The whole fleet with scaled bytes on 32 vCPUs, which it shares with the load generator. Its capacity is
+about 4,800 turns/s. One run of 15 s each, alternating, and counted after 4 s.
+
+| Offered | Guard | Good turns/s | TTFT p99 | Refusal p99 |
+|---|---|---|---|---|
+| 6,000/s | gate | 3,314 | 1,573 ms | 402 ms |
+| | limit | 4,821 | 227 ms | 52 ms |
+| 9,000/s | gate | 1,474 | 2,857 ms | 1,852 ms |
+| | limit | 4,706 | 218 ms | 98 ms |
+
+- We had planned a limit from Little's law: the completion rate times a target latency. On paper it
+  shrinks without end when handoffs are late for a reason other than load, such as a slow network.
+  The adaptive limit does too, so it ends when it falls below 4. It also needs no rate estimate.
+- Handoffs that started before the limit give no feedback. They are all late, and would drive it to 0.
+- It does not replace `ContentionLimit` (independent-check.md). That one acts on the first burst,
+  before anything has ended that could be measured.
+
 ## What remains
-- The gate is on or off, so the load oscillates. During the overload 430 good turns/s came through.
-  We did not measure this layout's capacity, but its CPU time for each request suggests about 600.
-  A concurrency limit from Little's law should do better; it was not built.
-- A gateway that is itself starved cannot refuse in time. With the gateway and the load generator on
-  the same 4 cores as 90 busy nodes, requests waited 11 s before they were even sent.
+- The first 2 s of such an overload are slow, because the trigger must outlast a silent pod failure.
+- Refusals take longer than 20 ms when the gateway shares saturated CPUs with 700 other nodes.
 - Where prefill is the bottleneck, as in `scenarios/overload.json`, the backlog estimate acts first.
 
 ## Bursts

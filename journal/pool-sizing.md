@@ -41,5 +41,39 @@ requests a second collapsed: 107 refusals and 5 missed deadlines in 561 requests
 the machine in `init_pages_in_batches`. Concurrent first touches share about 3 GB/s on this
 hypervisor, however many cores ask. Slower handoffs hold blocks longer, which touches more cold pages.
 
-So the budget is up to 24 GiB when a typical handoff is 64 MiB or more, and the peak-load scenario
-touches its whole pools. An operator should do the same: set `prefault_bytes` to `pool_bytes`.
+So the budget went up to 24 GiB when a typical handoff is 64 MiB or more, and the peak-load scenario
+touched its whole pools. That hid the problem from our own benchmark, and left it in the defaults.
+
+## The defaults collapsed, because queued requests held touched pages
+
+We found it by running topologies that we had not tuned, with no pool settings. Both have 4 pods of 4
+ranks and 300 MiB handoffs. *Faults* is 6 decode workers at 44 turns/s with 15 faults. *Overload* is 20
+workers at 70 turns/s, of a capacity of about 55. One run each, on 32 vCPUs.
+
+| Change, cumulative | Faults: worst fault goodput | Refused, failed | Memory growth | Overload: goodput | Failed | Memory growth |
+|---|---|---|---|---|---|---|
+| None | 1% | 206, 12 | 31 GB | 17/s | 25 | 54 GB |
+| A load's blocks get their addresses when bytes arrive | 18% | 37, 0 | 16 GB | 34/s | 0 | 27 GB |
+| Slices of 4 MiB (turn-cost.md) | 92% | 0, 0 | 12 GB | 29/s | 1 | 29 GB |
+| Ranks recycle delivered blocks, and their prefault goes to the workers | 100% | 0, 0 | 0.2 GB | 57/s | 0 | 0.3 GB |
+
+The third row's 92% is probably chance: it followed another run, so the hypervisor still backed its pages.
+
+It was a feedback loop. A worker took the lowest free addresses at admission, and held them while the
+job was queued. A fault lengthened the queues, so running transfers got addresses that nobody had
+touched. Their page faults lengthened the queues further.
+
+- **Wrong guess: late addresses would be enough.** They halved the growth, but the ranks grew by as
+  much, since each sooner or later meets a 1 GiB prompt.
+- A rank needs no block once the consumer has acknowledged it, which is already a proof for release. So
+  24 ranks now touch 2.4 GB in all, and a restart has little to prefault. This assumes that the pool
+  stages copies, as it would for GPU memory. An engine that computes attention from the pool must
+  leave `recycle_delivered_blocks` off, so the library's default is off.
+- The pool lost its mutex, because compute threads now take addresses from it.
+- Not built: prefaulting in the background, ahead of the high-water mark. It would touch memory that
+  may never be needed, and compete for the same 3 GB/s.
+- The cost is start-up time. The budget is now 32 GiB, and the largest of these clusters took 6 to 16 s
+  to become ready on untouched memory, as against 6 s before.
+
+Under overload, workers also refused long prompts for lack of blocks (900 refusals in 22 s, with
+2.5 GB each). They now get the share of memory that the ranks no longer keep resident.

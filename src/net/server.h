@@ -33,6 +33,14 @@ class Server {
  public:
   using Factory = std::function<std::unique_ptr<Connection>(ConnectionId, std::unique_ptr<Stream>)>;
 
+  /// For a connection that is constructed from its owner, its id and its stream.
+  template <typename Owner>
+  [[nodiscard]] static Factory create_factory(Owner& owner) {
+    return [&owner](ConnectionId connection_id, std::unique_ptr<Stream> stream) {
+      return std::make_unique<Connection>(owner, connection_id, std::move(stream));
+    };
+  }
+
   Server(Runtime& runtime, const Address& address, Traffic traffic, const std::string& secret,
          Factory create_connection)
       : create_connection_(std::move(create_connection)) {

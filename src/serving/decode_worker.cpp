@@ -35,9 +35,7 @@ class DecodeWorker final : public Role {
         pool_(pool),
         options_(std::move(options)),
         server_(runtime, options_.rpc_address, Traffic::kControl, options_.fleet.secret,
-                [this](net::ConnectionId connection_id, std::unique_ptr<Stream> stream) {
-                  return std::make_unique<Connection>(*this, connection_id, std::move(stream));
-                }),
+                net::Server<Connection>::create_factory(*this)),
         fleet_watcher_(runtime, get_watcher_options()),
         acquirer_(runtime, std::move(device), pool, fleet_watcher_, options_,
                   {.on_fallback = std::bind_front(&DecodeWorker::report_fallback, this),

@@ -32,9 +32,7 @@ class PrefillRank final : public Role {
         pool_(pool),
         options_(std::move(options)),
         server_(runtime, options_.rpc_address, Traffic::kControl, options_.fleet.secret,
-                [this](net::ConnectionId connection_id, std::unique_ptr<Stream> stream) {
-                  return std::make_unique<Connection>(*this, connection_id, std::move(stream));
-                }),
+                net::Server<Connection>::create_factory(*this)),
         source_(runtime, get_source_options()),
         watchdog_(runtime, kProgressTimeout, [this] { report_stall(); }),
         pipeline_(runtime, std::move(device), options_.fleet.model, [this] {

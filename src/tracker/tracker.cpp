@@ -57,9 +57,7 @@ class Tracker::Impl {
                           .silence_timeout = options_.probe_timeout,
                           .idle_timeout = 2 * options_.idle_probe_interval}),
         server_(runtime, options_.listen_address, Traffic::kControl, options_.secret,
-                [this](net::ConnectionId connection_id, std::unique_ptr<Stream> stream) {
-                  return std::make_unique<Connection>(*this, connection_id, std::move(stream));
-                }),
+                net::Server<Connection>::create_factory(*this)),
         peers_(
             runtime,
             {.trackers = options_.trackers.empty() ? std::vector{get_address()} : options_.trackers,

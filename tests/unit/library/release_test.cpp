@@ -63,6 +63,28 @@ TEST_F(Release, DeliveredOfferIsReleasedByAcknowledgement) {
   EXPECT_EQ(events_.count_events("release", "acknowledged"), 1);
 }
 
+TEST_F(Release, OnlyWhollyAcknowledgedBlocksAreRecycledAndOnlyOnRequest) {
+  for (const bool recycles : {false, true}) {
+    Rank& rank = start_rank(
+        {.domain = {"host/1", recycles ? "pod/1" : "pod/2"}, .recycle_delivered_blocks = recycles});
+    TestOffer& offer = rank.create_offer();
+    const TestLoad& load = consumer_.start_load(offer.ticket);
+    offer.offer->publish(2 * kBlockBytes - 1);
+    world_.run_for(10ms);
+    const std::size_t expected_free_count = kPoolBlocks - (recycles ? 3 : 4);
+    EXPECT_EQ(rank.pool.get_free_block_count(), expected_free_count);
+
+    consumer_.process.pause();
+    offer.offer->publish(kLayout.total_bytes);
+    world_.run_for(100ms);
+    EXPECT_EQ(rank.pool.get_free_block_count(), expected_free_count);
+    rank.reuse_free_blocks();
+    consumer_.process.resume();
+    wait_for_load(load);
+    EXPECT_EQ(load.content, offer.content);
+  }
+}
+
 TEST_F(Release, PooledPagesAreDetachedFromAPausedReader) {
   const TestOffer& offer = send_to_paused_consumer(rank_);
   EXPECT_EQ(events_.count_events("release", "detached"), 1);

@@ -1,4 +1,6 @@
 // Requests on a whole simulated cluster without faults.
+#include <set>
+
 #include "unit/serving/cluster_fixture.h"
 
 namespace kvhandoff::simulation {
@@ -22,6 +24,22 @@ TEST_F(Dispatch, StripingDividesThePrefillTime) {
   EXPECT_EQ(events_->count_events("offer"), 4);
   wait_for_end(start_request(1));
   EXPECT_EQ(events_->count_events("offer"), 5) << "one block needs one rank";
+}
+
+TEST_F(Dispatch, RankKeepsItsWorkerOnEveryGatewayUntilThatWorkerIsBusy) {
+  start_cluster({.pod_count = 1, .ranks_per_pod = 1, .worker_count = 12, .gateway_count = 2});
+  const auto count_used_workers = [&] {
+    std::set<std::string> workers;
+    for (const LoggedEvent& event : events_->find_events("admit")) workers.insert(event.node);
+    return workers.size();
+  };
+  for (std::size_t index = 0; index < 10; ++index) {
+    wait_for_end(start_request(10, 1, std::nullopt, index % 2));
+  }
+  EXPECT_EQ(count_used_workers(), 1);
+  for (int index = 0; index < 12; ++index) start_request(50);
+  simulation_->run_for(1s);
+  EXPECT_EQ(count_used_workers(), 12);
 }
 
 TEST_F(Dispatch, RequestThatCouldNeverFitIsRejectedAtOnce) {

@@ -89,6 +89,29 @@ TEST(BlockPoolTest, ReusesTheLowestAddressesFirst) {
   EXPECT_GT(third->get_block(1).data(), second->get_block(149'999).data());
 }
 
+TEST(BlockPoolTest, ReservationCountsAsUsedButLeavesTheLowestAddressesToOthers) {
+  BlockPool pool = create_pool(70);
+  auto waiting = pool.reserve(67 * kBlockBytes);
+  EXPECT_FALSE(pool.reserve(4 * kBlockBytes));
+  const auto running = pool.allocate(3 * kBlockBytes);
+  fill_blocks(*running, 'b');
+  fill_blocks(*waiting, 'a');
+  EXPECT_GT(waiting->get_block(0).data(), running->get_block(2).data());
+  EXPECT_EQ(sample_blocks(*running), "bbb");
+  EXPECT_EQ(sample_blocks(*waiting), std::string(67, 'a'));
+}
+
+TEST(BlockPoolTest, UnusedReservedBlocksReturnOnce) {
+  BlockPool pool = create_pool(10);
+  auto blocks = pool.reserve(10 * kBlockBytes);
+  std::ignore = blocks->get_block(3);
+  blocks->retain_blocks(2, 6);
+  EXPECT_EQ(pool.get_free_block_count(), 6);
+  EXPECT_THROW(std::ignore = blocks->get_block(6), std::out_of_range);
+  blocks.reset();
+  EXPECT_EQ(pool.get_free_block_count(), 10);
+}
+
 TEST(BlockPoolTest, RetainReturnsEachOtherBlockOnce) {
   BlockPool pool = create_pool(10);
   auto blocks = pool.allocate(10 * kBlockBytes);
@@ -124,7 +147,8 @@ TEST(BlockPoolTest, NeverGivesOneBlockToTwoThreads) {
     for (const char value : {'a', 'b', 'c', 'd'}) {
       threads.emplace_back([&pool, value] {
         for (int iteration = 0; iteration < 5000; ++iteration) {
-          const auto blocks = pool.allocate(3 * kBlockBytes);
+          const auto blocks =
+              iteration % 2 == 0 ? pool.allocate(3 * kBlockBytes) : pool.reserve(3 * kBlockBytes);
           if (!blocks) continue;
           fill_blocks(*blocks, value);
           ASSERT_EQ(sample_blocks(*blocks), std::string(3, value));

@@ -1,0 +1,47 @@
+# The CPU time of a turn
+
+## Problem
+At the fleet's size with 1 KiB for each token, a turn cost 7.4 ms of CPU time, of which prefill is
+2.1 ms. `perf` had no single large item. The largest were wake-ups, which cost an interrupt to another
+virtual CPU, and connection set-up. At full size, wake-ups were about a tenth of all time.
+
+## Connections
+Workers were chosen at random among the least loaded. With 102,400 pairs of ranks and workers and a
+5 s idle timeout, nearly every handoff opened two connections, shook hands and closed them later.
+
+Keeping all pairs connected is ruled out by the design: there are 1.6 million at 4x. Instead, a hash
+of the rank's address orders 8 preferred workers, the same on every gateway, and each step down that
+order costs 0.3 ms in the placement cost. A request pinned to the same host costs 8 times its prefill
+time, so spreading a failure's load still wins. The ranks of one pod prefer different workers.
+
+## Options, each alone
+64 pods and 200 workers at 2,500 turns/s, one run of 12 s each, one after the other.
+
+| Change | Cores: decode, rank, gateway | Good turns for each CPU-second |
+|---|---|---|
+| None | 5.95, 8.35, 2.20 | 130 |
+| Slices of 4 MiB instead of 1 MiB | 5.98, 8.35, 2.22 | 129 |
+| Preferred workers | 4.76, 7.78, 2.28 | 145 |
+
+**Wrong guess:** fewer slices would help these small handoffs. They did not. We kept them for 300 MiB
+handoffs, which now wake the sender 75 times instead of 300; a clean figure for that alone is missing,
+because page faults dominated both runs (pool-sizing.md). The slices had been 1 MiB so that the checksum
+reads from the L2 cache, but CRC32C is nearly as fast from memory (data-path-tuning.md).
+
+With these and the changes in pool-sizing.md, the fleet's capacity on 32 vCPUs went from about 3,100 to
+4,800 turns/s. About 50 context switches for each turn remain, for 10 tokens and 2.4 MB.
+
+## Receive threads
+One thread receives about 5 GB/s, and a rank produces 1.2 GB/s. With 4 ranks for each worker, that
+thread fell behind, ranks ran ahead into untouched memory, and decode steps shared the same thread.
+A worker now gets a receive thread for every two ranks that it serves, where cores are spare.
+
+| 16 ranks, 4 workers, 46 turns/s, one run each | End of prefill to end of transfer: p90, p99 | Inter-token p99 | Ranks' memory growth |
+|---|---|---|---|
+| No receive thread | 57 ms, 546 ms | 56 ms | 5.3 GB |
+| 3 receive threads | 1 ms, 26 ms | 50 ms | 0 |
+
+## Futile requests to spread
+In a storm over 8 workers, 72% of one burst's dispatches were refused, mostly because they asked the
+worker to spread. A gateway now skips those tries when its own requests already exceed the limit on
+the best worker. We did not count the refusals again.

@@ -54,6 +54,9 @@ class Stream {
   /// At most one read wait and one write wait are pending.
   virtual void wait_readable(Task task) = 0;
   virtual void wait_writable(Task task) = 0;
+  /// A hint that lets read waits last until `byte_count` bytes are readable, but no more than a few
+  /// milliseconds longer than they otherwise would. Repeat it before each wait; 0 withdraws it.
+  virtual void set_read_watermark(std::size_t /*byte_count*/) {}
   /// Whether the peer reads borrowed payload by address. Detaching the pages does not protect such
   /// a reader.
   [[nodiscard]] virtual bool is_one_sided() const = 0;

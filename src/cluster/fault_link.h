@@ -66,6 +66,9 @@ class FaultLink : public std::enable_shared_from_this<FaultLink> {
   IoResult write_some(std::span<const ConstBytes> buffers, WriteMode mode);
   void wait_readable(Task task) { start_wait(read_wait_, std::move(task)); }
   void wait_writable(Task task) { start_wait(write_wait_, std::move(task)); }
+  void set_read_watermark(std::size_t byte_count) {
+    if (inner_) inner_->set_read_watermark(byte_count);
+  }
   [[nodiscard]] bool is_one_sided() const { return inner_ && inner_->is_one_sided(); }
   /// Drops the pending tasks. The connection ends with the last reference to the link.
   void close();

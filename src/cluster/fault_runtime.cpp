@@ -20,6 +20,9 @@ class FaultStream final : public Stream {
   }
   void wait_readable(Task task) override { link_->wait_readable(std::move(task)); }
   void wait_writable(Task task) override { link_->wait_writable(std::move(task)); }
+  void set_read_watermark(std::size_t byte_count) override {
+    link_->set_read_watermark(byte_count);
+  }
   [[nodiscard]] bool is_one_sided() const override { return link_->is_one_sided(); }
 
  private:

@@ -18,6 +18,8 @@ constexpr std::size_t kMaxHandshakeBytes = 256;
 constexpr std::size_t kMinInputBytes = 4096;
 /// Small enough that the bytes are still in cache when they are checksummed.
 constexpr std::size_t kMaxPayloadReadBytes = std::size_t{1} << 20;
+/// A reader that has caught up with its sender would otherwise wake for every packet.
+constexpr std::size_t kMaxReadWatermarkBytes = std::size_t{512} << 10;
 /// Bounds how long one connection keeps the event loop from the others.
 constexpr int kMaxReadsPerTurn = 4;
 
@@ -53,7 +55,7 @@ Channel::Channel(Runtime& runtime, std::unique_ptr<Stream> stream, Side side, st
     handshake_timer_ = runtime.create_timer();
     handshake_timer_->start(kHandshakeTimeout, [this] { reject("the handshake timed out"); });
   }
-  stream_->wait_readable([this] { read_input(); });
+  wait_for_input(/*is_drained=*/true);
 }
 
 void Channel::reject(std::string description) {
@@ -85,14 +87,21 @@ void Channel::read_input() {
       return close({.cause = CloseCause::kStreamEnd,
                     .description = (write_error_ ? write_error_ : result.error).message()});
     }
-    if (result.byte_count == 0) break;
+    if (result.byte_count == 0) return wait_for_input(/*is_drained=*/true);
 
     handle_input();
     const std::size_t payload_bytes = std::min(result.byte_count, payload_capacity);
     input_size_ += result.byte_count - payload_bytes;
     if ((payload_bytes > 0 && !consume_payload(payload_bytes)) || !parse_input()) return;
-    if (result.byte_count < capacity) break;
+    if (result.byte_count < capacity) return wait_for_input(/*is_drained=*/true);
+    awaited_payload_bytes_ = 0;
   }
+  wait_for_input(/*is_drained=*/false);
+}
+
+void Channel::wait_for_input(bool is_drained) {
+  awaited_payload_bytes_ = is_drained ? std::min(unread_payload_bytes_, kMaxReadWatermarkBytes) : 0;
+  stream_->set_read_watermark(awaited_payload_bytes_);
   stream_->wait_readable([this] { read_input(); });
 }
 

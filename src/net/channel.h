@@ -69,6 +69,8 @@ class Channel {
                          std::vector<ConstBytes> payload, WriteMode mode);
   [[nodiscard]] bool has_pending_payload() const { return payload_index_ < payload_.size(); }
   [[nodiscard]] bool is_one_sided() const { return is_one_sided_; }
+  /// How much payload the channel chose to let accumulate before the current read.
+  [[nodiscard]] std::size_t get_awaited_payload_bytes() const { return awaited_payload_bytes_; }
   /// These close the stream and run `handle_close`, so the caller must not touch the channel again.
   void close(const CloseReason& reason);
   void reject(std::string description);
@@ -77,6 +79,7 @@ class Channel {
 
  private:
   void read_input();
+  void wait_for_input(bool is_drained);
   /// These two return false if the channel was closed or destroyed.
   bool consume_payload(std::size_t byte_count);
   bool parse_input();
@@ -94,6 +97,7 @@ class Channel {
   std::vector<std::byte> input_;
   std::size_t input_size_ = 0;
   std::size_t unread_payload_bytes_ = 0;
+  std::size_t awaited_payload_bytes_ = 0;
   std::vector<MutableBytes> read_buffers_;
 
   /// Messages that wait for the handshake.

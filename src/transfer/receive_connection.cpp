@@ -137,7 +137,7 @@ void ReceiveConnection::get_payload_buffers(std::size_t max_bytes,
 }
 
 void ReceiveConnection::handle_payload(std::size_t byte_count) {
-  monitor_.record_payload(byte_count);
+  monitor_.record_payload(byte_count, get_awaited_payload_bytes());
   received_payload_bytes_ += byte_count;
   chunk_remaining_bytes_ -= byte_count;
   if (const auto entry = reads_.find(chunk_read_id_); entry != reads_.end()) {

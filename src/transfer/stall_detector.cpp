@@ -42,10 +42,10 @@ void LinkMonitor::record_input(TimePoint now) {
   last_input_time_ = now;
 }
 
-void LinkMonitor::record_payload(std::size_t byte_count) {
+void LinkMonitor::record_payload(std::size_t byte_count, std::size_t awaited_bytes) {
   last_delivery_time_ = last_input_time_;
   window_bytes_ += byte_count;
-  if (byte_count >= kBackloggedReadBytes) window_backlogged_bytes_ += byte_count;
+  if (byte_count >= awaited_bytes + kBackloggedReadBytes) window_backlogged_bytes_ += byte_count;
 }
 
 LinkMonitor::Assessment LinkMonitor::assess(TimePoint now, bool has_backlog) {

@@ -43,7 +43,8 @@ class LinkMonitor {
   /// The connection has a read again after it had none.
   void start_waiting(TimePoint now);
   void record_input(TimePoint now);
-  void record_payload(std::size_t byte_count);
+  /// The reader had deliberately waited for `awaited_bytes`, so those are no sign that it is slow.
+  void record_payload(std::size_t byte_count, std::size_t awaited_bytes);
   /// `has_backlog` says whether the source has published bytes that have not arrived.
   [[nodiscard]] Assessment assess(TimePoint now, bool has_backlog);
 

@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "transport/read_watermark.h"
 #include "transport/task_slot.h"
 
 namespace kvhandoff::transport {
@@ -80,6 +81,14 @@ class TcpStream final : public Stream {
   void wait_writable(Task task) override {
     on_writable_.set(std::move(task));
     start_wait(on_writable_, Descriptor::wait_write);
+  }
+
+  void set_read_watermark(std::size_t byte_count) override {
+    if (!read_watermark_ && byte_count > 1 && is_connected()) {
+      read_watermark_ =
+          std::make_unique<ReadWatermark>(context_.io_context, socket_.native_handle());
+    }
+    if (read_watermark_) read_watermark_->set_byte_count(byte_count);
   }
 
   [[nodiscard]] bool is_one_sided() const override { return false; }
@@ -182,6 +191,8 @@ class TcpStream final : public Stream {
   std::unique_ptr<Attempt> attempt_;
   /// Why the connection was never established.
   std::error_code error_;
+  /// Only connections that receive payload have one.
+  std::unique_ptr<ReadWatermark> read_watermark_;
   TaskSlot on_readable_;
   TaskSlot on_writable_;
 };

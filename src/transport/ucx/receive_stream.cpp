@@ -49,7 +49,11 @@ class ReceiveStream final : public Stream {
     // Also while a segment is awaited, because only the socket tells that the peer is gone.
     if (unread_input_.size() < input_.size()) socket_->wait_readable(on_readable_.make_handler());
     // Between records, the socket announces the next segment.
-    worker_->set_wakeups_enabled(record_bytes_ > 0 || !worker_->uses_cross_memory_attach());
+    if (record_bytes_ == 0 && worker_->uses_cross_memory_attach()) {
+      worker_->disable_wakeups();
+    } else {
+      worker_->enable_wakeups();
+    }
   }
 
   void wait_writable(Task task) override {
@@ -180,7 +184,7 @@ class ReceiveStream final : public Stream {
   }
 
   std::size_t receive_directly(MutableBytes destination) {
-    worker_->set_wakeups_enabled(false);
+    worker_->disable_wakeups();
     worker_->start_receive(destination);
     // If UCX waits for the peer after all, the failure destroys the worker before the read returns.
     for (int attempt = 0; !poll_until_received(); ++attempt) {

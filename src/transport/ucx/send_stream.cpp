@@ -15,6 +15,8 @@ constexpr std::size_t kMaxCopiedSegmentBytes = std::size_t{256} << 10;
 /// A shared-memory queue has 64 entries and frees them 32 at a time, so it always has room for the
 /// announcements of this many segments.
 constexpr std::size_t kMaxPendingSegments = 30;
+/// At that limit, the peer reads several small segments in this time, but not all of them.
+constexpr Duration kRefillDelay = std::chrono::microseconds(200);
 
 class SendStream final : public Stream {
  public:
@@ -43,17 +45,13 @@ class SendStream final : public Stream {
     } else {
       try {
         byte_count = send_segments(buffers, mode == WriteMode::kBorrowPayload);
-        // The peer reads borrowed segments without help, so a wake-up for each would be wasted.
-        worker_->set_wakeups_enabled(!can_send_segment() || worker_->has_pending_copy() ||
-                                     !worker_->uses_cross_memory_attach());
+        update_wakeups();
       } catch (const std::system_error& error) {
         // Reads go on: only the end of the socket proves that the peer has stopped reading.
         write_error_ = error.code();
       }
     }
-    if (mode != WriteMode::kMessageBeforePayload || output_.size() >= kMaxInlineBytes) {
-      flush_output();
-    }
+    flush_after_write(mode);
     return write_error_ ? IoResult{.error = write_error_} : IoResult{.byte_count = byte_count};
   }
 
@@ -125,6 +123,7 @@ class SendStream final : public Stream {
 
   std::size_t send_segments(std::span<const ConstBytes> buffers, bool may_borrow) {
     if (!worker_) connect_worker();
+    worker_->disable_wakeups();
     worker_->poll();
     std::size_t byte_count = 0;
     std::vector<std::byte> copy;
@@ -148,6 +147,15 @@ class SendStream final : public Stream {
     return byte_count;
   }
 
+  /// The peer reads borrowed segments without help, so a wake-up for each would be wasted.
+  void update_wakeups() {
+    if (worker_->has_pending_copy() || !worker_->uses_cross_memory_attach()) {
+      worker_->enable_wakeups();
+    } else if (!can_send_segment()) {
+      worker_->enable_wakeups(kRefillDelay);
+    }
+  }
+
   void send_copy(std::vector<std::byte> segment) {
     append_record_header(RecordKind::kCopiedSegment, segment.size(), output_);
     worker_->send_copy(std::move(segment));
@@ -163,14 +171,27 @@ class SendStream final : public Stream {
     return !worker_ || worker_->count_pending_sends() < kMaxPendingSegments;
   }
 
+  void flush_after_write(WriteMode mode) {
+    if (write_error_ || output_.size() >= kMaxInlineBytes) return flush_output();
+    if (mode == WriteMode::kMessageBeforePayload) return;
+    if (mode != WriteMode::kBorrowPayload || !worker_->uses_cross_memory_attach()) {
+      return flush_output();
+    }
+    // The records of all the chunks of this turn share one packet and one wake-up of the peer.
+    if (on_flush_.is_pending()) return;
+    on_flush_.set([this] { flush_output_and_notify(); });
+    environment_.runtime.post(on_flush_.make_handler());
+  }
+
+  void flush_output_and_notify() {
+    flush_output();
+    notify_if_writable();
+  }
+
   void flush_output() {
     if (!write_error_) write_error_ = write_output(*socket_, output_);
     is_socket_full_ = !write_error_ && !output_.empty();
-    if (!is_socket_full_) return;
-    socket_->wait_writable([this] {
-      flush_output();
-      notify_if_writable();
-    });
+    if (is_socket_full_) socket_->wait_writable([this] { flush_output_and_notify(); });
   }
 
   void notify_if_writable() {
@@ -197,6 +218,7 @@ class SendStream final : public Stream {
   std::string output_;
   bool is_socket_full_ = false;
   std::error_code write_error_;
+  TaskSlot on_flush_;
   TaskSlot on_readable_;
   TaskSlot on_writable_;
 };

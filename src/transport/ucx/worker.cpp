@@ -195,8 +195,12 @@ bool Worker::uses_cross_memory_attach() {
   return *state_->has_cma_lane;
 }
 
-void Worker::set_wakeups_enabled(bool are_enabled) {
-  if (!std::exchange(state_->are_wakeups_enabled, are_enabled)) schedule_progress();
+void Worker::disable_wakeups() {
+  state_->are_wakeups_enabled = false;
+}
+
+void Worker::enable_wakeups(Duration delay) {
+  if (!std::exchange(state_->are_wakeups_enabled, true)) schedule_progress(delay);
 }
 
 void Worker::send_borrowed(ConstBytes segment) {

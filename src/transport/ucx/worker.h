@@ -42,7 +42,9 @@ class Worker {
   /// False until the first segment has been transferred, which completes the endpoint's setup.
   [[nodiscard]] bool uses_cross_memory_attach();
   /// While they are off, operations advance only in `poll`, and the peer sends no signals.
-  void set_wakeups_enabled(bool are_enabled);
+  void disable_wakeups();
+  /// If they were off, the first one comes after `delay`.
+  void enable_wakeups(Duration delay = {});
 
   /// Sends the next segment, which the peer may read by address until it has received it.
   void send_borrowed(ConstBytes segment);

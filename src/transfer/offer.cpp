@@ -10,7 +10,6 @@ using transfer::OfferTable;
 void post_to_table(const std::shared_ptr<OfferState>& state,
                    void (OfferTable::*update)(const Capability&)) {
   state->runtime.post([state, update] {
-    state->is_resume_pending = false;
     if (const auto table = state->table.lock()) {
       (*table.*update)(state->ticket.stripes.front().capability);
     }
@@ -46,7 +45,7 @@ const BlockList& Offer::get_blocks() const {
 
 void Offer::publish(std::size_t byte_count) {
   state_->blocks->publish(byte_count);
-  if (!state_->is_resume_pending.exchange(true)) post_to_table(state_, &OfferTable::resume_offer);
+  if (state_->blocks->take_wakeup_request()) post_to_table(state_, &OfferTable::resume_offer);
 }
 
 void Offer::cancel() {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <memory>
 
@@ -29,8 +28,6 @@ struct OfferState {
   std::weak_ptr<transfer::OfferTable> table;
   Ticket ticket;
   std::shared_ptr<transfer::PublishedBlocks> blocks;
-  /// Lets a burst of `publish` calls share one wake-up of the runtime's thread.
-  std::atomic<bool> is_resume_pending = false;
 };
 
 namespace transfer {

@@ -33,6 +33,14 @@ void PublishedBlocks::publish(std::size_t byte_count) {
   published_bytes_ = byte_count;
 }
 
+bool PublishedBlocks::poll_bytes_beyond(std::size_t offset) const {
+  if (offset < published_bytes_) return true;
+  is_wakeup_requested_ = true;
+  // The producer may have published, and found no request, between the two lines above. Both sides
+  // store before they load, so at least one of them sees the other's store.
+  return offset < published_bytes_;
+}
+
 void PublishedBlocks::recycle_blocks(std::size_t byte_count) {
   if (!blocks_.is_pooled()) return;
   blocks_.retain_blocks(byte_count / layout_.block_bytes, layout_.get_block_count());

@@ -19,6 +19,10 @@ class PublishedBlocks {
   /// These two throw std::invalid_argument as `Offer` describes.
   void attach(BlockList blocks);
   void publish(std::size_t byte_count);
+  /// Whether the sender has run out of bytes since the last call, and so has to be woken.
+  [[nodiscard]] bool take_wakeup_request() { return is_wakeup_requested_.exchange(false); }
+  /// Returns whether bytes beyond `offset` are published. If not, it requests a wake-up.
+  [[nodiscard]] bool poll_bytes_beyond(std::size_t offset) const;
   /// Returns the blocks that lie wholly within the first `byte_count` bytes, which are published,
   /// to their pool. Ignores caller-owned memory.
   void recycle_blocks(std::size_t byte_count);
@@ -41,6 +45,7 @@ class PublishedBlocks {
   std::vector<std::uint32_t> checksums_;
   std::vector<std::uint32_t> new_checksums_;
   std::atomic<std::size_t> published_bytes_ = 0;
+  mutable std::atomic<bool> is_wakeup_requested_ = false;
 };
 
 }  // namespace kvhandoff::transfer

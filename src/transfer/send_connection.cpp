@@ -69,6 +69,8 @@ void SendConnection::handle_acknowledge(const proto::ConsumerMessage::Acknowledg
     return reject(fmt::format("the consumer acknowledged {} bytes, expected {} to {}",
                               payload_bytes, acknowledged_payload_bytes_, max_payload_bytes));
   }
+  // If the socket's buffer holds a whole window, only the wait for the window shows a slow link.
+  if (is_window_full() && !has_pending_payload()) adapt_chunk_size();
   acknowledged_payload_bytes_ = payload_bytes;
   while (!unacknowledged_chunks_.empty() &&
          unacknowledged_chunks_.front().payload_end <= payload_bytes) {
@@ -132,18 +134,21 @@ void SendConnection::send_pong() {
 }
 
 void SendConnection::send_chunks() {
-  while (is_open() && !send_queue_.empty() && !has_pending_payload() &&
-         sent_payload_bytes_ - acknowledged_payload_bytes_ < options_.window_bytes) {
+  while (is_open() && !send_queue_.empty() && !has_pending_payload() && !is_window_full()) {
     const std::uint64_t read_id = dequeue_next_read();
     const auto entry = sends_.find(read_id);
     if (entry == sends_.end()) continue;
     Send& send = entry->second;
-    send.is_queued = !send.is_stopped && send.state.sent_bytes < send.blocks->get_published_bytes();
+    send.is_queued = !send.is_stopped && send.blocks->poll_bytes_beyond(send.state.sent_bytes);
     if (!send.is_queued) continue;
     send_queue_.push_back({read_id, get_runtime().get_time()});
     send_chunk(read_id, send);
     if (!has_pending_payload()) adapt_chunk_size();
   }
+}
+
+bool SendConnection::is_window_full() const {
+  return sent_payload_bytes_ - acknowledged_payload_bytes_ >= options_.window_bytes;
 }
 
 std::uint64_t SendConnection::dequeue_next_read() {

@@ -77,6 +77,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   void send_unavailable(std::uint64_t read_id);
   void send_pong();
   void send_chunks();
+  [[nodiscard]] bool is_window_full() const;
   std::uint64_t dequeue_next_read();
   void send_chunk(std::uint64_t read_id, Send& send);
   void adapt_chunk_size();

@@ -217,5 +217,23 @@ TEST_F(Transfer, BadArgumentsThrow) {
   EXPECT_THROW(start_rank({.listen_address = rank_.options.listen_address}), std::system_error);
 }
 
+class TransferWithLargeSocketBuffers : public Testbed {
+ protected:
+  TransferWithLargeSocketBuffers() : Testbed({.data_buffer_bytes = std::size_t{16} << 20}) {}
+};
+
+TEST_F(TransferWithLargeSocketBuffers, ChunksShrinkOnASlowLinkAlthoughNoWriteBlocks) {
+  Rank& rank = start_rank({.domain = {"host/0", "pod/0"}, .window_bytes = 64 << 10});
+  Consumer& consumer = start_consumer();
+  set_data_conditions(rank, {.bytes_per_second = 200'000});
+  for (int index = 0; index < 4; ++index) {
+    consumer.start_load(rank.publish_offer({kBlockBytes, 250 * kBlockBytes}).ticket);
+  }
+  for (const TestLoad& load : consumer.loads) {
+    wait_for_load(load);
+    EXPECT_EQ(load.fallback_reason, std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

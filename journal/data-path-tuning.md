@@ -74,4 +74,4 @@ receive thread, 18.9 with four and 11.9 with eight.
 
 The receiver's copy and its checksum are under half of the time. The rest is the kernel's work for
 each 4 KiB page and each 64 KiB packet, and the bare loop pays it too. Going clearly beyond that loop
-takes another transport.
+takes another transport. [data-path-wake-ups.md](data-path-wake-ups.md) has the attempts.

@@ -37,7 +37,7 @@ not take is spliced to `/dev/null`. That drops page references and copies nothin
 
 We expected this repeated work to be expensive, because the 8 MiB window exceeds the 4 MiB send
 buffer. It is not: with `SO_SNDBUF` large enough for the window, the figure was 3.06 against 2.93,
-within the noise.
+within the noise. More runs later showed [a gain of 3%](data-path-wake-ups.md), from fewer wake-ups.
 
 Writes below 32 KiB are copied; that threshold is an estimate and was not tuned. All writes are
 copied if the pipe cannot be enlarged, which happens to an unprivileged user past the quota.

@@ -84,7 +84,8 @@ SendBufferLimits read_send_buffer_limits() {
 }
 
 /// A buffer that holds the sender's whole window halves its wake-ups. SO_SNDBUF ends autotuning, so
-/// it is set only where autotuning has reached its limit and the option allows more.
+/// it is set only where autotuning has reached its limit and the option allows more. See
+/// journal/data-path-wake-ups.md.
 void enlarge_send_buffer(int socket) {
   static const SendBufferLimits limits = read_send_buffer_limits();
   int buffer_bytes = 0;

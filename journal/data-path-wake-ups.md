@@ -67,6 +67,11 @@ the sender requests a wake-up when it runs out of bytes. Publishing, checksum in
 The link between the guests is a tunnel, which limits the throughput. So those rows show no new cap at
 80 MB/s, and say nothing of a fast network card. Small handoffs overlap their two ends a little less.
 
+With eight pairs on 16 CPUs, the default went from 3.28 (2.58-3.51) to 3.34 (3.08-3.55), which six runs
+cannot tell apart, and from 2.70 to 2.86 with the source's checksum pass. The target of 2.5 times the
+peers is still missed. That series also gave the peers 16 pairs for the first time, which raised
+Mooncake's best figure by 9% per CPU-second and by a third in GB/s.
+
 ## Not kept
 
 Change in GB per CPU-second in the standalone loop, one figure for each series.

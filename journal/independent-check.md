@@ -101,7 +101,7 @@ for an old ticket.
 
 ## Follow-up to those findings
 
-By a fourth reader, also a model. The changes to the network model remain unreviewed.
+By a fourth reader, also a model. The next section reviews these changes and the network model's.
 
 - **Both simulator checks are tightened.** [simulator.md](simulator.md#checks-that-were-too-weak) has the results.
 - **The relaxed unit test hid a bug.** After a pod's readmission, a ticket of its dead incarnation
@@ -116,6 +116,34 @@ By a fourth reader, also a model. The changes to the network model remain unrevi
 - **The other figures were compared with their definitions, and one differed.** With
   `--failure-domain host`, requests on the other pods of the host were not counted as affected. They
   are now. No scenario in `scenarios/` uses that setting.
+
+## Review of fbe9f64 to 9620075
+
+By a fifth reader, also a model that wrote none of the code. It read the changes to the library, the
+serving roles, the pool sizes and the fault tests, but not those to `bench`'s figures. It did not repeat
+the 31 scenarios.
+
+It found no wrong output, double free or reuse under a reader. Under ThreadSanitizer, all 23 cases of
+`test_buffer_reuse.py` passed, as did three `bench` runs of 105 requests with two receive threads and two
+faults: unstriped, striped, and striped over UCX. Three overload runs of 99502db, with 64 ranks on 2 CPUs,
+failed no accepted request; two of them lost a pod.
+
+| Finding at 9620075 | Reproduction |
+|---|---|
+| A `prefill_stalled` fallback is checked only against local requests, so it can use the reserve of another host's handoffs. | On `CommitmentSchedule` alone: two 1 s handoffs of two hosts, due in 3.2 s. After one falls back at 500 ms, `survives_loss_of` the other host is false. |
+| `HandoffLimit` keeps refusing after a pause of the gateway, without any overload. | On the class alone, at 1,000 requests/s: 1,514 refusals in 3.2 s with 264 ms handoffs, and 5,770 in 12 s with 1 s handoffs. |
+| Default capacities add up to more than 60% of memory, because workers get the share that ranks may still touch. | 19.6 of 24 GiB for the default cluster, and 59.3 of 64 GiB for 24 ranks and 2 workers. Computed; no run exhausted memory. |
+| A healthy rank reports a stall if one byte of state takes over 500 ms to compute. | With 1 byte and 600 ms for each token, all 3 accepted requests fell back. |
+
+| Changed test | Verdict |
+|---|---|
+| `test_buffer_reuse.py` | Stricter. With the call of `detach_blocks` removed, the new-connection case failed 5 of 5 runs. The open-connection case passed all 5; in the record that was read, the resumed worker abandoned the load as stalled. The test at fbe9f64 also missed that defect, in 4 of 4 runs. |
+| `resources_test.cpp` | Weaker, and not a fault test. The 15 GiB bound moved from capacity to resident bytes, which hides the third finding. |
+| `handoff_limit_test.cpp`, for `lateness_gate_test.cpp` | The trigger is tested as strictly. The assertion that admission resumes once the overdue handoffs end is gone, which hides the second finding. |
+| The simulator's deadline check | Stricter: packet loss excuses a subset of what it did. |
+| The simulator's verdict check | Stricter, except that any node with a fault in the last 2 s is exempt from the window, where only `tracker/0` was. The pod must still have had a fault. |
+| `storm_8.json`, `storm_200.json` | As strict: the same burst, mean lengths and deadline, with more transfers in flight. The fault is 200 ms later, 4 gateways share the load, and outputs end at 150 tokens instead of 300. |
+| The network model (71c73c4, bc490c1) | Sound, by reading. A window probe carries no bytes and obeys partitions, and downtime now counts only an unbroken halt. A probe is sent only when delivery is retried, not periodically. Each retry also reschedules a throttled pipe, which can let one segment through early. |
 
 ## What remains
 

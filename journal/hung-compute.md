@@ -16,8 +16,9 @@ Only the last was built.
 | The rank cancels its offers after 500 ms without progress | Starved compute looks the same, and can hit every rank at once. Admission reserves time for the fallbacks of one host only. |
 | **The rank reports the stall, and each worker decides** | |
 
-A worker falls back only if its deadlines allow, by the same test as for an overdue handoff. Otherwise
-the job stays queued. The rank also reports a backlog of a year, which gateways take as out of service.
+A worker falls back only if it would admit the request as a local one. Otherwise the job stays queued.
+The first version checked only the worker's local requests, and a review showed that a stall could
+then use the time reserved for another host's failure. The rank also reports a backlog of a year, which gateways take as out of service.
 That needs no new message on the trackers. It is no verdict, so the pod's other ranks go on.
 
 ## Result

@@ -76,4 +76,5 @@ touched. Their page faults lengthened the queues further.
   to become ready on untouched memory, as against 6 s before.
 
 Under overload, workers also refused long prompts for lack of blocks (900 refusals in 22 s, with
-2.5 GB each). They now get the share of memory that the ranks no longer keep resident.
+2.5 GB each). 7a267f3 gave them the memory that ranks rarely touch now. We took that back: ranks whose
+consumers stall can still fill their pools, and the capacities then added up to 93% of memory.

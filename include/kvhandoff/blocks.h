@@ -93,7 +93,7 @@ class BlockPool {
   /// unspecified. Throws std::invalid_argument if `total_bytes` is 0.
   [[nodiscard]] std::optional<BlockList> allocate(std::size_t total_bytes);
   /// Like `allocate`, but each block gets its address at its first `get_block`, which cannot fail.
-  /// Use it for a load that waits for prefill: it then keeps no touched pages from running loads.
+  /// Use it for a load that waits for prefill: running loads then get the touched pages.
   [[nodiscard]] std::optional<BlockList> reserve(std::size_t total_bytes);
   [[nodiscard]] std::size_t get_block_count() const;
   [[nodiscard]] std::size_t get_free_block_count() const;

@@ -23,7 +23,6 @@ constexpr std::uint64_t kLongPromptTokens = 8192;
 constexpr std::uint64_t kMaxWorkingSetPromptCount = 4;
 /// A rank recycles delivered blocks, so it touches only what it computes ahead of its consumers.
 constexpr std::uint64_t kRankWorkingSetBytes = 128 * kMebibyte;
-constexpr std::uint64_t kMaxRankResidentBytes = 512 * kMebibyte;
 /// From this size of a typical handoff on, first-touch page faults can cost a request seconds.
 constexpr std::uint64_t kLargeHandoffBytes = 64 * kMebibyte;
 constexpr std::uint64_t kMaxLargeTotalPrefaultBytes = 32 * kGibibyte;
@@ -91,18 +90,13 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
     // Small prompts take a whole block each, however few bytes a token has.
     const std::uint64_t useful_bytes =
         std::max(get_allocation_size(settings, kMaxPoolTokens), 4096 * settings.block_bytes);
-    const std::uint64_t rank_count = get_rank_count(settings);
-    const std::uint64_t total_bytes = machine.memory_bytes / 100 * kPoolMemoryPercent;
-    const std::uint64_t rank_share =
-        total_bytes / (rank_count + kDecodeWorkerWeight * settings.decode_workers);
-    const std::uint64_t rank_resident_bytes = std::min(rank_share, kMaxRankResidentBytes);
-    const std::uint64_t worker_share =
-        (total_bytes - rank_count * rank_resident_bytes) / settings.decode_workers;
-    const std::uint64_t share =
-        std::min({is_decode_worker ? worker_share : rank_share, kMaxPoolBytes, useful_bytes,
-                  kMaxBlockCount * settings.block_bytes});
-    options.resident_bytes = is_decode_worker ? share : std::min(share, rank_resident_bytes);
-    options.capacity_bytes = std::max(share, get_minimum_capacity(settings));
+    const std::uint64_t total_weight =
+        get_rank_count(settings) + kDecodeWorkerWeight * settings.decode_workers;
+    const std::uint64_t share = machine.memory_bytes / 100 * kPoolMemoryPercent / total_weight *
+                                (is_decode_worker ? kDecodeWorkerWeight : 1);
+    options.resident_bytes =
+        std::min({share, kMaxPoolBytes, useful_bytes, kMaxBlockCount * settings.block_bytes});
+    options.capacity_bytes = std::max(options.resident_bytes, get_minimum_capacity(settings));
   }
   const std::uint64_t default_prefault_bytes =
       std::min(get_default_prefault_bytes(settings, owner, machine), options.resident_bytes);

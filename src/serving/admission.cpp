@@ -105,6 +105,23 @@ std::vector<std::uint64_t> CommitmentSchedule::select_late_handoffs() const {
   return late_handoffs;
 }
 
+std::vector<std::uint64_t> CommitmentSchedule::select_stalled_handoffs() const {
+  std::vector<std::uint64_t> stalled_handoffs;
+  CommitmentSchedule schedule = *this;
+  for (Commitment fallback : commitments_) {
+    if (!fallback.has_stalled_rank) continue;
+    fallback.host = {};
+    CommitmentSchedule others = schedule;
+    std::erase_if(others.commitments_, [&](const Commitment& entry) {
+      return entry.request_index == fallback.request_index;
+    });
+    if (!others.can_admit(fallback)) continue;
+    schedule = others.add_commitment(fallback);
+    stalled_handoffs.push_back(fallback.request_index);
+  }
+  return stalled_handoffs;
+}
+
 std::vector<const Commitment*> CommitmentSchedule::find_urgent_handoffs() const {
   std::vector<const Commitment*> urgent_handoffs;
   const std::optional<std::uint64_t> running_request = select_local_request();
@@ -116,8 +133,7 @@ std::vector<const Commitment*> CommitmentSchedule::find_urgent_handoffs() const 
       // does not shrink. The handoff may finish meanwhile, which matters most in a fallback storm.
       if (commitment.request_index == running_request) follows_running_request = true;
       if (follows_running_request) return;
-      if (!commitment.host.empty() && !commitment.has_stalled_rank &&
-          now_ > commitment.expected_end) {
+      if (!commitment.host.empty() && now_ > commitment.expected_end) {
         overdue_handoffs.push_back(&commitment);
       }
       // Once local prefill would be too late as well, the handoff is the better chance.
@@ -127,9 +143,6 @@ std::vector<const Commitment*> CommitmentSchedule::find_urgent_handoffs() const 
         overdue_handoffs.clear();
       }
     });
-  }
-  for (const Commitment& commitment : commitments_) {
-    if (commitment.has_stalled_rank) urgent_handoffs.push_back(&commitment);
   }
   return urgent_handoffs;
 }

@@ -40,9 +40,12 @@ class CommitmentSchedule {
   /// The local request to work on: the one that would finish first, so that few wait long, unless
   /// a deadline is close. Then it is the earliest deadline.
   [[nodiscard]] std::optional<std::uint64_t> select_local_request() const;
-  /// The handoffs that must fall back now, because they are overdue and near their deadlines or
-  /// have a stalled rank, and that can do so without making a local request miss its deadline.
+  /// The overdue handoffs that must fall back now to meet their deadlines, and that can do so
+  /// without making a local request miss its own.
   [[nodiscard]] std::vector<std::uint64_t> select_late_handoffs() const;
+  /// The handoffs with a stalled rank that could be admitted as local requests. A stall can be mere
+  /// starvation, so it must not use the time that is reserved for the loss of a host.
+  [[nodiscard]] std::vector<std::uint64_t> select_stalled_handoffs() const;
 
  private:
   /// Calls `visit(commitment, laxity)` in deadline order for the local requests and those pinned to
@@ -51,8 +54,7 @@ class CommitmentSchedule {
   void visit_schedule(std::string_view host, Visitor visit) const;
   /// Returns a copy that also has `commitment`.
   [[nodiscard]] CommitmentSchedule add_commitment(const Commitment& commitment) const;
-  /// The overdue handoffs for which local prefill is about to be too late, and then those with a
-  /// stalled rank.
+  /// The overdue handoffs for which local prefill is about to be too late.
   [[nodiscard]] std::vector<const Commitment*> find_urgent_handoffs() const;
   [[nodiscard]] std::vector<std::string_view> get_hosts() const;
 

@@ -57,6 +57,7 @@ void Handoff::abandon(std::string_view fallback_reason) {
 void Handoff::handle_reply(std::size_t stripe_index, const proto::PrefillReply& reply) {
   if (reply.has_first_block()) {
     stripes_[stripe_index].has_first_block = true;
+    has_stalled_rank_ = false;
     if (load_id_) services_.loader.announce_first_block(*load_id_, stripe_index);
     return;
   }

@@ -17,6 +17,9 @@ constexpr std::size_t kMaxOverdueCount = 128;
 constexpr Duration kTargetLateness = milliseconds(50);
 constexpr double kLimitIncrement = 0.125;
 constexpr double kLimitDecrement = 0.5;
+constexpr double kSlowStartIncrement = 2;
+/// Handoffs that stop being overdue this soon had ended already, while this gateway was paused.
+constexpr Duration kMinOverloadTime = milliseconds(100);
 /// Handoffs that are late even with so few open are not delayed by load, so the limit ends.
 constexpr double kMinLimit = 4;
 /// The limit also ends when it has refused nothing for this long.
@@ -25,12 +28,13 @@ constexpr Duration kLimitIdleTimeout = milliseconds(1000);
 }  // namespace
 
 bool HandoffLimit::try_enter(TimePoint now) {
+  const bool is_overdue = has_many_overdue_handoffs(now);
   if (limit_ &&
-      (limit_->handoff_count < kMinLimit || now - limit_->last_refusal_time >= kLimitIdleTimeout)) {
+      (limit_->handoff_count < kMinLimit || now - limit_->last_refusal_time >= kLimitIdleTimeout ||
+       (!is_overdue && now - limit_->start_time < kMinOverloadTime))) {
     limit_.reset();
   }
   const auto open_count = static_cast<double>(handoffs_.size());
-  const bool is_overdue = has_many_overdue_handoffs(now);
   if (is_overdue && !limit_) limit_ = Limit{.handoff_count = open_count / 4, .start_time = now};
   if (!is_overdue && (!limit_ || open_count < limit_->handoff_count)) return true;
   limit_->last_refusal_time = now;
@@ -44,8 +48,12 @@ HandoffLimit::Handle HandoffLimit::add_handoff(TimePoint now, Duration expected_
 void HandoffLimit::record_completion(TimePoint now, Handle handle) {
   const auto [expected_end, start_time] = *handle;
   if (!limit_ || start_time < limit_->start_time) return;
-  limit_->handoff_count +=
-      now - expected_end > kTargetLateness ? -kLimitDecrement : kLimitIncrement;
+  if (now - expected_end > kTargetLateness) {
+    limit_->has_seen_late_handoff = true;
+    limit_->handoff_count -= kLimitDecrement;
+  } else {
+    limit_->handoff_count += limit_->has_seen_late_handoff ? kLimitIncrement : kSlowStartIncrement;
+  }
 }
 
 bool HandoffLimit::has_many_overdue_handoffs(TimePoint now) const {

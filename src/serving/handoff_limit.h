@@ -32,6 +32,7 @@ class HandoffLimit {
     double handoff_count = 0;
     TimePoint start_time;
     TimePoint last_refusal_time;
+    bool has_seen_late_handoff = false;
   };
 
   [[nodiscard]] bool has_many_overdue_handoffs(TimePoint now) const;

@@ -64,7 +64,7 @@ struct DispatcherOptions {
   /// Spread each handoff over all ranks of a pod instead of using one rank.
   bool is_striped = false;
   /// The longest wait for a rank that the gateway accepts under sustained load.
-  Duration max_queue_wait = std::chrono::milliseconds(1500);
+  Duration max_queue_wait = std::chrono::seconds(1);
   /// Set if the whole cluster runs on one machine.
   std::optional<SharedMachine> shared_machine;
 };

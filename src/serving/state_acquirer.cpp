@@ -211,9 +211,13 @@ void StateAcquirer::handle_pod_status(const PodStatus& status) {
 
 void StateAcquirer::abandon_late_handoffs() {
   if (requests_.empty()) return deadline_timer_.stop();
-  for (const RequestIndex request_index : get_schedule().select_late_handoffs()) {
-    Handoff& handoff = *requests_.at(request_index).handoff;
-    handoff.abandon(handoff.has_stalled_rank() ? "prefill_stalled" : "deadline");
+  // One kind at a time, because a fallback enters the schedule only when its load has ended.
+  const CommitmentSchedule schedule = get_schedule();
+  const std::vector<RequestIndex> late_handoffs = schedule.select_late_handoffs();
+  for (const RequestIndex request_index :
+       late_handoffs.empty() ? schedule.select_stalled_handoffs() : late_handoffs) {
+    requests_.at(request_index)
+        .handoff->abandon(late_handoffs.empty() ? "prefill_stalled" : "deadline");
   }
 }
 

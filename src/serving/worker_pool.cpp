@@ -19,7 +19,7 @@ constexpr std::size_t kMaxCandidateCount = 32;
 /// Each rank has this many preferred workers, in an order that all gateways share, so that most
 /// handoffs find their two connections open. See journal/turn-cost.md.
 constexpr std::size_t kPreferredWorkerCount = 8;
-/// Added for each step down that order. It is small next to the cost of sharing a host's fate.
+/// Added for each step down that order. It is small next to the cost of exposure to one host.
 constexpr Duration kPreferenceStepCost = std::chrono::microseconds(300);
 
 }  // namespace

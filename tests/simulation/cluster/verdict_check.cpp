@@ -20,6 +20,10 @@ class VerdictCheck final : public Check {
   explicit VerdictCheck(const CheckContext& context) : context_(context) {}
 
   void observe_event(const Member& member, const Event& event) override {
+    if (event.incarnation) {
+      pods_[event.domain.pod].first_event_times.try_emplace(*event.incarnation,
+                                                            context_.world.get_time());
+    }
     if (event.name == "vote" && event.verdict == "dead") record_vote(member, event);
     if (event.name == "offer") {
       source_start_times_[{event.request_id, *event.attempt}] = member.process->get_start_time();
@@ -50,6 +54,8 @@ class VerdictCheck final : public Check {
   struct PodVotes {
     std::map<std::string, Incarnation> votes_by_tracker;
     std::vector<Declaration> declarations;
+    /// When each incarnation first appeared in any event.
+    std::map<Incarnation, TimePoint> first_event_times;
   };
 
   [[nodiscard]] std::size_t get_majority() const {
@@ -71,10 +77,14 @@ class VerdictCheck final : public Check {
   }
 
   void check_exclusion(const Member& worker, const Event& event) {
-    for (const Declaration& declaration : pods_[event.domain.pod].declarations) {
-      // A later process is not the one that was declared dead. Its incarnation can still be lower,
-      // if its wall clock is behind and every tracker has lost its state.
-      if (source_start_times_.at({event.request_id, *event.attempt}) > declaration.time) continue;
+    const PodVotes& pod = pods_[event.domain.pod];
+    for (const Declaration& declaration : pod.declarations) {
+      // A process that started after that incarnation was in use is not the one that was declared
+      // dead. Its own can still be lower, if its wall clock is behind and every tracker has lost
+      // its state.
+      if (source_start_times_.at({event.request_id, *event.attempt}) >
+          pod.first_event_times.at(declaration.dead_through))
+        continue;
       const Duration delay = context_.world.get_time() - declaration.time;
       if (event.incarnation.value() > declaration.dead_through || delay <= kPromisedBound) continue;
       context_.on_violation(

@@ -23,8 +23,8 @@ TEST(ResourcesTest, DefaultClusterPrefaultsOneTypicalHandoffWithinItsMemoryShare
   const BlockPoolOptions worker = get_pool_options({}, PoolOwner::kDecodeWorker, kSmallMachine);
   EXPECT_GE(worker.prefault_bytes, 300 * kMebibyte);
   EXPECT_GE(rank.prefault_bytes, 32 * kMebibyte);
-  EXPECT_GE(worker.capacity_bytes, 2 * rank.capacity_bytes);
-  EXPECT_LE(4 * rank.resident_bytes + 2 * worker.resident_bytes, 15 * kGibibyte);
+  EXPECT_EQ(worker.capacity_bytes, 2 * rank.capacity_bytes);
+  EXPECT_LE(4 * rank.capacity_bytes + 2 * worker.capacity_bytes, 15 * kGibibyte);
 }
 
 TEST(ResourcesTest, WorkerThatServesMoreRanksPrefaultsMoreWithinOneBudget) {

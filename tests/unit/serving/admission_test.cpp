@@ -78,13 +78,23 @@ TEST(LateHandoffs, HandoffContinuesWhileTheDeviceWorksOnAnEarlierDeadline) {
               IsEmpty());
 }
 
-TEST(LateHandoffs, HandoffsOfAStalledRankFallBackAsFarAsTheirDeadlinesAllow) {
-  std::vector<Commitment> commitments{create_commitment(1, "a", 1500ms, 1s),
-                                      create_commitment(2, "b", 1600ms, 1s),
-                                      create_commitment(3, "b", 10s, 1s)};
-  EXPECT_THAT(create_schedule(commitments).select_late_handoffs(), IsEmpty());
+TEST(StalledHandoffs, FallBackUnlessThatUsesTheReserveOfAnotherHost) {
+  const auto select_beside = [](Duration other_timeout) {
+    Commitment stalled = create_commitment(1, "a", 1600ms);
+    stalled.has_stalled_rank = true;
+    return create_schedule({stalled, create_commitment(2, "b", other_timeout)})
+        .select_stalled_handoffs();
+  };
+  EXPECT_THAT(select_beside(2500ms), ElementsAre(1));
+  EXPECT_THAT(select_beside(2499ms), IsEmpty());
+}
+
+TEST(StalledHandoffs, DoNotOvercommitTheDevice) {
+  std::vector<Commitment> commitments{create_commitment(1, "a", 2600ms),
+                                      create_commitment(2, "b", 2700ms),
+                                      create_commitment(3, "c", 2800ms)};
   for (Commitment& commitment : commitments) commitment.has_stalled_rank = true;
-  EXPECT_THAT(create_schedule(commitments).select_late_handoffs(), ElementsAre(1, 3));
+  EXPECT_THAT(create_schedule(commitments).select_stalled_handoffs(), ElementsAre(1));
 }
 
 TEST(LateHandoffs, FallbacksOfSeveralHostsDoNotOvercommitTheDevice) {

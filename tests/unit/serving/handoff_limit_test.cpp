@@ -43,10 +43,24 @@ class HandoffLimitTest : public testing::Test {
   std::deque<HandoffLimit::Handle> handles_;
 };
 
-TEST_F(HandoffLimitTest, RefusesOnceManyHandoffsAreOverdue) {
+TEST_F(HandoffLimitTest, RefusesWhileManyHandoffsAreOverdueAndStopsWhenTheyEndAtOnce) {
   add_handoffs(32);
   EXPECT_TRUE(limit_.try_enter(now_ + 601ms));
   EXPECT_FALSE(limit_.try_enter(now_ + 602ms));
+  complete_oldest_handoff();
+  EXPECT_TRUE(limit_.try_enter(now_ + 603ms));
+}
+
+TEST_F(HandoffLimitTest, GrowsQuicklyIfNoLaterHandoffIsLate) {
+  add_handoffs(400);
+  now_ += 1s;
+  EXPECT_FALSE(limit_.try_enter(now_));
+  now_ += 200ms;
+  for (const std::size_t expected_count : {100, 300, 400}) {
+    while (!handles_.empty()) complete_oldest_handoff();
+    while (handles_.size() < 400 && limit_.try_enter(now_)) add_handoffs(1);
+    EXPECT_EQ(handles_.size(), expected_count);
+  }
 }
 
 TEST_F(HandoffLimitTest, IgnoresASmallShareOfOverdueHandoffs) {

@@ -212,7 +212,7 @@ class PrefillRank final : public Role {
         if (computed_bytes > 0) job->offer.publish(computed_bytes);
       });
       backlog_bytes_ -= job->submitted_bytes - computed_bytes;
-      if (computed_bytes == 0 && job->get_remaining_bytes() > 0) announce_first_block(job);
+      if (computed_bytes == 0) announce_first_block(job);
       if (job->get_remaining_bytes() == 0) finish_job(job_index, job);
     }
     watchdog_.set_has_work(!jobs_.empty() || !pipeline_.is_idle());

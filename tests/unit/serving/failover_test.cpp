@@ -45,6 +45,20 @@ INSTANTIATE_TEST_SUITE_P(, PodFault,
                                            PodFaultCase{FaultKind::kPartition, "host/0", 600ms},
                                            PodFaultCase{FaultKind::kFreezeData, "pod/0", 600ms}));
 
+TEST_F(Failover, HandoffOfOneSliceBehindATrickleFallsBackWithinTheStallBound) {
+  start_cluster({.pod_count = 1, .ranks_per_pod = 1, .worker_count = 1});
+  start_request(1000);
+  simulation_->run_for(100ms);
+  start_fault({.kind = FaultKind::kThrottleData,
+               .target = "pod/0",
+               .duration = 6s,
+               .bytes_per_second = 200});
+  simulation_->run_for(50ms);
+  const Client& client = start_request(2);
+  EXPECT_LT(wait_for_end(client), 3s);
+  EXPECT_EQ(client.get_state(), Client::State::kCompleted);
+}
+
 TEST_F(Failover, StreamResumesOnAnotherWorkerAfterEveryKindOfLoss) {
   start_cluster({.worker_count = 2}, FaultExtent::kAnyNode);
   for (const FaultKind kind : {FaultKind::kKill, FaultKind::kPause, FaultKind::kPowerLoss,

@@ -13,10 +13,11 @@ jq 'del(.faults) | .traffic += {duration_ms: 35000, warmup_ms: 10000}' "$scenari
 "$kvhandoff" bench --scenario "$output_directory/capacity.json" --seed "$seed" --rate-scale 1.8 \
   --output-dir "$output_directory/capacity"
 
-# Long prompts are refused more often, so goodput is converted to turns of the mean length.
+# Slow turns count too, or a cluster that handles overload badly would get an easier peak. Long
+# prompts are refused more often, so the rate is converted to turns of the mean length.
 capacity=$(jq --slurp --slurpfile report "$output_directory/capacity/report.json" '
   def get_mean_length: map(.input_length) | add / length;
-  $report[0].goodput * (map(select(.correct)) | get_mean_length) / get_mean_length' \
+  $report[0].turns_per_second * (map(select(.correct)) | get_mean_length) / get_mean_length' \
   "$output_directory/capacity/requests.jsonl")
 echo "capacity: $capacity turns/s"
 

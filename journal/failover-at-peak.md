@@ -41,3 +41,17 @@ removed refusals (47 of 12,519, now 1 of 47,058) and a third of the median queue
 about 4% more CPU for each turn, for a reason that we did not find. Kills are at 98.9%, just short of
 the target. Nine of their ten misses came from one run, and the slowest had fallen back within 10 ms,
 so they waited for CPU. A restart touches 5 GiB at normal priority, which is our suspect.
+
+## With default settings
+The runs above touched whole pools at start-up. Without that, 0.1.0 was far worse (pool-sizing.md).
+With 3 pods of 8 ranks at 60 turns/s, its fault goodput was 41 to 86% by kind, pooled over three runs.
+That guest's capacity was about 57 turns/s, so this is more than peak load.
+
+Measuring the capacity took three tries. Good turns under overload overstated it, because long prompts
+are refused more often: 88/s had a mean of 2,046 tokens. Converted to the mean length, they understated
+it wherever overload made turns slow, and gave "peak" runs at 13 and at 26 to 33 turns/s. Those had
+100% fault goodput, which says little. The script now counts every completed turn.
+
+With 4 ranks for each worker, 93 to 96% remained the worst kind's figure. A pod then has more requests
+in flight than there are workers, so we expect that two long prompts meet on one. Handing the second to
+an idle worker or a healthy rank is untried.

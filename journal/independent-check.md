@@ -145,6 +145,19 @@ failed no accepted request; two of them lost a pod.
 | `storm_8.json`, `storm_200.json` | As strict: the same burst, mean lengths and deadline, with more transfers in flight. The fault is 200 ms later, 4 gateways share the load, and outputs end at 150 tokens instead of 300. |
 | The network model (71c73c4, bc490c1) | Sound, by reading. A window probe carries no bytes and obeys partitions, and downtime now counts only an unbroken halt. A probe is sent only when delivery is retried, not periodically. Each retry also reschedules a throttled pipe, which can let one segment through early. |
 
+All four findings were fixed in 525f6e3, which also restored the two assertions.
+
+## Repeated at 4dcd1ec
+
+A sixth reader, also a model, ran the check once after the last product change, on two guests of 8
+vCPUs. All 31 scenarios passed: 27,022 outputs, 189 exclusion cases, 216 stall cases and 39,567 buffer
+cases. So did two new ones: recycled blocks under 11 worker pauses, and short prompts on a throttled
+data path, whose slowest load was abandoned after 1,713 ms.
+
+- With 64 ranks on 2 CPUs, starved ranks reported stalls, which caused 222 fallbacks and no violation.
+- It found the simulator's changed exclusion check weaker for a replacement that adopts a drained pod's
+  incarnation. As it suggested, the new exemption now applies only to a lower incarnation.
+
 ## What remains
 
 - The three constants of `ContentionLimit` were fitted on one virtual machine.

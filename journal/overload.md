@@ -40,7 +40,25 @@ about 4,800 turns/s. One run of 15 s each, alternating, and counted after 4 s.
 - It does not replace `ContentionLimit` (independent-check.md). That one acts on the first burst,
   before anything has ended that could be measured.
 
+- A review found that one pause of the gateway started the limit, which then refused for seconds. It now
+  ends if the overdue handoffs clear within 100 ms, and triples in each round trip until one is late.
+
+## A shorter standing queue
+A queue of 1.5 s left 500 ms of the 2 s that a good turn may wait. When 24 ranks and their transfers
+saturate the CPUs, prefill takes 1.3 to 1.5 times as long, which used that up. 300 MiB handoffs at 107
+turns/s, one run each; the second row also has the smaller worker pools (pool-sizing.md).
+
+| `max_queue_wait_ms` | Good turns/s on 32 vCPUs | On 24 | On a slower guest with 32 |
+|---|---|---|---|
+| 1,500 | 47, 67 | 40 | about 16; one of 3 runs ended with an error, whose output we lost |
+| 1,000 (chosen) | 73 | 60 | 33 to 42, in turns of the mean length; no violation in 3 runs |
+
 ## What remains
+- On that slower guest, the median turn still waited 1.7 s. `HandoffLimit` does not start, because it
+  doubles the queue wait along with the prefill time. Doubling only the latter is untried.
+- Starved ranks report stalls after 500 ms, and their fallbacks leave the limit's count before they are
+  overdue. Keeping them in it gave 6,001 and 5,581 good turns/s against 5,674 and 5,445, which two
+  runs cannot tell apart. It was not kept.
 - The first 2 s of such an overload are slow, because the trigger must outlast a silent pod failure.
 - Refusals take longer than 20 ms when the gateway shares saturated CPUs with 700 other nodes.
 - Where prefill is the bottleneck, as in `scenarios/overload.json`, the backlog estimate acts first.
@@ -48,4 +66,4 @@ about 4,800 turns/s. One run of 15 s each, alternating, and counted after 4 s.
 ## Bursts
 A fixed limit on the queue would refuse a burst that its deadlines allow, and a limit by deadline
 alone would let a standing queue grow to 10 s. So a gateway admits for 750 ms after the queue first
-exceeds 1.5 s. At the onset of a threefold overload, that makes about 2 s of capacity late, once.
+exceeds its limit. At the onset of a threefold overload, that makes about 2 s of capacity late, once.

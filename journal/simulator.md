@@ -83,3 +83,13 @@ generator now draws, along with more long pauses.
 ## Not simulated
 Data races, `receive_runtimes`, the HTTP server, the supervisor, the kernel's TCP and UCX. A process is
 paused only between two tasks. The sanitizers and the tests on real processes cover those.
+
+## Beyond 100,000 seeds
+420,000 seeds at 525f6e3, and about 250,000 on slightly earlier commits, had five failures.
+
+| Seed | Finding | Outcome |
+|---|---|---|
+| 579764 | A job of one slice never announced its first block, so its load had no stall clock. Behind another load's trickle, it waited past 2 s. A directed test then showed 6 s. | A product bug, also in 0.1.0. Fixed: every job announces. |
+| 100993 | A replacement process, with a lower incarnation, started 44 us before the vote against its predecessor. The check took it for the dead one. | For a lower incarnation, the check now compares with the time at which the dead incarnation first appeared. |
+| 360901, 28074 | A false quarantine under packet loss, when one probe failure made a majority: with one tracker, or with a second one partitioned. We read these as two losses with 200 ms timeouts within the probe's 350 ms. | Not fixed. It costs fallbacks, and a second probe would delay every real quarantine by 350 ms. |
+| 656285 | A tracker that resumed from a pause voted against an incarnation that had died 3 s earlier, and a worker saw that verdict late. | Not fixed. The verdict is true of the incarnation that it names. |

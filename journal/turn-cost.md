@@ -28,8 +28,9 @@ handoffs, which now wake the sender 75 times instead of 300; a clean figure for 
 because page faults dominated both runs (pool-sizing.md). The slices had been 1 MiB so that the checksum
 reads from the L2 cache, but CRC32C is nearly as fast from memory (data-path-tuning.md).
 
-With these and the changes in pool-sizing.md, the fleet's capacity on 32 vCPUs went from about 3,100 to
-4,800 turns/s. About 50 context switches for each turn remain, for 10 tokens and 2.4 MB.
+With these and the changes in pool-sizing.md, the fleet completes 5,600 to 6,300 turns/s under
+overload on 32 vCPUs. In 35 s it completed 190,000 to 214,000, and release 0.1.0, run alternately,
+138,000 to 158,000. About 50 context switches for each turn remain, for 10 tokens and 2.4 MB.
 
 ## Receive threads
 One thread receives about 5 GB/s, and a rank produces 1.2 GB/s. With 4 ranks for each worker, that

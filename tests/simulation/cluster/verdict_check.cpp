@@ -79,12 +79,13 @@ class VerdictCheck final : public Check {
   void check_exclusion(const Member& worker, const Event& event) {
     const PodVotes& pod = pods_[event.domain.pod];
     for (const Declaration& declaration : pod.declarations) {
-      // A process that started after that incarnation was in use is not the one that was declared
-      // dead. Its own can still be lower, if its wall clock is behind and every tracker has lost
-      // its state.
-      if (source_start_times_.at({event.request_id, *event.attempt}) >
-          pod.first_event_times.at(declaration.dead_through))
-        continue;
+      // A later process is not the one that was declared dead. Its incarnation can still be lower,
+      // if its wall clock is behind and every tracker has lost its state. It may even have started
+      // just before the vote against its predecessor.
+      const TimePoint predecessor_time = event.incarnation.value() < declaration.dead_through
+                                             ? pod.first_event_times.at(declaration.dead_through)
+                                             : declaration.time;
+      if (source_start_times_.at({event.request_id, *event.attempt}) > predecessor_time) continue;
       const Duration delay = context_.world.get_time() - declaration.time;
       if (event.incarnation.value() > declaration.dead_through || delay <= kPromisedBound) continue;
       context_.on_violation(

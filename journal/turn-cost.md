@@ -46,3 +46,8 @@ A worker now gets a receive thread for every two ranks that it serves, where cor
 In a storm over 8 workers, 72% of one burst's dispatches were refused, mostly because they asked the
 worker to spread. A gateway now skips those tries when its own requests already exceed the limit on
 the best worker. We did not count the refusals again.
+
+## A cost without prefill time
+`zero_prefill.json` took 304, 208 and 228 ms of CPU time for each turn, against 236, 193 and 213 for
+0.1.0, alternately. The old scenario prefaulted whole pools and the new one uses the defaults. Without
+prefill cost a rank outruns its consumer, so we suspect page faults beyond its 128 MiB. Not profiled.

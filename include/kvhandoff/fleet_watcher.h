@@ -87,7 +87,9 @@ class FleetWatcher {
   [[nodiscard]] Subscription subscribe(FleetCallbacks callbacks);
   /// Every pod that a connected tracker lists, sorted by name.
   [[nodiscard]] std::vector<PodStatus> get_pods() const;
-  /// `kUnknown` for any other pod. A verdict is for display and routing; a transfer needs a lease.
+  /// One entry of `get_pods`, without copying the others. Empty if no tracker lists `pod`.
+  [[nodiscard]] std::optional<PodStatus> find_pod(const std::string& pod) const;
+  /// `kUnknown` if unlisted. A verdict is for display and routing; a transfer needs a lease.
   [[nodiscard]] Verdict get_verdict(const std::string& pod) const;
   /// Whether a majority vouched for `incarnation` of `pod` in replies to requests that were sent
   /// within the last 1.5 s. Without `incarnation`, it checks the latest one.

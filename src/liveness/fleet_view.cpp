@@ -97,6 +97,11 @@ std::vector<PodStatus> FleetView::update_statuses(TimePoint now) {
   return changes;
 }
 
+const PodStatus* FleetView::find_status(const std::string& pod) const {
+  const auto entry = statuses_.find(pod);
+  return entry == statuses_.end() ? nullptr : &entry->second;
+}
+
 PodStatus FleetView::compute_status(TimePoint now, const std::string& pod) const {
   // A vote is final, so it counts without a lease.
   std::vector<Incarnation> voted_through;

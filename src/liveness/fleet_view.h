@@ -26,6 +26,8 @@ class FleetView {
   /// Brings the statuses up to `now`, and returns those that changed.
   [[nodiscard]] std::vector<PodStatus> update_statuses(TimePoint now);
   [[nodiscard]] const std::map<std::string, PodStatus>& get_statuses() const { return statuses_; }
+  /// Null if no tracker lists `pod`. Valid until the next `update_statuses`.
+  [[nodiscard]] const PodStatus* find_status(const std::string& pod) const;
 
   /// These two do not depend on `update_statuses`, so they are right even just after a pause.
   [[nodiscard]] bool has_lease(TimePoint now, const std::string& pod,

@@ -47,11 +47,17 @@ std::vector<PodStatus> FleetWatcher::get_pods() const {
   return net::call_on(runtime_, [&] { return impl_->get_pods(); });
 }
 
+std::optional<PodStatus> FleetWatcher::find_pod(const std::string& pod) const {
+  return net::call_on(runtime_, [&] {
+    const PodStatus* status = impl_->get_view().find_status(pod);
+    return status == nullptr ? std::nullopt : std::optional(*status);
+  });
+}
+
 Verdict FleetWatcher::get_verdict(const std::string& pod) const {
   return net::call_on(runtime_, [&] {
-    const auto& statuses = impl_->get_view().get_statuses();
-    const auto entry = statuses.find(pod);
-    return entry == statuses.end() ? Verdict::kUnknown : entry->second.verdict;
+    const PodStatus* status = impl_->get_view().find_status(pod);
+    return status == nullptr ? Verdict::kUnknown : status->verdict;
   });
 }
 

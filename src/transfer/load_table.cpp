@@ -21,12 +21,17 @@ Incarnation get_oldest_incarnation(const Ticket& ticket) {
 }
 
 /// A verdict is final for its incarnation, even after the pod has returned as a later one.
-bool is_declared_dead(const FleetWatcher& watcher, const std::string& pod,
-                      Incarnation incarnation) {
-  return std::ranges::any_of(watcher.get_pods(), [&](const PodStatus& status) {
-    return status.domain.pod == pod && status.dead_through > 0 &&
-           incarnation <= status.dead_through;
-  });
+bool is_declared_dead(const PodStatus& status, Incarnation incarnation) {
+  return status.dead_through > 0 && incarnation <= status.dead_through;
+}
+
+/// Why a load cannot start from a pod for which the consumer has no lease.
+FallbackReason get_refusal_reason(const PodStatus& status, std::optional<Incarnation> incarnation) {
+  if (status.verdict == Verdict::kDead || (incarnation && is_declared_dead(status, *incarnation))) {
+    return FallbackReason::kPodDead;
+  }
+  return status.verdict == Verdict::kQuarantined ? FallbackReason::kPodQuarantined
+                                                 : FallbackReason::kNoLease;
 }
 
 }  // namespace
@@ -71,13 +76,7 @@ std::optional<FallbackReason> LoadTable::check_domain(const FailureDomain& domai
   if (options_.failure_scope == FailureScope::kConnection) return std::nullopt;
   const FleetWatcher* watcher = options_.fleet_watcher;
   if (watcher != nullptr && !watcher->has_lease(domain.pod, incarnation)) {
-    const Verdict verdict = watcher->get_verdict(domain.pod);
-    if (verdict == Verdict::kDead ||
-        (incarnation && is_declared_dead(*watcher, domain.pod, *incarnation))) {
-      return FallbackReason::kPodDead;
-    }
-    if (verdict == Verdict::kQuarantined) return FallbackReason::kPodQuarantined;
-    return FallbackReason::kNoLease;
+    return get_refusal_reason(watcher->find_pod(domain.pod).value_or(PodStatus{}), incarnation);
   }
   if (suspicions_.is_suspected(domain)) return FallbackReason::kPodSuspected;
   return std::nullopt;
@@ -196,7 +195,7 @@ void LoadTable::handle_pod_status(const PodStatus& status) {
   }
   for (const auto& [load_id, load] : loads_) {
     if (load.ticket.domain.pod != status.domain.pod || load.failure) continue;
-    if (status.dead_through > 0 && get_oldest_incarnation(load.ticket) <= status.dead_through) {
+    if (is_declared_dead(status, get_oldest_incarnation(load.ticket))) {
       cancel_load(load_id, FallbackReason::kPodDead);
     } else if (status.verdict == Verdict::kQuarantined) {
       update_reads(load, [](ReceiveConnection& connection, ReadId read_id) {

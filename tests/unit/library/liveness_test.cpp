@@ -45,6 +45,12 @@ TEST_F(Liveness, HealthyFleetGetsNoVote) {
   EXPECT_EQ(transfer_request(*pod_[2], *consumer_), std::nullopt);
 }
 
+TEST_F(Liveness, FindPodReturnsOnlyAListedPod) {
+  EXPECT_EQ(consumer_->watcher->find_pod("pod/1"), consumer_->watcher->get_pods().at(1));
+  EXPECT_EQ(consumer_->watcher->find_pod("pod/9"), std::nullopt);
+  EXPECT_EQ(get_verdict("pod/9"), Verdict::kUnknown);
+}
+
 TEST_F(Liveness, PodIsUsableOnlyWhenAllRanksHaveJoined) {
   Rank& first = start_rank({.domain = {"host/2", "pod/3"}, .rank = 0, .rank_count = 2});
   world_.run_for(5s);

@@ -27,8 +27,8 @@ NodeOptions prepare_process(NodeOptions options) {
   ::prctl(PR_SET_NAME, "kvhandoff");
   // A tracker or decode worker can have two connections to each peer.
   const Settings& settings = options.settings;
-  const std::uint64_t peer_count = std::uint64_t{settings.pods} * settings.ranks_per_pod +
-                                   settings.decode_workers + settings.gateways + settings.trackers;
+  const std::uint64_t peer_count =
+      settings.get_rank_count() + settings.decode_workers + settings.gateways + settings.trackers;
   os::raise_descriptor_limit(2 * peer_count + kSpareDescriptorCount);
   return options;
 }

@@ -141,7 +141,7 @@ void run_gateway(NodeOptions options) {
   override_duration(dispatcher.max_queue_wait, settings.max_queue_wait_ms);
   if (node.get_options().notifies_launcher && settings.admission != Admission::kQueueLimit) {
     dispatcher.shared_machine = {.cpu_count = get_machine_resources().cpu_count,
-                                 .rank_count = std::size_t{settings.pods} * settings.ranks_per_pod,
+                                 .rank_count = settings.get_rank_count(),
                                  .worker_count = settings.decode_workers,
                                  .gateway_count = settings.gateways};
   }

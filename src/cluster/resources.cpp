@@ -28,10 +28,6 @@ constexpr std::uint64_t kLargeHandoffBytes = 64 * kMebibyte;
 constexpr std::uint64_t kMaxLargeTotalPrefaultBytes = 32 * kGibibyte;
 constexpr std::uint32_t kMaxReceiveThreadCount = 4;
 
-std::uint64_t get_rank_count(const Settings& settings) {
-  return std::uint64_t{settings.pods} * settings.ranks_per_pod;
-}
-
 /// The pool bytes that a prompt occupies: whole blocks.
 std::uint64_t get_allocation_size(const Settings& settings, std::uint64_t token_count) {
   const std::uint64_t state_bytes = token_count * settings.kv_bytes_per_token;
@@ -51,7 +47,7 @@ std::uint64_t get_minimum_capacity(const Settings& settings) {
 std::uint64_t estimate_working_set(const Settings& settings, PoolOwner owner) {
   const std::uint64_t prompt_bytes = get_allocation_size(settings, kLongPromptTokens);
   if (owner == PoolOwner::kRank) return std::min(prompt_bytes, kRankWorkingSetBytes);
-  return std::min(prompt_bytes + prompt_bytes * get_rank_count(settings) / settings.decode_workers,
+  return std::min(prompt_bytes + prompt_bytes * settings.get_rank_count() / settings.decode_workers,
                   kMaxWorkingSetPromptCount * prompt_bytes);
 }
 
@@ -64,7 +60,7 @@ std::uint64_t get_default_prefault_bytes(const Settings& settings, PoolOwner own
       std::min(kPrefaultBytesPerCpu * machine.cpu_count,
                has_large_handoffs ? kMaxLargeTotalPrefaultBytes : kMaxTotalPrefaultBytes);
   const std::uint64_t total_bytes =
-      get_rank_count(settings) * estimate_working_set(settings, PoolOwner::kRank) +
+      settings.get_rank_count() * estimate_working_set(settings, PoolOwner::kRank) +
       settings.decode_workers * estimate_working_set(settings, PoolOwner::kDecodeWorker);
   const double fraction = static_cast<double>(budget_bytes) / static_cast<double>(total_bytes);
   return static_cast<std::uint64_t>(std::min(fraction, 1.0) *
@@ -91,7 +87,7 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
     const std::uint64_t useful_bytes =
         std::max(get_allocation_size(settings, kMaxPoolTokens), 4096 * settings.block_bytes);
     const std::uint64_t total_weight =
-        get_rank_count(settings) + kDecodeWorkerWeight * settings.decode_workers;
+        settings.get_rank_count() + kDecodeWorkerWeight * settings.decode_workers;
     const std::uint64_t share = machine.memory_bytes / 100 * kPoolMemoryPercent / total_weight *
                                 (is_decode_worker ? kDecodeWorkerWeight : 1);
     options.resident_bytes =
@@ -112,7 +108,7 @@ std::uint32_t get_receive_thread_count(const Settings& settings, const MachineRe
   const std::uint64_t useful_count =
       settings.sharding == Sharding::kStriped
           ? settings.ranks_per_pod
-          : (get_rank_count(settings) / settings.decode_workers + 2) / 2;
+          : (settings.get_rank_count() / settings.decode_workers + 2) / 2;
   // Half of the cores stay for the ranks. A single extra thread would add a hop and no parallelism.
   const auto count = std::min<std::uint64_t>(
       {machine.cpu_count / 2 / settings.decode_workers, useful_count, kMaxReceiveThreadCount});

@@ -182,6 +182,10 @@ void validate_pool_size(std::string_view key, std::optional<std::uint64_t> pool_
 
 }  // namespace
 
+std::uint64_t Settings::get_rank_count() const {
+  return std::uint64_t{pods} * ranks_per_pod;
+}
+
 std::uint32_t Settings::get_host_count() const {
   return (pods + pods_per_host - 1) / pods_per_host;
 }

@@ -50,6 +50,7 @@ struct Settings {
   std::string api_key_file;
 
   [[nodiscard]] std::uint32_t get_host_count() const;
+  [[nodiscard]] std::uint64_t get_rank_count() const;
   [[nodiscard]] model::ModelOptions get_model_options() const;
   /// `kConnection` under `--liveness connection`, and otherwise `failure_domain`.
   [[nodiscard]] FailureScope get_failure_scope() const;

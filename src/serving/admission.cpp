@@ -107,16 +107,16 @@ std::vector<std::uint64_t> CommitmentSchedule::select_late_handoffs() const {
 
 std::vector<std::uint64_t> CommitmentSchedule::select_stalled_handoffs() const {
   std::vector<std::uint64_t> stalled_handoffs;
-  CommitmentSchedule schedule = *this;
+  std::optional<CommitmentSchedule> with_fallbacks;
   for (Commitment fallback : commitments_) {
     if (!fallback.has_stalled_rank) continue;
     fallback.host = {};
-    CommitmentSchedule others = schedule;
+    CommitmentSchedule others = with_fallbacks.value_or(*this);
     std::erase_if(others.commitments_, [&](const Commitment& entry) {
       return entry.request_index == fallback.request_index;
     });
     if (!others.can_admit(fallback)) continue;
-    schedule = others.add_commitment(fallback);
+    with_fallbacks = others.add_commitment(fallback);
     stalled_handoffs.push_back(fallback.request_index);
   }
   return stalled_handoffs;

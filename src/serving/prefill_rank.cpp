@@ -73,6 +73,7 @@ class PrefillRank final : public Role {
     std::uint64_t job_id;
     /// As estimated when it arrived.
     TimePoint expected_end;
+    bool has_announced_first_block = false;
     bool has_reported_stall = false;
   };
 
@@ -212,16 +213,23 @@ class PrefillRank final : public Role {
         if (computed_bytes > 0) job->offer.publish(computed_bytes);
       });
       backlog_bytes_ -= job->submitted_bytes - computed_bytes;
-      if (computed_bytes == 0) announce_first_block(job);
-      if (job->get_remaining_bytes() == 0) finish_job(job_index, job);
+      if (job->get_remaining_bytes() == 0) {
+        finish_job(job_index, job);
+      } else if (computed_bytes == 0) {
+        pipeline_.submit_kernel([] {}, [this, job = job] { announce_first_block(*job); });
+      }
     }
     watchdog_.set_has_work(!jobs_.empty() || !pipeline_.is_idle());
+    report_backlog();
+  }
+
+  void report_backlog() {
     source_.set_backlog(watchdog_.is_stalled() ? kStalledBacklog : get_backlog());
   }
 
   /// Each decode worker decides, because only it knows whether it has time for local prefill.
   void report_stall() {
-    source_.set_backlog(kStalledBacklog);
+    report_backlog();
     proto::PrefillReply reply;
     reply.mutable_stall();
     for (const auto* jobs : {&finishing_jobs_, &jobs_}) {
@@ -256,20 +264,19 @@ class PrefillRank final : public Role {
   }
 
   /// Starts the consumer's stall clock even if the data connection delivers nothing.
-  void announce_first_block(const std::shared_ptr<Job>& job) {
-    pipeline_.submit_kernel([] {},
-                            [this, job] {
-                              proto::PrefillReply reply;
-                              reply.mutable_first_block();
-                              send_reply(*job, reply);
-                            });
+  void announce_first_block(Job& job) {
+    if (std::exchange(job.has_announced_first_block, true)) return;
+    proto::PrefillReply reply;
+    reply.mutable_first_block();
+    send_reply(job, reply);
   }
 
   void finish_job(JobIndex job_index, const std::shared_ptr<Job>& job) {
     pipeline_.submit_kernel([job] { job->offer.publish(job->submitted_bytes); },
-                            [this, job_index] {
-                              emit_event("prefill_end",
-                                         *finishing_jobs_.extract(job_index).mapped());
+                            [this, job_index, job] {
+                              finishing_jobs_.erase(job_index);
+                              announce_first_block(*job);
+                              emit_event("prefill_end", *job);
                             });
     finishing_jobs_.emplace(job_index, job);
     remove_job(job_index);

@@ -1,12 +1,11 @@
 #include "bench/load_worker.h"
 
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/json/serialize.hpp>
-#include <boost/json/value_from.hpp>
 #include <deque>
 #include <limits>
 
@@ -17,16 +16,15 @@ namespace kvhandoff::bench {
 namespace {
 
 namespace asio = boost::asio;
-namespace json = boost::json;
 
 /// How long a worker avoids a gateway after a connection to it failed.
 constexpr double kGatewayBackoffMs = 1000;
 
 std::string build_request_body(const TraceRequest& request) {
-  return json::serialize(json::object{{"model", "fake-model"},
-                                      {"stream", true},
-                                      {"max_tokens", request.output_length},
-                                      {"prompt", json::value_from(build_prompt(request))}});
+  // A JSON array of token ids would cost the load generator more than a refusal costs the gateway.
+  return fmt::format(
+      FMT_COMPILE(R"({{"model":"fake-model","stream":true,"max_tokens":{},"prompt":[{}]}})"),
+      request.output_length, fmt::join(build_prompt(request), ","));
 }
 
 class LoadWorker {

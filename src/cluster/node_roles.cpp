@@ -1,6 +1,9 @@
 #include "cluster/node_roles.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <tuple>
 
 #include "cluster/credentials.h"
 #include "cluster/resources.h"
@@ -21,6 +24,14 @@ Settings get_local_topology(const NodeOptions& options) {
   Settings settings = options.settings;
   if (!options.notifies_launcher) settings.pods = settings.decode_workers = 1;
   return settings;
+}
+
+/// Ranks and decode workers that share the gateways' machine yield to them and to the trackers, so
+/// that refusals and verdicts stay fast on saturated CPUs. See journal/overload.md. Call it before
+/// starting any thread.
+void lower_priority(const NodeOptions& options) {
+  constexpr int kNiceIncrement = 5;
+  if (options.notifies_launcher) std::ignore = ::nice(kNiceIncrement);
 }
 
 BlockPool create_pool(const NodeOptions& options, PoolOwner owner) {
@@ -108,6 +119,7 @@ void run_tracker(NodeOptions options) {
 }
 
 void run_decode_worker(NodeOptions options) {
+  lower_priority(options);
   Node node(std::move(options));
   const NodeOptions& node_options = node.get_options();
   const Settings& settings = node_options.settings;
@@ -151,6 +163,7 @@ void run_gateway(NodeOptions options) {
 }
 
 void run_prefill_rank(NodeOptions options, const RankOptions& rank) {
+  lower_priority(options);
   Node node(std::move(options));
   const NodeOptions& node_options = node.get_options();
   const Settings& settings = node_options.settings;

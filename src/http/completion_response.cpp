@@ -4,7 +4,6 @@
 #include "model/tokenizer.h"
 
 namespace kvhandoff::http {
-namespace {
 
 RequestError to_request_error(const serving::GenerationError& error, const char* prompt_field) {
   using Kind = serving::GenerationError::Kind;
@@ -22,8 +21,6 @@ RequestError to_request_error(const serving::GenerationError& error, const char*
   }
   return {503, "generation_failed", "", error.message};
 }
-
-}  // namespace
 
 CompletionResponse::CompletionResponse(Responder& responder, const CompletionRequest& request,
                                        std::string request_id, std::int64_t created_seconds)

@@ -9,6 +9,10 @@
 
 namespace kvhandoff::http {
 
+/// `prompt_field` is the request's field that holds the prompt.
+[[nodiscard]] RequestError to_request_error(const serving::GenerationError& error,
+                                            const char* prompt_field);
+
 /// Turns one generation into an HTTP response. Destroying it cancels the generation.
 class CompletionResponse final : public PendingResponse, public serving::GenerationObserver {
  public:

@@ -70,6 +70,7 @@ struct CompletionHandler {
   std::unique_ptr<PendingResponse> operator()(const Request& request, Responder& responder) const {
     const std::string request_id = read_request_id(request, runtime);
     try {
+      if (const auto error = generator.shed_request(request_id)) throw to_request_error(*error, "");
       CompletionRequest body = parse_completion_request(request.body, kind);
       auto response = std::make_unique<CompletionResponse>(responder, body, request_id,
                                                            get_unix_seconds(runtime));

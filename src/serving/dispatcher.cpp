@@ -36,6 +36,17 @@ class FleetDispatcher final : public Dispatcher {
                  },
              .on_consumer = std::bind_front(&WorkerPool::update_listing, &workers_)})) {}
 
+  [[nodiscard]] std::optional<GenerationError> shed_request(
+      const std::string& request_id) override {
+    const TimePoint now = context_.runtime.get_time();
+    if (context_.handoff_limit.try_enter(now, context_.waiting_request_count)) return std::nullopt;
+    options_.fleet.on_event({.name = "request", .time = now, .request_id = request_id});
+    options_.fleet.on_event(
+        {.name = "finish", .time = now, .request_id = request_id, .reason = "refused"});
+    return GenerationError{GenerationError::Kind::kOverloaded,
+                           "the cluster is far behind with the requests that it has"};
+  }
+
   [[nodiscard]] std::unique_ptr<Generation> start_generation(
       GenerationRequest request, GenerationObserver& observer) override {
     return std::make_unique<RoutedRequest>(context_, std::move(request), observer);

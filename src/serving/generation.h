@@ -56,6 +56,12 @@ class Generation {
 class Generator {
  public:
   virtual ~Generator() = default;
+  /// Returns an error if no request can start now, whatever it asks for. Call it first, so that a
+  /// refusal under overload does not cost the parsing of a prompt.
+  [[nodiscard]] virtual std::optional<GenerationError> shed_request(
+      const std::string& /*request_id*/) {
+    return std::nullopt;
+  }
   /// `observer` outlives the result, and the result does not outlive the generator.
   [[nodiscard]] virtual std::unique_ptr<Generation> start_generation(
       GenerationRequest request, GenerationObserver& observer) = 0;

@@ -13,46 +13,63 @@ constexpr Duration kOverdueLateness = milliseconds(600);
 /// A few overdue handoffs point at one rank rather than at the fleet.
 constexpr std::size_t kMinOverdueCount = 32;
 constexpr std::size_t kMaxOverdueCount = 128;
-/// The limit settles where one handoff in five is later than this.
-constexpr Duration kTargetLateness = milliseconds(50);
+/// The limit settles where one handoff in five is later than its target.
+constexpr Duration kInitialTargetLateness = milliseconds(20);
 constexpr double kLimitIncrement = 0.125;
+/// Added in each round trip, whatever the limit, so that the gateways converge to equal limits.
+constexpr double kFairIncrement = 2;
 constexpr double kLimitDecrement = 0.5;
 constexpr double kSlowStartIncrement = 2;
 /// Handoffs that stop being overdue this soon had ended already, while this gateway was paused.
 constexpr Duration kMinOverloadTime = milliseconds(100);
-/// Handoffs that are late even with so few open are not delayed by load, so the limit ends.
 constexpr double kMinLimit = 4;
-/// The limit also ends when it has refused nothing for this long.
+/// Handoffs that stay late for this long near `kMinLimit` are not delayed by load, so the target
+/// doubles. It outlasts the backlog that other gateways admitted at the onset.
+constexpr Duration kLowLimitTimeout = milliseconds(1000);
+/// The limit ends when it has refused nothing for this long.
 constexpr Duration kLimitIdleTimeout = milliseconds(1000);
 
 }  // namespace
 
-bool HandoffLimit::try_enter(TimePoint now) {
+bool HandoffLimit::try_enter(TimePoint now, std::size_t waiting_count) {
   const bool is_overdue = has_many_overdue_handoffs(now);
-  if (limit_ &&
-      (limit_->handoff_count < kMinLimit || now - limit_->last_refusal_time >= kLimitIdleTimeout ||
-       (!is_overdue && now - limit_->start_time < kMinOverloadTime))) {
+  if (limit_ && (now - limit_->last_refusal_time >= kLimitIdleTimeout ||
+                 (!is_overdue && now - limit_->start_time < kMinOverloadTime))) {
     limit_.reset();
   }
-  const auto open_count = static_cast<double>(handoffs_.size());
-  if (is_overdue && !limit_) limit_ = Limit{.handoff_count = open_count / 4, .start_time = now};
-  if (!is_overdue && (!limit_ || open_count < limit_->handoff_count)) return true;
+  const auto request_count = static_cast<double>(waiting_count);
+  if (is_overdue && !limit_) {
+    limit_ = Limit{.request_count = request_count / 4,
+                   .target_lateness = kInitialTargetLateness,
+                   .start_time = now,
+                   .last_high_time = now};
+  }
+  if (!is_overdue && (!limit_ || request_count < limit_->request_count)) return true;
   limit_->last_refusal_time = now;
   return false;
 }
 
-HandoffLimit::Handle HandoffLimit::add_handoff(TimePoint now, Duration expected_time) {
-  return handoffs_.emplace(now + 2 * expected_time, now);
+HandoffLimit::Handle HandoffLimit::add_handoff(TimePoint now, Duration queue_wait,
+                                               Duration prefill_time) {
+  return handoffs_.emplace(now + queue_wait + 2 * prefill_time, now);
 }
 
 void HandoffLimit::record_completion(TimePoint now, Handle handle) {
   const auto [expected_end, start_time] = *handle;
   if (!limit_ || start_time < limit_->start_time) return;
-  if (now - expected_end > kTargetLateness) {
-    limit_->has_seen_late_handoff = true;
-    limit_->handoff_count -= kLimitDecrement;
-  } else {
-    limit_->handoff_count += limit_->has_seen_late_handoff ? kLimitIncrement : kSlowStartIncrement;
+  Limit& limit = *limit_;
+  if (limit.request_count > kMinLimit + 2) limit.last_high_time = now;
+  if (now - expected_end <= limit.target_lateness) {
+    limit.request_count += limit.is_slow_start
+                               ? kSlowStartIncrement
+                               : kLimitIncrement + kFairIncrement / limit.request_count;
+    return;
+  }
+  limit.is_slow_start = false;
+  limit.request_count = std::max(limit.request_count - kLimitDecrement, kMinLimit);
+  if (now - limit.last_high_time >= kLowLimitTimeout) {
+    limit.target_lateness *= 2;
+    limit.last_high_time = now;
   }
 }
 

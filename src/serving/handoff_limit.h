@@ -11,7 +11,7 @@
 namespace kvhandoff::serving {
 
 /// Sets no limit until many handoffs are far later than their estimates. It then limits how many
-/// are open, and adapts that limit so that most end on time.
+/// requests wait for their first token, and adapts that limit so that most handoffs end on time.
 class HandoffLimit {
   /// Start times, by the time at which each handoff is expected to have ended.
   using Handoffs = std::multimap<TimePoint, TimePoint>;
@@ -19,20 +19,24 @@ class HandoffLimit {
  public:
   using Handle = Handoffs::const_iterator;
 
-  /// Whether a new request may start.
-  [[nodiscard]] bool try_enter(TimePoint now);
-  /// `expected_time` is the estimate from now until the first token.
-  [[nodiscard]] Handle add_handoff(TimePoint now, Duration expected_time);
+  /// Whether a new request may start. `waiting_count` includes the requests that prefill locally,
+  /// since they use the same CPUs.
+  [[nodiscard]] bool try_enter(TimePoint now, std::size_t waiting_count);
+  /// Both durations are estimates.
+  [[nodiscard]] Handle add_handoff(TimePoint now, Duration queue_wait, Duration prefill_time);
   /// The handoff has produced its first token. Call `remove_handoff` too.
   void record_completion(TimePoint now, Handle handle);
   void remove_handoff(Handle handle) { handoffs_.erase(handle); }
 
  private:
   struct Limit {
-    double handoff_count = 0;
+    double request_count = 0;
+    Duration target_lateness{};
     TimePoint start_time;
+    /// When `request_count` was last well above its minimum, or `target_lateness` last changed.
+    TimePoint last_high_time;
     TimePoint last_refusal_time;
-    bool has_seen_late_handoff = false;
+    bool is_slow_start = true;
   };
 
   [[nodiscard]] bool has_many_overdue_handoffs(TimePoint now) const;

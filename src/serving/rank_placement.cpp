@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kReportDelay = std::chrono::milliseconds(300);
 constexpr Duration kRecoveryTime = std::chrono::seconds(3);
 constexpr Duration kBurstWindow = std::chrono::milliseconds(750);
+/// An overload has ended when no request was refused for this long.
+constexpr Duration kSheddingTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -112,10 +114,15 @@ bool RankPlacement::is_degraded(TimePoint now) const {
 }
 
 bool QueueGate::try_enter(TimePoint now, Duration queue_wait) {
+  if (now < shedding_end_) return queue_wait <= max_queue_wait_ / 2;
   if (queue_wait < max_queue_wait_ / 2) overload_start_.reset();
   if (queue_wait <= max_queue_wait_) return true;
   if (!overload_start_) overload_start_ = now;
   return now - *overload_start_ < kBurstWindow;
+}
+
+void QueueGate::record_refusal(TimePoint now) {
+  shedding_end_ = now + kSheddingTimeout;
 }
 
 }  // namespace kvhandoff::serving

@@ -65,9 +65,6 @@ void RoutedRequest::start() {
                             net::to_milliseconds(*request_.timeout),
                             net::to_milliseconds(min_timeout) + 1));
   }
-  if (!context_.handoff_limit.try_enter(context_.runtime.get_time())) {
-    return fail(Kind::kOverloaded, "the cluster is far behind with the requests that it has");
-  }
   start_round();
 }
 
@@ -95,7 +92,9 @@ bool RoutedRequest::assign_ranks() {
   if (!assignment || is_overdue_) return true;
   if (!context_.queue_gate.try_enter(now, net::from_microseconds(assignment->queue_wait_us()))) {
     // Decode workers make up for lost pods. Otherwise their compute stays in reserve for failures.
-    return is_accepted_ || context_.placement.is_degraded(now);
+    if (is_accepted_ || context_.placement.is_degraded(now)) return true;
+    context_.queue_gate.record_refusal(now);
+    return false;
   }
   assignment_ = std::move(*assignment);
   context_.placement.add_work(now, assignment_, prefill_time_);
@@ -225,17 +224,23 @@ void RoutedRequest::handle_worker_loss() {
 }
 
 void RoutedRequest::set_exposure(std::optional<std::string> host) {
-  if (exposed_host_) worker_->remove_exposure(*exposed_host_, prefill_time_, layout_.total_bytes);
+  if (exposed_host_) {
+    worker_->remove_exposure(*exposed_host_, prefill_time_, layout_.total_bytes);
+    --context_.waiting_request_count;
+  }
   if (handoff_handle_) context_.handoff_limit.remove_handoff(*handoff_handle_);
   handoff_handle_.reset();
   // The baseline's handoffs from a dead pod stay late for 30 s, which is not overload.
   if (host && !host->empty() && context_.options.fleet.failure_scope != FailureScope::kConnection) {
     handoff_handle_ = context_.handoff_limit.add_handoff(
-        context_.runtime.get_time(),
-        net::from_microseconds(assignment_.queue_wait_us()) + prefill_time_);
+        context_.runtime.get_time(), net::from_microseconds(assignment_.queue_wait_us()),
+        prefill_time_);
   }
   exposed_host_ = std::move(host);
-  if (exposed_host_) worker_->add_exposure(*exposed_host_, prefill_time_, layout_.total_bytes);
+  if (exposed_host_) {
+    worker_->add_exposure(*exposed_host_, prefill_time_, layout_.total_bytes);
+    ++context_.waiting_request_count;
+  }
 }
 
 void RoutedRequest::end_attempt(bool cancels_stream) {

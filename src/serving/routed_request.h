@@ -26,6 +26,8 @@ struct RoutingContext {
   std::unordered_map<std::uint64_t, RoutedRequest*> streams;
   std::uint64_t last_stream_id = 0;
   std::size_t open_request_count = 0;
+  /// The requests that are dispatched and have no first token yet.
+  std::size_t waiting_request_count = 0;
 };
 
 /// One request at its gateway, which owns exactly-once delivery: it tries decode workers until one

@@ -16,7 +16,10 @@ Client::Client(World& world, const Member& gateway, const model::ModelOptions& m
       next_token_index_(request.first_token_index) {
   if (!process_.is_alive()) state_ = State::kDisconnected;
   process_.post([this, request = std::move(request)] {
-    if (!has_ended()) generation_ = gateway_.get_dispatcher().start_generation(request, *this);
+    if (has_ended()) return;
+    serving::Generator& generator = gateway_.get_dispatcher();
+    if (const auto error = generator.shed_request(request.request_id)) return on_error(*error, "");
+    generation_ = generator.start_generation(request, *this);
   });
 }
 

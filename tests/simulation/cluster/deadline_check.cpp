@@ -19,7 +19,8 @@ class DeadlineCheck final : public Check {
   explicit DeadlineCheck(const CheckContext& context) : context_(context) {}
 
   void observe_event(const Member& member, const Event& event) override {
-    if (event.name == "request") {
+    // A request that is shed has no deadline, and ends at once.
+    if (event.name == "request" && event.deadline) {
       requests_[event.request_id] = {
           .gateway = &member, .deadline = *event.deadline - member.process->get_clock_offset()};
       return;

@@ -34,6 +34,11 @@ struct ScriptedGenerator : serving::Generator {
 
   explicit ScriptedGenerator(Runtime& loop) : runtime(loop) {}
 
+  std::optional<serving::GenerationError> shed_request(const std::string& request_id) override {
+    if (request_id != "shed") return std::nullopt;
+    return serving::GenerationError{ErrorKind::kOverloaded, "scripted overload"};
+  }
+
   std::unique_ptr<serving::Generation> start_generation(
       serving::GenerationRequest request, serving::GenerationObserver& observer) override {
     requests.push_back(request);
@@ -89,6 +94,16 @@ class OpenAiApi : public ServerFixture {
 
   ScriptedGenerator generator{*runtime};
 };
+
+TEST_F(OpenAiApi, ShedsARequestBeforeParsingItsBody) {
+  ReceivedResponse response =
+      fetch_response(format_post(kChatPath, "not JSON", "X-Request-Id: shed\r\n"));
+  EXPECT_EQ(response.status, 429);
+  EXPECT_EQ(response.headers["x-request-id"], "shed");
+  EXPECT_EQ(response.headers["retry-after"], "1");
+  EXPECT_EQ(json::parse(response.body).at("error").at("code"), "overloaded");
+  EXPECT_TRUE(get_requests().empty());
+}
 
 TEST_F(OpenAiApi, StreamsAChatWithTheFirstTokenInTheFirstChunk) {
   ReceivedResponse response = fetch_response(

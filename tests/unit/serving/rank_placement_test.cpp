@@ -84,5 +84,14 @@ TEST(QueueGate, AdmitsABurstButNotAStandingQueue) {
   EXPECT_TRUE(gate.try_enter(kNow + 9s, 5s));
 }
 
+TEST(QueueGate, HalvesItsLimitUntilRefusalsEnd) {
+  QueueGate gate(1s);
+  gate.record_refusal(kNow);
+  EXPECT_TRUE(gate.try_enter(kNow, 0s));
+  EXPECT_TRUE(gate.try_enter(kNow + 999ms, 500ms));
+  EXPECT_FALSE(gate.try_enter(kNow + 999ms, 501ms));
+  EXPECT_TRUE(gate.try_enter(kNow + 1s, 1s));
+}
+
 }  // namespace
 }  // namespace kvhandoff::serving

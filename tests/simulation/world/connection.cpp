@@ -109,7 +109,9 @@ void Connection::attempt_handshake() {
   }
   // The kernel accepts the connection even if the listening process is paused.
   Executor* const executor = network_.find_listener(address_, traffic_);
-  if (executor == nullptr) {
+  // An address that was unbound at the connect gave this connection no server node. If it were
+  // accepted, it would escape every fault of the node that has bound the address since.
+  if (executor == nullptr || &network_.find_node(address_) != &server) {
     get_outbound(kServer).finish_stream(network_.get_scheduler().get_time());
     return;
   }
@@ -143,6 +145,10 @@ void Connection::abort_process(const Node& node) {
 
 void Connection::retry_delivery() {
   for (const End& end : ends_) end.outbound->retry_delivery();
+}
+
+void Connection::lose_next_writes() {
+  for (const End& end : ends_) end.outbound->lose_next_write();
 }
 
 void Connection::handle_arrival(Side side) {

@@ -26,6 +26,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// The process on `node` is gone. Its peer learns of it only if `node` still has power.
   void abort_process(const Node& node);
   void retry_delivery();
+  /// In each direction.
+  void lose_next_writes();
 
  private:
   class SideStream;

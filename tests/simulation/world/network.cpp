@@ -98,6 +98,12 @@ void Network::reset_connections(const Node& node, Traffic traffic, double probab
   }
 }
 
+void Network::lose_next_writes(const Node& node, Traffic traffic) {
+  for (const auto& [id, connection] : node.connections) {
+    if (connection->get_traffic() == traffic) connection->lose_next_writes();
+  }
+}
+
 void Network::abort_process(const Node& node) {
   for (auto& [address, port] : ports_) {
     if (port.node == &node) port.listener = nullptr;

@@ -64,6 +64,8 @@ class Network {
   void set_power(Node& node, bool has_power);
   /// Resets each `traffic` connection of `node` with `probability`.
   void reset_connections(const Node& node, Traffic traffic, double probability = 1);
+  /// Each present `traffic` connection of `node` loses its next write in each direction.
+  void lose_next_writes(const Node& node, Traffic traffic);
   /// Closes every connection and listener of the process on `node`.
   void abort_process(const Node& node);
   /// One message for each time that borrowed memory changed while its receiver could read it.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "simulation/world/network.h"
 #include "simulation/world/page_detach.h"
@@ -82,6 +83,9 @@ void Pipe::finish_stream(TimePoint send_time) {
 }
 
 void Pipe::queue_arrival(TimePoint send_time) {
+  if (std::exchange(loses_next_write_, false)) {
+    send_time += network_.get_options().retransmission_delay;
+  }
   // Delivery takes `arrivals_` in order, so a retransmitted segment delays those behind it.
   arrivals_.push_back({send_time + network_.draw_delay(), write_offset_});
   if (arrivals_.size() == 1) schedule_delivery(arrivals_.front().time);

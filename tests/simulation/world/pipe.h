@@ -33,6 +33,8 @@ class Pipe {
   void finish_stream(TimePoint send_time);
   /// The receiver will never read again.
   void discard_bytes();
+  /// The next write arrives only with its retransmission.
+  void lose_next_write() { loses_next_write_ = true; }
   /// Resumes delivery if a fault had blocked it.
   void retry_delivery();
   /// The unread bytes that were borrowed from `pages` keep their present contents.
@@ -79,6 +81,7 @@ class Pipe {
   std::uint64_t write_offset_ = 0;
   std::deque<Arrival> arrivals_;
   std::deque<Payload> payloads_;
+  bool loses_next_write_ = false;
   bool is_throttled_ = false;
   bool is_finished_ = false;
   bool has_ended_ = false;

@@ -50,6 +50,16 @@ struct StreamPair {
   std::unique_ptr<Stream> server_stream;
 };
 
+TEST(World, ConnectionToAnUnboundAddressIsRefusedEvenIfAListenerFollows) {
+  StreamPair pair;
+  const Address address{.port = 2};
+  const auto stream = pair.client.connect(address, Traffic::kData);
+  const auto listener =
+      pair.server.listen(address, Traffic::kData, [](auto /*stream*/) { ADD_FAILURE(); });
+  pair.world.run_for(1s);
+  EXPECT_EQ(stream->read_some({}).error, std::errc::connection_refused);
+}
+
 TEST(World, PausedProcessRunsDueTimersOnResume) {
   World world;
   Process& process = world.start_process("process");

@@ -20,7 +20,8 @@ struct TrackerOptions {
   FailureScope failure_scope = FailureScope::kPod;
   /// A rank that is silent for this long causes a vote against its pod. At least 200 ms.
   Duration heartbeat_timeout = std::chrono::milliseconds(550);
-  /// A probe fails when its connection is silent for this long. At least 200 ms.
+  /// A probe fails when its connection is silent for this long. That causes no vote if the rank
+  /// served a probe on a new connection meanwhile. At least 200 ms.
   Duration probe_timeout = std::chrono::milliseconds(350);
   /// How often each rank of a healthy pod is probed without a report.
   Duration idle_probe_interval = std::chrono::seconds(3);

@@ -11,7 +11,18 @@ namespace {
 
 using proto::Opinion;
 
-Verdict count_verdict(const std::vector<const Opinion*>& opinions, std::size_t majority) {
+bool is_voucher(const Opinion& opinion) {
+  return opinion.state() == Opinion::HEALTHY || opinion.state() == Opinion::DRAINING;
+}
+
+Verdict count_verdict(std::vector<const Opinion*> opinions, Incarnation dead_through,
+                      std::size_t majority) {
+  // A tracker that was paused or cut off may still vouch for an incarnation that the others have
+  // declared dead. It would complete a majority for the pod's successor, which it has never seen,
+  // and then take the pod out of service again when it learns of the death.
+  std::erase_if(opinions, [&](const Opinion* opinion) {
+    return is_voucher(*opinion) && opinion->incarnation() <= dead_through;
+  });
   const auto count_state = [&](Opinion::State state) -> std::size_t {
     return std::ranges::count(opinions, state, &Opinion::state);
   };
@@ -117,10 +128,11 @@ PodStatus FleetView::compute_status(TimePoint now, const std::string& pod) const
   if (best == nullptr) return {};
 
   const std::vector<const Opinion*> opinions = get_leased_opinions(now, pod);
+  const Incarnation dead_through = get_dead_through(std::move(voted_through));
   PodStatus status{.domain = {best->host(), pod},
-                   .verdict = count_verdict(opinions, get_majority(trackers_.size())),
+                   .verdict = count_verdict(opinions, dead_through, get_majority(trackers_.size())),
                    .incarnation = best->incarnation(),
-                   .dead_through = get_dead_through(std::move(voted_through))};
+                   .dead_through = dead_through};
   if (status.verdict == Verdict::kDead) status.incarnation = status.dead_through;
   if (status.verdict != Verdict::kHealthy) {
     status.evidence = describe_evidence(opinions, trackers_.size());
@@ -151,8 +163,7 @@ bool FleetView::has_lease(TimePoint now, const std::string& pod,
                           std::optional<Incarnation> incarnation) const {
   const std::size_t voucher_count =
       std::ranges::count_if(get_leased_opinions(now, pod), [&](const Opinion* opinion) {
-        return (opinion->state() == Opinion::HEALTHY || opinion->state() == Opinion::DRAINING) &&
-               (!incarnation || *incarnation > opinion->vouches_above());
+        return is_voucher(*opinion) && (!incarnation || *incarnation > opinion->vouches_above());
       });
   return voucher_count >= get_majority(trackers_.size());
 }

@@ -11,8 +11,8 @@
 #include "net/random.h"
 #include "net/server.h"
 #include "net/units.h"
+#include "tracker/prober.h"
 #include "tracker/vote_ledger.h"
-#include "transfer/receiver.h"
 
 namespace kvhandoff {
 namespace {
@@ -40,11 +40,6 @@ TrackerOptions validate_options(TrackerOptions options) {
   return options;
 }
 
-std::string describe_failure(const transfer::ReadOutcome& outcome) {
-  if (!outcome.failure) return "";
-  return outcome.detail.empty() ? std::string(to_string(*outcome.failure)) : outcome.detail;
-}
-
 }  // namespace
 
 class Tracker::Impl {
@@ -53,9 +48,7 @@ class Tracker::Impl {
       : runtime_(runtime),
         options_(validate_options(std::move(options))),
         ledger_(options_, net::generate_random<std::uint64_t>(runtime)),
-        prober_(runtime, {.secret = options_.secret,
-                          .silence_timeout = options_.probe_timeout,
-                          .idle_timeout = 2 * options_.idle_probe_interval}),
+        prober_(runtime, options_),
         server_(runtime, options_.listen_address, Traffic::kControl, options_.secret,
                 net::Server<Connection>::create_factory(*this)),
         peers_(
@@ -151,6 +144,7 @@ class Tracker::Impl {
     ledger_.check_timeouts(
         now, peers_.get_view().has_quorum(runtime_.get_time(), options_.heartbeat_timeout / 2));
     apply_actions();
+    prober_.start_due_hedges(now);
     if (now < next_sweep_time_) return;
     next_sweep_time_ = now + std::chrono::seconds(1);
     const auto& connections = server_.get_connections();
@@ -211,8 +205,8 @@ class Tracker::Impl {
       }
     }
     for (const tracker::LedgerActions::Probe& probe : actions.probes) {
-      prober_.start_probe(probe.probe_id, probe.address, [this, probe](const auto& outcome) {
-        ledger_.record_probe(get_observed_time(), probe, describe_failure(outcome));
+      prober_.start_probe(get_observed_time(), probe, [this, probe](const auto& result) {
+        ledger_.record_probe(get_observed_time(), probe, result);
         apply_actions();
       });
     }
@@ -273,7 +267,7 @@ class Tracker::Impl {
   TimePoint start_time_ = runtime_.get_time();
   net::ObservedClock clock_{kTickInterval};
   tracker::VoteLedger ledger_;
-  transfer::Receiver prober_;
+  tracker::Prober prober_;
   net::Server<Connection> server_;
   std::map<net::ConnectionId, Connection*> watchers_;
   /// Trackers watch each other only to log the majority's verdicts and to notice their own

@@ -80,7 +80,11 @@ void VoteLedger::record_heartbeat(TimePoint now, SessionId session_id,
   rank.heartbeat_deadline = now + options_.heartbeat_timeout;
   rank.incarnation = heartbeat.incarnation();
   rank.backlog_end = now + net::from_microseconds(heartbeat.backlog_us());
-  pod.incarnation = std::max(pod.incarnation, rank.incarnation);
+  if (rank.incarnation > pod.incarnation) {
+    pod.incarnation = rank.incarnation;
+    // Watchers ignore a voucher whose incarnation they know to be dead.
+    if (pod.is_vouched_for()) actions_.changed_pods.insert(pod.domain.pod);
+  }
   if (heartbeat.requests_reply()) {
     actions_.instructions.emplace_back(session_id, pod.get_instruction());
   }
@@ -135,23 +139,24 @@ void VoteLedger::record_report(TimePoint now, const std::string& pod_name) {
 }
 
 void VoteLedger::record_probe(TimePoint now, const LedgerActions::Probe& probe,
-                              const std::string& failure) {
+                              const ProbeResult& result) {
   const auto entry = pods_.find(probe.pod);
   if (entry == pods_.end() || probe.rank >= entry->second.ranks.size()) return;
   PodRecord& pod = entry->second;
   RankRecord& rank = pod.ranks[probe.rank];
   if (rank.probe_id != probe.probe_id) return;
   rank.probe_id = 0;
-  rank.has_passed_probe = failure.empty();
-  const bool was_under_suspicion = std::exchange(rank.is_under_suspicion, !failure.empty());
-  if (failure.empty()) return admit_if_ready(now, pod);
+  rank.has_passed_probe = result.failure.empty();
+  const bool was_under_suspicion = std::exchange(rank.is_under_suspicion, !rank.has_passed_probe);
+  if (rank.has_passed_probe) return admit_if_ready(now, pod);
 
   const std::string evidence =
-      fmt::format("data probe of {} rank {} failed: {}", probe.pod, probe.rank, failure);
+      fmt::format("data probe of {} rank {} failed: {}", probe.pod, probe.rank, result.failure);
   if (!pod.is_vouched_for()) {
     pod.restart_probes(now + kProbeRetryDelay);
     if (pod.state == Opinion::JOINING) set_state(pod, pod.state, evidence);
-  } else if (pod.state == Opinion::HEALTHY && was_under_suspicion && now >= grace_period_end_) {
+  } else if (pod.state == Opinion::HEALTHY && was_under_suspicion && !result.is_inconclusive &&
+             now >= grace_period_end_) {
     vote_against(now, pod, Opinion::QUARANTINED, evidence);
   } else {
     rank.next_probe_time = rank.last_probe_time + kMinProbeInterval;
@@ -252,7 +257,8 @@ void VoteLedger::start_due_probes(TimePoint now, PodRecord& pod) {
     rank.probe_id = ++last_probe_id_;
     rank.last_probe_time = now;
     rank.next_probe_time = now + add_jitter(options_.idle_probe_interval);
-    actions_.probes.push_back({rank.probe_id, pod.domain.pod, rank_index, rank.data_address});
+    actions_.probes.push_back({rank.probe_id, pod.domain.pod, rank_index, rank.data_address,
+                               pod.state == Opinion::HEALTHY});
   }
 }
 

@@ -20,6 +20,8 @@ struct LedgerActions {
     std::string pod;
     std::size_t rank;
     Address address;
+    /// The pod is healthy, so a failure could quarantine it.
+    bool can_cause_vote;
   };
 
   std::vector<std::pair<SessionId, proto::TrackerMessage>> instructions;
@@ -28,6 +30,13 @@ struct LedgerActions {
   std::set<std::string> changed_pods;
   /// The opinions that have just turned against a pod.
   std::vector<proto::Opinion> votes;
+};
+
+struct ProbeResult {
+  /// Why the probe failed. Empty if it passed.
+  std::string failure;
+  /// Its connection was silent, but the rank served the same read on another one meanwhile.
+  bool is_inconclusive = false;
 };
 
 class VoteLedger {
@@ -43,8 +52,7 @@ class VoteLedger {
   void record_leave(TimePoint now, SessionId session_id);
   void record_disconnect(TimePoint now, SessionId session_id);
   void record_report(TimePoint now, const std::string& pod_name);
-  /// `failure` describes why the probe failed, and is empty if it passed.
-  void record_probe(TimePoint now, const LedgerActions::Probe& probe, const std::string& failure);
+  void record_probe(TimePoint now, const LedgerActions::Probe& probe, const ProbeResult& result);
   /// The tracker itself was paused. Ranks may have closed their connections meanwhile, so for a
   /// grace period neither silence nor a closed connection is evidence against them.
   void record_own_pause(TimePoint now);

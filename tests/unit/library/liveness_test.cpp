@@ -212,6 +212,35 @@ TEST_F(Liveness, BriefIsolationOfATrackerDelaysAVerdictOnlyBriefly) {
   EXPECT_TRUE(wait_for_pod(Verdict::kDead, 1s));
 }
 
+TEST_F(Liveness, VoucherOfADeadIncarnationDoesNotReadmitThePod) {
+  // Tracker 0 misses the pod's death and restart, and the consumer misses tracker 2's readmission.
+  for (Rank& rank : ranks_) set_partitioned(true, get_tracker(0), &rank.process);
+  set_partitioned(true, get_tracker(0), &get_tracker(1));
+  set_partitioned(true, get_tracker(0), &get_tracker(2));
+  world_.run_for(1s);
+  for (Rank* rank : pod_) rank->process.kill();
+  ASSERT_TRUE(wait_for_pod(Verdict::kDead, 10ms));
+  set_partitioned(true, get_tracker(2), &consumer_->process);
+  for (Rank*& rank : pod_) rank = &start_rank(rank->options);
+  EXPECT_FALSE(wait_for_pod(Verdict::kHealthy, 500ms));
+  set_partitioned(false, get_tracker(2), &consumer_->process);
+  EXPECT_TRUE(wait_for_pod(Verdict::kHealthy, 10ms));
+}
+
+TEST_F(Liveness, TrackerThatNeverVotedStillVouchesAfterBothOthersDid) {
+  for (const std::size_t index : {1, 2}) {
+    set_partitioned(true, get_tracker(index), &pod_[1]->process);
+    world_.run_for(1s);
+    set_partitioned(false, get_tracker(index), &pod_[1]->process);
+    world_.run_for(2s);
+  }
+  ASSERT_GT(consumer_->watcher->find_pod("pod/0").value().dead_through, 0);
+  get_tracker(2).kill();
+  world_.run_for(2s);
+  EXPECT_EQ(get_verdict(), Verdict::kHealthy);
+  EXPECT_EQ(events_.count_events("verdict"), 0);
+}
+
 TEST_F(Liveness, ReportQuarantinesAFrozenPodAndHeartbeatsDoNotClearIt) {
   Consumer& idle_consumer = start_consumer();
   set_data_conditions(*pod_[1], {.is_frozen = true});
@@ -303,6 +332,51 @@ TEST_F(Liveness, RouterLearnsOfConsumersAndBacklogs) {
   worker.kill();
   world_.run_for(10ms);
   EXPECT_FALSE(is_listed);
+}
+
+/// With one tracker, one vote is a verdict.
+class LossyProbes : public Testbed {
+ protected:
+  LossyProbes() : Testbed({.retransmission_delay = 200ms}) {
+    start_trackers(1);
+    rank_ = &start_rank();
+    consumer_ = &start_consumer();
+    world_.run_for(2s);
+  }
+
+  /// The probe's request and its reply are both retransmitted, which outlasts the probe timeout.
+  void start_probe_with_two_losses() {
+    world_.get_network().lose_next_writes(rank_->process.get_node(), Traffic::kData);
+    consumer_->watcher->report_pod("pod/0");
+  }
+  [[nodiscard]] bool wait_for_quarantine(Duration timeout) {
+    return wait_for_verdict(*consumer_, "pod/0", Verdict::kQuarantined, timeout);
+  }
+
+  Rank* rank_;
+  Consumer* consumer_;
+};
+
+TEST_F(LossyProbes, TwoLostPacketsCauseNoVote) {
+  // More rounds than hedges may be open at once, so a hedge that stayed counted would show.
+  for (int round = 0; round < 200; ++round) {
+    start_probe_with_two_losses();
+    ASSERT_FALSE(wait_for_quarantine(1s)) << "round " << round;
+  }
+  EXPECT_EQ(events_.count_events("vote"), 0);
+}
+
+TEST_F(LossyProbes, HedgesDoNotDelayTheQuarantineOfAFrozenRank) {
+  set_data_conditions(*rank_, {.is_frozen = true});
+  consumer_->watcher->report_pod("pod/0");
+  EXPECT_TRUE(wait_for_quarantine(TrackerOptions{}.probe_timeout + 1ms));
+}
+
+TEST_F(LossyProbes, RankThatFreezesAfterAHedgePassedIsQuarantinedByTheNextProbe) {
+  start_probe_with_two_losses();
+  world_.run_for(190ms);
+  set_data_conditions(*rank_, {.is_frozen = true});
+  EXPECT_TRUE(wait_for_quarantine(2 * TrackerOptions{}.probe_timeout));
 }
 
 /// A read costs so much that a tracker takes longer than the heartbeat timeout to visit each

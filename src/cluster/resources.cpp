@@ -23,6 +23,8 @@ constexpr std::uint64_t kLongPromptTokens = 8192;
 constexpr std::uint64_t kMaxWorkingSetPromptCount = 4;
 /// A rank recycles delivered blocks, so it touches only what it computes ahead of its consumers.
 constexpr std::uint64_t kRankWorkingSetBytes = 128 * kMebibyte;
+/// About what one connection takes to move 1 GiB on a busy machine.
+constexpr Duration kGibibyteTransferTime = std::chrono::milliseconds(400);
 /// From this size of a typical handoff on, first-touch page faults can cost a request seconds.
 constexpr std::uint64_t kLargeHandoffBytes = 64 * kMebibyte;
 constexpr std::uint64_t kMaxLargeTotalPrefaultBytes = 32 * kGibibyte;
@@ -42,11 +44,19 @@ std::uint64_t get_minimum_capacity(const Settings& settings) {
       must_fit_longest_prompt ? get_allocation_size(settings, model::kMaxPromptTokens) : 0);
 }
 
+/// A rank that computes faster than it can send gets up to a whole prompt ahead of its consumer.
+std::uint64_t estimate_rank_lead(const Settings& settings) {
+  const bool outruns_transfer =
+      settings.get_model_options().get_prefill_time(kGibibyte) < kGibibyteTransferTime;
+  return kRankWorkingSetBytes +
+         (outruns_transfer ? get_allocation_size(settings, kTypicalPromptTokens) : 0);
+}
+
 /// The bytes that a busy node touches. A decode worker holds the state that its share of the ranks
 /// is computing, and that of a local prefill.
 std::uint64_t estimate_working_set(const Settings& settings, PoolOwner owner) {
   const std::uint64_t prompt_bytes = get_allocation_size(settings, kLongPromptTokens);
-  if (owner == PoolOwner::kRank) return std::min(prompt_bytes, kRankWorkingSetBytes);
+  if (owner == PoolOwner::kRank) return std::min(prompt_bytes, estimate_rank_lead(settings));
   return std::min(prompt_bytes + prompt_bytes * settings.get_rank_count() / settings.decode_workers,
                   kMaxWorkingSetPromptCount * prompt_bytes);
 }

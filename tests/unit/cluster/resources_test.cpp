@@ -39,6 +39,16 @@ TEST(ResourcesTest, WorkerThatServesMoreRanksPrefaultsMoreWithinOneBudget) {
   EXPECT_LE(40 * get_prefault_bytes(40), 32 * kGibibyte);
 }
 
+TEST(ResourcesTest, RankThatOutrunsItsTransfersAlsoPrefaultsATypicalPrompt) {
+  const auto get_prefault_bytes = [](double prefill_us_per_token) {
+    return get_pool_options({.prefill_us_per_token = prefill_us_per_token}, PoolOwner::kRank,
+                            {.cpu_count = 32, .memory_bytes = 128 * kGibibyte})
+        .prefault_bytes;
+  };
+  EXPECT_EQ(get_prefault_bytes(110), 128 * kMebibyte);
+  EXPECT_EQ(get_prefault_bytes(0), (128 + 300) * kMebibyte);
+}
+
 TEST(ResourcesTest, PoolFitsTheLongestPromptUpToTwoGibibytes) {
   const auto get_pool = [](std::uint64_t kv_bytes_per_token) {
     return get_pool_options(get_fleet_settings(kv_bytes_per_token), PoolOwner::kRank,

@@ -72,12 +72,16 @@ class Offer {
   /// Supplies the memory, once, before the first `publish`. A queued request needs none until then.
   /// Throws std::invalid_argument if the layout differs from the offer's.
   void attach(BlockList blocks);
-  /// Empty before `attach`. The producer may write only the bytes that it has not published.
+  /// Empty before `attach`. The producer may write only the bytes that are not final.
   [[nodiscard]] const BlockList& get_blocks() const;
   /// Declares the first `byte_count` bytes final. It checksums the new ones on the calling thread,
   /// while they are in its cache. After the first call, call it at least every 100 ms until all
   /// bytes are published. Throws std::invalid_argument if `byte_count` shrinks or is too large.
   void publish(std::size_t byte_count);
+  /// Declares the first `byte_count` bytes final and checksums the new ones, but sends nothing. A
+  /// producer that publishes more than its L2 cache holds at a time can call it in between.
+  /// Throws as `publish` does, whose next `byte_count` must not be smaller.
+  void compute_checksums(std::size_t byte_count);
   /// Withdraws the offer even if it is fully published. This one is safe from any thread.
   void cancel();
 

@@ -51,12 +51,30 @@ inline Word compute_word(std::uint64_t seed, Word word_index) {
   return word ^ (word >> 16);
 }
 
-KVHANDOFF_VECTOR_CLONES void write_words(std::uint64_t seed, Word word_index, std::byte* output,
-                                         std::size_t word_count) {
+inline void store_words(std::uint64_t seed, Word word_index, std::byte* output,
+                        std::size_t word_count) {
   for (std::size_t index = 0; index < word_count; ++index, ++word_index) {
     const Word word = compute_word(seed, word_index);
     std::memcpy(output + index * sizeof(Word), &word, sizeof(Word));
   }
+}
+
+/// Prefetches past the end too, where the caller's next write probably goes. That never faults.
+KVHANDOFF_VECTOR_CLONES void write_words(std::uint64_t seed, Word word_index, std::byte* output,
+                                         std::size_t word_count) {
+  constexpr std::size_t kCacheLineBytes = 64;
+  constexpr std::size_t kBatchBytes = 4 * kCacheLineBytes;
+  constexpr Word kBatchWordCount = kBatchBytes / sizeof(Word);
+  constexpr std::size_t kPrefetchDistanceBytes = std::size_t{8} << 10;
+  for (; word_count >= kBatchWordCount; word_count -= kBatchWordCount) {
+    for (std::size_t offset = 0; offset < kBatchBytes; offset += kCacheLineBytes) {
+      __builtin_prefetch(output + kPrefetchDistanceBytes + offset, /*rw=*/0, /*locality=*/2);
+    }
+    store_words(seed, word_index, output, kBatchWordCount);
+    word_index += kBatchWordCount;
+    output += kBatchBytes;
+  }
+  store_words(seed, word_index, output, word_count);
 }
 
 void write_bytes(std::uint64_t seed, std::size_t offset, MutableBytes output) {

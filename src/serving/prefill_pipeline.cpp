@@ -16,6 +16,8 @@ constexpr std::size_t kMaxPendingSliceCount = 4;
 /// Each slice wakes the sender and the receiver, and the last one's transfer adds to the TTFT. See
 /// journal/turn-cost.md.
 constexpr std::size_t kMaxSliceBytes = std::size_t{4} << 20;
+/// `on_written` finds this much in the L1 cache, and runs while the next bytes are prefetched.
+constexpr std::size_t kMaxWriteBytes = std::size_t{16} << 10;
 /// Bounds the gap between two publications, and how long urgent work waits for the device.
 constexpr Duration kMaxSliceTime = milliseconds(5);
 constexpr Seconds kSpeedHorizon{1.0};
@@ -36,10 +38,11 @@ void write_range(const PrefillWork& work, std::size_t begin, std::size_t end) {
   while (begin < end) {
     const std::size_t block_index = begin / block_bytes;
     const std::size_t offset = begin % block_bytes;
-    const std::size_t byte_count = std::min(end - begin, block_bytes - offset);
+    const std::size_t byte_count = std::min({end - begin, block_bytes - offset, kMaxWriteBytes});
     work.generator.write_block(block_index * work.stripe_count + work.stripe_index, offset,
                                work.blocks->get_block(block_index).subspan(offset, byte_count));
     begin += byte_count;
+    work.on_written(begin);
   }
 }
 

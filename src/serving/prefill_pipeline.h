@@ -16,6 +16,9 @@ struct PrefillWork {
   std::size_t stripe_index = 0;
   std::size_t stripe_count = 1;
   std::size_t submitted_bytes = 0;
+  /// Runs on the device when the first `byte_count` bytes are written and the last of them are
+  /// still in cache.
+  std::function<void(std::size_t byte_count)> on_written = [](std::size_t) {};
 
   [[nodiscard]] std::size_t get_remaining_bytes() const {
     return blocks->get_layout().total_bytes - submitted_bytes;

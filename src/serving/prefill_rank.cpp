@@ -183,6 +183,7 @@ class PrefillRank final : public Role {
     const TimePoint expected_end = runtime_.get_time() + pipeline_.estimate_time(backlog_bytes_);
     const auto job = std::make_shared<Job>(
         Job{std::move(work), std::move(offer), connection_id, request.job_id(), expected_end});
+    job->on_written = std::bind_front(&Offer::compute_checksums, &job->offer);
     jobs_.emplace(job_index, job);
     return job.get();
   }

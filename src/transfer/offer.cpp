@@ -48,6 +48,10 @@ void Offer::publish(std::size_t byte_count) {
   if (state_->blocks->take_wakeup_request()) post_to_table(state_, &OfferTable::resume_offer);
 }
 
+void Offer::compute_checksums(std::size_t byte_count) {
+  state_->blocks->compute_checksums(byte_count);
+}
+
 void Offer::cancel() {
   post_to_table(state_, &OfferTable::cancel_offer);
 }

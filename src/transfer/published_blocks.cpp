@@ -20,7 +20,7 @@ void PublishedBlocks::attach(BlockList blocks) {
   checksummer_.emplace(identity_, BlockStripe(blocks_));
 }
 
-void PublishedBlocks::publish(std::size_t byte_count) {
+void PublishedBlocks::compute_checksums(std::size_t byte_count) {
   if (!checksummer_) throw std::invalid_argument("the offer has no blocks attached");
   const std::size_t previous_count = checksummer_->get_offset();
   if (byte_count < previous_count || byte_count > layout_.total_bytes) {
@@ -30,6 +30,10 @@ void PublishedBlocks::publish(std::size_t byte_count) {
   new_checksums_.clear();
   checksummer_->advance_to(byte_count, new_checksums_);
   std::ranges::copy(new_checksums_, checksums_.data() + previous_count / layout_.block_bytes);
+}
+
+void PublishedBlocks::publish(std::size_t byte_count) {
+  compute_checksums(byte_count);
   published_bytes_ = byte_count;
 }
 

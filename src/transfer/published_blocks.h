@@ -16,8 +16,9 @@ class PublishedBlocks {
   PublishedBlocks(OfferIdentity identity, BlockLayout layout)
       : identity_(std::move(identity)), layout_(layout) {}
 
-  /// These two throw std::invalid_argument as `Offer` describes.
+  /// These three throw std::invalid_argument as `Offer` describes.
   void attach(BlockList blocks);
+  void compute_checksums(std::size_t byte_count);
   void publish(std::size_t byte_count);
   /// Whether the sender has run out of bytes since the last call, and so has to be woken.
   [[nodiscard]] bool take_wakeup_request() { return is_wakeup_requested_.exchange(false); }

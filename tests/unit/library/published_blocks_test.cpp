@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <barrier>
 #include <thread>
 
@@ -26,6 +27,28 @@ TEST_F(PublishedBlocksTest, OnlyASenderThatRanOutOfBytesIsWoken) {
   EXPECT_FALSE(blocks_.poll_bytes_beyond(100));
   EXPECT_TRUE(blocks_.take_wakeup_request());
   EXPECT_FALSE(blocks_.take_wakeup_request());
+}
+
+TEST_F(PublishedBlocksTest, ChecksummedBytesAreFinalButNotPublished) {
+  blocks_.compute_checksums(5000);
+  EXPECT_EQ(blocks_.get_published_bytes(), 0);
+  EXPECT_FALSE(blocks_.poll_bytes_beyond(0));
+  EXPECT_THROW(blocks_.publish(4999), std::invalid_argument);
+  EXPECT_THROW(blocks_.compute_checksums(kLayout.total_bytes + 1), std::invalid_argument);
+  blocks_.publish(5000);
+  EXPECT_EQ(blocks_.get_published_bytes(), 5000);
+}
+
+TEST_F(PublishedBlocksTest, ChecksumsComputedInPartsEqualThoseOfOnePublish) {
+  std::ranges::generate(memory_, [value = 0]() mutable { return std::byte(++value % 251); });
+  PublishedBlocks expected({.request_id = "request"}, kLayout);
+  expected.attach(BlockList(memory_, kLayout.block_bytes));
+  expected.publish(kLayout.total_bytes);
+  for (std::size_t end = 0; end < kLayout.total_bytes; end += 1777) blocks_.compute_checksums(end);
+  blocks_.publish(kLayout.total_bytes);
+  for (std::size_t block_index = 0; block_index < kLayout.get_block_count(); ++block_index) {
+    EXPECT_EQ(blocks_.get_checksum(block_index), expected.get_checksum(block_index)) << block_index;
+  }
 }
 
 TEST_F(PublishedBlocksTest, SenderThatRacesAPublishSeesTheBytesOrIsWoken) {

@@ -54,7 +54,7 @@ HandoffLimit::Handle HandoffLimit::add_handoff(TimePoint now, Duration queue_wai
   return handoffs_.emplace(now + queue_wait + 2 * prefill_time, now);
 }
 
-void HandoffLimit::record_completion(TimePoint now, Handle handle) {
+void HandoffLimit::record_end(TimePoint now, Handle handle) {
   const auto [expected_end, start_time] = *handle;
   if (!limit_ || start_time < limit_->start_time) return;
   Limit& limit = *limit_;

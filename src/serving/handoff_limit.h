@@ -24,8 +24,8 @@ class HandoffLimit {
   [[nodiscard]] bool try_enter(TimePoint now, std::size_t waiting_count);
   /// Both durations are estimates.
   [[nodiscard]] Handle add_handoff(TimePoint now, Duration queue_wait, Duration prefill_time);
-  /// The handoff has produced its first token. Call `remove_handoff` too.
-  void record_completion(TimePoint now, Handle handle);
+  /// The handoff has produced its first token, or fallen back. Call `remove_handoff` too.
+  void record_end(TimePoint now, Handle handle);
   void remove_handoff(Handle handle) { handoffs_.erase(handle); }
 
  private:

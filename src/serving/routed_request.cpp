@@ -190,7 +190,15 @@ void RoutedRequest::handle_refusal(bool is_spread_refusal) {
   try_next_worker();
 }
 
+void RoutedRequest::record_handoff_end() {
+  if (handoff_handle_) {
+    context_.handoff_limit.record_end(context_.runtime.get_time(), *handoff_handle_);
+  }
+}
+
 void RoutedRequest::handle_fallback() {
+  // Local prefill can starve the ranks, whose handoffs then all end this way.
+  record_handoff_end();
   set_exposure("");
 }
 
@@ -198,9 +206,7 @@ void RoutedRequest::handle_first_token(bool used_transfer, model::Token token) {
   // From here on the stream produces tokens, so the deadline does not cut it.
   deadline_timer_->cancel();
   release_devices();
-  if (handoff_handle_) {
-    context_.handoff_limit.record_completion(context_.runtime.get_time(), *handoff_handle_);
-  }
+  record_handoff_end();
   set_exposure(std::nullopt);
   if (next_token_index_ == request_.first_token_index) {
     const auto observer = lifetime_.observe();

@@ -58,6 +58,7 @@ class RoutedRequest final : public Generation {
   void try_next_worker();
   void dispatch_to(WorkerClient& worker, bool requires_spread);
   void handle_exhausted_round();
+  void record_handoff_end();
   void set_exposure(std::optional<std::string> host);
   void end_attempt(bool cancels_stream);
   void fail(GenerationError::Kind kind, std::string message);

@@ -22,7 +22,7 @@ class HandoffLimitTest : public testing::Test {
   }
 
   void complete_oldest_handoff() {
-    limit_.record_completion(now_, handles_.front());
+    limit_.record_end(now_, handles_.front());
     limit_.remove_handoff(handles_.front());
     handles_.pop_front();
   }
@@ -129,7 +129,7 @@ TEST_F(HandoffLimitTest, GatewaysThatShareAServerConvergeToEqualShares) {
     if (!queue.empty()) {
       const auto [gateway_index, handle] = queue.front();
       queue.pop_front();
-      limits[gateway_index].record_completion(now_, handle);
+      limits[gateway_index].record_end(now_, handle);
       limits[gateway_index].remove_handoff(handle);
       --open_counts[gateway_index];
       if (step >= 15'000) ++completion_counts[gateway_index];

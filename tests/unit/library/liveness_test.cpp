@@ -228,15 +228,13 @@ TEST_F(Liveness, VoucherOfADeadIncarnationDoesNotReadmitThePod) {
 }
 
 TEST_F(Liveness, TrackerThatNeverVotedStillVouchesAfterBothOthersDid) {
-  for (const std::size_t index : {1, 2}) {
-    set_partitioned(true, get_tracker(index), &pod_[1]->process);
-    world_.run_for(1s);
-    set_partitioned(false, get_tracker(index), &pod_[1]->process);
-    world_.run_for(2s);
-  }
-  ASSERT_GT(consumer_->watcher->find_pod("pod/0").value().dead_through, 0);
-  get_tracker(2).kill();
+  set_partitioned(true, get_tracker(1), &pod_[1]->process);
+  world_.run_for(1s);
+  set_partitioned(false, get_tracker(1), &pod_[1]->process);
   world_.run_for(2s);
+  set_partitioned(true, get_tracker(2), &pod_[1]->process);
+  world_.run_for(1s);
+  ASSERT_GT(consumer_->watcher->find_pod("pod/0").value().dead_through, 0);
   EXPECT_EQ(get_verdict(), Verdict::kHealthy);
   EXPECT_EQ(events_.count_events("verdict"), 0);
 }

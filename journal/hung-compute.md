@@ -23,5 +23,22 @@ That needs no new message on the trackers. It is no verdict, so the pod's other 
 
 ## Result
 `test_source_failure.py` stops one compute thread with `ptrace`. Both the running and the queued
-request fell back after 510 ms, and the rank served again about 100 ms after the thread resumed. With a
-busy loop on every core for 50 s, the report caused 5 fallbacks in 4,273 requests.
+request fell back after 510 ms, and the rank served again about 100 ms after the thread resumed.
+
+## Compute that is slow but not hung
+With a busy loop on every core, a rank's compute is 70 times slower, and a worker's 11 times. A slice
+still ended every 250 ms, so the first watchdog, which any slice reset, almost never fired. Requests waited
+until local prefill would just meet the deadline at nominal speed, and then missed it. The ranks'
+backlogs made the gateway refuse everything else.
+
+The watchdog now wants 5 kernels in 500 ms. It counts kernels rather than nominal time, because a tiny
+job's fixed cost exceeds its nominal time on a healthy rank. We did not choose a higher count, since
+`ContentionLimit` knowingly admits slowdowns near 10 where ranks outnumber CPUs. One run each, with
+300 MiB handoffs at 45 turns/s on 24 vCPUs:
+
+| Kernels in 500 ms | Accepted, then failed | Completed while the loops ran |
+|---|---|---|
+| 1 | 66 | 2 in 30 s |
+| 5 (chosen) | 20 | about 16 a second |
+
+Most remaining failures were accepted just before the loops started, when every device was fast.

@@ -43,6 +43,35 @@ about 4,800 turns/s. One run of 15 s each, alternating, and counted after 4 s.
 - A review found that one pause of the gateway started the limit, which then refused for seconds. It now
   ends if the overdue handoffs clear within 100 ms, and triples in each round trip until one is late.
 
+## Three times the capacity
+That limit had only met 1.9 times the capacity. At three times it collapsed. The fleet on 24 vCPUs, whose
+capacity is about 4,100 turns/s, got 13,000 requests/s for 20 s. Each row adds to the one above, and is
+one or two runs, counted after 4 s.
+
+| Change | Good turns/s | Refusal p99 in a typical second |
+|---|---|---|
+| None | about 600 | 3,600 ms over the run |
+| Local prefills count against the limit, which stays at 4 instead of ending there | 3,000 | 130 ms |
+| Ranks and workers at nice 5 | 3,400 | 80 ms |
+| Refusal before the body is parsed, and a cheaper body in the load generator | 3,700 | 35 ms |
+| Target lateness of 20 ms instead of 50 (chosen) | 3,700 | 30 ms, against 60 in alternate runs |
+
+- **The oscillation.** Starved ranks reported stalls, so 4,000 requests fell back and left the count.
+  New handoffs were late behind them, the limit fell below 4 and ended, and the flood started again.
+- **A metastable state.** Local prefill has a higher priority than the ranks, so it can keep them
+  stalled, and then no handoff completes to lower the limit. One run stayed at 2,000 turns/s for 3 s. A
+  fallback now gives feedback like a completion.
+- **The exit for lateness that load does not cause** was first to double the target at the minimum
+  limit. That ratcheted: the gateway with the highest target filled the CPUs, pushed the others to the
+  minimum, and they doubled too. Goodput fell to 1,000-2,700. The limits had no force towards
+  equality, because both steps were proportional to completions. A fixed increment for each round trip
+  supplies one, and the target doubles only after a whole second near the minimum.
+- Without nice 5, the last two rows gave 3,300 to 3,900 turns/s and refusals of 110 ms. Nice 10 gave
+  3,900 and 35 ms, but equals the priority of a worker's compute. A negative nice value for the gateway
+  needs a privilege, and a session of its own works only where the kernel's autogroups do.
+- A target of 12 ms was no worse than 20 in one run. Between 20 and 50, four pairs differed by -14 to
+  +13% in goodput.
+
 ## A shorter standing queue
 A queue of 1.5 s left 500 ms of the 2 s that a good turn may wait. When 24 ranks and their transfers
 saturate the CPUs, prefill takes 1.3 to 1.5 times as long, which used that up. 300 MiB handoffs at 107
@@ -53,14 +82,18 @@ turns/s, one run each; the second row also has the smaller worker pools (pool-si
 | 1,500 | 47, 67 | 40 | about 16; one of 3 runs ended with an error, whose output we lost |
 | 1,000 (chosen) | 73 | 60 | 33 to 42, in turns of the mean length; no violation in 3 runs |
 
+Even that queue made one turn in six too slow at three times the capacity on 24 vCPUs: 52 good of 63
+completed turns/s, in turns of the mean length. While it refuses, a gateway now halves the limit, which
+gave 58 of 60 (one run each). Lowering the default instead would also send more requests to local
+prefill while a pod is down. `HandoffLimit` had doubled the queue wait along with the prefill time, and
+now doubles only the latter; alone, that gave no gain in one run.
+
 ## What remains
-- On that slower guest, the median turn still waited 1.7 s. `HandoffLimit` does not start, because it
-  doubles the queue wait along with the prefill time. Doubling only the latter is untried.
-- Starved ranks report stalls after 500 ms, and their fallbacks leave the limit's count before they are
-  overdue. Keeping them in it gave 6,001 and 5,581 good turns/s against 5,674 and 5,445, which two
-  runs cannot tell apart. It was not kept.
-- The first 2 s of such an overload are slow, because the trigger must outlast a silent pod failure.
-- Refusals take longer than 20 ms when the gateway shares saturated CPUs with 700 other nodes.
+- The first 3 s of such an overload are slow, with refusals of up to 1 s. The trigger must outlast a silent
+  pod failure and a burst, so two seconds of work are admitted first. A trigger on late completions or
+  on the gateway's own lag would act sooner, and would refuse during a storm. We did not build one.
+- At three times the capacity, refused requests still cost the gateways and the load generator CPU time
+  that the accepted ones lose.
 - Where prefill is the bottleneck, as in `scenarios/overload.json`, the backlog estimate acts first.
 
 ## Bursts

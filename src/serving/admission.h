@@ -21,7 +21,7 @@ struct Commitment {
   std::string_view host;
   /// When its handoff should be complete or, if it is local, when it would be if it ran alone.
   TimePoint expected_end;
-  /// Its handoff waits for a rank that computes nothing.
+  /// Its handoff waits for a rank that computes almost nothing.
   bool has_stalled_rank = false;
 };
 

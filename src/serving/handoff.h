@@ -38,7 +38,7 @@ class Handoff {
   void abandon(std::string_view fallback_reason);
   /// Whether the loader has taken over, and applies the trackers' verdicts itself.
   [[nodiscard]] bool is_loading() const { return load_id_.has_value(); }
-  /// Whether a rank has reported that it computes nothing, and no job has started since.
+  /// Whether a rank has reported that it is stalled, and no job has started since.
   [[nodiscard]] bool has_stalled_rank() const { return has_stalled_rank_; }
 
  private:

@@ -19,8 +19,10 @@ constexpr std::size_t kMaxJobCount = 8192;
 /// A decode worker claims its ticket as soon as it has it.
 constexpr Duration kClaimTimeout = std::chrono::seconds(2);
 constexpr Duration kBaselineTimeout = std::chrono::seconds(30);
-/// A hundred times a slice, unless the model is so slow that one byte takes longer.
+/// A device that finishes fewer kernels in this time is at least 20 times slower than nominal,
+/// unless the model is so slow that one byte takes longer than a slice.
 constexpr Duration kProgressTimeout = std::chrono::milliseconds(500);
+constexpr int kMinKernelCount = 5;
 /// Decode workers close their idle connections sooner, so this only removes those that vanished.
 constexpr Duration kIdleTimeout = std::chrono::seconds(60);
 
@@ -34,10 +36,12 @@ class PrefillRank final : public Role {
         server_(runtime, options_.rpc_address, Traffic::kControl, options_.fleet.secret,
                 net::Server<Connection>::create_factory(*this)),
         source_(runtime, get_source_options()),
-        watchdog_(runtime, kProgressTimeout + estimate_prefill_time(options_.fleet.model, 1),
-                  [this] { report_stall(); }),
+        watchdog_(
+            runtime,
+            kProgressTimeout + kMinKernelCount * estimate_prefill_time(options_.fleet.model, 1),
+            kMinKernelCount, [this] { report_stall(); }),
         pipeline_(runtime, std::move(device), options_.fleet.model, [this] {
-          watchdog_.record_progress();
+          watchdog_.record_step();
           run_jobs();
         }) {}
 

@@ -7,28 +7,37 @@
 
 namespace kvhandoff::serving {
 
-/// Detects work that is pending but makes no progress, as behind a hung device. Heartbeats and data
-/// probes still pass then, so only the rank itself can tell. See journal/hung-compute.md.
+/// Detects work that is pending but makes almost no progress, as behind a hung or starved device.
+/// Heartbeats and data probes still pass then, so only the rank itself can tell. See
+/// journal/hung-compute.md.
 class ProgressWatchdog {
  public:
-  /// `on_stall` runs after each `timeout` without progress.
-  ProgressWatchdog(Runtime& runtime, Duration timeout, Task on_stall)
-      : timer_(runtime.create_timer()), timeout_(timeout), on_stall_(std::move(on_stall)) {}
+  /// `on_stall` runs after each `timeout` in which fewer than `min_step_count` steps ended.
+  ProgressWatchdog(Runtime& runtime, Duration timeout, int min_step_count, Task on_stall)
+      : timer_(runtime.create_timer()),
+        timeout_(timeout),
+        min_step_count_(min_step_count),
+        on_stall_(std::move(on_stall)) {}
 
   /// Call it whenever work may have been added or removed.
   void set_has_work(bool has_work) {
-    if (std::exchange(has_work_, has_work) != has_work) record_progress();
+    if (std::exchange(has_work_, has_work) != has_work) clear_stall();
   }
 
-  void record_progress() {
-    is_stalled_ = false;
-    has_work_ ? start_timer() : timer_->cancel();
+  void record_step() {
+    if (++step_count_ >= min_step_count_) clear_stall();
   }
 
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
 
  private:
+  void clear_stall() {
+    is_stalled_ = false;
+    has_work_ ? start_timer() : timer_->cancel();
+  }
+
   void start_timer() {
+    step_count_ = 0;
     timer_->start(timeout_, [this] {
       is_stalled_ = true;
       start_timer();
@@ -38,7 +47,9 @@ class ProgressWatchdog {
 
   std::unique_ptr<Timer> timer_;
   Duration timeout_;
+  int min_step_count_;
   Task on_stall_;
+  int step_count_ = 0;
   bool has_work_ = false;
   bool is_stalled_ = false;
 };

@@ -21,6 +21,38 @@ cannot when the window is full, which is our guess at the cause; we did not capt
 `TCP_RTO_MIN_US` needs Linux 6.15. On older kernels, expect about half of the original rate under
 such loss; those fallbacks cost time but no correctness.
 
+## Probes
+After a report, one failed probe is a vote. With a 200 ms retransmission timeout, a lost request and a
+lost reply exceed the probe's 350 ms, as in [simulator](simulator.md) seed 360901. Pings on the same
+connection cannot help there, because they queue behind the lost segment.
+
+We simulated one tracker with a secret, one pod of 8 ranks and 20,000 reports. A lost write arrives
+200 ms late. Each cell has the false quarantines with one-way delays of up to 0.1 ms and up to 10 ms.
+The last column is the median time from a report to the quarantine of a frozen rank, over 200 freezes
+with the shorter delay. The simulation is deterministic, so each ran once.
+
+| Option | 1% loss | 5% loss | Frozen rank |
+|---|---|---|---|
+| One probe, as it was | 14, 21 | 383, 405 | 350 ms |
+| Two failed probes in a row | 0, 0 | 7, 5 | 714 ms |
+| One hedge on a new connection, after half of the timeout | 1, 2 | 126, 132 | 350 ms |
+| Two hedges, after one and two thirds (chosen) | 0, 0 | 7, 23 | 350 ms |
+
+With the seeded scenarios changed to 2% loss, 13 of 10,000 seeds had a false quarantine before, and none
+after. Enough losses still cause one. We did not measure hedges on a real lossy network.
+
+- A passed hedge does not pass the probe. It only turns silence into another probe, with the rank still
+  under suspicion. So wrong bytes always count, and a rank that freezes just after a hedge is
+  quarantined one probe later.
+- Hedges run on observed time, only for healthy pods, and at most 128 at once, so they add little to
+  the load of an overloaded tracker. A probe that is answered within 117 ms has none.
+- A fault that holds old connections but lets new ones work no longer causes a quarantine. Consumers
+  close their own silent connections.
+- We did not use `TCP_INFO`. It shows the tracker's retransmissions but not the rank's, it looks the
+  same under a partition, and UCX has no equivalent.
+- A tracker that cannot send still votes against every reported pod. It could abstain while no peer
+  answers it, but then a cut between the last two trackers would prevent every quarantine. Not built.
+
 ## Congestion control
 Data sockets use Reno because BBR halves loopback throughput. We feared that Reno would suffer under
 loss. With the same traffic, one run each:

@@ -91,5 +91,34 @@ paused only between two tasks. The sanitizers and the tests on real processes co
 |---|---|---|
 | 579764 | A job of one slice never announced its first block, so its load had no stall clock. Behind another load's trickle, it waited past 2 s. A directed test then showed 6 s. | A product bug, also in 0.1.0. Fixed: every job announces. |
 | 100993 | A replacement process, with a lower incarnation, started 44 us before the vote against its predecessor. The check took it for the dead one. | For a lower incarnation, the check now compares with the time at which the dead incarnation first appeared. |
-| 360901, 28074 | A false quarantine under packet loss, when one probe failure made a majority: with one tracker, or with a second one partitioned. We read these as two losses with 200 ms timeouts within the probe's 350 ms. | Not fixed. It costs fallbacks, and a second probe would delay every real quarantine by 350 ms. |
-| 656285 | A tracker that resumed from a pause voted against an incarnation that had died 3 s earlier, and a worker saw that verdict late. | Not fixed. The verdict is true of the incarnation that it names. |
+| 360901 | A false quarantine. One tracker's probe lost its request and then its reply, so the answer took 410 ms. A second tracker could not send, and had voted for that reason. | Fixed by [hedged probes](lossy-networks.md#probes). `LossyProbes.*` |
+| 28074 | Noted as a false quarantine with one tracker, under packet loss. | We did not record its commit, and it passes on each of about 30 commits that we tried. Its cause is unconfirmed. |
+| 656285 | A worker saw a restarted pod become healthy and then dead, within the same microsecond. | A product bug, described below. Fixed. |
+
+## A voucher for a dead incarnation
+We first read seed 656285 as a true verdict that arrived late. The trace shows that the error was the
+`healthy` before it. Tracker 0 had been paused through the pod's death and restart, and on resuming it
+still vouched for the dead incarnation. That and tracker 1's readmission made a majority. Then tracker 0
+read the new registration and voted, which made a majority with tracker 2's old vote.
+
+| Option | Assessment |
+|---|---|
+| Ignore votes about an incarnation below one that some tracker vouches for | Not built. The pod would still enter and leave service, and one tracker could hide the `dead` label. |
+| A tracker vouches for nothing after its own pause, until it has fresh heartbeats | Not built. Buffered heartbeats look fresh, and a partitioned tracker is just as stale. |
+| A view does not count a voucher whose incarnation it knows to be dead (chosen) | With only this change, the seed passes on its own commit, and the pod is healthy 0.5 ms later. |
+
+The rule needs current incarnations, so a tracker now publishes its opinion when a pod takes a new one.
+Otherwise two unrelated votes, seconds apart, would discount the third tracker. Our first test of that
+passed without the change, because it killed a voter, and a view forgets the votes of a lost tracker.
+Leases are unchanged, and so is `spin/verdict.pml`.
+
+The regression test passed on the old code at first, which exposed a bug of the simulator. A connection
+to an address that nobody had bound yet got no server node, was accepted later, and escaped the server's
+faults. That applied to each tracker's first connections to the trackers that started after it. Such a
+connection is now refused.
+
+After these fixes, seeds 1 to 100,000 (at 037ad3c) and 460,001 to 600,000 (at f85a0ef) all passed.
+
+A batch of seeds 460,001 to 540,000 had once timed out without output. No seed there hangs: at 525f6e3
+each chunk of 1,000 passed in 10 to 37 s on a busy machine. The simulator prints nothing until a seed
+fails or the batch ends.

@@ -112,6 +112,7 @@ We suspected that the scheduler put a rank and its receive thread on one CPU. It
 threads waited for a CPU for at most 4% of their run time, and pinning every thread gained nothing. Each
 receive thread is simply busy for the whole handoff. A receive buffer of 8 MiB moves transmission to the
 sender and saved 12 to 22% of the time, but cost 3 to 4% more CPU time and ends autotuning.
+[data-path-socket-buffers.md](data-path-socket-buffers.md) later found a way to keep autotuning.
 
 ## Left alone
 

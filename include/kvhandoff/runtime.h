@@ -57,6 +57,9 @@ class Stream {
   /// A hint that lets read waits last until `byte_count` bytes are readable, but no more than a few
   /// milliseconds longer than they otherwise would. Repeat it before each wait; 0 withdraws it.
   virtual void set_read_watermark(std::size_t /*byte_count*/) {}
+  /// A hint that the peer should be able to send `byte_count` bytes ahead of the reads. It has no
+  /// effect before the connection is established.
+  virtual void reserve_receive_buffer(std::size_t /*byte_count*/) {}
   /// Whether the peer reads borrowed payload by address. Detaching the pages does not protect such
   /// a reader.
   [[nodiscard]] virtual bool is_one_sided() const = 0;

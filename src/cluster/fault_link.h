@@ -69,6 +69,9 @@ class FaultLink : public std::enable_shared_from_this<FaultLink> {
   void set_read_watermark(std::size_t byte_count) {
     if (inner_) inner_->set_read_watermark(byte_count);
   }
+  void reserve_receive_buffer(std::size_t byte_count) {
+    if (inner_) inner_->reserve_receive_buffer(byte_count);
+  }
   [[nodiscard]] bool is_one_sided() const { return inner_ && inner_->is_one_sided(); }
   /// Drops the pending tasks. The connection ends with the last reference to the link.
   void close();

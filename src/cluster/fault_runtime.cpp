@@ -23,6 +23,9 @@ class FaultStream final : public Stream {
   void set_read_watermark(std::size_t byte_count) override {
     link_->set_read_watermark(byte_count);
   }
+  void reserve_receive_buffer(std::size_t byte_count) override {
+    link_->reserve_receive_buffer(byte_count);
+  }
   [[nodiscard]] bool is_one_sided() const override { return link_->is_one_sided(); }
 
  private:

@@ -69,6 +69,10 @@ class Channel {
                          std::vector<ConstBytes> payload, WriteMode mode);
   [[nodiscard]] bool has_pending_payload() const { return payload_index_ < payload_.size(); }
   [[nodiscard]] bool is_one_sided() const { return is_one_sided_; }
+  /// Requires an open channel.
+  void reserve_receive_buffer(std::size_t byte_count) {
+    stream_->reserve_receive_buffer(byte_count);
+  }
   /// How much payload the channel chose to let accumulate before the current read.
   [[nodiscard]] std::size_t get_awaited_payload_bytes() const { return awaited_payload_bytes_; }
   /// These close the stream and run `handle_close`, so the caller must not touch the channel again.

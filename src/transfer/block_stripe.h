@@ -17,6 +17,7 @@ class BlockStripe {
         layout_(blocks.get_layout().get_stripe(stripe_index, stripe_count)) {}
 
   [[nodiscard]] const BlockLayout& get_layout() const { return layout_; }
+  [[nodiscard]] std::size_t get_stripe_count() const { return stripe_count_; }
 
   /// Calls `visit(bytes)` for the part of each block that lies in [begin, end).
   template <typename Visitor>

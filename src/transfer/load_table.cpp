@@ -11,6 +11,7 @@ namespace {
 ReceiveOptions get_receive_options(const LoaderOptions& options) {
   return {.secret = options.secret,
           .detects_stalls = options.failure_scope != FailureScope::kConnection,
+          .receives_stripes_in_parallel = options.receive_runtimes.size() > 1,
           .silence_timeout = options.silence_timeout,
           .stall_timeout = options.stall_timeout,
           .idle_timeout = options.idle_timeout};

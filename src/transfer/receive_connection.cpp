@@ -16,6 +16,10 @@ constexpr Duration kCheckInterval = milliseconds(25);
 constexpr Duration kMaxAcknowledgeInterval = milliseconds(200);
 constexpr Duration kMaxProbeTime = std::chrono::seconds(2);
 constexpr std::size_t kDiscardBufferBytes = std::size_t{64} << 10;
+/// With room for a whole window, the source's thread transmits the packets. Otherwise this thread
+/// does, as its acknowledgements make room. The former has the lower latency, the latter the lower
+/// CPU time. See journal/data-path-socket-buffers.md.
+constexpr std::size_t kParallelReceiveBufferBytes = std::size_t{16} << 20;
 
 proto::ConsumerMessage create_read_message(ReadId read_id, const ReadRequest& request) {
   proto::ConsumerMessage message;
@@ -117,6 +121,10 @@ void ReceiveConnection::handle_message_with_payload(const proto::SourceMessage& 
     return reject(fmt::format(
         "a chunk has {} bytes at offset {} with {} published, expected offset {} of {} bytes",
         payload_bytes, chunk.offset(), chunk.published_bytes(), offset, total_bytes));
+  }
+  if (offset == 0 && options_.receives_stripes_in_parallel &&
+      read.request.destination.get_stripe_count() > 1) {
+    reserve_receive_buffer(kParallelReceiveBufferBytes);
   }
   read.published_bytes = chunk.published_bytes();
   read.stall_clock.start(get_runtime().get_time());

@@ -40,6 +40,7 @@ struct ReadRequest {
 struct ReceiveOptions {
   std::string secret;
   bool detects_stalls = true;
+  bool receives_stripes_in_parallel = false;
   Duration silence_timeout = LoaderOptions{}.silence_timeout;
   Duration stall_timeout = LoaderOptions{}.stall_timeout;
   Duration idle_timeout = LoaderOptions{}.idle_timeout;

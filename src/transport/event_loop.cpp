@@ -60,7 +60,7 @@ int open_eventfd() {
 class EventLoop final : public Runtime {
  public:
   explicit EventLoop(const EventLoopOptions& options)
-      : data_context_{io_context_, options.congestion_control} {
+      : data_context_{io_context_, options.congestion_control, /*carries_payload=*/true} {
     if (sodium_init() < 0) throw std::runtime_error("sodium_init failed");
     const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
     if (options.transport == Transport::kUcx) ucx_transport_.emplace(*this, data_context_);

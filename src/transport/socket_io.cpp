@@ -8,7 +8,8 @@
 
 #include <array>
 #include <climits>
-#include <fstream>
+
+#include "transport/socket_buffers.h"
 
 namespace kvhandoff::transport {
 namespace {
@@ -66,34 +67,6 @@ IoResult to_io_result(ssize_t return_value) {
 IoResult send_vectors(int socket, IoVectors& vectors, int flags) {
   const msghdr message = vectors.get_message();
   return to_io_result(::sendmsg(socket, &message, flags | MSG_NOSIGNAL));
-}
-
-struct SendBufferLimits {
-  /// Where the kernel's autotuning stops.
-  std::int64_t autotuned_bytes = 0;
-  /// The largest value for SO_SNDBUF. The kernel doubles it.
-  int option_bytes = 0;
-};
-
-SendBufferLimits read_send_buffer_limits() {
-  SendBufferLimits limits;
-  std::int64_t ignored = 0;
-  std::ifstream("/proc/sys/net/ipv4/tcp_wmem") >> ignored >> ignored >> limits.autotuned_bytes;
-  std::ifstream("/proc/sys/net/core/wmem_max") >> limits.option_bytes;
-  return limits;
-}
-
-/// A buffer that holds the sender's whole window halves its wake-ups. SO_SNDBUF ends autotuning, so
-/// it is set only where autotuning has reached its limit and the option allows more. See
-/// journal/data-path-wake-ups.md.
-void enlarge_send_buffer(int socket) {
-  static const SendBufferLimits limits = read_send_buffer_limits();
-  int buffer_bytes = 0;
-  socklen_t size = sizeof(buffer_bytes);
-  if (::getsockopt(socket, SOL_SOCKET, SO_SNDBUF, &buffer_bytes, &size) == 0 &&
-      buffer_bytes == limits.autotuned_bytes && buffer_bytes / 2 < limits.option_bytes) {
-    ::setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &limits.option_bytes, sizeof(limits.option_bytes));
-  }
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "transport/read_watermark.h"
+#include "transport/socket_buffers.h"
 #include "transport/task_slot.h"
 
 namespace kvhandoff::transport {
@@ -91,6 +92,10 @@ class TcpStream final : public Stream {
     if (read_watermark_) read_watermark_->set_byte_count(byte_count);
   }
 
+  void reserve_receive_buffer(std::size_t byte_count) override {
+    if (is_connected()) grow_receive_buffer(socket_.native_handle(), byte_count);
+  }
+
   [[nodiscard]] bool is_one_sided() const override { return false; }
 
  private:
@@ -152,6 +157,9 @@ class TcpStream final : public Stream {
     FileDescriptor socket =
         open_tcp_socket(endpoint.protocol().family(), context_.congestion_control);
     if (!socket.is_open()) return get_last_error();
+    if (context_.carries_payload && endpoint.address().is_loopback()) {
+      pin_receive_buffer(socket.get());
+    }
     if (::connect(socket.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
       return get_last_error();
     }

@@ -17,6 +17,7 @@ struct TcpContext {
   boost::asio::io_context& io_context;
   /// Empty means the host's default.
   std::string congestion_control;
+  bool carries_payload = false;
   ZeroCopySender zero_copy_sender{};
 };
 

@@ -49,5 +49,44 @@ the best worker. We did not count the refusals again.
 
 ## A cost without prefill time
 `zero_prefill.json` took 304, 208 and 228 ms of CPU time for each turn, against 236, 193 and 213 for
-0.1.0, alternately. The old scenario prefaulted whole pools and the new one uses the defaults. Without
-prefill cost a rank outruns its consumer, so we suspect page faults beyond its 128 MiB. Not profiled.
+0.1.0, alternately. The old scenario prefaulted whole pools and the new one uses the defaults.
+
+The profile showed two causes, both on the rank's compute thread:
+
+- **The checksum took 3,900 samples instead of 2,200.** It was wrong to assume that CRC32C would be as fast
+  on 4 MiB slices: in a busy cluster it waits for memory. `Offer::compute_checksums` now lets the pipeline
+  checksum each 16 KiB as it is written, and still wake the sender once for each slice. The model
+  prefetches 8 KiB ahead, so the checksum overlaps the next cache misses. Its output is unchanged.
+- **Page faults took 1,300 samples.** A rank that outruns its link gets most of a prompt ahead, and
+  the default prefault assumed that it never does. It now adds a typical prompt if prefill is that fast.
+  This moves a one-time cost to start-up, and leaves the default model alone.
+
+The options ran on guests with 8 CPUs: 4 ranks, 4 workers and 14 turns/s for 4 s, in shuffled order.
+Each figure is the median CPU time of a turn in ms, on one guest.
+
+| Change | Runs of each | Before | After | Kept |
+|---|---|---|---|---|
+| Checksum every 256 KiB | 4 | 188, 200, 188 | 181, 192, 179 | yes |
+| Every 16 KiB instead, with prefetching | 10 | 187, 191 | 182, 189 | yes |
+| Every 64 KiB instead, without it | 10 | 187, 191 | 184, 196 | no |
+| Slices of 8 MiB | 10 | 187, 191 | 184, 190 | no: within the noise, and it adds to the TTFT |
+| The rank waits while it is 12 MiB ahead of the acknowledgements | 4 | 181, 192, 179 | 190, 200, 188 | no |
+| The same with 8 MiB | 4 | 181, 192, 179 | 192, 203, 180 | no |
+
+We did not time the prefault alone. It took the ranks' memory growth from about 450 MB to none.
+
+**Wrong guess:** back-pressure would keep the rank's blocks in the L3 cache. It removed the page faults
+and still cost the rank 5 to 9 ms more. It wakes the compute thread for every slice, and we suspect that
+rewriting lines which another core has just read is no cheaper than a miss. Prefetching in decode's read
+gained nothing in a microbenchmark, and reading or writing four streams at once was slower.
+
+With these and the [pinned receive buffer](data-path-socket-buffers.md):
+
+| Machine | Runs of each | 0.1.0, prefaulted | Before | After | Roofline | Share of it |
+|---|---|---|---|---|---|---|
+| Guest 1 | 11 | 189 (175-198) | 203 (183-226) | 180 (165-194) | 147 (139-167) | 82% |
+| Guest 2 | 12 | 145 (136-149) | 145 (137-153) | 138 (125-149) | 121 (106-128) | 88% |
+| Guest 3, whose host was busy | 11 | 246 (163-404) | 219 (159-366) | 231 (142-375) | 143 (116-261) | 62% |
+| Guest 4 | 11 | 159 (154-174) | 162 (152-175) | 150 (133-156) | 128 (110-144) | 85% |
+| Guest 5 | 11 | 180 (145-199) | 193 (178-206) | 177 (142-187) | 148 (124-156) | 84% |
+| `zero_prefill.json` on 16 CPUs | 4 | 161 (158-167) | | 159 (153-165) | 138 (130-150) | 86% |

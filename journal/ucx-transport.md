@@ -42,6 +42,8 @@ all, the worker is destroyed before the read returns. RDMA and UCX's TCP always 
 Scattered 64 KiB blocks reach only 2.23 GB per CPU-second, less than plain TCP, because each block is
 a rendezvous of its own.
 
+Fewer acknowledgements and smaller segments [gained nothing](data-path-socket-buffers.md#not-kept).
+
 ## Failures on the way
 
 - The receiver first had no endpoint of its own, since it sends nothing. Destroying its worker during

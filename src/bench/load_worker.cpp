@@ -21,7 +21,7 @@ namespace asio = boost::asio;
 constexpr double kGatewayBackoffMs = 1000;
 
 std::string build_request_body(const TraceRequest& request) {
-  // A JSON array of token ids would cost the load generator more than a refusal costs the gateway.
+  // Building a json::array of the token ids would cost more CPU time than the gateway's refusal.
   return fmt::format(
       FMT_COMPILE(R"({{"model":"fake-model","stream":true,"max_tokens":{},"prompt":[{}]}})"),
       request.output_length, fmt::join(build_prompt(request), ","));

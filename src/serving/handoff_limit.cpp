@@ -23,7 +23,8 @@ constexpr double kSlowStartIncrement = 2;
 /// Handoffs that stop being overdue this soon had ended already, while this gateway was paused.
 constexpr Duration kMinOverloadTime = milliseconds(100);
 constexpr double kMinLimit = 4;
-/// Handoffs that stay late for this long near `kMinLimit` are not delayed by load, so the target
+constexpr double kLowLimit = 6;
+/// Handoffs that stay late for this long below `kLowLimit` are not delayed by load, so the target
 /// doubles. It outlasts the backlog that other gateways admitted at the onset.
 constexpr Duration kLowLimitTimeout = milliseconds(1000);
 /// The limit ends when it has refused nothing for this long.
@@ -58,7 +59,7 @@ void HandoffLimit::record_end(TimePoint now, Handle handle) {
   const auto [expected_end, start_time] = *handle;
   if (!limit_ || start_time < limit_->start_time) return;
   Limit& limit = *limit_;
-  if (limit.request_count > kMinLimit + 2) limit.last_high_time = now;
+  if (limit.request_count > kLowLimit) limit.last_high_time = now;
   if (now - expected_end <= limit.target_lateness) {
     limit.request_count += limit.is_slow_start
                                ? kSlowStartIncrement

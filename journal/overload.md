@@ -72,6 +72,21 @@ one or two runs, counted after 4 s.
 - A target of 12 ms was no worse than 20 in one run. Between 20 and 50, four pairs differed by -14 to
   +13% in goodput.
 
+### What a review and a rerun found
+- The limit froze when every pod was down, since local prefills give no feedback: 4,218 of 6,000 requests
+  were refused beside idle workers. It now ends after a second of admitting only those.
+- It was checked before the posted start of a request, so a whole turn of the loop saw one count. Requests
+  now count from their arrival.
+- A doubled target never came back, and doubling took 54 round trips to admit everything. It now jumps
+  to twice the observed lateness, and halves every 2 s.
+- **The collapse returned,** with up to 4,520 failures, and we first blamed those fixes. A log showed that
+  most gateways never started their limit. The more sensitive stall report (hung-compute.md) moved nearly
+  every late handoff to local prefill at 500 ms, before it was overdue at 600, and `ContentionLimit`
+  capped the rest. The one gateway without a limit then took all the spare CPU time, with handoffs that
+  were on time while its clients waited 15 s in the listen queue. So a stalled request now stays in the
+  count until its first token, and 600 ms of contention refusals or of a listen queue start the limit
+  too. The contention trigger alone did not help in two runs. We added the other two together.
+
 ## A shorter standing queue
 A queue of 1.5 s left 500 ms of the 2 s that a good turn may wait. When 24 ranks and their transfers
 saturate the CPUs, prefill takes 1.3 to 1.5 times as long, which used that up. 300 MiB handoffs at 107
@@ -88,12 +103,18 @@ gave 58 of 60 (one run each). Lowering the default instead would also send more 
 prefill while a pod is down. `HandoffLimit` had doubled the queue wait along with the prefill time, and
 now doubles only the latter; alone, that gave no gain in one run.
 
+The halved limit could latch: after one refusal, bursts of 800 ms every 950 ms lost a third of their
+requests for ever. Ending the whole state when a rank is idle let in a new burst every 4 s, and goodput
+fell to 48. An idle rank now restores the limit, but not the allowance for a burst.
+
 ## What remains
 - The first 3 s of such an overload are slow, with refusals of up to 1 s. The trigger must outlast a silent
   pod failure and a burst, so two seconds of work are admitted first. A trigger on late completions or
   on the gateway's own lag would act sooner, and would refuse during a storm. We did not build one.
 - At three times the capacity, refused requests still cost the gateways and the load generator CPU time
   that the accepted ones lose.
+- A gateway cannot refuse faster than one thread reads requests. One gateway for the whole fleet, at
+  6,000 requests/s on a busy hypervisor, left clients in its listen queue past their deadlines.
 - Where prefill is the bottleneck, as in `scenarios/overload.json`, the backlog estimate acts first.
 
 ## Bursts

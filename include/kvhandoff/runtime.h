@@ -71,6 +71,8 @@ class Listener {
   virtual ~Listener() = default;
   /// The bound address, with the port that was chosen if 0 was requested.
   [[nodiscard]] virtual Address get_address() const = 0;
+  /// Whether it last accepted a full batch of connections, so that more are probably waiting.
+  [[nodiscard]] virtual bool has_backlog() const { return false; }
 };
 
 /// Selects the transport and socket settings of a connection.

@@ -70,7 +70,9 @@ struct CompletionHandler {
   std::unique_ptr<PendingResponse> operator()(const Request& request, Responder& responder) const {
     const std::string request_id = read_request_id(request, runtime);
     try {
-      if (const auto error = generator.shed_request(request_id)) throw to_request_error(*error, "");
+      if (const auto error = generator.shed_request(request_id, server.has_accept_backlog())) {
+        throw to_request_error(*error, "");
+      }
       CompletionRequest body = parse_completion_request(request.body, kind);
       auto response = std::make_unique<CompletionResponse>(responder, body, request_id,
                                                            get_unix_seconds(runtime));
@@ -84,6 +86,7 @@ struct CompletionHandler {
     }
   }
 
+  const Server& server;
   Runtime& runtime;
   serving::Generator& generator;
   CompletionKind kind;
@@ -98,9 +101,9 @@ void add_json_route(Server& server, std::string path, const json::object& body) 
 
 void add_openai_routes(Server& server, Runtime& runtime, serving::Generator& generator) {
   server.add_route("POST", "/v1/chat/completions", Access::kRequiresApiKey,
-                   CompletionHandler{runtime, generator, CompletionKind::kChat});
+                   CompletionHandler{server, runtime, generator, CompletionKind::kChat});
   server.add_route("POST", "/v1/completions", Access::kRequiresApiKey,
-                   CompletionHandler{runtime, generator, CompletionKind::kText});
+                   CompletionHandler{server, runtime, generator, CompletionKind::kText});
   const json::object model{
       {"id", kModelName},        {"object", "model"},  {"created", get_unix_seconds(runtime)},
       {"owned_by", "kvhandoff"}, {"root", kModelName}, {"max_model_len", model::kMaxPromptTokens}};

@@ -179,10 +179,14 @@ class DecodeWorker final : public Role {
     remove_stream(request_index, "refuse", reason);
   }
 
-  void report_fallback(RequestIndex request_index) {
+  void report_fallback(RequestIndex request_index, std::string_view reason) {
     const TokenStream& stream = streams_.at(request_index);
     proto::WorkerMessage message;
-    message.set_fallback_stream_id(stream.stream_id);
+    if (reason == StateAcquirer::kStallFallback) {
+      message.set_stalled_stream_id(stream.stream_id);
+    } else {
+      message.set_fallback_stream_id(stream.stream_id);
+    }
     stream.connection->send(message);
   }
 

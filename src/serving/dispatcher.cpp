@@ -36,9 +36,10 @@ class FleetDispatcher final : public Dispatcher {
                  },
              .on_consumer = std::bind_front(&WorkerPool::update_listing, &workers_)})) {}
 
-  [[nodiscard]] std::optional<GenerationError> shed_request(
-      const std::string& request_id) override {
+  [[nodiscard]] std::optional<GenerationError> shed_request(const std::string& request_id,
+                                                            bool has_backlog) override {
     const TimePoint now = context_.runtime.get_time();
+    if (has_backlog) context_.handoff_limit.record_contention(now);
     if (context_.handoff_limit.try_enter(now, context_.waiting_request_count)) return std::nullopt;
     options_.fleet.on_event({.name = "request", .time = now, .request_id = request_id});
     options_.fleet.on_event(
@@ -94,7 +95,9 @@ class FleetDispatcher final : public Dispatcher {
       notify_request(first_token.stream_id(), &RoutedRequest::handle_first_token,
                      first_token.used_transfer(), first_token.token());
     } else if (message.has_fallback_stream_id()) {
-      notify_request(message.fallback_stream_id(), &RoutedRequest::handle_fallback);
+      notify_request(message.fallback_stream_id(), &RoutedRequest::handle_fallback, false);
+    } else if (message.has_stalled_stream_id()) {
+      notify_request(message.stalled_stream_id(), &RoutedRequest::handle_fallback, true);
     } else if (message.has_refused_stream_id()) {
       notify_request(message.refused_stream_id(), &RoutedRequest::handle_refusal, false);
     } else if (message.has_spread_refused_stream_id()) {

@@ -57,9 +57,10 @@ class Generator {
  public:
   virtual ~Generator() = default;
   /// Returns an error if no request can start now, whatever it asks for. Call it first, so that a
-  /// refusal under overload does not cost the parsing of a prompt.
+  /// refusal under overload does not cost the parsing of a prompt. `has_backlog` says that further
+  /// requests wait for the caller to read them.
   [[nodiscard]] virtual std::optional<GenerationError> shed_request(
-      const std::string& /*request_id*/) {
+      const std::string& /*request_id*/, bool /*has_backlog*/) {
     return std::nullopt;
   }
   /// `observer` outlives the result, and the result does not outlive the generator.

@@ -114,7 +114,9 @@ bool RankPlacement::is_degraded(TimePoint now) const {
 }
 
 bool QueueGate::try_enter(TimePoint now, Duration queue_wait) {
-  if (now < shedding_end_) return queue_wait <= max_queue_wait_ / 2;
+  // Otherwise bursts that are below the capacity could keep the limit halved.
+  if (queue_wait == Duration::zero()) shedding_limit_ = max_queue_wait_;
+  if (now < shedding_end_) return queue_wait <= shedding_limit_;
   if (queue_wait < max_queue_wait_ / 2) overload_start_.reset();
   if (queue_wait <= max_queue_wait_) return true;
   if (!overload_start_) overload_start_ = now;
@@ -123,6 +125,7 @@ bool QueueGate::try_enter(TimePoint now, Duration queue_wait) {
 
 void QueueGate::record_refusal(TimePoint now) {
   shedding_end_ = now + kSheddingTimeout;
+  shedding_limit_ = max_queue_wait_ / 2;
 }
 
 }  // namespace kvhandoff::serving

@@ -78,13 +78,15 @@ class QueueGate {
 
   /// `queue_wait` is the shortest wait that any rank offers to a request that arrives now.
   [[nodiscard]] bool try_enter(TimePoint now, Duration queue_wait);
-  /// A request that could not enter was refused. The gate then halves its limit until refusals end.
+  /// A request that could not enter was refused. Until refusals end, the gate admits no burst, and
+  /// it halves its limit unless a rank has been idle since.
   void record_refusal(TimePoint now);
 
  private:
   Duration max_queue_wait_;
   std::optional<TimePoint> overload_start_;
   TimePoint shedding_end_;
+  Duration shedding_limit_{};
 };
 
 }  // namespace kvhandoff::serving

@@ -38,6 +38,7 @@ RoutedRequest::RoutedRequest(RoutingContext& context, GenerationRequest request,
       retry_timer_(context.runtime.create_timer()),
       deadline_timer_(context.runtime.create_timer()) {
   ++context_.open_request_count;
+  ++context_.waiting_request_count;
   Event event = create_event("request");
   deadline_ = event.time + request_.timeout.value_or(kDefaultFirstTokenTimeout +
                                                      add_prefill_slack(prefill_time_) +
@@ -78,6 +79,7 @@ void RoutedRequest::start_round() {
   try_count_ = 0;
   if (!assign_ranks()) return fail(Kind::kOverloaded, "every prefill rank has a full queue");
   if (!claim_devices()) {
+    context_.handoff_limit.record_contention(context_.runtime.get_time());
     context_.placement.add_work(context_.runtime.get_time(), assignment_, -prefill_time_);
     return fail(Kind::kOverloaded, "the machine's CPUs cannot prefill another request in time");
   }
@@ -143,6 +145,7 @@ void RoutedRequest::dispatch_to(WorkerClient& worker, bool requires_spread) {
   context_.streams[stream_id_] = this;
   worker.add_stream(stream_id_);
   set_exposure(assignment_.host());
+  start_handoff_tracking();
 
   Event event = create_event("dispatch");
   event.domain = {assignment_.host(), assignment_.pod()};
@@ -190,15 +193,32 @@ void RoutedRequest::handle_refusal(bool is_spread_refusal) {
   try_next_worker();
 }
 
-void RoutedRequest::record_handoff_end() {
-  if (handoff_handle_) {
-    context_.handoff_limit.record_end(context_.runtime.get_time(), *handoff_handle_);
+void RoutedRequest::start_handoff_tracking() {
+  // The baseline's handoffs from a dead pod stay late for 30 s, which is not overload.
+  if (assignment_.ranks().empty() ||
+      context_.options.fleet.failure_scope == FailureScope::kConnection) {
+    return;
   }
+  handoff_handle_ = context_.handoff_limit.add_handoff(
+      context_.runtime.get_time(), net::from_microseconds(assignment_.queue_wait_us()),
+      prefill_time_);
 }
 
-void RoutedRequest::handle_fallback() {
-  // Local prefill can starve the ranks, whose handoffs then all end this way.
-  record_handoff_end();
+void RoutedRequest::stop_handoff_tracking(bool has_first_token) {
+  if (!handoff_handle_) return;
+  if (has_first_token)
+    context_.handoff_limit.record_completion(context_.runtime.get_time(), *handoff_handle_);
+  context_.handoff_limit.remove_handoff(*handoff_handle_);
+  handoff_handle_.reset();
+}
+
+void RoutedRequest::stop_waiting() {
+  if (std::exchange(is_waiting_, false)) --context_.waiting_request_count;
+}
+
+void RoutedRequest::handle_fallback(bool is_stall) {
+  // Starved ranks report stalls too, so that request's lateness still counts as a sign of overload.
+  if (!is_stall) stop_handoff_tracking(false);
   set_exposure("");
 }
 
@@ -206,7 +226,8 @@ void RoutedRequest::handle_first_token(bool used_transfer, model::Token token) {
   // From here on the stream produces tokens, so the deadline does not cut it.
   deadline_timer_->cancel();
   release_devices();
-  record_handoff_end();
+  stop_handoff_tracking(true);
+  stop_waiting();
   set_exposure(std::nullopt);
   if (next_token_index_ == request_.first_token_index) {
     const auto observer = lifetime_.observe();
@@ -230,23 +251,9 @@ void RoutedRequest::handle_worker_loss() {
 }
 
 void RoutedRequest::set_exposure(std::optional<std::string> host) {
-  if (exposed_host_) {
-    worker_->remove_exposure(*exposed_host_, prefill_time_, layout_.total_bytes);
-    --context_.waiting_request_count;
-  }
-  if (handoff_handle_) context_.handoff_limit.remove_handoff(*handoff_handle_);
-  handoff_handle_.reset();
-  // The baseline's handoffs from a dead pod stay late for 30 s, which is not overload.
-  if (host && !host->empty() && context_.options.fleet.failure_scope != FailureScope::kConnection) {
-    handoff_handle_ = context_.handoff_limit.add_handoff(
-        context_.runtime.get_time(), net::from_microseconds(assignment_.queue_wait_us()),
-        prefill_time_);
-  }
+  if (exposed_host_) worker_->remove_exposure(*exposed_host_, prefill_time_, layout_.total_bytes);
   exposed_host_ = std::move(host);
-  if (exposed_host_) {
-    worker_->add_exposure(*exposed_host_, prefill_time_, layout_.total_bytes);
-    ++context_.waiting_request_count;
-  }
+  if (exposed_host_) worker_->add_exposure(*exposed_host_, prefill_time_, layout_.total_bytes);
 }
 
 void RoutedRequest::end_attempt(bool cancels_stream) {
@@ -256,6 +263,7 @@ void RoutedRequest::end_attempt(bool cancels_stream) {
     message.set_cancelled_stream_id(stream_id_);
     worker_->send(message);
   }
+  stop_handoff_tracking(false);
   set_exposure(std::nullopt);
   context_.streams.erase(stream_id_);
   std::exchange(worker_, nullptr)->remove_stream(stream_id_);
@@ -272,6 +280,7 @@ void RoutedRequest::finish(std::string_view reason) {
   end_attempt(next_token_index_ < request_.max_tokens);
   retry_timer_->cancel();
   deadline_timer_->cancel();
+  stop_waiting();
   --context_.open_request_count;
   Event event = create_event("finish");
   event.reason = reason;

@@ -26,7 +26,7 @@ struct RoutingContext {
   std::unordered_map<std::uint64_t, RoutedRequest*> streams;
   std::uint64_t last_stream_id = 0;
   std::size_t open_request_count = 0;
-  /// The requests that are dispatched and have no first token yet.
+  /// The requests that have no first token yet.
   std::size_t waiting_request_count = 0;
 };
 
@@ -41,7 +41,8 @@ class RoutedRequest final : public Generation {
 
   /// `is_spread_refusal` means that the worker would accept it without `requires_spread`.
   void handle_refusal(bool is_spread_refusal);
-  void handle_fallback();
+  /// `is_stall` means that a rank reported a stall.
+  void handle_fallback(bool is_stall);
   void handle_first_token(bool used_transfer, model::Token token);
   void handle_token(std::uint32_t token_index, model::Token token);
   void handle_worker_loss();
@@ -58,7 +59,9 @@ class RoutedRequest final : public Generation {
   void try_next_worker();
   void dispatch_to(WorkerClient& worker, bool requires_spread);
   void handle_exhausted_round();
-  void record_handoff_end();
+  void start_handoff_tracking();
+  void stop_handoff_tracking(bool has_first_token);
+  void stop_waiting();
   void set_exposure(std::optional<std::string> host);
   void end_attempt(bool cancels_stream);
   void fail(GenerationError::Kind kind, std::string message);
@@ -78,6 +81,8 @@ class RoutedRequest final : public Generation {
   bool is_accepted_ = false;
   /// No worker could finish in time, so only the next token is still due by the deadline.
   bool is_overdue_ = false;
+  /// It is counted in `waiting_request_count`.
+  bool is_waiting_ = true;
   bool is_finished_ = false;
 
   proto::Dispatch::Assignment assignment_;
@@ -92,7 +97,7 @@ class RoutedRequest final : public Generation {
   std::uint64_t stream_id_ = 0;
   /// The key under which `worker_` counts this request's prefill time, until the first token.
   std::optional<std::string> exposed_host_;
-  /// Set while the attempt waits for a handoff.
+  /// Set while the attempt waits for a handoff, or for local prefill after a stall.
   std::optional<HandoffLimit::Handle> handoff_handle_;
 
   std::unique_ptr<Timer> retry_timer_;

@@ -163,7 +163,7 @@ void StateAcquirer::start_local_prefill(RequestIndex request_index, std::string_
       LocalState{{model::KvGenerator(options_.fleet.model, request.prompt)}, std::move(blocks)});
   request.local_state->blocks = &request.local_state->owned_blocks;
   emit_event("fallback", request, reason);
-  callbacks_.on_fallback(request_index);
+  callbacks_.on_fallback(request_index, reason);
   run_local_prefill();
 }
 
@@ -217,7 +217,7 @@ void StateAcquirer::abandon_late_handoffs() {
   for (const RequestIndex request_index :
        late_handoffs.empty() ? schedule.select_stalled_handoffs() : late_handoffs) {
     requests_.at(request_index)
-        .handoff->abandon(late_handoffs.empty() ? "prefill_stalled" : "deadline");
+        .handoff->abandon(late_handoffs.empty() ? kStallFallback : "deadline");
   }
 }
 

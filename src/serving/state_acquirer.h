@@ -22,10 +22,12 @@ class StateAcquirer {
 
   /// The reason for refusing a request that would be accepted without `requires_spread`.
   static constexpr std::string_view kSpreadRefusal = "spread";
+  /// The reason for a fallback from a rank that reported a stall.
+  static constexpr std::string_view kStallFallback = "prefill_stalled";
 
   /// `on_fallback` may run inside `admit_request`, and must not call the acquirer.
   struct Callbacks {
-    std::function<void(RequestIndex)> on_fallback;
+    std::function<void(RequestIndex, std::string_view reason)> on_fallback;
     /// The ranks' queues are too long after all. The request has left the acquirer.
     std::function<void(RequestIndex, std::string_view reason)> on_refusal;
     /// The request has left the acquirer, and its blocks are free.

@@ -220,6 +220,7 @@ class TcpListener final : public Listener {
   }
 
   [[nodiscard]] Address get_address() const override { return address_; }
+  [[nodiscard]] bool has_backlog() const override { return has_backlog_; }
 
  private:
   std::error_code bind_socket() {
@@ -248,7 +249,8 @@ class TcpListener final : public Listener {
   }
 
   void accept_connections() {
-    for (int accept_count = 0; accept_count < kMaxAcceptsPerTurn; ++accept_count) {
+    int accept_count = 0;
+    for (; accept_count < kMaxAcceptsPerTurn; ++accept_count) {
       FileDescriptor socket(
           ::accept4(socket_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket.is_open()) {
@@ -263,6 +265,7 @@ class TcpListener final : public Listener {
       (*on_accept)(std::make_unique<TcpStream>(context_, std::move(socket)));
       if (on_accept.use_count() == 1) return;  // The handler destroyed this listener.
     }
+    has_backlog_ = accept_count == kMaxAcceptsPerTurn;
     wait_for_connections();
   }
 
@@ -272,6 +275,7 @@ class TcpListener final : public Listener {
   asio::steady_timer retry_timer_;
   std::shared_ptr<AcceptHandler> on_accept_;
   TaskSlot on_ready_;
+  bool has_backlog_ = false;
 };
 
 }  // namespace

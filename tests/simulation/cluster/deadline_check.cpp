@@ -26,7 +26,10 @@ class DeadlineCheck final : public Check {
       return;
     }
     const auto request = requests_.find(event.request_id);
-    if (request == requests_.end()) return;
+    if (request == requests_.end()) {
+      if (event.name == "dispatch") context_.on_violation("a dispatched request has no deadline");
+      return;
+    }
     if (event.name == "admit") {
       request->second.is_accepted = true;
       request->second.worker_deadline = *event.deadline - member.process->get_clock_offset();

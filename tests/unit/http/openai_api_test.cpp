@@ -34,7 +34,8 @@ struct ScriptedGenerator : serving::Generator {
 
   explicit ScriptedGenerator(Runtime& loop) : runtime(loop) {}
 
-  std::optional<serving::GenerationError> shed_request(const std::string& request_id) override {
+  std::optional<serving::GenerationError> shed_request(const std::string& request_id,
+                                                       bool /*has_backlog*/) override {
     if (request_id != "shed") return std::nullopt;
     return serving::GenerationError{ErrorKind::kOverloaded, "scripted overload"};
   }

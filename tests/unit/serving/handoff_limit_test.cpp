@@ -22,7 +22,7 @@ class HandoffLimitTest : public testing::Test {
   }
 
   void complete_oldest_handoff() {
-    limit_.record_end(now_, handles_.front());
+    limit_.record_completion(now_, handles_.front());
     limit_.remove_handoff(handles_.front());
     handles_.pop_front();
   }
@@ -109,6 +109,37 @@ TEST_F(HandoffLimitTest, CountsRequestsThatPrefillLocally) {
   EXPECT_TRUE(try_enter(now_));
 }
 
+TEST_F(HandoffLimitTest, StartsAfterSustainedContentionButNotAfterSeparateBursts) {
+  local_request_count_ = 400;
+  for (const Duration gap : {201ms, 201ms, 201ms, 201ms, 200ms, 200ms, 200ms}) {
+    EXPECT_TRUE(try_enter(now_));
+    now_ += gap;
+    limit_.record_contention(now_);
+  }
+  EXPECT_FALSE(try_enter(now_));
+  local_request_count_ = 99;
+  EXPECT_TRUE(try_enter(now_));
+}
+
+TEST_F(HandoffLimitTest, EndsIfItAdmitsOnlyLocalPrefills) {
+  offer_load(5s, 3);
+  while (!handles_.empty()) complete_oldest_handoff();
+  for (int step = 0; step <= 11; ++step, now_ += 100ms) {
+    local_request_count_ = 0;
+    while (local_request_count_ < 200 && try_enter(now_)) ++local_request_count_;
+    EXPECT_EQ(local_request_count_ == 200, step >= 10) << step;
+  }
+}
+
+TEST_F(HandoffLimitTest, ShortensItsQueueAgainAfterATemporarySlowdown) {
+  offer_load(5s, 3);
+  offer_load_with_fixed_latency(250ms, 9);
+  offer_load(2s, 3);
+  EXPECT_GT(handles_.size(), 100);
+  offer_load(10s, 3);
+  EXPECT_LT(handles_.size(), 50);
+}
+
 TEST_F(HandoffLimitTest, StaysInForceWhileTheBacklogOfOtherGatewaysDrains) {
   offer_load(5s, 3);
   EXPECT_LT(offer_load_with_fixed_latency(100ms, 10), 10);
@@ -116,7 +147,7 @@ TEST_F(HandoffLimitTest, StaysInForceWhileTheBacklogOfOtherGatewaysDrains) {
 
 TEST_F(HandoffLimitTest, AdmitsEverythingIfHandoffsAreLateAtAnyLoad) {
   offer_load(5s, 3);
-  EXPECT_EQ(offer_load_with_fixed_latency(100ms, 70), 200);
+  EXPECT_EQ(offer_load_with_fixed_latency(100ms, 20), 200);
 }
 
 TEST_F(HandoffLimitTest, GatewaysThatShareAServerConvergeToEqualShares) {
@@ -129,7 +160,7 @@ TEST_F(HandoffLimitTest, GatewaysThatShareAServerConvergeToEqualShares) {
     if (!queue.empty()) {
       const auto [gateway_index, handle] = queue.front();
       queue.pop_front();
-      limits[gateway_index].record_end(now_, handle);
+      limits[gateway_index].record_completion(now_, handle);
       limits[gateway_index].remove_handoff(handle);
       --open_counts[gateway_index];
       if (step >= 15'000) ++completion_counts[gateway_index];

@@ -87,10 +87,18 @@ TEST(QueueGate, AdmitsABurstButNotAStandingQueue) {
 TEST(QueueGate, HalvesItsLimitUntilRefusalsEnd) {
   QueueGate gate(1s);
   gate.record_refusal(kNow);
-  EXPECT_TRUE(gate.try_enter(kNow, 0s));
+  EXPECT_TRUE(gate.try_enter(kNow, 1ms));
   EXPECT_TRUE(gate.try_enter(kNow + 999ms, 500ms));
   EXPECT_FALSE(gate.try_enter(kNow + 999ms, 501ms));
   EXPECT_TRUE(gate.try_enter(kNow + 1s, 1s));
+}
+
+TEST(QueueGate, RestoresItsLimitButAdmitsNoBurstOnceARankIsIdle) {
+  QueueGate gate(1s);
+  gate.record_refusal(kNow);
+  EXPECT_TRUE(gate.try_enter(kNow + 600ms, 0s));
+  EXPECT_TRUE(gate.try_enter(kNow + 600ms, 1s));
+  EXPECT_FALSE(gate.try_enter(kNow + 600ms, 5s));
 }
 
 }  // namespace

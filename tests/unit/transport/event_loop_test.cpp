@@ -131,6 +131,31 @@ TEST_F(EventLoopTest, ListenThrowsIfTheAddressIsInUse) {
   EXPECT_THROW(runtime_->run_and_wait(listen_twice), std::system_error);
 }
 
+TEST_F(EventLoopTest, ListenerHasABacklogOnlyWhileConnectionsWaitBehindAFullBatch) {
+  constexpr int kConnectionCount = 100;
+  const Signal accepted_all;
+  std::unique_ptr<Listener> listener;
+  std::vector<std::unique_ptr<Stream>> clients;
+  int accepted_count = 0;
+  bool had_backlog = false;
+  runtime_->run_and_wait([&] {
+    listener = runtime_->listen({}, Traffic::kControl, [&](auto) {
+      had_backlog = had_backlog || listener->has_backlog();
+      if (++accepted_count == kConnectionCount) accepted_all.make_task()();
+    });
+    for (int index = 0; index < kConnectionCount; ++index) {
+      clients.push_back(runtime_->connect(listener->get_address(), Traffic::kControl));
+    }
+  });
+  EXPECT_TRUE(accepted_all.wait_for());
+  runtime_->run_and_wait([&] {
+    EXPECT_TRUE(had_backlog);
+    EXPECT_FALSE(listener->has_backlog());
+    clients.clear();
+    listener.reset();
+  });
+}
+
 TEST_F(EventLoopTest, AcceptsAgainAfterDescriptorsRanOut) {
   const Signal accepted;
   std::unique_ptr<Listener> listener;

@@ -158,6 +158,39 @@ data path, whose slowest load was abandoned after 1,713 ms.
 - It found the simulator's changed exclusion check weaker for a replacement that adopts a drained pod's
   incarnation. As it suggested, the new exemption now applies only to a lower incarnation.
 
+## Repeated at df1d4f9
+
+A seventh reader, also a model that wrote none of the code, read the product changes since 92a665f and
+ran the check once on guests of 8 vCPUs. All 31 scenarios passed: 25,355 outputs, 189 exclusion cases,
+233 stall cases and 36,843 buffer cases. So did the sixth reader's two, simulator seeds 1,000,001 to
+1,100,000, and ten new scenarios:
+
+- Seven offer 900 requests/s to 32 ranks on 2 CPUs, so that the gateway refuses before parsing. Six of
+  them also fail a pod, a worker, a gateway or two trackers. Every refusal was retryable, no accepted
+  request failed, and nothing was refused from 2 s after the overload.
+- Three starve one rank's compute thread with busy loops for 12 s. They had 4 to 13 `prefill_stalled`
+  fallbacks and no failure, and the rank served again afterwards.
+
+**An eleventh failed: df1d4f9 can refuse every request on an idle cluster.** When exactly 64 keep-alive
+connections arrive in one batch, the listener reports a backlog until the next connection. After 600 ms
+that starts `HandoffLimit` at a quarter of 0 waiting requests, and each refusal keeps it in force. Of 100
+sequential requests, the last 81 got 429. With 16 or 32 connections, none did.
+
+Its reading of ec553ea found four defects, which df1d4f9 addresses ([overload.md](overload.md)). Three
+results were repeated on the classes alone:
+
+| Case | At ec553ea | At df1d4f9 |
+|---|---|---|
+| Refusals of 6,000 local prefills after the limit has started | 4,218 | 68 |
+| Refusals of 8,000 requests in bursts below capacity, after one refusal | 2,900 | 0 |
+| Round trips until handoffs that always take 100 ms are all admitted | 54 | 17 |
+
+| Changed test | Verdict |
+|---|---|
+| `handoff_limit_test.cpp` | Weaker at ec553ea, where it allowed 70 round trips instead of 20. df1d4f9 restores 20. |
+| The simulator's deadline check | As strict. It skips shed requests, and since df1d4f9 fails if such a request is dispatched. |
+| The network model (abf8ab6) | Stricter: a connection can no longer escape its server's faults. |
+
 ## What remains
 
 - The three constants of `ContentionLimit` were fitted on one virtual machine.

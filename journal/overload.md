@@ -86,6 +86,9 @@ one or two runs, counted after 4 s.
   were on time while its clients waited 15 s in the listen queue. So a stalled request now stays in the
   count until its first token, and 600 ms of contention refusals or of a listen queue start the limit
   too. The contention trigger alone did not help in two runs. We added the other two together.
+- Those triggers could start the limit at 0 on an idle gateway, after a batch of exactly 64 keep-alive
+  connections, and it then refused everything (independent-check.md). The limit now starts at 4 or more,
+  and the listener polls its queue after a full batch instead of guessing.
 
 ## A shorter standing queue
 A queue of 1.5 s left 500 ms of the 2 s that a good turn may wait. When 24 ranks and their transfers

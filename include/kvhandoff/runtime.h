@@ -71,7 +71,7 @@ class Listener {
   virtual ~Listener() = default;
   /// The bound address, with the port that was chosen if 0 was requested.
   [[nodiscard]] virtual Address get_address() const = 0;
-  /// Whether it last accepted a full batch of connections, so that more are probably waiting.
+  /// Whether connections were still waiting after the last batch that it accepted.
   [[nodiscard]] virtual bool has_backlog() const { return false; }
 };
 

@@ -47,7 +47,7 @@ bool HandoffLimit::try_enter(TimePoint now, std::size_t waiting_count) {
   if (!limit_ && !is_overloaded) return true;
   const auto request_count = static_cast<double>(waiting_count);
   if (!limit_) {
-    limit_ = Limit{.request_count = request_count / 4,
+    limit_ = Limit{.request_count = std::max(request_count / 4, kMinLimit),
                    .target_lateness = kMinTargetLateness,
                    .start_time = now,
                    .last_high_time = now};

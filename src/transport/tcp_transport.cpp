@@ -1,5 +1,6 @@
 #include "transport/tcp_transport.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <boost/asio/io_context.hpp>
@@ -265,7 +266,8 @@ class TcpListener final : public Listener {
       (*on_accept)(std::make_unique<TcpStream>(context_, std::move(socket)));
       if (on_accept.use_count() == 1) return;  // The handler destroyed this listener.
     }
-    has_backlog_ = accept_count == kMaxAcceptsPerTurn;
+    pollfd queue{.fd = socket_.native_handle(), .events = POLLIN};
+    has_backlog_ = accept_count == kMaxAcceptsPerTurn && ::poll(&queue, 1, /*timeout=*/0) == 1;
     wait_for_connections();
   }
 

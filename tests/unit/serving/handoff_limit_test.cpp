@@ -121,6 +121,13 @@ TEST_F(HandoffLimitTest, StartsAfterSustainedContentionButNotAfterSeparateBursts
   EXPECT_TRUE(try_enter(now_));
 }
 
+TEST_F(HandoffLimitTest, NeverRefusesWhileNoRequestWaits) {
+  for (int step = 0; step < 20; ++step, now_ += 100ms) {
+    limit_.record_contention(now_);
+    EXPECT_TRUE(try_enter(now_));
+  }
+}
+
 TEST_F(HandoffLimitTest, EndsIfItAdmitsOnlyLocalPrefills) {
   offer_load(5s, 3);
   while (!handles_.empty()) complete_oldest_handoff();

@@ -132,7 +132,8 @@ TEST_F(EventLoopTest, ListenThrowsIfTheAddressIsInUse) {
 }
 
 TEST_F(EventLoopTest, ListenerHasABacklogOnlyWhileConnectionsWaitBehindAFullBatch) {
-  constexpr int kConnectionCount = 100;
+  // Two full batches, so that no failed accept reveals the end of the queue.
+  constexpr int kConnectionCount = 128;
   const Signal accepted_all;
   std::unique_ptr<Listener> listener;
   std::vector<std::unique_ptr<Stream>> clients;

@@ -191,6 +191,15 @@ results were repeated on the classes alone:
 | The simulator's deadline check | As strict. It skips shed requests, and since df1d4f9 fails if such a request is dispatched. |
 | The network model (abf8ab6) | Stricter: a connection can no longer escape its server's faults. |
 
+**3a2b033 fixes that failure.** An eighth reader, also a model that wrote none of the code, read the fix
+and ran the unchanged check on guests of 8 vCPUs. All 44 scenarios passed, the first 31 in two full runs,
+as did simulator seeds 1,100,001 to 1,200,000.
+
+- `overload.json` with seeds 1, 2 and 3 had a goodput of 39.8, 44.5 and 37.4 turns/s from 8 to 20 s, and no
+  failure or violation. Refusals took 2.3, 1.8 and 3.4 ms at p99, and ended within 1 s of the load.
+- By reading, the listener's test keeps its assertions, and with 128 connections instead of 100 it covers
+  the defect. It no longer covers a backlog that ends in a partial batch.
+
 ## What remains
 
 - The three constants of `ContentionLimit` were fitted on one virtual machine.

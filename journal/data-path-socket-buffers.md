@@ -62,6 +62,9 @@ the source's window still bounds the bytes in the socket.
 It costs 2 to 5% more CPU time. With 16 connections on 16 CPUs, where no core is spare, it changed
 nothing: 35.9 GB/s before and 36.4 after, in 11 runs each. The gain on a network card is unmeasured.
 
+A review noted two limits, which we did not measure. Pinning the buffer before `connect` fixes the window
+scale, and Linux before 5.14 cannot unpin it, so a striped load on loopback may not get its whole buffer.
+
 ## Not kept
 
 | Option | Result |

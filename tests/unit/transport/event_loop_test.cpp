@@ -132,29 +132,30 @@ TEST_F(EventLoopTest, ListenThrowsIfTheAddressIsInUse) {
 }
 
 TEST_F(EventLoopTest, ListenerHasABacklogOnlyWhileConnectionsWaitBehindAFullBatch) {
-  // Two full batches, so that no failed accept reveals the end of the queue.
-  constexpr int kConnectionCount = 128;
-  const Signal accepted_all;
-  std::unique_ptr<Listener> listener;
-  std::vector<std::unique_ptr<Stream>> clients;
-  int accepted_count = 0;
-  bool had_backlog = false;
-  runtime_->run_and_wait([&] {
-    listener = runtime_->listen({}, Traffic::kControl, [&](auto) {
-      had_backlog = had_backlog || listener->has_backlog();
-      if (++accepted_count == kConnectionCount) accepted_all.make_task()();
+  // 128 are two full batches, so that no failed accept reveals the end of the queue.
+  for (const int connection_count : {100, 128}) {
+    const Signal accepted_all;
+    std::unique_ptr<Listener> listener;
+    std::vector<std::unique_ptr<Stream>> clients;
+    int accepted_count = 0;
+    bool had_backlog = false;
+    runtime_->run_and_wait([&] {
+      listener = runtime_->listen({}, Traffic::kControl, [&](auto) {
+        had_backlog = had_backlog || listener->has_backlog();
+        if (++accepted_count == connection_count) accepted_all.make_task()();
+      });
+      for (int index = 0; index < connection_count; ++index) {
+        clients.push_back(runtime_->connect(listener->get_address(), Traffic::kControl));
+      }
     });
-    for (int index = 0; index < kConnectionCount; ++index) {
-      clients.push_back(runtime_->connect(listener->get_address(), Traffic::kControl));
-    }
-  });
-  EXPECT_TRUE(accepted_all.wait_for());
-  runtime_->run_and_wait([&] {
-    EXPECT_TRUE(had_backlog);
-    EXPECT_FALSE(listener->has_backlog());
-    clients.clear();
-    listener.reset();
-  });
+    EXPECT_TRUE(accepted_all.wait_for());
+    runtime_->run_and_wait([&] {
+      EXPECT_TRUE(had_backlog) << connection_count;
+      EXPECT_FALSE(listener->has_backlog()) << connection_count;
+      clients.clear();
+      listener.reset();
+    });
+  }
 }
 
 TEST_F(EventLoopTest, AcceptsAgainAfterDescriptorsRanOut) {

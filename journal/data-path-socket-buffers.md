@@ -95,3 +95,9 @@ borrowed memory is the sender's copy, which takes its thread from 90 ms for each
 | Prefetching 256 KiB to 1 MiB of the source before each send; only the start of each block | -6 to +2%; -4%, 0% |
 | Padding headers, so that the kernel's copy is aligned | 0% |
 | A window of 2 MiB, so that the socket's pages stay in cache | -2%, -1% |
+
+## Beside the previous commit
+On 16 CPUs, alternately: the default went from 2.96 (2.82-3.15) to 3.17 (2.72-3.46) GB per CPU-second in 5
+runs. In 4 runs each, copied memory went from 1.54 to 1.52, BBR from 1.67 to 1.71, and scattered 64 KiB
+blocks from 2.31 to 2.37. The same receive buffer gave NIXL 1.54 instead of 1.50, so the comparison uses it.
+2.5 times NIXL would be 3.85 in that series, which is above the bare loop's 3.40.

@@ -55,3 +55,15 @@ it wherever overload made turns slow, and gave "peak" runs at 13 and at 26 to 33
 With 4 ranks for each worker, 93 to 96% remained the worst kind's figure. A pod then has more requests
 in flight than there are workers, so we expect that two long prompts meet on one. Handing the second to
 an idle worker or a healthy rank is untried.
+
+## Later runs
+Four runs at 4dcd1ec pooled to 99.4% for the worst kind. All 20 misses were on a slower guest at 41 to 43
+turns/s, where the worst kind of each run had 98.8%, 97.6% and 99.6%. Single runs with 9 and 6 workers for
+24 ranks had 100% and 93%. The present figures come from the faster guest alone, so we do not claim that
+they are an improvement. At df1d4f9 it had 100% for every kind in two full-size runs, and in three of the
+fleet at 3,221 to 4,352 turns/s. One storm pair of each size had ratios of 1.01 and 1.15.
+
+In one earlier fleet run at 80% load, local prefill starved the ranks for 18 s of the kill phase, and
+12,934 requests fell back as `prefill_stalled`. None was refused, and fault goodput was 100%. Such requests
+now count towards `HandoffLimit`, so the same episode could cause refusals. Workers' compute at nice 15
+recovered sooner from a burst, but refused twice as many requests in two runs, and was not kept.

@@ -44,5 +44,5 @@ job's fixed cost exceeds its nominal time on a healthy rank. We did not choose a
 Most remaining failures were accepted just before the loops started, when every device was fast.
 
 The 16 a second did not last. Since stalled requests count towards `HandoffLimit` (overload.md), a
-10-minute run completes about 1.3 a second, and fails 5 accepted requests of 761. We infer that the limit
+10-minute run completes about 1.3 a second, and two such runs failed 5 and 7 of about 770 accepted requests. We infer that the limit
 stays at 4, because its target cannot rise above 600 ms and each request takes about 2.8 s. Not fixed.

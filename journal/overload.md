@@ -90,6 +90,10 @@ one or two runs, counted after 4 s.
   connections, and it then refused everything (independent-check.md). The limit now starts at 4 or more,
   and the listener polls its queue after a full batch instead of guessing.
 
+With all of this, three runs of `measure-overload.sh` on 32 vCPUs reached 80 to 87% of the capacity, which
+misses the 90% target. Three runs at full size, one commit earlier, had 95 to 100%. The commit before
+these changes was run at three times the capacity only once, as the table's first row.
+
 ## A shorter standing queue
 A queue of 1.5 s left 500 ms of the 2 s that a good turn may wait. When 24 ranks and their transfers
 saturate the CPUs, prefill takes 1.3 to 1.5 times as long, which used that up. 300 MiB handoffs at 107

@@ -5,24 +5,26 @@ function(kvhandoff_list_sources OUTPUT)
   set(${OUTPUT} ${sources} PARENT_SCOPE)
 endfunction()
 
-# Compiles proto/NAME.proto into TARGET for each NAME. Sources include it as "NAME.pb.h".
+# Compiles proto/kvhandoff/NAME.proto into TARGET for each NAME. Sources include it as
+# "kvhandoff/NAME.pb.h". Protobuf derives global symbols from that path, so the directory keeps them
+# apart from those of an engine that has its own NAME.proto.
 function(kvhandoff_add_protos TARGET)
   set(output_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${output_directory})
   foreach(name IN LISTS ARGN)
     add_custom_command(
-      OUTPUT ${output_directory}/${name}.pb.cc ${output_directory}/${name}.pb.h
+      OUTPUT ${output_directory}/kvhandoff/${name}.pb.cc ${output_directory}/kvhandoff/${name}.pb.h
       COMMAND protobuf::protoc --cpp_out=${output_directory} -I ${PROJECT_SOURCE_DIR}/proto
-              ${PROJECT_SOURCE_DIR}/proto/${name}.proto
-      DEPENDS ${PROJECT_SOURCE_DIR}/proto/${name}.proto)
-    target_sources(${TARGET} PRIVATE ${output_directory}/${name}.pb.cc)
+              ${PROJECT_SOURCE_DIR}/proto/kvhandoff/${name}.proto
+      DEPENDS ${PROJECT_SOURCE_DIR}/proto/kvhandoff/${name}.proto)
+    target_sources(${TARGET} PRIVATE ${output_directory}/kvhandoff/${name}.pb.cc)
   endforeach()
   target_include_directories(${TARGET} SYSTEM PRIVATE ${output_directory})
 endfunction()
 
-# Adds the static library kvhandoff_NAME from src/NAME, linked to the remaining arguments.
-function(kvhandoff_add_component NAME)
-  kvhandoff_list_sources(sources ${NAME})
+# Adds the static library kvhandoff_NAME from src/DIRECTORY, linked to the remaining arguments.
+function(kvhandoff_add_component NAME DIRECTORY)
+  kvhandoff_list_sources(sources ${DIRECTORY})
   add_library(kvhandoff_${NAME} STATIC ${sources})
   target_link_libraries(kvhandoff_${NAME} PUBLIC kvhandoff_internal ${ARGN})
 endfunction()

@@ -4,7 +4,8 @@ include(cmake/library_dependencies.cmake)
 # Only the headers: libucp is loaded when a process selects that transport.
 pkg_check_modules(ucx REQUIRED ucx)
 
-kvhandoff_list_sources(library_sources net transport transport/ucx liveness transfer tracker)
+kvhandoff_list_sources(library_sources library/net library/transport library/transport/ucx
+                       library/liveness library/transfer library/tracker policy)
 add_library(kvhandoff STATIC ${library_sources})
 add_library(kvhandoff::kvhandoff ALIAS kvhandoff)
 kvhandoff_add_protos(kvhandoff handshake transfer liveness)

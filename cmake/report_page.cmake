@@ -1,6 +1,6 @@
-# Assembles src/bench/page into one C++ string literal, so that the program needs no data files.
+# Assembles src/tools/bench/page into one C++ string literal, so that the program needs no data files.
 block()
-  set(page_directory ${PROJECT_SOURCE_DIR}/src/bench/page)
+  set(page_directory ${PROJECT_SOURCE_DIR}/src/tools/bench/page)
   foreach(name report.html report.css tables.js chart.js)
     string(MAKE_C_IDENTIFIER ${name} variable)
     file(READ ${page_directory}/${name} ${variable})

@@ -1,5 +1,5 @@
 /*
- * The release of a source buffer: src/transfer/offer_lifecycle.cpp, offer_table.cpp,
+ * The release of a source buffer: src/library/transfer/offer_lifecycle.cpp, offer_table.cpp,
  * send_connection.cpp and receive_connection.cpp.
  *
  * Properties:

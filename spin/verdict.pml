@@ -1,5 +1,5 @@
 /*
- * The verdict protocol: src/tracker/vote_ledger.cpp, and src/liveness/{heartbeater,fleet_view}.cpp.
+ * The verdict protocol: src/library/tracker/vote_ledger.cpp, and src/library/liveness/{heartbeater,fleet_view}.cpp.
  *
  * Property: no transfer starts with a ticket whose incarnation was declared dead one lease
  * duration ago or earlier. An incarnation is declared dead once a majority of the trackers has ever

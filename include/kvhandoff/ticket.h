@@ -38,8 +38,8 @@ struct Ticket {
   /// Combines the tickets of one pod's ranks (tensor parallel). `tickets[i]` must offer
   /// `layout.get_stripe(i, tickets.size())` of the combined layout, for one request and attempt.
   static Ticket merge(std::span<const Ticket> tickets);
-  /// Both encodings are those of `Ticket` in proto/transfer.proto. Parsing ignores unknown fields
-  /// and validates the result.
+  /// Both encodings are those of `Ticket` in proto/kvhandoff/transfer.proto. Parsing ignores
+  /// unknown fields and validates the result.
   static Ticket from_json(std::string_view json);
   [[nodiscard]] std::string to_json() const;
   static Ticket from_bytes(std::string_view bytes);

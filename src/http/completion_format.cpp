@@ -5,7 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
-#include "model/tokenizer.h"
+#include "backends/fake/tokenizer.h"
 
 namespace kvhandoff::http {
 namespace {

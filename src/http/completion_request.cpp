@@ -7,8 +7,8 @@
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parser.hpp>
 
+#include "backends/fake/tokenizer.h"
 #include "http/message.h"
-#include "model/tokenizer.h"
 
 namespace kvhandoff::http {
 namespace {

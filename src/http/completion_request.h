@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "model/fake_model.h"
+#include "backends/fake/fake_model.h"
 
 namespace kvhandoff::http {
 

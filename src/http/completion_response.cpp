@@ -1,7 +1,7 @@
 #include "http/completion_response.h"
 
+#include "backends/fake/tokenizer.h"
 #include "http/openai_api.h"
-#include "model/tokenizer.h"
 
 namespace kvhandoff::http {
 

@@ -10,7 +10,7 @@
 
 #include "http/completion_response.h"
 #include "kvhandoff/ticket.h"
-#include "net/random.h"
+#include "library/net/random.h"
 
 namespace kvhandoff::http {
 namespace {

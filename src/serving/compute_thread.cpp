@@ -8,7 +8,7 @@
 #include <latch>
 #include <thread>
 
-#include "net/lifetime.h"
+#include "library/net/lifetime.h"
 #include "os/cpu_time.h"
 #include "serving/compute_device.h"
 

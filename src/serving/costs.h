@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "model/fake_model.h"
+#include "backends/fake/fake_model.h"
 
 namespace kvhandoff::serving {
 

@@ -3,8 +3,8 @@
 #include <map>
 #include <stdexcept>
 
-#include "net/server.h"
-#include "serving.pb.h"
+#include "kvhandoff/serving.pb.h"
+#include "library/net/server.h"
 #include "serving/drain_state.h"
 #include "serving/gauges.h"
 #include "serving/roles.h"

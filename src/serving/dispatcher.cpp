@@ -1,5 +1,5 @@
 // Connects a gateway's requests to its view of the fleet and to its decode workers.
-#include "net/random.h"
+#include "library/net/random.h"
 #include "serving/gauges.h"
 #include "serving/roles.h"
 #include "serving/routed_request.h"

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "backends/fake/fake_model.h"
 #include "kvhandoff/types.h"
-#include "model/fake_model.h"
 
 namespace kvhandoff::serving {
 

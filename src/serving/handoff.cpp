@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "net/units.h"
+#include "library/net/units.h"
 
 namespace kvhandoff::serving {
 namespace {

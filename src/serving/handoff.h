@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "kvhandoff/loader.h"
-#include "net/lifetime.h"
-#include "serving.pb.h"
+#include "kvhandoff/serving.pb.h"
+#include "library/net/lifetime.h"
 #include "serving/prefill_client.h"
 
 namespace kvhandoff::serving {

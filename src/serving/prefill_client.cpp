@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "net/channel.h"
-#include "net/observed_clock.h"
+#include "library/net/channel.h"
+#include "library/net/observed_clock.h"
 
 namespace kvhandoff::serving {
 namespace {

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "kvhandoff/loader.h"
-#include "serving.pb.h"
+#include "kvhandoff/serving.pb.h"
 
 namespace kvhandoff::serving {
 

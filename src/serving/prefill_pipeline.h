@@ -3,7 +3,7 @@
 #include <deque>
 #include <memory>
 
-#include "model/fake_model.h"
+#include "backends/fake/fake_model.h"
 #include "serving/compute_device.h"
 
 namespace kvhandoff::serving {

@@ -2,9 +2,9 @@
 // the library while it is still being computed.
 #include <map>
 
-#include "net/server.h"
-#include "net/units.h"
-#include "serving.pb.h"
+#include "kvhandoff/serving.pb.h"
+#include "library/net/server.h"
+#include "library/net/units.h"
 #include "serving/costs.h"
 #include "serving/drain_state.h"
 #include "serving/gauges.h"

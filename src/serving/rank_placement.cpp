@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "net/units.h"
+#include "library/net/units.h"
 
 namespace kvhandoff::serving {
 namespace {

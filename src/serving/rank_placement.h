@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "kvhandoff/fleet_watcher.h"
-#include "serving.pb.h"
+#include "kvhandoff/serving.pb.h"
 #include "serving/costs.h"
 
 namespace kvhandoff::serving {

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "backends/fake/fake_model.h"
 #include "kvhandoff/blocks.h"
 #include "kvhandoff/loader.h"
 #include "kvhandoff/source.h"
-#include "model/fake_model.h"
 #include "serving/compute_device.h"
 #include "serving/contention_limit.h"
 #include "serving/generation.h"

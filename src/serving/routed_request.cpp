@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "net/units.h"
+#include "library/net/units.h"
 #include "serving/costs.h"
 
 namespace kvhandoff::serving {

@@ -1,6 +1,6 @@
 #include "serving/state_acquirer.h"
 
-#include "net/units.h"
+#include "library/net/units.h"
 #include "serving/costs.h"
 
 namespace kvhandoff::serving {

@@ -4,8 +4,8 @@
 #include <map>
 #include <memory>
 
-#include "net/periodic_timer.h"
-#include "serving.pb.h"
+#include "kvhandoff/serving.pb.h"
+#include "library/net/periodic_timer.h"
 #include "serving/admission.h"
 #include "serving/handoff.h"
 #include "serving/prefill_pipeline.h"

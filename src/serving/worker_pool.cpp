@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "net/random.h"
+#include "library/net/random.h"
 
 namespace kvhandoff::serving {
 namespace {

@@ -7,9 +7,9 @@
 #include <set>
 #include <vector>
 
-#include "net/periodic_timer.h"
-#include "net/persistent_client.h"
-#include "serving.pb.h"
+#include "kvhandoff/serving.pb.h"
+#include "library/net/periodic_timer.h"
+#include "library/net/persistent_client.h"
 #include "serving/roles.h"
 
 namespace kvhandoff::serving {

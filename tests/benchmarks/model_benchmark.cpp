@@ -1,7 +1,7 @@
 // The real cost of the fake model for one default handoff, which is larger than the CPU caches.
 #include <benchmark/benchmark.h>
 
-#include "model/fake_model.h"
+#include "backends/fake/fake_model.h"
 
 namespace kvhandoff::model {
 namespace {

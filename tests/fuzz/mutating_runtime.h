@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "net/forwarding_runtime.h"
+#include "library/net/forwarding_runtime.h"
 
 namespace kvhandoff::fuzz {
 

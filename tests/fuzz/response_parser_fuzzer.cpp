@@ -1,6 +1,6 @@
 // Gives the input to the load generator's client as a response, in pieces.
-#include "bench/response_parser.h"
 #include "fuzzer.h"
+#include "tools/bench/response_parser.h"
 
 void kvhandoff::fuzz::fuzz_input(std::string_view input) {
   bench::Response response;

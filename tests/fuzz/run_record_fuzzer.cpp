@@ -1,7 +1,7 @@
 // Reads and checks a run record. The input holds its files, separated by lines of "===".
-#include "check/check.h"
 #include "fuzzer.h"
 #include "input_directory.h"
+#include "tools/check/check.h"
 
 void kvhandoff::fuzz::fuzz_input(std::string_view input) {
   constexpr std::string_view kSeparator = "===\n";

@@ -1,8 +1,8 @@
 #include <algorithm>
 
-#include "bench/json_fields.h"
-#include "bench/scenario.h"
 #include "fuzzer.h"
+#include "tools/bench/json_fields.h"
+#include "tools/bench/scenario.h"
 
 void kvhandoff::fuzz::fuzz_input(std::string_view input) {
   // The low rate keeps valid scenarios fast.

@@ -1,8 +1,8 @@
 // Reads the input as a TOML file, as one KEY=VALUE flag, and as the target of a fault.
-#include "cluster/settings.h"
-#include "cluster/target.h"
 #include "fuzzer.h"
 #include "input_directory.h"
+#include "tools/cluster/settings.h"
+#include "tools/cluster/target.h"
 
 namespace kvhandoff::fuzz {
 namespace {

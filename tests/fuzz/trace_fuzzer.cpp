@@ -1,7 +1,7 @@
 #include <algorithm>
 
-#include "bench/trace.h"
 #include "fuzzer.h"
+#include "tools/bench/trace.h"
 
 void kvhandoff::fuzz::fuzz_input(std::string_view input) {
   const auto trace = try_parse([&] { return bench::parse_trace(input, {}); });

@@ -58,7 +58,7 @@ MUTATIONS = [
         "no_stall_timer",
         [
             Replacement(
-                "src/transfer/receive_connection.cpp",
+                "src/library/transfer/receive_connection.cpp",
                 "if (!options_.detects_stalls) return;",
                 "return;",
             )
@@ -72,7 +72,7 @@ MUTATIONS = [
         "no_pod_wide_verdict",
         [
             Replacement(
-                "src/tracker/vote_ledger.cpp",
+                "src/library/tracker/vote_ledger.cpp",
                 "if (!pod.is_vouched_for()) pod.restart_probes(now);",
                 "if (std::ranges::any_of(pod.ranks, &RankRecord::is_alive)) return;",
             )
@@ -90,7 +90,7 @@ MUTATIONS = [
                 "src/serving/rank_placement.cpp", "if (pod.status.verdict == Verdict::kHealthy)", ""
             ),
             Replacement(
-                "src/transfer/load_table.cpp",
+                "src/library/transfer/load_table.cpp",
                 "watcher != nullptr && !watcher->has_lease(domain.pod, incarnation)",
                 "false",
             ),
@@ -105,7 +105,7 @@ MUTATIONS = [
         "release_on_timeout",
         [
             Replacement(
-                "src/transfer/offer_lifecycle.cpp",
+                "src/library/transfer/offer_lifecycle.cpp",
                 "if (!state.is_connection_closed) return std::nullopt;",
                 "if (!state.is_connection_closed) return std::nullopt;"
                 "return ReleaseProof::kConsumerClosed;",
@@ -120,7 +120,7 @@ MUTATIONS = [
         "no_attempt_check",
         [
             Replacement(
-                "src/transfer/receive_connection.cpp",
+                "src/library/transfer/receive_connection.cpp",
                 "const auto entry = reads_.extract(read_id);",
                 "const auto entry = reads_.extract(read_id);"
                 "if (read_id == chunk_read_id_ && !reads_.empty()) {"

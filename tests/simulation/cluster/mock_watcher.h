@@ -5,10 +5,10 @@
 #include <map>
 #include <utility>
 
-#include "liveness.pb.h"
-#include "liveness/quorum.h"
-#include "net/periodic_timer.h"
-#include "net/persistent_client.h"
+#include "kvhandoff/liveness.pb.h"
+#include "library/liveness/quorum.h"
+#include "library/net/periodic_timer.h"
+#include "library/net/persistent_client.h"
 
 namespace kvhandoff::simulation {
 

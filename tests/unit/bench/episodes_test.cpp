@@ -1,4 +1,4 @@
-#include "bench/episodes.h"
+#include "tools/bench/episodes.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "bench/figures.h"
+#include "tools/bench/figures.h"
 
 #include <gmock/gmock.h>
 
-#include "bench/html_report.h"
+#include "tools/bench/html_report.h"
 
 namespace kvhandoff::bench {
 namespace {

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "bench/output_check.h"
-#include "bench/response_parser.h"
-#include "model/tokenizer.h"
+#include "backends/fake/tokenizer.h"
+#include "tools/bench/output_check.h"
+#include "tools/bench/response_parser.h"
 
 namespace kvhandoff::bench {
 namespace {

@@ -1,10 +1,10 @@
-#include "bench/scenario.h"
+#include "tools/bench/scenario.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "bench/files.h"
 #include "os/files.h"
+#include "tools/bench/files.h"
 #include "unit/test_support.h"
 
 namespace kvhandoff::bench {

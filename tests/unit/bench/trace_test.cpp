@@ -1,4 +1,4 @@
-#include "bench/trace.h"
+#include "tools/bench/trace.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "bench/traffic.h"
+#include "tools/bench/traffic.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "check/clock_alignment.h"
+#include "tools/check/clock_alignment.h"
 
 #include <cmath>
 #include <stdexcept>

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "check/check.h"
+#include "tools/check/check.h"
 
 namespace kvhandoff::check {
 

@@ -1,4 +1,4 @@
-#include "check/record.h"
+#include "tools/check/record.h"
 
 #include <gmock/gmock.h>
 

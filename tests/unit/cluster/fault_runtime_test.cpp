@@ -1,4 +1,4 @@
-#include "cluster/fault_runtime.h"
+#include "tools/cluster/fault_runtime.h"
 
 #include <array>
 #include <deque>

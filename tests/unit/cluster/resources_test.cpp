@@ -1,4 +1,4 @@
-#include "cluster/resources.h"
+#include "tools/cluster/resources.h"
 
 #include "os/limits.h"
 #include "unit/test_support.h"

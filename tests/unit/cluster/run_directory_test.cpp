@@ -1,4 +1,4 @@
-#include "cluster/run_directory.h"
+#include "tools/cluster/run_directory.h"
 
 #include "os/files.h"
 #include "unit/test_support.h"

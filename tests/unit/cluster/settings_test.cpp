@@ -1,9 +1,9 @@
-#include "cluster/settings.h"
+#include "tools/cluster/settings.h"
 
 #include <boost/json.hpp>
 
-#include "cluster/credentials.h"
 #include "os/files.h"
+#include "tools/cluster/credentials.h"
 #include "unit/test_support.h"
 
 namespace kvhandoff::cluster {

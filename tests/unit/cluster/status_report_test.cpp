@@ -1,4 +1,4 @@
-#include "cluster/status_report.h"
+#include "tools/cluster/status_report.h"
 
 #include <algorithm>
 #include <boost/json.hpp>

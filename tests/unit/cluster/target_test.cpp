@@ -1,8 +1,8 @@
-#include "cluster/target.h"
+#include "tools/cluster/target.h"
 
 #include <boost/json.hpp>
 
-#include "cluster/fault.h"
+#include "tools/cluster/fault.h"
 #include "unit/test_support.h"
 
 namespace kvhandoff::cluster {

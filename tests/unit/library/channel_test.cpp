@@ -1,6 +1,6 @@
 // Authentication and the limits of a connection.
-#include "liveness.pb.h"
-#include "transfer.pb.h"
+#include "kvhandoff/liveness.pb.h"
+#include "kvhandoff/transfer.pb.h"
 #include "unit/library/scripted_peer.h"
 #include "unit/library/testbed.h"
 

@@ -1,6 +1,6 @@
 // A loader against a mock source that breaks the protocol. No such load may succeed.
-#include "transfer.pb.h"
-#include "transfer/block_checksummer.h"
+#include "kvhandoff/transfer.pb.h"
+#include "library/transfer/block_checksummer.h"
 #include "unit/library/scripted_peer.h"
 #include "unit/library/testbed.h"
 

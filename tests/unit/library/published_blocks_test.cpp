@@ -1,4 +1,4 @@
-#include "transfer/published_blocks.h"
+#include "library/transfer/published_blocks.h"
 
 #include <gtest/gtest.h>
 

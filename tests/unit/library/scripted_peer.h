@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "net/channel.h"
+#include "library/net/channel.h"
 
 namespace kvhandoff::simulation {
 

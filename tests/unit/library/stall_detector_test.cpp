@@ -1,4 +1,4 @@
-#include "transfer/stall_detector.h"
+#include "library/transfer/stall_detector.h"
 
 #include <gtest/gtest.h>
 

@@ -1,10 +1,10 @@
-#include "model/fake_model.h"
+#include "backends/fake/fake_model.h"
 
 #include <gtest/gtest.h>
 
 #include <numeric>
 
-#include "model/tokenizer.h"
+#include "backends/fake/tokenizer.h"
 
 namespace kvhandoff::model {
 namespace {

@@ -1,4 +1,4 @@
-#include "model/tokenizer.h"
+#include "backends/fake/tokenizer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "telemetry/telemetry.h"
+#include "tools/telemetry/telemetry.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>
@@ -8,7 +8,7 @@
 #include <boost/json/serialize.hpp>
 #include <fstream>
 
-#include "telemetry/event_format.h"
+#include "tools/telemetry/event_format.h"
 
 namespace kvhandoff::telemetry {
 namespace {

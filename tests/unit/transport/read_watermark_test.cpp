@@ -1,4 +1,4 @@
-#include "transport/read_watermark.h"
+#include "library/transport/read_watermark.h"
 
 #include <gtest/gtest.h>
 #include <poll.h>

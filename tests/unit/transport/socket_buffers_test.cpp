@@ -1,4 +1,4 @@
-#include "transport/socket_buffers.h"
+#include "library/transport/socket_buffers.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,79 @@
+// Moves each call of the public interface to the runtime's thread.
+#include "kvhandoff/fleet_watcher.h"
+
+#include <array>
+
+#include "library/liveness/quorum.h"
+#include "library/liveness/view_client.h"
+#include "library/net/call.h"
+
+namespace kvhandoff {
+namespace {
+
+/// A router's renewals also fetch the ranks' backlogs, which change faster than a lease expires.
+constexpr Duration kRouterRenewInterval = std::chrono::milliseconds(100);
+constexpr Duration kConsumerRenewInterval = std::chrono::milliseconds(450);
+
+}  // namespace
+
+std::string_view to_string(Verdict verdict) {
+  constexpr std::array kNames{"unknown", "healthy", "draining", "quarantined", "dead"};
+  return kNames.at(static_cast<std::size_t>(verdict));
+}
+
+class FleetWatcher::Impl : public liveness::ViewClient {
+  using ViewClient::ViewClient;
+};
+
+FleetWatcher::FleetWatcher(Runtime& runtime, FleetWatcherOptions options) : runtime_(runtime) {
+  const Duration renew_interval = options.is_router ? kRouterRenewInterval : kConsumerRenewInterval;
+  const auto on_verdict = [&runtime, on_event = options.on_event](const PodStatus& status) {
+    on_event(liveness::create_status_event("view", runtime.get_time(), status));
+  };
+  runtime_.run_and_wait([&] {
+    impl_ = std::make_unique<Impl>(runtime, std::move(options), renew_interval, on_verdict);
+  });
+}
+
+FleetWatcher::~FleetWatcher() {
+  runtime_.run_and_wait([&] { impl_.reset(); });
+}
+
+FleetWatcher::Subscription FleetWatcher::subscribe(FleetCallbacks callbacks) {
+  return net::call_on(runtime_, [&] { return impl_->subscribe(std::move(callbacks)); });
+}
+
+std::vector<PodStatus> FleetWatcher::get_pods() const {
+  return net::call_on(runtime_, [&] { return impl_->get_pods(); });
+}
+
+std::optional<PodStatus> FleetWatcher::find_pod(const std::string& pod) const {
+  return net::call_on(runtime_, [&] {
+    const PodStatus* status = impl_->get_view().find_status(pod);
+    return status == nullptr ? std::nullopt : std::optional(*status);
+  });
+}
+
+Verdict FleetWatcher::get_verdict(const std::string& pod) const {
+  return net::call_on(runtime_, [&] {
+    const PodStatus* status = impl_->get_view().find_status(pod);
+    return status == nullptr ? Verdict::kUnknown : status->verdict;
+  });
+}
+
+bool FleetWatcher::has_lease(const std::string& pod, std::optional<Incarnation> incarnation) const {
+  return net::call_on(
+      runtime_, [&] { return impl_->get_view().has_lease(runtime_.get_time(), pod, incarnation); });
+}
+
+bool FleetWatcher::has_quorum() const {
+  return net::call_on(runtime_, [&] {
+    return impl_->get_view().has_quorum(runtime_.get_time(), liveness::kLeaseDuration);
+  });
+}
+
+void FleetWatcher::report_pod(const std::string& pod) {
+  runtime_.run_and_wait([&] { impl_->report_pod(pod); });
+}
+
+}  // namespace kvhandoff

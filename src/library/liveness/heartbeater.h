@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "kvhandoff/liveness.pb.h"
+#include "kvhandoff/source.h"
+#include "library/net/periodic_timer.h"
+
+namespace kvhandoff::liveness {
+
+/// A rank's side of liveness: it registers with every tracker, sends heartbeats, and takes a new
+/// incarnation when a tracker asks for one.
+class Heartbeater {
+ public:
+  /// `on_dead` runs when a majority has voted against every incarnation up to its argument.
+  Heartbeater(Runtime& runtime, const SourceOptions& options, const Address& data_address,
+              std::function<void(Incarnation)> on_dead);
+  /// After `start_drain`, tells the trackers that this rank leaves in order.
+  ~Heartbeater();
+
+  [[nodiscard]] Incarnation get_incarnation() const { return registration_.incarnation(); }
+  [[nodiscard]] bool is_registered() const;
+  void set_backlog(Duration backlog);
+  void start_drain();
+
+ private:
+  class TrackerClient;
+
+  void poll_trackers();
+  void send_heartbeats(bool requests_reply);
+  [[nodiscard]] proto::ClientMessage create_heartbeat(bool requests_reply) const;
+  void handle_instruction(std::size_t tracker_index,
+                          const proto::TrackerMessage::Instruction& instruction);
+
+  Runtime& runtime_;
+  std::function<void(Incarnation)> on_dead_;
+  proto::Registration registration_;
+  std::vector<std::unique_ptr<TrackerClient>> clients_;
+  std::vector<Incarnation> voted_through_;
+  TimePoint backlog_end_;
+  TimePoint next_reply_request_time_;
+  bool is_draining_ = false;
+  net::PeriodicTimer timer_;
+};
+
+}  // namespace kvhandoff::liveness

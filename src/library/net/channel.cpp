@@ -1,0 +1,254 @@
+#include "library/net/channel.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/endian/buffers.hpp>
+#include <cstring>
+
+namespace kvhandoff::net {
+namespace {
+
+struct FrameHeader {
+  boost::endian::little_uint32_buf_t message_bytes;
+  boost::endian::little_uint32_buf_t payload_bytes;
+};
+
+constexpr std::size_t kMaxHandshakeBytes = 256;
+constexpr std::size_t kMinInputBytes = 4096;
+/// Small enough that the bytes are still in cache when they are checksummed.
+constexpr std::size_t kMaxPayloadReadBytes = std::size_t{1} << 20;
+/// A reader that has caught up with its sender would otherwise wake for every packet.
+constexpr std::size_t kMaxReadWatermarkBytes = std::size_t{512} << 10;
+/// Bounds how long one connection keeps the event loop from the others.
+constexpr int kMaxReadsPerTurn = 4;
+
+void append_frame(const google::protobuf::MessageLite& message, std::size_t payload_bytes,
+                  std::string& output) {
+  FrameHeader header{};
+  header.message_bytes = message.ByteSizeLong();
+  header.payload_bytes = payload_bytes;
+  output.append(reinterpret_cast<const char*>(&header), sizeof(header));
+  message.AppendToString(&output);
+}
+
+template <typename Buffer>
+std::size_t sum_sizes(const std::vector<Buffer>& buffers) {
+  std::size_t byte_count = 0;
+  for (const Buffer& buffer : buffers) byte_count += buffer.size();
+  return byte_count;
+}
+
+}  // namespace
+
+Channel::Channel(Runtime& runtime, std::unique_ptr<Stream> stream, Side side, std::string secret)
+    : runtime_(runtime),
+      stream_(std::move(stream)),
+      is_one_sided_(stream_->is_one_sided()),
+      handshake_(runtime, side, std::move(secret)),
+      input_(kMinInputBytes) {
+  if (side == Side::kClient) {
+    append_frame(handshake_.create_greeting(), 0, output_);
+    // The flush is deferred so that the caller's first message shares its system call.
+    runtime.post(lifetime_.guard([this] { flush(); }));
+  } else {
+    handshake_timer_ = runtime.create_timer();
+    handshake_timer_->start(kHandshakeTimeout, [this] { reject("the handshake timed out"); });
+  }
+  wait_for_input(/*is_drained=*/true);
+}
+
+void Channel::reject(std::string description) {
+  close({.cause = CloseCause::kRejected, .description = std::move(description)});
+}
+
+void Channel::close(const CloseReason& reason) {
+  if (!stream_) return;
+  stream_.reset();
+  handshake_timer_.reset();
+  handle_close(reason);
+}
+
+void Channel::read_input() {
+  for (int read_count = 0; read_count < kMaxReadsPerTurn; ++read_count) {
+    // Payload goes straight to its destination. The read that completes it also fetches the start
+    // of the next frame.
+    read_buffers_.clear();
+    if (unread_payload_bytes_ > 0) {
+      get_payload_buffers(std::min(unread_payload_bytes_, kMaxPayloadReadBytes), read_buffers_);
+    }
+    const std::size_t payload_capacity = sum_sizes(read_buffers_);
+    if (payload_capacity == unread_payload_bytes_) {
+      read_buffers_.push_back(MutableBytes(input_).subspan(input_size_));
+    }
+    const std::size_t capacity = sum_sizes(read_buffers_);
+    const IoResult result = stream_->read_some(read_buffers_);
+    if (result.error) {
+      return close({.cause = CloseCause::kStreamEnd,
+                    .description = (write_error_ ? write_error_ : result.error).message()});
+    }
+    if (result.byte_count == 0) return wait_for_input(/*is_drained=*/true);
+
+    handle_input();
+    const std::size_t payload_bytes = std::min(result.byte_count, payload_capacity);
+    input_size_ += result.byte_count - payload_bytes;
+    if ((payload_bytes > 0 && !consume_payload(payload_bytes)) || !parse_input()) return;
+    if (result.byte_count < capacity) return wait_for_input(/*is_drained=*/true);
+    awaited_payload_bytes_ = 0;
+  }
+  wait_for_input(/*is_drained=*/false);
+}
+
+void Channel::wait_for_input(bool is_drained) {
+  awaited_payload_bytes_ = is_drained ? std::min(unread_payload_bytes_, kMaxReadWatermarkBytes) : 0;
+  stream_->set_read_watermark(awaited_payload_bytes_);
+  stream_->wait_readable([this] { read_input(); });
+}
+
+bool Channel::consume_payload(std::size_t byte_count) {
+  const auto observer = lifetime_.observe();
+  unread_payload_bytes_ -= byte_count;
+  handle_payload(byte_count);
+  return !observer.expired() && stream_;
+}
+
+bool Channel::parse_input() {
+  const auto observer = lifetime_.observe();
+  ConstBytes input(input_.data(), input_size_);
+  std::size_t frame_bytes = 0;
+  while (!input.empty()) {
+    if (unread_payload_bytes_ > 0) {
+      copy_buffered_payload(input);
+      const std::size_t byte_count = sum_sizes(read_buffers_);
+      input = input.subspan(byte_count);
+      if (!consume_payload(byte_count)) return false;
+      continue;
+    }
+    if (input.size() < sizeof(FrameHeader)) break;
+    FrameHeader header{};
+    std::memcpy(&header, input.data(), sizeof(header));
+    const std::size_t message_bytes = header.message_bytes.value();
+    const std::size_t max_bytes = handshake_.is_complete() ? kMaxMessageBytes : kMaxHandshakeBytes;
+    if (message_bytes > max_bytes) {
+      reject(fmt::format("a message has {} bytes; the limit is {}", message_bytes, max_bytes));
+      return false;
+    }
+    frame_bytes = sizeof(header) + message_bytes;
+    if (input.size() < frame_bytes) break;
+
+    const ConstBytes message = input.subspan(sizeof(header), message_bytes);
+    input = input.subspan(frame_bytes);
+    if (handshake_.is_complete()) {
+      unread_payload_bytes_ = header.payload_bytes.value();
+      handle_frame(message, unread_payload_bytes_);
+    } else {
+      handle_handshake(message);
+    }
+    if (observer.expired() || !stream_) return false;
+  }
+  std::memmove(input_.data(), input.data(), input.size());
+  input_size_ = input.size();
+  if (frame_bytes > input_.size()) input_.resize(frame_bytes + kMinInputBytes);
+  return true;
+}
+
+void Channel::copy_buffered_payload(ConstBytes input) {
+  read_buffers_.clear();
+  get_payload_buffers(std::min(unread_payload_bytes_, input.size()), read_buffers_);
+  for (const MutableBytes buffer : read_buffers_) {
+    std::memcpy(buffer.data(), input.data(), buffer.size());
+    input = input.subspan(buffer.size());
+  }
+}
+
+void Channel::handle_handshake(ConstBytes message) {
+  proto::Handshake parsed;
+  if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+    return reject("the peer's first message is not a handshake");
+  }
+  Handshake::Step step = handshake_.handle_message(parsed);
+  if (step.reply) append_frame(*step.reply, 0, output_);
+  if (handshake_.is_complete()) output_ += std::exchange(early_output_, {});
+  flush();
+  if (!step.error.empty()) return reject(std::move(step.error));
+  if (!handshake_.is_complete()) return;
+  handshake_timer_.reset();
+  handle_open();
+}
+
+void Channel::queue(const google::protobuf::MessageLite& message) {
+  std::string& output = handshake_.allows_output() ? output_ : early_output_;
+  if (output.size() > kMaxOutputBytes) return;
+  append_frame(message, 0, output);
+  if (output.size() > kMaxOutputBytes) {
+    write_error_ = std::make_error_code(std::errc::no_buffer_space);
+    runtime_.post(lifetime_.guard([this] {
+      reject(fmt::format("the peer left more than {} bytes unread", kMaxOutputBytes));
+    }));
+  }
+}
+
+void Channel::send(const google::protobuf::MessageLite& message) {
+  queue(message);
+  flush();
+}
+
+void Channel::send_with_payload(const google::protobuf::MessageLite& message,
+                                std::vector<ConstBytes> payload, WriteMode mode) {
+  append_frame(message, sum_sizes(payload), output_);
+  payload_ = std::move(payload);
+  payload_index_ = 0;
+  payload_position_ = output_.size();
+  payload_mode_ = mode;
+  flush();
+}
+
+void Channel::flush() {
+  // After a write error the read side closes the channel, because only a read proves that the peer
+  // has stopped reading borrowed payload.
+  if (!stream_ || is_write_blocked_ || write_error_) return;
+  while (output_offset_ < output_.size() || has_pending_payload()) {
+    if (write_next()) continue;
+    if (write_error_) return;
+    is_write_blocked_ = true;
+    stream_->wait_writable([this] {
+      is_write_blocked_ = false;
+      const bool had_pending_payload = has_pending_payload();
+      flush();
+      if (had_pending_payload && !has_pending_payload()) handle_payload_written();
+    });
+    break;
+  }
+  if (output_offset_ >= output_.size() / 2) {
+    output_.erase(0, output_offset_);
+    payload_position_ -= std::min(payload_position_, output_offset_);
+    output_offset_ = 0;
+  }
+}
+
+bool Channel::write_next() {
+  const std::size_t output_end = has_pending_payload() ? payload_position_ : output_.size();
+  if (output_offset_ < output_end) {
+    const ConstBytes bytes =
+        std::as_bytes(std::span(output_).subspan(output_offset_, output_end - output_offset_));
+    const IoResult result =
+        stream_->write_some({&bytes, 1}, has_pending_payload() ? WriteMode::kMessageBeforePayload
+                                                               : WriteMode::kMessage);
+    write_error_ = result.error;
+    output_offset_ += result.byte_count;
+    return !result.error && result.byte_count == bytes.size();
+  }
+  const IoResult result =
+      stream_->write_some(std::span(payload_).subspan(payload_index_), payload_mode_);
+  write_error_ = result.error;
+  for (std::size_t byte_count = result.byte_count; byte_count > 0;) {
+    ConstBytes& buffer = payload_[payload_index_];
+    const std::size_t written_bytes = std::min(byte_count, buffer.size());
+    buffer = buffer.subspan(written_bytes);
+    byte_count -= written_bytes;
+    if (buffer.empty()) ++payload_index_;
+  }
+  return !has_pending_payload();
+}
+
+}  // namespace kvhandoff::net

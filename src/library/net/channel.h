@@ -1,0 +1,147 @@
+// Authenticated, framed messages over a stream. Every connection between nodes is a channel.
+//
+// A frame is the message's size and the payload's size, each as 32 little-endian bits, then the
+// Protocol Buffers message, then the payload. Only data connections carry payload.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "kvhandoff/runtime.h"
+#include "library/net/handshake.h"
+#include "library/net/lifetime.h"
+
+namespace kvhandoff::net {
+
+/// Holds a prompt of the largest size with room to spare.
+inline constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 20;
+/// A peer that leaves this much output unread is disconnected.
+inline constexpr std::size_t kMaxOutputBytes = std::size_t{64} << 20;
+inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
+
+enum class CloseCause {
+  kStreamEnd,
+  /// The peer failed authentication or broke the protocol.
+  kRejected,
+  /// This side has no further use for the connection.
+  kLocal,
+};
+
+struct CloseReason {
+  CloseCause cause = CloseCause::kLocal;
+  std::string description;
+};
+
+/// The base class of a connection. A handler may destroy the channel. `send` never runs a handler.
+class Channel {
+ public:
+  Channel(Runtime& runtime, std::unique_ptr<Stream> stream, Side side, std::string secret);
+  virtual ~Channel() = default;
+
+  /// Queues `message` and writes what the stream takes.
+  void send(const google::protobuf::MessageLite& message);
+  /// Queues `message` for the next `flush` or `send`, so that several share a system call.
+  void queue(const google::protobuf::MessageLite& message);
+  void flush();
+  [[nodiscard]] bool is_open() const { return stream_ != nullptr && handshake_.is_complete(); }
+
+ protected:
+  /// The handshake has completed.
+  virtual void handle_open() {}
+  /// Any bytes arrived. It must not destroy the channel.
+  virtual void handle_input() {}
+  virtual void handle_frame(ConstBytes message, std::size_t payload_bytes) = 0;
+  /// Appends the destination of the next payload bytes, between 1 and `max_bytes` of them.
+  virtual void get_payload_buffers(std::size_t /*max_bytes*/,
+                                   std::vector<MutableBytes>& /*buffers*/) {}
+  /// `byte_count` payload bytes were written to the buffers last returned.
+  virtual void handle_payload(std::size_t /*byte_count*/) {}
+  /// A payload that `send_with_payload` could not write at once has been written.
+  virtual void handle_payload_written() {}
+  /// The stream is closed and no other handler runs afterwards.
+  virtual void handle_close(const CloseReason& reason) = 0;
+
+  /// Requires an open channel and no pending payload. `payload` stays valid while it is pending.
+  void send_with_payload(const google::protobuf::MessageLite& message,
+                         std::vector<ConstBytes> payload, WriteMode mode);
+  [[nodiscard]] bool has_pending_payload() const { return payload_index_ < payload_.size(); }
+  [[nodiscard]] bool is_one_sided() const { return is_one_sided_; }
+  /// Requires an open channel.
+  void reserve_receive_buffer(std::size_t byte_count) {
+    stream_->reserve_receive_buffer(byte_count);
+  }
+  /// How much payload the channel chose to let accumulate before the current read.
+  [[nodiscard]] std::size_t get_awaited_payload_bytes() const { return awaited_payload_bytes_; }
+  /// These close the stream and run `handle_close`, so the caller must not touch the channel again.
+  void close(const CloseReason& reason);
+  void reject(std::string description);
+  [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
+  [[nodiscard]] const Lifetime& get_lifetime() const { return lifetime_; }
+
+ private:
+  void read_input();
+  void wait_for_input(bool is_drained);
+  /// These two return false if the channel was closed or destroyed.
+  bool consume_payload(std::size_t byte_count);
+  bool parse_input();
+  void copy_buffered_payload(ConstBytes input);
+  void handle_handshake(ConstBytes message);
+  /// Returns false if the stream took less than it was given.
+  bool write_next();
+
+  Runtime& runtime_;
+  std::unique_ptr<Stream> stream_;
+  bool is_one_sided_;
+  Handshake handshake_;
+  std::unique_ptr<Timer> handshake_timer_;
+
+  std::vector<std::byte> input_;
+  std::size_t input_size_ = 0;
+  std::size_t unread_payload_bytes_ = 0;
+  std::size_t awaited_payload_bytes_ = 0;
+  std::vector<MutableBytes> read_buffers_;
+
+  /// Messages that wait for the handshake.
+  std::string early_output_;
+  std::string output_;
+  std::size_t output_offset_ = 0;
+  /// The pending payload goes on the wire after `output_[0, payload_position_)`.
+  std::vector<ConstBytes> payload_;
+  std::size_t payload_index_ = 0;
+  std::size_t payload_position_ = 0;
+  WriteMode payload_mode_ = WriteMode::kCopyPayload;
+  bool is_write_blocked_ = false;
+  std::error_code write_error_;
+  Lifetime lifetime_;
+};
+
+/// A channel whose incoming messages have one type.
+template <typename Incoming>
+class MessageChannel : public Channel {
+ public:
+  using Channel::Channel;
+
+ protected:
+  virtual void handle_message(const Incoming& message) = 0;
+  virtual void handle_message_with_payload(const Incoming& /*message*/,
+                                           std::size_t /*payload_bytes*/) {
+    reject("a message has unexpected payload");
+  }
+
+ private:
+  void handle_frame(ConstBytes bytes, std::size_t payload_bytes) final {
+    Incoming message;
+    if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      reject("a message is not a valid " + message.GetTypeName());
+    } else if (payload_bytes > 0) {
+      handle_message_with_payload(message, payload_bytes);
+    } else {
+      handle_message(message);
+    }
+  }
+};
+
+}  // namespace kvhandoff::net

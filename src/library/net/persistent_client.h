@@ -1,0 +1,113 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "kvhandoff/event.h"
+#include "library/net/channel.h"
+#include "library/net/observed_clock.h"
+#include "library/net/server.h"
+
+namespace kvhandoff::net {
+
+struct PersistentClientOptions {
+  Address address;
+  std::string secret;
+  /// How often the owner calls `poll`.
+  Duration poll_interval{};
+  EventSink on_event = ignore_event;
+};
+
+/// Keeps a control connection to one server, and replaces it when it closes or goes silent. It has
+/// no timer of its own, so that one wake-up of the owner serves all its clients. A handler must not
+/// destroy the client.
+template <typename Incoming>
+class PersistentClient {
+ public:
+  PersistentClient(Runtime& runtime, PersistentClientOptions options)
+      : runtime_(runtime), options_(std::move(options)), clock_(options_.poll_interval) {
+    connect();
+  }
+  virtual ~PersistentClient() = default;
+
+  /// Drops the connection if nothing arrived for `silence_timeout`, and reconnects when due.
+  void poll(Duration silence_timeout) {
+    const TimePoint observed_time = clock_.advance(runtime_.get_time());
+    if (connection_ && observed_time - last_input_time_ >= silence_timeout) {
+      disconnect("the connection went silent");
+    }
+    if (!connection_ && runtime_.get_time() >= next_connect_time_) connect();
+  }
+
+  /// Drops `message` unless the connection is open.
+  void send(const google::protobuf::MessageLite& message) {
+    if (is_connected()) connection_->send(message);
+  }
+
+  [[nodiscard]] bool is_connected() const { return connection_ && connection_->is_open(); }
+
+ protected:
+  virtual void handle_connect() = 0;
+  virtual void handle_message(const Incoming& message) = 0;
+  /// Follows each `handle_connect`.
+  virtual void handle_disconnect(const std::string& description) = 0;
+
+  /// Counts silence from now on.
+  void reset_silence() { last_input_time_ = clock_.advance(runtime_.get_time()); }
+
+  /// Ends the present connection.
+  void handle_close(const CloseReason& reason) {
+    // A misconfigured peer fails every attempt in the same way, which is reported once.
+    if (std::exchange(last_rejection_, reason.description) != reason.description) {
+      report_rejection(options_.on_event, runtime_.get_time(), reason);
+    }
+    disconnect(reason.description);
+  }
+
+ private:
+  static constexpr Duration kReconnectInterval = std::chrono::milliseconds(200);
+
+  class Connection final : public MessageChannel<Incoming> {
+   public:
+    explicit Connection(PersistentClient& client)
+        : MessageChannel<Incoming>(
+              client.runtime_, client.runtime_.connect(client.options_.address, Traffic::kControl),
+              Side::kClient, client.options_.secret),
+          client_(client) {}
+
+   private:
+    void handle_open() override {
+      client_.has_opened_ = true;
+      client_.last_rejection_.clear();
+      client_.handle_connect();
+    }
+    void handle_input() override { client_.reset_silence(); }
+    void handle_message(const Incoming& message) override { client_.handle_message(message); }
+    void handle_close(const CloseReason& reason) override { client_.handle_close(reason); }
+
+    PersistentClient& client_;
+  };
+
+  void connect() {
+    reset_silence();
+    next_connect_time_ = runtime_.get_time() + kReconnectInterval;
+    connection_ = std::make_unique<Connection>(*this);
+  }
+
+  void disconnect(const std::string& description) {
+    connection_.reset();
+    if (std::exchange(has_opened_, false)) handle_disconnect(description);
+  }
+
+  Runtime& runtime_;
+  PersistentClientOptions options_;
+  ObservedClock clock_;
+  std::unique_ptr<Connection> connection_;
+  bool has_opened_ = false;
+  TimePoint last_input_time_;
+  TimePoint next_connect_time_;
+  std::string last_rejection_;
+};
+
+}  // namespace kvhandoff::net

@@ -1,0 +1,77 @@
+// Moves each call of the public interface to the runtime's thread.
+#include "kvhandoff/loader.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <stdexcept>
+
+#include "library/net/call.h"
+#include "library/net/units.h"
+#include "library/transfer/load_table.h"
+
+namespace kvhandoff {
+namespace {
+
+void validate_options(const LoaderOptions& options) {
+  if (options.silence_timeout < kMinSilenceTimeout ||
+      options.silence_timeout > options.stall_timeout) {
+    throw std::invalid_argument(fmt::format(
+        "silence_timeout is {} ms, expected {} ms to stall_timeout ({} ms)",
+        net::to_milliseconds(options.silence_timeout), net::to_milliseconds(kMinSilenceTimeout),
+        net::to_milliseconds(options.stall_timeout)));
+  }
+}
+
+}  // namespace
+
+std::string_view to_string(FallbackReason reason) {
+  constexpr std::array kNames{
+      "pod_dead", "pod_quarantined", "pod_suspected", "no_lease",          "connection_failed",
+      "silent",   "stalled",         "slow",          "checksum_mismatch", "offer_unavailable",
+      "timeout",  "cancelled"};
+  static_assert(kNames.size() == static_cast<std::size_t>(FallbackReason::kCancelled) + 1);
+  return kNames.at(static_cast<std::size_t>(reason));
+}
+
+class Loader::Impl : public transfer::LoadTable {
+  using LoadTable::LoadTable;
+};
+
+Loader::Loader(Runtime& runtime, LoaderOptions options) : runtime_(runtime) {
+  validate_options(options);
+  runtime_.run_and_wait([&] { impl_ = std::make_unique<Impl>(runtime, std::move(options)); });
+}
+
+Loader::~Loader() {
+  runtime_.run_and_wait([&] {
+    impl_->shut_down();
+    impl_.reset();
+  });
+}
+
+LoadId Loader::start_load(const Ticket& ticket, BlockList destination, const LoadOptions& options,
+                          LoadCallback on_done) {
+  return net::call_on(runtime_, [&] {
+    return impl_->start_load(ticket, std::move(destination), options, std::move(on_done));
+  });
+}
+
+void Loader::cancel_load(LoadId load_id, FallbackReason reason) {
+  runtime_.run_and_wait([&] { impl_->cancel_load(load_id, reason); });
+}
+
+void Loader::announce_first_block(LoadId load_id, std::size_t stripe_index) {
+  runtime_.run_and_wait([&] { impl_->announce_first_block(load_id, stripe_index); });
+}
+
+std::optional<FallbackReason> Loader::check_domain(const FailureDomain& domain) {
+  return net::call_on(runtime_, [&] { return impl_->check_domain(domain, std::nullopt); });
+}
+
+void Loader::report_failure(const FailureDomain& domain, const Address& data_address,
+                            FallbackReason reason) {
+  runtime_.run_and_wait([&] { impl_->report_failure(domain, data_address, reason, ""); });
+}
+
+}  // namespace kvhandoff

@@ -1,0 +1,59 @@
+// The producer's handle. It reaches the runtime's thread only through lock-free posts.
+#include "kvhandoff/source.h"
+#include "library/transfer/offer_table.h"
+
+namespace kvhandoff {
+namespace {
+
+using transfer::OfferTable;
+
+void post_to_table(const std::shared_ptr<OfferState>& state,
+                   void (OfferTable::*update)(const Capability&)) {
+  state->runtime.post([state, update] {
+    if (const auto table = state->table.lock()) {
+      (*table.*update)(state->ticket.stripes.front().capability);
+    }
+  });
+}
+
+}  // namespace
+
+Offer::Offer(std::shared_ptr<OfferState> state) : state_(std::move(state)) {}
+
+Offer::Offer(Offer&& other) noexcept = default;
+
+Offer& Offer::operator=(Offer&& other) noexcept {
+  const Offer previous(std::exchange(state_, std::move(other.state_)));
+  return *this;
+}
+
+Offer::~Offer() {
+  if (state_) post_to_table(state_, &OfferTable::finish_producing);
+}
+
+const Ticket& Offer::get_ticket() const {
+  return state_->ticket;
+}
+
+void Offer::attach(BlockList blocks) {
+  state_->blocks->attach(std::move(blocks));
+}
+
+const BlockList& Offer::get_blocks() const {
+  return state_->blocks->get_blocks();
+}
+
+void Offer::publish(std::size_t byte_count) {
+  state_->blocks->publish(byte_count);
+  if (state_->blocks->take_wakeup_request()) post_to_table(state_, &OfferTable::resume_offer);
+}
+
+void Offer::compute_checksums(std::size_t byte_count) {
+  state_->blocks->compute_checksums(byte_count);
+}
+
+void Offer::cancel() {
+  post_to_table(state_, &OfferTable::cancel_offer);
+}
+
+}  // namespace kvhandoff

@@ -1,0 +1,38 @@
+#include "library/transfer/offer_lifecycle.h"
+
+#include <array>
+#include <utility>
+
+namespace kvhandoff::transfer {
+
+std::string_view to_string(ReleaseProof proof) {
+  constexpr std::array kNames{"unread", "acknowledged", "copied", "detached", "consumer_closed"};
+  return kNames.at(static_cast<std::size_t>(proof));
+}
+
+std::optional<ReleaseProof> find_release_proof(const SendState& state) {
+  if (state.sent_bytes == 0) return ReleaseProof::kUnread;
+  if (state.acknowledged_bytes == state.sent_bytes) return ReleaseProof::kAcknowledged;
+  // An open connection may still be writing a chunk from this memory.
+  if (!state.is_connection_closed) return std::nullopt;
+  if (!state.is_borrowed) return ReleaseProof::kCopied;
+  // Detaching comes first because it holds even if a middlebox forged the consumer's reset.
+  if (state.is_detachable) return ReleaseProof::kDetached;
+  if (state.is_closed_by_consumer) return ReleaseProof::kConsumerClosed;
+  return std::nullopt;
+}
+
+bool OfferLifecycle::claim() {
+  return !is_cancelled_ && !std::exchange(is_claimed_, true);
+}
+
+bool OfferLifecycle::cancel() {
+  if (!is_claimed_) send_state_.emplace();
+  return !std::exchange(is_cancelled_, true);
+}
+
+std::optional<SendState> OfferLifecycle::get_final_send_state() const {
+  return is_producing_ ? std::nullopt : send_state_;
+}
+
+}  // namespace kvhandoff::transfer

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <vector>
+
+#include "kvhandoff/blocks.h"
+#include "library/transfer/block_checksummer.h"
+
+namespace kvhandoff::transfer {
+
+/// The bytes and checksums of one offer. The producer's thread appends to it without a lock, and
+/// the runtime's thread reads only what lies below `get_published_bytes()`.
+class PublishedBlocks {
+ public:
+  PublishedBlocks(OfferIdentity identity, BlockLayout layout)
+      : identity_(std::move(identity)), layout_(layout) {}
+
+  /// These three throw std::invalid_argument as `Offer` describes.
+  void attach(BlockList blocks);
+  void compute_checksums(std::size_t byte_count);
+  void publish(std::size_t byte_count);
+  /// Whether the sender has run out of bytes since the last call, and so has to be woken.
+  [[nodiscard]] bool take_wakeup_request() { return is_wakeup_requested_.exchange(false); }
+  /// Returns whether bytes beyond `offset` are published. If not, it requests a wake-up.
+  [[nodiscard]] bool poll_bytes_beyond(std::size_t offset) const;
+  /// Returns the blocks that lie wholly within the first `byte_count` bytes, which are published,
+  /// to their pool. Ignores caller-owned memory.
+  void recycle_blocks(std::size_t byte_count);
+
+  [[nodiscard]] const BlockLayout& get_layout() const { return layout_; }
+  [[nodiscard]] std::size_t get_published_bytes() const { return published_bytes_; }
+  [[nodiscard]] const BlockList& get_blocks() const { return blocks_; }
+  /// Only once the producer is done.
+  [[nodiscard]] BlockList& get_mutable_blocks() { return blocks_; }
+  [[nodiscard]] std::uint32_t get_checksum(std::size_t block_index) const {
+    return checksums_[block_index];
+  }
+
+ private:
+  OfferIdentity identity_;
+  BlockLayout layout_;
+  BlockList blocks_;
+  std::optional<BlockChecksummer> checksummer_;
+  /// Sized by `attach`, so that it never moves while the other thread reads it.
+  std::vector<std::uint32_t> checksums_;
+  std::vector<std::uint32_t> new_checksums_;
+  std::atomic<std::size_t> published_bytes_ = 0;
+  mutable std::atomic<bool> is_wakeup_requested_ = false;
+};
+
+}  // namespace kvhandoff::transfer

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "library/transfer/receive_connection.h"
+
+namespace kvhandoff::transfer {
+
+/// The data connections of one runtime. Each opens on first use and closes when idle. Destroying
+/// the receiver ends its reads without running their callbacks.
+class Receiver {
+ public:
+  Receiver(Runtime& runtime, ReceiveOptions options)
+      : runtime_(runtime), options_(std::move(options)) {}
+
+  /// Returns the connection to `address`, opening it if there is none.
+  [[nodiscard]] ReceiveConnection& get_connection(const Address& address);
+  /// Returns null if there is none.
+  [[nodiscard]] ReceiveConnection* find_connection(const Address& address);
+  /// Reads and verifies the probe block of `address`. `on_done` is posted, so it may call the
+  /// receiver, and it does not run after the receiver is destroyed.
+  void start_probe(ReadId read_id, const Address& address,
+                   std::function<void(const ReadOutcome&)> on_done);
+
+ private:
+  Runtime& runtime_;
+  ReceiveOptions options_;
+  std::map<Address, std::unique_ptr<ReceiveConnection>> connections_;
+  net::Lifetime lifetime_;
+};
+
+}  // namespace kvhandoff::transfer

@@ -1,0 +1,264 @@
+#include "library/transfer/send_connection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace kvhandoff::transfer {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::size_t kMinChunkBytes = std::size_t{4} << 10;
+constexpr std::size_t kInitialChunkBytes = std::size_t{64} << 10;
+constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
+/// How long one read may occupy a slow link while the others wait.
+constexpr Duration kTargetChunkTime = milliseconds(10);
+/// The read with the fewest bytes left goes first, until another has waited this long.
+constexpr Duration kMaxPreemptionTime = milliseconds(20);
+constexpr std::ptrdiff_t kMaxCandidateCount = 64;
+constexpr std::size_t kMaxReadCount = 16'384;
+constexpr Duration kCheckInterval = milliseconds(100);
+/// Consumers close their idle connections sooner, so this only removes those that vanished.
+constexpr Duration kIdleTimeout = std::chrono::seconds(60);
+
+}  // namespace
+
+SendConnection::SendConnection(Runtime& runtime, std::unique_ptr<Stream> stream,
+                               const SourceOptions& options,
+                               std::shared_ptr<const PublishedBlocks> probe_block,
+                               Callbacks callbacks)
+    : MessageChannel(runtime, std::move(stream), net::Side::kServer, options.secret),
+      options_(options),
+      probe_block_(std::move(probe_block)),
+      callbacks_(std::move(callbacks)),
+      max_chunk_bytes_(kInitialChunkBytes),
+      clock_(kCheckInterval),
+      check_timer_(runtime.create_timer()) {}
+
+void SendConnection::handle_open() {
+  schedule_check();
+}
+
+void SendConnection::handle_input() {
+  last_input_time_ = clock_.advance(get_runtime().get_time());
+}
+
+void SendConnection::handle_message(const proto::ConsumerMessage& message) {
+  if (message.has_acknowledge()) return handle_acknowledge(message.acknowledge());
+  if (message.has_cancel()) return stop_send(message.cancel().read_id());
+
+  const std::uint64_t read_id =
+      message.has_read() ? message.read().read_id() : message.probe().read_id();
+  if (read_id <= last_read_id_) {
+    return reject(fmt::format("read_id {} does not follow {}", read_id, last_read_id_));
+  }
+  last_read_id_ = read_id;
+  const bool has_capacity = sends_.size() < kMaxReadCount;
+  if (has_capacity && message.has_probe()) {
+    start_send(read_id, probe_block_, [](const SendState& /*state*/) {});
+  } else if (!has_capacity || !callbacks_.on_read(*this, message.read())) {
+    send_unavailable(read_id);
+  }
+}
+
+void SendConnection::handle_acknowledge(const proto::ConsumerMessage::Acknowledge& acknowledge) {
+  const std::uint64_t payload_bytes = acknowledge.payload_bytes();
+  const std::uint64_t max_payload_bytes = sent_payload_bytes_ - (has_pending_payload() ? 1 : 0);
+  if (payload_bytes < acknowledged_payload_bytes_ || payload_bytes > max_payload_bytes) {
+    return reject(fmt::format("the consumer acknowledged {} bytes, expected {} to {}",
+                              payload_bytes, acknowledged_payload_bytes_, max_payload_bytes));
+  }
+  // If the socket's buffer holds a whole window, only the wait for the window shows a slow link.
+  if (is_window_full() && !has_pending_payload()) adapt_chunk_size();
+  acknowledged_payload_bytes_ = payload_bytes;
+  while (!unacknowledged_chunks_.empty() &&
+         unacknowledged_chunks_.front().payload_end <= payload_bytes) {
+    const UnacknowledgedChunk chunk = unacknowledged_chunks_.front();
+    unacknowledged_chunks_.pop_front();
+    Send& send = sends_.at(chunk.read_id);
+    send.state.acknowledged_bytes += chunk.byte_count;
+    send.on_progress(send.state.acknowledged_bytes);
+    if (send.is_stopped || send.state.acknowledged_bytes == send.blocks->get_layout().total_bytes) {
+      stop_send(chunk.read_id);
+    }
+  }
+  if (acknowledge.requests_pong()) send_pong();
+  send_chunks();
+}
+
+void SendConnection::start_send(std::uint64_t read_id,
+                                std::shared_ptr<const PublishedBlocks> blocks,
+                                SendStateHandler on_state, ProgressHandler on_progress) {
+  sends_.emplace(read_id, Send{.blocks = std::move(blocks),
+                               .on_state = std::move(on_state),
+                               .on_progress = std::move(on_progress)});
+  if (sends_.size() == 1) schedule_check();
+  resume_send(read_id);
+}
+
+void SendConnection::resume_send(std::uint64_t read_id) {
+  const auto entry = sends_.find(read_id);
+  if (entry == sends_.end() || std::exchange(entry->second.is_queued, true)) return;
+  send_queue_.push_back({read_id, get_runtime().get_time()});
+  send_chunks();
+}
+
+void SendConnection::withdraw_send(std::uint64_t read_id) {
+  const auto entry = sends_.find(read_id);
+  if (entry == sends_.end() || entry->second.is_stopped) return;
+  send_unavailable(read_id);
+  stop_send(read_id);
+}
+
+void SendConnection::stop_send(std::uint64_t read_id) {
+  const auto entry = sends_.find(read_id);
+  if (entry == sends_.end()) return;
+  entry->second.is_stopped = true;
+  const SendState state = entry->second.state;
+  const SendStateHandler on_state = entry->second.on_state;
+  if (find_release_proof(state) || state.is_connection_closed) sends_.erase(entry);
+  on_state(state);
+}
+
+void SendConnection::send_unavailable(std::uint64_t read_id) {
+  proto::SourceMessage message;
+  message.mutable_unavailable()->set_read_id(read_id);
+  send(message);
+}
+
+void SendConnection::send_pong() {
+  proto::SourceMessage message;
+  message.mutable_pong();
+  send(message);
+}
+
+void SendConnection::send_chunks() {
+  while (is_open() && !send_queue_.empty() && !has_pending_payload() && !is_window_full()) {
+    const std::uint64_t read_id = dequeue_next_read();
+    const auto entry = sends_.find(read_id);
+    if (entry == sends_.end()) continue;
+    Send& send = entry->second;
+    send.is_queued = !send.is_stopped && send.blocks->poll_bytes_beyond(send.state.sent_bytes);
+    if (!send.is_queued) continue;
+    send_queue_.push_back({read_id, get_runtime().get_time()});
+    send_chunk(read_id, send);
+    if (!has_pending_payload()) adapt_chunk_size();
+  }
+}
+
+bool SendConnection::is_window_full() const {
+  return sent_payload_bytes_ - acknowledged_payload_bytes_ >= options_.window_bytes;
+}
+
+std::uint64_t SendConnection::dequeue_next_read() {
+  const auto count_unsent_bytes = [this](const QueuedRead& read) -> std::size_t {
+    const auto entry = sends_.find(read.read_id);
+    if (entry == sends_.end()) return 0;
+    return entry->second.blocks->get_layout().total_bytes - entry->second.state.sent_bytes;
+  };
+  auto next = send_queue_.begin();
+  if (get_runtime().get_time() - next->queue_time < kMaxPreemptionTime) {
+    const auto end = next + std::min(std::ssize(send_queue_), kMaxCandidateCount);
+    next = std::ranges::min_element(next, end, {}, count_unsent_bytes);
+  }
+  const std::uint64_t read_id = next->read_id;
+  send_queue_.erase(next);
+  return read_id;
+}
+
+void SendConnection::send_chunk(std::uint64_t read_id, Send& send) {
+  const BlockStripe stripe(send.blocks->get_blocks());
+  const std::size_t published_bytes = send.blocks->get_published_bytes();
+  const std::size_t begin = send.state.sent_bytes;
+  const std::size_t end =
+      stripe.limit_range_end(begin, std::min(published_bytes, begin + max_chunk_bytes_));
+
+  proto::SourceMessage message;
+  proto::SourceMessage::Chunk& chunk = *message.mutable_chunk();
+  chunk.set_read_id(read_id);
+  chunk.set_offset(begin);
+  chunk.set_published_bytes(published_bytes);
+  for (std::size_t block_index = stripe.count_complete_blocks(begin);
+       block_index < stripe.count_complete_blocks(end); ++block_index) {
+    chunk.add_checksums(send.blocks->get_checksum(block_index));
+  }
+  std::vector<ConstBytes> payload;
+  stripe.visit_range(begin, end, [&](ConstBytes bytes) { payload.push_back(bytes); });
+
+  const bool is_pooled = send.blocks->get_blocks().is_pooled();
+  send.state.is_borrowed =
+      is_pooled || (options_.borrow_caller_memory && send.blocks != probe_block_);
+  send.state.is_detachable = is_pooled && !is_one_sided();
+  send.state.sent_bytes = end;
+  last_chunk_bytes_ = end - begin;
+  last_chunk_time_ = get_runtime().get_time();
+  sent_payload_bytes_ += last_chunk_bytes_;
+  // Each acknowledgement wakes this thread, so it asks for two in a window.
+  chunk.set_defers_acknowledge(end < published_bytes &&
+                               sent_payload_bytes_ - acknowledge_request_bytes_ <
+                                   options_.window_bytes / 2);
+  if (!chunk.defers_acknowledge()) acknowledge_request_bytes_ = sent_payload_bytes_;
+  unacknowledged_chunks_.push_back({read_id, last_chunk_bytes_, sent_payload_bytes_});
+  send_with_payload(message, std::move(payload),
+                    send.state.is_borrowed ? WriteMode::kBorrowPayload : WriteMode::kCopyPayload);
+}
+
+void SendConnection::handle_payload_written() {
+  adapt_chunk_size();
+  send_chunks();
+}
+
+void SendConnection::adapt_chunk_size() {
+  const Duration write_time = get_runtime().get_time() - last_chunk_time_;
+  const std::size_t chunk_bytes = write_time > kTargetChunkTime
+                                      ? last_chunk_bytes_ * kTargetChunkTime / write_time
+                                      : std::max(max_chunk_bytes_, 2 * last_chunk_bytes_);
+  max_chunk_bytes_ = std::clamp(chunk_bytes, kMinChunkBytes, kMaxChunkBytes);
+}
+
+void SendConnection::schedule_check() {
+  if (sends_.empty()) {
+    check_timer_->start(kIdleTimeout, [this] { shut_down(); });
+  } else {
+    check_timer_->start(kCheckInterval, [this] { check_consumer(); });
+  }
+}
+
+void SendConnection::check_consumer() {
+  const Duration silence = clock_.advance(get_runtime().get_time()) - last_input_time_;
+  schedule_check();
+  if (sends_.empty() || silence < options_.consumer_timeout) return;
+
+  // The timeout cancels the reads but frees nothing. Closing is right only if that yields a proof
+  // for every read; otherwise the connection stays open to receive an acknowledgement or a close.
+  std::vector<std::uint64_t> read_ids;
+  bool can_close = true;
+  for (const auto& [read_id, send] : sends_) {
+    read_ids.push_back(read_id);
+    SendState closed_state = send.state;
+    closed_state.is_connection_closed = true;
+    can_close = can_close && find_release_proof(closed_state);
+  }
+  if (can_close) return shut_down();
+  for (const std::uint64_t read_id : read_ids) withdraw_send(read_id);
+  // A host that lost power and restarted resets the connection only when it receives something.
+  send_pong();
+  last_input_time_ += silence;
+}
+
+void SendConnection::shut_down() {
+  close({.cause = net::CloseCause::kLocal});
+}
+
+void SendConnection::handle_close(const net::CloseReason& reason) {
+  for (auto& [read_id, send] : sends_) {
+    send.state.is_connection_closed = true;
+    send.state.is_closed_by_consumer = reason.cause == net::CloseCause::kStreamEnd;
+  }
+  while (!sends_.empty()) stop_send(sends_.begin()->first);
+  const auto on_close = callbacks_.on_close;
+  on_close(reason);
+}
+
+}  // namespace kvhandoff::transfer

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "kvhandoff/source.h"
+#include "kvhandoff/transfer.pb.h"
+#include "library/net/channel.h"
+#include "library/net/observed_clock.h"
+#include "library/transfer/offer_lifecycle.h"
+#include "library/transfer/published_blocks.h"
+
+namespace kvhandoff::transfer {
+
+/// The source's end of a data connection. It interleaves the published bytes of its reads within
+/// one window, and tracks which of them the consumer has acknowledged.
+class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> {
+ public:
+  /// Runs when a read has stopped or completed, and again at each change until the state yields a
+  /// release proof. It must not destroy the connection.
+  using SendStateHandler = std::function<void(const SendState&)>;
+
+  /// Runs when the consumer has acknowledged more of a read. It must not call the connection.
+  using ProgressHandler = std::function<void(std::size_t acknowledged_bytes)>;
+
+  struct Callbacks {
+    /// Calls `start_send` and returns true, or returns false to refuse the read.
+    std::function<bool(SendConnection&, const proto::ConsumerMessage::Read&)> on_read;
+    /// May destroy the connection.
+    std::function<void(const net::CloseReason&)> on_close;
+  };
+
+  SendConnection(Runtime& runtime, std::unique_ptr<Stream> stream, const SourceOptions& options,
+                 std::shared_ptr<const PublishedBlocks> probe_block, Callbacks callbacks);
+
+  void start_send(
+      std::uint64_t read_id, std::shared_ptr<const PublishedBlocks> blocks,
+      SendStateHandler on_state, ProgressHandler on_progress = [](std::size_t) {});
+  /// More bytes were published.
+  void resume_send(std::uint64_t read_id);
+  /// Sends nothing further for the read, and tells the consumer so.
+  void withdraw_send(std::uint64_t read_id);
+  /// Closes the connection, whatever the consumer may still read.
+  void shut_down();
+
+ private:
+  struct Send {
+    std::shared_ptr<const PublishedBlocks> blocks;
+    SendStateHandler on_state;
+    ProgressHandler on_progress;
+    SendState state;
+    bool is_queued = false;
+    bool is_stopped = false;
+  };
+
+  struct QueuedRead {
+    std::uint64_t read_id;
+    TimePoint queue_time;
+  };
+
+  struct UnacknowledgedChunk {
+    std::uint64_t read_id;
+    std::size_t byte_count;
+    /// The connection's payload count after this chunk.
+    std::uint64_t payload_end;
+  };
+
+  void handle_open() override;
+  void handle_input() override;
+  void handle_message(const proto::ConsumerMessage& message) override;
+  void handle_payload_written() override;
+  void handle_close(const net::CloseReason& reason) override;
+  void handle_acknowledge(const proto::ConsumerMessage::Acknowledge& acknowledge);
+
+  void send_unavailable(std::uint64_t read_id);
+  void send_pong();
+  void send_chunks();
+  [[nodiscard]] bool is_window_full() const;
+  std::uint64_t dequeue_next_read();
+  void send_chunk(std::uint64_t read_id, Send& send);
+  void adapt_chunk_size();
+  void stop_send(std::uint64_t read_id);
+  void schedule_check();
+  void check_consumer();
+
+  const SourceOptions& options_;
+  std::shared_ptr<const PublishedBlocks> probe_block_;
+  Callbacks callbacks_;
+  std::map<std::uint64_t, Send> sends_;
+  /// The reads that may have unsent bytes, the longest-waiting first.
+  std::deque<QueuedRead> send_queue_;
+  std::deque<UnacknowledgedChunk> unacknowledged_chunks_;
+  std::uint64_t last_read_id_ = 0;
+  std::uint64_t sent_payload_bytes_ = 0;
+  std::uint64_t acknowledged_payload_bytes_ = 0;
+  /// The payload count after the last chunk that the consumer has to acknowledge.
+  std::uint64_t acknowledge_request_bytes_ = 0;
+  std::size_t max_chunk_bytes_;
+  std::size_t last_chunk_bytes_ = 0;
+  TimePoint last_chunk_time_;
+  net::ObservedClock clock_;
+  TimePoint last_input_time_;
+  std::unique_ptr<Timer> check_timer_;
+};
+
+}  // namespace kvhandoff::transfer

@@ -1,0 +1,183 @@
+#include "kvhandoff/event_loop.h"
+
+#include <pthread.h>
+#include <sodium.h>
+#include <sys/eventfd.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <exception>
+#include <optional>
+#include <stdexcept>
+#include <thread>
+
+#include "library/transport/task_queue.h"
+#include "library/transport/task_slot.h"
+#include "library/transport/tcp_transport.h"
+#include "library/transport/ucx/transport.h"
+#include "os/signal_mask.h"
+
+namespace kvhandoff {
+namespace transport {
+namespace {
+
+namespace asio = boost::asio;
+
+class LoopTimer final : public Timer {
+ public:
+  explicit LoopTimer(asio::io_context& io_context) : io_context_(io_context), timer_(io_context) {}
+
+  void start(Duration delay, Task task) override {
+    on_expiry_.set(std::move(task));
+    if (delay <= Duration::zero()) {
+      // Writes are batched with this, so it must not cost a timerfd_settime call.
+      asio::post(io_context_, on_expiry_.make_handler());
+      return;
+    }
+    timer_.expires_after(delay);
+    timer_.async_wait(on_expiry_.make_handler());
+  }
+
+  void cancel() override {
+    timer_.cancel();
+    on_expiry_.clear();
+  }
+
+ private:
+  asio::io_context& io_context_;
+  asio::steady_timer timer_;
+  TaskSlot on_expiry_;
+};
+
+int open_eventfd() {
+  const int descriptor = ::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC);
+  if (descriptor < 0) throw std::system_error(get_last_error(), "eventfd");
+  return descriptor;
+}
+
+class EventLoop final : public Runtime {
+ public:
+  explicit EventLoop(const EventLoopOptions& options)
+      : data_context_{io_context_, options.congestion_control, /*carries_payload=*/true} {
+    if (sodium_init() < 0) throw std::runtime_error("sodium_init failed");
+    const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
+    if (options.transport == Transport::kUcx) ucx_transport_.emplace(*this, data_context_);
+    thread_ = std::thread([this] { run_loop(); });
+  }
+
+  ~EventLoop() override {
+    post([this] { io_context_.stop(); });
+    thread_.join();
+  }
+
+  [[nodiscard]] TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
+
+  [[nodiscard]] Duration get_wall_time() const override {
+    return std::chrono::system_clock::now().time_since_epoch();
+  }
+
+  void fill_random(MutableBytes output) override { randombytes_buf(output.data(), output.size()); }
+
+  void post(Task task) override {
+    tasks_.push(std::move(task));
+    if (current_loop == this) {
+      schedule_tasks();
+    } else {
+      // Every caller signals. If only the first did, its preemption between the push and the
+      // write would delay the tasks of all the others.
+      ::eventfd_write(wakeup_descriptor_, 1);
+    }
+  }
+
+  void run_and_wait(const Task& task) override {
+    if (current_loop == this) return task();
+    // Not std::promise: the loop must not wait for a mutex that the caller holds.
+    struct Completion {
+      std::atomic<bool> is_done = false;
+      std::exception_ptr exception;
+    };
+    const auto completion = std::make_shared<Completion>();
+    post([&task, completion] {
+      try {
+        task();
+      } catch (...) {
+        completion->exception = std::current_exception();
+      }
+      completion->is_done = true;
+      completion->is_done.notify_one();
+    });
+    completion->is_done.wait(false);
+    if (completion->exception) std::rethrow_exception(std::exchange(completion->exception, {}));
+  }
+
+  [[nodiscard]] std::unique_ptr<Timer> create_timer() override {
+    return std::make_unique<LoopTimer>(io_context_);
+  }
+
+  [[nodiscard]] std::unique_ptr<Stream> connect(const Address& address, Traffic traffic) override {
+    if (traffic == Traffic::kData && ucx_transport_) return ucx_transport_->connect(address);
+    return connect_tcp(get_tcp_context(traffic), address);
+  }
+
+  [[nodiscard]] std::unique_ptr<Listener> listen(const Address& address, Traffic traffic,
+                                                 AcceptHandler on_accept) override {
+    if (traffic == Traffic::kData && ucx_transport_) {
+      return ucx_transport_->listen(address, std::move(on_accept));
+    }
+    return listen_tcp(get_tcp_context(traffic), address, std::move(on_accept));
+  }
+
+ private:
+  TcpContext& get_tcp_context(Traffic traffic) {
+    return traffic == Traffic::kData ? data_context_ : control_context_;
+  }
+
+  void run_loop() {
+    current_loop = this;
+    pthread_setname_np(pthread_self(), "kvhandoff-io");
+    wait_for_wakeup();
+    io_context_.run();
+    tasks_.discard_tasks();
+  }
+
+  void wait_for_wakeup() {
+    wakeup_.async_read_some(asio::buffer(&wakeup_count_, sizeof(wakeup_count_)),
+                            [this](const boost::system::error_code&, std::size_t) {
+                              tasks_.run_tasks();
+                              wait_for_wakeup();
+                            });
+  }
+
+  /// Asio polls the sockets and timers before it runs the batch, so reposting starves neither.
+  void schedule_tasks() {
+    if (std::exchange(are_tasks_scheduled_, true)) return;
+    asio::post(io_context_, [this] {
+      are_tasks_scheduled_ = false;
+      tasks_.run_tasks();
+    });
+  }
+
+  static inline thread_local const EventLoop* current_loop = nullptr;
+
+  asio::io_context io_context_{1};
+  TcpContext control_context_{io_context_, ""};
+  TcpContext data_context_;
+  std::optional<ucx::Transport> ucx_transport_;
+  const int wakeup_descriptor_ = open_eventfd();
+  asio::posix::stream_descriptor wakeup_{io_context_, wakeup_descriptor_};
+  eventfd_t wakeup_count_ = 0;
+  TaskQueue tasks_;
+  bool are_tasks_scheduled_ = false;
+  std::thread thread_;
+};
+
+}  // namespace
+}  // namespace transport
+
+std::unique_ptr<Runtime> start_event_loop(const EventLoopOptions& options) {
+  return std::make_unique<transport::EventLoop>(options);
+}
+
+}  // namespace kvhandoff

@@ -1,0 +1,152 @@
+#include "library/transport/socket_io.h"
+
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <climits>
+
+#include "library/transport/socket_buffers.h"
+
+namespace kvhandoff::transport {
+namespace {
+
+/// The default of fs.pipe-max-size, so it needs no privilege.
+constexpr int kPipeBytes = 1 << 20;
+/// Below this size, one copying system call costs less than vmsplice and splice.
+constexpr std::size_t kMinZeroCopyBytes = std::size_t{32} << 10;
+/// TCP_RTO_MIN_US. Kernels before Linux 6.15 refuse it and keep their 200 ms, with which one lost
+/// packet uses up most of the silence timeout. See journal/lossy-networks.md.
+constexpr int kMinRetransmitTimeoutOption = 45;
+constexpr int kMinRetransmitTimeoutMicroseconds = 50'000;
+
+/// The first IOV_MAX non-empty buffers of a request, as the kernel takes them.
+class IoVectors {
+ public:
+  template <typename Bytes>
+  explicit IoVectors(std::span<const Bytes> buffers) {
+    for (const Bytes& buffer : buffers) {
+      if (end_ == vectors_.size()) break;
+      if (buffer.empty()) continue;
+      vectors_[end_++] = {const_cast<std::byte*>(buffer.data()), buffer.size()};
+      byte_count_ += buffer.size();
+    }
+  }
+
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] msghdr get_message() {
+    return {.msg_iov = vectors_.data() + begin_, .msg_iovlen = end_ - begin_};
+  }
+
+  void consume(std::size_t byte_count) {
+    byte_count_ -= byte_count;
+    while (byte_count > 0 && byte_count >= vectors_[begin_].iov_len) {
+      byte_count -= vectors_[begin_++].iov_len;
+    }
+    if (byte_count == 0) return;
+    vectors_[begin_].iov_base = static_cast<std::byte*>(vectors_[begin_].iov_base) + byte_count;
+    vectors_[begin_].iov_len -= byte_count;
+  }
+
+ private:
+  std::array<iovec, IOV_MAX> vectors_;  // Uninitialized: clearing 16 KiB would dominate small I/O.
+  std::size_t begin_ = 0;
+  std::size_t end_ = 0;
+  std::size_t byte_count_ = 0;
+};
+
+IoResult to_io_result(ssize_t return_value) {
+  if (return_value >= 0) return {.byte_count = static_cast<std::size_t>(return_value)};
+  if (errno == EAGAIN || errno == EINTR) return {};
+  return {.error = get_last_error()};
+}
+
+IoResult send_vectors(int socket, IoVectors& vectors, int flags) {
+  const msghdr message = vectors.get_message();
+  return to_io_result(::sendmsg(socket, &message, flags | MSG_NOSIGNAL));
+}
+
+}  // namespace
+
+FileDescriptor open_tcp_socket(int family, std::string_view congestion_control) {
+  FileDescriptor socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_open()) return socket;
+  const int enabled = 1;
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
+  // On connecting sockets too: otherwise one in TIME_WAIT keeps a listener from binding its port.
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  ::setsockopt(socket.get(), IPPROTO_TCP, kMinRetransmitTimeoutOption,
+               &kMinRetransmitTimeoutMicroseconds, sizeof(kMinRetransmitTimeoutMicroseconds));
+  if (!congestion_control.empty()) {
+    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, congestion_control.data(),
+                 static_cast<socklen_t>(congestion_control.size()));
+  }
+  return socket;
+}
+
+IoResult receive_bytes(int socket, std::span<const MutableBytes> buffers) {
+  IoVectors vectors(buffers);
+  if (vectors.get_byte_count() == 0) return {};
+  msghdr message = vectors.get_message();
+  const ssize_t return_value = ::recvmsg(socket, &message, 0);
+  if (return_value == 0) return {.error = std::make_error_code(std::errc::connection_reset)};
+  return to_io_result(return_value);
+}
+
+IoResult send_bytes(int socket, std::span<const ConstBytes> buffers, bool more_follows) {
+  IoVectors vectors(buffers);
+  return send_vectors(socket, vectors, more_follows ? MSG_MORE : 0);
+}
+
+IoResult ZeroCopySender::send(int socket, std::span<const ConstBytes> buffers) {
+  IoVectors vectors(buffers);
+  if (vectors.get_byte_count() < kMinZeroCopyBytes || !open_pipe()) {
+    return send_vectors(socket, vectors, 0);
+  }
+  std::size_t sent_bytes = 0;
+  while (vectors.get_byte_count() > 0) {
+    const msghdr message = vectors.get_message();
+    const ssize_t return_value =
+        ::vmsplice(pipe_.write_end.get(), message.msg_iov, message.msg_iovlen, SPLICE_F_NONBLOCK);
+    if (return_value <= 0) {
+      // The kernel cannot reference these pages, as with mapped device memory.
+      return sent_bytes > 0 ? IoResult{.byte_count = sent_bytes} : send_vectors(socket, vectors, 0);
+    }
+    const auto piped_bytes = static_cast<std::size_t>(return_value);
+    const IoResult result = to_io_result(
+        ::splice(pipe_.read_end.get(), nullptr, socket, nullptr, piped_bytes, SPLICE_F_NONBLOCK));
+    sent_bytes += result.byte_count;
+    if (result.byte_count < piped_bytes) {
+      discard_residue(piped_bytes - result.byte_count);
+      enlarge_send_buffer(socket);
+      // After an error, the next write fails too.
+      return sent_bytes > 0 ? IoResult{.byte_count = sent_bytes} : result;
+    }
+    vectors.consume(piped_bytes);
+  }
+  return {.byte_count = sent_bytes};
+}
+
+bool ZeroCopySender::open_pipe() {
+  if (pipe_.read_end.is_open()) return true;
+  std::array<int, 2> ends{};
+  if (is_pipe_size_refused_ || ::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return false;
+  Pipe pipe{FileDescriptor(ends[0]), FileDescriptor(ends[1]),
+            FileDescriptor(::open("/dev/null", O_WRONLY | O_CLOEXEC))};
+  is_pipe_size_refused_ = ::fcntl(ends[1], F_SETPIPE_SZ, kPipeBytes) < 0;
+  if (is_pipe_size_refused_ || !pipe.null_device.is_open()) return false;
+  pipe_ = std::move(pipe);
+  return true;
+}
+
+void ZeroCopySender::discard_residue(std::size_t byte_count) {
+  const ssize_t discarded_bytes = ::splice(pipe_.read_end.get(), nullptr, pipe_.null_device.get(),
+                                           nullptr, byte_count, SPLICE_F_NONBLOCK);
+  // Bytes left in the pipe would go to the next socket, so such a pipe is never used again.
+  if (discarded_bytes != static_cast<ssize_t>(byte_count)) pipe_ = {};
+}
+
+}  // namespace kvhandoff::transport

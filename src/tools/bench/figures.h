@@ -1,0 +1,48 @@
+// The sections of report.json. docs/bench.md defines each figure.
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <optional>
+#include <span>
+
+#include "tools/bench/episodes.h"
+#include "tools/bench/request_history.h"
+#include "tools/bench/statistics.h"
+#include "tools/bench/token_gaps.h"
+#include "tools/check/record.h"
+
+namespace kvhandoff::bench {
+
+/// A record with the views of it that several sections need.
+struct RunAnalysis {
+  RunAnalysis(const check::Record& run_record, std::vector<TokenGapInterval> gaps)
+      : record(run_record),
+        histories(build_request_histories(record)),
+        episodes(list_episodes(record)),
+        token_gaps(std::move(gaps)) {}
+
+  const check::Record& record;
+  std::vector<RequestHistory> histories;
+  std::vector<Episode> episodes;
+  std::vector<TokenGapInterval> token_gaps;
+};
+
+[[nodiscard]] boost::json::object to_json(const Percentiles& percentiles);
+[[nodiscard]] boost::json::object summarize_values(std::vector<double> values);
+
+/// Counts, rates and latencies of all requests.
+[[nodiscard]] boost::json::object compute_traffic_figures(const RunAnalysis& analysis);
+
+/// One entry for each second, or for each of at most about 600 longer intervals.
+[[nodiscard]] boost::json::array compute_timeline(const RunAnalysis& analysis);
+
+/// `affected`, `fault_kinds`, `slowest_affected`, `storm_inter_token_ms` and `episodes`.
+/// `baseline_refused_count` is from the same run without faults; without it, every refusal during a
+/// fault is a miss.
+[[nodiscard]] boost::json::object compute_fault_figures(
+    const RunAnalysis& analysis, std::optional<std::uint64_t> baseline_refused_count);
+
+/// `cpu_seconds` of the whole cluster, and `roles`.
+[[nodiscard]] boost::json::object compute_resource_figures(const check::Record& record);
+
+}  // namespace kvhandoff::bench

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "tools/bench/response.h"
+#include "tools/bench/trace.h"
+
+namespace kvhandoff::bench {
+
+/// Whether the text received is not a prefix of the reference, or a completed response is short.
+[[nodiscard]] bool is_wrong_output(const model::ModelOptions& model, const TraceRequest& request,
+                                   const Response& response);
+
+/// `is_wrong_output` for each request. It uses every CPU, so call it after the cluster has stopped.
+[[nodiscard]] std::vector<bool> find_wrong_outputs(const model::ModelOptions& model,
+                                                   const Trace& trace,
+                                                   std::span<const Response> responses);
+
+}  // namespace kvhandoff::bench

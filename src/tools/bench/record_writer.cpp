@@ -1,0 +1,120 @@
+#include "tools/bench/record_writer.h"
+
+#include <array>
+#include <boost/json/value_from.hpp>
+#include <ostream>
+
+#include "os/limits.h"
+#include "tools/bench/files.h"
+#include "tools/bench/json_format.h"
+#include "tools/bench/output_check.h"
+#include "tools/bench/token_gaps.h"
+#include "tools/telemetry/telemetry.h"
+
+namespace kvhandoff::bench {
+namespace {
+
+namespace json = boost::json;
+
+/// In the order of `Outcome`.
+constexpr std::array kOutcomeNames = {"failed",    "completed",    "refused",  "rejected",
+                                      "cancelled", "disconnected", "timed_out"};
+
+json::value to_nullable_text(const char* text) {
+  return *text == '\0' ? json::value(nullptr) : json::value(text);
+}
+
+json::object describe_request(const LoadPlan& plan, const TraceRequest& request,
+                              const Response& response, bool is_wrong) {
+  json::object line{{"line", request.line},
+                    {"request_id", plan.get_request_id(request)},
+                    {"gateway", response.gateway_index},
+                    {"input_length", request.input_length},
+                    {"output_length", request.output_length},
+                    {"sent_ms", request.timestamp_ms},
+                    {"send_lag_ms", response.send_lag_ms.value_or(0)},
+                    {"deadline_ms", request.timestamp_ms + request.timeout_ms},
+                    {"status", response.status},
+                    {"outcome", kOutcomeNames.at(static_cast<std::size_t>(response.outcome))},
+                    {"path", to_nullable_text(response.path.c_str())},
+                    {"pod", to_nullable_text(response.pod.c_str())},
+                    {"first_token_ms", to_nullable(response.first_token_ms)},
+                    {"end_ms", response.end_ms},
+                    {"token_count", response.token_count},
+                    {"sequence_error_count", response.sequence_error_count},
+                    {"correct", response.outcome == Outcome::kCompleted && !is_wrong},
+                    {"wrong_output", is_wrong}};
+  if (response.max_token_gap_ms) line["max_token_gap_ms"] = *response.max_token_gap_ms;
+  if (response.p99_token_gap_ms) line["p99_token_gap_ms"] = *response.p99_token_gap_ms;
+  if (response.retry_after_s) line["retry_after_s"] = *response.retry_after_s;
+  if (!response.error.empty()) line["error"] = response.error.c_str();
+  return line;
+}
+
+json::object describe_fault(const AppliedFault& applied, std::optional<double> end_ms,
+                            const cluster::Settings& settings) {
+  json::object line = applied.fault.to_json();
+  line["start_ms"] = applied.start_ms;
+  line["applied_ms"] = applied.applied_ms;
+  line["end_ms"] = to_nullable(end_ms);
+  json::array& pods = line["pods"].emplace_array();
+  for (const std::uint32_t pod_index : cluster::get_pod_indices(settings, applied.fault.target)) {
+    pods.emplace_back(cluster::get_pod_domain(settings, pod_index).pod);
+  }
+  if (!applied.error.empty()) line["error"] = applied.error;
+  return line;
+}
+
+}  // namespace
+
+void prepare_output_directory(const std::filesystem::path& directory) {
+  std::filesystem::create_directories(directory);
+  for (const char* name : {"run.json", "requests.jsonl", "events.jsonl", "faults.jsonl",
+                           "samples.jsonl", "final_state.json", "report.json", "report.html"}) {
+    std::filesystem::remove(directory / name);
+  }
+  std::filesystem::remove(directory / kTokenGapFileName);
+}
+
+void write_run_info(const std::filesystem::path& directory, const Scenario& scenario,
+                    const RunTimes& times) {
+  json::object settings = cluster::to_json(scenario.settings);
+  settings["prefill_us_per_token"] = scenario.settings.get_model_options().prefill_us_per_token;
+  const json::object run{
+      {"settings", settings},
+      {"clock_id", telemetry::get_clock_id()},
+      {"zero_monotonic_ms", Milliseconds(times.clock.zero.time_since_epoch()).count()},
+      {"zero_unix_ms", Milliseconds(std::chrono::system_clock::now().time_since_epoch()).count() -
+                           times.clock.get_now_ms()},
+      {"request_count", scenario.trace.size()},
+      {"warmup_ms", scenario.warmup_ms},
+      {"traffic_end_ms", scenario.traffic_end_ms},
+      {"end_ms", times.end_ms},
+      {"ready_ms", times.ready_ms},
+      {"cpu_count", os::get_cpu_count()}};
+  write_json_file(directory / "run.json", run);
+}
+
+void write_requests(const LoadPlan& plan, const model::ModelOptions& model,
+                    std::span<const Response> responses) {
+  const std::vector<bool> is_wrong = find_wrong_outputs(model, plan.trace, responses);
+  write_file(plan.output_directory / "requests.jsonl", [&](std::ostream& file) {
+    for (std::size_t index = 0; index < responses.size(); ++index) {
+      file << format_json(
+                  describe_request(plan, plan.trace[index], responses[index], is_wrong[index]))
+           << '\n';
+    }
+  });
+}
+
+void write_faults(const std::filesystem::path& directory, std::span<const AppliedFault> faults,
+                  const cluster::Settings& settings) {
+  write_file(directory / "faults.jsonl", [&](std::ostream& file) {
+    for (std::size_t index = 0; index < faults.size(); ++index) {
+      const std::optional<double> end_ms = find_fault_end_ms(faults, index, settings);
+      file << format_json(describe_fault(faults[index], end_ms, settings)) << '\n';
+    }
+  });
+}
+
+}  // namespace kvhandoff::bench

@@ -1,0 +1,35 @@
+// Writes the files of docs/run-record.md that do not come from the nodes' event files.
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "tools/bench/fault_plan.h"
+#include "tools/bench/load_plan.h"
+#include "tools/bench/response.h"
+#include "tools/bench/run_clock.h"
+#include "tools/bench/scenario.h"
+
+namespace kvhandoff::bench {
+
+struct RunTimes {
+  RunClock clock;
+  double ready_ms = 0;
+  double end_ms = 0;
+};
+
+/// Creates the directory, and removes the record and reports of an earlier run from it.
+void prepare_output_directory(const std::filesystem::path& directory);
+
+void write_run_info(const std::filesystem::path& directory, const Scenario& scenario,
+                    const RunTimes& times);
+
+/// Checks each response against the reference model, and writes requests.jsonl.
+void write_requests(const LoadPlan& plan, const model::ModelOptions& model,
+                    std::span<const Response> responses);
+
+/// `faults` is sorted by time.
+void write_faults(const std::filesystem::path& directory, std::span<const AppliedFault> faults,
+                  const cluster::Settings& settings);
+
+}  // namespace kvhandoff::bench

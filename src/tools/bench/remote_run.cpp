@@ -1,0 +1,112 @@
+#include "tools/bench/remote_run.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <random>
+
+#include "tools/bench/files.h"
+#include "tools/bench/load_generator.h"
+#include "tools/bench/progress.h"
+#include "tools/bench/record_writer.h"
+#include "tools/cluster/credentials.h"
+
+namespace kvhandoff::bench {
+namespace {
+
+constexpr Range kUnixTimeRangeMs{1e12, 1e13};
+/// The record includes node events for this long after the last response, such as buffer releases.
+constexpr double kRemoteDrainMs = 3000;
+
+AppliedFault read_external_fault(const boost::json::value& value, std::size_t line,
+                                 double zero_unix_ms, const cluster::Settings& settings) {
+  JsonFields fields(value, fmt::format("line {}: ", line));
+  const double start_ms = fields.get_number("at_unix_ms", kUnixTimeRangeMs) - zero_unix_ms;
+  try {
+    const auto fault = cluster::Fault::from_json(fields.get_unread_fields());
+    fault.validate(settings);
+    return {fault, start_ms, start_ms};
+  } catch (const std::invalid_argument& error) {
+    throw std::invalid_argument(fmt::format("line {}: {}", line, error.what()));
+  }
+}
+
+}  // namespace
+
+Address parse_gateway_url(std::string_view url) {
+  constexpr std::string_view kScheme = "http://";
+  if (!url.starts_with(kScheme)) {
+    throw std::invalid_argument(fmt::format("--gateway must be http://HOST:PORT, got \"{}\"", url));
+  }
+  url.remove_prefix(kScheme.size());
+  if (url.ends_with('/')) url.remove_suffix(1);
+  if (url.ends_with("/v1")) url.remove_suffix(3);
+  return Address::parse(url);
+}
+
+check::Record run_remote_scenario(const Scenario& scenario, std::span<const Address> gateways,
+                                  const std::filesystem::path& output_directory) {
+  if (!scenario.faults.empty()) {
+    throw std::invalid_argument(
+        "the scenario has faults, which cannot be injected through --gateway; pass --no-faults, "
+        "inject them yourself and give their times to `kvhandoff report --faults`");
+  }
+  prepare_output_directory(output_directory);
+  // The nodes' event files may also hold the requests of other runs.
+  const LoadPlan plan{.trace = scenario.trace,
+                      .gateway_count = gateways.size(),
+                      .request_id_prefix = fmt::format("run-{:08x}-", std::random_device()()),
+                      .api_key = cluster::read_api_key(scenario.settings),
+                      .output_directory = output_directory};
+  LoadGenerator load(plan);
+  RunTimes times{.clock = load.start(gateways)};
+  {
+    const os::ScopedSignalMask interrupt_guard = defer_interrupts();
+    wait_for_load(load, times.clock, scenario.traffic_end_ms);
+  }
+  times.end_ms = times.clock.get_now_ms() + kRemoteDrainMs;
+  write_run_info(output_directory, scenario, times);
+  write_faults(output_directory, {}, scenario.settings);
+  print_progress("Checking every output against the reference model");
+  write_requests(plan, scenario.settings.get_model_options(), load.get_responses());
+  write_file(output_directory / "events.jsonl", [](std::ostream& /*file*/) {});
+  return check::read_record(output_directory);
+}
+
+void import_external_faults(const std::filesystem::path& directory,
+                            const std::filesystem::path& fault_file) {
+  cluster::Settings settings;
+  const double zero_unix_ms = parse_file(directory / "run.json", [&](std::string_view text) {
+    const boost::json::value run = parse_json(text);
+    cluster::apply_settings(settings, run.at("settings").as_object());
+    return JsonFields(run, "").get_number("zero_unix_ms", kUnixTimeRangeMs);
+  });
+  std::vector<AppliedFault> faults;
+  parse_file(fault_file, [&](std::string_view text) {
+    visit_json_lines(text, [&](const boost::json::value& value, std::size_t line) {
+      faults.push_back(read_external_fault(value, line, zero_unix_ms, settings));
+      return true;
+    });
+  });
+  std::stable_sort(faults.begin(), faults.end(), [](const auto& left, const auto& right) {
+    return left.start_ms < right.start_ms;
+  });
+  write_faults(directory, faults, settings);
+}
+
+std::vector<std::filesystem::path> list_event_files(std::span<const std::filesystem::path> paths) {
+  std::vector<std::filesystem::path> files;
+  for (const std::filesystem::path& path : paths) {
+    if (!std::filesystem::is_directory(path)) {
+      files.push_back(path);
+      continue;
+    }
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(path)) {
+      if (entry.path().extension() == ".jsonl") files.push_back(entry.path());
+    }
+  }
+  std::sort(files.begin(), files.end());
+  return files;
+}
+
+}  // namespace kvhandoff::bench

@@ -1,0 +1,33 @@
+// Drives a cluster that this process did not start, in two steps.
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "tools/bench/scenario.h"
+#include "tools/check/record.h"
+
+namespace kvhandoff::bench {
+
+/// Accepts "http://HOST:PORT", with or without a trailing "/" or "/v1". Throws
+/// std::invalid_argument on any other text.
+[[nodiscard]] Address parse_gateway_url(std::string_view url);
+
+/// Sends the traffic and writes a record that has no events and no faults. The scenario's settings
+/// must be the cluster's. Call it while the process has one thread.
+[[nodiscard]] check::Record run_remote_scenario(const Scenario& scenario,
+                                                std::span<const Address> gateways,
+                                                const std::filesystem::path& output_directory);
+
+/// Replaces the record's faults with those of `fault_file`. Each line of it is a fault as in a
+/// scenario, with `at_unix_ms`, a wall-clock time on the load generator's machine, for `at_ms`.
+void import_external_faults(const std::filesystem::path& directory,
+                            const std::filesystem::path& fault_file);
+
+/// Replaces each directory among `paths` with the *.jsonl files below it.
+[[nodiscard]] std::vector<std::filesystem::path> list_event_files(
+    std::span<const std::filesystem::path> paths);
+
+}  // namespace kvhandoff::bench

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "tools/check/check.h"
+
+namespace kvhandoff::bench {
+
+/// The figures of the same run without faults.
+struct Baseline {
+  std::uint64_t request_count = 0;
+  std::uint64_t refused_count = 0;
+};
+
+/// Reads a report.json. Throws std::invalid_argument unless it has `request_count` requests and no
+/// fault episode.
+[[nodiscard]] Baseline read_baseline(const std::filesystem::path& report_file,
+                                     std::uint64_t request_count);
+
+struct Report {
+  /// The content of report.json.
+  boost::json::object figures;
+  /// Empty if the record has no events, so that only the outputs could be checked.
+  std::optional<check::CheckResult> check_result;
+  std::uint64_t violation_count = 0;
+};
+
+/// Checks the record, and writes report.json and report.html into its directory.
+Report write_reports(const check::Record& record, const std::filesystem::path& directory,
+                     const std::optional<Baseline>& baseline);
+
+/// The headline figures and the promises, for a terminal.
+[[nodiscard]] std::string format_summary(const Report& report);
+
+}  // namespace kvhandoff::bench

@@ -1,0 +1,78 @@
+#include "tools/bench/request_history.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "tools/bench/trace.h"
+
+namespace kvhandoff::bench {
+namespace {
+
+Result classify_request(const check::RequestRecord& request) {
+  if (request.correct) return Result::kSucceeded;
+  if (request.wrong_output) return Result::kFailed;
+  if (request.outcome == "refused") return Result::kRefused;
+  if (request.outcome == "rejected") return Result::kRejected;
+  return request.outcome == "cancelled" ? Result::kCancelled : Result::kFailed;
+}
+
+Handoff& get_handoff(RequestHistory& history, std::uint32_t attempt) {
+  for (Handoff& handoff : history.handoffs) {
+    if (handoff.attempt == attempt) return handoff;
+  }
+  return history.handoffs.emplace_back(
+      Handoff{.attempt = attempt, .end_ms = history.request->end_ms});
+}
+
+void apply_attempt_event(const check::EventRecord& event, Handoff& handoff) {
+  const std::string_view name = event.event;
+  if (name == "dispatch" || name == "admit") {
+    handoff.assigned_ms = std::min(handoff.assigned_ms, event.time_ms);
+    if (!event.pod.empty()) handoff.pod = event.pod;
+  }
+  if (name == "refuse") handoff.was_refused = true;
+  if (name == "transfer_start") handoff.transfer_start_ms = event.time_ms;
+  if (name == "transfer_end" || name == "abandon") handoff.transfer_end_ms = event.time_ms;
+  if (name == "fallback") {
+    handoff.fallback_ms = event.time_ms;
+    handoff.fallback_reason = event.reason;
+  }
+  if (name == "transfer_end" || name == "fallback" || name == "decode_end") {
+    handoff.end_ms = std::min(handoff.end_ms, event.time_ms);
+  }
+}
+
+void apply_event(const check::EventRecord& event, RequestHistory& history) {
+  if (event.event == "finish" && event.reason == "failed" && history.result == Result::kRefused) {
+    history.result = Result::kFailed;
+  }
+  if (event.attempt == 0) return;
+  apply_attempt_event(event, get_handoff(history, event.attempt));
+  if (event.event != "dispatch") return;
+  // A lost decode worker never ends its attempt; the next dispatch does.
+  for (Handoff& earlier : history.handoffs) {
+    if (earlier.attempt < event.attempt) earlier.end_ms = std::min(earlier.end_ms, event.time_ms);
+  }
+}
+
+}  // namespace
+
+std::vector<RequestHistory> build_request_histories(const check::Record& record) {
+  const check::RunSettings& settings = record.run.settings;
+  const model::ModelOptions model{settings.kv_bytes_per_token, settings.block_bytes,
+                                  settings.prefill_us_per_token};
+  std::vector<RequestHistory> histories;
+  std::unordered_map<std::string_view, std::size_t> indices_by_id;
+  for (const check::RequestRecord& request : record.requests) {
+    indices_by_id[request.request_id] = histories.size();
+    histories.push_back(
+        {&request, classify_request(request), get_prefill_time_ms(model, request.input_length)});
+  }
+  for (const check::EventRecord& event : record.events) {
+    const auto entry = indices_by_id.find(event.request_id);
+    if (entry != indices_by_id.end()) apply_event(event, histories[entry->second]);
+  }
+  return histories;
+}
+
+}  // namespace kvhandoff::bench

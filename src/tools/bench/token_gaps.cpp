@@ -1,0 +1,61 @@
+#include "tools/bench/token_gaps.h"
+
+#include <boost/json/value_from.hpp>
+#include <boost/json/value_to.hpp>
+#include <cerrno>
+#include <cmath>
+#include <system_error>
+
+#include "tools/bench/files.h"
+#include "tools/bench/json_fields.h"
+#include "tools/bench/json_format.h"
+
+namespace kvhandoff::bench {
+
+namespace json = boost::json;
+
+TokenGapWriter::TokenGapWriter(const std::filesystem::path& output_directory) {
+  const std::filesystem::path path = output_directory / kTokenGapFileName;
+  // Without a buffer, each line is one append, which the kernel does not interleave with others.
+  file_.rdbuf()->pubsetbuf(nullptr, 0);
+  file_.open(path, std::ios::app);
+  if (!file_) throw std::system_error(errno, std::generic_category(), "open " + path.string());
+  file_.exceptions(std::ios::badbit);
+}
+
+void TokenGapWriter::add_gap(std::string_view path, double now_ms, double gap_ms) {
+  if (now_ms >= interval_start_ms_ + kTokenGapIntervalMs) {
+    flush_interval();
+    interval_start_ms_ = std::floor(now_ms / kTokenGapIntervalMs) * kTokenGapIntervalMs;
+  }
+  auto entry = histograms_by_path_.find(path);
+  if (entry == histograms_by_path_.end()) {
+    entry = histograms_by_path_.emplace(path, Histogram()).first;
+  }
+  entry->second.add_value(gap_ms);
+}
+
+void TokenGapWriter::flush_interval() {
+  for (const auto& [path, histogram] : histograms_by_path_) {
+    const json::object line{{"time_ms", interval_start_ms_},
+                            {"path", path},
+                            {"buckets", json::value_from(histogram.get_buckets())}};
+    file_ << format_json(line) + '\n';
+  }
+  histograms_by_path_.clear();
+}
+
+std::vector<TokenGapInterval> read_token_gaps(const std::filesystem::path& output_directory) {
+  return parse_file(output_directory / kTokenGapFileName, [](std::string_view text) {
+    std::vector<TokenGapInterval> intervals;
+    visit_json_lines(text, [&](const json::value& value, std::size_t line) {
+      JsonFields fields(value, "line " + std::to_string(line) + ": ");
+      intervals.push_back({fields.get_number("time_ms", kTimeRangeMs), fields.get_string("path"),
+                           json::value_to<HistogramBuckets>(value.at("buckets"))});
+      return true;
+    });
+    return intervals;
+  });
+}
+
+}  // namespace kvhandoff::bench

@@ -1,0 +1,46 @@
+// token_gaps.jsonl: histograms of the time between tokens, for each interval of a run and each
+// path.
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "tools/bench/statistics.h"
+
+namespace kvhandoff::bench {
+
+inline constexpr std::string_view kTokenGapFileName = "token_gaps.jsonl";
+inline constexpr double kTokenGapIntervalMs = 250;
+
+/// Appends whole lines, so several processes can share one file.
+class TokenGapWriter {
+ public:
+  /// Throws std::system_error if the file cannot be opened.
+  explicit TokenGapWriter(const std::filesystem::path& output_directory);
+
+  /// Adds a gap that ended at `now_ms`, which never decreases.
+  void add_gap(std::string_view path, double now_ms, double gap_ms);
+  /// Writes the current interval. Call it once more at the end.
+  void flush_interval();
+
+ private:
+  std::ofstream file_;
+  double interval_start_ms_ = 0;
+  std::map<std::string, Histogram, std::less<>> histograms_by_path_;
+};
+
+/// One line of the file. It counts the gaps that ended in [time_ms, time_ms + kTokenGapIntervalMs).
+struct TokenGapInterval {
+  double time_ms = 0;
+  std::string path;
+  HistogramBuckets buckets;
+};
+
+[[nodiscard]] std::vector<TokenGapInterval> read_token_gaps(
+    const std::filesystem::path& output_directory);
+
+}  // namespace kvhandoff::bench

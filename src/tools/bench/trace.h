@@ -1,0 +1,59 @@
+// The requests of a run, and the Mooncake JSON Lines format that they can be read from.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "backends/fake/fake_model.h"
+
+namespace kvhandoff::bench {
+
+/// The number of tokens that one hash id stands for.
+inline constexpr std::size_t kHashBlockTokens = 512;
+/// The default timeout is this plus the generation time.
+inline constexpr double kDefaultFirstTokenTimeoutMs = 30'000;
+
+struct TraceRequest {
+  /// Counted from 1, and unique in the trace.
+  std::size_t line = 0;
+  double timestamp_ms = 0;
+  std::uint32_t input_length = 0;
+  std::uint32_t output_length = 0;
+  /// Equal ids mean equal tokens. Blocks past the last id are unique to this request.
+  std::vector<std::uint64_t> hash_ids;
+  /// For the whole response. A whole number.
+  double timeout_ms = 0;
+  /// If set, the client disconnects this long after `timestamp_ms`.
+  std::optional<double> cancel_after_ms;
+
+  bool operator==(const TraceRequest&) const = default;
+};
+
+/// Sorted by `timestamp_ms`.
+using Trace = std::vector<TraceRequest>;
+
+/// Adapts a recorded trace to a smaller or larger cluster. Limits apply after scaling.
+struct TraceOptions {
+  std::size_t max_request_count = std::numeric_limits<std::size_t>::max();
+  /// Multiplies timestamps, so 0.1 replays ten times faster.
+  double time_scale = 1;
+  double input_length_scale = 1;
+  double output_length_scale = 1;
+  std::optional<std::uint32_t> max_input_length;
+  std::optional<std::uint32_t> max_output_length;
+};
+
+/// Throws std::invalid_argument, which names the line and the field.
+[[nodiscard]] Trace parse_trace(std::string_view text, const TraceOptions& options);
+
+[[nodiscard]] std::vector<model::Token> build_prompt(const TraceRequest& request);
+
+[[nodiscard]] double get_generation_time_ms(std::uint32_t output_length);
+[[nodiscard]] double get_prefill_time_ms(const model::ModelOptions& model,
+                                         std::size_t input_length);
+
+}  // namespace kvhandoff::bench

@@ -1,0 +1,126 @@
+// A source buffer is never reused while a consumer might still read it, and no byte of an abandoned
+// attempt is used.
+#include <algorithm>
+#include <array>
+
+#include "tools/check/rules.h"
+
+namespace kvhandoff::check {
+namespace {
+
+constexpr std::array<std::string_view, 5> kProofs = {"unread", "acknowledged", "copied", "detached",
+                                                     "consumer_closed"};
+/// How long a source may take to notice that a consumer closed its connection.
+constexpr double kCloseDelayMs = 500;
+
+/// Whether the consumer held its connection open at the release, because it could not run.
+bool was_consumer_paused(const Evidence& evidence, const EventRecord& release,
+                         const EventRecord& start) {
+  const Interval before_release = get_possible_interval(release).widen(kCloseDelayMs, 0);
+  const EventRecord* load_end = evidence.index.get_attempt(release).find_load_end();
+  if (load_end != nullptr && get_possible_interval(*load_end).begin_ms < before_release.end_ms) {
+    return false;
+  }
+  // A kill closes the connection, and a fault on the source delays its notice of an earlier close.
+  const bool has_other_cause =
+      evidence.faults.has_node_fault(release.node, before_release) ||
+      evidence.faults.has_fault(before_release, [&](const TimedFault& fault) {
+        return fault.action != "pause" && evidence.faults.affects_node(fault, start.node);
+      });
+  return !has_other_cause && evidence.faults.has_fault(before_release, [&](const auto& fault) {
+    const std::optional<Interval> active = fault.certain;
+    return fault.action == "pause" && evidence.faults.is_inside(start.node, fault.target) &&
+           active && active->contains(before_release);
+  });
+}
+
+/// Returns what contradicts the proof that `release` names, or nothing.
+std::optional<std::string> refute_proof(const Evidence& evidence, const EventRecord& release) {
+  const EventList& events = evidence.index.get_attempt(release);
+  const std::string_view proof = release.reason;
+  if (std::ranges::find(kProofs, proof) == kProofs.end()) return "that is no proof";
+  if ((proof == "unread" || proof == "acknowledged") && release.bytes.value_or(0) > 0) {
+    return fmt::format("{} bytes were sent and not acknowledged", *release.bytes);
+  }
+  if (proof == "unread" && events.find_event("transfer_end") != nullptr) {
+    return "the consumer loaded every block";
+  }
+  const EventRecord* start = events.find_event("transfer_start");
+  if (proof == "consumer_closed" && start != nullptr && release.bytes.value_or(0) > 0 &&
+      was_consumer_paused(evidence, release, *start)) {
+    return fmt::format("{} was paused with its load open", start->node);
+  }
+  return std::nullopt;
+}
+
+void check_release(const Evidence& evidence, const EventRecord& release, Findings& findings) {
+  if (const std::optional<std::string> objection = refute_proof(evidence, release)) {
+    findings.add_violation("release_without_proof", release,
+                           fmt::format("released as `{}`, but {}", release.reason, *objection));
+  }
+  const EventList& events = evidence.index.get_attempt(release);
+  const std::vector<const EventRecord*> releases = events.select_events("release", release.node);
+  const std::size_t offer_count = events.select_events("offer", release.node).size();
+  if (&release == releases.back() && releases.size() > std::max<std::size_t>(offer_count, 1)) {
+    findings.add_violation("released_twice", release, "one offer has several release events");
+  }
+}
+
+/// Without injected corruption, a mismatch means that the source overwrote a block while it was
+/// read, or that bytes went to the wrong load.
+void check_mismatch(const Evidence& evidence, const EventRecord& abandon, Findings& findings) {
+  const EventRecord* start = evidence.index.get_attempt(abandon).find_event("transfer_start");
+  if (start == nullptr) return;
+  const Interval load{get_possible_interval(*start).begin_ms,
+                      get_possible_interval(abandon).end_ms};
+  const auto corrupts_load = [&](const TimedFault& fault) {
+    return fault.action == "corrupt_data" && (evidence.faults.affects_node(fault, start->pod) ||
+                                              evidence.faults.affects_node(fault, start->node));
+  };
+  if (evidence.faults.has_fault(load, corrupts_load)) return;
+  findings.add_violation(
+      "unexplained_checksum_mismatch", abandon,
+      fmt::format("a block from {} failed its checksum without a corrupt_data fault", start->pod));
+}
+
+void check_used_state(const Evidence& evidence, const EventRecord& first_token,
+                      Findings& findings) {
+  if (first_token.reason != "transfer") return;
+  const EventList& events = evidence.index.get_attempt(first_token);
+  const EventRecord* end = events.find_event("transfer_end", first_token.node);
+  if (const EventRecord* abandon = events.find_event("abandon", first_token.node)) {
+    findings.add_violation(
+        "abandoned_state_used", first_token,
+        fmt::format("decode used a transfer that was abandoned (reason {})", abandon->reason));
+  } else if (end == nullptr || end->time_ms > first_token.time_ms) {
+    findings.add_violation("unverified_state_used", first_token,
+                           "decode used a transfer before its transfer_end event");
+  }
+}
+
+}  // namespace
+
+Coverage check_buffer_safety(const Evidence& evidence, Findings& findings) {
+  const RequestIndex& index = evidence.index;
+  std::size_t unacknowledged_count = 0;
+  for (const EventRecord* release : index.get_events("release")) {
+    check_release(evidence, *release, findings);
+    if (release->bytes.value_or(0) > 0) ++unacknowledged_count;
+  }
+  for (const EventRecord* abandon : index.get_events("abandon")) {
+    if (abandon->reason == "checksum_mismatch") check_mismatch(evidence, *abandon, findings);
+  }
+  for (const EventRecord* first_token : index.get_events("first_token")) {
+    check_used_state(evidence, *first_token, findings);
+  }
+  std::uint64_t late_byte_count = 0;
+  for (const EventRecord* late : index.get_events("late_bytes")) {
+    late_byte_count += late->bytes.value_or(0);
+  }
+  return {.is_exercised = unacknowledged_count > 0 || late_byte_count > 0,
+          .summary = fmt::format("{} releases, {} with bytes in flight, {} late bytes discarded",
+                                 index.get_events("release").size(), unacknowledged_count,
+                                 late_byte_count)};
+}
+
+}  // namespace kvhandoff::check

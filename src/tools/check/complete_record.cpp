@@ -1,0 +1,155 @@
+// The record has every request and event, so that the other rules do not pass for lack of evidence.
+#include <algorithm>
+#include <array>
+#include <map>
+#include <unordered_set>
+
+#include "tools/check/clock_alignment.h"
+#include "tools/check/rules.h"
+
+namespace kvhandoff::check {
+namespace {
+
+/// A node may write an event this long after the action that it describes.
+constexpr double kWriteDelayMs = 250;
+
+constexpr std::array<std::string_view, 7> kOutcomes = {
+    "completed", "refused", "rejected", "cancelled", "disconnected", "timed_out", "failed"};
+
+/// Within one attempt, an event with the first name implies one with the second.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 10> kPredecessors = {{
+    {"admit", "dispatch"},
+    {"refuse", "dispatch"},
+    {"fallback", "admit"},
+    {"first_token", "admit"},
+    {"decode_end", "admit"},
+    {"transfer_start", "offer"},
+    {"transfer_end", "transfer_start"},
+    {"transfer_end", "prefill_start"},
+    {"abandon", "transfer_start"},
+    {"release", "offer"},
+}};
+
+/// Whether a node in `role`, such as "decode/" or "pod/3", may have been stopped between an action
+/// within `interval` and writing its event.
+bool may_have_lost_event(const Evidence& evidence, std::string_view role, Interval interval) {
+  const std::vector<TimedFault>& faults = evidence.faults.get_faults();
+  return std::ranges::any_of(faults, [&](const TimedFault& fault) {
+    const bool is_on_role = (role.ends_with('/') && fault.target.starts_with(role)) ||
+                            evidence.faults.affects_node(fault, role);
+    const bool stops_node = has_action(fault, {"kill", "restart", "pause"});
+    return is_on_role && stops_node &&
+           interval.widen(0, kWriteDelayMs).overlaps({fault.start_ms, fault.applied_ms});
+  });
+}
+
+void check_requests(const Evidence& evidence, Findings& findings) {
+  const Record& record = evidence.record;
+  if (record.requests.size() != record.run.request_count) {
+    findings.add_violation("missing_request", record.run.end_ms,
+                           fmt::format("request_count is {}, but the record has {} requests",
+                                       record.run.request_count, record.requests.size()));
+  }
+  for (const RequestRecord& request : record.requests) {
+    const RequestHistory& history = evidence.index.get_history(request.request_id);
+    if (history.client != &request) {
+      findings.add_violation("invalid_request", request, "its request_id occurs twice");
+    }
+    if (std::ranges::find(kOutcomes, request.outcome) == kOutcomes.end()) {
+      findings.add_violation("invalid_request", request,
+                             fmt::format("outcome `{}` is unknown", request.outcome));
+    }
+    if (request.status != 200) continue;
+    const std::string_view state_event = request.path == "transfer" ? "transfer_start" : "fallback";
+    using Expectation = std::pair<std::string_view, std::string_view>;
+    for (const auto& [name, role] : {Expectation{"request", "gateway/"},
+                                     {"first_token", "decode/"},
+                                     {state_event, "decode/"}}) {
+      if (history.events.find_event(name) == nullptr &&
+          !may_have_lost_event(evidence, role, {request.sent_ms, request.end_ms})) {
+        findings.add_violation("missing_event", request,
+                               fmt::format("the client got status 200 without a {} event", name));
+      }
+    }
+  }
+}
+
+void check_predecessors(const Evidence& evidence, Findings& findings) {
+  for (const auto& [name, predecessor] : kPredecessors) {
+    for (const EventRecord* event : evidence.index.get_events(name)) {
+      if (evidence.index.get_attempt(*event).find_event(predecessor) != nullptr) continue;
+      // A process that wrote the later event has also written the earlier one, if it was its own.
+      const bool is_from_rank = predecessor == "prefill_start" || name == "transfer_start";
+      const std::string_view role = predecessor == "dispatch" ? "gateway/" : event->pod;
+      if ((is_from_rank || predecessor == "dispatch") &&
+          may_have_lost_event(evidence, role, {-kForever, get_possible_interval(*event).end_ms})) {
+        continue;
+      }
+      findings.add_violation("missing_event", *event,
+                             fmt::format("{} has no {} event", name, predecessor));
+    }
+  }
+}
+
+void check_fields(const Evidence& evidence, Findings& findings) {
+  const auto require_field = [&](std::string_view name, std::string_view field, auto has_field) {
+    for (const EventRecord* event : evidence.index.get_events(name)) {
+      if (has_field(*event)) continue;
+      findings.add_violation("missing_field", event->time_ms,
+                             fmt::format("a {} event of {} has no {}", name, event->node, field));
+    }
+  };
+  for (const std::string_view name : {"transfer_start", "vote", "verdict"}) {
+    require_field(name, "pod", [](const EventRecord& event) { return !event.pod.empty(); });
+    require_field(name, "incarnation",
+                  [](const EventRecord& event) { return event.incarnation.has_value(); });
+  }
+  require_field("transfer_end", "longest_stall_ms",
+                [](const EventRecord& event) { return event.longest_stall_ms.has_value(); });
+}
+
+void check_nodes(const Evidence& evidence, Findings& findings) {
+  std::unordered_set<std::string_view> started_nodes;
+  for (const EventRecord* start : evidence.index.get_events("node_start")) {
+    started_nodes.insert(start->node);
+  }
+  for (const std::string& node : evidence.list_nodes()) {
+    if (started_nodes.contains(node)) continue;
+    findings.add_violation("missing_node", 0, fmt::format("{} has no node_start event", node));
+  }
+  if (!evidence.record.samples.empty() && !evidence.record.final_state) {
+    findings.add_violation("missing_final_state", evidence.record.run.end_ms,
+                           "the run has samples, but no final state");
+  }
+}
+
+std::string describe_clocks(const Record& record) {
+  double max_uncertainty_ms = 0;
+  std::unordered_set<std::string_view> unbounded_nodes;
+  for (const EventRecord& event : record.events) {
+    if (event.uncertainty_ms >= kUnboundedUncertaintyMs) {
+      unbounded_nodes.insert(event.node);
+    } else {
+      max_uncertainty_ms = std::max(max_uncertainty_ms, event.uncertainty_ms);
+    }
+  }
+  if (max_uncertainty_ms == 0 && unbounded_nodes.empty()) return "one clock";
+  return fmt::format("clocks aligned within {:.1f} ms, except on {} nodes", max_uncertainty_ms,
+                     unbounded_nodes.size());
+}
+
+}  // namespace
+
+Coverage check_complete_record(const Evidence& evidence, Findings& findings) {
+  check_requests(evidence, findings);
+  check_predecessors(evidence, findings);
+  check_fields(evidence, findings);
+  check_nodes(evidence, findings);
+  const Record& record = evidence.record;
+  return {
+      .is_exercised = true,
+      .summary = fmt::format("{} requests, {} events, {} faults, {}", record.requests.size(),
+                             record.events.size(), record.faults.size(), describe_clocks(record))};
+}
+
+}  // namespace kvhandoff::check

@@ -1,0 +1,135 @@
+#include "tools/check/fault_timeline.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <set>
+
+namespace kvhandoff::check {
+namespace {
+
+constexpr std::string_view kPodPrefix = "pod/";
+/// SIGCONT is sent before `end_ms`, but the process runs only once it is scheduled.
+constexpr double kResumeDelayMs = 100;
+/// `end_ms` may be taken this long after a fault was undone.
+constexpr double kUndoMs = 100;
+
+}  // namespace
+
+Interval get_possible_interval(const EventRecord& event) {
+  return {event.time_ms - event.uncertainty_ms, event.time_ms + event.uncertainty_ms};
+}
+
+bool has_action(const TimedFault& fault, std::initializer_list<std::string_view> actions) {
+  return std::ranges::find(actions, fault.action) != actions.end();
+}
+
+std::string_view get_pod_name(std::string_view node) {
+  return node.starts_with(kPodPrefix) ? node.substr(0, node.find('/', kPodPrefix.size())) : "";
+}
+
+FaultTimeline::FaultTimeline(const Record& record) : settings_(record.run.settings) {
+  std::vector<const EventRecord*> node_starts;
+  for (const EventRecord& event : record.events) {
+    if (event.event == "node_start") node_starts.push_back(&event);
+  }
+  for (const FaultRecord& fault : record.faults) {
+    if (fault.action != "heal") faults_.push_back(compute_intervals(fault, node_starts));
+  }
+}
+
+// The recorded end is when the launcher acted. New processes start later than that after a drain,
+// and earlier if the end of another fault restarts them.
+TimedFault FaultTimeline::compute_intervals(
+    const FaultRecord& record, const std::vector<const EventRecord*>& node_starts) const {
+  TimedFault fault{record, {record.start_ms, record.end_ms.value_or(kForever)}};
+  Interval certain{fault.applied_ms, fault.possible.end_ms - kUndoMs};
+  const bool ends_process = has_action(fault, {"kill", "restart", "drain", "graceful_restart"});
+  std::set<std::string_view> restarted_nodes;
+  for (const EventRecord* start : node_starts) {
+    if (start->time_ms < fault.start_ms || !affects_node(fault, start->node) ||
+        !restarted_nodes.insert(start->node).second) {
+      continue;
+    }
+    if (ends_process) fault.possible.end_ms = std::max(fault.possible.end_ms, start->time_ms);
+    if (ends_process || fault.action == "pause") {
+      certain.end_ms = std::min(certain.end_ms, get_possible_interval(*start).begin_ms);
+    }
+  }
+  if (fault.error.empty() && certain.get_length_ms() > 0) fault.certain = certain;
+  return fault;
+}
+
+std::string FaultTimeline::get_host_name(std::string_view node) const {
+  const std::string_view pod = get_pod_name(node);
+  if (pod.empty()) return {};
+  std::uint32_t pod_index = 0;
+  std::from_chars(pod.data() + kPodPrefix.size(), pod.data() + pod.size(), pod_index);
+  return fmt::format("host/{}", pod_index / settings_.pods_per_host);
+}
+
+bool FaultTimeline::is_inside(std::string_view node, std::string_view target) const {
+  if (target.empty()) return false;
+  if (target.starts_with("host/")) return get_host_name(node) == target;
+  return target == "all" || target == node || target == get_pod_name(node);
+}
+
+bool FaultTimeline::affects_node(const TimedFault& fault, std::string_view node) const {
+  const auto shares_fate = [&](std::string_view target) {
+    const std::string_view pod = get_pod_name(target);
+    return is_inside(node, pod.empty() ? target : pod);
+  };
+  return shares_fate(fault.target) || shares_fate(fault.peer);
+}
+
+bool FaultTimeline::has_fault(Interval interval, const Predicate& predicate) const {
+  return std::ranges::any_of(faults_, [&](const TimedFault& fault) {
+    return fault.possible.overlaps(interval) && predicate(fault);
+  });
+}
+
+bool FaultTimeline::has_node_fault(std::string_view node, Interval interval) const {
+  return has_fault(interval, [&](const TimedFault& fault) { return affects_node(fault, node); });
+}
+
+bool FaultTimeline::was_terminated(std::string_view node, Interval interval) const {
+  return has_fault(interval, [&](const TimedFault& fault) {
+    if (has_action(fault, {"kill", "restart"})) return affects_node(fault, node);
+    if (fault.action != "pause" || !is_inside(node, fault.target)) return false;
+    // A paused process that is killed never runs again either.
+    return !fault.end_ms || has_fault(fault.possible, [&](const TimedFault& other) {
+      return has_action(other, {"kill", "restart"}) && affects_node(other, node);
+    });
+  });
+}
+
+double FaultTimeline::get_paused_ms(std::string_view node, Interval interval) const {
+  std::vector<Interval> pauses;
+  for (const TimedFault& fault : faults_) {
+    if (fault.action == "pause" && is_inside(node, fault.target)) {
+      pauses.push_back(fault.possible.widen(0, kResumeDelayMs));
+    }
+  }
+  std::ranges::sort(pauses, {}, &Interval::begin_ms);
+  double paused_ms = 0;
+  for (const Interval& pause : pauses) {
+    const double begin_ms = std::max(pause.begin_ms, interval.begin_ms);
+    const double end_ms = std::min(pause.end_ms, interval.end_ms);
+    if (begin_ms >= end_ms) continue;
+    paused_ms += end_ms - begin_ms;
+    interval.begin_ms = end_ms;
+  }
+  return paused_ms;
+}
+
+bool FaultTimeline::has_tracker_majority(Interval interval) const {
+  const std::uint32_t tracker_count = settings_.trackers;
+  std::uint32_t unaffected_count = 0;
+  for (std::uint32_t index = 0; index < tracker_count; ++index) {
+    if (!has_node_fault(fmt::format("tracker/{}", index), interval)) ++unaffected_count;
+  }
+  return unaffected_count > tracker_count / 2;
+}
+
+}  // namespace kvhandoff::check

@@ -1,0 +1,181 @@
+#include "tools/check/record.h"
+
+#include <cerrno>
+#include <fstream>
+#include <map>
+#include <system_error>
+
+#include "tools/check/clock_alignment.h"
+#include "tools/check/json_mapping.h"
+
+namespace kvhandoff::check {
+
+BOOST_DESCRIBE_STRUCT(RunSettings, (),
+                      (pods, ranks_per_pod, pods_per_host, decode_workers, gateways, trackers,
+                       kv_bytes_per_token, block_bytes, prefill_us_per_token, sharding, transport,
+                       liveness, failure_domain))
+BOOST_DESCRIBE_STRUCT(RunInfo, (),
+                      (settings, clock_id, zero_monotonic_ms, zero_unix_ms, request_count,
+                       warmup_ms, traffic_end_ms, end_ms, ready_ms, cpu_count))
+BOOST_DESCRIBE_STRUCT(RequestRecord, (),
+                      (line, request_id, gateway, input_length, output_length, sent_ms, send_lag_ms,
+                       deadline_ms, status, outcome, path, pod, first_token_ms, end_ms, token_count,
+                       sequence_error_count, correct, wrong_output, max_token_gap_ms,
+                       p99_token_gap_ms, retry_after_s, error))
+BOOST_DESCRIBE_STRUCT(EventRecord, (),
+                      (time_ms, node, event, request_id, attempt, host, pod, rank, incarnation,
+                       verdict, reason, detail, peer, bytes, last_progress_ms, longest_stall_ms,
+                       deadline_ms, uncertainty_ms))
+BOOST_DESCRIBE_STRUCT(FaultRecord, (),
+                      (action, target, peer, bytes_per_second, start_ms, applied_ms, end_ms, pods,
+                       error))
+BOOST_DESCRIBE_STRUCT(NodeSample, (),
+                      (time_ms, node, pid, cpu_seconds, rss_bytes, descriptor_count,
+                       pool_used_bytes, open_request_count))
+BOOST_DESCRIBE_STRUCT(PodState, (), (pod, verdict))
+BOOST_DESCRIBE_STRUCT(FinalState, (), (time_ms, nodes, pods))
+
+namespace {
+
+namespace fs = std::filesystem;
+using boost::json::object;
+
+struct NodeStart {
+  std::string clock_id;
+  double wall_time_ms = 0;
+};
+BOOST_DESCRIBE_STRUCT(NodeStart, (), (clock_id, wall_time_ms))
+
+template <typename Struct>
+std::vector<Struct> read_rows(const fs::path& path, Record& record,
+                              std::initializer_list<std::string_view> required_keys) {
+  std::vector<Struct> rows;
+  read_json_lines(path, TornLinePolicy::kReject, [&](const object& fields) {
+    require_fields(fields, required_keys);
+    rows.push_back(read_struct<Struct>(fields, record));
+  });
+  return rows;
+}
+
+Record read_record_without_events(const fs::path& directory) {
+  Record record;
+  read_json_file(directory / "run.json", [&](const object& fields) {
+    require_fields(fields, {"settings", "request_count", "end_ms"});
+    record.run = read_struct<RunInfo>(fields, record);
+    require_fields(fields.at("settings").as_object(),
+                   {"pods", "ranks_per_pod", "decode_workers", "gateways", "trackers"});
+    if (record.run.settings.pods_per_host == 0) {
+      throw std::invalid_argument("field pods_per_host must be at least 1, got 0");
+    }
+  });
+  record.requests = read_rows<RequestRecord>(
+      directory / "requests.jsonl", record,
+      {"request_id", "sent_ms", "deadline_ms", "status", "outcome", "end_ms", "correct"});
+  record.faults = read_rows<FaultRecord>(directory / "faults.jsonl", record,
+                                         {"action", "target", "start_ms", "applied_ms"});
+  if (const fs::path path = directory / "samples.jsonl"; fs::exists(path)) {
+    record.samples = read_rows<NodeSample>(path, record, {"time_ms", "node"});
+  }
+  if (const fs::path path = directory / "final_state.json"; fs::exists(path)) {
+    read_json_file(path, [&](const object& fields) {
+      require_fields(fields, {"time_ms", "nodes", "pods"});
+      record.final_state = read_struct<FinalState>(fields, record);
+    });
+  }
+  return record;
+}
+
+void sort_events(std::vector<EventRecord>& events) {
+  if (std::ranges::is_sorted(events, {}, &EventRecord::time_ms)) return;
+  std::ranges::stable_sort(events, {}, &EventRecord::time_ms);
+}
+
+/// Appends one node's events with their own clock's times, and notes the clock of each.
+void read_event_file(const fs::path& path, Record& record, ClockAssignment& clocks,
+                     std::map<std::string, std::size_t>& clock_indices) {
+  std::optional<std::size_t> clock_index;
+  read_json_lines(path, TornLinePolicy::kSkip, [&](const object& fields) {
+    require_fields(fields, {"time_ms", "node", "event"});
+    const auto event = read_struct<EventRecord>(fields, record);
+    if (event.event == "node_start") {
+      require_fields(fields, {"clock_id", "wall_time_ms"});
+      const auto start = read_struct<NodeStart>(fields, record);
+      const auto [entry, is_new] = clock_indices.emplace(start.clock_id, clock_indices.size());
+      if (is_new) {
+        clocks.estimated_offsets_ms.push_back(start.wall_time_ms - record.run.zero_unix_ms -
+                                              event.time_ms);
+      }
+      clock_index = entry->second;
+    }
+    if (!clock_index) throw std::invalid_argument("the first event must be node_start");
+    record.events.push_back(event);
+    clocks.clock_indices.push_back(*clock_index);
+  });
+}
+
+/// Within the clock uncertainty it keeps the events whose absence would be a violation, and drops
+/// the others, such as verdicts on the pods that the shutdown ended.
+bool is_from_shutdown(const EventRecord& event, const RunInfo& run) {
+  const bool is_required = !event.request_id.empty() || event.event == "node_start";
+  return event.time_ms - (is_required ? event.uncertainty_ms : 0) > run.end_ms;
+}
+
+template <typename T>
+void append_field(std::string_view key, const T& value, std::string& line) {
+  if constexpr (kIsOptional<T>) {
+    append_field(key, *value, line);
+  } else if constexpr (std::is_same_v<T, std::string_view>) {
+    fmt::format_to(std::back_inserter(line), "\"{}\":{},", key, boost::json::serialize(value));
+  } else if constexpr (std::is_floating_point_v<T>) {
+    // Boost.JSON would print 2.5 as 2.5E0.
+    fmt::format_to(std::back_inserter(line), "\"{}\":{:.3f},", key, value);
+  } else {
+    fmt::format_to(std::back_inserter(line), "\"{}\":{},", key, value);
+  }
+}
+
+void write_events(const std::vector<EventRecord>& events, const fs::path& path) {
+  std::ofstream file(path, std::ios::binary);
+  std::string line;
+  for (const EventRecord& event : events) {
+    line.assign(1, '{');
+    visit_members(event, [&]<typename T>(std::string_view key, const T& member) {
+      if (member != T{} || key == "time_ms") append_field(key, member, line);
+    });
+    line.back() = '}';
+    file << line << '\n';
+  }
+  if (!file.flush()) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
+  }
+}
+
+}  // namespace
+
+std::string_view Record::intern_string(std::string_view text) {
+  const auto entry = strings_->find(text);
+  return entry != strings_->end() ? *entry : *strings_->emplace(text).first;
+}
+
+Record read_record(const fs::path& directory) {
+  Record record = read_record_without_events(directory);
+  record.events =
+      read_rows<EventRecord>(directory / "events.jsonl", record, {"time_ms", "node", "event"});
+  sort_events(record.events);
+  return record;
+}
+
+Record merge_event_files(const fs::path& directory, const std::vector<fs::path>& event_files) {
+  Record record = read_record_without_events(directory);
+  ClockAssignment clocks{.estimated_offsets_ms = {-record.run.zero_monotonic_ms}};
+  std::map<std::string, std::size_t> clock_indices{{record.run.clock_id, kReferenceClockIndex}};
+  for (const fs::path& path : event_files) read_event_file(path, record, clocks, clock_indices);
+  align_clocks(clocks, record);
+  std::erase_if(record.events,
+                [&](const EventRecord& event) { return is_from_shutdown(event, record.run); });
+  sort_events(record.events);
+  write_events(record.events, directory / "events.jsonl");
+  return record;
+}
+
+}  // namespace kvhandoff::check

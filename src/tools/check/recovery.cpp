@@ -1,0 +1,128 @@
+// After the drain nothing is leaked, and a pod whose faults ended serves transfers again.
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "tools/check/rules.h"
+
+namespace kvhandoff::check {
+namespace {
+
+/// How long reconnecting and probing may take.
+constexpr double kReadmissionMs = 4000;
+/// A pod that flaps waits longer: this much, doubled for each vote against it, up to the maximum.
+constexpr double kBackoffMs = 100;
+constexpr double kMaxBackoffMs = 26000;
+/// With this many expected transfers, even random placement skips a pod once in 500 million runs.
+constexpr std::size_t kExpectedTransferCount = 20;
+
+/// On a one-sided transport, a consumer that is unreachable but alive keeps source blocks.
+bool may_hold_blocks(const Evidence& evidence, std::string_view node, Interval end) {
+  return evidence.record.run.settings.transport != "tcp" && !get_pod_name(node).empty() &&
+         evidence.faults.has_fault(end, [](const TimedFault& fault) {
+           return has_action(fault, {"pause", "partition"}) &&
+                  (fault.target.starts_with("decode/") || fault.peer.starts_with("decode/"));
+         });
+}
+
+void check_final_nodes(const Evidence& evidence, const FinalState& state, Findings& findings) {
+  std::map<std::string_view, const NodeSample*> samples;
+  for (const NodeSample& sample : state.nodes) samples[sample.node] = &sample;
+  const Interval end{state.time_ms - kPromiseBoundMs, kForever};
+  for (const std::string& node : evidence.list_nodes()) {
+    const auto entry = samples.find(node);
+    if (entry == samples.end()) {
+      if (evidence.faults.has_node_fault(node, end)) continue;
+      findings.add_violation("node_lost", state.time_ms,
+                             fmt::format("{} did not answer after the drain", node));
+      continue;
+    }
+    const std::uint64_t used_bytes = entry->second->pool_used_bytes.value_or(0);
+    const std::uint64_t open_count = entry->second->open_request_count.value_or(0);
+    if ((used_bytes == 0 && open_count == 0) || may_hold_blocks(evidence, node, end)) continue;
+    findings.add_violation("pool_not_full", state.time_ms,
+                           fmt::format("{} holds {} pool bytes and {} requests after the drain",
+                                       node, used_bytes, open_count));
+  }
+}
+
+void check_offers_released(const Evidence& evidence, const FinalState& state, Findings& findings) {
+  for (const EventRecord* offer : evidence.index.get_events("offer")) {
+    if (evidence.index.get_attempt(*offer).find_event("release", offer->node) == nullptr &&
+        evidence.was_drained_after(*offer) &&
+        !may_hold_blocks(evidence, offer->node, {state.time_ms - kPromiseBoundMs, kForever})) {
+      findings.add_violation("offer_never_released", *offer, "offer has no release event");
+    }
+  }
+}
+
+/// The time from which `pod` must be in service again, or nothing if it had no fault.
+std::optional<double> get_recovery_ms(const Evidence& evidence, std::string_view pod) {
+  const bool is_host_scope = evidence.record.run.settings.failure_domain == "host";
+  std::optional<double> fault_end_ms;
+  for (const TimedFault& fault : evidence.faults.get_faults()) {
+    const bool is_on_host =
+        evidence.faults.get_host_name(fault.target) == evidence.faults.get_host_name(pod);
+    if (!evidence.faults.affects_node(fault, pod) && !(is_host_scope && is_on_host)) continue;
+    fault_end_ms = std::max(fault_end_ms.value_or(-kForever), fault.possible.end_ms);
+  }
+  if (!fault_end_ms) return std::nullopt;
+  std::map<std::string_view, int> vote_counts;
+  int max_vote_count = 0;
+  for (const EventRecord* vote : evidence.index.get_events("vote")) {
+    if (vote->pod == pod) max_vote_count = std::max(max_vote_count, ++vote_counts[vote->node]);
+  }
+  return *fault_end_ms + kReadmissionMs +
+         std::min(kBackoffMs * std::exp2(max_vote_count), kMaxBackoffMs);
+}
+
+/// Returns whether the pod served a transfer after its faults, or enough traffic expected it to.
+bool check_pod_serves(const Evidence& evidence, const std::string& pod, double recovery_ms,
+                      Findings& findings) {
+  const Interval after{recovery_ms, evidence.record.run.end_ms};
+  if (after.get_length_ms() <= 0 ||
+      !evidence.faults.has_tracker_majority(after.widen(kReadmissionMs, 0))) {
+    return false;
+  }
+  if (const std::optional<FinalState>& state = evidence.record.final_state) {
+    const auto entry = std::ranges::find(state->pods, pod, &PodState::pod);
+    const std::string verdict = entry == state->pods.end() ? "absent" : entry->verdict;
+    if (verdict != "healthy" && state->time_ms > recovery_ms && !state->pods.empty()) {
+      findings.add_violation("pod_not_readmitted", state->time_ms,
+                             fmt::format("{} is {} long after its last fault ended", pod, verdict));
+    }
+  }
+  const auto is_after = [&](const EventRecord* event) { return event->time_ms > recovery_ms; };
+  const auto admit_count =
+      static_cast<std::size_t>(std::ranges::count_if(evidence.index.get_events("admit"), is_after));
+  if (std::ranges::any_of(evidence.index.get_events("transfer_end"),
+                          [&](const auto* end) { return end->pod == pod && is_after(end); })) {
+    return true;
+  }
+  if (admit_count < kExpectedTransferCount * evidence.record.run.settings.pods) return false;
+  findings.add_violation("pod_not_used", recovery_ms,
+                         fmt::format("{} served none of the {} requests that followed its recovery",
+                                     pod, admit_count));
+  return true;
+}
+
+}  // namespace
+
+Coverage check_recovery(const Evidence& evidence, Findings& findings) {
+  const std::optional<FinalState>& state = evidence.record.final_state;
+  if (state) {
+    check_final_nodes(evidence, *state, findings);
+    check_offers_released(evidence, *state, findings);
+  }
+  std::size_t recovered_count = 0;
+  for (std::uint32_t index = 0; index < evidence.record.run.settings.pods; ++index) {
+    const std::string pod = fmt::format("pod/{}", index);
+    const std::optional<double> recovery_ms = get_recovery_ms(evidence, pod);
+    if (recovery_ms && check_pod_serves(evidence, pod, *recovery_ms, findings)) ++recovered_count;
+  }
+  return {.is_exercised = state || recovered_count > 0,
+          .summary = fmt::format("{} nodes drained, {} recovered pods observed under traffic",
+                                 state ? state->nodes.size() : 0, recovered_count)};
+}
+
+}  // namespace kvhandoff::check

@@ -1,0 +1,52 @@
+#include "tools/check/request_index.h"
+
+#include <algorithm>
+
+namespace kvhandoff::check {
+namespace {
+
+auto match_event(std::string_view name, std::string_view node) {
+  return [=](const EventRecord* event) {
+    return event->event == name && (node.empty() || event->node == node);
+  };
+}
+
+}  // namespace
+
+const EventRecord* EventList::find_event(std::string_view name, std::string_view node) const {
+  const auto match = std::ranges::find_if(events_, match_event(name, node));
+  return match == events_.end() ? nullptr : *match;
+}
+
+std::vector<const EventRecord*> EventList::select_events(std::string_view name,
+                                                         std::string_view node) const {
+  std::vector<const EventRecord*> matches;
+  std::ranges::copy_if(events_, std::back_inserter(matches), match_event(name, node));
+  return matches;
+}
+
+const EventRecord* EventList::find_load_end() const {
+  const EventRecord* abandon = find_event("abandon");
+  return abandon != nullptr ? abandon : find_event("transfer_end");
+}
+
+RequestIndex::RequestIndex(const Record& record) {
+  for (const RequestRecord& request : record.requests) {
+    histories_[request.request_id].client = &request;
+  }
+  // Events without a request form one history, so that a malformed record cannot miss a lookup.
+  for (const EventRecord& event : record.events) {
+    events_by_name_[event.event].push_back(&event);
+    RequestHistory& history = histories_[event.request_id];
+    history.events.add_event(event);
+    history.attempts[event.attempt].add_event(event);
+  }
+}
+
+const std::vector<const EventRecord*>& RequestIndex::get_events(std::string_view name) const {
+  static const std::vector<const EventRecord*> no_events;
+  const auto entry = events_by_name_.find(name);
+  return entry == events_by_name_.end() ? no_events : entry->second;
+}
+
+}  // namespace kvhandoff::check

@@ -1,0 +1,68 @@
+#include "tools/check/rules.h"
+
+namespace kvhandoff::check {
+
+bool Evidence::has_outlived(const EventRecord& event, double duration_ms) const {
+  const Interval time = get_possible_interval(event);
+  // Pauses delay the node's events, so they extend the interval in which a kill exempts it.
+  const double paused_ms = faults.get_paused_ms(event.node, {time.begin_ms, record.run.end_ms});
+  const Interval interval = time.widen(0, duration_ms + paused_ms);
+  return interval.end_ms <= record.run.end_ms && !faults.was_terminated(event.node, interval);
+}
+
+bool Evidence::was_drained_after(const EventRecord& event) const {
+  return record.final_state && !faults.was_terminated(event.node, {event.time_ms, kForever}) &&
+         !faults.has_node_fault(event.node, {record.final_state->time_ms, kForever});
+}
+
+double Evidence::get_running_ms(const EventRecord& event, double later_time_ms) const {
+  const Interval interval{event.time_ms, later_time_ms};
+  return interval.get_length_ms() -
+         faults.get_paused_ms(event.node,
+                              interval.widen(event.uncertainty_ms, event.uncertainty_ms));
+}
+
+bool Evidence::may_be_outdated(const EventRecord& event) const {
+  return faults.has_node_fault(event.node, get_possible_interval(event).widen(kPromiseBoundMs, 0));
+}
+
+bool Evidence::has_gateway_fault(const RequestRecord& request) const {
+  return faults.has_node_fault(fmt::format("gateway/{}", request.gateway),
+                               {request.sent_ms - kPromiseBoundMs, request.end_ms});
+}
+
+std::vector<std::string> Evidence::list_nodes() const {
+  const RunSettings& settings = record.run.settings;
+  std::vector<std::string> nodes;
+  const auto add_nodes = [&](std::string_view prefix, std::uint32_t count) {
+    for (std::uint32_t node_index = 0; node_index < count; ++node_index) {
+      nodes.push_back(fmt::format("{}/{}", prefix, node_index));
+    }
+  };
+  for (std::uint32_t pod_index = 0; pod_index < settings.pods; ++pod_index) {
+    add_nodes(fmt::format("pod/{}/rank", pod_index), settings.ranks_per_pod);
+  }
+  add_nodes("decode", settings.decode_workers);
+  add_nodes("gateway", settings.gateways);
+  add_nodes("tracker", settings.trackers);
+  return nodes;
+}
+
+void Findings::add_violation(std::string_view rule, double time_ms, std::string message) {
+  violations_.push_back({promise_, rule, time_ms, std::move(message)});
+}
+
+void Findings::add_violation(std::string_view rule, const EventRecord& event,
+                             std::string_view problem) {
+  const std::string attempt = event.attempt == 0 ? "" : fmt::format(" attempt {}", event.attempt);
+  add_violation(
+      rule, event.time_ms,
+      fmt::format("request {}{} on {}: {}", event.request_id, attempt, event.node, problem));
+}
+
+void Findings::add_violation(std::string_view rule, const RequestRecord& request,
+                             std::string_view problem) {
+  add_violation(rule, request.end_ms, fmt::format("request {}: {}", request.request_id, problem));
+}
+
+}  // namespace kvhandoff::check

@@ -1,0 +1,66 @@
+// What the rules of every promise share. docs/guarantees.md describes each rule.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "tools/check/check.h"
+#include "tools/check/fault_timeline.h"
+#include "tools/check/request_index.h"
+
+namespace kvhandoff::check {
+
+/// The bound in the promises on exclusion and stalls, and in the definition of a false verdict.
+inline constexpr double kPromiseBoundMs = 2000;
+
+struct Evidence {
+  explicit Evidence(const Record& source) : record(source), index(source), faults(source) {}
+
+  /// Whether the node of `event` ran on for at least `duration_ms` within the record, so that an
+  /// event that was due by then must be there.
+  [[nodiscard]] bool has_outlived(const EventRecord& event, double duration_ms) const;
+  /// Whether the run waited for the node of `event` to end its work, and no fault prevented that.
+  [[nodiscard]] bool was_drained_after(const EventRecord& event) const;
+  /// For how long the node of `event` certainly ran from then until `later_time_ms` on its clock.
+  [[nodiscard]] double get_running_ms(const EventRecord& event, double later_time_ms) const;
+  /// Whether the node of `event` had a fault shortly before, so that it may report stale state.
+  [[nodiscard]] bool may_be_outdated(const EventRecord& event) const;
+  /// Whether a fault affected the gateway of `request` while it was open or shortly before.
+  [[nodiscard]] bool has_gateway_fault(const RequestRecord& request) const;
+  /// The ranks, decode workers, gateways and trackers that the settings imply.
+  [[nodiscard]] std::vector<std::string> list_nodes() const;
+
+  const Record& record;
+  RequestIndex index;
+  FaultTimeline faults;
+};
+
+/// Collects the violations of one promise.
+class Findings {
+ public:
+  Findings(Promise promise, std::vector<Violation>& violations)
+      : promise_(promise), violations_(violations) {}
+
+  // `rule` is a literal. The last two put the request, attempt and node before `problem`.
+  void add_violation(std::string_view rule, double time_ms, std::string message);
+  void add_violation(std::string_view rule, const EventRecord& event, std::string_view problem);
+  void add_violation(std::string_view rule, const RequestRecord& request, std::string_view problem);
+
+ private:
+  Promise promise_;
+  std::vector<Violation>& violations_;
+};
+
+/// The `verdict` and `view` events that show a majority for `dead` or `quarantined`, by time.
+[[nodiscard]] std::vector<const EventRecord*> list_verdict_events(const Evidence& evidence);
+[[nodiscard]] std::vector<FalseVerdict> find_false_verdicts(const Evidence& evidence);
+
+// Each returns its coverage without the `promise` member.
+Coverage check_exactly_once(const Evidence& evidence, Findings& findings);
+Coverage check_dead_pod_exclusion(const Evidence& evidence, Findings& findings);
+Coverage check_stall_bound(const Evidence& evidence, Findings& findings);
+Coverage check_buffer_safety(const Evidence& evidence, Findings& findings);
+Coverage check_overload_refusal(const Evidence& evidence, Findings& findings);
+Coverage check_recovery(const Evidence& evidence, Findings& findings);
+Coverage check_complete_record(const Evidence& evidence, Findings& findings);
+
+}  // namespace kvhandoff::check

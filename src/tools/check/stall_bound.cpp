@@ -1,0 +1,137 @@
+// A transfer with no byte progress for 2 s is abandoned and falls back.
+#include <algorithm>
+
+#include "tools/check/rules.h"
+
+namespace kvhandoff::check {
+namespace {
+
+/// How long after a fault, or after prefill started, the consumer may still see new payload: what
+/// the socket buffers held, or the first block.
+constexpr double kInFlightMs = 250;
+/// How long a decode worker may take from an abandon to its fallback.
+constexpr double kFallbackMs = 500;
+
+struct Load {
+  const EventList& events;
+  const EventRecord& start;
+  /// Null if the record has none.
+  const EventRecord* end;
+};
+
+/// The longest stall by the consumer's own account, without the time that it was paused.
+double get_reported_stall_ms(const Evidence& evidence, const Load& load) {
+  const double paused_ms = load.end->time_ms - load.start.time_ms -
+                           evidence.get_running_ms(load.start, load.end->time_ms);
+  double stall_ms = load.end->longest_stall_ms.value_or(0) - paused_ms;
+  if (load.end->event == "abandon" && load.end->last_progress_ms) {
+    EventRecord last_progress = load.start;
+    last_progress.time_ms = *load.end->last_progress_ms;
+    stall_ms = std::max(stall_ms, evidence.get_running_ms(last_progress, load.end->time_ms));
+  }
+  return stall_ms;
+}
+
+bool blocks_payload(const Evidence& evidence, const TimedFault& fault, std::string_view rank,
+                    std::string_view consumer) {
+  const auto separates = [&](std::string_view inside, std::string_view outside) {
+    return evidence.faults.is_inside(inside, fault.target) &&
+           (fault.peer.empty() ? !evidence.faults.is_inside(outside, fault.target)
+                               : evidence.faults.is_inside(outside, fault.peer));
+  };
+  if (fault.action == "partition") return separates(rank, consumer) || separates(consumer, rank);
+  return has_action(fault, {"kill", "pause", "freeze_data"}) &&
+         evidence.faults.is_inside(rank, fault.target);
+}
+
+/// For how long the load stayed open while a fault stopped payload that was due from a rank. This
+/// uses none of the consumer's figures, so it also finds a stall clock that never started.
+double get_blocked_ms(const Evidence& evidence, const Load& load) {
+  double max_blocked_ms = 0;
+  for (const TimedFault& fault : evidence.faults.get_faults()) {
+    const std::optional<Interval> active = fault.certain;
+    if (!active || !active->overlaps({load.start.time_ms, load.end->time_ms})) continue;
+    const bool is_striped = load.events.select_events("offer").size() > 1;
+    for (const EventRecord* prefill : load.events.select_events("prefill_start")) {
+      if (!blocks_payload(evidence, fault, prefill->node, load.start.node)) continue;
+      // One stripe may have been complete, while the others progress or wait for prefill.
+      const EventRecord* prefill_end = load.events.find_event("prefill_end", prefill->node);
+      const bool was_computing =
+          prefill_end == nullptr || get_possible_interval(*prefill_end).begin_ms > active->begin_ms;
+      if (is_striped && !was_computing) continue;
+      const Interval blocked{std::max({active->begin_ms, get_possible_interval(*prefill).end_ms,
+                                       get_possible_interval(load.start).end_ms}),
+                             std::min(active->end_ms, get_possible_interval(*load.end).begin_ms)};
+      max_blocked_ms =
+          std::max(max_blocked_ms, blocked.get_length_ms() -
+                                       evidence.faults.get_paused_ms(load.start.node, blocked));
+    }
+  }
+  return max_blocked_ms;
+}
+
+void check_open_load(const Evidence& evidence, const Load& load, Findings& findings) {
+  const EventRecord* decode_end = load.events.find_event("decode_end", load.start.node);
+  const EventRecord* admit = load.events.find_event("admit", load.start.node);
+  // A load may wait for prefill, but not beyond its request's end or deadline.
+  double due_ms = admit != nullptr ? admit->deadline_ms.value_or(kForever) : kForever;
+  if (decode_end != nullptr) due_ms = std::min(due_ms, decode_end->time_ms);
+  if (evidence.was_drained_after(load.start) ||
+      evidence.has_outlived(load.start, due_ms - load.start.time_ms + kPromiseBoundMs)) {
+    findings.add_violation("load_never_ended", load.start,
+                           "transfer_start has no transfer_end or abandon event");
+  }
+}
+
+void check_fallback(const Evidence& evidence, const Load& load, Findings& findings) {
+  if (load.end->event != "abandon") return;
+  const EventRecord* next = load.events.find_event("fallback", load.start.node);
+  if (next == nullptr) next = load.events.find_event("decode_end", load.start.node);
+  const bool is_late = next == nullptr
+                           ? evidence.has_outlived(*load.end, kFallbackMs)
+                           : evidence.get_running_ms(*load.end, next->time_ms) > kFallbackMs;
+  if (is_late) {
+    findings.add_violation("missing_fallback", *load.end,
+                           fmt::format("no fallback within {} ms of the abandon (reason {})",
+                                       kFallbackMs, load.end->reason));
+  }
+}
+
+}  // namespace
+
+Coverage check_stall_bound(const Evidence& evidence, Findings& findings) {
+  const std::vector<const EventRecord*>& starts = evidence.index.get_events("transfer_start");
+  std::size_t stalled_count = 0;
+  double max_stall_ms = 0;
+  for (const EventRecord* start : starts) {
+    const EventList& events = evidence.index.get_attempt(*start);
+    const Load load{events, *start, events.find_load_end()};
+    if (load.end == nullptr) {
+      check_open_load(evidence, load, findings);
+      continue;
+    }
+    check_fallback(evidence, load, findings);
+
+    const double reported_ms = get_reported_stall_ms(evidence, load);
+    const double blocked_ms = get_blocked_ms(evidence, load);
+    if (reported_ms >= kPromiseBoundMs) {
+      findings.add_violation(
+          "stall_too_long", *load.end,
+          fmt::format("no payload arrived from {} for {:.0f} ms", start->pod, reported_ms));
+    } else if (blocked_ms >= kPromiseBoundMs + kInFlightMs) {
+      findings.add_violation(
+          "stall_not_detected", *load.end,
+          fmt::format("the load stayed open for {:.0f} ms while a fault blocked payload from {}",
+                      blocked_ms, start->pod));
+    }
+    max_stall_ms = std::max(max_stall_ms, reported_ms);
+    if (blocked_ms > kInFlightMs || load.end->reason == "stalled" || load.end->reason == "silent") {
+      ++stalled_count;
+    }
+  }
+  return {.is_exercised = stalled_count > 0,
+          .summary = fmt::format("{} loads, {} stalled, at most {:.0f} ms without payload",
+                                 starts.size(), stalled_count, max_stall_ms)};
+}
+
+}  // namespace kvhandoff::check

@@ -1,0 +1,218 @@
+#include "tools/cli/bench_command.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <memory>
+
+#include "os/limits.h"
+#include "tools/bench/demo.h"
+#include "tools/bench/files.h"
+#include "tools/bench/local_run.h"
+#include "tools/bench/progress.h"
+#include "tools/bench/remote_run.h"
+#include "tools/bench/report.h"
+#include "tools/cli/settings_flags.h"
+
+namespace kvhandoff::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// As a shell reports a process that a signal ended.
+constexpr int kSignalExitCodeBase = 128;
+
+struct BenchOptions {
+  fs::path scenario_file;
+  fs::path trace_file;
+  fs::path output_directory;
+  fs::path baseline_file;
+  bench::TraceOptions trace;
+  bench::ScenarioInputs inputs;
+  SettingsFlags settings;
+  std::vector<std::string> gateway_urls;
+  bool omit_faults = false;
+};
+
+struct ReportOptions {
+  fs::path directory;
+  std::vector<fs::path> event_paths;
+  fs::path fault_file;
+  fs::path baseline_file;
+};
+
+void run_interruptibly(const Task& command) {
+  try {
+    command();
+  } catch (const bench::Interrupted& interruption) {
+    bench::print_progress("Interrupted: the run has stopped, and no report was written");
+    throw CLI::RuntimeError(kSignalExitCodeBase + interruption.signal_number);
+  }
+}
+
+bench::Scenario load_scenario(const BenchOptions& options) {
+  bench::ScenarioInputs inputs = options.inputs;
+  inputs.cpu_count = os::get_cpu_count();
+  inputs.override_settings = [&](cluster::Settings settings) {
+    return options.settings.get_settings(std::move(settings));
+  };
+  if (!options.trace_file.empty()) {
+    inputs.trace = bench::parse_file(options.trace_file, [&](std::string_view text) {
+      return bench::parse_trace(text, options.trace);
+    });
+  }
+  const auto build_scenario = [&](std::string_view text) {
+    return bench::build_scenario(bench::parse_json(text), std::move(inputs));
+  };
+  bench::Scenario scenario = options.scenario_file.empty()
+                                 ? build_scenario("{}")
+                                 : bench::parse_file(options.scenario_file, build_scenario);
+  if (options.omit_faults) scenario.faults.clear();
+  return scenario;
+}
+
+std::optional<bench::Baseline> load_baseline(const fs::path& file, std::uint64_t request_count) {
+  if (file.empty()) return std::nullopt;
+  return bench::read_baseline(file, request_count);
+}
+
+void publish_reports(const check::Record& record, const fs::path& directory,
+                     const std::optional<bench::Baseline>& baseline) {
+  const bench::Report report = bench::write_reports(record, directory, baseline);
+  fmt::print("{}Report: {}\n", bench::format_summary(report), (directory / "report.html").string());
+  if (report.violation_count > 0) throw CLI::RuntimeError(1);
+}
+
+void run_bench(const BenchOptions& options) {
+  const bench::Scenario scenario = load_scenario(options);
+  const auto baseline = load_baseline(options.baseline_file, scenario.trace.size());
+  std::vector<Address> gateways;
+  gateways.reserve(options.gateway_urls.size());
+  for (const std::string& url : options.gateway_urls) {
+    gateways.push_back(bench::parse_gateway_url(url));
+  }
+  const fs::path& directory = options.output_directory;
+  publish_reports(gateways.empty() ? bench::run_local_scenario(scenario, directory)
+                                   : bench::run_remote_scenario(scenario, gateways, directory),
+                  directory, baseline);
+}
+
+void run_report(const ReportOptions& options) {
+  if (!options.fault_file.empty()) {
+    bench::import_external_faults(options.directory, options.fault_file);
+  }
+  const check::Record record =
+      options.event_paths.empty()
+          ? check::read_record(options.directory)
+          : check::merge_event_files(options.directory,
+                                     bench::list_event_files(options.event_paths));
+  publish_reports(record, options.directory,
+                  load_baseline(options.baseline_file, record.requests.size()));
+}
+
+void add_baseline_flag(CLI::App& command, fs::path& file) {
+  command
+      .add_option("--baseline-report", file,
+                  "report.json of the same run with --no-faults. Only refusals beyond its count "
+                  "lower the fault goodput; without it, every refusal during a fault does")
+      ->check(CLI::ExistingFile);
+}
+
+void add_traffic_flags(CLI::App& command, BenchOptions& options) {
+  CLI::Option* trace =
+      command.add_option("--trace", options.trace_file, "Replay this Mooncake JSON Lines trace")
+          ->check(CLI::ExistingFile)
+          ->group("Traffic");
+  const CLI::Range factor_range(1e-6, 1e6);
+  const CLI::Range count_range(1, std::numeric_limits<int>::max());
+  const auto add_trace_flag = [&](const char* name, auto& value, const CLI::Range& range,
+                                  const char* description) {
+    command.add_option(name, value, description)->check(range)->needs(trace)->group("Traffic");
+  };
+  add_trace_flag("--max-requests", options.trace.max_request_count, count_range,
+                 "Use only this many requests from the start of the file");
+  add_trace_flag("--time-scale", options.trace.time_scale, factor_range,
+                 "Multiply timestamps: 0.1 replays ten times faster");
+  add_trace_flag("--input-length-scale", options.trace.input_length_scale, factor_range,
+                 "Multiply input lengths");
+  add_trace_flag("--output-length-scale", options.trace.output_length_scale, factor_range,
+                 "Multiply output lengths");
+  add_trace_flag("--max-input-length", options.trace.max_input_length, count_range,
+                 "Shorten longer prompts to this many tokens, after scaling");
+  add_trace_flag("--max-output-length", options.trace.max_output_length, count_range,
+                 "Shorten longer outputs to this many tokens, after scaling");
+  command.add_option("--seed", options.inputs.seed, "Replace the seed of the generated traffic")
+      ->excludes(trace)
+      ->group("Traffic");
+  command
+      .add_option("--rate-scale", options.inputs.rate_scale,
+                  "Multiply the generated traffic's rates")
+      ->check(factor_range)
+      ->excludes(trace)
+      ->group("Traffic");
+}
+
+void add_bench_command(CLI::App& app) {
+  auto options = std::make_shared<BenchOptions>();
+  CLI::App* command = app.add_subcommand(
+      "bench", "Start a cluster, send traffic, inject faults, check the record and write reports");
+  command->add_option("--scenario", options->scenario_file, "JSON: settings, traffic and faults")
+      ->check(CLI::ExistingFile);
+  command->add_option("--output-dir", options->output_directory, "Receives the record and reports")
+      ->required();
+  command->add_flag("--no-faults", options->omit_faults, "Send the same traffic without faults");
+  add_baseline_flag(*command, options->baseline_file);
+  command
+      ->add_option("--gateway", options->gateway_urls,
+                   "Drive the running cluster at this URL instead of starting one; repeatable. The "
+                   "settings must be that cluster's")
+      ->type_name("URL");
+  add_traffic_flags(*command, *options);
+  options->settings.add_flags(*command);
+  command->get_option("--port")->default_str("0");
+  command->callback([options] { run_interruptibly([&] { run_bench(*options); }); });
+}
+
+void add_report_command(CLI::App& app) {
+  auto options = std::make_shared<ReportOptions>();
+  CLI::App* command = app.add_subcommand(
+      "report",
+      "Check a run's record and write its reports again, with events from other machines");
+  command->add_option("DIR", options->directory, "The output directory of `bench`")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  command
+      ->add_option("--events", options->event_paths,
+                   "Event files of all nodes, or directories that hold them as *.jsonl")
+      ->check(CLI::ExistingPath);
+  command
+      ->add_option("--faults", options->fault_file,
+                   "JSON Lines: the faults that were injected from outside, with at_unix_ms")
+      ->check(CLI::ExistingFile);
+  add_baseline_flag(*command, options->baseline_file);
+  command->callback([options] { run_report(*options); });
+}
+
+void add_demo_command(CLI::App& app) {
+  auto directory = std::make_shared<fs::path>();
+  CLI::App* command = app.add_subcommand(
+      "demo", "Pause a pod of a small cluster under load, and show what its users waited");
+  command->add_option("--output-dir", *directory,
+                      "Receives the record and reports; by default a new temporary directory");
+  command->callback([directory] {
+    run_interruptibly([&] {
+      if (!bench::run_demo(*directory)) throw CLI::RuntimeError(1);
+    });
+  });
+}
+
+}  // namespace
+
+void add_bench_commands(CLI::App& app) {
+  add_demo_command(app);
+  add_bench_command(app);
+  add_report_command(app);
+}
+
+}  // namespace kvhandoff::cli

@@ -1,0 +1,153 @@
+#include "tools/cli/run_directory_commands.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <boost/json.hpp>
+#include <iostream>
+#include <thread>
+
+#include "backends/fake/tokenizer.h"
+#include "http/completion_request.h"
+#include "tools/cluster/control_socket.h"
+#include "tools/cluster/status_report.h"
+
+namespace kvhandoff::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using cluster::FaultAction;
+
+constexpr auto kWatchInterval = std::chrono::seconds(1);
+constexpr auto kNodePollInterval = std::chrono::milliseconds(10);
+/// `restart` is not an error if the old processes take longer than this to exit.
+constexpr auto kRespawnTimeout = std::chrono::seconds(2);
+constexpr auto kReadyTimeout = std::chrono::seconds(60);
+constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
+
+CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& description,
+                      fs::path& run_directory) {
+  CLI::App& command = *app.add_subcommand(name, description);
+  command.add_option("--run-dir", run_directory, "The directory that was given to `up`")
+      ->type_name("DIR")
+      ->required();
+  return command;
+}
+
+struct StatusFlags {
+  fs::path run_directory;
+  bool is_json = false;
+  bool is_watching = false;
+};
+
+void print_status(const StatusFlags& flags) {
+  const cluster::StatusReport report = cluster::collect_status(flags.run_directory);
+  if (flags.is_json) {
+    std::cout << to_json(report) << '\n';
+  } else {
+    if (flags.is_watching) std::cout << (::isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n");
+    std::cout << format_status(report);
+  }
+  std::cout.flush();
+}
+
+void add_status_command(CLI::App& app) {
+  auto flags = std::make_shared<StatusFlags>();
+  CLI::App& command = add_command(app, "status", "Show hosts, pods, verdicts, evidence and load",
+                                  flags->run_directory);
+  command.add_flag("--json", flags->is_json, "Print one line of JSON");
+  command.add_flag("--watch", flags->is_watching, "Repeat every second");
+  command.callback([flags] {
+    print_status(*flags);
+    while (flags->is_watching && std::cout) {
+      std::this_thread::sleep_for(kWatchInterval);
+      print_status(*flags);
+    }
+  });
+}
+
+/// Whether cluster.json shows every node of `target` meeting `condition` within `timeout`.
+bool wait_for_nodes(const fs::path& run_directory, const cluster::Target& target, Duration timeout,
+                    const std::function<bool(const cluster::NodeInfo&)>& condition) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    const cluster::ClusterState state = cluster::read_cluster_state(run_directory);
+    const cluster::NodeRange range = get_node_range(state.settings, target.widen_to_pod());
+    if (std::all_of(state.nodes.begin() + range.begin, state.nodes.begin() + range.end,
+                    condition)) {
+      return true;
+    }
+    std::this_thread::sleep_for(kNodePollInterval);
+  }
+  return false;
+}
+
+void inject_fault(const fs::path& run_directory, const cluster::Fault& fault) {
+  const cluster::Settings settings = cluster::read_cluster_state(run_directory).settings;
+  cluster::send_fault(run_directory, fault);
+  if (fault.action == FaultAction::kRestart) {
+    wait_for_nodes(run_directory, fault.target, kRespawnTimeout,
+                   [](const cluster::NodeInfo& node) { return node.pid.has_value(); });
+  } else if (fault.action == FaultAction::kGracefulRestart) {
+    const Duration timeout = std::chrono::milliseconds(settings.drain_timeout_ms) + kReadyTimeout;
+    if (!wait_for_nodes(run_directory, fault.target, timeout,
+                        [](const cluster::NodeInfo& node) { return node.is_ready; })) {
+      throw std::runtime_error(fault.target.to_string() + " did not become ready again");
+    }
+  }
+}
+
+void add_fault_command(CLI::App& app) {
+  auto run_directory = std::make_shared<fs::path>();
+  auto fields = std::make_shared<boost::json::object>();
+  CLI::App& command = add_command(app, "fault", "Inject a fault", *run_directory);
+  const auto store_field = [fields](const char* key) {
+    return [fields, key](const auto& value) { (*fields)[key] = value; };
+  };
+  command
+      .add_option_function<std::string>(
+          "action", store_field("action"),
+          "kill, restart, pause, partition, freeze_data, "
+          "throttle_data, corrupt_data, drain, graceful_restart or heal")
+      ->required();
+  command
+      .add_option_function<std::string>(
+          "target", store_field("target"),
+          "pod/3, pod/3/rank/5, pod/3/supervisor, host/1, decode/7, gateway/0, tracker/2 or all")
+      ->required();
+  command.add_option_function<std::int64_t>("--duration-ms", store_field("duration_ms"),
+                                            "Undo the fault after this time");
+  command.add_option_function<std::string>("--peer", store_field("peer"),
+                                           "The other side of a partition; default: everything");
+  command.add_option_function<std::int64_t>("--bytes-per-second", store_field("bytes_per_second"),
+                                            "The rate of each rank under throttle_data");
+  command.callback([run_directory, fields] {
+    inject_fault(*run_directory, cluster::Fault::from_json(*fields));
+  });
+}
+
+void add_reference_command(CLI::App& app) {
+  auto run_directory = std::make_shared<fs::path>();
+  add_command(app, "reference", "Print the expected text for the request body on standard input",
+              *run_directory)
+      .callback([run_directory] {
+        cluster::Settings settings;
+        apply_settings_file(settings, *run_directory / cluster::kSettingsFileName);
+        const http::CompletionRequest request = http::parse_completion_request(
+            std::string(std::istreambuf_iterator<char>(std::cin), {}));
+        std::cout << model::generate_text(
+            model::compute_reference(settings.get_model_options(), request.prompt), 0,
+            request.max_tokens);
+      });
+}
+
+}  // namespace
+
+void add_run_directory_commands(CLI::App& app) {
+  add_status_command(app);
+  add_fault_command(app);
+  add_reference_command(app);
+}
+
+}  // namespace kvhandoff::cli

@@ -1,0 +1,153 @@
+#include "tools/cluster/cluster_plan.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <system_error>
+
+#include "os/files.h"
+#include "os/limits.h"
+
+namespace kvhandoff::cluster {
+namespace {
+
+using boost::asio::ip::tcp;
+using Kind = Target::Kind;
+
+/// At most 3 ports and a pipe for each node, and later the connections of a status query.
+constexpr std::uint64_t kDescriptorsPerNode = 4;
+constexpr std::uint64_t kSpareDescriptorCount = 64;
+
+tcp::endpoint resolve_address(const Address& address) {
+  boost::system::error_code error;
+  const auto literal = boost::asio::ip::make_address(address.host, error);
+  if (!error) return {literal, address.port};
+  boost::asio::io_context context;
+  const auto endpoints = tcp::resolver(context).resolve(address.host, "0", error);
+  if (error) throw std::system_error(error, "cannot resolve listen_host " + address.host);
+  return {endpoints->endpoint().address(), address.port};
+}
+
+void allow_address_reuse(const os::FileDescriptor& socket) {
+  const int enabled = 1;
+  os::check_system_call(
+      ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)),
+      "cannot set SO_REUSEADDR");
+}
+
+std::string get_role_name(Kind kind) {
+  if (kind == Kind::kTracker) return "tracker";
+  return kind == Kind::kDecode ? "decode" : "gateway";
+}
+
+Settings with_absolute_paths(Settings settings) {
+  for (std::string* path : {&settings.secret_file, &settings.api_key_file}) {
+    if (!path->empty()) *path = std::filesystem::absolute(*path);
+  }
+  return settings;
+}
+
+}  // namespace
+
+ClusterPlan::ClusterPlan(LauncherOptions options) : options_(std::move(options)) {
+  const std::vector<Target> targets = list_nodes(options_.settings);
+  os::raise_descriptor_limit(kDescriptorsPerNode * targets.size() + kSpareDescriptorCount);
+  os::replace_file(options_.run_directory / kSettingsFileName,
+                   to_toml(with_absolute_paths(options_.settings)));
+  if (options_.enable_fault_injection) {
+    fault_table_ = FaultTable::create_file(options_.run_directory / kFaultTableFileName);
+  }
+  for (const Target& target : targets) add_node(target);
+}
+
+void ClusterPlan::add_node(const Target& target) {
+  const Settings& settings = options_.settings;
+  NodeInfo node{.target = target,
+                .event_file = get_event_file(options_.run_directory, target),
+                .log_file = get_log_file(options_.run_directory, target)};
+  if (target.kind != Kind::kSupervisor) {
+    Address service_address;
+    if (target.kind == Kind::kGateway) {
+      service_address.host = settings.listen_host;
+      if (settings.port != 0) {
+        service_address.port = static_cast<std::uint16_t>(settings.port + target.index);
+      }
+    }
+    node.service_address = reserve_port(service_address);
+    node.admin_address = reserve_port({});
+  }
+  if (target.kind == Kind::kRank) node.data_address = reserve_port({});
+  nodes_.push_back(std::move(node));
+}
+
+Address ClusterPlan::reserve_port(const Address& address) {
+  tcp::endpoint endpoint = resolve_address(address);
+  os::FileDescriptor socket(
+      os::check_system_call(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0),
+                            "cannot open a socket"));
+  // A fixed port may have connections in TIME_WAIT. A free port is chosen without SO_REUSEADDR,
+  // because with it the kernel may return a port that another launcher has reserved.
+  if (address.port != 0) allow_address_reuse(socket);
+  auto size = static_cast<socklen_t>(endpoint.size());
+  const std::string description = fmt::format("cannot bind {}{}", address.to_string(),
+                                              address.port != 0 ? " (see --port)" : "");
+  os::check_system_call(::bind(socket.get(), endpoint.data(), size), description);
+  os::check_system_call(::getsockname(socket.get(), endpoint.data(), &size), description);
+  allow_address_reuse(socket);
+  reserved_sockets_.push_back(std::move(socket));
+  if (fault_table_) {
+    fault_table_->set_port_owner(endpoint.port(), static_cast<std::uint32_t>(nodes_.size()));
+  }
+  return {.host = endpoint.address().to_string(), .port = endpoint.port()};
+}
+
+std::vector<std::string> ClusterPlan::get_pod_arguments(std::uint32_t supervisor_index) const {
+  std::vector<std::uint16_t> ports;
+  for (std::uint32_t rank = 0; rank < options_.settings.ranks_per_pod; ++rank) {
+    const NodeInfo& node = nodes_[supervisor_index + 1 + rank];
+    ports.insert(ports.end(), {node.data_address.value().port, node.service_address.value().port,
+                               node.admin_address.value().port});
+  }
+  const FailureDomain domain =
+      get_pod_domain(options_.settings, nodes_[supervisor_index].target.index);
+  const std::filesystem::path event_file =
+      options_.run_directory / "events" /
+      fmt::format("pod-{}-rank-{{rank}}.jsonl", nodes_[supervisor_index].target.index);
+  return {"prefill",
+          "--pod=" + domain.pod,
+          "--host=" + domain.host,
+          fmt::format("--ports={}", fmt::join(ports, ",")),
+          "--listen-host=" + Address{}.host,
+          "--event-file=" + event_file.string()};
+}
+
+std::vector<std::string> ClusterPlan::get_arguments(std::uint32_t node_index) const {
+  const NodeInfo& node = nodes_.at(node_index);
+  std::vector<std::string> arguments;
+  if (node.target.kind == Kind::kSupervisor) {
+    arguments = get_pod_arguments(node_index);
+  } else {
+    arguments = {get_role_name(node.target.kind),
+                 "--name=" + node.target.to_string(),
+                 "--listen-host=" + node.service_address.value().host,
+                 fmt::format("--port={}", node.service_address.value().port),
+                 "--admin-host=" + node.admin_address.value().host,
+                 fmt::format("--admin-port={}", node.admin_address.value().port),
+                 "--event-file=" + node.event_file.string()};
+  }
+  std::vector<std::string> trackers;
+  for (std::uint32_t index = 0; index < options_.settings.trackers; ++index) {
+    trackers.push_back(nodes_[index].service_address.value().to_string());
+  }
+  arguments.insert(arguments.end(),
+                   {fmt::format("--trackers={}", fmt::join(trackers, ",")),
+                    "--config=" + (options_.run_directory / kSettingsFileName).string(),
+                    "--log-level=" + options_.log_level, "--notify-launcher"});
+  if (fault_table_) {
+    arguments.push_back("--fault-table=" + (options_.run_directory / kFaultTableFileName).string());
+  }
+  return arguments;
+}
+
+}  // namespace kvhandoff::cluster

@@ -1,0 +1,151 @@
+#include "tools/cluster/node.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/json/serialize.hpp>
+
+#include "library/net/call.h"
+#include "os/limits.h"
+#include "os/signals.h"
+#include "tools/cluster/credentials.h"
+#include "tools/cluster/fault_runtime.h"
+#include "tools/cluster/node_status.h"
+#include "tools/cluster/notification.h"
+
+namespace kvhandoff::cluster {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(25);
+constexpr std::uint64_t kSpareDescriptorCount = 64;
+
+NodeOptions prepare_process(NodeOptions options) {
+  os::block_signals(os::get_stop_signals());
+  // The launcher runs /proc/self/exe, which would name the process "exe".
+  ::prctl(PR_SET_NAME, "kvhandoff");
+  // A tracker or decode worker can have two connections to each peer.
+  const Settings& settings = options.settings;
+  const std::uint64_t peer_count =
+      settings.get_rank_count() + settings.decode_workers + settings.gateways + settings.trackers;
+  os::raise_descriptor_limit(2 * peer_count + kSpareDescriptorCount);
+  return options;
+}
+
+/// The admin endpoints are unauthenticated, so only a port that the operator chose is exposed.
+Address get_admin_address(const NodeOptions& options) {
+  if (!options.admin_host.empty()) return {options.admin_host, options.admin_port};
+  if (options.admin_port == 0) return {};
+  return {options.settings.listen_host, options.admin_port};
+}
+
+/// Whether the first request would use a transfer, as far as this node is concerned.
+bool has_complete_fleet_view(const Service& service, const Settings& settings) {
+  return std::ranges::none_of(service.get_gauges(), [&](const serving::Gauge& gauge) {
+    return (gauge.name == "healthy_pods" && gauge.value < settings.pods) ||
+           (gauge.name == "connected_workers" && gauge.value < settings.decode_workers);
+  });
+}
+
+NodeStatus get_status(const std::string& node_name, const Service& service) {
+  NodeStatus status{.node = node_name, .is_ready = service.is_ready()};
+  for (const serving::Gauge& gauge : service.get_gauges()) {
+    status.gauges.emplace(gauge.name, gauge.value);
+  }
+  for (const PodStatus& pod : service.get_pods()) status.pods.push_back(summarize_pod(pod));
+  return status;
+}
+
+}  // namespace
+
+Node::Node(NodeOptions options)
+    : options_(prepare_process(std::move(options))),
+      telemetry_({.node_name = options_.name,
+                  .event_file = options_.event_file,
+                  .log_level = options_.log_level}) {}
+
+Node::~Node() = default;
+
+serving::FleetOptions Node::get_fleet_options() {
+  return {.model = options_.settings.get_model_options(),
+          .trackers = options_.trackers,
+          .secret = read_secret(options_.settings),
+          .failure_scope = options_.settings.get_failure_scope(),
+          .on_event = telemetry_.get_event_sink()};
+}
+
+Runtime& Node::start_runtime() {
+  Runtime& event_loop =
+      *event_loops_.emplace_back(start_event_loop({.transport = options_.settings.transport}));
+  if (options_.fault_table.empty()) return event_loop;
+  FaultTable table = FaultTable::open_file(options_.fault_table);
+  const std::optional<std::uint32_t> node_index = table.find_port_owner(options_.admin_port);
+  if (!node_index) throw std::invalid_argument("the fault table does not list this node");
+  return *fault_runtimes_.emplace_back(
+      create_fault_runtime(event_loop, std::move(table), *node_index));
+}
+
+void Node::run_service(const std::function<std::unique_ptr<Service>(Runtime&)>& create_service) {
+  Runtime& runtime = start_runtime();
+  // The admin port bypasses the fault table, so that a partitioned node can still be inspected.
+  Runtime& admin_runtime = *event_loops_.back();
+  std::unique_ptr<Service> service;
+  std::unique_ptr<http::Server> admin_server;
+  runtime.run_and_wait([&] {
+    std::unique_ptr<Service> new_service = create_service(runtime);
+    admin_server = start_admin_server(admin_runtime, *new_service);
+    service = std::move(new_service);
+  });
+  if (wait_for_stop_signal(runtime, *service) != SIGQUIT) drain_service(runtime, *service);
+  runtime.run_and_wait([&] {
+    admin_server.reset();
+    service.reset();
+  });
+}
+
+std::unique_ptr<http::Server> Node::start_admin_server(Runtime& runtime, const Service& service) {
+  auto server = http::start_server(runtime, {.address = get_admin_address(options_)});
+  telemetry_.add_admin_routes(*server, service);
+  server->add_get_route("/status", http::Access::kPublic, [this, &service] {
+    return http::Response{.body =
+                              boost::json::serialize(get_status(options_.name, service).to_json())};
+  });
+  spdlog::info("admin endpoints are at http://{}", server->get_address().to_string());
+  return server;
+}
+
+int Node::wait_for_stop_signal(Runtime& runtime, const Service& service) const {
+  const auto is_ready = [&] {
+    return service.is_ready() &&
+           (!options_.awaits_fleet || has_complete_fleet_view(service, options_.settings));
+  };
+  bool is_notification_due = options_.notifies_launcher;
+  while (true) {
+    if (is_notification_due && net::call_on(runtime, is_ready)) {
+      send_notification(
+          {.member_index = options_.member_index, .pid = ::getpid(), .is_ready = true});
+      is_notification_due = false;
+    }
+    const auto timeout = is_notification_due ? std::optional(kPollInterval) : std::nullopt;
+    if (const auto signal = os::wait_for_signal(os::get_stop_signals(), timeout)) return *signal;
+  }
+}
+
+void Node::drain_service(Runtime& runtime, Service& service) const {
+  const std::chrono::milliseconds timeout(options_.settings.drain_timeout_ms);
+  const TimePoint deadline = runtime.get_time() + timeout;
+  runtime.run_and_wait([&] { service.start_drain(); });
+  while (!net::call_on(runtime, [&] { return service.is_drained(); })) {
+    if (runtime.get_time() >= deadline) {
+      spdlog::warn("exiting with open requests after drain_timeout_ms ({})", timeout.count());
+      return;
+    }
+    // A rank gets a terminal's SIGINT twice: directly, and as SIGTERM from its supervisor.
+    const bool is_rank = options_.member_index != 0;
+    const std::optional<int> signal = os::wait_for_signal(os::get_stop_signals(), kPollInterval);
+    if (signal && (*signal == SIGQUIT || !is_rank)) return;
+  }
+}
+
+}  // namespace kvhandoff::cluster

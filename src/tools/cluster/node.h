@@ -1,0 +1,77 @@
+// What the processes of all roles have in common.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "serving/roles.h"
+#include "tools/cluster/settings.h"
+#include "tools/telemetry/telemetry.h"
+
+namespace kvhandoff::cluster {
+
+struct NodeOptions {
+  Settings settings;
+  /// Appears in events, logs and metrics.
+  std::string name;
+  std::vector<Address> trackers;
+  /// The address that peers connect to. Empty means `settings.listen_host`.
+  std::string advertised_host;
+  /// Empty means `settings.listen_host`, or loopback if `admin_port` is 0.
+  std::string admin_host;
+  std::uint16_t admin_port = 0;
+  std::filesystem::path event_file;
+  std::string log_level = "info";
+
+  // Only a launcher or a supervisor sets the rest.
+
+  /// Reports to the launcher, and shares the machine with the whole topology of `settings`.
+  bool notifies_launcher = false;
+  /// Reports ready only once it sees the whole topology of `settings`.
+  bool awaits_fleet = false;
+  /// Empty means that there are no cooperative faults.
+  std::filesystem::path fault_table;
+  /// The rank plus 1 for a rank, and 0 for every other node.
+  std::size_t member_index = 0;
+};
+
+/// A role and what else has to live on its runtime.
+class Service : public serving::Role {
+ public:
+  /// The verdicts that it holds, if it keeps a view of the fleet.
+  [[nodiscard]] virtual std::vector<PodStatus> get_pods() const { return {}; }
+};
+
+/// One process: its telemetry, event loops, admin endpoints and signals. Use it on the main thread.
+class Node {
+ public:
+  /// Blocks the stop signals, so create it before any other thread.
+  explicit Node(NodeOptions options);
+  ~Node();
+
+  [[nodiscard]] const NodeOptions& get_options() const { return options_; }
+  [[nodiscard]] telemetry::Telemetry& get_telemetry() { return telemetry_; }
+  [[nodiscard]] serving::FleetOptions get_fleet_options();
+  /// Starts another event loop, which lives as long as the node and obeys the fault table.
+  [[nodiscard]] Runtime& start_runtime();
+
+  /// Creates the service on a new runtime, and serves until a stop signal and the drain after it.
+  void run_service(const std::function<std::unique_ptr<Service>(Runtime&)>& create_service);
+
+ private:
+  [[nodiscard]] std::unique_ptr<http::Server> start_admin_server(Runtime& runtime,
+                                                                 const Service& service);
+  [[nodiscard]] int wait_for_stop_signal(Runtime& runtime, const Service& service) const;
+  void drain_service(Runtime& runtime, Service& service) const;
+
+  NodeOptions options_;
+  telemetry::Telemetry telemetry_;
+  std::vector<std::unique_ptr<Runtime>> event_loops_;
+  /// Declared after the event loops that they wrap.
+  std::vector<std::unique_ptr<Runtime>> fault_runtimes_;
+};
+
+}  // namespace kvhandoff::cluster

@@ -1,0 +1,185 @@
+#include "tools/cluster/node_roles.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "http/openai_api.h"
+#include "kvhandoff/tracker.h"
+#include "serving/gauges.h"
+#include "tools/cluster/credentials.h"
+#include "tools/cluster/resources.h"
+
+namespace kvhandoff::cluster {
+namespace {
+
+void override_duration(Duration& duration, std::optional<std::uint32_t> milliseconds) {
+  if (milliseconds) duration = std::chrono::milliseconds(*milliseconds);
+}
+
+/// The topology that shares this machine. A node started by hand does not know its neighbours, and
+/// assumes one pod and one decode worker.
+Settings get_local_topology(const NodeOptions& options) {
+  Settings settings = options.settings;
+  if (!options.notifies_launcher) settings.pods = settings.decode_workers = 1;
+  return settings;
+}
+
+/// Ranks and decode workers that share the gateways' machine yield to them and to the trackers, so
+/// that refusals and verdicts stay fast on saturated CPUs. See journal/overload.md. Call it before
+/// starting any thread.
+void lower_priority(const NodeOptions& options) {
+  constexpr int kNiceIncrement = 5;
+  if (options.notifies_launcher) std::ignore = ::nice(kNiceIncrement);
+}
+
+BlockPool create_pool(const NodeOptions& options, PoolOwner owner) {
+  return BlockPool(get_pool_options(get_local_topology(options), owner, get_machine_resources()));
+}
+
+class TrackerService final : public Service {
+ public:
+  TrackerService(Runtime& runtime, TrackerOptions options)
+      : tracker_(runtime, std::move(options)) {}
+
+  [[nodiscard]] bool is_ready() const override { return tracker_.has_caught_up(); }
+  [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
+    return {serving::get_healthy_pods_gauge(get_pods())};
+  }
+  /// A tracker holds no requests.
+  void start_drain() override {}
+  [[nodiscard]] bool is_drained() const override { return true; }
+  [[nodiscard]] std::vector<PodStatus> get_pods() const override { return tracker_.get_pods(); }
+
+ private:
+  Tracker tracker_;
+};
+
+/// A rank or a decode worker.
+class WorkerService final : public Service {
+ public:
+  explicit WorkerService(std::unique_ptr<serving::Role> role) : role_(std::move(role)) {}
+
+  [[nodiscard]] bool is_ready() const override { return role_->is_ready(); }
+  [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
+    return role_->get_gauges();
+  }
+  void start_drain() override { role_->start_drain(); }
+  [[nodiscard]] bool is_drained() const override { return role_->is_drained(); }
+
+ private:
+  std::unique_ptr<serving::Role> role_;
+};
+
+class GatewayService final : public Service {
+ public:
+  GatewayService(Runtime& runtime, Node& node, serving::DispatcherOptions options)
+      : settings_(node.get_options().settings),
+        dispatcher_(serving::create_dispatcher(runtime, std::move(options))),
+        server_(http::start_server(runtime, {.address = {settings_.listen_host, settings_.port},
+                                             .api_key = read_api_key(settings_)})) {
+    http::add_openai_routes(*server_, runtime, *dispatcher_);
+    node.get_telemetry().add_admin_routes(*server_, *dispatcher_);
+  }
+
+  [[nodiscard]] bool is_ready() const override { return dispatcher_->is_ready(); }
+  [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
+    return dispatcher_->get_gauges();
+  }
+  void start_drain() override {
+    server_->stop_accepting();
+    dispatcher_->start_drain();
+  }
+  [[nodiscard]] bool is_drained() const override {
+    return dispatcher_->is_drained() && server_->get_statistics().connection_count == 0;
+  }
+  [[nodiscard]] std::vector<PodStatus> get_pods() const override { return dispatcher_->get_pods(); }
+
+ private:
+  const Settings& settings_;
+  std::unique_ptr<serving::Dispatcher> dispatcher_;
+  std::unique_ptr<http::Server> server_;
+};
+
+}  // namespace
+
+void run_tracker(NodeOptions options) {
+  Node node(std::move(options));
+  const Settings& settings = node.get_options().settings;
+  const serving::FleetOptions fleet = node.get_fleet_options();
+  TrackerOptions tracker{.listen_address = {settings.listen_host, settings.port},
+                         .trackers = fleet.trackers,
+                         .secret = fleet.secret,
+                         .failure_scope = fleet.failure_scope,
+                         .on_event = fleet.on_event};
+  override_duration(tracker.heartbeat_timeout, settings.heartbeat_timeout_ms);
+  node.run_service(
+      [&](Runtime& runtime) { return std::make_unique<TrackerService>(runtime, tracker); });
+}
+
+void run_decode_worker(NodeOptions options) {
+  lower_priority(options);
+  Node node(std::move(options));
+  const NodeOptions& node_options = node.get_options();
+  const Settings& settings = node_options.settings;
+  serving::DecodeWorkerOptions worker{
+      .fleet = node.get_fleet_options(),
+      .name = node_options.name,
+      .rpc_address = {settings.listen_host, settings.port},
+      .advertised_host = node_options.advertised_host,
+      .admission_policy = settings.admission == Admission::kQueueLimit
+                              ? serving::AdmissionPolicy::kQueueLimit
+                              : serving::AdmissionPolicy::kDomainLoss};
+  override_duration(worker.silence_timeout, settings.silence_timeout_ms);
+  if (settings.max_streams) worker.max_stream_count = *settings.max_streams;
+  worker.receive_runtimes.resize(
+      get_receive_thread_count(get_local_topology(node_options), get_machine_resources()));
+  for (Runtime*& runtime : worker.receive_runtimes) runtime = &node.start_runtime();
+
+  BlockPool pool = create_pool(node_options, PoolOwner::kDecodeWorker);
+  node.run_service([&](Runtime& runtime) {
+    return std::make_unique<WorkerService>(serving::create_decode_worker(
+        runtime, serving::start_compute_thread(runtime, serving::ComputePriority::kDecodeWorker),
+        pool, worker));
+  });
+}
+
+void run_gateway(NodeOptions options) {
+  Node node(std::move(options));
+  const Settings& settings = node.get_options().settings;
+  serving::DispatcherOptions dispatcher{.fleet = node.get_fleet_options(),
+                                        .is_striped = settings.sharding == Sharding::kStriped};
+  override_duration(dispatcher.max_queue_wait, settings.max_queue_wait_ms);
+  if (node.get_options().notifies_launcher && settings.admission != Admission::kQueueLimit) {
+    dispatcher.shared_machine = {.cpu_count = get_machine_resources().cpu_count,
+                                 .rank_count = settings.get_rank_count(),
+                                 .worker_count = settings.decode_workers,
+                                 .gateway_count = settings.gateways};
+  }
+  node.run_service([&](Runtime& runtime) {
+    return std::make_unique<GatewayService>(runtime, node, dispatcher);
+  });
+}
+
+void run_prefill_rank(NodeOptions options, const RankOptions& rank) {
+  lower_priority(options);
+  Node node(std::move(options));
+  const NodeOptions& node_options = node.get_options();
+  const Settings& settings = node_options.settings;
+  const serving::PrefillRankOptions role{.fleet = node.get_fleet_options(),
+                                         .domain = rank.domain,
+                                         .rank = rank.rank,
+                                         .rank_count = settings.ranks_per_pod,
+                                         .rpc_address = {settings.listen_host, rank.rpc_port},
+                                         .data_address = {settings.listen_host, rank.data_port},
+                                         .advertised_host = node_options.advertised_host};
+  BlockPool pool = create_pool(node_options, PoolOwner::kRank);
+  node.run_service([&](Runtime& runtime) {
+    return std::make_unique<WorkerService>(serving::create_prefill_rank(
+        runtime, serving::start_compute_thread(runtime, serving::ComputePriority::kRank), pool,
+        role));
+  });
+}
+
+}  // namespace kvhandoff::cluster

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "tools/cluster/cluster_plan.h"
+#include "tools/cluster/process_group.h"
+
+namespace kvhandoff::cluster {
+
+/// The processes of one cluster. Use it on the thread of its context. An operation on a range of
+/// nodes applies to whole pods where it says "groups".
+class ProcessTable {
+ public:
+  struct Callbacks {
+    /// The result of `get_nodes` changed.
+    Task on_change;
+    /// The group of `leader` ended.
+    std::function<void(const NodeInfo& leader, int wait_status)> on_exit;
+  };
+
+  ProcessTable(boost::asio::io_context& context, const ClusterPlan& plan, Callbacks callbacks);
+
+  [[nodiscard]] const std::vector<NodeInfo>& get_nodes() const { return nodes_; }
+  [[nodiscard]] bool is_any_running() const;
+  /// Widens `range` to whole groups.
+  [[nodiscard]] NodeRange get_group_range(NodeRange range) const;
+
+  /// The first start. Nodes then report ready only once they see the whole fleet.
+  void start_all();
+  /// Also cancels a pending start.
+  void kill_nodes(NodeRange range);
+  /// Sends SIGTERM. Also cancels a pending start.
+  void drain_groups(NodeRange range);
+  /// Starts each group as soon as its current processes, if any, have ended.
+  void start_groups(NodeRange range);
+  /// Stops or continues processes to match `is_paused`, also those that start later.
+  void set_paused_nodes(std::vector<bool> is_paused);
+  /// Signals every process, continues the paused ones, and cancels every pending start.
+  void stop_all(int signal);
+
+ private:
+  struct Group {
+    NodeRange members;
+    ProcessGroup processes;
+    bool is_start_pending = false;
+    /// It was killed or drained, so its notifications are out of date.
+    bool is_stopping = false;
+  };
+
+  void add_group(boost::asio::io_context& context, NodeRange members);
+  [[nodiscard]] std::vector<Group*> find_groups(NodeRange range);
+  void start_group(Group& group, bool awaits_fleet);
+  void record_notification(Group& group, const Notification& notification);
+  void record_exit(Group& group, int wait_status);
+  void mark_stopping(Group& group);
+  void signal_node(std::uint32_t node_index, int signal) const;
+
+  const ClusterPlan& plan_;
+  Callbacks callbacks_;
+  std::vector<NodeInfo> nodes_;
+  std::vector<bool> is_paused_;
+  std::deque<Group> groups_;
+};
+
+}  // namespace kvhandoff::cluster

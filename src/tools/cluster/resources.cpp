@@ -1,0 +1,128 @@
+#include "tools/cluster/resources.h"
+
+#include <algorithm>
+
+#include "os/limits.h"
+
+namespace kvhandoff::cluster {
+namespace {
+
+// journal/pool-sizing.md explains these values.
+constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
+constexpr std::uint64_t kGibibyte = std::uint64_t{1} << 30;
+constexpr std::uint64_t kPoolMemoryPercent = 60;
+constexpr std::uint64_t kDecodeWorkerWeight = 2;
+constexpr std::uint64_t kTypicalPromptTokens = 2400;
+constexpr std::uint64_t kMinTypicalPromptCount = 4;
+constexpr std::uint64_t kMaxGuaranteedPromptBytes = 2 * kGibibyte;
+constexpr std::uint64_t kMaxPoolBytes = 32 * kGibibyte;
+constexpr std::uint64_t kMaxPoolTokens = 32 * model::kMaxPromptTokens;
+constexpr std::uint64_t kPrefaultBytesPerCpu = 1280 * kMebibyte;
+constexpr std::uint64_t kMaxTotalPrefaultBytes = 4 * kGibibyte;
+constexpr std::uint64_t kLongPromptTokens = 8192;
+constexpr std::uint64_t kMaxWorkingSetPromptCount = 4;
+/// A rank recycles delivered blocks, so it touches only what it computes ahead of its consumers.
+constexpr std::uint64_t kRankWorkingSetBytes = 128 * kMebibyte;
+/// About what one connection takes to move 1 GiB on a busy machine.
+constexpr Duration kGibibyteTransferTime = std::chrono::milliseconds(400);
+/// From this size of a typical handoff on, first-touch page faults can cost a request seconds.
+constexpr std::uint64_t kLargeHandoffBytes = 64 * kMebibyte;
+constexpr std::uint64_t kMaxLargeTotalPrefaultBytes = 32 * kGibibyte;
+constexpr std::uint32_t kMaxReceiveThreadCount = 4;
+
+/// The pool bytes that a prompt occupies: whole blocks.
+std::uint64_t get_allocation_size(const Settings& settings, std::uint64_t token_count) {
+  const std::uint64_t state_bytes = token_count * settings.kv_bytes_per_token;
+  return (state_bytes + settings.block_bytes - 1) / settings.block_bytes * settings.block_bytes;
+}
+
+std::uint64_t get_minimum_capacity(const Settings& settings) {
+  const bool must_fit_longest_prompt =
+      model::kMaxPromptTokens * settings.kv_bytes_per_token <= kMaxGuaranteedPromptBytes;
+  return std::max(
+      kMinTypicalPromptCount * get_allocation_size(settings, kTypicalPromptTokens),
+      must_fit_longest_prompt ? get_allocation_size(settings, model::kMaxPromptTokens) : 0);
+}
+
+/// A rank that computes faster than it can send gets up to a whole prompt ahead of its consumer.
+std::uint64_t estimate_rank_lead(const Settings& settings) {
+  const bool outruns_transfer =
+      settings.get_model_options().get_prefill_time(kGibibyte) < kGibibyteTransferTime;
+  return kRankWorkingSetBytes +
+         (outruns_transfer ? get_allocation_size(settings, kTypicalPromptTokens) : 0);
+}
+
+/// The bytes that a busy node touches. A decode worker holds the state that its share of the ranks
+/// is computing, and that of a local prefill.
+std::uint64_t estimate_working_set(const Settings& settings, PoolOwner owner) {
+  const std::uint64_t prompt_bytes = get_allocation_size(settings, kLongPromptTokens);
+  if (owner == PoolOwner::kRank) return std::min(prompt_bytes, estimate_rank_lead(settings));
+  return std::min(prompt_bytes + prompt_bytes * settings.get_rank_count() / settings.decode_workers,
+                  kMaxWorkingSetPromptCount * prompt_bytes);
+}
+
+/// Every node's working set, or the same fraction of each if start-up would take too long.
+std::uint64_t get_default_prefault_bytes(const Settings& settings, PoolOwner owner,
+                                         const MachineResources& machine) {
+  const bool has_large_handoffs =
+      get_allocation_size(settings, kTypicalPromptTokens) >= kLargeHandoffBytes;
+  const std::uint64_t budget_bytes =
+      std::min(kPrefaultBytesPerCpu * machine.cpu_count,
+               has_large_handoffs ? kMaxLargeTotalPrefaultBytes : kMaxTotalPrefaultBytes);
+  const std::uint64_t total_bytes =
+      settings.get_rank_count() * estimate_working_set(settings, PoolOwner::kRank) +
+      settings.decode_workers * estimate_working_set(settings, PoolOwner::kDecodeWorker);
+  const double fraction = static_cast<double>(budget_bytes) / static_cast<double>(total_bytes);
+  return static_cast<std::uint64_t>(std::min(fraction, 1.0) *
+                                    static_cast<double>(estimate_working_set(settings, owner)));
+}
+
+}  // namespace
+
+MachineResources get_machine_resources() {
+  return {.cpu_count = os::get_cpu_count(), .memory_bytes = os::get_memory_limit()};
+}
+
+BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
+                                  const MachineResources& machine) {
+  const bool is_decode_worker = owner == PoolOwner::kDecodeWorker;
+  BlockPoolOptions options{.block_bytes = settings.block_bytes};
+  const std::optional<std::uint64_t> configured_bytes =
+      is_decode_worker && settings.decode_pool_bytes ? settings.decode_pool_bytes
+                                                     : settings.pool_bytes;
+  if (configured_bytes) {
+    options.capacity_bytes = options.resident_bytes = *configured_bytes;
+  } else {
+    // Small prompts take a whole block each, however few bytes a token has.
+    const std::uint64_t useful_bytes =
+        std::max(get_allocation_size(settings, kMaxPoolTokens), 4096 * settings.block_bytes);
+    const std::uint64_t total_weight =
+        settings.get_rank_count() + kDecodeWorkerWeight * settings.decode_workers;
+    const std::uint64_t share = machine.memory_bytes / 100 * kPoolMemoryPercent / total_weight *
+                                (is_decode_worker ? kDecodeWorkerWeight : 1);
+    options.resident_bytes =
+        std::min({share, kMaxPoolBytes, useful_bytes, kMaxBlockCount * settings.block_bytes});
+    options.capacity_bytes = std::max(options.resident_bytes, get_minimum_capacity(settings));
+  }
+  const std::uint64_t default_prefault_bytes =
+      std::min(get_default_prefault_bytes(settings, owner, machine), options.resident_bytes);
+  options.prefault_bytes =
+      std::min(settings.prefault_bytes.value_or(default_prefault_bytes), options.capacity_bytes);
+  options.resident_bytes = std::max(options.resident_bytes, options.prefault_bytes);
+  return options;
+}
+
+std::uint32_t get_receive_thread_count(const Settings& settings, const MachineResources& machine) {
+  if (settings.receive_threads) return *settings.receive_threads;
+  // One stream for each stripe, or else for each two of the ranks that a worker serves on average.
+  const std::uint64_t useful_count =
+      settings.sharding == Sharding::kStriped
+          ? settings.ranks_per_pod
+          : (settings.get_rank_count() / settings.decode_workers + 2) / 2;
+  // Half of the cores stay for the ranks. A single extra thread would add a hop and no parallelism.
+  const auto count = std::min<std::uint64_t>(
+      {machine.cpu_count / 2 / settings.decode_workers, useful_count, kMaxReceiveThreadCount});
+  return count >= 2 ? count : 0;
+}
+
+}  // namespace kvhandoff::cluster

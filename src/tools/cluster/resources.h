@@ -1,0 +1,28 @@
+// The defaults that follow from the machine's CPUs and memory.
+#pragma once
+
+#include <cstdint>
+
+#include "kvhandoff/blocks.h"
+#include "tools/cluster/settings.h"
+
+namespace kvhandoff::cluster {
+
+struct MachineResources {
+  std::uint32_t cpu_count = 1;
+  std::uint64_t memory_bytes = 0;
+};
+
+[[nodiscard]] MachineResources get_machine_resources();
+
+enum class PoolOwner { kRank, kDecodeWorker };
+
+/// Sizes one pool as if every rank and decode worker of `settings` ran on `machine`.
+[[nodiscard]] BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
+                                                const MachineResources& machine);
+
+/// The number of additional receiving threads in each decode worker.
+[[nodiscard]] std::uint32_t get_receive_thread_count(const Settings& settings,
+                                                     const MachineResources& machine);
+
+}  // namespace kvhandoff::cluster

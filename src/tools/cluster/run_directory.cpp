@@ -1,0 +1,157 @@
+#include "tools/cluster/run_directory.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/json.hpp>
+#include <stdexcept>
+
+#include "os/files.h"
+
+namespace kvhandoff::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+namespace json = boost::json;
+
+constexpr std::string_view kLockFileName = "launcher.lock";
+constexpr std::string_view kUrlScheme = "http://";
+
+std::string get_file_stem(const Target& node) {
+  std::string name = node.to_string();
+  std::replace(name.begin(), name.end(), '/', '-');
+  return name;
+}
+
+/// Leaves the user's own files alone, because the run directory may be any directory.
+void remove_node_files(const fs::path& directory, std::string_view extension) {
+  constexpr std::array<std::string_view, 4> kPrefixes{"tracker-", "pod-", "decode-", "gateway-"};
+  fs::create_directories(directory);
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    const bool has_prefix = std::any_of(kPrefixes.begin(), kPrefixes.end(),
+                                        [&](auto prefix) { return name.starts_with(prefix); });
+    if (has_prefix && name.ends_with(extension)) fs::remove(entry.path());
+  }
+}
+
+bool is_locked(const fs::path& run_directory) {
+  if (!fs::exists(run_directory / kLockFileName)) return false;
+  const os::FileDescriptor file = os::open_file(run_directory / kLockFileName, O_RDONLY);
+  struct flock lock {
+    .l_type = F_WRLCK
+  };
+  os::check_system_call(::fcntl(file.get(), F_OFD_GETLK, &lock), "cannot test the launcher's lock");
+  return lock.l_type != F_UNLCK;
+}
+
+json::object format_process(const NodeInfo& node) {
+  json::object process{{"target", node.target.to_string()},
+                       {"pid", node.pid.value_or(0)},
+                       {"ready", node.is_ready},
+                       {"log_file", node.log_file.string()}};
+  if (node.admin_address) process["admin_url"] = format_url(*node.admin_address);
+  if (node.service_address) process["address"] = node.service_address->to_string();
+  if (node.data_address) process["data_address"] = node.data_address->to_string();
+  if (!node.event_file.empty()) process["event_file"] = node.event_file.string();
+  return process;
+}
+
+NodeInfo parse_process(const json::object& process) {
+  const auto get_text = [&](std::string_view key) -> std::string_view {
+    return process.contains(key) ? process.at(key).as_string() : std::string_view();
+  };
+  const auto get_address = [&](std::string_view key) -> std::optional<Address> {
+    std::string_view text = get_text(key);
+    if (text.starts_with(kUrlScheme)) text.remove_prefix(kUrlScheme.size());
+    return text.empty() ? std::nullopt : std::optional(Address::parse(text));
+  };
+  return {.target = Target::parse(get_text("target")),
+          .pid = process.at("pid").to_number<int>(),
+          .is_ready = process.at("ready").as_bool(),
+          .admin_address = get_address("admin_url"),
+          .service_address = get_address("address"),
+          .data_address = get_address("data_address"),
+          .event_file = get_text("event_file"),
+          .log_file = get_text("log_file")};
+}
+
+ClusterState parse_cluster_state(const json::value& document) {
+  ClusterState state;
+  apply_settings(state.settings, document.at("settings").as_object());
+  for (const Target& target : list_nodes(state.settings)) state.nodes.push_back({.target = target});
+  for (const json::value& process : document.at("processes").as_array()) {
+    const NodeInfo node = parse_process(process.as_object());
+    state.nodes.at(get_node_range(state.settings, node.target).begin) = node;
+  }
+  for (const json::value& fault : document.at("faults").as_array()) {
+    state.faults.push_back(Fault::from_json(fault.as_object()));
+  }
+  return state;
+}
+
+}  // namespace
+
+std::string format_url(const Address& address) {
+  return std::string(kUrlScheme) + address.to_string();
+}
+
+fs::path get_event_file(const fs::path& run_directory, const Target& node) {
+  if (node.kind == Target::Kind::kSupervisor) return {};
+  return run_directory / "events" / (get_file_stem(node) + ".jsonl");
+}
+
+fs::path get_log_file(const fs::path& run_directory, const Target& node) {
+  return run_directory / "logs" / (get_file_stem(node.widen_to_pod()) + ".log");
+}
+
+os::FileDescriptor claim_run_directory(const fs::path& run_directory) {
+  fs::create_directories(run_directory);
+  os::FileDescriptor file = os::open_file(run_directory / kLockFileName, O_RDWR | O_CREAT);
+  struct flock lock {
+    .l_type = F_WRLCK
+  };
+  const int result = ::fcntl(file.get(), F_OFD_SETLK, &lock);
+  if (result < 0 && errno == EAGAIN) {
+    throw std::runtime_error(
+        fmt::format("the run directory {} is in use by another cluster", run_directory.string()));
+  }
+  os::check_system_call(result, "cannot lock the run directory");
+  fs::remove(run_directory / kClusterFileName);
+  remove_node_files(run_directory / "events", ".jsonl");
+  remove_node_files(run_directory / "logs", ".log");
+  return file;
+}
+
+void write_cluster_state(const fs::path& run_directory, const ClusterState& state) {
+  json::array gateways;
+  json::array processes;
+  json::array faults;
+  for (const NodeInfo& node : state.nodes) {
+    if (node.target.kind == Target::Kind::kGateway && node.service_address) {
+      gateways.emplace_back(format_url(*node.service_address));
+    }
+    if (node.pid) processes.emplace_back(format_process(node));
+  }
+  for (const Fault& fault : state.faults) faults.emplace_back(fault.to_json());
+  const json::object document{{"gateways", std::move(gateways)},
+                              {"processes", std::move(processes)},
+                              {"faults", std::move(faults)},
+                              {"settings", to_json(state.settings)}};
+  os::replace_file(run_directory / kClusterFileName, json::serialize(document) + '\n');
+}
+
+ClusterState read_cluster_state(const fs::path& run_directory) {
+  if (!is_locked(run_directory)) {
+    throw std::runtime_error(fmt::format("no cluster is running in {}", run_directory.string()));
+  }
+  if (!fs::exists(run_directory / kClusterFileName)) {
+    throw std::runtime_error(
+        fmt::format("the cluster in {} is starting or stopping", run_directory.string()));
+  }
+  return parse_cluster_state(json::parse(os::read_file(run_directory / kClusterFileName)));
+}
+
+}  // namespace kvhandoff::cluster

@@ -1,0 +1,59 @@
+// The files through which a launcher, its nodes and the other commands find each other.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "os/files.h"
+#include "tools/cluster/fault.h"
+
+namespace kvhandoff::cluster {
+
+inline constexpr std::string_view kClusterFileName = "cluster.json";
+inline constexpr std::string_view kSettingsFileName = "node-settings.toml";
+inline constexpr std::string_view kFaultTableFileName = "fault-table.bin";
+
+struct NodeInfo {
+  Target target;
+  /// Empty while the node is down.
+  std::optional<int> pid;
+  /// False while it starts or drains.
+  bool is_ready = false;
+  /// A supervisor has no address.
+  std::optional<Address> admin_address;
+  /// A tracker's port, the RPC port of a rank or decode worker, or a gateway's API.
+  std::optional<Address> service_address;
+  /// Ranks only.
+  std::optional<Address> data_address;
+  /// Empty for a supervisor. All are in `RUN_DIRECTORY/events`.
+  std::filesystem::path event_file;
+  /// The processes of a pod share one.
+  std::filesystem::path log_file;
+};
+
+/// The content of cluster.json.
+struct ClusterState {
+  Settings settings;
+  /// In the order of `list_nodes`. The file omits the nodes that are down, so reading it restores
+  /// only their `target`.
+  std::vector<NodeInfo> nodes;
+  std::vector<Fault> faults;
+};
+
+[[nodiscard]] std::string format_url(const Address& address);
+[[nodiscard]] std::filesystem::path get_event_file(const std::filesystem::path& run_directory,
+                                                   const Target& node);
+[[nodiscard]] std::filesystem::path get_log_file(const std::filesystem::path& run_directory,
+                                                 const Target& node);
+
+/// Creates `run_directory`, removes what an earlier run left, and returns a lock on it. Throws
+/// std::runtime_error if another launcher holds that lock.
+[[nodiscard]] os::FileDescriptor claim_run_directory(const std::filesystem::path& run_directory);
+
+void write_cluster_state(const std::filesystem::path& run_directory, const ClusterState& state);
+/// Throws std::runtime_error unless a ready cluster runs in `run_directory`.
+[[nodiscard]] ClusterState read_cluster_state(const std::filesystem::path& run_directory);
+
+}  // namespace kvhandoff::cluster

@@ -1,0 +1,94 @@
+#include "tools/telemetry/event_metrics.h"
+
+#include <prometheus/metric_family.h>
+
+namespace kvhandoff::telemetry {
+namespace {
+
+prometheus::Histogram::BucketBoundaries get_bucket_seconds() {
+  return {0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30, 60, 300};
+}
+
+prometheus::Family<prometheus::Histogram>& add_histogram(prometheus::Registry& registry,
+                                                         const char* name, const char* help) {
+  return prometheus::BuildHistogram().Name(name).Help(help).Register(registry);
+}
+
+}  // namespace
+
+EventMetrics::EventMetrics()
+    : event_counters_(prometheus::BuildCounter()
+                          .Name("kvhandoff_events_total")
+                          .Help("Events, by name and by verdict or reason.")
+                          .Register(registry_)),
+      byte_counters_(prometheus::BuildCounter()
+                         .Name("kvhandoff_event_bytes_total")
+                         .Help("The sum of the bytes field of events, by name.")
+                         .Register(registry_)),
+      intervals_{{"admit", "first_token", "decode_end", "path",
+                  add_histogram(registry_, "kvhandoff_time_to_first_token_seconds",
+                                "From admission on a decode worker to its first token.")},
+                 {"transfer_start", "transfer_end", "abandon", "",
+                  add_histogram(registry_, "kvhandoff_transfer_seconds",
+                                "From the start of a load to its last verified block.")},
+                 {"request", "finish", "", "outcome",
+                  add_histogram(registry_, "kvhandoff_request_seconds",
+                                "From a request's arrival at a gateway to its end.")}} {
+  // Prometheus does not see the first increment of a series that did not exist before, so the
+  // series of deploy/alerts.yml start at 0.
+  for (const char* verdict : {"dead", "quarantined"}) {
+    get_event_counter({.name = "verdict", .verdict = verdict});
+  }
+  for (const char* reason : {"completed", "refused", "failed"}) {
+    get_event_counter({.name = "finish", .reason = reason});
+  }
+  for (const char* reason : {"transfer", "local_prefill"}) {
+    get_event_counter({.name = "first_token", .reason = reason});
+  }
+  get_event_counter({.name = "abandon", .reason = "checksum_mismatch"});
+}
+
+void EventMetrics::record_event(const Event& event) {
+  get_event_counter(event).Increment();
+  if (event.byte_count) {
+    byte_counters_.Add({{"event", std::string(event.name)}})
+        .Increment(static_cast<double>(*event.byte_count));
+  }
+  const std::lock_guard lock(intervals_mutex_);
+  for (Interval& interval : intervals_) interval.record_event(event);
+}
+
+std::vector<prometheus::MetricFamily> EventMetrics::collect_families() const {
+  return registry_.Collect();
+}
+
+prometheus::Counter& EventMetrics::get_event_counter(const Event& event) {
+  prometheus::Labels labels{{"event", std::string(event.name)}};
+  if (!event.verdict.empty()) {
+    labels.emplace("verdict", event.verdict);
+  } else if (!event.reason.empty()) {
+    labels.emplace("reason", event.reason);
+  }
+  return event_counters_.Add(labels);
+}
+
+void EventMetrics::Interval::record_event(const Event& event) {
+  if (event.name != start_event && event.name != end_event && event.name != cancel_event) return;
+  // A request starts before its first attempt, and ends with its last one.
+  std::pair key(event.request_id, start_event == "request" ? 0 : event.attempt.value_or(0));
+  if (event.name == start_event) {
+    start_times.emplace(std::move(key), event.time);
+    return;
+  }
+  const auto start = start_times.find(key);
+  if (start == start_times.end()) return;
+  if (event.name == end_event) {
+    prometheus::Labels labels;
+    if (!reason_label.empty()) labels.emplace(reason_label, event.reason);
+    histograms.Add(labels, get_bucket_seconds())
+        .Observe(std::chrono::duration<double>(event.time - start->second).count());
+  }
+  start_times.erase(start);
+}
+
+}  // namespace kvhandoff::telemetry

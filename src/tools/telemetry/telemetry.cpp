@@ -1,0 +1,119 @@
+#include "tools/telemetry/telemetry.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <fstream>
+#include <optional>
+
+#include "tools/telemetry/event_file.h"
+#include "tools/telemetry/event_format.h"
+#include "tools/telemetry/event_metrics.h"
+#include "tools/telemetry/log.h"
+
+namespace kvhandoff::telemetry {
+namespace {
+
+using Families = std::vector<prometheus::MetricFamily>;
+
+void add_gauge(Families& families, const serving::Gauge& gauge) {
+  families.push_back({.name = "kvhandoff_" + std::string(gauge.name),
+                      .help = std::string(gauge.help),
+                      .type = prometheus::MetricType::Gauge,
+                      .metric = {{.gauge = {gauge.value}}}});
+}
+
+prometheus::MetricFamily& add_counter_family(Families& families, const char* name,
+                                             const char* help) {
+  return families.emplace_back(prometheus::MetricFamily{
+      .name = name, .help = help, .type = prometheus::MetricType::Counter});
+}
+
+void add_counter(Families& families, const char* name, const char* help, std::uint64_t count) {
+  add_counter_family(families, name, help).metric = {{.counter = {static_cast<double>(count)}}};
+}
+
+void add_server_metrics(Families& families, const http::ServerStatistics& statistics) {
+  add_gauge(families, {"http_connections", "Open HTTP connections.",
+                       static_cast<double>(statistics.connection_count)});
+  add_gauge(families, {"http_max_connections", "The limit on open HTTP connections.",
+                       static_cast<double>(statistics.max_connection_count)});
+  add_counter(families, "kvhandoff_http_slow_clients_total",
+              "Streams closed because the client did not read.", statistics.slow_client_count);
+  auto& responses =
+      add_counter_family(families, "kvhandoff_http_responses_total", "HTTP responses, by status.");
+  for (const auto& [status, count] : statistics.response_counts_by_status) {
+    responses.metric.push_back(
+        {.label = {{"status", std::to_string(status)}}, .counter = {static_cast<double>(count)}});
+  }
+}
+
+http::Response create_text_response(unsigned status, std::string text) {
+  return {.status = status, .content_type = "text/plain; charset=utf-8", .body = std::move(text)};
+}
+
+}  // namespace
+
+std::string get_clock_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
+}
+
+struct Telemetry::Outputs {
+  explicit Outputs(const TelemetryOptions& options)
+      : node_name(options.node_name), log(options.node_name, options.log_level) {
+    if (options.event_file.empty()) return;
+    event_file.emplace(options.event_file);
+    event_file->append_line(format_node_start_line(node_name, get_clock_id()));
+  }
+
+  void record_event(const Event& event) {
+    if (event_file) event_file->append_line(format_event_line(event, node_name));
+    log.write_event(event);
+    metrics.record_event(event);
+  }
+
+  [[nodiscard]] std::string format_metrics(const http::Server& server,
+                                           const serving::Role& role) const {
+    Families families = metrics.collect_families();
+    add_gauge(families, {"ready", "1 if /readyz succeeds.", role.is_ready() ? 1.0 : 0.0});
+    for (const serving::Gauge& gauge : role.get_gauges()) add_gauge(families, gauge);
+    add_server_metrics(families, server.get_statistics());
+    add_counter(families, "kvhandoff_dropped_log_lines_total",
+                "Log lines dropped because standard error blocked.", log.get_dropped_line_count());
+    add_counter(families, "kvhandoff_lost_events_total",
+                "Events that could not be written to the event file.",
+                event_file ? event_file->get_lost_line_count() : 0);
+    return prometheus::TextSerializer().Serialize(families);
+  }
+
+  std::string node_name;
+  Log log;
+  std::optional<EventFile> event_file;
+  EventMetrics metrics;
+};
+
+Telemetry::Telemetry(const TelemetryOptions& options)
+    : outputs_(std::make_unique<Outputs>(options)) {}
+
+Telemetry::~Telemetry() = default;
+
+EventSink Telemetry::get_event_sink() {
+  return [this](const Event& event) { outputs_->record_event(event); };
+}
+
+void Telemetry::add_admin_routes(http::Server& server, const serving::Role& role) {
+  server.add_get_route("/healthz", http::Access::kPublic,
+                       [] { return create_text_response(200, "ok\n"); });
+  server.add_get_route("/readyz", http::Access::kPublic, [&role] {
+    return role.is_ready() ? create_text_response(200, "ready\n")
+                           : create_text_response(503, "not ready\n");
+  });
+  server.add_get_route("/metrics", http::Access::kRequiresApiKey, [this, &server, &role] {
+    return http::Response{.content_type = "text/plain; version=0.0.4; charset=utf-8",
+                          .body = outputs_->format_metrics(server, role)};
+  });
+}
+
+}  // namespace kvhandoff::telemetry

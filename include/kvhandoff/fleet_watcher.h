@@ -12,11 +12,12 @@
 namespace kvhandoff {
 
 enum class Verdict {
-  kUnknown,      ///< No majority holds an opinion: the pod starts, has left, or trackers are lost.
-  kHealthy,      ///< A majority vouches for the pod.
-  kDraining,     ///< Healthy, but it takes no new work.
-  kQuarantined,  ///< Its data path failed. Loads that progress may finish.
-  kDead,         ///< A majority voted against its latest incarnation.
+  kUnknown,       ///< No majority agrees: the pod starts, or trackers are lost.
+  kHealthy,       ///< A majority grants a lease on the pod.
+  kDraining,      ///< Healthy, but it takes no new work.
+  kQuarantined,   ///< Its data path failed. Loads that progress may finish.
+  kDead,          ///< A majority voted against its latest incarnation.
+  kIncompatible,  ///< Its fingerprint differs from this watcher's, so it has no lease.
 };
 
 /// The name in lower case without the prefix, such as "dead".
@@ -27,6 +28,11 @@ struct RankStatus {
   std::string service_address;
   /// False only while its heartbeat connection is closed.
   bool connected = false;
+  /// Routers only. The rank reports that its engine has work and makes no progress.
+  bool is_stalled = false;
+  /// Routers only. A majority of the trackers has had no heartbeat for half of their
+  /// `heartbeat_timeout`. It is an early signal and no verdict: a short pause also causes it.
+  bool is_overdue = false;
 
   bool operator==(const RankStatus&) const = default;
 };
@@ -40,6 +46,8 @@ struct PodStatus {
   /// Why the pod is not healthy, as each tracker sees it.
   std::string evidence;
   std::vector<RankStatus> ranks;
+  /// The `SourceOptions::fingerprint` of its ranks.
+  std::string fingerprint{};
 
   bool operator==(const PodStatus&) const = default;
 };
@@ -48,6 +56,8 @@ struct PodStatus {
 struct ConsumerInfo {
   std::string name;
   std::string service_address;
+  /// Its `FleetWatcherOptions::fingerprint`, which replaces this value in an advertisement.
+  std::string fingerprint{};
 
   auto operator<=>(const ConsumerInfo&) const = default;
 };
@@ -55,7 +65,12 @@ struct ConsumerInfo {
 struct FleetWatcherOptions {
   /// Every tracker of the fleet, each once. Majorities are counted over this list.
   std::vector<Address> trackers;
+  /// As `TrackerOptions::secret`.
   std::string secret;
+  /// Identifies whatever defines the state or the output, such as the model and its KV layout.
+  /// Pods with another value are `kIncompatible`, and consumers with another value are not listed.
+  /// A watcher with an empty fingerprint sees every pod and consumer.
+  std::string fingerprint{};
   /// If set, routers learn of this process.
   std::optional<ConsumerInfo> advertisement;
   /// Also receive the consumers and the ranks' backlogs.
@@ -97,6 +112,12 @@ class FleetWatcher {
                                std::optional<Incarnation> incarnation = std::nullopt) const;
   /// Whether a majority of the trackers answered recently.
   [[nodiscard]] bool has_quorum() const;
+  /// Why this process can get no work: no peer has its fingerprint, or routers cannot reach its
+  /// advertised address. Empty unless a majority of the trackers reports such a cause.
+  [[nodiscard]] std::string get_registration_error() const;
+  /// Withdraws `FleetWatcherOptions::advertisement`, for example while the engine is stalled, or
+  /// restores it.
+  void set_advertised(bool is_advertised);
   /// Asks the trackers to probe `pod` and the other pods on its host.
   void report_pod(const std::string& pod);
 

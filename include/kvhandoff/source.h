@@ -26,6 +26,9 @@ struct SourceOptions {
   std::vector<Address> trackers;
   /// Authenticates every connection. The same on all nodes.
   std::string secret;
+  /// Identifies whatever defines the state, such as the model and its KV layout. Only nodes with
+  /// equal fingerprints work together.
+  std::string fingerprint{};
   Duration heartbeat_interval = std::chrono::milliseconds(150);
   /// An offer that no consumer claims within this time is cancelled.
   Duration claim_timeout = std::chrono::seconds(30);

@@ -17,7 +17,8 @@ constexpr Duration kConsumerRenewInterval = std::chrono::milliseconds(450);
 }  // namespace
 
 std::string_view to_string(Verdict verdict) {
-  constexpr std::array kNames{"unknown", "healthy", "draining", "quarantined", "dead"};
+  constexpr std::array kNames{"unknown",     "healthy", "draining",
+                              "quarantined", "dead",    "incompatible"};
   return kNames.at(static_cast<std::size_t>(verdict));
 }
 
@@ -70,6 +71,14 @@ bool FleetWatcher::has_quorum() const {
   return net::call_on(runtime_, [&] {
     return impl_->get_view().has_quorum(runtime_.get_time(), liveness::kLeaseDuration);
   });
+}
+
+std::string FleetWatcher::get_registration_error() const {
+  return net::call_on(runtime_, [&] { return impl_->get_registration_error(); });
+}
+
+void FleetWatcher::set_advertised(bool is_advertised) {
+  runtime_.run_and_wait([&] { impl_->set_advertised(is_advertised); });
 }
 
 void FleetWatcher::report_pod(const std::string& pod) {

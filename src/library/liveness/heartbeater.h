@@ -22,6 +22,10 @@ class Heartbeater {
 
   [[nodiscard]] Incarnation get_incarnation() const { return registration_.incarnation(); }
   [[nodiscard]] bool is_registered() const;
+  /// Why a majority of the trackers refuses this rank. Empty otherwise.
+  [[nodiscard]] const std::string& get_registration_error() const { return registration_error_; }
+  /// Sets `RankStatus::is_stalled`. A change reaches the routers at once.
+  void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   void set_backlog(Duration backlog);
   void start_drain();
 
@@ -42,6 +46,8 @@ class Heartbeater {
   TimePoint backlog_end_;
   TimePoint next_reply_request_time_;
   bool is_draining_ = false;
+  bool is_stalled_ = false;
+  std::string registration_error_;
   net::PeriodicTimer timer_;
 };
 

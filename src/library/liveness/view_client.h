@@ -22,6 +22,8 @@ class ViewClient {
 
   [[nodiscard]] FleetWatcher::Subscription subscribe(FleetCallbacks callbacks);
   void report_pod(const std::string& pod);
+  void set_advertised(bool is_advertised) { is_advertised_ = is_advertised; }
+  [[nodiscard]] const std::string& get_registration_error() const { return registration_error_; }
   [[nodiscard]] const FleetView& get_view() const { return view_; }
   [[nodiscard]] std::vector<PodStatus> get_pods() const;
 
@@ -40,6 +42,8 @@ class ViewClient {
   FleetWatcherOptions options_;
   VerdictHandler on_verdict_;
   FleetView view_;
+  bool is_advertised_ = true;
+  std::string registration_error_;
   std::map<std::string, Verdict> last_verdicts_;
   std::map<ConsumerInfo, std::size_t> listing_counts_;
   std::vector<std::weak_ptr<FleetCallbacks>> subscribers_;

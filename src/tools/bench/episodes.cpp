@@ -16,6 +16,8 @@ using EventSpan = std::span<const EventRecord* const>;
 
 /// A verdict that comes later than this after a fault's end does not belong to that fault.
 constexpr double kVerdictMarginMs = 2000;
+/// Equal faults with less time than this between them are one intermittent fault.
+constexpr double kMaxRepetitionGapMs = 200;
 
 std::string describe_kind(const FaultRecord& fault) {
   const std::string kind = fault.action + " " + get_target_type(fault.target);
@@ -26,6 +28,15 @@ void add_fault(const FaultRecord& fault, std::string_view pod, double run_end_ms
                std::vector<Episode>& pod_episodes) {
   const double end_ms = std::min(fault.end_ms.value_or(run_end_ms), run_end_ms);
   const std::string kind = describe_kind(fault);
+  const std::string repeated_kind = "repeated " + kind;
+  if (!pod_episodes.empty()) {
+    Episode& last = pod_episodes.back();
+    if ((last.kind == kind || last.kind == repeated_kind) && last.end_ms < fault.start_ms &&
+        fault.start_ms - last.end_ms < kMaxRepetitionGapMs) {
+      last.kind = repeated_kind;
+      last.end_ms = fault.start_ms;
+    }
+  }
   if (pod_episodes.empty() || pod_episodes.back().end_ms < fault.start_ms) {
     pod_episodes.push_back({std::string(pod), kind, fault.start_ms, end_ms});
     return;

@@ -3,13 +3,13 @@
 
 #include "tools/bench/figures.h"
 #include "tools/bench/json_format.h"
+#include "tools/bench/request_share.h"
 
 namespace kvhandoff::bench {
 namespace {
 
 namespace json = boost::json;
 
-constexpr double kGoodAddedTtftMs = 1000;
 constexpr std::size_t kSlowestRequestCount = 10;
 
 /// A request that was assigned to a pod, with its handoff incomplete during that pod's fault.
@@ -37,12 +37,16 @@ struct AffectedRequest {
 struct FaultImpact {
   std::vector<const Episode*> episodes;
   std::vector<AffectedRequest> requests;
+  /// The other requests that arrived during the episodes.
+  std::vector<const check::RequestRecord*> bystanders;
   std::uint64_t refused_count = 0;
 };
 
 class ImpactIndex {
  public:
-  explicit ImpactIndex(const RunAnalysis& analysis) : episodes_(analysis.episodes) {
+  explicit ImpactIndex(const RunAnalysis& analysis)
+      : assignments(analysis.histories, analysis.record.run.settings.pods),
+        episodes_(analysis.episodes) {
     for (const Episode& episode : episodes_) {
       episodes_by_pod_[episode.pod].push_back(&episode);
       total.episodes.push_back(&episode);
@@ -53,11 +57,12 @@ class ImpactIndex {
       if (history.result == Result::kRefused) {
         add_refusal(*history.request);
       } else if (history.result != Result::kCancelled && history.result != Result::kRejected) {
-        add_if_affected(history);
+        if (!add_if_affected(history)) add_if_bystander(*history.request);
       }
     }
   }
 
+  AssignmentLog assignments;
   FaultImpact total;
   std::map<std::string, FaultImpact> by_kind;
   std::map<const Episode*, std::uint64_t> affected_counts;
@@ -85,7 +90,7 @@ class ImpactIndex {
   }
 
   /// A request counts once, for the first episode that it met.
-  void add_if_affected(const RequestHistory& history) {
+  bool add_if_affected(const RequestHistory& history) {
     for (const Handoff& handoff : history.handoffs) {
       if (handoff.was_refused) continue;
       for (const Episode* episode : episodes_by_pod_[handoff.pod]) {
@@ -93,9 +98,19 @@ class ImpactIndex {
         total.requests.push_back({&history, &handoff, episode});
         by_kind[episode->kind].requests.push_back(total.requests.back());
         ++affected_counts[episode];
-        return;
+        return true;
       }
     }
+    return false;
+  }
+
+  void add_if_bystander(const check::RequestRecord& request) {
+    const auto episode = std::ranges::find_if(episodes_, [&](const Episode& candidate) {
+      return overlaps_episode(candidate, request.sent_ms, request.sent_ms);
+    });
+    if (episode == episodes_.end()) return;
+    total.bystanders.push_back(&request);
+    by_kind[episode->kind].bystanders.push_back(&request);
   }
 
   const std::vector<Episode>& episodes_;
@@ -120,22 +135,69 @@ json::object summarize_episodes(const FaultImpact& impact, std::optional<double>
   return summarize_values(std::move(values));
 }
 
-json::object describe_impact(const FaultImpact& impact, double refusal_miss_count) {
-  const auto good_count =
-      std::count_if(impact.requests.begin(), impact.requests.end(), [](const auto& request) {
-        return request.history->result == Result::kSucceeded &&
-               request.get_added_ttft_ms() <= kGoodAddedTtftMs;
-      });
+json::object summarize_bystanders(const FaultImpact& impact) {
+  std::vector<double> ttfts_ms;
+  for (const check::RequestRecord* request : impact.bystanders) {
+    if (request->first_token_ms) ttfts_ms.push_back(*request->first_token_ms - request->sent_ms);
+  }
+  return summarize_values(std::move(ttfts_ms));
+}
+
+/// The TTFT of the same requests in the run without faults.
+json::object summarize_baseline_bystanders(const FaultImpact& impact,
+                                           const std::optional<Baseline>& baseline) {
+  std::vector<double> ttfts_ms;
+  for (const check::RequestRecord* request : impact.bystanders) {
+    if (baseline && baseline->ttfts_ms_by_line.contains(request->line)) {
+      ttfts_ms.push_back(baseline->ttfts_ms_by_line.at(request->line));
+    }
+  }
+  return summarize_values(std::move(ttfts_ms));
+}
+
+json::object describe_shares(const FaultImpact& impact, const AssignmentLog& assignments) {
+  RequestShare total;
+  std::vector<double> recoveries_ms;
+  for (const Episode* episode : impact.episodes) {
+    const RequestShare share = assignments.count_share(*episode);
+    total.assigned_count += share.assigned_count;
+    total.fair_count += share.fair_count;
+    if (const auto recovery_ms = assignments.find_recovery_ms(*episode)) {
+      recoveries_ms.push_back(*recovery_ms);
+    }
+  }
+  return {{"assigned_count", total.assigned_count},
+          {"fair_count", total.fair_count},
+          {"recovery_ms", summarize_values(std::move(recoveries_ms))}};
+}
+
+json::object describe_impact(const FaultImpact& impact, double refusal_miss_count,
+                             const AssignmentLog& assignments,
+                             const std::optional<Baseline>& baseline) {
+  const auto count_good_requests = [&](double budget_ms) {
+    return std::ranges::count_if(impact.requests, [&](const AffectedRequest& request) {
+      return request.history->result == Result::kSucceeded &&
+             request.get_added_ttft_ms() <= budget_ms;
+    });
+  };
   const double total_count = static_cast<double>(impact.requests.size()) + refusal_miss_count;
+  const auto get_fault_goodput = [&](double budget_ms) {
+    return total_count == 0 ? 1 : static_cast<double>(count_good_requests(budget_ms)) / total_count;
+  };
   return {
       {"count", impact.requests.size()},
-      {"fault_goodput", total_count == 0 ? 1 : static_cast<double>(good_count) / total_count},
-      {"good_count", good_count},
+      {"fault_goodput", get_fault_goodput(1000)},
+      {"fault_goodput_500ms", get_fault_goodput(500)},
+      {"good_count", count_good_requests(1000)},
+      {"good_count_500ms", count_good_requests(500)},
       {"refusal_miss_count", refusal_miss_count},
       {"episode_count", impact.episodes.size()},
       {"added_ttft_ms", summarize_requests(impact, &AffectedRequest::get_added_ttft_ms)},
       {"ttft_ms", summarize_requests(impact, &AffectedRequest::get_ttft_ms)},
       {"fallback_delay_ms", summarize_requests(impact, &AffectedRequest::get_fallback_delay_ms)},
+      {"bystander_ttft_ms", summarize_bystanders(impact)},
+      {"baseline_bystander_ttft_ms", summarize_baseline_bystanders(impact, baseline)},
+      {"request_share", describe_shares(impact, assignments)},
       {"detection_ms", summarize_episodes(impact, &Episode::detection_ms)},
       {"verdict_to_last_transfer_start_ms",
        summarize_episodes(impact, &Episode::last_transfer_start_ms)},
@@ -176,6 +238,7 @@ json::array describe_episodes(ImpactIndex& index) {
         {"end_ms", episode->end_ms},
         {"affected_count", index.affected_counts[episode]},
         {"transfers_in_flight", index.in_flight_counts[episode]},
+        {"share_recovery_ms", to_nullable(index.assignments.find_recovery_ms(*episode))},
         {"detection_ms", to_nullable(episode->detection_ms)},
         {"verdict_to_last_transfer_start_ms", to_nullable(episode->last_transfer_start_ms)},
         {"verdict_to_last_view_ms", to_nullable(episode->last_view_ms)},
@@ -207,15 +270,15 @@ json::object summarize_storm_gaps(const RunAnalysis& analysis, const FaultImpact
 }
 
 double count_refusal_misses(const RunAnalysis& analysis, const FaultImpact& total,
-                            std::optional<std::uint64_t> baseline_refused_count) {
-  if (!baseline_refused_count || total.episodes.empty()) {
+                            const std::optional<Baseline>& baseline) {
+  if (!baseline || total.episodes.empty()) {
     return static_cast<double>(total.refused_count);
   }
   const auto refused_count = std::count_if(
       analysis.histories.begin(), analysis.histories.end(),
       [](const RequestHistory& history) { return history.result == Result::kRefused; });
   return std::max(
-      0.0, static_cast<double>(refused_count) - static_cast<double>(*baseline_refused_count));
+      0.0, static_cast<double>(refused_count) - static_cast<double>(baseline->refused_count));
 }
 
 /// The kinds share the misses in proportion to the refusals during their faults.
@@ -229,14 +292,16 @@ double get_miss_share(const FaultImpact& kind, const FaultImpact& total) {
 }  // namespace
 
 json::object compute_fault_figures(const RunAnalysis& analysis,
-                                   std::optional<std::uint64_t> baseline_refused_count) {
+                                   const std::optional<Baseline>& baseline) {
   ImpactIndex index(analysis);
-  const double miss_count = count_refusal_misses(analysis, index.total, baseline_refused_count);
+  const double miss_count = count_refusal_misses(analysis, index.total, baseline);
   json::object kinds;
   for (const auto& [kind, impact] : index.by_kind) {
-    kinds[kind] = describe_impact(impact, miss_count * get_miss_share(impact, index.total));
+    kinds[kind] = describe_impact(impact, miss_count * get_miss_share(impact, index.total),
+                                  index.assignments, baseline);
   }
-  return {{"affected", describe_impact(index.total, miss_count)},
+  return {{"affected", describe_impact(index.total, miss_count, index.assignments, baseline)},
+          {"bystander_ttft_ms", summarize_bystanders(index.total)},
           {"fault_kinds", kinds},
           {"slowest_affected", list_slowest_requests(index.total.requests)},
           {"storm_inter_token_ms", summarize_storm_gaps(analysis, index.total)},

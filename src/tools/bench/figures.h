@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "tools/bench/baseline.h"
 #include "tools/bench/episodes.h"
 #include "tools/bench/request_history.h"
 #include "tools/bench/statistics.h"
@@ -36,11 +37,10 @@ struct RunAnalysis {
 /// One entry for each second, or for each of at most about 600 longer intervals.
 [[nodiscard]] boost::json::array compute_timeline(const RunAnalysis& analysis);
 
-/// `affected`, `fault_kinds`, `slowest_affected`, `storm_inter_token_ms` and `episodes`.
-/// `baseline_refused_count` is from the same run without faults; without it, every refusal during a
-/// fault is a miss.
-[[nodiscard]] boost::json::object compute_fault_figures(
-    const RunAnalysis& analysis, std::optional<std::uint64_t> baseline_refused_count);
+/// `affected`, `bystander_ttft_ms`, `fault_kinds`, `slowest_affected`, `storm_inter_token_ms` and
+/// `episodes`. Without `baseline`, every refusal during a fault is a miss.
+[[nodiscard]] boost::json::object compute_fault_figures(const RunAnalysis& analysis,
+                                                        const std::optional<Baseline>& baseline);
 
 /// `cpu_seconds` of the whole cluster, and `roles`.
 [[nodiscard]] boost::json::object compute_resource_figures(const check::Record& record);

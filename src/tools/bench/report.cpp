@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "tools/bench/figures.h"
 #include "tools/bench/files.h"
 #include "tools/bench/html_report.h"
-#include "tools/bench/json_fields.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -49,6 +49,26 @@ json::object describe_check_result(const check::CheckResult& result) {
   return {{"promises", promises}, {"violations", violations}, {"false_verdicts", false_verdicts}};
 }
 
+/// Each period in which one gateway limited a pod to trial handoffs.
+json::array list_degradations(const check::Record& record) {
+  json::array periods;
+  std::map<std::pair<std::string_view, std::string_view>, std::size_t> open_indexes;
+  for (const check::EventRecord& event : record.events) {
+    if (event.event == "pod_degraded") {
+      open_indexes[{event.node, event.pod}] = periods.size();
+      periods.push_back(json::object{{"pod", event.pod},
+                                     {"gateway", event.node},
+                                     {"start_ms", event.time_ms},
+                                     {"end_ms", nullptr}});
+    } else if (event.event == "pod_restored") {
+      if (const auto entry = open_indexes.extract({event.node, event.pod})) {
+        periods[entry.mapped()].as_object()["end_ms"] = event.time_ms;
+      }
+    }
+  }
+  return periods;
+}
+
 double get_number(const json::value& figures, std::string_view pointer) {
   return figures.at_pointer(pointer).to_number<double>();
 }
@@ -66,32 +86,18 @@ std::string format_fault_kind(std::string_view kind, const json::value& impact) 
   }
   return fmt::format(
       "\nFault: {}\n"
-      "  affected        {} requests, fault goodput {:.1f}% ({:.0f} refusals counted as misses)\n"
-      "  detection       {}\n  fallback delay  {}\n  added TTFT      {}\n  raw TTFT        {}\n",
-      kind, get_number(impact, "/count"), 100 * get_number(impact, "/fault_goodput"),
-      get_number(impact, "/refusal_miss_count"), format_percentiles(impact, "/detection_ms"),
-      format_percentiles(impact, "/fallback_delay_ms"),
-      format_percentiles(impact, "/added_ttft_ms"), format_percentiles(impact, "/ttft_ms"));
+      "  affected        {} requests, and {:.0f} refusals counted as misses\n"
+      "  fault goodput   {:.1f}% within 500 ms, {:.1f}% within 1 s\n"
+      "  detection       {}\n  fallback delay  {}\n  added TTFT      {}\n  raw TTFT        {}\n"
+      "  bystander TTFT  {}\n",
+      kind, get_number(impact, "/count"), get_number(impact, "/refusal_miss_count"),
+      100 * get_number(impact, "/fault_goodput_500ms"), 100 * get_number(impact, "/fault_goodput"),
+      format_percentiles(impact, "/detection_ms"), format_percentiles(impact, "/fallback_delay_ms"),
+      format_percentiles(impact, "/added_ttft_ms"), format_percentiles(impact, "/ttft_ms"),
+      format_percentiles(impact, "/bystander_ttft_ms"));
 }
 
 }  // namespace
-
-Baseline read_baseline(const std::filesystem::path& report_file, std::uint64_t request_count) {
-  return parse_file(report_file, [&](std::string_view text) {
-    const json::value document = parse_json(text);
-    JsonFields fields(document, "");
-    const Baseline baseline{fields.get_integer("request_count", {0, 1e15}),
-                            fields.get_integer("refused", {0, 1e15})};
-    if (baseline.request_count != request_count) {
-      fields.throw_error("request_count", fmt::format("is {}, but this run has {} requests",
-                                                      baseline.request_count, request_count));
-    }
-    if (!fields.find_objects("episodes").empty()) {
-      fields.throw_error("episodes", "is not empty; make the baseline with --no-faults");
-    }
-    return baseline;
-  });
-}
 
 Report write_reports(const check::Record& record, const std::filesystem::path& directory,
                      const std::optional<Baseline>& baseline) {
@@ -107,10 +113,9 @@ Report write_reports(const check::Record& record, const std::filesystem::path& d
   figures["false_verdict_count"] = result.false_verdicts.size();
   figures["promise_violation_count"] = report.violation_count;
   figures["promises_checked"] = report.check_result.has_value();
+  figures["degradations"] = list_degradations(record);
   figures["ready_ms"] = record.run.ready_ms;
-  append_fields(compute_fault_figures(
-                    analysis, baseline ? std::optional(baseline->refused_count) : std::nullopt),
-                figures);
+  append_fields(compute_fault_figures(analysis, baseline), figures);
   append_fields(compute_resource_figures(record), figures);
   const auto cpu_seconds = figures.at("cpu_seconds").to_number<double>();
   figures["goodput_per_cpu_second"] =

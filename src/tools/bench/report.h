@@ -5,20 +5,10 @@
 #include <optional>
 #include <string>
 
+#include "tools/bench/baseline.h"
 #include "tools/check/check.h"
 
 namespace kvhandoff::bench {
-
-/// The figures of the same run without faults.
-struct Baseline {
-  std::uint64_t request_count = 0;
-  std::uint64_t refused_count = 0;
-};
-
-/// Reads a report.json. Throws std::invalid_argument unless it has `request_count` requests and no
-/// fault episode.
-[[nodiscard]] Baseline read_baseline(const std::filesystem::path& report_file,
-                                     std::uint64_t request_count);
 
 struct Report {
   /// The content of report.json.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "tools/bench/html_report.h"
 
 namespace kvhandoff::bench {
@@ -90,6 +92,41 @@ TEST_F(FiguresTest, DelaysCountFromTheFaultOrTheLaterAssignment) {
   EXPECT_EQ(get_number(figures, "/episodes/0/recovery_to_transfer_ms"), 251);
 }
 
+TEST_F(FiguresTest, BystandersArriveDuringAFaultAndAreComparedWithTheirBaseline) {
+  add_turn("before", "pod/1", 900, "transfer_end", 5000);
+  add_turn("within-500", "pod/0", 1100, "fallback", 1700);
+  add_turn("within-1000", "pod/0", 1100, "fallback", 1701);
+  add_turn("bystander", "pod/1", 1200, "transfer_end", 1900);
+  record_.requests.back().line = 4;
+  const json::value figures =
+      compute_fault_figures(analyze_record(), Baseline{0, {{0, 9000}, {4, 150}}});
+  EXPECT_EQ(get_number(figures, "/affected/fault_goodput"), 1);
+  EXPECT_EQ(get_number(figures, "/affected/fault_goodput_500ms"), 0.5);
+  EXPECT_EQ(get_number(figures, "/bystander_ttft_ms/count"), 1);
+  EXPECT_EQ(get_number(figures, "/bystander_ttft_ms/max"), 700);
+  EXPECT_EQ(get_number(figures, "/affected/baseline_bystander_ttft_ms/max"), 150);
+}
+
+TEST_F(FiguresTest, RepeatedPausesAreOneEpisodeWhoseShareCountsFrom2SecondsOn) {
+  record_.run.settings.pods = 2;
+  add_fault("pause", "pod/0", 3040, 3300);
+  add_fault("pause", "pod/0", 3340, 4000);
+  std::deque<std::string> ids;
+  for (int index = 0; index < 700; ++index) {
+    const double sent_ms = 10 * index + 5;
+    const bool is_limited = sent_ms >= 2000 && sent_ms < 5000;
+    add_turn(ids.emplace_back(std::to_string(index)).c_str(),
+             index % (is_limited ? 50 : 2) == 0 ? "pod/0" : "pod/1", sent_ms, "transfer_end",
+             sent_ms + 200);
+  }
+  const json::value figures = compute_fault_figures(analyze_record(), std::nullopt);
+  const json::value& share = figures.at_pointer("/fault_kinds/repeated pause pod/request_share");
+  EXPECT_EQ(get_number(figures, "/affected/episode_count"), 1);
+  EXPECT_EQ(get_number(share, "/assigned_count"), 2);
+  EXPECT_EQ(get_number(share, "/fair_count"), 50);
+  EXPECT_EQ(get_number(share, "/recovery_ms/max"), 1285);
+}
+
 TEST_F(FiguresTest, AFaultAffectsThePodsOfItsHostIfThatIsTheFailureDomain) {
   add_event(0, "readmit", "", "pod/0").host = "host/0";
   add_event(0, "readmit", "", "pod/1").host = "host/0";
@@ -108,13 +145,12 @@ TEST_F(FiguresTest, RefusalsAreMissesDuringAFaultOrBeyondTheBaseline) {
   add_turn("good", "pod/0", 1100, "fallback", 1500);
   add_request("during", 2000, "refused");
   for (const char* id : {"later-1", "later-2", "later-3"}) add_request(id, 8000, "refused");
-  const auto get_goodput = [&](std::optional<std::uint64_t> baseline_refused_count) {
-    return get_number(compute_fault_figures(analyze_record(), baseline_refused_count),
-                      "/affected/fault_goodput");
+  const auto get_goodput = [&](const std::optional<Baseline>& baseline) {
+    return get_number(compute_fault_figures(analyze_record(), baseline), "/affected/fault_goodput");
   };
   EXPECT_EQ(get_goodput(std::nullopt), 0.5);
-  EXPECT_EQ(get_goodput(1), 0.25);
-  EXPECT_EQ(get_goodput(9), 1);
+  EXPECT_EQ(get_goodput(Baseline{1}), 0.25);
+  EXPECT_EQ(get_goodput(Baseline{9}), 1);
 }
 
 TEST_F(FiguresTest, AnErrorAfterAdmissionIsAFailureAndAMiss) {
@@ -124,7 +160,9 @@ TEST_F(FiguresTest, AnErrorAfterAdmissionIsAFailureAndAMiss) {
   const json::value traffic = compute_traffic_figures(analyze_record());
   EXPECT_EQ(get_number(traffic, "/failed"), 1);
   EXPECT_EQ(get_number(traffic, "/refused"), 0);
-  EXPECT_EQ(get_number(compute_fault_figures(analyze_record(), 0), "/affected/fault_goodput"), 0);
+  EXPECT_EQ(
+      get_number(compute_fault_figures(analyze_record(), Baseline{}), "/affected/fault_goodput"),
+      0);
 }
 
 TEST_F(FiguresTest, OverlappingFaultsFormOneEpisode) {

@@ -61,9 +61,10 @@ function appendTile(label, value, detail, isBad = false) {
 function renderTiles() {
   const affected = report.affected;
   if (affected.count + affected.refusal_miss_count > 0) {
-    appendTile("Fault goodput", formatShare(affected.fault_goodput),
-      `${formatNumber(affected.count)} affected, ${formatNumber(affected.refusal_miss_count)} refused`,
-      affected.fault_goodput < 0.99);
+    appendTile("Fault goodput, 500 ms", formatShare(affected.fault_goodput_500ms),
+      `${formatShare(affected.fault_goodput)} within 1 s; ${formatNumber(affected.count)} affected, ` +
+      `${formatNumber(affected.refusal_miss_count)} refused`,
+      affected.fault_goodput_500ms < 0.99);
     appendTile("Fallback delay p99", formatPercentile(affected.fallback_delay_ms, "p99"),
       `added TTFT p99 ${formatPercentile(affected.added_ttft_ms, "p99")}`,
       affected.fallback_delay_ms.p99 > 2000);
@@ -115,16 +116,27 @@ function renderPromiseTables() {
 }
 
 function renderFaultTables() {
+  const formatFaultGoodput = (row, key) => (row.count + row.refusal_miss_count > 0 ? formatShare(row[key]) : "–");
   appendTable("Fault kinds", listEntries(report.fault_kinds), {
     Kind: (row) => row.name,
     Episodes: (row) => row.episode_count,
     Affected: (row) => formatNumber(row.count),
     Refused: (row) => formatNumber(row.refusal_miss_count),
-    "Fault goodput": (row) => (row.count + row.refusal_miss_count > 0 ? formatShare(row.fault_goodput) : "–"),
+    "Within 500 ms": (row) => formatFaultGoodput(row, "fault_goodput_500ms"),
+    "Within 1 s": (row) => formatFaultGoodput(row, "fault_goodput"),
     "Detection max": (row) => formatPercentile(row.detection_ms, "max"),
     "Fallback delay p99": (row) => formatPercentile(row.fallback_delay_ms, "p99"),
     "Added TTFT p99": (row) => formatPercentile(row.added_ttft_ms, "p99"),
     "Raw TTFT p99": (row) => formatPercentile(row.ttft_ms, "p99"),
+    "Bystander TTFT p99": (row) => formatPercentile(row.bystander_ttft_ms, "p99"),
+    "Part of fair share after 2 s": ({ request_share: share }) =>
+      (share.fair_count > 0 ? formatShare(share.assigned_count / share.fair_count) : "–"),
+  });
+  appendTable("Degraded pods", report.degradations, {
+    Start: (row) => formatTime(row.start_ms),
+    Pod: (row) => row.pod,
+    Gateway: (row) => row.gateway,
+    Duration: (row) => (row.end_ms === null ? "to the end" : formatDuration(row.end_ms - row.start_ms)),
   });
   appendTable("Slowest affected requests", report.slowest_affected, {
     Request: (row) => row.request_id,
@@ -154,6 +166,7 @@ function renderCostTables() {
   const latencies = listEntries({
     TTFT: report.ttft_ms,
     "TTFT minus prefill time": report.ttft_minus_prefill_ms,
+    "TTFT of bystanders": report.bystander_ttft_ms,
     "Inter-token": report.inter_token_ms,
     "Inter-token outside faults": report.fault_free_inter_token_ms,
     "Inter-token of unaffected streams during faults": report.unaffected_inter_token_ms,

@@ -1,10 +1,15 @@
 # libkvhandoff: what an inference engine embeds.
 find_package(Boost 1.81 REQUIRED)
 include(cmake/library_dependencies.cmake)
-# Only the headers: libucp is loaded when a process selects that transport.
-pkg_check_modules(ucx REQUIRED ucx)
+if(KVHANDOFF_WITH_UCX)
+  # Only the headers: libucp is loaded when a process selects that transport.
+  pkg_check_modules(ucx REQUIRED ucx)
+  set(ucx_directory library/transport/ucx)
+else()
+  set(ucx_directory library/transport/without_ucx)
+endif()
 
-kvhandoff_list_sources(library_sources library/net library/transport library/transport/ucx
+kvhandoff_list_sources(library_sources library/net library/transport ${ucx_directory}
                        library/liveness library/transfer library/tracker policy)
 add_library(kvhandoff STATIC ${library_sources})
 add_library(kvhandoff::kvhandoff ALIAS kvhandoff)

@@ -23,9 +23,12 @@ class Timer {
 
 /// The result of a non-blocking read or write. No bytes and no error means "would block".
 struct IoResult {
+  /// Whether a read found that the peer has closed its end, and so reads no more borrowed payload.
+  /// Any other error, such as a timeout, says nothing about the peer.
+  [[nodiscard]] bool is_peer_close() const { return error == std::errc::connection_reset; }
+
   std::size_t byte_count = 0;
-  /// Set when the stream has ended, in order or not. A read reports it only when the peer can no
-  /// longer read borrowed bytes.
+  /// Set when the stream has ended, in order or not.
   std::error_code error;
 };
 

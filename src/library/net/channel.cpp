@@ -84,8 +84,9 @@ void Channel::read_input() {
     const std::size_t capacity = sum_sizes(read_buffers_);
     const IoResult result = stream_->read_some(read_buffers_);
     if (result.error) {
-      return close({.cause = CloseCause::kStreamEnd,
-                    .description = (write_error_ ? write_error_ : result.error).message()});
+      return close(
+          {.cause = result.is_peer_close() ? CloseCause::kStreamEnd : CloseCause::kStreamFailure,
+           .description = (write_error_ ? write_error_ : result.error).message()});
     }
     if (result.byte_count == 0) return wait_for_input(/*is_drained=*/true);
 

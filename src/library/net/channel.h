@@ -23,7 +23,11 @@ inline constexpr std::size_t kMaxOutputBytes = std::size_t{64} << 20;
 inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 
 enum class CloseCause {
+  /// The peer closed or reset the connection.
   kStreamEnd,
+  /// The connection was never established or failed on this side, as after a retransmission
+  /// timeout. The peer may still be reading.
+  kStreamFailure,
   /// The peer failed authentication or broke the protocol.
   kRejected,
   /// This side has no further use for the connection.

@@ -8,11 +8,13 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/exception/diagnostic_information.hpp>
 #include <exception>
 #include <optional>
 #include <stdexcept>
 #include <thread>
 
+#include "library/transport/cpu_affinity.h"
 #include "library/transport/task_queue.h"
 #include "library/transport/task_slot.h"
 #include "library/transport/tcp_transport.h"
@@ -60,17 +62,29 @@ int open_eventfd() {
 class EventLoop final : public Runtime {
  public:
   explicit EventLoop(const EventLoopOptions& options)
-      : data_context_{io_context_, options.congestion_control, /*carries_payload=*/true} {
+      : on_event_([sink = options.on_event](const Event& event) {
+          try {
+            if (sink) sink(event);
+          } catch (...) {  // NOLINT(bugprone-empty-catch): there is no other sink to report it to.
+          }
+        }),
+        data_context_{io_context_, *resolver_, zero_copy_sender_, options.congestion_control,
+                      /*carries_payload=*/true} {
     if (sodium_init() < 0) throw std::runtime_error("sodium_init failed");
     const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
-    if (options.transport == Transport::kUcx) ucx_transport_.emplace(*this, data_context_);
+    if (options.transport == Transport::kUcx) {
+      ucx_transport_ = ucx::create_transport(*this, data_context_);
+    }
     thread_ = std::thread([this] { run_loop(); });
+    try {
+      set_cpu_affinity(thread_, options.cpu_affinity);
+    } catch (...) {
+      stop_thread();
+      throw;
+    }
   }
 
-  ~EventLoop() override {
-    post([this] { io_context_.stop(); });
-    thread_.join();
-  }
+  ~EventLoop() override { stop_thread(); }
 
   [[nodiscard]] TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
 
@@ -134,18 +148,42 @@ class EventLoop final : public Runtime {
     return traffic == Traffic::kData ? data_context_ : control_context_;
   }
 
+  void stop_thread() {
+    post([this] { io_context_.stop(); });
+    thread_.join();
+    // Its lookup threads post to this loop, so it goes before the members that `post` uses.
+    resolver_.reset();
+  }
+
   void run_loop() {
     current_loop = this;
     pthread_setname_np(pthread_self(), "kvhandoff-io");
     wait_for_wakeup();
-    io_context_.run();
+    while (!io_context_.stopped()) {
+      try {
+        io_context_.run();
+      } catch (...) {
+        report_exception();
+      }
+    }
     tasks_.discard_tasks();
+  }
+
+  void run_tasks() {
+    tasks_.run_tasks([this] { report_exception(); });
+  }
+
+  /// Call it in a catch block.
+  void report_exception() const {
+    on_event_({.name = "task_failed",
+               .time = get_time(),
+               .detail = boost::current_exception_diagnostic_information(/*verbose=*/false)});
   }
 
   void wait_for_wakeup() {
     wakeup_.async_read_some(asio::buffer(&wakeup_count_, sizeof(wakeup_count_)),
                             [this](const boost::system::error_code&, std::size_t) {
-                              tasks_.run_tasks();
+                              run_tasks();
                               wait_for_wakeup();
                             });
   }
@@ -155,16 +193,19 @@ class EventLoop final : public Runtime {
     if (std::exchange(are_tasks_scheduled_, true)) return;
     asio::post(io_context_, [this] {
       are_tasks_scheduled_ = false;
-      tasks_.run_tasks();
+      run_tasks();
     });
   }
 
   static inline thread_local const EventLoop* current_loop = nullptr;
 
   asio::io_context io_context_{1};
-  TcpContext control_context_{io_context_, ""};
+  const EventSink on_event_;
+  std::optional<HostResolver> resolver_{std::in_place, *this, on_event_};
+  ZeroCopySender zero_copy_sender_{on_event_};
+  TcpContext control_context_{io_context_, *resolver_, zero_copy_sender_};
   TcpContext data_context_;
-  std::optional<ucx::Transport> ucx_transport_;
+  std::unique_ptr<ucx::Transport> ucx_transport_;
   const int wakeup_descriptor_ = open_eventfd();
   asio::posix::stream_descriptor wakeup_{io_context_, wakeup_descriptor_};
   eventfd_t wakeup_count_ = 0;

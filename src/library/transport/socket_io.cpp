@@ -1,6 +1,7 @@
 #include "library/transport/socket_io.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
@@ -71,7 +72,7 @@ IoResult send_vectors(int socket, IoVectors& vectors, int flags) {
 
 }  // namespace
 
-FileDescriptor open_tcp_socket(int family, std::string_view congestion_control) {
+FileDescriptor open_tcp_socket(int family) {
   FileDescriptor socket(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_open()) return socket;
   const int enabled = 1;
@@ -80,11 +81,13 @@ FileDescriptor open_tcp_socket(int family, std::string_view congestion_control) 
   ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
   ::setsockopt(socket.get(), IPPROTO_TCP, kMinRetransmitTimeoutOption,
                &kMinRetransmitTimeoutMicroseconds, sizeof(kMinRetransmitTimeoutMicroseconds));
-  if (!congestion_control.empty()) {
-    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, congestion_control.data(),
-                 static_cast<socklen_t>(congestion_control.size()));
-  }
   return socket;
+}
+
+void set_congestion_control(int socket, std::string_view algorithm) {
+  if (algorithm.empty()) return;
+  ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(),
+               static_cast<socklen_t>(algorithm.size()));
 }
 
 IoResult receive_bytes(int socket, std::span<const MutableBytes> buffers) {
@@ -112,8 +115,10 @@ IoResult ZeroCopySender::send(int socket, std::span<const ConstBytes> buffers) {
     const ssize_t return_value =
         ::vmsplice(pipe_.write_end.get(), message.msg_iov, message.msg_iovlen, SPLICE_F_NONBLOCK);
     if (return_value <= 0) {
-      // The kernel cannot reference these pages, as with mapped device memory.
-      return sent_bytes > 0 ? IoResult{.byte_count = sent_bytes} : send_vectors(socket, vectors, 0);
+      // A seccomp filter refuses the call, or the pages are mapped device memory.
+      report_degradation("vmsplice_refused", "vmsplice");
+      const IoResult result = send_vectors(socket, vectors, 0);
+      return {.byte_count = sent_bytes + result.byte_count, .error = result.error};
     }
     const auto piped_bytes = static_cast<std::size_t>(return_value);
     const IoResult result = to_io_result(
@@ -122,8 +127,7 @@ IoResult ZeroCopySender::send(int socket, std::span<const ConstBytes> buffers) {
     if (result.byte_count < piped_bytes) {
       discard_residue(piped_bytes - result.byte_count);
       enlarge_send_buffer(socket);
-      // After an error, the next write fails too.
-      return sent_bytes > 0 ? IoResult{.byte_count = sent_bytes} : result;
+      return {.byte_count = sent_bytes, .error = result.error};
     }
     vectors.consume(piped_bytes);
   }
@@ -133,13 +137,35 @@ IoResult ZeroCopySender::send(int socket, std::span<const ConstBytes> buffers) {
 bool ZeroCopySender::open_pipe() {
   if (pipe_.read_end.is_open()) return true;
   std::array<int, 2> ends{};
-  if (is_pipe_size_refused_ || ::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return false;
+  if (is_pipe_size_refused_) return false;
+  if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) {
+    report_degradation("no_pipe", "pipe2");
+    return false;
+  }
   Pipe pipe{FileDescriptor(ends[0]), FileDescriptor(ends[1]),
             FileDescriptor(::open("/dev/null", O_WRONLY | O_CLOEXEC))};
+  if (!pipe.null_device.is_open()) {
+    report_degradation("no_pipe", "opening /dev/null");
+    return false;
+  }
   is_pipe_size_refused_ = ::fcntl(ends[1], F_SETPIPE_SZ, kPipeBytes) < 0;
-  if (is_pipe_size_refused_ || !pipe.null_device.is_open()) return false;
+  if (is_pipe_size_refused_) {
+    report_degradation("pipe_quota",
+                       "a pipe of 1 MiB (see fs.pipe-user-pages-soft and fs.pipe-max-size)");
+    return false;
+  }
   pipe_ = std::move(pipe);
   return true;
+}
+
+void ZeroCopySender::report_degradation(std::string_view reason, std::string_view operation) {
+  const std::error_code error = get_last_error();
+  if (!reported_reasons_.insert(reason).second) return;
+  on_event_({.name = "fast_path_degraded",
+             .time = std::chrono::steady_clock::now(),
+             .reason = reason,
+             .detail = fmt::format("payload is copied, at a higher CPU cost, because {} failed: {}",
+                                   operation, error.message())});
 }
 
 void ZeroCopySender::discard_residue(std::size_t byte_count) {

@@ -1,9 +1,11 @@
 // Non-blocking system calls on TCP sockets.
 #pragma once
 
+#include <set>
 #include <span>
 #include <string_view>
 
+#include "kvhandoff/event.h"
 #include "kvhandoff/runtime.h"
 #include "os/file_descriptor.h"
 
@@ -12,9 +14,11 @@ namespace kvhandoff::transport {
 using os::FileDescriptor;
 using os::get_last_error;
 
-/// Opens a non-blocking TCP socket, or returns a closed descriptor and sets errno. The host's
-/// default algorithm stays if `congestion_control` is empty or refused.
-[[nodiscard]] FileDescriptor open_tcp_socket(int family, std::string_view congestion_control);
+/// Opens a non-blocking TCP socket, or returns a closed descriptor and sets errno.
+[[nodiscard]] FileDescriptor open_tcp_socket(int family);
+
+/// The socket keeps its algorithm if `algorithm` is empty or refused.
+void set_congestion_control(int socket, std::string_view algorithm);
 
 [[nodiscard]] IoResult receive_bytes(int socket, std::span<const MutableBytes> buffers);
 
@@ -26,7 +30,11 @@ using os::get_last_error;
 /// sockets of one thread share it. See journal/zero-copy-sends.md.
 class ZeroCopySender {
  public:
-  /// Copies instead if `buffers` are small or the pipe is unavailable.
+  /// `on_event` outlives the sender, and receives `fast_path_degraded` once for each reason.
+  explicit ZeroCopySender(const EventSink& on_event) : on_event_(on_event) {}
+
+  /// Copies instead if `buffers` are small or the pipe is unavailable. The result may have both
+  /// bytes and an error.
   [[nodiscard]] IoResult send(int socket, std::span<const ConstBytes> buffers);
 
  private:
@@ -39,7 +47,10 @@ class ZeroCopySender {
 
   bool open_pipe();
   void discard_residue(std::size_t byte_count);
+  void report_degradation(std::string_view reason, std::string_view operation);
 
+  const EventSink& on_event_;
+  std::set<std::string_view> reported_reasons_;
   Pipe pipe_;
   /// The user's pipe quota is exhausted. A default-sized pipe is slower than copying.
   bool is_pipe_size_refused_ = false;

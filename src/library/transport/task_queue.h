@@ -25,10 +25,15 @@ class TaskQueue {
   }
 
   /// Runs the tasks that are queued now, oldest first. Those that they push wait for the next call.
-  void run_tasks() {
+  /// If a task throws, `handle_exception` runs in the catch block and the batch continues.
+  void run_tasks(const Task& handle_exception) {
     for (Node* next = take_batch(); next != nullptr;) {
       const std::unique_ptr<Node> node(std::exchange(next, next->next));
-      node->task();
+      try {
+        node->task();
+      } catch (...) {
+        handle_exception();
+      }
     }
   }
 

@@ -8,12 +8,11 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <optional>
-#include <vector>
 
 #include "library/transport/read_watermark.h"
 #include "library/transport/socket_buffers.h"
 #include "library/transport/task_slot.h"
+#include "library/transport/tcp_connector.h"
 
 namespace kvhandoff::transport {
 namespace {
@@ -21,24 +20,15 @@ namespace {
 namespace asio = boost::asio;
 using Endpoint = asio::ip::tcp::endpoint;
 using Resolver = asio::ip::tcp::resolver;
-// Asio opens and accepts sockets without SOCK_CLOEXEC, so it only watches descriptors here.
-using Descriptor = asio::posix::stream_descriptor;
 
 /// The kernel lowers it to net.core.somaxconn.
 constexpr int kListenBacklog = 65535;
 constexpr int kMaxAcceptsPerTurn = 64;
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(20);
-/// The kernel repeats a lost SYN only after 1 s, long past the silence timeout. So a connect starts
-/// over after this delay, which doubles each time until the kernel is the faster one.
-constexpr auto kFirstConnectRestartDelay = std::chrono::milliseconds(80);
-constexpr auto kKernelSynTimeout = std::chrono::seconds(1);
 
-/// Moves `socket` into `descriptor`, which registers it with the reactor.
-std::error_code register_socket(Descriptor& descriptor, FileDescriptor socket) {
-  boost::system::error_code error;
-  descriptor.assign(socket.get(), error);
-  if (!error) socket.release();
-  return error;
+/// Closing a descriptor has no effect on its socket while a forked child has a copy of it.
+void shut_down_socket(Descriptor& socket) {
+  if (socket.is_open()) ::shutdown(socket.native_handle(), SHUT_RDWR);
 }
 
 class TcpStream final : public Stream {
@@ -51,28 +41,26 @@ class TcpStream final : public Stream {
   TcpStream(TcpContext& context, const Address& address)
       : context_(context),
         socket_(context.io_context),
-        attempt_(std::make_unique<Attempt>(context.io_context)) {
-    boost::system::error_code parse_error;
-    const asio::ip::address ip_address = asio::ip::make_address(address.host, parse_error);
-    if (parse_error) {
-      resolve_host(address);
-      return;
-    }
-    attempt_->endpoints.emplace_back(ip_address, address.port);
-    connect_next_endpoint({});
-  }
+        connector_(std::make_unique<TcpConnector>(
+            context, address, std::bind_front(&TcpStream::finish_connect, this))) {}
+
+  ~TcpStream() override { shut_down_socket(socket_); }
 
   IoResult read_some(std::span<const MutableBytes> buffers) override {
     if (!is_connected()) return {.error = error_};
-    return receive_bytes(socket_.native_handle(), buffers);
+    const IoResult result = record_error(receive_bytes(socket_.native_handle(), buffers));
+    return result.error ? IoResult{.error = first_io_error_} : result;
   }
 
   IoResult write_some(std::span<const ConstBytes> buffers, WriteMode mode) override {
     if (!is_connected()) return {.error = error_};
-    if (mode == WriteMode::kBorrowPayload) {
-      return context_.zero_copy_sender.send(socket_.native_handle(), buffers);
-    }
-    return send_bytes(socket_.native_handle(), buffers, mode == WriteMode::kMessageBeforePayload);
+    const int socket = socket_.native_handle();
+    const IoResult result =
+        record_error(mode == WriteMode::kBorrowPayload
+                         ? context_.zero_copy_sender.send(socket, buffers)
+                         : send_bytes(socket, buffers, mode == WriteMode::kMessageBeforePayload));
+    // If bytes were written before the error, the next write fails too.
+    return result.byte_count > 0 ? IoResult{.byte_count = result.byte_count} : result;
   }
 
   void wait_readable(Task task) override {
@@ -100,22 +88,10 @@ class TcpStream final : public Stream {
   [[nodiscard]] bool is_one_sided() const override { return false; }
 
  private:
-  /// Exists until the connection is established or has failed.
-  struct Attempt {
-    explicit Attempt(asio::io_context& io_context) : restart_timer(io_context) {}
-
-    std::optional<Resolver> resolver;
-    std::vector<Endpoint> endpoints;
-    std::size_t next_endpoint_index = 0;
-    asio::steady_timer restart_timer;
-    Duration restart_delay = kFirstConnectRestartDelay;
-    TaskSlot on_step;
-  };
-
-  [[nodiscard]] bool is_connected() const { return !attempt_ && !error_; }
+  [[nodiscard]] bool is_connected() const { return !connector_ && !error_; }
 
   void start_wait(const TaskSlot& slot, Descriptor::wait_type wait_type) {
-    if (attempt_ || !slot.is_pending()) return;
+    if (connector_ || !slot.is_pending()) return;
     if (error_) {
       asio::post(context_.io_context, slot.make_handler());
     } else {
@@ -123,73 +99,20 @@ class TcpStream final : public Stream {
     }
   }
 
-  void resolve_host(const Address& address) {
-    const auto results = std::make_shared<Resolver::results_type>();
-    attempt_->on_step.set([this, results] {
-      attempt_->endpoints.assign(results->begin(), results->end());
-      connect_next_endpoint(std::make_error_code(std::errc::host_unreachable));
-    });
-    attempt_->resolver.emplace(context_.io_context)
-        .async_resolve(address.host, std::to_string(address.port), Resolver::numeric_service,
-                       [results, on_step = attempt_->on_step.make_handler()](
-                           const boost::system::error_code&, Resolver::results_type resolved) {
-                         *results = std::move(resolved);
-                         on_step();
-                       });
-  }
-
-  /// Reports `error` if no endpoint is left.
-  void connect_next_endpoint(std::error_code error) {
-    while (attempt_->next_endpoint_index < attempt_->endpoints.size()) {
-      error = start_connect(attempt_->endpoints[attempt_->next_endpoint_index++]);
-      if (error) continue;
-      const bool can_restart = attempt_->restart_delay < kKernelSynTimeout;
-      attempt_->restart_timer.expires_at(can_restart ? std::chrono::steady_clock::now() +
-                                                           attempt_->restart_delay
-                                                     : TimePoint::max());
-      return wait_connected();
+  /// The kernel reports a socket's error to one call only. Later reads would see an orderly end,
+  /// which would make a local timeout look like the peer's close.
+  IoResult record_error(IoResult result) {
+    if (result.error && !first_io_error_) {
+      first_io_error_ = result.error == std::errc::broken_pipe
+                            ? std::make_error_code(std::errc::connection_reset)
+                            : result.error;
     }
-    finish_attempt(error);
+    return result;
   }
 
-  std::error_code start_connect(const Endpoint& endpoint) {
-    boost::system::error_code ignored;
-    socket_.close(ignored);
-    FileDescriptor socket =
-        open_tcp_socket(endpoint.protocol().family(), context_.congestion_control);
-    if (!socket.is_open()) return get_last_error();
-    if (context_.carries_payload && endpoint.address().is_loopback()) {
-      pin_receive_buffer(socket.get());
-    }
-    if (::connect(socket.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
-      return get_last_error();
-    }
-    return register_socket(socket_, std::move(socket));
-  }
-
-  void wait_connected() {
-    attempt_->on_step.set([this] {
-      // Unlike SO_ERROR, a second connect also tells a spurious wake-up from success.
-      const Endpoint& endpoint = attempt_->endpoints[attempt_->next_endpoint_index - 1];
-      if (::connect(socket_.native_handle(), endpoint.data(), endpoint.size()) == 0 ||
-          errno == EISCONN) {
-        finish_attempt({});
-      } else if (errno != EALREADY) {
-        connect_next_endpoint(get_last_error());
-      } else if (std::chrono::steady_clock::now() < attempt_->restart_timer.expiry()) {
-        wait_connected();
-      } else {
-        attempt_->restart_delay *= 2;
-        --attempt_->next_endpoint_index;
-        connect_next_endpoint({});
-      }
-    });
-    attempt_->restart_timer.async_wait(attempt_->on_step.make_handler());
-    socket_.async_wait(Descriptor::wait_write, attempt_->on_step.make_handler());
-  }
-
-  void finish_attempt(std::error_code error) {
-    attempt_.reset();
+  void finish_connect(Descriptor socket, std::error_code error) {
+    connector_.reset();
+    socket_ = std::move(socket);
     error_ = error;
     start_wait(on_readable_, Descriptor::wait_read);
     start_wait(on_writable_, Descriptor::wait_write);
@@ -197,9 +120,11 @@ class TcpStream final : public Stream {
 
   TcpContext& context_;
   Descriptor socket_;
-  std::unique_ptr<Attempt> attempt_;
+  /// Exists until the connection is established or has failed.
+  std::unique_ptr<TcpConnector> connector_;
   /// Why the connection was never established.
   std::error_code error_;
+  std::error_code first_io_error_;
   /// Only connections that receive payload have one.
   std::unique_ptr<ReadWatermark> read_watermark_;
   TaskSlot on_readable_;
@@ -220,6 +145,8 @@ class TcpListener final : public Listener {
     wait_for_connections();
   }
 
+  ~TcpListener() override { shut_down_socket(socket_); }
+
   [[nodiscard]] Address get_address() const override { return address_; }
   [[nodiscard]] bool has_backlog() const override { return has_backlog_; }
 
@@ -232,10 +159,12 @@ class TcpListener final : public Listener {
     if (error) return error;
     Endpoint endpoint = *results.begin();
     auto endpoint_size = static_cast<socklen_t>(endpoint.size());
+    FileDescriptor socket = open_tcp_socket(endpoint.protocol().family());
+    if (!socket.is_open()) return get_last_error();
     // Accepted sockets inherit the options of this one.
-    FileDescriptor socket =
-        open_tcp_socket(endpoint.protocol().family(), context_.congestion_control);
-    if (!socket.is_open() || ::bind(socket.get(), endpoint.data(), endpoint_size) != 0 ||
+    is_loopback_ = endpoint.address().is_loopback();
+    set_congestion_control(socket.get(), context_.get_congestion_control(is_loopback_));
+    if (::bind(socket.get(), endpoint.data(), endpoint_size) != 0 ||
         ::listen(socket.get(), kListenBacklog) != 0 ||
         ::getsockname(socket.get(), endpoint.data(), &endpoint_size) != 0) {
       return get_last_error();
@@ -252,8 +181,10 @@ class TcpListener final : public Listener {
   void accept_connections() {
     int accept_count = 0;
     for (; accept_count < kMaxAcceptsPerTurn; ++accept_count) {
-      FileDescriptor socket(
-          ::accept4(socket_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      Endpoint peer;
+      auto peer_size = static_cast<socklen_t>(peer.capacity());
+      FileDescriptor socket(::accept4(socket_.native_handle(), peer.data(), &peer_size,
+                                      SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket.is_open()) {
         if (errno == EAGAIN || errno == ECONNABORTED) break;
         // After EMFILE or ENOBUFS the socket stays readable, so waiting on it would spin.
@@ -261,6 +192,9 @@ class TcpListener final : public Listener {
         retry_timer_.expires_after(kAcceptRetryDelay);
         retry_timer_.async_wait(on_ready_.make_handler());
         return;
+      }
+      if (!is_loopback_ && peer.address().is_loopback()) {
+        set_congestion_control(socket.get(), context_.get_congestion_control(/*is_loopback=*/true));
       }
       const std::shared_ptr<AcceptHandler> on_accept = on_accept_;
       (*on_accept)(std::make_unique<TcpStream>(context_, std::move(socket)));
@@ -277,6 +211,7 @@ class TcpListener final : public Listener {
   asio::steady_timer retry_timer_;
   std::shared_ptr<AcceptHandler> on_accept_;
   TaskSlot on_ready_;
+  bool is_loopback_ = false;
   bool has_backlog_ = false;
 };
 

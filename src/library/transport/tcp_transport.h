@@ -4,6 +4,7 @@
 #include <string>
 
 #include "kvhandoff/runtime.h"
+#include "library/transport/host_resolver.h"
 #include "library/transport/socket_io.h"
 
 namespace boost::asio {
@@ -14,11 +15,18 @@ namespace kvhandoff::transport {
 
 /// What the TCP connections of one traffic class on one event loop share. It outlives them.
 struct TcpContext {
+  /// Returns the algorithm for a connection, or an empty string for the host's default.
+  [[nodiscard]] std::string_view get_congestion_control(bool is_loopback) const {
+    // Loopback has no congestion to control, and the pacing of BBR doubles its CPU time.
+    if (carries_payload && is_loopback && congestion_control.empty()) return "reno";
+    return congestion_control;
+  }
+
   boost::asio::io_context& io_context;
-  /// Empty means the host's default.
-  std::string congestion_control;
+  HostResolver& resolver;
+  ZeroCopySender& zero_copy_sender;
+  std::string congestion_control{};
   bool carries_payload = false;
-  ZeroCopySender zero_copy_sender{};
 };
 
 /// Implements `Runtime::connect`.

@@ -5,29 +5,20 @@
 #include "kvhandoff/runtime.h"
 #include "library/transport/tcp_transport.h"
 
-struct ucp_context;
-
 namespace kvhandoff::transport::ucx {
-
-struct WorkerEnvironment;
 
 /// The UCX data connections of one event loop. It outlives them.
 class Transport {
  public:
-  /// Throws std::runtime_error if UCX is not installed or finds no usable device.
-  Transport(Runtime& runtime, TcpContext& tcp_context);
-
-  [[nodiscard]] std::unique_ptr<Stream> connect(const Address& address);
-  [[nodiscard]] std::unique_ptr<Listener> listen(const Address& address, AcceptHandler on_accept);
-
- private:
-  [[nodiscard]] WorkerEnvironment get_environment(const Address& address) const;
-
-  Runtime& runtime_;
-  TcpContext& tcp_context_;
-  /// Both exist from the start, because creating one would block the loop.
-  std::shared_ptr<ucp_context> network_context_;
-  std::shared_ptr<ucp_context> loopback_context_;
+  virtual ~Transport() = default;
+  [[nodiscard]] virtual std::unique_ptr<Stream> connect(const Address& address) = 0;
+  [[nodiscard]] virtual std::unique_ptr<Listener> listen(const Address& address,
+                                                         AcceptHandler on_accept) = 0;
 };
+
+/// Throws std::runtime_error if the library was built without UCX, or if UCX is not installed,
+/// refuses a required setting or finds no usable device.
+[[nodiscard]] std::unique_ptr<Transport> create_transport(Runtime& runtime,
+                                                          TcpContext& tcp_context);
 
 }  // namespace kvhandoff::transport::ucx

@@ -17,6 +17,12 @@ sigset_t get_stop_signals() {
   return signals;
 }
 
+sigset_t get_node_signals() {
+  sigset_t signals = get_stop_signals();
+  sigaddset(&signals, SIGUSR1);
+  return signals;
+}
+
 void block_signals(const sigset_t& signals) {
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }

@@ -11,6 +11,8 @@ namespace kvhandoff::os {
 
 /// SIGTERM and SIGINT, which request a drain, and SIGQUIT, which requests an immediate exit.
 [[nodiscard]] sigset_t get_stop_signals();
+/// The stop signals and SIGUSR1, with which a launcher makes a node reset its connections.
+[[nodiscard]] sigset_t get_node_signals();
 /// Applies to the calling thread, and to the threads and children that it creates afterwards.
 void block_signals(const sigset_t& signals);
 /// Returns one of the blocked `signals`, or nothing after `timeout`. No timeout means forever.

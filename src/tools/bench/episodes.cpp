@@ -44,7 +44,7 @@ void add_fault(const FaultRecord& fault, std::string_view pod, double run_end_ms
   Episode& episode = pod_episodes.back();
   episode.end_ms = std::max(episode.end_ms, end_ms);
   // A restart that ends another fault is the recovery, not a further fault.
-  if (fault.action != "restart" && episode.kind.find(kind) == std::string::npos) {
+  if (!check::is_forced_restart(fault.action) && episode.kind.find(kind) == std::string::npos) {
     episode.kind += " + " + kind;
   }
 }
@@ -152,7 +152,9 @@ void time_reaction(EventSpan events, double limit_ms, Episode& episode) {
     readmit_search_ms = *verdict_ms;
   }
   // A restart is recorded as an instant, but requests can meet it until the pod is back.
-  if (episode.kind.starts_with("restart") || episode.kind.starts_with("graceful_restart")) {
+  if (const std::string first_action = episode.kind.substr(0, episode.kind.find(' '));
+      check::is_forced_restart(first_action) || first_action == "graceful_restart" ||
+      first_action == "reset_connections") {
     episode.end_ms =
         std::max(episode.end_ms,
                  find_first_time(select_events(events, readmit_search_ms, limit_ms), "readmit")

@@ -20,7 +20,9 @@ constexpr Range kRepeatCountRange{1, 100'000};
 /// Clients return to a gateway this long after its fault, so that a restart can finish.
 constexpr double kGatewayStartupMs = 2000;
 constexpr std::uint64_t kRandomThrottleBytesPerSecond = 100'000;
+constexpr double kRandomSlowdown = 5;
 constexpr std::string_view kSilentKill = "silent_kill";
+constexpr std::string_view kScaleDown = "scale_down";
 
 /// Pauses the supervisor and the other ranks before rank 0 dies, so that nothing closes the
 /// siblings' sockets. The restart that ends the kill also ends the pauses.
@@ -112,7 +114,7 @@ struct RandomFaultKind {
   std::string_view role;
 };
 
-constexpr std::array<RandomFaultKind, 18> kRandomFaultKinds{{
+constexpr std::array<RandomFaultKind, 37> kRandomFaultKinds{{
     {"kill", "pod"},
     {"pause", "pod"},
     {"partition", "pod"},
@@ -131,6 +133,25 @@ constexpr std::array<RandomFaultKind, 18> kRandomFaultKinds{{
     {"pause", "tracker"},
     {"partition", "tracker"},
     {"kill", "gateway"},
+    {"move", "pod"},
+    {"move", "decode"},
+    {"move", "tracker"},
+    {"move", "gateway"},
+    {"replace", "pod"},
+    {"replace", "host"},
+    {"replace", "decode"},
+    {"replace", "tracker"},
+    {"replace", "gateway"},
+    {kScaleDown, "pod"},
+    {kScaleDown, "decode"},
+    {"reset_connections", "pod"},
+    {"reset_connections", "decode"},
+    {"reset_connections", "tracker"},
+    {"delay_lookups", "pod"},
+    {"delay_lookups", "decode"},
+    {"delay_lookups", "gateway"},
+    {"throttle_compute", "pod"},
+    {"throttle_compute", "decode"},
 }};
 
 /// Keeps the kinds whose `member` is listed under `key`, or all of them if there is no such list.
@@ -158,6 +179,37 @@ std::string draw_target(std::string_view role, const cluster::Settings& settings
     return fmt::format("pod/{}/rank/{}", pod_index, random() % settings.ranks_per_pod);
   }
   return fmt::format("{}/{}", role, random() % get_role_size(role, settings));
+}
+
+/// Appends the steps of one drawn fault, the last of which is over at `at_ms` + `duration_ms`.
+void append_random_fault(std::string_view action, const std::string& target, double at_ms,
+                         std::uint64_t duration_ms, const cluster::Settings& settings,
+                         std::mt19937_64& random, FaultPlan& plan) {
+  const auto append_step = [&](std::string_view step_action, double step_ms,
+                               boost::json::object description = {}) {
+    description["action"] = step_action;
+    description["target"] = target;
+    append_fault(std::move(description), step_ms, settings, plan);
+  };
+  const double end_ms = at_ms + static_cast<double>(duration_ms);
+  boost::json::object parameters{{"duration_ms", duration_ms}};
+  if (action == "move" || action == "replace") {
+    // Peers collect evidence against the old process, which must not harm the new one.
+    const bool is_killed = random() % 2 == 0 || target.starts_with("gateway/");
+    append_step(is_killed ? "kill" : "pause", at_ms);
+    append_step(action, end_ms);
+  } else if (action == kScaleDown) {
+    append_step("drain", at_ms);
+    append_step("replace", end_ms);
+  } else if (action == "reset_connections") {
+    append_step(action, at_ms);
+  } else {
+    if (action == "throttle_data") parameters["bytes_per_second"] = kRandomThrottleBytesPerSecond;
+    if (action == "throttle_compute") parameters["slowdown"] = kRandomSlowdown;
+    append_step(action, at_ms, parameters);
+    // Only a new connection needs a lookup.
+    if (action == "delay_lookups") append_step("reset_connections", at_ms);
+  }
 }
 
 /// Whether applying `later` ends `earlier`.
@@ -209,13 +261,8 @@ FaultPlan draw_random_faults(JsonFields& options, const cluster::Settings& setti
     const auto duration_ms = 1 + static_cast<std::uint64_t>(unit(random) * max_duration_ms);
     if (at_ms + static_cast<double>(duration_ms) > end_ms) return plan;
     const RandomFaultKind& kind = kinds[random() % kinds.size()];
-    boost::json::object description{{"action", kind.action},
-                                    {"target", draw_target(kind.role, settings, random)},
-                                    {"duration_ms", duration_ms}};
-    if (kind.action == "throttle_data") {
-      description["bytes_per_second"] = kRandomThrottleBytesPerSecond;
-    }
-    append_fault(description, at_ms, settings, plan);
+    append_random_fault(kind.action, draw_target(kind.role, settings, random), at_ms, duration_ms,
+                        settings, random, plan);
     at_ms += static_cast<double>(duration_ms) + mean_gap_ms * (0.5 + unit(random));
   }
 }

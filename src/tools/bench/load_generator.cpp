@@ -120,6 +120,12 @@ RunClock LoadGenerator::start(std::span<const Address> gateways) {
   return state_->control.clock;
 }
 
+void LoadGenerator::update_gateway_ports(std::span<const Address> gateways) {
+  for (std::size_t index = 0; index < gateways.size(); ++index) {
+    std::atomic_ref(state_->gateways.get_elements()[index].moved_port) = gateways[index].port;
+  }
+}
+
 bool LoadGenerator::poll_completion() {
   return state_->workers.poll_completion();
 }

@@ -32,6 +32,9 @@ class LoadGenerator {
   /// Takes `plan.gateway_count` addresses. The trace's zero is shortly after this call. Throws
   /// std::runtime_error if a host name does not resolve.
   RunClock start(std::span<const Address> gateways);
+  /// Sends later requests to the ports of `gateways`, whose hosts are those given to `start`.
+  /// Thread-safe.
+  void update_gateway_ports(std::span<const Address> gateways);
 
   /// Returns whether every request has ended. Throws std::runtime_error if a worker failed.
   [[nodiscard]] bool poll_completion();

@@ -112,11 +112,13 @@ class LoadWorker {
     const TraceRequest& request = trace_[index];
     Response& response = options_.responses[index];
     response.gateway_index = select_gateway(request.timestamp_ms);
-    const GatewayEndpoint& gateway = options_.gateways[response.gateway_index];
+    GatewayEndpoint& gateway = options_.gateways[response.gateway_index];
+    asio::ip::tcp::endpoint endpoint = gateway.endpoint;
+    if (const std::uint16_t port = std::atomic_ref(gateway.moved_port)) endpoint.port(port);
     ++options_.counters.sent_count;
     ++options_.counters.open_count;
     start_client_stream(context_, request, response,
-                        {.endpoint = gateway.endpoint,
+                        {.endpoint = endpoint,
                          .message = build_message(request, gateway, body),
                          .clock = options_.clock,
                          .on_token_gap =

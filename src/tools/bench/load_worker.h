@@ -18,6 +18,8 @@ struct GatewayEndpoint {
   boost::asio::ip::tcp::endpoint endpoint;
   /// The value of the Host header.
   boost::static_string<271> authority;
+  /// Replaces the port of `endpoint` after the gateway has moved, and is 0 before.
+  std::uint16_t moved_port = 0;
 };
 
 /// Updated by all workers.
@@ -36,7 +38,7 @@ struct LoadWorkerOptions {
   std::size_t worker_index = 0;
   std::size_t worker_count = 1;
   RunClock clock;
-  std::span<const GatewayEndpoint> gateways;
+  std::span<GatewayEndpoint> gateways;
   /// One for each request of the trace.
   std::span<Response> responses;
   LoadCounters& counters;

@@ -84,7 +84,7 @@ class LocalRun {
  private:
   void apply_load(LoadGenerator& load) {
     const std::jthread sampler([this](const std::stop_token& stop) { sample_periodically(stop); });
-    const std::jthread injector([this](const std::stop_token& stop) { inject_faults(stop); });
+    const std::jthread injector([&](const std::stop_token& stop) { inject_faults(load, stop); });
     wait_for_load(load, times_.clock, scenario_.traffic_end_ms);
     // Sparse traffic can end before a fault that falls within its planned duration.
     while (times_.clock.get_now_ms() < scenario_.traffic_end_ms) {
@@ -92,7 +92,7 @@ class LocalRun {
     }
   }
 
-  void inject_faults(const std::stop_token& stop) {
+  void inject_faults(LoadGenerator& load, const std::stop_token& stop) {
     for (const auto& [at_ms, fault] : scenario_.faults) {
       if (!sleep_until(times_.clock.get_time_point(at_ms), stop)) {
         print_progress(fmt::format("warning: the traffic ended before the last {} faults were due",
@@ -106,6 +106,8 @@ class LocalRun {
         applied.error = error.what();
       }
       applied.applied_ms = times_.clock.get_now_ms();
+      if (cluster::is_restart(fault.action))
+        load.update_gateway_ports(launcher_.get_gateway_addresses());
       print_progress(applied.start_ms,
                      fmt::format("fault: {}{}", fault.to_string(),
                                  applied.error.empty() ? "" : " failed: " + applied.error));

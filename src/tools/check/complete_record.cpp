@@ -37,7 +37,7 @@ bool may_have_lost_event(const Evidence& evidence, std::string_view role, Interv
   return std::ranges::any_of(faults, [&](const TimedFault& fault) {
     const bool is_on_role = (role.ends_with('/') && fault.target.starts_with(role)) ||
                             evidence.faults.affects_node(fault, role);
-    const bool stops_node = has_action(fault, {"kill", "restart", "pause"});
+    const bool stops_node = kills_target(fault) || fault.action == "pause";
     return is_on_role && stops_node &&
            interval.widen(0, kWriteDelayMs).overlaps({fault.start_ms, fault.applied_ms});
   });

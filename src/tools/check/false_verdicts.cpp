@@ -20,7 +20,8 @@ bool is_justified(const Evidence& evidence, const EventRecord& verdict) {
   };
   return evidence.faults.has_fault(
       get_possible_interval(verdict).widen(kPromiseBoundMs, 0), [&](const TimedFault& fault) {
-        return !(fault.action == "throttle_data" && verdict.verdict == "dead") &&
+        return !(has_action(fault, {"throttle_data", "throttle_compute"}) &&
+                 verdict.verdict == "dead") &&
                affects_domain(fault);
       });
 }

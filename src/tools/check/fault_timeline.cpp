@@ -25,6 +25,10 @@ bool has_action(const TimedFault& fault, std::initializer_list<std::string_view>
   return std::ranges::find(actions, fault.action) != actions.end();
 }
 
+bool kills_target(const TimedFault& fault) {
+  return fault.action == "kill" || is_forced_restart(fault.action);
+}
+
 std::string_view get_pod_name(std::string_view node) {
   return node.starts_with(kPodPrefix) ? node.substr(0, node.find('/', kPodPrefix.size())) : "";
 }
@@ -45,7 +49,7 @@ TimedFault FaultTimeline::compute_intervals(
     const FaultRecord& record, const std::vector<const EventRecord*>& node_starts) const {
   TimedFault fault{record, {record.start_ms, record.end_ms.value_or(kForever)}};
   Interval certain{fault.applied_ms, fault.possible.end_ms - kUndoMs};
-  const bool ends_process = has_action(fault, {"kill", "restart", "drain", "graceful_restart"});
+  const bool ends_process = kills_target(fault) || has_action(fault, {"drain", "graceful_restart"});
   std::set<std::string_view> restarted_nodes;
   for (const EventRecord* start : node_starts) {
     if (start->time_ms < fault.start_ms || !affects_node(fault, start->node) ||
@@ -95,11 +99,11 @@ bool FaultTimeline::has_node_fault(std::string_view node, Interval interval) con
 
 bool FaultTimeline::was_terminated(std::string_view node, Interval interval) const {
   return has_fault(interval, [&](const TimedFault& fault) {
-    if (has_action(fault, {"kill", "restart"})) return affects_node(fault, node);
+    if (kills_target(fault)) return affects_node(fault, node);
     if (fault.action != "pause" || !is_inside(node, fault.target)) return false;
     // A paused process that is killed never runs again either.
     return !fault.end_ms || has_fault(fault.possible, [&](const TimedFault& other) {
-      return has_action(other, {"kill", "restart"}) && affects_node(other, node);
+      return kills_target(other) && affects_node(other, node);
     });
   });
 }

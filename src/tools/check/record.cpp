@@ -7,6 +7,7 @@
 
 #include "tools/check/clock_alignment.h"
 #include "tools/check/json_mapping.h"
+#include "tools/check/replacement_names.h"
 
 namespace kvhandoff::check {
 
@@ -152,6 +153,10 @@ void write_events(const std::vector<EventRecord>& events, const fs::path& path) 
 
 }  // namespace
 
+bool is_forced_restart(std::string_view action) {
+  return action == "restart" || action == "move" || action == "replace";
+}
+
 std::string_view Record::intern_string(std::string_view text) {
   const auto entry = strings_->find(text);
   return entry != strings_->end() ? *entry : *strings_->emplace(text).first;
@@ -162,6 +167,7 @@ Record read_record(const fs::path& directory) {
   record.events =
       read_rows<EventRecord>(directory / "events.jsonl", record, {"time_ms", "node", "event"});
   sort_events(record.events);
+  map_names_to_targets(record);
   return record;
 }
 
@@ -175,6 +181,7 @@ Record merge_event_files(const fs::path& directory, const std::vector<fs::path>&
                 [&](const EventRecord& event) { return is_from_shutdown(event, record.run); });
   sort_events(record.events);
   write_events(record.events, directory / "events.jsonl");
+  map_names_to_targets(record);
   return record;
 }
 

@@ -109,6 +109,9 @@ struct FaultRecord {
   std::string error;
 };
 
+/// Whether `action` kills its target and starts it again: `restart`, `move` or `replace`.
+[[nodiscard]] bool is_forced_restart(std::string_view action);
+
 /// A line of samples.jsonl, or an entry of `nodes` in final_state.json.
 struct NodeSample {
   double time_ms = 0;
@@ -157,7 +160,8 @@ class Record {
 };
 
 /// Reads a run's directory, in which only samples.jsonl and final_state.json are optional. Throws
-/// std::runtime_error that names the file, the line and the field.
+/// std::runtime_error that names the file, the line and the field. In the result, a replacement has
+/// the name of its target: see `map_names_to_targets`.
 [[nodiscard]] Record read_record(const std::filesystem::path& directory);
 
 /// Merges the nodes' event files into `directory`/events.jsonl, on the load generator's clock and

@@ -58,6 +58,7 @@ CLI::App& add_role_command(CLI::App& app, const std::string& name, const std::st
   command.add_flag("--notify-launcher", node.notifies_launcher)->group("");
   command.add_flag("--await-fleet", node.awaits_fleet)->group("");
   command.add_option("--fault-table", node.fault_table)->group("");
+  command.add_flag("--enable-fault-injection", node.enable_fault_injection)->group("");
   flags.settings.add_flags(
       command, {"pods", "pods_per_host", "decode_workers", "gateways", "trackers", "port"});
   return command;

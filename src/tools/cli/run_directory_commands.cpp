@@ -86,15 +86,15 @@ bool wait_for_nodes(const fs::path& run_directory, const cluster::Target& target
 void inject_fault(const fs::path& run_directory, const cluster::Fault& fault) {
   const cluster::Settings settings = cluster::read_cluster_state(run_directory).settings;
   cluster::send_fault(run_directory, fault);
-  if (fault.action == FaultAction::kRestart) {
-    wait_for_nodes(run_directory, fault.target, kRespawnTimeout,
-                   [](const cluster::NodeInfo& node) { return node.pid.has_value(); });
-  } else if (fault.action == FaultAction::kGracefulRestart) {
+  if (fault.action == FaultAction::kGracefulRestart) {
     const Duration timeout = std::chrono::milliseconds(settings.drain_timeout_ms) + kReadyTimeout;
     if (!wait_for_nodes(run_directory, fault.target, timeout,
                         [](const cluster::NodeInfo& node) { return node.is_ready; })) {
       throw std::runtime_error(fault.target.to_string() + " did not become ready again");
     }
+  } else if (cluster::is_restart(fault.action)) {
+    wait_for_nodes(run_directory, fault.target, kRespawnTimeout,
+                   [](const cluster::NodeInfo& node) { return node.pid.has_value(); });
   }
 }
 
@@ -108,8 +108,7 @@ void add_fault_command(CLI::App& app) {
   command
       .add_option_function<std::string>(
           "action", store_field("action"),
-          "kill, restart, pause, partition, freeze_data, "
-          "throttle_data, corrupt_data, drain, graceful_restart or heal")
+          fmt::format("One of {}", fmt::join(cluster::list_action_names(), ", ")))
       ->required();
   command
       .add_option_function<std::string>(
@@ -122,6 +121,9 @@ void add_fault_command(CLI::App& app) {
                                            "The other side of a partition; default: everything");
   command.add_option_function<std::int64_t>("--bytes-per-second", store_field("bytes_per_second"),
                                             "The rate of each rank under throttle_data");
+  command.add_option_function<double>(
+      "--slowdown", store_field("slowdown"),
+      "How many times as long compute takes under throttle_compute");
   command.callback([run_directory, fields] {
     inject_fault(*run_directory, cluster::Fault::from_json(*fields));
   });

@@ -46,7 +46,7 @@ void add_up_command(CLI::App& app) {
       ->type_name("DIR")
       ->required();
   command.add_flag("--enable-fault-injection", options->enable_fault_injection,
-                   "Allow partition, freeze_data, throttle_data and corrupt_data");
+                   "Allow the faults that act inside the nodes, such as partition");
   options->log_level = "info";
   add_log_level_flag(command, options->log_level);
   flags->add_flags(command);

@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <system_error>
+#include <utility>
 
 #include "os/files.h"
 #include "os/limits.h"
@@ -18,6 +19,7 @@ using Kind = Target::Kind;
 /// At most 3 ports and a pipe for each node, and later the connections of a status query.
 constexpr std::uint64_t kDescriptorsPerNode = 4;
 constexpr std::uint64_t kSpareDescriptorCount = 64;
+constexpr std::size_t kMaxRetiredPortCount = 512;
 
 tcp::endpoint resolve_address(const Address& address) {
   boost::system::error_code error;
@@ -50,38 +52,72 @@ Settings with_absolute_paths(Settings settings) {
 
 }  // namespace
 
-ClusterPlan::ClusterPlan(LauncherOptions options) : options_(std::move(options)) {
+ClusterPlan::ClusterPlan(LauncherOptions options)
+    : options_(std::move(options)),
+      fault_table_(FaultTable::create_file(options_.run_directory / kFaultTableFileName)) {
   const std::vector<Target> targets = list_nodes(options_.settings);
   os::raise_descriptor_limit(kDescriptorsPerNode * targets.size() + kSpareDescriptorCount);
   os::replace_file(options_.run_directory / kSettingsFileName,
                    to_toml(with_absolute_paths(options_.settings)));
-  if (options_.enable_fault_injection) {
-    fault_table_ = FaultTable::create_file(options_.run_directory / kFaultTableFileName);
-  }
+  reserved_sockets_.resize(targets.size());
   for (const Target& target : targets) add_node(target);
 }
 
 void ClusterPlan::add_node(const Target& target) {
   const Settings& settings = options_.settings;
-  NodeInfo node{.target = target,
-                .event_file = get_event_file(options_.run_directory, target),
-                .log_file = get_log_file(options_.run_directory, target)};
-  if (target.kind != Kind::kSupervisor) {
-    Address service_address;
-    if (target.kind == Kind::kGateway) {
-      service_address.host = settings.listen_host;
-      if (settings.port != 0) {
-        service_address.port = static_cast<std::uint16_t>(settings.port + target.index);
-      }
-    }
-    node.service_address = reserve_port(service_address);
-    node.admin_address = reserve_port({});
+  const auto node_index = static_cast<std::uint32_t>(nodes_.size());
+  nodes_.push_back({.target = target,
+                    .name = target.to_string(),
+                    .event_file = get_event_file(options_.run_directory, target),
+                    .log_file = get_log_file(options_.run_directory, target)});
+  if (target.widen_to_pod().kind == Kind::kPod) {
+    nodes_.back().domain = get_pod_domain(settings, target.index);
   }
-  if (target.kind == Kind::kRank) node.data_address = reserve_port({});
-  nodes_.push_back(std::move(node));
+  Address service_address;
+  if (target.kind == Kind::kGateway) {
+    service_address.host = settings.listen_host;
+    if (settings.port != 0) {
+      service_address.port = static_cast<std::uint16_t>(settings.port + target.index);
+    }
+  }
+  reserve_ports(node_index, service_address);
 }
 
-Address ClusterPlan::reserve_port(const Address& address) {
+void ClusterPlan::assign_new_addresses(NodeRange groups) {
+  for (auto index = groups.begin; index < groups.end; ++index) {
+    for (os::FileDescriptor& socket : std::exchange(reserved_sockets_[index], {})) {
+      retired_sockets_.push_back(std::move(socket));
+    }
+    reserve_ports(index, {.host = nodes_[index].service_address.value_or(Address{}).host});
+    while (retired_sockets_.size() > kMaxRetiredPortCount) retired_sockets_.pop_front();
+  }
+}
+
+void ClusterPlan::assign_new_names(NodeRange groups, bool includes_host) {
+  const std::string suffix = fmt::format("-r{}", ++replacement_count_);
+  for (auto index = groups.begin; index < groups.end; ++index) {
+    NodeInfo& node = nodes_[index];
+    const Target group = node.target.widen_to_pod();
+    node.name = node.target.to_string().insert(group.to_string().size(), suffix);
+    if (group.kind != Kind::kPod) continue;
+    const FailureDomain first_domain = get_pod_domain(options_.settings, group.index);
+    node.domain.pod = first_domain.pod + suffix;
+    if (includes_host) node.domain.host = first_domain.host + suffix;
+  }
+}
+
+void ClusterPlan::reserve_ports(std::uint32_t node_index, const Address& service_address) {
+  NodeInfo& node = nodes_[node_index];
+  if (node.target.kind == Kind::kSupervisor) return;
+  node.service_address = reserve_port(node_index, service_address);
+  node.admin_address = reserve_port(node_index, {});
+  if (node.target.kind == Kind::kRank) node.data_address = reserve_port(node_index, {});
+  if (node.target.kind != Kind::kTracker) return;
+  if (node.target.index == tracker_names_.size()) tracker_names_.push_back(*node.service_address);
+  fault_table_.set_port_alias(tracker_names_[node.target.index].port, node.service_address->port);
+}
+
+Address ClusterPlan::reserve_port(std::uint32_t node_index, const Address& address) {
   tcp::endpoint endpoint = resolve_address(address);
   os::FileDescriptor socket(
       os::check_system_call(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0),
@@ -95,10 +131,12 @@ Address ClusterPlan::reserve_port(const Address& address) {
   os::check_system_call(::bind(socket.get(), endpoint.data(), size), description);
   os::check_system_call(::getsockname(socket.get(), endpoint.data(), &size), description);
   allow_address_reuse(socket);
-  reserved_sockets_.push_back(std::move(socket));
-  if (fault_table_) {
-    fault_table_->set_port_owner(endpoint.port(), static_cast<std::uint32_t>(nodes_.size()));
-  }
+  // A tracker's first port stays bound, so that no other node gets the port that is its name.
+  const bool is_tracker_name =
+      nodes_[node_index].target.kind == Kind::kTracker && !nodes_[node_index].service_address;
+  (is_tracker_name ? tracker_name_sockets_ : reserved_sockets_[node_index])
+      .push_back(std::move(socket));
+  fault_table_.set_port_owner(endpoint.port(), node_index);
   return {.host = endpoint.address().to_string(), .port = endpoint.port()};
 }
 
@@ -109,8 +147,7 @@ std::vector<std::string> ClusterPlan::get_pod_arguments(std::uint32_t supervisor
     ports.insert(ports.end(), {node.data_address.value().port, node.service_address.value().port,
                                node.admin_address.value().port});
   }
-  const FailureDomain domain =
-      get_pod_domain(options_.settings, nodes_[supervisor_index].target.index);
+  const FailureDomain& domain = nodes_[supervisor_index].domain;
   const std::filesystem::path event_file =
       options_.run_directory / "events" /
       fmt::format("pod-{}-rank-{{rank}}.jsonl", nodes_[supervisor_index].target.index);
@@ -129,7 +166,7 @@ std::vector<std::string> ClusterPlan::get_arguments(std::uint32_t node_index) co
     arguments = get_pod_arguments(node_index);
   } else {
     arguments = {get_role_name(node.target.kind),
-                 "--name=" + node.target.to_string(),
+                 "--name=" + node.name,
                  "--listen-host=" + node.service_address.value().host,
                  fmt::format("--port={}", node.service_address.value().port),
                  "--admin-host=" + node.admin_address.value().host,
@@ -137,16 +174,14 @@ std::vector<std::string> ClusterPlan::get_arguments(std::uint32_t node_index) co
                  "--event-file=" + node.event_file.string()};
   }
   std::vector<std::string> trackers;
-  for (std::uint32_t index = 0; index < options_.settings.trackers; ++index) {
-    trackers.push_back(nodes_[index].service_address.value().to_string());
-  }
+  trackers.reserve(tracker_names_.size());
+  for (const Address& name : tracker_names_) trackers.push_back(name.to_string());
   arguments.insert(arguments.end(),
                    {fmt::format("--trackers={}", fmt::join(trackers, ",")),
                     "--config=" + (options_.run_directory / kSettingsFileName).string(),
-                    "--log-level=" + options_.log_level, "--notify-launcher"});
-  if (fault_table_) {
-    arguments.push_back("--fault-table=" + (options_.run_directory / kFaultTableFileName).string());
-  }
+                    "--log-level=" + options_.log_level, "--notify-launcher",
+                    "--fault-table=" + (options_.run_directory / kFaultTableFileName).string()});
+  if (options_.enable_fault_injection) arguments.emplace_back("--enable-fault-injection");
   return arguments;
 }
 

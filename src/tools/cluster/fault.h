@@ -3,6 +3,7 @@
 
 #include <boost/json/object.hpp>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "tools/cluster/target.h"
@@ -21,16 +22,23 @@ enum class FaultAction {
   kDrain,
   kGracefulRestart,
   kHeal,
+  kMove,
+  kReplace,
+  kThrottleCompute,
+  kResetConnections,
+  kDelayLookups,
 };
 
 /// The name in snake case without the prefix, such as "freeze_data".
 [[nodiscard]] std::string_view to_string(FaultAction action);
+[[nodiscard]] std::span<const std::string_view> list_action_names();
 /// Whether the nodes themselves carry out `action`, which requires `enable_fault_injection`.
 [[nodiscard]] bool is_cooperative(FaultAction action);
 /// Whether `action` leaves its target down until a restart.
 [[nodiscard]] bool is_terminating(FaultAction action);
+/// Whether `action` ends the processes of its target and starts new ones.
 [[nodiscard]] bool is_restart(FaultAction action);
-/// Whether `action` has no duration: a restart or `kHeal`.
+/// Whether `action` has no duration: a restart, `kResetConnections` or `kHeal`.
 [[nodiscard]] bool is_instantaneous(FaultAction action);
 
 using FaultId = std::uint64_t;
@@ -44,9 +52,11 @@ struct Fault {
   std::optional<Target> peer;
   /// `kThrottleData` only.
   std::optional<std::uint64_t> bytes_per_second;
+  /// `kThrottleCompute` only: compute takes this many times as long.
+  std::optional<double> slowdown;
 
-  /// Reads the keys `action`, `target`, `duration_ms`, `peer` and `bytes_per_second`. Throws
-  /// std::invalid_argument that names any other key or a bad value.
+  /// Reads the keys `action`, `target`, `duration_ms`, `peer`, `bytes_per_second` and `slowdown`.
+  /// Throws std::invalid_argument that names any other key or a bad value.
   static Fault from_json(const boost::json::object& object);
   [[nodiscard]] boost::json::object to_json() const;
   /// Such as "pause pod/1 for 3000 ms".

@@ -28,7 +28,10 @@ FaultId FaultController::apply_fault(const Fault& fault) {
   const FaultId fault_id = ++last_fault_id_;
   const NodeRange range = get_node_range(settings_, fault.target);
   if (is_restart(fault.action)) {
-    restart_groups(range, fault.action == FaultAction::kGracefulRestart);
+    const Target::Kind kind = fault.target.kind;
+    restart_groups(range, fault.action, kind == Target::Kind::kHost || kind == Target::Kind::kAll);
+  } else if (fault.action == FaultAction::kResetConnections) {
+    processes_.reset_connections(range);
   } else if (fault.action == FaultAction::kHeal) {
     heal_nodes(range);
   } else {
@@ -62,16 +65,23 @@ void FaultController::end_fault(FaultId fault_id) {
     for (const std::uint32_t index : active.node_indices) {
       if (index < next_index) continue;
       const NodeRange group = processes_.get_group_range({index, index + 1});
-      restart_groups(group, active.fault.action == FaultAction::kDrain);
+      restart_groups(group, active.fault.action == FaultAction::kDrain
+                                ? FaultAction::kGracefulRestart
+                                : FaultAction::kRestart);
       next_index = group.end;
     }
   }
   enforce_faults();
 }
 
-void FaultController::restart_groups(NodeRange range, bool is_graceful) {
+void FaultController::restart_groups(NodeRange range, FaultAction action, bool includes_host) {
   const NodeRange groups = processes_.get_group_range(range);
-  if (is_graceful) {
+  // Reserving ports can fail, so it precedes every change to the processes.
+  if (action == FaultAction::kMove || action == FaultAction::kReplace) {
+    processes_.assign_new_addresses(groups);
+  }
+  if (action == FaultAction::kReplace) processes_.assign_new_names(groups, includes_host);
+  if (action == FaultAction::kGracefulRestart) {
     processes_.drain_groups(groups);
   } else {
     processes_.kill_nodes(groups);
@@ -109,7 +119,8 @@ FaultRule FaultController::create_rule(const Fault& fault) const {
   return {.action = fault.action,
           .target = get_node_range(settings_, fault.target),
           .peer = fault.peer ? get_node_range(settings_, *fault.peer) : NodeRange{},
-          .bytes_per_second = fault.bytes_per_second.value_or(0)};
+          .bytes_per_second = fault.bytes_per_second.value_or(0),
+          .slowdown = fault.slowdown.value_or(1)};
 }
 
 std::vector<Fault> FaultController::get_active_faults() const {

@@ -32,7 +32,8 @@ class FaultController {
   };
 
   void add_active_fault(FaultId fault_id, const Fault& fault, NodeRange range);
-  void restart_groups(NodeRange range, bool is_graceful);
+  /// `action` is one for which `is_restart` holds.
+  void restart_groups(NodeRange range, FaultAction action, bool includes_host = false);
   void heal_nodes(NodeRange range);
   void enforce_faults();
   [[nodiscard]] FaultRule create_rule(const Fault& fault) const;

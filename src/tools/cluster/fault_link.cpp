@@ -58,6 +58,8 @@ LinkEffects FaultScheduler::get_effects(Traffic traffic, std::optional<std::uint
   for (const FaultRule& rule : snapshot_.rules) {
     if (rule.action == FaultAction::kPartition) {
       effects.is_held |= is_partitioned(rule, node_index_, peer_index);
+    } else if (rule.action == FaultAction::kDelayLookups) {
+      effects.is_lookup_held |= rule.target.contains(node_index_);
     } else if (traffic == Traffic::kData && rule.target.contains(node_index_)) {
       effects.is_held |= rule.action == FaultAction::kFreezeData;
       effects.is_corrupted |= rule.action == FaultAction::kCorruptData;
@@ -135,7 +137,11 @@ FaultLink::FaultLink(FaultScheduler& scheduler, Traffic traffic,
     : scheduler_(scheduler), traffic_(traffic), inner_(std::move(accepted_stream)) {}
 
 LinkEffects FaultLink::get_effects() const {
-  return scheduler_.get_effects(traffic_, peer_index_);
+  LinkEffects effects = scheduler_.get_effects(traffic_, peer_index_);
+  if (effects.is_lookup_held && !inner_ && scheduler_.get_table().find_port_alias(address_.port)) {
+    effects.is_held = true;
+  }
+  return effects;
 }
 
 LinkEffects FaultLink::prepare_io() {

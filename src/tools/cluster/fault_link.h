@@ -16,6 +16,8 @@ namespace kvhandoff::cluster {
 struct LinkEffects {
   bool is_held = false;
   bool is_corrupted = false;
+  /// A connection to a tracker cannot be opened, because the lookup of its name does not return.
+  bool is_lookup_held = false;
   /// 0 if writes are not throttled.
   std::uint64_t bytes_per_second = 0;
 };

@@ -21,7 +21,9 @@ struct FaultTable::Layout {
   std::size_t rule_count;
   std::array<FaultRule, kMaxRuleCount> rules;
   /// The node's index plus 1, or 0 for a port outside the cluster.
-  std::array<std::uint32_t, UINT16_MAX + 1> port_owners;
+  std::array<std::atomic<std::uint32_t>, UINT16_MAX + 1> port_owners;
+  /// 0 for a port that names no tracker.
+  std::array<std::atomic<std::uint16_t>, UINT16_MAX + 1> port_aliases;
 };
 
 FaultTable::FaultTable(int descriptor, int protection) {
@@ -53,6 +55,15 @@ void FaultTable::set_port_owner(std::uint16_t port, std::uint32_t node_index) {
 std::optional<std::uint32_t> FaultTable::find_port_owner(std::uint16_t port) const {
   const std::uint32_t entry = layout_->port_owners[port];
   return entry == 0 ? std::nullopt : std::optional(entry - 1);
+}
+
+void FaultTable::set_port_alias(std::uint16_t name_port, std::uint16_t current_port) {
+  layout_->port_aliases[name_port] = current_port;
+}
+
+std::optional<std::uint16_t> FaultTable::find_port_alias(std::uint16_t name_port) const {
+  const std::uint16_t entry = layout_->port_aliases[name_port];
+  return entry == 0 ? std::nullopt : std::optional(entry);
 }
 
 void FaultTable::write_rules(std::span<const FaultRule> rules) {

@@ -1,5 +1,6 @@
 // The cooperative faults in force. The launcher writes them to a file that every node maps, so a
-// fault reaches all nodes at once and an idle node does no work for it.
+// fault reaches all nodes at once and an idle node does no work for it. The file also holds the
+// current port of each tracker.
 #pragma once
 
 #include <cstdint>
@@ -19,6 +20,7 @@ struct FaultRule {
   /// An empty range means everything outside `target`, HTTP clients included.
   NodeRange peer;
   std::uint64_t bytes_per_second = 0;
+  double slowdown = 1;
 };
 
 struct FaultSnapshot {
@@ -36,9 +38,15 @@ class FaultTable {
   /// For reading only. Throws std::exception if `path` is not a fault table.
   static FaultTable open_file(const std::filesystem::path& path);
 
-  /// Call it before any reader starts. All nodes are on one machine, so a port identifies its node.
+  /// Call it before the node starts. All nodes are on one machine, so a port identifies its node.
   void set_port_owner(std::uint16_t port, std::uint32_t node_index);
   [[nodiscard]] std::optional<std::uint32_t> find_port_owner(std::uint16_t port) const;
+
+  /// The port at which a tracker first started serves as its name, because the tracker list of a
+  /// running node cannot change. This sets the port that `name_port` resolves to.
+  void set_port_alias(std::uint16_t name_port, std::uint16_t current_port);
+  /// Empty if `name_port` names no tracker.
+  [[nodiscard]] std::optional<std::uint16_t> find_port_alias(std::uint16_t name_port) const;
 
   /// Throws std::invalid_argument if there are more than kMaxRuleCount.
   void write_rules(std::span<const FaultRule> rules);

@@ -40,7 +40,7 @@ class Launcher {
   /// Waits without a timeout of the caller's.
   void wait_until_ready();
 
-  /// In the order of `list_nodes`. Addresses stay the same across restarts.
+  /// In the order of `list_nodes`. Only `move` and `replace` change addresses.
   [[nodiscard]] std::vector<NodeInfo> get_nodes() const;
   [[nodiscard]] std::vector<Address> get_gateway_addresses() const;
 

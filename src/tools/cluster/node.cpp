@@ -12,6 +12,7 @@
 #include "os/signals.h"
 #include "tools/cluster/credentials.h"
 #include "tools/cluster/fault_runtime.h"
+#include "tools/cluster/node_faults.h"
 #include "tools/cluster/node_status.h"
 #include "tools/cluster/notification.h"
 
@@ -63,7 +64,9 @@ Node::Node(NodeOptions options)
     : options_(prepare_process(std::move(options))),
       telemetry_({.node_name = options_.name,
                   .event_file = options_.event_file,
-                  .log_level = options_.log_level}) {}
+                  .log_level = options_.log_level}) {
+  if (!options_.fault_table.empty()) fault_table_ = FaultTable::open_file(options_.fault_table);
+}
 
 Node::~Node() = default;
 
@@ -78,12 +81,25 @@ serving::FleetOptions Node::get_fleet_options() {
 Runtime& Node::start_runtime() {
   Runtime& event_loop =
       *event_loops_.emplace_back(start_event_loop({.transport = options_.settings.transport}));
-  if (options_.fault_table.empty()) return event_loop;
-  FaultTable table = FaultTable::open_file(options_.fault_table);
-  const std::optional<std::uint32_t> node_index = table.find_port_owner(options_.admin_port);
-  if (!node_index) throw std::invalid_argument("the fault table does not list this node");
+  if (!fault_table_) return event_loop;
+  Runtime& runtime = *alias_runtimes_.emplace_back(create_alias_runtime(event_loop, *fault_table_));
+  if (!options_.enable_fault_injection) return runtime;
   return *fault_runtimes_.emplace_back(
-      create_fault_runtime(event_loop, std::move(table), *node_index));
+      create_fault_runtime(runtime, *fault_table_, get_node_index()));
+}
+
+std::unique_ptr<serving::ComputeDevice> Node::start_compute_device(
+    Runtime& runtime, serving::ComputePriority priority) const {
+  auto device = serving::start_compute_thread(runtime, priority);
+  if (!fault_table_ || !options_.enable_fault_injection) return device;
+  return create_throttled_device(std::move(device), *fault_table_, get_node_index());
+}
+
+std::uint32_t Node::get_node_index() const {
+  const std::optional<std::uint32_t> node_index =
+      fault_table_ ? fault_table_->find_port_owner(options_.admin_port) : std::nullopt;
+  if (!node_index) throw std::invalid_argument("the fault table does not list this node");
+  return *node_index;
 }
 
 void Node::run_service(const std::function<std::unique_ptr<Service>(Runtime&)>& create_service) {
@@ -120,6 +136,9 @@ int Node::wait_for_stop_signal(Runtime& runtime, const Service& service) const {
     return service.is_ready() &&
            (!options_.awaits_fleet || has_complete_fleet_view(service, options_.settings));
   };
+  // The launcher starts its nodes with SIGUSR1 blocked.
+  const sigset_t signals =
+      options_.notifies_launcher ? os::get_node_signals() : os::get_stop_signals();
   bool is_notification_due = options_.notifies_launcher;
   while (true) {
     if (is_notification_due && net::call_on(runtime, is_ready)) {
@@ -128,7 +147,12 @@ int Node::wait_for_stop_signal(Runtime& runtime, const Service& service) const {
       is_notification_due = false;
     }
     const auto timeout = is_notification_due ? std::optional(kPollInterval) : std::nullopt;
-    if (const auto signal = os::wait_for_signal(os::get_stop_signals(), timeout)) return *signal;
+    const std::optional<int> signal = os::wait_for_signal(signals, timeout);
+    if (signal == SIGUSR1) {
+      reset_tcp_connections();
+    } else if (signal) {
+      return *signal;
+    }
   }
 }
 

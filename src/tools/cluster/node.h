@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "serving/roles.h"
+#include "tools/cluster/fault_table.h"
 #include "tools/cluster/settings.h"
 #include "tools/telemetry/telemetry.h"
 
@@ -32,8 +33,10 @@ struct NodeOptions {
   bool notifies_launcher = false;
   /// Reports ready only once it sees the whole topology of `settings`.
   bool awaits_fleet = false;
-  /// Empty means that there are no cooperative faults.
+  /// Empty without a launcher.
   std::filesystem::path fault_table;
+  /// Obeys the rules in `fault_table`, which costs a check for each read and write.
+  bool enable_fault_injection = false;
   /// The rank plus 1 for a rank, and 0 for every other node.
   std::size_t member_index = 0;
 };
@@ -57,6 +60,9 @@ class Node {
   [[nodiscard]] serving::FleetOptions get_fleet_options();
   /// Starts another event loop, which lives as long as the node and obeys the fault table.
   [[nodiscard]] Runtime& start_runtime();
+  /// Starts the compute thread of a role on `runtime`. It obeys the fault table.
+  [[nodiscard]] std::unique_ptr<serving::ComputeDevice> start_compute_device(
+      Runtime& runtime, serving::ComputePriority priority) const;
 
   /// Creates the service on a new runtime, and serves until a stop signal and the drain after it.
   void run_service(const std::function<std::unique_ptr<Service>(Runtime&)>& create_service);
@@ -64,13 +70,17 @@ class Node {
  private:
   [[nodiscard]] std::unique_ptr<http::Server> start_admin_server(Runtime& runtime,
                                                                  const Service& service);
+  /// The index of this node in the rules of the fault table.
+  [[nodiscard]] std::uint32_t get_node_index() const;
   [[nodiscard]] int wait_for_stop_signal(Runtime& runtime, const Service& service) const;
   void drain_service(Runtime& runtime, Service& service) const;
 
   NodeOptions options_;
   telemetry::Telemetry telemetry_;
+  std::optional<FaultTable> fault_table_;
   std::vector<std::unique_ptr<Runtime>> event_loops_;
-  /// Declared after the event loops that they wrap.
+  /// Each of these two is declared after the runtimes that it wraps.
+  std::vector<std::unique_ptr<Runtime>> alias_runtimes_;
   std::vector<std::unique_ptr<Runtime>> fault_runtimes_;
 };
 

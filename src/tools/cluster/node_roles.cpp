@@ -140,8 +140,8 @@ void run_decode_worker(NodeOptions options) {
   BlockPool pool = create_pool(node_options, PoolOwner::kDecodeWorker);
   node.run_service([&](Runtime& runtime) {
     return std::make_unique<WorkerService>(serving::create_decode_worker(
-        runtime, serving::start_compute_thread(runtime, serving::ComputePriority::kDecodeWorker),
-        pool, worker));
+        runtime, node.start_compute_device(runtime, serving::ComputePriority::kDecodeWorker), pool,
+        worker));
   });
 }
 
@@ -177,8 +177,7 @@ void run_prefill_rank(NodeOptions options, const RankOptions& rank) {
   BlockPool pool = create_pool(node_options, PoolOwner::kRank);
   node.run_service([&](Runtime& runtime) {
     return std::make_unique<WorkerService>(serving::create_prefill_rank(
-        runtime, serving::start_compute_thread(runtime, serving::ComputePriority::kRank), pool,
-        role));
+        runtime, node.start_compute_device(runtime, serving::ComputePriority::kRank), pool, role));
   });
 }
 

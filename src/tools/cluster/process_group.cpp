@@ -23,7 +23,7 @@ constexpr auto kReapInterval = std::chrono::milliseconds(2);
 /// signal, and fork would copy the page tables of a large caller such as the load generator.
 int spawn_process(char* const* argv, const std::array<int, 4>& descriptors) {
   // Blocked from the start, so a node that is asked to stop early still exits in order.
-  const sigset_t signals = os::get_stop_signals();
+  const sigset_t signals = os::get_node_signals();
   const int parent_pid = ::getpid();
   // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork): the child
   // makes only system calls, and the calling thread blocks every signal.

@@ -5,8 +5,7 @@
 
 namespace kvhandoff::cluster {
 
-ProcessTable::ProcessTable(boost::asio::io_context& context, const ClusterPlan& plan,
-                           Callbacks callbacks)
+ProcessTable::ProcessTable(boost::asio::io_context& context, ClusterPlan& plan, Callbacks callbacks)
     : plan_(plan),
       callbacks_(std::move(callbacks)),
       nodes_(plan.get_nodes()),
@@ -94,6 +93,30 @@ void ProcessTable::start_groups(NodeRange range) {
   for (Group* group : find_groups(range)) {
     group->is_start_pending = true;
     if (!group->processes.is_running()) start_group(*group, /*awaits_fleet=*/false);
+  }
+}
+
+void ProcessTable::assign_new_addresses(NodeRange groups) {
+  plan_.assign_new_addresses(groups);
+  copy_planned_nodes(groups);
+}
+
+void ProcessTable::assign_new_names(NodeRange groups, bool includes_host) {
+  plan_.assign_new_names(groups, includes_host);
+  copy_planned_nodes(groups);
+}
+
+void ProcessTable::copy_planned_nodes(NodeRange range) {
+  for (auto index = range.begin; index < range.end; ++index) {
+    const std::optional<int> pid = nodes_[index].pid;
+    nodes_[index] = plan_.get_nodes()[index];
+    nodes_[index].pid = pid;
+  }
+}
+
+void ProcessTable::reset_connections(NodeRange range) const {
+  for (auto index = range.begin; index < range.end; ++index) {
+    if (nodes_[index].target.kind != Target::Kind::kSupervisor) signal_node(index, SIGUSR1);
   }
 }
 

@@ -20,7 +20,7 @@ class ProcessTable {
     std::function<void(const NodeInfo& leader, int wait_status)> on_exit;
   };
 
-  ProcessTable(boost::asio::io_context& context, const ClusterPlan& plan, Callbacks callbacks);
+  ProcessTable(boost::asio::io_context& context, ClusterPlan& plan, Callbacks callbacks);
 
   [[nodiscard]] const std::vector<NodeInfo>& get_nodes() const { return nodes_; }
   [[nodiscard]] bool is_any_running() const;
@@ -35,6 +35,11 @@ class ProcessTable {
   void drain_groups(NodeRange range);
   /// Starts each group as soon as its current processes, if any, have ended.
   void start_groups(NodeRange range);
+  /// Each takes effect at the next start of `groups`. See the functions of `ClusterPlan`.
+  void assign_new_addresses(NodeRange groups);
+  void assign_new_names(NodeRange groups, bool includes_host);
+  /// Makes each running node in `range` abort its TCP connections.
+  void reset_connections(NodeRange range) const;
   /// Stops or continues processes to match `is_paused`, also those that start later.
   void set_paused_nodes(std::vector<bool> is_paused);
   /// Signals every process, continues the paused ones, and cancels every pending start.
@@ -54,10 +59,11 @@ class ProcessTable {
   void start_group(Group& group, bool awaits_fleet);
   void record_notification(Group& group, const Notification& notification);
   void record_exit(Group& group, int wait_status);
+  void copy_planned_nodes(NodeRange range);
   void mark_stopping(Group& group);
   void signal_node(std::uint32_t node_index, int signal) const;
 
-  const ClusterPlan& plan_;
+  ClusterPlan& plan_;
   Callbacks callbacks_;
   std::vector<NodeInfo> nodes_;
   std::vector<bool> is_paused_;

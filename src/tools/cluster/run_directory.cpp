@@ -49,6 +49,7 @@ bool is_locked(const fs::path& run_directory) {
 
 json::object format_process(const NodeInfo& node) {
   json::object process{{"target", node.target.to_string()},
+                       {"name", node.name},
                        {"pid", node.pid.value_or(0)},
                        {"ready", node.is_ready},
                        {"log_file", node.log_file.string()}};
@@ -69,6 +70,7 @@ NodeInfo parse_process(const json::object& process) {
     return text.empty() ? std::nullopt : std::optional(Address::parse(text));
   };
   return {.target = Target::parse(get_text("target")),
+          .name = std::string(get_text("name")),
           .pid = process.at("pid").to_number<int>(),
           .is_ready = process.at("ready").as_bool(),
           .admin_address = get_address("admin_url"),
@@ -85,6 +87,14 @@ ClusterState parse_cluster_state(const json::value& document) {
   for (const json::value& process : document.at("processes").as_array()) {
     const NodeInfo node = parse_process(process.as_object());
     state.nodes.at(get_node_range(state.settings, node.target).begin) = node;
+  }
+  for (const json::value& pod : document.at("pods").as_array()) {
+    const NodeRange range =
+        get_node_range(state.settings, Target::parse(pod.at("target").as_string()));
+    for (auto index = range.begin; index < range.end; ++index) {
+      state.nodes[index].domain = {.host = json::value_to<std::string>(pod.at("host")),
+                                   .pod = json::value_to<std::string>(pod.at("pod"))};
+    }
   }
   for (const json::value& fault : document.at("faults").as_array()) {
     state.faults.push_back(Fault::from_json(fault.as_object()));
@@ -128,16 +138,23 @@ os::FileDescriptor claim_run_directory(const fs::path& run_directory) {
 void write_cluster_state(const fs::path& run_directory, const ClusterState& state) {
   json::array gateways;
   json::array processes;
+  json::array pods;
   json::array faults;
   for (const NodeInfo& node : state.nodes) {
     if (node.target.kind == Target::Kind::kGateway && node.service_address) {
       gateways.emplace_back(format_url(*node.service_address));
+    }
+    if (node.target.kind == Target::Kind::kSupervisor) {
+      pods.emplace_back(json::object{{"target", node.target.widen_to_pod().to_string()},
+                                     {"pod", node.domain.pod},
+                                     {"host", node.domain.host}});
     }
     if (node.pid) processes.emplace_back(format_process(node));
   }
   for (const Fault& fault : state.faults) faults.emplace_back(fault.to_json());
   const json::object document{{"gateways", std::move(gateways)},
                               {"processes", std::move(processes)},
+                              {"pods", std::move(pods)},
                               {"faults", std::move(faults)},
                               {"settings", to_json(state.settings)}};
   os::replace_file(run_directory / kClusterFileName, json::serialize(document) + '\n');

@@ -17,6 +17,10 @@ inline constexpr std::string_view kFaultTableFileName = "fault-table.bin";
 
 struct NodeInfo {
   Target target;
+  /// The name in events and logs. It differs from `target` after the `replace` action.
+  std::string name;
+  /// The labels of a supervisor or a rank.
+  FailureDomain domain;
   /// Empty while the node is down.
   std::optional<int> pid;
   /// False while it starts or drains.
@@ -37,7 +41,7 @@ struct NodeInfo {
 struct ClusterState {
   Settings settings;
   /// In the order of `list_nodes`. The file omits the nodes that are down, so reading it restores
-  /// only their `target`.
+  /// only their `target` and `domain`.
   std::vector<NodeInfo> nodes;
   std::vector<Fault> faults;
 };

@@ -54,8 +54,9 @@ std::vector<PodSummary> list_pods(const StatusReport& report) {
     for (const PodSummary& pod : observer->pods) observed_pods[pod.domain.pod] = pod;
   }
   std::vector<PodSummary> pods;
-  for (std::uint32_t index = 0; index < report.cluster.settings.pods; ++index) {
-    const PodSummary unlisted{.domain = get_pod_domain(report.cluster.settings, index),
+  for (const NodeInfo& node : report.cluster.nodes) {
+    if (node.target.kind != Kind::kSupervisor) continue;
+    const PodSummary unlisted{.domain = node.domain,
                               .verdict = std::string(to_string(Verdict::kUnknown)),
                               .evidence = "no tracker that answered lists it"};
     pods.push_back(observed_pods.try_emplace(unlisted.domain.pod, unlisted).first->second);
@@ -108,7 +109,7 @@ std::string format_pod_grid(const StatusReport& report, const std::vector<PodSum
     const std::uint32_t index_in_host = index % pods_per_host;
     if (index_in_host % kPodsPerLine == 0) {
       if (index / pods_per_host % hosts_per_line == 0) grid += '\n';
-      grid += fmt::format("{:<8}", index_in_host == 0 ? pod.domain.host : "");
+      grid += fmt::format("{:<7} ", index_in_host == 0 ? pod.domain.host : "");
     }
     const std::string cell = pod.verdict == to_string(Verdict::kHealthy)
                                  ? fmt::format("ok {}", count_pod_requests(report, index))

@@ -45,7 +45,13 @@ class LaunchedCluster(Cluster):
         self.faulted_targets.add(target)
         time_ms = get_time_ms()
         self.binary.run("fault", action, target, run_dir=self.run_directory, **options)
+        self.gateways = self._read_manifest()["gateways"]
         return time_ms
+
+    def get_name(self, target: str) -> str:
+        """Returns the name that a pod or a running node has now, which `replace` changes."""
+        pods = {pod["target"]: pod["pod"] for pod in self._read_manifest()["pods"]}
+        return str(pods.get(target) or self.get_processes()[target]["name"])
 
     def get_status(self) -> Any:
         return json.loads(self.binary.run("status", run_dir=self.run_directory, json=True).stdout)

@@ -1,4 +1,4 @@
-"""The framing of src/library/net/channel.h and the messages of proto/, for relays and mock peers."""
+"""The framing of library/net/channel.h and the messages of proto/, for relays and mock peers."""
 
 import contextlib
 import ctypes

@@ -16,7 +16,8 @@ StatusReport create_report(std::uint32_t pods_per_host) {
       .pods = 64, .ranks_per_pod = 8, .pods_per_host = pods_per_host, .decode_workers = 200};
   StatusReport report{.cluster = {.settings = settings}};
   for (const Target& target : list_nodes(settings)) {
-    report.cluster.nodes.push_back({.target = target, .pid = 100});
+    report.cluster.nodes.push_back(
+        {.target = target, .domain = get_pod_domain(settings, target.index), .pid = 100});
     report.statuses.emplace_back(NodeStatus{.is_ready = true, .gauges = {{"open_requests", 1}}});
     if (target.kind == Target::Kind::kSupervisor) report.statuses.back().reset();
   }

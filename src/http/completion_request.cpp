@@ -5,43 +5,20 @@
 #include <algorithm>
 #include <array>
 #include <boost/json/monotonic_resource.hpp>
-#include <boost/json/parser.hpp>
 
-#include "backends/fake/tokenizer.h"
-#include "http/message.h"
+#include "http/request_fields.h"
 
 namespace kvhandoff::http {
 namespace {
 
 namespace json = boost::json;
-using Tokens = std::vector<model::Token>;
+using Tokens = std::vector<Token>;
 
 constexpr std::array<std::string_view, 6> kRoles = {"system",    "developer", "user",
                                                     "assistant", "tool",      "function"};
 
 [[noreturn]] void reject_field(const std::string& field, std::string_view requirement) {
   throw RequestError(400, "invalid_value", field, fmt::format("{} {}", field, requirement));
-}
-
-json::value parse_json(std::string_view body, json::storage_ptr storage) {
-  json::parse_options options;
-  options.max_depth = kMaxJsonDepth;
-  json::parser parser({}, options);
-  parser.reset(std::move(storage));
-  json::error_code error;
-  const std::size_t parsed_bytes = parser.write(body, error);
-  if (!error) return parser.release();
-  throw RequestError(400, "invalid_json", "",
-                     error == json::error::too_deep
-                         ? fmt::format("the body is nested deeper than {} levels", kMaxJsonDepth)
-                         : fmt::format("the body is not valid JSON: {} at byte {}", error.message(),
-                                       parsed_bytes));
-}
-
-/// Clients send null for fields that are not set, so null means absent.
-const json::value* find_field(const json::object& object, std::string_view key) {
-  const json::value* value = object.if_contains(key);
-  return value == nullptr || value->is_null() ? nullptr : value;
 }
 
 std::optional<std::uint32_t> to_integer(const json::value& value, std::uint32_t min,
@@ -72,9 +49,10 @@ const json::object& require_object(const json::value& value, const std::string& 
   return value.get_object();
 }
 
-void append_content_tokens(const json::value& content, const std::string& field, Tokens& tokens) {
+void append_content_tokens(const TextModel& model, const json::value& content,
+                           const std::string& field, Tokens& tokens) {
   if (content.is_string()) {
-    model::append_text_tokens(content.get_string(), tokens);
+    model.append_text_tokens(content.get_string(), tokens);
     return;
   }
   if (!content.is_array()) reject_field(field, "must be a string or an array of content parts");
@@ -84,11 +62,21 @@ void append_content_tokens(const json::value& content, const std::string& field,
     if (read_string(part, part_field + '.', "type") != "text") {
       reject_field(part_field + ".type", "must be \"text\"");
     }
-    model::append_text_tokens(read_string(part, part_field + '.', "text"), tokens);
+    model.append_text_tokens(read_string(part, part_field + '.', "text"), tokens);
   }
 }
 
-Tokens read_messages(const json::object& body) {
+void check_prompt_length(const TextModel& model, std::size_t token_count,
+                         const std::string& field) {
+  if (token_count == 0) reject_field(field, "must contain at least one token");
+  if (token_count > model.get_max_prompt_tokens()) {
+    throw RequestError(400, "context_length_exceeded", field,
+                       fmt::format("{} has {} tokens, and the limit is {}", field, token_count,
+                                   model.get_max_prompt_tokens()));
+  }
+}
+
+Tokens read_messages(const TextModel& model, const json::object& body) {
   const json::value* messages = find_field(body, "messages");
   if (messages == nullptr || !messages->is_array()) reject_field("messages", "must be an array");
   Tokens tokens;
@@ -99,24 +87,26 @@ Tokens read_messages(const json::object& body) {
     if (std::find(kRoles.begin(), kRoles.end(), role) == kRoles.end()) {
       reject_field(field + ".role", fmt::format("must be one of {}", fmt::join(kRoles, ", ")));
     }
-    model::append_role_token(role, tokens);
+    model.append_role_tokens(role, tokens);
     if (const json::value* content = find_field(message, "content")) {
-      append_content_tokens(*content, field + ".content", tokens);
+      append_content_tokens(model, *content, field + ".content", tokens);
     } else if (role != "assistant") {  // An assistant's tool call has no content.
       reject_field(field + ".content", "is required");
     }
   }
+  check_prompt_length(model, tokens.size(), "messages");
   return tokens;
 }
 
-Tokens read_token_ids(const json::array& ids) {
+Tokens read_token_ids(const TextModel& model, const json::array& ids, const std::string& field) {
+  const Token max_token = model.get_vocabulary_size() - 1;
   Tokens tokens;
   tokens.reserve(ids.size());
   for (const json::value& id : ids) {
-    const auto token = to_integer(id, 0, model::kVocabularySize - 1);
+    const auto token = to_integer(id, 0, max_token);
     if (!token) {
-      reject_field(fmt::format("prompt[{}]", tokens.size()),
-                   fmt::format("must be a token id from 0 to {}", model::kVocabularySize - 1));
+      reject_field(fmt::format("{}[{}]", field, tokens.size()),
+                   fmt::format("must be a token id from 0 to {}", max_token));
     }
     tokens.push_back(*token);
   }
@@ -129,35 +119,44 @@ bool is_batch(const json::value& prompt) {
          (array->front().is_string() || array->front().is_array());
 }
 
-Tokens read_prompt(const json::object& body) {
-  const json::value* prompt = find_field(body, "prompt");
-  if (prompt == nullptr) reject_field("prompt", "is required");
-  if (is_batch(*prompt)) {
-    if (prompt->get_array().size() > 1) {
-      reject_field("prompt", "must be a single prompt; batches are not supported");
-    }
-    prompt = &prompt->get_array().front();
+Tokens read_prompt(const TextModel& model, const json::value& prompt, const std::string& field) {
+  if (!prompt.is_string() && !prompt.is_array()) {
+    reject_field(field, "must be a string or an array of token ids");
   }
-  if (prompt->is_array()) return read_token_ids(prompt->get_array());
-  if (!prompt->is_string()) reject_field("prompt", "must be a string or an array of token ids");
   Tokens tokens;
-  model::append_text_tokens(prompt->get_string(), tokens);
+  if (prompt.is_array()) {
+    tokens = read_token_ids(model, prompt.get_array(), field);
+  } else {
+    model.append_text_tokens(prompt.get_string(), tokens);
+  }
+  check_prompt_length(model, tokens.size(), field);
   return tokens;
 }
 
-void check_prompt_length(std::size_t token_count, const char* field) {
-  if (token_count == 0) reject_field(field, "must contain at least one token");
-  if (token_count > model::kMaxPromptTokens) {
-    throw RequestError(400, "context_length_exceeded", field,
-                       fmt::format("{} has {} tokens, and the limit is {}", field, token_count,
-                                   model::kMaxPromptTokens));
+std::vector<Tokens> read_prompts(const TextModel& model, const json::object& body, bool is_chat) {
+  std::vector<Tokens> prompts;
+  const json::value* prompt = find_field(body, "prompt");
+  if (is_chat) {
+    prompts.push_back(read_messages(model, body));
+  } else if (prompt == nullptr) {
+    reject_field("prompt", "is required");
+  } else if (!is_batch(*prompt)) {
+    prompts.push_back(read_prompt(model, *prompt, "prompt"));
+  } else if (prompt->get_array().size() > kMaxBatchPrompts) {
+    reject_field("prompt", fmt::format("must be a batch of at most {} prompts", kMaxBatchPrompts));
+  } else {
+    for (const json::value& element : prompt->get_array()) {
+      prompts.push_back(read_prompt(model, element, fmt::format("prompt[{}]", prompts.size())));
+    }
   }
+  return prompts;
 }
 
-void check_model(const json::object& body) {
-  if (find_field(body, "model") != nullptr && read_string(body, "", "model") != kModelName) {
-    throw RequestError(404, "model_not_found", "model",
-                       fmt::format("model does not exist; the only model is {:?}", kModelName));
+void check_model(const TextModel& model, const json::object& body) {
+  if (find_field(body, "model") != nullptr && read_string(body, "", "model") != model.get_name()) {
+    throw RequestError(
+        404, "model_not_found", "model",
+        fmt::format("model does not exist; the only model is {:?}", model.get_name()));
   }
 }
 
@@ -189,27 +188,21 @@ bool read_include_usage(const json::object& body) {
 
 }  // namespace
 
-CompletionRequest parse_completion_request(std::string_view body,
+CompletionRequest parse_completion_request(const TextModel& model, std::string_view body,
                                            std::optional<CompletionKind> kind) {
   json::monotonic_resource memory;
-  const json::value document = parse_json(body, &memory);
-  if (!document.is_object()) {
-    throw RequestError(400, "invalid_json", "", "the body must be a JSON object");
-  }
-  const json::object& fields = document.get_object();
-  check_model(fields);
+  const json::object fields = parse_json_object(body, &memory);
+  check_model(model, fields);
   check_unsupported_options(fields);
   const bool is_chat =
       kind ? kind == CompletionKind::kChat : find_field(fields, "messages") != nullptr;
-  CompletionRequest request{
-      .kind = is_chat ? CompletionKind::kChat : CompletionKind::kText,
-      .prompt = is_chat ? read_messages(fields) : read_prompt(fields),
-      .max_tokens = read_max_tokens(fields),
-      .is_streaming = read_boolean(fields, "", "stream").value_or(false),
-      .includes_usage = read_include_usage(fields),
-      .includes_event_ids = read_boolean(fields, "", "include_event_ids").value_or(true)};
-  check_prompt_length(request.prompt.size(), is_chat ? "messages" : "prompt");
-  return request;
+  return {.kind = is_chat ? CompletionKind::kChat : CompletionKind::kText,
+          .prompts = read_prompts(model, fields, is_chat),
+          .max_tokens = read_max_tokens(fields),
+          .is_streaming = read_boolean(fields, "", "stream").value_or(false),
+          .includes_usage = read_include_usage(fields),
+          .includes_event_ids = read_boolean(fields, "", "include_event_ids"),
+          .has_repetition_penalty = fields.contains("repetition_penalty")};
 }
 
 }  // namespace kvhandoff::http

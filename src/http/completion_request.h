@@ -5,14 +5,13 @@
 #include <string_view>
 #include <vector>
 
-#include "backends/fake/fake_model.h"
+#include "http/text_model.h"
 
 namespace kvhandoff::http {
 
-inline constexpr std::string_view kModelName = "fake-model";
 inline constexpr std::uint32_t kDefaultMaxTokens = 16;
 inline constexpr std::uint32_t kMaxOutputTokens = 32'768;
-inline constexpr std::size_t kMaxJsonDepth = 64;
+inline constexpr std::size_t kMaxBatchPrompts = 128;
 
 enum class CompletionKind {
   kChat,  ///< POST /v1/chat/completions
@@ -21,17 +20,21 @@ enum class CompletionKind {
 
 struct CompletionRequest {
   CompletionKind kind = CompletionKind::kText;
-  /// Between 1 and model::kMaxPromptTokens tokens.
-  std::vector<model::Token> prompt;
+  /// One for each choice. Each has between 1 and the model's `get_max_prompt_tokens` tokens.
+  std::vector<std::vector<Token>> prompts;
   std::uint32_t max_tokens = kDefaultMaxTokens;
   bool is_streaming = false;
   bool includes_usage = false;
-  bool includes_event_ids = true;
+  /// Empty if the body does not say.
+  std::optional<bool> includes_event_ids;
+  /// `repetition_penalty` is an extension of vLLM, and so identifies its clients.
+  bool has_repetition_penalty = false;
 };
 
 /// Without `kind`, a body that has `messages` is a chat request. Throws `RequestError`, a
 /// std::runtime_error whose message names the offending field.
 [[nodiscard]] CompletionRequest parse_completion_request(
-    std::string_view body, std::optional<CompletionKind> kind = std::nullopt);
+    const TextModel& model, std::string_view body,
+    std::optional<CompletionKind> kind = std::nullopt);
 
 }  // namespace kvhandoff::http

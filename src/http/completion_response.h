@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "http/completion_format.h"
 #include "http/server.h"
@@ -13,34 +14,46 @@ namespace kvhandoff::http {
 [[nodiscard]] RequestError to_request_error(const serving::GenerationError& error,
                                             const char* prompt_field);
 
-/// Turns one generation into an HTTP response. Destroying it cancels the generation.
-class CompletionResponse final : public PendingResponse, public serving::GenerationObserver {
+/// Turns the generations of one request, one for each prompt, into an HTTP response. Destroying it
+/// cancels them.
+class CompletionResponse final : public PendingResponse {
  public:
-  CompletionResponse(Responder& responder, const CompletionRequest& request, std::string request_id,
-                     std::int64_t created_seconds);
+  CompletionResponse(Responder& responder, const TextModel& model, const CompletionRequest& request,
+                     std::string request_id, std::int64_t created_seconds);
+  ~CompletionResponse() override;
 
-  /// If `request.first_token_index` is `max_tokens`, the client already has every token, and the
-  /// response ends without a generation.
-  void start(serving::Generator& generator, serving::GenerationRequest request);
-
-  void on_start(bool used_transfer, const std::string& pod) override;
-  void on_token(std::uint32_t token_index, model::Token token) override;
-  void on_error(const serving::GenerationError& error, const std::string& pod) override;
+  /// If the only request's `first_token_index` is its `max_tokens`, the client already has every
+  /// token, and the response ends without a generation.
+  void start_generations(serving::Generator& generator,
+                         std::vector<serving::GenerationRequest> requests);
 
  private:
+  class Choice;
+
+  void record_start(std::size_t choice_index, bool used_transfer, const std::string& pod);
+  void append_token(std::size_t choice_index, std::uint32_t token_index, Token token,
+                    bool is_first);
+  void fail_response(const serving::GenerationError& error, const std::string& pod);
   void finish_response();
-  void record_pod(const std::string& pod);
   [[nodiscard]] Response create_response(std::string body);
 
   Responder& responder_;
+  const TextModel& model_;
   CompletionFormat format_;
   bool is_streaming_;
   bool has_sent_header_ = false;
-  /// Streaming: the events of the next write. Otherwise: the text so far.
-  std::string buffer_;
-  std::vector<Header> headers_;
+  bool has_failed_ = false;
+  std::size_t started_count_ = 0;
+  std::size_t finished_count_ = 0;
+  /// The events of the next write, if the response is a stream.
+  std::string events_;
+  /// For each choice, its text so far; in a stream, the text of its latest token.
+  std::vector<std::string> texts_;
+  std::string request_id_;
+  /// X-KV-Path and X-KV-Pod describe the first prompt.
+  std::vector<Header> path_headers_;
   const char* prompt_field_;
-  std::unique_ptr<serving::Generation> generation_;
+  std::vector<std::unique_ptr<Choice>> choices_;
 };
 
 }  // namespace kvhandoff::http

@@ -100,7 +100,6 @@ void Connection::parse_request() {
 void Connection::route_request() {
   is_request_complete_ = reader_->is_done();
   keeps_alive_ = reader_->allows_keep_alive();
-  supports_chunks_ = reader_->is_http_1_1();
   is_head_request_ = reader_->get_request().method == "HEAD";
   const auto route = context_.router.find_handler(reader_->get_request());
   if (const auto* refusal = std::get_if<Response>(&route)) {
@@ -121,6 +120,7 @@ void Connection::run_handler() {
   state_ = State::kResponding;
   is_request_complete_ = is_request_open_ = true;
   ++context_.statistics.open_request_count;
+  context_.retry_delay.record_request(context_.runtime.get_time());
   pending_response_ = (*handler_)(reader_->get_request(), *this);
 }
 
@@ -158,7 +158,7 @@ void Connection::send_response(const Response& response) {
 
 void Connection::start_stream(const Response& response) {
   if (state_ != State::kResponding) return;
-  begin_response(response, supports_chunks_ ? Framing::kChunked : Framing::kEndOfConnection);
+  begin_response(response, Framing::kChunked);
   flush_output();
 }
 
@@ -186,7 +186,13 @@ void Connection::begin_response(const Response& response, Framing framing) {
   framing_ = framing;
   keeps_alive_ = keeps_alive_ && is_request_complete_ && !context_.is_draining;
   ++context_.statistics.response_counts_by_status[response.status];
-  append_response_header(response, framing, keeps_alive_, output_);
+  HeaderOptions options{.framing = framing,
+                        .keeps_alive = keeps_alive_,
+                        .wall_time = context_.runtime.get_wall_time()};
+  if (response.is_retryable) {
+    options.retry_delay = context_.retry_delay.record_refusal(context_.runtime.get_time());
+  }
+  append_response_header(response, options, output_);
   append_body(response.body);
 }
 

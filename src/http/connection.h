@@ -8,8 +8,10 @@
 #include "http/flush_queue.h"
 #include "http/request_reader.h"
 #include "http/response_format.h"
+#include "http/retry_delay.h"
 #include "http/router.h"
 #include "http/server.h"
+#include "library/net/random.h"
 
 namespace kvhandoff::http {
 
@@ -22,6 +24,7 @@ struct ServerContext {
   Router router;
   std::function<void(Connection&)> destroy_connection;
   FlushQueue flush_queue{runtime};
+  RetryDelay retry_delay{net::generate_random<std::uint64_t>(runtime)};
   ServerStatistics statistics{};
   bool is_draining = false;
   std::size_t total_body_bytes = 0;
@@ -95,7 +98,6 @@ class Connection final : public Responder, public FlushQueue::Entry {
   std::size_t counted_body_bytes_ = 0;
   const Handler* handler_ = nullptr;
   bool is_head_request_ = false;
-  bool supports_chunks_ = false;
   std::unique_ptr<PendingResponse> pending_response_;
 };
 

@@ -33,10 +33,19 @@ Response RequestError::to_response() const {
   boost::json::object error{
       {"message", what()}, {"type", get_error_type(status_)}, {"param", nullptr}, {"code", code_}};
   if (!parameter_.empty()) error["param"] = parameter_;
-  Response response{.status = status_,
-                    .body = boost::json::serialize(boost::json::object{{"error", error}})};
-  if (status_ == 429 || status_ == 503) response.headers.push_back({"Retry-After", "1"});
-  return response;
+  return {.status = status_,
+          .body = boost::json::serialize(boost::json::object{{"error", error}}),
+          .is_retryable = status_ == 429 || status_ == 503};
+}
+
+void mark_event_stream(Response& response) {
+  response.content_type = "text/event-stream";
+  response.headers.push_back({"Cache-Control", "no-cache"});
+  response.headers.push_back({"X-Accel-Buffering", "no"});
+}
+
+std::string format_error_event(const Response& error) {
+  return "data: " + error.body + "\n\n";
 }
 
 }  // namespace kvhandoff::http

@@ -16,7 +16,7 @@ struct Header {
 
 struct Request {
   std::string method;
-  /// The target without its query string.
+  /// The target without its scheme, authority and query string.
   std::string path;
   std::vector<Header> headers;
   std::string body;
@@ -30,7 +30,20 @@ struct Response {
   std::string content_type = "application/json";
   std::vector<Header> headers{};
   std::string body{};
+  /// Makes the server add Retry-After, with a delay that spreads the recently refused clients.
+  bool is_retryable = false;
 };
+
+/// Sets the content type of server-sent events, and the headers that stop proxies from buffering.
+void mark_event_stream(Response& response);
+
+/// The last event of a stream that failed. No "[DONE]" follows it, so a client that ignores the
+/// event still sees an incomplete stream.
+[[nodiscard]] std::string format_error_event(const Response& error);
+
+constexpr bool is_printable_ascii(char character) {
+  return character >= ' ' && character <= '~';
+}
 
 /// An error for the client. A route handler may throw it.
 class RequestError : public std::runtime_error {
@@ -39,7 +52,7 @@ class RequestError : public std::runtime_error {
   RequestError(unsigned status, std::string code, std::string parameter,
                const std::string& message);
 
-  /// A response with an OpenAI error body, and with Retry-After if the status is 429 or 503.
+  /// A response with an OpenAI error body, which is retryable if the status is 429 or 503.
   [[nodiscard]] Response to_response() const;
 
  private:

@@ -2,93 +2,89 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <array>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
-#include <charconv>
 
 #include "http/completion_response.h"
+#include "http/request_fields.h"
 #include "kvhandoff/ticket.h"
-#include "library/net/random.h"
 
 namespace kvhandoff::http {
 namespace {
 
 namespace json = boost::json;
 
-constexpr std::uint32_t kMaxTimeoutMs = 24 * 3600 * 1000;
-
 std::int64_t get_unix_seconds(const Runtime& runtime) {
   return std::chrono::floor<std::chrono::seconds>(runtime.get_wall_time()).count();
 }
 
-std::string read_request_id(const Request& request, Runtime& runtime) {
-  const std::string_view id = request.find_header(kRequestIdHeader).value_or("");
-  if (id.empty()) {
-    const auto random = net::generate_random<std::array<std::uint64_t, 2>>(runtime);
-    return fmt::format("{:016x}{:016x}", random[0], random[1]);
-  }
-  const auto is_printable = [](char character) { return character >= ' ' && character <= '~'; };
-  if (id.size() > kMaxRequestIdBytes || !std::all_of(id.begin(), id.end(), is_printable)) {
-    throw RequestError(400, "invalid_header", kRequestIdHeader,
-                       fmt::format("{} must be at most {} printable ASCII characters",
-                                   kRequestIdHeader, kMaxRequestIdBytes));
-  }
-  return std::string(id);
+/// `vllm bench serve` parses a whole event as JSON, and so fails on an `id:` line. No framing of
+/// the ids suits both that parser and the official clients; see journal/http-clients.md.
+bool is_vllm_benchmark(const Request& request, const CompletionRequest& body) {
+  const std::string_view user_agent = request.find_header("User-Agent").value_or("");
+  return user_agent.find(" aiohttp/") != std::string_view::npos &&
+         (body.has_repetition_penalty ||
+          request.find_header(kRequestIdHeader).value_or("").starts_with("bench-"));
 }
 
-std::optional<std::uint32_t> read_integer_header(const Request& request, const char* name,
-                                                 std::uint32_t min, std::uint32_t max) {
-  const std::string_view text = request.find_header(name).value_or("");
-  if (text.empty()) return std::nullopt;
-  std::uint32_t value = 0;
-  const char* text_end = text.data() + text.size();
-  const auto [value_end, error] = std::from_chars(text.data(), text_end, value);
-  if (error != std::errc{} || value_end != text_end || value < min || value > max) {
-    throw RequestError(400, "invalid_header", name,
-                       fmt::format("{} must be an integer from {} to {}", name, min, max));
-  }
-  return value;
+std::string format_batch_request_id(std::string_view request_id, std::size_t prompt_index) {
+  const std::string suffix = fmt::format("/{}", prompt_index);
+  return fmt::format("{}{}", request_id.substr(0, kMaxRequestIdBytes - suffix.size()), suffix);
 }
 
-serving::GenerationRequest read_generation_request(const Request& request, std::string request_id,
-                                                   CompletionRequest body) {
-  serving::GenerationRequest generation{.request_id = std::move(request_id),
-                                        .prompt = std::move(body.prompt),
-                                        .max_tokens = body.max_tokens};
-  if (const auto index = read_integer_header(request, "Last-Event-ID", 0, body.max_tokens - 1)) {
-    generation.first_token_index = *index + 1;
+std::vector<serving::GenerationRequest> read_generation_requests(const Request& request,
+                                                                 const std::string& request_id,
+                                                                 CompletionRequest body) {
+  const bool is_batch = body.prompts.size() > 1;
+  const auto last_index = read_integer_header(request, kLastEventIdHeader, 0, body.max_tokens - 1);
+  if (last_index && is_batch) {
+    throw RequestError(400, "invalid_header", kLastEventIdHeader,
+                       fmt::format("{} cannot resume a batch of prompts", kLastEventIdHeader));
   }
-  if (const auto timeout_ms = read_integer_header(request, kTimeoutHeader, 1, kMaxTimeoutMs)) {
-    generation.timeout = std::chrono::milliseconds(*timeout_ms);
+  const std::optional<Duration> timeout = read_timeout(request);
+  std::vector<serving::GenerationRequest> requests;
+  requests.reserve(body.prompts.size());
+  for (std::vector<Token>& prompt : body.prompts) {
+    requests.push_back(
+        {.request_id = is_batch ? format_batch_request_id(request_id, requests.size()) : request_id,
+         .prompt = std::move(prompt),
+         .max_tokens = body.max_tokens,
+         .first_token_index = last_index ? *last_index + 1 : 0,
+         .timeout = timeout});
   }
-  return generation;
+  return requests;
 }
 
 struct CompletionHandler {
   std::unique_ptr<PendingResponse> operator()(const Request& request, Responder& responder) const {
     const std::string request_id = read_request_id(request, runtime);
-    try {
-      if (const auto error = generator.shed_request(request_id, server.has_accept_backlog())) {
-        throw to_request_error(*error, "");
-      }
-      CompletionRequest body = parse_completion_request(request.body, kind);
-      auto response = std::make_unique<CompletionResponse>(responder, body, request_id,
-                                                           get_unix_seconds(runtime));
-      response->start(generator, read_generation_request(request, request_id, std::move(body)));
-      return response;
-    } catch (const RequestError& error) {
+    const auto send_error = [&](const RequestError& error) {
       Response response = error.to_response();
       response.headers.push_back({kRequestIdHeader, request_id});
       responder.send_response(response);
       return nullptr;
+    };
+    // Under overload this is the common case, so it throws no exception.
+    if (const auto error = generator.shed_request(request_id, server.has_accept_backlog())) {
+      return send_error(to_request_error(*error, ""));
+    }
+    try {
+      CompletionRequest body = parse_completion_request(model, request.body, kind);
+      if (!body.includes_event_ids) body.includes_event_ids = !is_vllm_benchmark(request, body);
+      auto response = std::make_unique<CompletionResponse>(responder, model, body, request_id,
+                                                           get_unix_seconds(runtime));
+      response->start_generations(generator,
+                                  read_generation_requests(request, request_id, std::move(body)));
+      return response;
+    } catch (const RequestError& error) {
+      return send_error(error);
     }
   }
 
   const Server& server;
   Runtime& runtime;
   serving::Generator& generator;
+  const TextModel& model;
   CompletionKind kind;
 };
 
@@ -99,16 +95,27 @@ void add_json_route(Server& server, std::string path, const json::object& body) 
 
 }  // namespace
 
-void add_openai_routes(Server& server, Runtime& runtime, serving::Generator& generator) {
+void add_openai_routes(Server& server, Runtime& runtime, serving::Generator& generator,
+                       const TextModel& model) {
   server.add_route("POST", "/v1/chat/completions", Access::kRequiresApiKey,
-                   CompletionHandler{server, runtime, generator, CompletionKind::kChat});
+                   CompletionHandler{server, runtime, generator, model, CompletionKind::kChat});
   server.add_route("POST", "/v1/completions", Access::kRequiresApiKey,
-                   CompletionHandler{server, runtime, generator, CompletionKind::kText});
-  const json::object model{
-      {"id", kModelName},        {"object", "model"},  {"created", get_unix_seconds(runtime)},
-      {"owned_by", "kvhandoff"}, {"root", kModelName}, {"max_model_len", model::kMaxPromptTokens}};
-  add_json_route(server, "/v1/models", {{"object", "list"}, {"data", json::array(1, model)}});
-  add_json_route(server, fmt::format("/v1/models/{}", kModelName), model);
+                   CompletionHandler{server, runtime, generator, model, CompletionKind::kText});
+  const json::object entry{{"id", model.get_name()},
+                           {"object", "model"},
+                           {"created", get_unix_seconds(runtime)},
+                           {"owned_by", "kvhandoff"},
+                           {"root", model.get_name()},
+                           {"max_model_len", model.get_max_prompt_tokens()}};
+  add_json_route(server, "/v1/models", {{"object", "list"}, {"data", json::array(1, entry)}});
+  add_json_route(server, fmt::format("/v1/models/{}", model.get_name()), entry);
+  add_health_route(server);
+}
+
+void add_health_route(Server& server) {
+  server.add_get_route("/health", Access::kPublic, [] {
+    return Response{.content_type = "text/plain; charset=utf-8", .body = "ok\n"};
+  });
 }
 
 }  // namespace kvhandoff::http

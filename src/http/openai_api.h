@@ -1,15 +1,17 @@
 #pragma once
 
 #include "http/server.h"
+#include "http/text_model.h"
 #include "serving/generation.h"
 
 namespace kvhandoff::http {
 
-inline constexpr const char* kRequestIdHeader = "X-Request-Id";
-inline constexpr const char* kTimeoutHeader = "X-Request-Timeout-Ms";
+/// Adds /health and the /v1 routes of docs/http-api.md. `runtime` is the server's and the
+/// generator's. `runtime`, `generator` and `model` outlive `server`.
+void add_openai_routes(Server& server, Runtime& runtime, serving::Generator& generator,
+                       const TextModel& model);
 
-/// Adds the /v1 routes of docs/http-api.md. `runtime` is the server's and the generator's, and both
-/// outlive `server`.
-void add_openai_routes(Server& server, Runtime& runtime, serving::Generator& generator);
+/// Adds GET /health, which clients of vLLM call before their first request.
+void add_health_route(Server& server);
 
 }  // namespace kvhandoff::http

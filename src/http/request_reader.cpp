@@ -6,8 +6,22 @@
 #include <boost/beast/http/string_body.hpp>
 
 namespace kvhandoff::http {
+namespace {
 
 namespace beast_http = boost::beast::http;
+
+/// `target` is in origin form, "/path?query", or in absolute form, "http://host/path?query".
+std::string_view get_target_path(std::string_view target) {
+  target = target.substr(0, target.find('?'));
+  for (const std::string_view scheme : {"http://", "https://"}) {
+    if (!boost::beast::iequals(target.substr(0, scheme.size()), scheme)) continue;
+    const std::size_t path_offset = target.find('/', scheme.size());
+    return path_offset == std::string_view::npos ? "/" : target.substr(path_offset);
+  }
+  return target;
+}
+
+}  // namespace
 
 struct RequestReader::Parser : beast_http::request_parser<beast_http::string_body> {};
 
@@ -55,9 +69,8 @@ void RequestReader::copy_header() {
     throw RequestError(400, "malformed_request", "Transfer-Encoding",
                        "Transfer-Encoding must be \"chunked\"");
   }
-  const std::string_view target = message.target();
   request_.method = message.method_string();
-  request_.path = target.substr(0, target.find('?'));
+  request_.path = get_target_path(message.target());
   for (const auto& field : message) {
     request_.headers.push_back({field.name_string(), field.value()});
   }

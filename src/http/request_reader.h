@@ -25,13 +25,13 @@ class RequestReader {
 
   // These require `is_header_done`.
   [[nodiscard]] bool allows_keep_alive() const;
-  [[nodiscard]] bool is_http_1_1() const;
   [[nodiscard]] bool expects_continue() const;
 
  private:
   struct Parser;
 
   void copy_header();
+  [[nodiscard]] bool is_http_1_1() const;
 
   std::unique_ptr<Parser> parser_;
   std::size_t max_header_bytes_;

@@ -1,5 +1,6 @@
 #include "http/response_format.h"
 
+#include <fmt/chrono.h>
 #include <fmt/compile.h>
 
 #include <array>
@@ -8,18 +9,49 @@
 #include <boost/beast/http/message.hpp>
 
 namespace kvhandoff::http {
+namespace {
 
 namespace beast_http = boost::beast::http;
 
-void append_response_header(const Response& response, Framing framing, bool keeps_alive,
+std::string encode_header_value(std::string_view value) {
+  std::string text;
+  for (const char character : value) {
+    if (is_printable_ascii(character)) {
+      text += character;
+    } else {
+      text += fmt::format("%{:02X}", static_cast<unsigned char>(character));
+    }
+  }
+  return text;
+}
+
+std::string format_date(Duration wall_time) {
+  const std::time_t seconds = std::chrono::floor<std::chrono::seconds>(wall_time).count();
+  return fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(seconds));
+}
+
+}  // namespace
+
+void append_response_header(const Response& response, const HeaderOptions& options,
                             std::string& output) {
   beast_http::response<beast_http::empty_body> message;
-  message.set(beast_http::field::content_type, response.content_type);
+  message.set(beast_http::field::date, format_date(options.wall_time));
+  message.set(beast_http::field::content_type, encode_header_value(response.content_type));
   message.set("X-Content-Type-Options", "nosniff");
-  for (const Header& header : response.headers) message.set(header.name, header.value);
-  if (framing == Framing::kContentLength) message.content_length(response.body.size());
-  if (framing == Framing::kChunked) message.chunked(true);
-  message.keep_alive(keeps_alive);
+  for (const Header& header : response.headers) {
+    message.set(header.name, encode_header_value(header.value));
+  }
+  if (const auto delay = options.retry_delay) {
+    message.set(beast_http::field::retry_after,
+                std::to_string(std::chrono::ceil<std::chrono::seconds>(*delay).count()));
+    message.set("Retry-After-Ms", std::to_string(delay->count()));
+  }
+  if (options.framing == Framing::kChunked) {
+    message.chunked(true);
+  } else {
+    message.content_length(response.body.size());
+  }
+  message.keep_alive(options.keeps_alive);
   const beast_http::fields::writer writer(message, message.version(), response.status);
   output += boost::beast::buffers_to_string(writer.get());
 }

@@ -8,6 +8,7 @@
 #include <boost/asio/write.hpp>
 #include <latch>
 
+#include "backends/fake/fake_text_model.h"
 #include "http/completion_request.h"
 #include "http/openai_api.h"
 #include "kvhandoff/event_loop.h"
@@ -87,7 +88,7 @@ void stream_chat_tokens(benchmark::State& state) {
   tcp::endpoint endpoint(asio::ip::address_v4::loopback(), 0);
   runtime->run_and_wait([&] {
     server = start_server(*runtime, ServerOptions());
-    add_openai_routes(*server, *runtime, generator);
+    add_openai_routes(*server, *runtime, generator, model::kFakeTextModel);
     endpoint.port(server->get_address().port);
   });
   const std::string body =
@@ -121,7 +122,8 @@ void parse_body_of_2400_token_ids(benchmark::State& state) {
     prompt[index] = index * 7919 % model::kVocabularySize;
   }
   const std::string body = fmt::format(R"({{"prompt":[{}]}})", fmt::join(prompt, ","));
-  while (state.KeepRunning()) benchmark::DoNotOptimize(parse_completion_request(body));
+  while (state.KeepRunning())
+    benchmark::DoNotOptimize(parse_completion_request(model::kFakeTextModel, body));
   state.SetItemsProcessed(state.iterations());
 }
 

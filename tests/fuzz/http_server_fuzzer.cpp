@@ -1,4 +1,5 @@
 // Sends the input to the OpenAI routes over a simulated connection, split at random bytes.
+#include "backends/fake/fake_text_model.h"
 #include "fuzzer.h"
 #include "http/openai_api.h"
 #include "simulation/world/world.h"
@@ -57,7 +58,7 @@ void fuzz_input(std::string_view input) {
   options.max_header_bytes = 512;
   options.max_body_bytes = 1024;
   const auto server = http::start_server(runtime, options);
-  http::add_openai_routes(*server, runtime, generator);
+  http::add_openai_routes(*server, runtime, generator, model::kFakeTextModel);
 
   auto client = world.start_process("client").connect(server->get_address(), Traffic::kControl);
   ConstBytes unsent = std::as_bytes(std::span(input));

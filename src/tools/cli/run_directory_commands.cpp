@@ -8,6 +8,7 @@
 #include <iostream>
 #include <thread>
 
+#include "backends/fake/fake_text_model.h"
 #include "backends/fake/tokenizer.h"
 #include "http/completion_request.h"
 #include "tools/cluster/control_socket.h"
@@ -137,10 +138,14 @@ void add_reference_command(CLI::App& app) {
         cluster::Settings settings;
         apply_settings_file(settings, *run_directory / cluster::kSettingsFileName);
         const http::CompletionRequest request = http::parse_completion_request(
-            std::string(std::istreambuf_iterator<char>(std::cin), {}));
-        std::cout << model::generate_text(
-            model::compute_reference(settings.get_model_options(), request.prompt), 0,
-            request.max_tokens);
+            model::kFakeTextModel, std::string(std::istreambuf_iterator<char>(std::cin), {}));
+        // The texts of a batch are separated by line breaks.
+        for (const char* separator = ""; const auto& prompt : request.prompts) {
+          std::cout << std::exchange(separator, "\n")
+                    << model::generate_text(
+                           model::compute_reference(settings.get_model_options(), prompt), 0,
+                           request.max_tokens);
+        }
       });
 }
 

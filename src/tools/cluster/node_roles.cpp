@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "backends/fake/fake_text_model.h"
 #include "http/openai_api.h"
 #include "kvhandoff/tracker.h"
 #include "serving/gauges.h"
@@ -79,7 +80,7 @@ class GatewayService final : public Service {
         dispatcher_(serving::create_dispatcher(runtime, std::move(options))),
         server_(http::start_server(runtime, {.address = {settings_.listen_host, settings_.port},
                                              .api_key = read_api_key(settings_)})) {
-    http::add_openai_routes(*server_, runtime, *dispatcher_);
+    http::add_openai_routes(*server_, runtime, *dispatcher_, model::kFakeTextModel);
     node.get_telemetry().add_admin_routes(*server_, *dispatcher_);
   }
 

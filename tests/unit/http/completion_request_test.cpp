@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "backends/fake/fake_text_model.h"
 #include "http/message.h"
 
 namespace kvhandoff::http {
@@ -12,46 +13,49 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
+CompletionRequest parse_request(std::string_view body) {
+  return parse_completion_request(model::kFakeTextModel, body);
+}
+
 std::string format_prompt_of_length(std::size_t token_count) {
   return fmt::format(R"({{"prompt":[{}]}})", fmt::join(std::vector<int>(token_count, 1), ","));
 }
 
 TEST(CompletionRequest, TreatsNullsAsAbsentAndIgnoresUnknownFields) {
-  const CompletionRequest request = parse_completion_request(
+  const CompletionRequest request = parse_request(
       R"({"model":null,"prompt":[0,127999],"max_tokens":null,"stream":null,"n":null,"echo":false,
           "stream_options":null,"logprobs":null,"temperature":0.7,"ignore_eos":true})");
   EXPECT_EQ(request.kind, CompletionKind::kText);
-  EXPECT_THAT(request.prompt, ElementsAre(0, 127999));
+  EXPECT_THAT(request.prompts.at(0), ElementsAre(0, 127999));
   EXPECT_EQ(request.max_tokens, kDefaultMaxTokens);
   EXPECT_FALSE(request.is_streaming);
   EXPECT_FALSE(request.includes_usage);
 }
 
 TEST(CompletionRequest, AcceptsABatchOfOnePrompt) {
-  EXPECT_THAT(parse_completion_request(R"({"prompt":[[4,5]]})").prompt, ElementsAre(4, 5));
-  EXPECT_EQ(parse_completion_request(R"({"prompt":["a b"]})").prompt,
-            parse_completion_request(R"({"prompt":"a b"})").prompt);
+  EXPECT_THAT(parse_request(R"({"prompt":[[4,5]]})").prompts.at(0), ElementsAre(4, 5));
+  EXPECT_EQ(parse_request(R"({"prompt":["a b"]})").prompts.at(0),
+            parse_request(R"({"prompt":"a b"})").prompts.at(0));
 }
 
 TEST(CompletionRequest, TokenizesChatContentAsDocumented) {
   for (const char* content :
        {R"("Hello, world")",
         R"([{"type":"text","text":"Hello,"},{"type":"text","text":"world"}])"}) {
-    const CompletionRequest request = parse_completion_request(
-        fmt::format(R"({{"messages":[{{"role":"user","content":{}}}]}})", content));
+    const CompletionRequest request =
+        parse_request(fmt::format(R"({{"messages":[{{"role":"user","content":{}}}]}})", content));
     EXPECT_EQ(request.kind, CompletionKind::kChat);
-    EXPECT_THAT(request.prompt, ElementsAre(95531, 12054, 115134));
+    EXPECT_THAT(request.prompts.at(0), ElementsAre(95531, 12054, 115134));
   }
 }
 
 TEST(CompletionRequest, MaxCompletionTokensOverridesMaxTokens) {
-  EXPECT_EQ(parse_completion_request(R"({"prompt":"a","max_tokens":3,"max_completion_tokens":4.0})")
-                .max_tokens,
-            4);
+  EXPECT_EQ(
+      parse_request(R"({"prompt":"a","max_tokens":3,"max_completion_tokens":4.0})").max_tokens, 4);
 }
 
 TEST(CompletionRequest, AcceptsTheLongestPrompt) {
-  EXPECT_EQ(parse_completion_request(format_prompt_of_length(131'072)).prompt.size(), 131'072);
+  EXPECT_EQ(parse_request(format_prompt_of_length(131'072)).prompts.at(0).size(), 131'072);
 }
 
 TEST(CompletionRequest, ErrorsNameTheField) {
@@ -66,7 +70,11 @@ TEST(CompletionRequest, ErrorsNameTheField) {
       {R"({"prompt":7})", "prompt must be a string or"},
       {R"({"prompt":" "})", "prompt must contain"},
       {R"({"prompt":[]})", "prompt must contain"},
-      {R"({"prompt":["a","b"]})", "batches"},
+      {R"({"prompt":["a",""]})", "prompt[1] must contain"},
+      {R"({"prompt":["a",7]})", "prompt[1] must be a string or"},
+      {R"({"prompt":[[1],[2,-1]]})", "prompt[1][1] must be a token id"},
+      {fmt::format(R"({{"prompt":[{}]}})", fmt::join(std::vector<std::string>(129, "[1]"), ",")),
+       "at most 128 prompts"},
       {R"({"prompt":[1,128000]})", "prompt[1] must be a token id"},
       {R"({"prompt":[-1]})", "prompt[0] must be a token id"},
       {R"({"prompt":[1.5]})", "prompt[0] must be a token id"},
@@ -92,7 +100,7 @@ TEST(CompletionRequest, ErrorsNameTheField) {
       {R"({"messages":[{"role":"user","content":[{"type":"image_url"}]}]})",
        "messages[0].content[0].type must be"}};
   for (const auto& test_case : cases) {
-    EXPECT_THAT([&] { return parse_completion_request(test_case.first); },
+    EXPECT_THAT([&] { return parse_request(test_case.first); },
                 ThrowsMessage<RequestError>(HasSubstr(test_case.second)));
   }
 }

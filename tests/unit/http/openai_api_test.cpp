@@ -6,6 +6,7 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "backends/fake/fake_text_model.h"
 #include "unit/http/test_client.h"
 
 namespace kvhandoff::http {
@@ -45,6 +46,10 @@ struct ScriptedGenerator : serving::Generator {
     requests.push_back(request);
     auto generation = std::make_unique<ScriptedGeneration>(*this);
     generation->timer->start({}, [this, request, &observer] {
+      if (request.request_id == "refused/1") {
+        observer.on_error({ErrorKind::kOverloaded, "scripted overload"}, "");
+        return;
+      }
       const std::uint32_t end_index = std::min(request.max_tokens, token_limit);
       if (end_index > 0) observer.on_start(true, "pod/3");
       for (std::uint32_t index = request.first_token_index; index < end_index; ++index) {
@@ -76,8 +81,9 @@ std::vector<std::string> get_field_values(const std::string& body, std::string_v
 class OpenAiApi : public ServerFixture {
  protected:
   void SetUp() override {
-    start(ServerOptions(),
-          [this](Server& routes) { add_openai_routes(routes, *runtime, generator); });
+    start(ServerOptions(), [this](Server& routes) {
+      add_openai_routes(routes, *runtime, generator, model::kFakeTextModel);
+    });
   }
 
   void stop_after(std::uint32_t token_count, std::optional<ErrorKind> kind) {
@@ -160,6 +166,41 @@ TEST_F(OpenAiApi, OmitsEventIdsOnRequest) {
       format_post(kTextPath, R"({"prompt":[1],"stream":true,"include_event_ids":false})"));
   EXPECT_EQ(get_field_values(response.body, "data: ").size(), 17);
   EXPECT_THAT(get_field_values(response.body, "id: "), testing::IsEmpty());
+}
+
+TEST_F(OpenAiApi, OmitsEventIdsForTheBenchmarkClientOfVllmOnly) {
+  const std::string user_agent = "User-Agent: Python/3.12 aiohttp/3.13.2\r\n";
+  const auto count_ids = [this](const char* body, const std::string& headers) {
+    return get_field_values(fetch_response(format_post(kTextPath, body, headers)).body, "id: ")
+        .size();
+  };
+  const char* vllm_body = R"({"prompt":[1],"max_tokens":3,"stream":true,"repetition_penalty":1.0})";
+  EXPECT_EQ(count_ids(vllm_body, user_agent), 0);
+  EXPECT_EQ(count_ids(kStreamingBody, user_agent + "X-Request-Id: bench-1a2b-0\r\n"), 0);
+  EXPECT_EQ(count_ids(kStreamingBody, user_agent), 3);
+  EXPECT_EQ(count_ids(vllm_body, "X-Request-Id: bench-1a2b-0\r\n"), 3);
+}
+
+TEST_F(OpenAiApi, AnswersABatchWithOneChoiceForEachPrompt) {
+  const json::value body =
+      json::parse(fetch_response(format_post(kTextPath, R"({"prompt":[[1],[2,3]],"max_tokens":2})",
+                                             "X-Request-Id: batch\r\n"))
+                      .body);
+  EXPECT_EQ(body.at_pointer("/choices/1/index"), 1);
+  EXPECT_EQ(body.at_pointer("/choices/1/text"), " bababa bebaba");
+  EXPECT_EQ(body.at("usage"),
+            json::parse(R"({"prompt_tokens":3,"completion_tokens":4,"total_tokens":7})"));
+  EXPECT_EQ(get_requests().at(1).request_id, "batch/1");
+  EXPECT_THAT(get_requests().at(1).prompt, ElementsAre(2, 3));
+}
+
+TEST_F(OpenAiApi, ARefusalOfOnePromptRefusesAndCancelsAStreamedBatch) {
+  const char* body = R"({"prompt":["a","b","c"],"stream":true})";
+  const ReceivedResponse response =
+      fetch_response(format_post(kTextPath, body, "X-Request-Id: refused\r\n"));
+  EXPECT_EQ(response.status, 429);
+  EXPECT_TRUE(wait_until([this] { return generator.open_count == 0; }));
+  EXPECT_EQ(fetch_response(format_post(kTextPath, body, "Last-Event-ID: 0\r\n")).status, 400);
 }
 
 TEST_F(OpenAiApi, BadHeadersAreNamedAndStartNothing) {

@@ -117,12 +117,36 @@ TEST_F(HttpServer, WritesEachChunkWithoutWaitingForTheNext) {
   }
 }
 
-TEST_F(HttpServer, StreamsWithoutChunksToAnHttp10Client) {
+TEST_F(HttpServer, MarksTheEndOfAStreamForAnHttp10ClientToo) {
   start_with();
   TestClient client(address);
   client.send_bytes("GET /stream HTTP/1.0\r\nConnection: keep-alive\r\n\r\n");
   respond_when_held(stream_abc);
-  EXPECT_THAT(client.read_remaining_bytes(), EndsWith("\r\n\r\nabc"));
+  ReceivedResponse response = client.read_response();
+  EXPECT_EQ(response.body, "abc");
+  EXPECT_EQ(response.headers["transfer-encoding"], "chunked");
+  EXPECT_EQ(client.read_remaining_bytes(), "");
+}
+
+TEST_F(HttpServer, RoutesAnAbsoluteFormTargetAndSendsTheDate) {
+  start_with();
+  ReceivedResponse response = fetch_response("GET HTTP://localhost:8/health?a=/b HTTP/1.1\r\n\r\n");
+  EXPECT_EQ(response.status, 200);
+  EXPECT_THAT(
+      response.headers["date"],
+      testing::MatchesRegex("[A-Z][a-z]{2}, [0-9]{2} [A-Z][a-z]{2} 2[0-9]{3} [0-9:]{8} GMT"));
+}
+
+TEST_F(HttpServer, AHeaderValueCannotStartAnotherHeader) {
+  start_with();
+  TestClient client(address);
+  client.send_bytes(kGetStream);
+  respond_when_held([](Responder& responder) {
+    responder.send_response({.headers = {{"X-KV-Pod", "a\r\nX-Other: \xff"}}});
+  });
+  ReceivedResponse response = client.read_response();
+  EXPECT_EQ(response.headers["x-kv-pod"], "a%0D%0AX-Other: %FF");
+  EXPECT_FALSE(response.headers.contains("x-other"));
 }
 
 TEST_F(HttpServer, AnswersHeadWithoutABody) {

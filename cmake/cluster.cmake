@@ -8,7 +8,7 @@ pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 kvhandoff_add_component(os os)
 kvhandoff_add_component(model backends/fake PkgConfig::xxhash)
 kvhandoff_add_component(serving serving kvhandoff_model)
-kvhandoff_add_protos(kvhandoff_serving serving)
+kvhandoff_add_protos(kvhandoff_serving serving prefill)
 kvhandoff_add_component(http http kvhandoff_model Boost::json spdlog::spdlog PkgConfig::sodium)
 kvhandoff_add_component(telemetry tools/telemetry kvhandoff_os kvhandoff_http PkgConfig::prometheus)
 kvhandoff_add_component(cluster tools/cluster kvhandoff_serving kvhandoff_telemetry

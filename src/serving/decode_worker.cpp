@@ -6,8 +6,8 @@
 #include "kvhandoff/serving.pb.h"
 #include "library/net/server.h"
 #include "serving/drain_state.h"
+#include "serving/engine_roles.h"
 #include "serving/gauges.h"
-#include "serving/roles.h"
 #include "serving/state_acquirer.h"
 
 namespace kvhandoff::serving {

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "kvhandoff/loader.h"
-#include "kvhandoff/serving.pb.h"
+#include "kvhandoff/prefill.pb.h"
 
 namespace kvhandoff::serving {
 

@@ -2,15 +2,15 @@
 // the library while it is still being computed.
 #include <map>
 
-#include "kvhandoff/serving.pb.h"
+#include "kvhandoff/prefill.pb.h"
 #include "library/net/server.h"
 #include "library/net/units.h"
 #include "serving/costs.h"
 #include "serving/drain_state.h"
+#include "serving/engine_roles.h"
 #include "serving/gauges.h"
 #include "serving/prefill_pipeline.h"
 #include "serving/progress_watchdog.h"
-#include "serving/roles.h"
 
 namespace kvhandoff::serving {
 namespace {

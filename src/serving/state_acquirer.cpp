@@ -72,7 +72,7 @@ std::optional<std::string_view> StateAcquirer::admit_request(RequestIndex reques
   if (!local_reason) start_handoff(request_index, request, dispatch, std::move(*blocks));
 
   request.reservation_time = now;
-  if (local_reason || is_baseline() || options_.admission_policy == AdmissionPolicy::kQueueLimit) {
+  if (local_reason || is_baseline()) {
     confirm_admission(request, !local_reason);
   }
   requests_.emplace(request_index, std::move(request));
@@ -90,7 +90,6 @@ std::optional<std::string_view> StateAcquirer::find_reason_for_local_prefill(
 
 std::optional<std::string_view> StateAcquirer::find_refusal(const Commitment& candidate,
                                                             bool requires_spread) const {
-  if (options_.admission_policy == AdmissionPolicy::kQueueLimit) return std::nullopt;
   if (pipeline_.get_queue_delay() > kMaxDeviceDelay) return "device";
   const CommitmentSchedule schedule = get_schedule();
   if (!schedule.can_admit(candidate)) return "deadline";

@@ -7,9 +7,9 @@
 #include "kvhandoff/serving.pb.h"
 #include "library/net/periodic_timer.h"
 #include "serving/admission.h"
+#include "serving/engine_roles.h"
 #include "serving/handoff.h"
 #include "serving/prefill_pipeline.h"
-#include "serving/roles.h"
 
 namespace kvhandoff::serving {
 

@@ -2,7 +2,7 @@
 #include "fuzzer.h"
 #include "kvhandoff/tracker.h"
 #include "mutating_runtime.h"
-#include "serving/roles.h"
+#include "serving/engine_roles.h"
 #include "simulation/world/virtual_device.h"
 #include "simulation/world/world.h"
 

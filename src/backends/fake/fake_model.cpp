@@ -7,6 +7,8 @@
 #include <xxhash.h>
 #endif
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -86,6 +88,21 @@ void write_bytes(std::uint64_t seed, std::size_t offset, MutableBytes output) {
 }
 
 }  // namespace
+
+serving::ModelProfile ModelOptions::get_profile() const {
+  using Microseconds = std::chrono::duration<double, std::micro>;
+  // Writing the state takes time even where `prefill_us_per_token` is 0.
+  constexpr double kWrittenBytesPerMicrosecond = 4000;
+  const double write_us = static_cast<double>(kv_bytes_per_token) / kWrittenBytesPerMicrosecond;
+  return {.fingerprint = fmt::format("fake-model kv_bytes_per_token={} block_bytes={}",
+                                     kv_bytes_per_token, block_bytes),
+          .kv_bytes_per_token = kv_bytes_per_token,
+          .block_bytes = block_bytes,
+          .max_prompt_tokens = kMaxPromptTokens,
+          .prefill_time_per_token = Microseconds(std::max(prefill_us_per_token, write_us)),
+          .decode_step_interval = kDecodeStepInterval,
+          .decode_step_time = std::chrono::round<Duration>(Microseconds(decode_step_us))};
+}
 
 BlockLayout ModelOptions::get_layout(std::size_t token_count) const {
   return {.block_bytes = block_bytes, .total_bytes = token_count * kv_bytes_per_token};

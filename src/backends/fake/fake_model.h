@@ -8,10 +8,11 @@
 
 #include "kvhandoff/blocks.h"
 #include "kvhandoff/types.h"
+#include "serving/model_profile.h"
 
 namespace kvhandoff::model {
 
-using Token = std::uint32_t;
+using serving::Token;
 using Digest = std::uint64_t;
 
 inline constexpr Token kVocabularySize = 128'000;
@@ -23,7 +24,10 @@ struct ModelOptions {
   /// Need not be a multiple of `kv_bytes_per_token`.
   std::size_t block_bytes = std::size_t{2} << 20;
   double prefill_us_per_token = 110;
+  /// The device time of one decode step.
+  double decode_step_us = 0;
 
+  [[nodiscard]] serving::ModelProfile get_profile() const;
   [[nodiscard]] BlockLayout get_layout(std::size_t token_count) const;
   /// The CPU time that computing `byte_count` bytes of state costs.
   [[nodiscard]] Duration get_prefill_time(std::size_t byte_count) const;

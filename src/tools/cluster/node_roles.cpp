@@ -8,6 +8,7 @@
 #include "backends/fake/fake_text_model.h"
 #include "http/openai_api.h"
 #include "kvhandoff/tracker.h"
+#include "serving/engine_roles.h"
 #include "serving/gauges.h"
 #include "tools/cluster/credentials.h"
 #include "tools/cluster/resources.h"
@@ -124,14 +125,10 @@ void run_decode_worker(NodeOptions options) {
   Node node(std::move(options));
   const NodeOptions& node_options = node.get_options();
   const Settings& settings = node_options.settings;
-  serving::DecodeWorkerOptions worker{
-      .fleet = node.get_fleet_options(),
-      .name = node_options.name,
-      .rpc_address = {settings.listen_host, settings.port},
-      .advertised_host = node_options.advertised_host,
-      .admission_policy = settings.admission == Admission::kQueueLimit
-                              ? serving::AdmissionPolicy::kQueueLimit
-                              : serving::AdmissionPolicy::kDomainLoss};
+  serving::DecodeWorkerOptions worker{.fleet = node.get_fleet_options(),
+                                      .name = node_options.name,
+                                      .rpc_address = {settings.listen_host, settings.port},
+                                      .advertised_host = node_options.advertised_host};
   override_duration(worker.silence_timeout, settings.silence_timeout_ms);
   if (settings.max_streams) worker.max_stream_count = *settings.max_streams;
   worker.receive_runtimes.resize(

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "serving/engine_roles.h"
 #include "simulation/world/virtual_device.h"
 
 namespace kvhandoff::simulation {
@@ -136,12 +137,9 @@ void Fleet::create_role(Member& member) {
            .data_address = member.data_address});
       break;
     case RoleKind::kWorker:
-      member.role = serving::create_decode_worker(process, std::move(device),
-                                                  create_pool(topology_.worker_pool_blocks),
-                                                  {.fleet = fleet,
-                                                   .name = member.name,
-                                                   .rpc_address = member.address,
-                                                   .admission_policy = topology_.admission_policy});
+      member.role = serving::create_decode_worker(
+          process, std::move(device), create_pool(topology_.worker_pool_blocks),
+          {.fleet = fleet, .name = member.name, .rpc_address = member.address});
       break;
     case RoleKind::kGateway:
       member.role =

@@ -26,7 +26,6 @@ struct Topology {
   std::size_t worker_pool_blocks = 64;
   bool is_striped = false;
   FailureScope failure_scope = FailureScope::kPod;
-  serving::AdmissionPolicy admission_policy = serving::AdmissionPolicy::kDomainLoss;
   std::string secret;
   /// Each process's clocks are ahead or behind by up to this much.
   Duration max_clock_offset{};

@@ -67,6 +67,10 @@ struct OpenHandoff {
   [[nodiscard]] Duration get_predicted_time() const { return queue_wait + get_stripe_time(); }
 };
 
+bool is_responsive(const RankStatus& rank) {
+  return rank.connected && !rank.is_stalled && !rank.is_overdue;
+}
+
 Placement create_placement(TimePoint now, const Candidate& candidate) {
   const PodStatus& status = candidate.pod->status;
   Placement placement{status.domain, status.incarnation, {}, candidate.start_time - now};
@@ -175,6 +179,8 @@ class RankSelector::Impl {
     }
   }
 
+  [[nodiscard]] RankCounts get_rank_counts() const { return rank_counts_; }
+
   [[nodiscard]] std::vector<FailureDomain> get_degraded_domains() const {
     std::vector<FailureDomain> domains;
     for (const Pod& pod : pods_) {
@@ -198,6 +204,17 @@ class RankSelector::Impl {
     healthy_pod_count_ = std::ranges::count_if(pods_, &Pod::is_healthy);
     limited_pod_count_ = std::ranges::count_if(
         pods_, [](const Pod& pod) { return pod.is_healthy() && pod.share < 1; });
+    rank_counts_ = {};
+    for (const Pod& pod : pods_) {
+      const Verdict verdict = pod.status.verdict;
+      if (!pod.is_healthy() && verdict != Verdict::kDead && verdict != Verdict::kQuarantined)
+        continue;
+      const std::size_t usable_count = pod.is_healthy() && pod.share == 1
+                                           ? std::ranges::count_if(pod.status.ranks, is_responsive)
+                                           : 0;
+      rank_counts_.usable += usable_count;
+      rank_counts_.lost += pod.status.ranks.size() - usable_count;
+    }
   }
 
   /// A small trial would pass on a slow link, and a large one would cost its user most.
@@ -218,7 +235,7 @@ class RankSelector::Impl {
       Candidate candidate{&pod, (first_choice + choice) % choice_count, rank_count, now};
       for (std::size_t offset = 0; offset < rank_count; ++offset) {
         const std::size_t rank = (candidate.first_rank + offset) % pod_size;
-        candidate.start_time = pod.status.ranks[rank].connected
+        candidate.start_time = is_responsive(pod.status.ranks[rank])
                                    ? std::max(candidate.start_time, pod.queues[rank].get_end(now))
                                    : TimePoint::max();
       }
@@ -288,6 +305,7 @@ class RankSelector::Impl {
   std::size_t healthy_pod_count_ = 0;
   /// The healthy pods whose `share` is below 1.
   std::size_t limited_pod_count_ = 0;
+  RankCounts rank_counts_;
   std::uint64_t selection_count_ = 0;
   std::unordered_map<HandoffId, OpenHandoff> handoffs_;
   HandoffId last_handoff_id_ = 0;
@@ -322,6 +340,10 @@ HandoffId RankSelector::start_handoff(TimePoint now, const Placement& placement,
 
 void RankSelector::finish_handoff(TimePoint now, HandoffId handoff_id, HandoffOutcome outcome) {
   impl_->finish_handoff(now, handoff_id, outcome);
+}
+
+RankCounts RankSelector::get_rank_counts() const {
+  return impl_->get_rank_counts();
 }
 
 std::vector<FailureDomain> RankSelector::get_degraded_domains() const {

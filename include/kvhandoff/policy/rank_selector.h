@@ -38,9 +38,17 @@ enum class HandoffOutcome {
   kCancelled,
 };
 
+/// The ranks of draining and incompatible pods are neither usable nor lost.
+struct RankCounts {
+  std::size_t usable = 0;
+  /// Dead, quarantined, degraded, stalled, overdue or disconnected.
+  std::size_t lost = 0;
+};
+
 using HandoffId = std::uint64_t;
 
 /// Selects the ranks that can start soonest, among the pods that the trackers call healthy.
+/// It skips a rank that is stalled or whose heartbeat is overdue.
 ///
 /// It also times each handoff against its prediction. A pod whose handoffs are persistently later
 /// than those of its peers is *degraded*: it gets only trial handoffs, and returns to its full
@@ -72,6 +80,8 @@ class RankSelector {
   /// Call it once for each handoff. Throws std::invalid_argument if `handoff_id` is not open.
   void finish_handoff(TimePoint now, HandoffId handoff_id, HandoffOutcome outcome);
 
+  /// It takes constant time.
+  [[nodiscard]] RankCounts get_rank_counts() const;
   /// Sorted by pod name.
   [[nodiscard]] std::vector<FailureDomain> get_degraded_domains() const;
 

@@ -69,6 +69,13 @@ std::vector<FalseVerdict> find_false_verdicts(const Evidence& evidence) {
     false_verdicts.push_back({event->time_ms, std::string(event->pod), incarnation,
                               std::string(event->verdict), std::string(event->detail)});
   }
+  for (const EventRecord* event : evidence.index.get_events("pod_degraded")) {
+    if (event->uncertainty_ms >= kUnboundedUncertaintyMs || is_justified(evidence, *event))
+      continue;
+    false_verdicts.push_back({event->time_ms, std::string(event->pod),
+                              event->incarnation.value_or(0), "degraded",
+                              fmt::format("{} saw {} handoffs", event->node, event->reason)});
+  }
   return false_verdicts;
 }
 

@@ -14,7 +14,7 @@ namespace json = boost::json;
 using Kind = Target::Kind;
 
 /// In the order of `FaultAction`.
-constexpr std::array<std::string_view, 15> kActionNames{"kill",
+constexpr std::array<std::string_view, 16> kActionNames{"kill",
                                                         "restart",
                                                         "pause",
                                                         "partition",
@@ -28,7 +28,8 @@ constexpr std::array<std::string_view, 15> kActionNames{"kill",
                                                         "replace",
                                                         "throttle_compute",
                                                         "reset_connections",
-                                                        "delay_lookups"};
+                                                        "delay_lookups",
+                                                        "drop_large_packets"};
 
 constexpr std::uint64_t kMaxDurationMs = std::uint64_t{30} * 24 * 3600 * 1000;
 constexpr std::uint64_t kMaxBytesPerSecond = std::uint64_t{1} << 40;
@@ -68,6 +69,7 @@ bool is_valid_target(FaultAction action, Kind kind) {
   switch (action) {
     case FaultAction::kThrottleData:
     case FaultAction::kCorruptData:
+    case FaultAction::kDropLargePackets:
       return has_ranks;
     case FaultAction::kFreezeData:
       return has_ranks || kind == Kind::kDecode || kind == Kind::kTracker;
@@ -96,7 +98,8 @@ std::span<const std::string_view> list_action_names() {
 bool is_cooperative(FaultAction action) {
   return action == FaultAction::kPartition || action == FaultAction::kFreezeData ||
          action == FaultAction::kThrottleData || action == FaultAction::kCorruptData ||
-         action == FaultAction::kThrottleCompute || action == FaultAction::kDelayLookups;
+         action == FaultAction::kThrottleCompute || action == FaultAction::kDelayLookups ||
+         action == FaultAction::kDropLargePackets;
 }
 
 bool is_terminating(FaultAction action) {

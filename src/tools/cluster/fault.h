@@ -27,6 +27,7 @@ enum class FaultAction {
   kThrottleCompute,
   kResetConnections,
   kDelayLookups,
+  kDropLargePackets,
 };
 
 /// The name in snake case without the prefix, such as "freeze_data".

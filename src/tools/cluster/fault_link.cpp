@@ -1,6 +1,7 @@
 #include "tools/cluster/fault_link.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace kvhandoff::cluster {
@@ -12,6 +13,8 @@ constexpr Duration kMaxAccrualTime = std::chrono::milliseconds(10);
 /// Bounds the descriptors of a fault that never ends. Beyond it, the oldest close gets through.
 constexpr std::size_t kMaxDeferredCloseCount = 2048;
 constexpr std::size_t kMaxCorruptedWriteBytes = std::size_t{256} << 10;
+/// The largest write that passes `drop_large_packets`: one jumbo frame.
+constexpr std::size_t kMaxPacketBytes = 9000;
 
 bool is_partitioned(const FaultRule& rule, std::uint32_t node_index,
                     std::optional<std::uint32_t> peer_index) {
@@ -21,6 +24,11 @@ bool is_partitioned(const FaultRule& rule, std::uint32_t node_index,
   if (rule.peer == NodeRange{}) return rule.target.contains(node_index) != has_peer(rule.target);
   return (rule.target.contains(node_index) && has_peer(rule.peer)) ||
          (rule.peer.contains(node_index) && has_peer(rule.target));
+}
+
+std::size_t count_bytes(std::span<const ConstBytes> buffers) {
+  return std::transform_reduce(buffers.begin(), buffers.end(), std::size_t{0}, std::plus(),
+                               [](ConstBytes buffer) { return buffer.size(); });
 }
 
 std::vector<ConstBytes> take_prefix(std::span<const ConstBytes> buffers, std::size_t byte_count) {
@@ -63,6 +71,7 @@ LinkEffects FaultScheduler::get_effects(Traffic traffic, std::optional<std::uint
     } else if (traffic == Traffic::kData && rule.target.contains(node_index_)) {
       effects.is_held |= rule.action == FaultAction::kFreezeData;
       effects.is_corrupted |= rule.action == FaultAction::kCorruptData;
+      effects.drops_large_packets |= rule.action == FaultAction::kDropLargePackets;
       if (rule.action == FaultAction::kThrottleData &&
           (effects.bytes_per_second == 0 || rule.bytes_per_second < effects.bytes_per_second)) {
         effects.bytes_per_second = rule.bytes_per_second;
@@ -141,6 +150,7 @@ LinkEffects FaultLink::get_effects() const {
   if (effects.is_lookup_held && !inner_ && scheduler_.get_table().find_port_alias(address_.port)) {
     effects.is_held = true;
   }
+  effects.is_held |= has_dropped_packet_ && effects.drops_large_packets;
   return effects;
 }
 
@@ -162,7 +172,10 @@ IoResult FaultLink::read_some(std::span<const MutableBytes> buffers) {
 }
 
 IoResult FaultLink::write_some(std::span<const ConstBytes> buffers, WriteMode mode) {
-  const LinkEffects effects = prepare_io();
+  LinkEffects effects = prepare_io();
+  if (effects.drops_large_packets && count_bytes(buffers) > kMaxPacketBytes) {
+    effects.is_held = has_dropped_packet_ = true;
+  }
   write_wait_.is_blocked_by_fault = is_blocked(write_wait_, effects);
   if (write_wait_.is_blocked_by_fault) return {};
   if (effects.bytes_per_second == 0) return write_altered(buffers, mode, effects);

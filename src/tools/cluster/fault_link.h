@@ -16,6 +16,7 @@ namespace kvhandoff::cluster {
 struct LinkEffects {
   bool is_held = false;
   bool is_corrupted = false;
+  bool drops_large_packets = false;
   /// A connection to a tracker cannot be opened, because the lookup of its name does not return.
   bool is_lookup_held = false;
   /// 0 if writes are not throttled.
@@ -109,6 +110,8 @@ class FaultLink : public std::enable_shared_from_this<FaultLink> {
   Wait read_wait_;
   Wait write_wait_;
   std::size_t allowance_bytes_ = 0;
+  /// TCP delivers nothing behind a packet that it cannot retransmit, until the fault ends.
+  bool has_dropped_packet_ = false;
   bool is_poll_requested_ = false;
 };
 

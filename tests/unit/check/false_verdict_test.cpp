@@ -26,6 +26,14 @@ TEST_F(FalseVerdictTest, AcceptsVerdictUpToTwoSecondsAfterFault) {
   EXPECT_EQ(count_false_verdicts(), 1);
 }
 
+TEST_F(FalseVerdictTest, CountsADegradedPodThatHadNoFault) {
+  add_fault("throttle_compute", "pod/0", 1000, 4000);
+  for (const char* pod : {"pod/0", "pod/1"}) {
+    add_event({.time_ms = 2500, .node = "gateway/0", .event = "pod_degraded", .pod = pod});
+  }
+  EXPECT_EQ(count_false_verdicts(), 1);
+}
+
 TEST_F(FalseVerdictTest, IgnoresLateReportOfJustifiedVerdict) {
   add_fault("pause", "pod/0", 1000, 1600);
   add_verdict(1500, "pod/0");

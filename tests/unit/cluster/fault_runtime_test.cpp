@@ -119,6 +119,18 @@ TEST_F(FaultRuntimeTest, PartitionHoldsBothDirectionsOfOnePairUntilHealed) {
   EXPECT_EQ(client.input, "reply");
 }
 
+TEST_F(FaultRuntimeTest, ALargePacketHoldsItsDataConnectionUntilHealed) {
+  Endpoint& client = connect_from(*client_, Traffic::kData);
+  set_rules({{FaultAction::kDropLargePackets, kServerNode}});
+  accepted_.at(0).send_text(std::string(9000, 'a'));
+  world_.run_for(1s);
+  accepted_[0].send_text(std::string(9001, 'b'));
+  world_.run_for(1s);
+  EXPECT_EQ(client.input.size(), 9000);
+  heal_faults();
+  EXPECT_EQ(client.input.size(), 18001);
+}
+
 TEST_F(FaultRuntimeTest, PartitionHoldsConnectsAndCloses) {
   Endpoint& closing = connect_from(*client_, Traffic::kControl);
   set_rules({{FaultAction::kPartition, kClientNode}});

@@ -43,6 +43,21 @@ TEST(RankSelector, SelectsTheRankWithTheShortestBacklogOfAHealthyPod) {
   EXPECT_FALSE(selector.select_ranks(kStart, 500ms, 1, "host/0"));
 }
 
+TEST(RankSelector, SkipsAndCountsRanksThatAreOutOfService) {
+  RankSelector selector(1);
+  PodStatus pod = create_pod(0, 4);
+  pod.ranks[0].is_stalled = true;
+  pod.ranks[1].is_overdue = true;
+  pod.ranks[2].connected = false;
+  selector.update_pod(kStart, pod);
+  selector.update_pod(kStart, create_pod(1, 2, 1, Verdict::kDead));
+  selector.update_pod(kStart, create_pod(2, 2, 1, Verdict::kDraining));
+  selector.update_backlogs(kStart, "pod/0", std::vector<Duration>{0s, 0s, 0s, 1s});
+  EXPECT_EQ(selector.select_ranks(kStart, 1ms, 1)->ranks.at(0).rank, 3);
+  EXPECT_EQ(selector.get_rank_counts().usable, 1);
+  EXPECT_EQ(selector.get_rank_counts().lost, 5);
+}
+
 TEST(RankSelector, AbandonedWorkDoesNotMakeItsRankSeemIdle) {
   RankSelector selector(1);
   selector.update_pod(kStart, create_pod(0, 1));

@@ -1,0 +1,50 @@
+# Degraded pods
+
+## Problem
+
+On release 554d556 a pod that limps was never excluded, because every probe of it passed. With one
+pod of three 5 times too slow, 17% of all requests still went to it. A host whose link was cut to
+20 Mbit/s kept 19% of the traffic, although none of those transfers succeeded: each was abandoned
+quickly, so its queue looked empty and attracted the next request.
+
+## Where the decision is made
+
+| Option | Verdict |
+|---|---|
+| Trackers vote on slowness, from larger probes | Not built. A probe does not run the engine, so it cannot see slow compute, and probes as large as handoffs would load the link that they test. |
+| Ranks report their own rate | Not built. It sees neither a slow link nor blocked RPC ports, and vLLM reports no rate. |
+| Each gateway times the handoffs that it places | Chosen. It needs no message, and covers every cause and both engines. Its limit is that each gateway needs its own six or more samples of the pod. |
+
+## The test
+
+The requirements pull in opposite directions: find a pod within 2 s from about 7 samples a second
+(64 pods and 8 gateways at peak), and never exclude a pod that is only twice as slow, or any pod when
+all are slow, over millions of handoffs on a machine whose scheduling noise exceeds a handoff's time.
+
+- **A fixed count of consecutive failures**, as in Envoy, has no notion of noise. With 20% of
+  handoffs late under load, five in a row happen once in 3,000.
+- **One threshold at 3 times the typical time, against the peers' rate at that threshold**, fails the
+  2x requirement on paper: a pod that is twice as slow is late for 30% of its handoffs where its
+  peers are for 2%, which is overwhelming evidence of a difference that does not matter.
+- **Chosen:** the null hypothesis is "at most twice as slow". The pod's rate at one level of slowdown
+  is compared with the peers' rate at half that level. Four levels run side by side, so a pod whose
+  handoffs are all abandoned is compared with the rare handoffs that are 12 times late, and is found
+  from five samples, while a mildly slow one takes more.
+
+The peers' rate is the larger of a recent average and the rate during the pod's own run of late
+handoffs. The second term is what keeps the onset of an overload from excluding whichever pod
+reports first.
+
+Evidence is capped at the threshold, and the late handoffs must have started over 750 ms. Without
+that, one 100 ms pause of a pod that gets 300 requests a second would be 30 late samples.
+
+## Proportion and return
+
+A first design lowered the share continuously with the evidence. It defeats itself: at an eighth of 7
+samples a second, the next sample takes over a second. So there are three steps. Significant evidence
+limits the pod to a quarter of its share, persistent evidence to a twentieth, and each trial on time
+doubles the share again. A late trial quarters it, which is the back-off. Trials are real requests of
+about the median size, because a short prompt passes on a slow link, and a long one costs its user most.
+
+Scoring hosts as well as pods would find a slow link four times sooner, but one failed pod then
+counts against three healthy ones, which is a false verdict. Pods are scored alone.

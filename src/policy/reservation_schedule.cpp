@@ -1,0 +1,168 @@
+#include "kvhandoff/policy/reservation_schedule.h"
+
+#include <algorithm>
+#include <stdexcept>
+#include <string_view>
+
+#include "library/assertion.h"
+
+namespace kvhandoff::policy {
+
+/// Adds up reservations in deadline order.
+class ReservationSchedule::Pass {
+ public:
+  /// The handoffs that fall back together.
+  struct Group {
+    std::size_t index = 0;
+    Duration prefill_time{};
+    TimePoint last_handoff_end{};
+  };
+
+  /// With `has_one_group`, the handoffs of all hosts fall back together.
+  Pass(TimePoint now, bool has_one_group) : now_(now), has_one_group_(has_one_group) {}
+
+  /// Returns the group of `reservation`, or null if it is local.
+  const Group* add_reservation(const Reservation& reservation, Duration prefill_time) {
+    if (reservation.host.empty()) {
+      local_time_ += prefill_time;
+      return nullptr;
+    }
+    Group& group =
+        has_one_group_
+            ? only_group_
+            : groups_.try_emplace(reservation.host, Group{groups_.size() + 1}).first->second;
+    group.prefill_time += prefill_time;
+    group.last_handoff_end = std::max(group.last_handoff_end, reservation.expected_end);
+    max_group_time_ = std::max(max_group_time_, group.prefill_time);
+    return &group;
+  }
+
+  /// When the last reservation would end if `group` fell back now. Null selects the largest group.
+  [[nodiscard]] TimePoint get_end(const Group* group) const {
+    return now_ + local_time_ + (group != nullptr ? group->prefill_time : max_group_time_);
+  }
+  [[nodiscard]] Duration get_local_time() const { return local_time_; }
+  [[nodiscard]] bool has_handoff() const { return max_group_time_ > Duration::zero(); }
+
+ private:
+  TimePoint now_;
+  bool has_one_group_;
+  Duration local_time_{};
+  Duration max_group_time_{};
+  Group only_group_{1};
+  std::unordered_map<std::string_view, Group> groups_;
+};
+
+ReservationSchedule::ReservationSchedule(const ReservationScheduleOptions& options)
+    : options_(options) {}
+
+void ReservationSchedule::record_handoff(TimePoint now, bool is_delivered) {
+  last_delivery_time_ = is_delivered ? std::optional(now) : std::nullopt;
+}
+
+bool ReservationSchedule::are_hosts_independent(TimePoint now) const {
+  return last_delivery_time_ && now - *last_delivery_time_ <= options_.evidence_timeout;
+}
+
+Duration ReservationSchedule::apply_slowdown(Duration prefill_time) const {
+  return std::chrono::duration_cast<Duration>(prefill_time * slowdown_);
+}
+
+bool ReservationSchedule::can_reserve(TimePoint now, const Reservation& candidate) const {
+  const bool is_independent = are_hosts_independent(now);
+  // A handoff delays only the local prefill and the handoffs of its own host.
+  const bool skips_other_hosts = is_independent && !candidate.host.empty();
+  Pass pass(now, !is_independent || skips_other_hosts);
+  const auto meets_deadline = [&](const Reservation& reservation) {
+    if (skips_other_hosts && !reservation.host.empty() && reservation.host != candidate.host) {
+      return true;
+    }
+    const Pass::Group* group =
+        pass.add_reservation(reservation, apply_slowdown(reservation.prefill_time));
+    // Two cases bound the worst moment. The host fails now, and its requests queue with the local
+    // ones; or it fails just before its last handoff ends, and all its requests start over.
+    TimePoint end = pass.get_end(group);
+    if (group != nullptr) end = std::max(end, group->last_handoff_end + group->prefill_time);
+    if (pass.has_handoff()) end += options_.detection_time;
+    return end <= reservation.deadline;
+  };
+  auto entry = entries_.begin();
+  // `candidate` does not delay an earlier deadline, so one that is already lost does not count.
+  for (; entry != entries_.end() && entry->second.deadline <= candidate.deadline; ++entry) {
+    meets_deadline(entry->second);
+  }
+  return meets_deadline(candidate) &&
+         std::all_of(entry, entries_.end(),
+                     [&](const auto& later_entry) { return meets_deadline(later_entry.second); });
+}
+
+bool ReservationSchedule::has_time_for_handoff(const Reservation& candidate) const {
+  return candidate.expected_end + options_.detection_time +
+             apply_slowdown(candidate.prefill_time) <=
+         candidate.deadline;
+}
+
+bool ReservationSchedule::try_reserve(TimePoint now, ReservationId id,
+                                      const Reservation& reservation) {
+  if (entries_by_id_.contains(id)) {
+    throw std::invalid_argument("reservation id " + std::to_string(id) + " is in use");
+  }
+  if (!can_reserve(now, reservation)) return false;
+  entries_by_id_[id] = entries_.emplace(std::pair(reservation.deadline, id), reservation).first;
+  if (reservation.host.empty()) local_backlog_ += reservation.prefill_time;
+  return true;
+}
+
+void ReservationSchedule::start_local_prefill(TimePoint now, ReservationId id) {
+  Reservation& reservation = entries_by_id_.at(id)->second;
+  if (reservation.host.empty()) return;
+  reservation.host.clear();
+  reservation.expected_end = now + apply_slowdown(reservation.prefill_time);
+  local_backlog_ += reservation.prefill_time;
+}
+
+void ReservationSchedule::start_handoff(ReservationId id, std::string host,
+                                        TimePoint expected_end) {
+  if (host.empty()) throw std::invalid_argument("the host of a handoff must not be empty");
+  Reservation& reservation = entries_by_id_.at(id)->second;
+  if (reservation.host.empty()) local_backlog_ -= reservation.prefill_time;
+  reservation.host = std::move(host);
+  reservation.expected_end = expected_end;
+}
+
+void ReservationSchedule::set_prefill_time(ReservationId id, Duration prefill_time) {
+  Reservation& reservation = entries_by_id_.at(id)->second;
+  if (reservation.host.empty()) local_backlog_ += prefill_time - reservation.prefill_time;
+  reservation.prefill_time = prefill_time;
+}
+
+void ReservationSchedule::release(ReservationId id) {
+  if (!entries_by_id_.contains(id)) return;
+  set_prefill_time(id, {});
+  entries_.erase(entries_by_id_.extract(id).mapped());
+  KVHANDOFF_ASSERT(!entries_.empty() || local_backlog_ == Duration::zero());
+}
+
+const Reservation& ReservationSchedule::get_reservation(ReservationId id) const {
+  return entries_by_id_.at(id)->second;
+}
+
+bool ReservationSchedule::has_spare_time(TimePoint now, ReservationId id) const {
+  const Reservation& reservation = get_reservation(id);
+  const Duration added_time = reservation.host.empty() ? Duration{} : reservation.prefill_time;
+  return now + apply_slowdown(local_backlog_ + added_time) <= entries_.begin()->second.deadline;
+}
+
+void ReservationSchedule::visit_reservations(TimePoint now,
+                                             const std::function<void(const Slot&)>& visit) const {
+  Pass pass(now, !are_hosts_independent(now));
+  for (const auto& [key, reservation] : entries_) {
+    const Duration prefill_time = apply_slowdown(reservation.prefill_time);
+    const Duration local_time_ahead = pass.get_local_time();
+    const Pass::Group* group = pass.add_reservation(reservation, prefill_time);
+    visit({key.second, reservation, prefill_time, local_time_ahead,
+           reservation.deadline - pass.get_end(group), group != nullptr ? group->index : 0});
+  }
+}
+
+}  // namespace kvhandoff::policy

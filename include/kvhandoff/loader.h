@@ -22,29 +22,38 @@ enum class FallbackReason {
   kNoLease,           ///< No majority of the trackers vouched for the pod recently.
   kConnectionFailed,  ///< The data connection was refused, reset or spoke another protocol.
   kSilent,            ///< The data connection delivered nothing for `silence_timeout`.
-  kStalled,           ///< No payload arrived for this load for `stall_timeout`.
+  kStalled,           ///< No payload came for `stall_timeout`, or the source's engine is stalled.
   kSlow,              ///< Payload arrives, but recomputing it would finish sooner.
   kChecksumMismatch,  ///< A block differs from what the source published.
   kOfferUnavailable,  ///< The source withdrew the offer or does not know it.
   kTimeout,           ///< The load's own `timeout` passed.
   kCancelled,         ///< The caller cancelled the load or destroyed the loader.
+  kDeadline,          ///< The caller abandoned the load to meet a deadline of its own.
+  kFingerprintMismatch,  ///< The source's `fingerprint` differs from the loader's.
+  kContentMismatch,      ///< The offer's `content_digest` differs from the expected one.
 };
 
 /// The name in snake case without the prefix, such as "pod_dead".
 [[nodiscard]] std::string_view to_string(FallbackReason reason);
 
 inline constexpr Duration kMinSilenceTimeout = std::chrono::milliseconds(100);
+inline constexpr Duration kMaxStallTimeout = std::chrono::minutes(10);
 
 struct LoaderOptions {
-  /// Applies the trackers' verdicts and leases. It runs on the loader's runtime and outlives the
-  /// loader. Without it, the loader works from its own evidence.
+  /// Applies the trackers' verdicts and leases. It outlives the loader. Give it the loader's
+  /// runtime: on another one, each load waits for that thread. Without it, the loader works from
+  /// its own evidence.
   FleetWatcher* fleet_watcher = nullptr;
   std::string secret;
+  /// A ticket whose source has another `SourceOptions::fingerprint` is not loaded.
+  std::string fingerprint{};
   /// `kConnection` also turns off stall detection, which leaves only each load's `timeout`.
   FailureScope failure_scope = FailureScope::kPod;
   /// From kMinSilenceTimeout to `stall_timeout`.
   Duration silence_timeout = std::chrono::milliseconds(300);
-  /// Below 2 s by enough that a late timer still keeps that bound.
+  /// The longest time without payload for one load. Before the load's first byte is published, the
+  /// time does not count while the source answers that its engine makes progress. The default is
+  /// below 2 s by enough that a late timer still keeps that bound. At most kMaxStallTimeout.
   Duration stall_timeout = std::chrono::milliseconds(1700);
   /// A connection without loads is closed after this time.
   Duration idle_timeout = std::chrono::seconds(5);
@@ -58,6 +67,28 @@ struct LoadOptions {
   Duration timeout = std::chrono::seconds(30);
   /// How long the caller would take to compute the state. If set, a slower transfer is abandoned.
   std::optional<Duration> recompute_time;
+  /// The caller already has the blocks before this one, for example from its prefix cache. The
+  /// destination holds only the others. It is below the ticket's block count.
+  std::size_t first_block_index = 0;
+  /// If set, the load falls back unless the offer has this `content_digest`.
+  std::optional<std::string> content_digest{};
+  /// Runs on the runtime's thread each time that a connection of the load has been silent for half
+  /// of `silence_timeout`, and never after `on_done`. May be empty.
+  Task on_silence{};
+};
+
+/// The state of a running load, at most 25 ms old. The byte counts are those of its destination.
+struct LoadProgress {
+  std::size_t received_bytes = 0;
+  /// As far as the source has told. The difference to `received_bytes` waits for the link.
+  std::size_t published_bytes = 0;
+  std::size_t total_bytes = 0;
+  /// The longest time for which one of its connections has now delivered nothing. A healthy one
+  /// reaches 75 ms plus a round trip while it waits for the engine.
+  Duration silence{};
+  /// The time until the load ends at the recent rate. It is set only while the link limits the
+  /// load, and not while the load only waits for the engine.
+  std::optional<Duration> remaining_time{};
 };
 
 struct LoadResult {
@@ -65,10 +96,14 @@ struct LoadResult {
   std::optional<FallbackReason> fallback_reason;
   /// The destination. No I/O targets it any more.
   BlockList blocks;
+  /// Explains `fallback_reason` for a log. May be empty.
+  std::string detail{};
 };
 
 using LoadId = std::uint64_t;
 using LoadCallback = std::function<void(LoadResult)>;
+/// Ends a hold when it is destroyed, on any thread. It may outlive the loader.
+using OfferHold = std::shared_ptr<void>;
 
 /// Loads tickets into the caller's memory. Thread-safe. Callbacks run on the runtime's thread and
 /// may call the loader, but not destroy it.
@@ -76,22 +111,37 @@ class Loader {
  public:
   /// Throws std::invalid_argument on bad options.
   explicit Loader(Runtime& runtime, LoaderOptions options = {});
-  /// Ends the remaining loads with `kCancelled`, and runs their callbacks before it returns.
+  /// Ends the remaining loads with `kCancelled`, and runs their callbacks before it returns. A load
+  /// that such a callback starts is dropped, and its own callback never runs.
   ~Loader();
 
   /// Runs `on_done` exactly once, never inline. Throws std::invalid_argument, and then never runs
-  /// `on_done`, if `ticket` is invalid or `destination` has another layout.
+  /// `on_done`, if `ticket` is invalid or `destination` has another layout. A fingerprint or
+  /// content mismatch also releases the offer.
   LoadId start_load(const Ticket& ticket, BlockList destination, const LoadOptions& options,
                     LoadCallback on_done);
   /// Abandons the load with `reason`. Does nothing if it has ended.
   void cancel_load(LoadId load_id, FallbackReason reason = FallbackReason::kCancelled);
-  /// Starts the stall clock of one stripe, for a caller that hears of the first block on a channel
-  /// of its own. Otherwise the first payload starts it. Does nothing if the load has ended. Throws
-  /// std::invalid_argument if the ticket has no such stripe.
-  void announce_first_block(LoadId load_id, std::size_t stripe_index);
+  /// Empty if the load has ended.
+  [[nodiscard]] std::optional<LoadProgress> get_progress(LoadId load_id);
+  /// Replaces `LoadOptions::recompute_time`. Does nothing if the load has ended.
+  void set_recompute_time(LoadId load_id, std::optional<Duration> recompute_time);
+
+  /// Keeps the offer while the caller cannot load it yet, for example for lack of memory. The
+  /// source cancels it `consumer_timeout` after this process is lost or the result is destroyed,
+  /// unless a load has started. `start_load` and `release_offer` also end the hold. Any loader may
+  /// load a held offer. Throws std::invalid_argument if `ticket` is invalid.
+  [[nodiscard]] OfferHold hold_offer(const Ticket& ticket);
+  /// Tells the source that nobody will load `ticket`, so that it frees the blocks now. It does not
+  /// wait for an answer, and does not affect a load that has started. Throws std::invalid_argument
+  /// if `ticket` is invalid.
+  void release_offer(const Ticket& ticket);
 
   /// Returns why a load from `domain` would be refused now, so the caller can skip remote prefill.
   [[nodiscard]] std::optional<FallbackReason> check_domain(const FailureDomain& domain);
+  /// Returns why a load of `ticket` would be refused now. Unlike `check_domain`, it also checks the
+  /// fingerprint and the incarnation. Throws std::invalid_argument if `ticket` is invalid.
+  [[nodiscard]] std::optional<FallbackReason> check_ticket(const Ticket& ticket);
   /// Adds the caller's own evidence, such as an unanswered prefill RPC: no load starts from
   /// `domain` until a probe of `data_address` passes, and the trackers are told.
   void report_failure(const FailureDomain& domain, const Address& data_address,

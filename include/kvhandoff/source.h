@@ -12,13 +12,17 @@
 
 namespace kvhandoff {
 
+inline constexpr std::uint32_t kUnsetRank = UINT32_MAX;
+
 struct SourceOptions {
   /// Any address other than loopback requires `secret`.
   Address listen_address;
   /// The host that tickets and trackers name. Empty means the host of `listen_address`.
   std::string advertised_host;
-  FailureDomain domain{.host = "host", .pod = "pod"};
-  std::uint32_t rank = 0;
+  /// Required.
+  FailureDomain domain{};
+  /// Required unless `rank_count` is 1.
+  std::uint32_t rank = kUnsetRank;
   std::uint32_t rank_count = 1;
   /// Passed through the trackers to `FleetWatcher`, for example the engine's RPC address.
   std::string service_address;
@@ -30,9 +34,14 @@ struct SourceOptions {
   /// equal fingerprints work together.
   std::string fingerprint{};
   Duration heartbeat_interval = std::chrono::milliseconds(150);
-  /// An offer that no consumer claims within this time is cancelled.
+  /// The engine is stalled when it has pending work and reports no progress for this long. Loads
+  /// that wait for it then fall back, and routers see `RankStatus::is_stalled`. The default keeps
+  /// both within 2 s. See `Source::report_progress`.
+  Duration progress_timeout = std::chrono::milliseconds(1700);
+  /// An offer is cancelled if no consumer claims or holds it within this time after it was fully
+  /// published, or within this time after its creation if the engine is then stalled.
   Duration claim_timeout = std::chrono::seconds(30);
-  /// The offers of a consumer that is silent for this long are cancelled.
+  /// The offers that a consumer reads or holds are cancelled when it is silent for this long.
   Duration consumer_timeout = std::chrono::seconds(2);
   /// The most payload that one connection sends ahead of the consumer's acknowledgement. It bounds
   /// what a small load waits behind, and throughput is at most this much for each round trip.
@@ -78,8 +87,9 @@ class Offer {
   /// Empty before `attach`. The producer may write only the bytes that are not final.
   [[nodiscard]] const BlockList& get_blocks() const;
   /// Declares the first `byte_count` bytes final. It checksums the new ones on the calling thread,
-  /// while they are in its cache. After the first call, call it at least every 100 ms until all
-  /// bytes are published. Throws std::invalid_argument if `byte_count` shrinks or is too large.
+  /// while they are in its cache. It implies `Source::report_progress`. After the first call,
+  /// publish more bytes within each `LoaderOptions::stall_timeout` until all are published, or the
+  /// load falls back. Throws std::invalid_argument if `byte_count` shrinks or is too large.
   void publish(std::size_t byte_count);
   /// Declares the first `byte_count` bytes final and checksums the new ones, but sends nothing. A
   /// producer that publishes more than its L2 cache holds at a time can call it in between.
@@ -105,11 +115,24 @@ class Source {
   /// cannot be detached, that memory is never released.
   ~Source();
 
-  /// Throws std::invalid_argument if `layout` is invalid or `request_id` is too long.
+  /// `content_digest` goes into the ticket, and a load that expects another one falls back. Throws
+  /// std::invalid_argument if `layout` is invalid or a string is too long.
   [[nodiscard]] Offer create_offer(std::string request_id, std::uint32_t attempt,
-                                   BlockLayout layout, OfferCallbacks callbacks = {});
+                                   BlockLayout layout, OfferCallbacks callbacks = {},
+                                   std::string content_digest = {});
+  /// Creates the offer that `ticket` names. Throws std::invalid_argument unless `ticket` comes from
+  /// `Ticket::create` with this source's endpoint, and no open offer has its capability.
+  [[nodiscard]] Offer create_offer(const Ticket& ticket, OfferCallbacks callbacks = {});
   /// Like `Offer::cancel`, for an offer whose handle may be gone. Ignores a released offer.
   void cancel_offer(const Ticket& ticket);
+  /// Says that the engine's compute has advanced, on any request. Loads that wait for their first
+  /// byte continue to wait while it does. It takes no lock and does not wait for the I/O thread, so
+  /// call it after each layer or step.
+  void report_progress();
+  /// Says whether the engine has work that has no offer, so that a hang is detected then too. An
+  /// offer that is neither fully published nor cancelled counts as pending work by itself. It does
+  /// not wait for the I/O thread.
+  void set_pending_work(bool has_pending_work);
   /// Sets the figure that `FleetWatcher` reports for this rank: how long new work would wait.
   void set_backlog(Duration backlog);
   /// Tells the trackers to stop routing new work to the pod. Transfers continue, and destroying the
@@ -118,10 +141,17 @@ class Source {
 
   /// The address that tickets name: the advertised host and the bound port.
   [[nodiscard]] Address get_address() const;
+  /// For `Ticket::create`. It never changes.
+  [[nodiscard]] SourceEndpoint get_endpoint() const;
+  /// Whether `progress_timeout` passed without progress. The next progress ends a stall, and so
+  /// does a further `progress_timeout` without pending work.
+  [[nodiscard]] bool is_stalled() const;
   /// The number of offers that are not released yet.
   [[nodiscard]] std::size_t get_offer_count() const;
   /// Whether a majority of the trackers answer. Always true without trackers.
   [[nodiscard]] bool is_registered() const;
+  /// Why a majority of the trackers refuses this rank. Empty otherwise.
+  [[nodiscard]] std::string get_registration_error() const;
 
  private:
   class Impl;

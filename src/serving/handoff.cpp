@@ -51,14 +51,13 @@ Handoff::~Handoff() {
 void Handoff::abandon(std::string_view fallback_reason) {
   if (!load_id_) return finish(fallback_reason, std::move(destination_));
   abandon_reason_ = fallback_reason;
-  services_.loader.cancel_load(*load_id_, FallbackReason::kTimeout);
+  services_.loader.cancel_load(*load_id_, FallbackReason::kDeadline);
 }
 
 void Handoff::handle_reply(std::size_t stripe_index, const proto::PrefillReply& reply) {
   if (reply.has_first_block()) {
     stripes_[stripe_index].has_first_block = true;
     has_stalled_rank_ = false;
-    if (load_id_) services_.loader.announce_first_block(*load_id_, stripe_index);
     return;
   }
   has_stalled_rank_ = has_stalled_rank_ || reply.has_stall();
@@ -96,11 +95,6 @@ void Handoff::start_load() {
                                            }
                                            finish(fallback_reason, std::move(result.blocks));
                                          });
-  for (std::size_t stripe_index = 0; stripe_index < stripes_.size(); ++stripe_index) {
-    if (stripes_[stripe_index].has_first_block) {
-      services_.loader.announce_first_block(*load_id_, stripe_index);
-    }
-  }
 }
 
 void Handoff::finish(std::string_view fallback_reason, BlockList blocks) {

@@ -27,7 +27,9 @@ std::uint32_t compute_identity_checksum(const OfferIdentity& identity) {
 }  // namespace
 
 BlockChecksummer::BlockChecksummer(const OfferIdentity& identity, BlockStripe stripe)
-    : stripe_(stripe), identity_checksum_(compute_identity_checksum(identity)) {}
+    : stripe_(stripe),
+      identity_checksum_(compute_identity_checksum(identity)),
+      offset_(stripe.get_begin_offset()) {}
 
 void BlockChecksummer::advance_to(std::size_t end, std::vector<std::uint32_t>& checksums) {
   const BlockLayout& layout = stripe_.get_layout();

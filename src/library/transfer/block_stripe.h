@@ -6,16 +6,28 @@
 
 namespace kvhandoff::transfer {
 
-/// Every `stripe_count`-th block of a list, addressed as one byte sequence.
+/// Every `stripe_count`-th block of an offer, addressed as one byte sequence.
 class BlockStripe {
  public:
+  /// `blocks` holds the offer's blocks from `first_block_index` on. Offsets and the layout still
+  /// count the earlier blocks, as the source does.
   explicit BlockStripe(const BlockList& blocks, std::size_t stripe_index = 0,
-                       std::size_t stripe_count = 1)
+                       std::size_t stripe_count = 1, std::size_t first_block_index = 0)
       : blocks_(&blocks),
         stripe_index_(stripe_index),
         stripe_count_(stripe_count),
-        layout_(blocks.get_layout().get_stripe(stripe_index, stripe_count)) {}
+        first_block_index_(first_block_index),
+        layout_(blocks.get_layout()) {
+    layout_.total_bytes += first_block_index * layout_.block_bytes;
+    layout_ = layout_.get_stripe(stripe_index, stripe_count);
+  }
 
+  /// The offset of the first byte that `blocks` holds, or the stripe's size if it holds none.
+  [[nodiscard]] std::size_t get_begin_offset() const {
+    const std::size_t skipped_count =
+        (first_block_index_ + stripe_count_ - 1 - stripe_index_) / stripe_count_;
+    return std::min(skipped_count * layout_.block_bytes, layout_.total_bytes);
+  }
   [[nodiscard]] const BlockLayout& get_layout() const { return layout_; }
   [[nodiscard]] std::size_t get_stripe_count() const { return stripe_count_; }
 
@@ -25,7 +37,7 @@ class BlockStripe {
     while (begin < end) {
       const std::size_t block_index = begin / layout_.block_bytes * stripe_count_ + stripe_index_;
       const MutableBytes rest =
-          blocks_->get_block(block_index).subspan(begin % layout_.block_bytes);
+          blocks_->get_block(block_index - first_block_index_).subspan(begin % layout_.block_bytes);
       const MutableBytes part = rest.first(std::min(rest.size(), end - begin));
       visit(part);
       begin += part.size();
@@ -47,6 +59,7 @@ class BlockStripe {
   const BlockList* blocks_;
   std::size_t stripe_index_;
   std::size_t stripe_count_;
+  std::size_t first_block_index_;
   BlockLayout layout_;
 };
 

@@ -5,21 +5,13 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "library/assertion.h"
+#include "library/transfer/validation.h"
+
 namespace kvhandoff::transfer {
 namespace {
 
-ReceiveOptions get_receive_options(const LoaderOptions& options) {
-  return {.secret = options.secret,
-          .detects_stalls = options.failure_scope != FailureScope::kConnection,
-          .receives_stripes_in_parallel = options.receive_runtimes.size() > 1,
-          .silence_timeout = options.silence_timeout,
-          .stall_timeout = options.stall_timeout,
-          .idle_timeout = options.idle_timeout};
-}
-
-Incarnation get_oldest_incarnation(const Ticket& ticket) {
-  return std::ranges::min(ticket.stripes, {}, &TicketStripe::incarnation).incarnation;
-}
+constexpr Duration kMinReportInterval = std::chrono::milliseconds(10);
 
 /// A verdict is final for its incarnation, even after the pod has returned as a later one.
 bool is_declared_dead(const PodStatus& status, Incarnation incarnation) {
@@ -31,40 +23,72 @@ FallbackReason get_refusal_reason(const PodStatus& status, std::optional<Incarna
   if (status.verdict == Verdict::kDead || (incarnation && is_declared_dead(status, *incarnation))) {
     return FallbackReason::kPodDead;
   }
+  if (status.verdict == Verdict::kIncompatible) return FallbackReason::kFingerprintMismatch;
   return status.verdict == Verdict::kQuarantined ? FallbackReason::kPodQuarantined
                                                  : FallbackReason::kNoLease;
 }
 
-}  // namespace
+std::optional<Duration> clamp_recompute_time(std::optional<Duration> recompute_time) {
+  return recompute_time ? std::optional(clamp_duration(*recompute_time)) : std::nullopt;
+}
 
-// Receive threads call `lifetime_.guard` and `runtime_.post` of this table. That is safe because
-// `shut_down` destroys their receivers before the table goes away.
-LoadTable::LoadTable(Runtime& runtime, LoaderOptions options)
-    : runtime_(runtime),
-      options_(std::move(options)),
-      suspicions_(runtime, options_, get_receive_options(options_)) {
-  ReceiveOptions receive_options = get_receive_options(options_);
-  receive_options.on_late_bytes = [this](const Address& address, std::size_t byte_count) {
-    runtime_.post(lifetime_.guard([this, address, byte_count] {
-      options_.on_event({.name = "late_bytes",
-                         .time = runtime_.get_time(),
-                         .peer = address.to_string(),
-                         .byte_count = byte_count});
-    }));
-  };
-  if (options_.receive_runtimes.empty()) options_.receive_runtimes.push_back(&runtime);
-  for (Runtime* receive_runtime : options_.receive_runtimes) {
-    shards_.push_back(
-        {receive_runtime, std::make_shared<Receiver>(*receive_runtime, receive_options)});
+void validate_load(const Ticket& ticket, const BlockLayout& destination,
+                   const LoadOptions& options) {
+  ticket.validate();
+  BlockLayout expected = ticket.layout;
+  if (options.first_block_index >= expected.get_block_count()) {
+    throw std::invalid_argument(fmt::format(
+        "first_block_index is {}, but the ticket has {} blocks; use release_offer to load none",
+        options.first_block_index, expected.get_block_count()));
   }
-  if (options_.fleet_watcher != nullptr) {
-    subscription_ = options_.fleet_watcher->subscribe(
-        {.on_pod = std::bind_front(&LoadTable::handle_pod_status, this)});
+  expected.total_bytes -= options.first_block_index * expected.block_bytes;
+  if (destination != expected) {
+    throw std::invalid_argument(fmt::format(
+        "destination holds {} bytes in blocks of {}, but the ticket has {} in blocks of {} from "
+        "first_block_index {} on",
+        destination.total_bytes, destination.block_bytes, expected.total_bytes,
+        expected.block_bytes, options.first_block_index));
   }
 }
 
+}  // namespace
+
+// Receive threads and the watcher's thread call `lifetime_.guard` and `runtime_.post` of this
+// table. That is safe because `shut_down` ends both uses before the table goes away.
+LoadTable::LoadTable(Runtime& runtime, LoaderOptions options)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      suspicions_(runtime, options_, create_receive_options()),
+      receivers_(runtime, options_.receive_runtimes, create_receive_options()) {
+  if (options_.fleet_watcher == nullptr) return;
+  subscription_ = options_.fleet_watcher->subscribe({.on_pod = [this](const PodStatus& status) {
+    runtime_.post(lifetime_.guard([this, status] { handle_pod_status(status); }));
+  }});
+}
+
+ReceiveOptions LoadTable::create_receive_options() {
+  return {.secret = options_.secret,
+          .fingerprint = options_.fingerprint,
+          .detects_stalls = options_.failure_scope != FailureScope::kConnection,
+          .probes_require_progress = true,
+          .receives_stripes_in_parallel = options_.receive_runtimes.size() > 1,
+          .silence_timeout = options_.silence_timeout,
+          .stall_timeout = options_.stall_timeout,
+          .idle_timeout = clamp_duration(options_.idle_timeout),
+          .on_late_bytes = [this](const Address& address, std::size_t byte_count) {
+            runtime_.post(lifetime_.guard([this, address, byte_count] {
+              options_.on_event({.name = "late_bytes",
+                                 .time = runtime_.get_time(),
+                                 .peer = address.to_string(),
+                                 .byte_count = byte_count});
+            }));
+          }};
+}
+
 void LoadTable::shut_down() {
-  for (Shard& shard : shards_) shard.runtime->run_and_wait([&] { shard.receiver.reset(); });
+  is_shutting_down_ = true;
+  subscription_.reset();
+  receivers_.shut_down();
   while (!loads_.empty()) {
     auto& [load_id, load] = *loads_.begin();
     if (!load.failure) load.failure = FallbackReason::kCancelled;
@@ -83,69 +107,122 @@ std::optional<FallbackReason> LoadTable::check_domain(const FailureDomain& domai
   return std::nullopt;
 }
 
+std::optional<FallbackReason> LoadTable::check_ticket(const Ticket& ticket) {
+  if (ticket.fingerprint != options_.fingerprint) return FallbackReason::kFingerprintMismatch;
+  suspicions_.observe_ticket(ticket);
+  const Incarnation incarnation =
+      std::ranges::min(ticket.stripes, {}, &TicketStripe::incarnation).incarnation;
+  return check_domain(ticket.domain, incarnation == 0 ? std::nullopt : std::optional(incarnation));
+}
+
+Incarnation LoadTable::get_incarnation(const Ticket& ticket) const {
+  const Incarnation incarnation =
+      std::ranges::min(ticket.stripes, {}, &TicketStripe::incarnation).incarnation;
+  if (incarnation != 0 || options_.fleet_watcher == nullptr) return incarnation;
+  return options_.fleet_watcher->find_pod(ticket.domain.pod).value_or(PodStatus{}).incarnation;
+}
+
 void LoadTable::report_failure(const FailureDomain& domain, const Address& data_address,
-                               FallbackReason reason, const std::string& detail) {
+                               FallbackReason reason, const std::string& detail,
+                               std::optional<std::uint32_t> rank) {
   if (options_.failure_scope == FailureScope::kConnection) return;
-  FleetWatcher* watcher = options_.fleet_watcher;
-  if (watcher != nullptr) {
-    if (watcher->get_verdict(domain.pod) == Verdict::kDead) return;
+  if (FleetWatcher* watcher = options_.fleet_watcher) {
+    const std::optional<PodStatus> status = watcher->find_pod(domain.pod);
+    if (status && !is_evidence_current(*status, data_address)) return;
     watcher->report_pod(domain.pod);
   }
-  suspicions_.suspect_domain(domain, data_address, reason, detail);
+  suspicions_.suspect_domain(domain, data_address, rank, reason, detail);
+}
+
+void LoadTable::release_offer(const Ticket& ticket) {
+  receivers_.end_hold(ticket);
+  for (std::size_t stripe_index = 0; stripe_index < ticket.stripes.size(); ++stripe_index) {
+    receivers_.decline_stripe(ticket, stripe_index);
+  }
 }
 
 LoadId LoadTable::start_load(const Ticket& ticket, BlockList destination,
                              const LoadOptions& options, LoadCallback on_done) {
-  ticket.validate();
-  if (destination.get_layout() != ticket.layout) {
-    throw std::invalid_argument(fmt::format(
-        "destination holds {} bytes in blocks of {}, but the ticket has {} in blocks of {}",
-        destination.get_layout().total_bytes, destination.get_layout().block_bytes,
-        ticket.layout.total_bytes, ticket.layout.block_bytes));
-  }
+  validate_load(ticket, destination.get_layout(), options);
   const LoadId load_id = ++last_load_id_;
+  // Ending this load too would never end for a callback that retries each failure.
+  if (is_shutting_down_) return load_id;
+  receivers_.end_hold(ticket);
   Load& load = loads_[load_id] = {.ticket = ticket,
                                   .destination = std::move(destination),
                                   .on_done = std::move(on_done),
+                                  .on_silence = options.on_silence,
+                                  .incarnation = get_incarnation(ticket),
                                   .timer = runtime_.create_timer()};
   // The event's time precedes the lease check, so the lease was valid at that time.
   const Event start_event = create_event("transfer_start", load);
-  load.failure = check_domain(ticket.domain, get_oldest_incarnation(ticket));
+  check_load(load, options);
   if (load.failure) {
     load.timer->start({}, [this, load_id] { finish_load(load_id); });
     return load_id;
   }
   options_.on_event(start_event);
-  load.timer->start(options.timeout,
+  load.last_progress = start_event.time;
+  load.timer->start(clamp_duration(options.timeout),
                     [this, load_id] { cancel_load(load_id, FallbackReason::kTimeout); });
-  load.pending_read_count = ticket.stripes.size();
   load.first_read_id = std::exchange(next_read_id_, next_read_id_ + ticket.stripes.size());
   for (std::size_t stripe_index = 0; stripe_index < ticket.stripes.size(); ++stripe_index) {
-    start_read(load_id, load, stripe_index, options.recompute_time);
+    start_read(load_id, load, stripe_index, options);
   }
+  KVHANDOFF_ASSERT(load.pending_read_count > 0);
   return load_id;
 }
 
-void LoadTable::start_read(LoadId load_id, const Load& load, std::size_t stripe_index,
-                           std::optional<Duration> recompute_time) {
+void LoadTable::check_load(Load& load, const LoadOptions& options) {
+  const Ticket& ticket = load.ticket;
+  if (ticket.fingerprint != options_.fingerprint) {
+    load.failure = FallbackReason::kFingerprintMismatch;
+    load.detail = fmt::format("the source has fingerprint {:?}, and the loader has {:?}",
+                              ticket.fingerprint, options_.fingerprint);
+  } else if (options.content_digest && *options.content_digest != ticket.content_digest) {
+    load.failure = FallbackReason::kContentMismatch;
+    load.detail = fmt::format("the ticket has content_digest {:?}, expected {:?}",
+                              ticket.content_digest, *options.content_digest);
+  } else {
+    load.failure = check_ticket(ticket);
+    return;
+  }
+  Event event = create_event("mismatch", load);
+  event.reason = to_string(*load.failure);
+  event.detail = load.detail;
+  options_.on_event(event);
+  release_offer(ticket);
+}
+
+void LoadTable::start_read(LoadId load_id, Load& load, std::size_t stripe_index,
+                           const LoadOptions& options) {
+  const BlockStripe destination(load.destination, stripe_index, load.ticket.stripes.size(),
+                                options.first_block_index);
+  if (destination.get_begin_offset() == destination.get_layout().total_bytes) {
+    return receivers_.decline_stripe(load.ticket, stripe_index);
+  }
+  ++load.pending_read_count;
   ReadRequest request{
       .identity = get_identity(load.ticket, stripe_index),
-      .destination = BlockStripe(load.destination, stripe_index, load.ticket.stripes.size()),
-      .recompute_time = recompute_time,
-      .on_done = [this, load_id, stripe_index](const ReadOutcome& outcome) {
-        runtime_.post(lifetime_.guard(std::bind_front(&LoadTable::handle_read_outcome, this,
-                                                      load_id, stripe_index, outcome)));
-      }};
-  if (options_.fleet_watcher != nullptr) {
-    request.on_late = [this, pod = load.ticket.domain.pod] {
-      runtime_.post(lifetime_.guard([this, pod] { options_.fleet_watcher->report_pod(pod); }));
-    };
-  }
-  post_to_receiver(load, stripe_index,
-                   [read_id = load.first_read_id + stripe_index, request = std::move(request)](
-                       Receiver& receiver, const Address& address) mutable {
-                     receiver.get_connection(address).start_read(read_id, std::move(request));
-                   });
+      .destination = destination,
+      .recompute_time = clamp_recompute_time(options.recompute_time),
+      .content_digest = load.ticket.content_digest,
+      .may_precede_offer = load.ticket.stripes[stripe_index].incarnation == 0,
+      .progress = load.progress.emplace_back(std::make_shared<SharedProgress>()),
+      .on_done =
+          [this, load_id, stripe_index](const ReadOutcome& outcome) {
+            runtime_.post(lifetime_.guard(std::bind_front(&LoadTable::handle_read_outcome, this,
+                                                          load_id, stripe_index, outcome)));
+          },
+      .on_late =
+          [this, load_id] {
+            runtime_.post(lifetime_.guard([this, load_id] { handle_silence(load_id); }));
+          }};
+  receivers_.post_task(load.ticket, stripe_index,
+                       [read_id = load.first_read_id + stripe_index, request = std::move(request)](
+                           Receiver& receiver, const Address& address) mutable {
+                         receiver.get_connection(address).start_read(read_id, std::move(request));
+                       });
 }
 
 void LoadTable::cancel_load(LoadId load_id, FallbackReason reason) {
@@ -157,94 +234,137 @@ void LoadTable::cancel_load(LoadId load_id, FallbackReason reason) {
   });
 }
 
-void LoadTable::announce_first_block(LoadId load_id, std::size_t stripe_index) {
+std::optional<LoadProgress> LoadTable::get_progress(LoadId load_id) const {
+  const auto entry = loads_.find(load_id);
+  if (entry == loads_.end()) return std::nullopt;
+  LoadProgress sum{.total_bytes = entry->second.destination.get_layout().total_bytes};
+  for (const std::shared_ptr<SharedProgress>& progress : entry->second.progress) {
+    const LoadProgress read = progress->get_value();
+    sum.received_bytes += read.received_bytes;
+    sum.published_bytes += read.published_bytes;
+    sum.silence = std::max(sum.silence, read.silence);
+    sum.remaining_time = std::max(sum.remaining_time, read.remaining_time);
+  }
+  return sum;
+}
+
+void LoadTable::set_recompute_time(LoadId load_id, std::optional<Duration> recompute_time) {
+  const auto entry = loads_.find(load_id);
+  if (entry == loads_.end()) return;
+  update_reads(entry->second, [time = clamp_recompute_time(recompute_time)](
+                                  ReceiveConnection& connection, ReadId read_id) {
+    connection.set_recompute_time(read_id, time);
+  });
+}
+
+void LoadTable::handle_silence(LoadId load_id) {
   const auto entry = loads_.find(load_id);
   if (entry == loads_.end() || entry->second.failure) return;
-  if (stripe_index >= entry->second.ticket.stripes.size()) {
-    throw std::invalid_argument(fmt::format("stripe_index is {}, but the ticket has {} stripes",
-                                            stripe_index, entry->second.ticket.stripes.size()));
+  const std::string& pod = entry->second.ticket.domain.pod;
+  const TimePoint now = runtime_.get_time();
+  if (options_.fleet_watcher != nullptr &&
+      (last_report_.first != pod || now - last_report_.second >= kMinReportInterval)) {
+    last_report_ = {pod, now};
+    options_.fleet_watcher->report_pod(pod);
   }
-  update_read(entry->second, stripe_index, &ReceiveConnection::start_stall_clock);
+  if (entry->second.on_silence) entry->second.on_silence();
 }
 
 void LoadTable::handle_read_outcome(LoadId load_id, std::size_t stripe_index,
                                     const ReadOutcome& outcome) {
   Load& load = loads_.at(load_id);
-  const std::optional<TimePoint> last_progress = outcome.stall_clock.get_last_progress();
-  load.last_progress = std::max(load.last_progress, last_progress);
+  load.last_progress = std::max(load.last_progress, outcome.stall_clock.get_last_progress());
   load.longest_stall =
       std::max(load.longest_stall, outcome.stall_clock.get_longest_stall(runtime_.get_time()));
+  KVHANDOFF_ASSERT(load.pending_read_count > 0);
   --load.pending_read_count;
   if (outcome.failure) {
-    if (outcome.is_evidence) {
-      report_failure(load.ticket.domain, load.ticket.stripes[stripe_index].address,
-                     *outcome.failure, outcome.detail);
+    // Evidence against an incarnation that is already dead would only harm its successor.
+    const bool is_explained = outcome.is_evidence && load.verdict == FallbackReason::kPodDead;
+    if (outcome.is_evidence && !is_explained) {
+      const TicketStripe& stripe = load.ticket.stripes[stripe_index];
+      report_failure(load.ticket.domain, stripe.address, *outcome.failure, outcome.detail,
+                     stripe.rank);
     }
     if (!load.failure) load.detail = outcome.detail;
-    cancel_load(load_id, *outcome.failure);
-  } else if (load.pending_read_count > 0) {
+    cancel_load(load_id, is_explained ? FallbackReason::kPodDead : *outcome.failure);
+  } else {
     // The load as a whole has started, so a stripe whose rank is still queueing now counts as
     // stalled.
-    update_reads(load, &ReceiveConnection::start_stall_clock);
+    update_reads(load, &ReceiveConnection::require_payload);
   }
   if (load.pending_read_count == 0) finish_load(load_id);
 }
 
+// A fault of the trackers alone can produce a verdict against every pod at once. So a verdict stops
+// new loads, but ends a running one only together with evidence from this consumer: its source is
+// unresponsive, or a rank of its pod fails a probe.
 void LoadTable::handle_pod_status(const PodStatus& status) {
-  if (status.verdict == Verdict::kDead || status.ranks.empty()) {
-    suspicions_.forget_pod(status.domain);
-  }
-  for (const auto& [load_id, load] : loads_) {
+  suspicions_.observe_status(status);
+  if (status.dead_through == 0 && status.verdict != Verdict::kQuarantined) return;
+  bool has_new_verdict = false;
+  for (auto& [load_id, load] : loads_) {
     if (load.ticket.domain.pod != status.domain.pod || load.failure) continue;
-    if (is_declared_dead(status, get_oldest_incarnation(load.ticket))) {
-      cancel_load(load_id, FallbackReason::kPodDead);
-    } else if (status.verdict == Verdict::kQuarantined) {
-      update_reads(load, [](ReceiveConnection& connection, ReadId read_id) {
-        connection.abandon_read_without_payload(read_id, FallbackReason::kPodQuarantined);
-      });
+    const bool is_dead = is_declared_dead(status, load.incarnation);
+    if (!is_dead && status.verdict != Verdict::kQuarantined) continue;
+    const FallbackReason verdict =
+        is_dead ? FallbackReason::kPodDead : FallbackReason::kPodQuarantined;
+    if (std::exchange(load.verdict, verdict) == verdict) continue;
+    has_new_verdict = true;
+    update_reads(load, [verdict](ReceiveConnection& connection, ReadId read_id) {
+      connection.abandon_read_if_unresponsive(read_id, verdict);
+    });
+  }
+  if (!has_new_verdict) return;
+  for (const RankStatus& rank : status.ranks) {
+    suspicions_.probe_address(rank.data_address,
+                              [this, pod = status.domain.pod](const ReadOutcome& outcome) {
+                                if (outcome.failure) confirm_verdict(pod);
+                              });
+  }
+}
+
+void LoadTable::confirm_verdict(const std::string& pod) {
+  for (const auto& [load_id, load] : loads_) {
+    if (load.ticket.domain.pod != pod || !load.verdict) continue;
+    // The other ranks of a dead pod share its fate, but those of a quarantined one keep running.
+    if (load.verdict == FallbackReason::kPodDead || get_progress(load_id)->received_bytes == 0) {
+      cancel_load(load_id, *load.verdict);
     }
   }
 }
 
 void LoadTable::finish_load(LoadId load_id) {
-  Load load = std::move(loads_.extract(load_id).mapped());
+  auto entry = loads_.extract(load_id);
+  KVHANDOFF_ASSERT(!entry.empty());
+  Load& load = entry.mapped();
+  KVHANDOFF_ASSERT(load.pending_read_count == 0 || is_shutting_down_);
   if (load.first_read_id != 0) {
     Event event = create_event(load.failure ? "abandon" : "transfer_end", load);
     if (load.failure) event.reason = to_string(*load.failure);
     event.detail = load.detail;
-    event.last_progress = load.last_progress;
-    if (load.last_progress) event.longest_stall = load.longest_stall;
+    if (!is_shutting_down_) {
+      event.last_progress = load.last_progress;
+      event.longest_stall = load.longest_stall;
+    }
     options_.on_event(event);
   }
-  load.on_done({.fallback_reason = load.failure, .blocks = std::move(load.destination)});
+  load.on_done({.fallback_reason = load.failure,
+                .blocks = std::move(load.destination),
+                .detail = std::move(load.detail)});
 }
 
 void LoadTable::update_reads(const Load& load, const ReadUpdate& update) {
   if (load.pending_read_count == 0) return;
   for (std::size_t stripe_index = 0; stripe_index < load.ticket.stripes.size(); ++stripe_index) {
-    update_read(load, stripe_index, update);
+    receivers_.post_task(load.ticket, stripe_index,
+                         [read_id = load.first_read_id + stripe_index, update](
+                             Receiver& receiver, const Address& address) {
+                           if (auto* connection = receiver.find_connection(address)) {
+                             update(*connection, read_id);
+                           }
+                         });
   }
-}
-
-void LoadTable::update_read(const Load& load, std::size_t stripe_index, ReadUpdate update) {
-  post_to_receiver(load, stripe_index,
-                   [read_id = load.first_read_id + stripe_index, update = std::move(update)](
-                       Receiver& receiver, const Address& address) {
-                     if (auto* connection = receiver.find_connection(address)) {
-                       update(*connection, read_id);
-                     }
-                   });
-}
-
-void LoadTable::post_to_receiver(const Load& load, std::size_t stripe_index,
-                                 std::function<void(Receiver&, const Address&)> task) {
-  const TicketStripe& stripe = load.ticket.stripes[stripe_index];
-  const std::size_t pod_hash = std::hash<std::string>{}(load.ticket.domain.pod);
-  const Shard& shard = shards_[(pod_hash % shards_.size() + stripe.rank) % shards_.size()];
-  shard.runtime->post(
-      [observer = std::weak_ptr(shard.receiver), address = stripe.address, task = std::move(task)] {
-        if (const auto receiver = observer.lock()) task(*receiver, address);
-      });
 }
 
 Event LoadTable::create_event(std::string_view name, const Load& load) const {
@@ -254,8 +374,8 @@ Event LoadTable::create_event(std::string_view name, const Load& load) const {
               .request_id = ticket.request_id,
               .attempt = ticket.attempt,
               .domain = ticket.domain,
-              .incarnation = get_oldest_incarnation(ticket),
-              .byte_count = ticket.layout.total_bytes};
+              .byte_count = load.destination.get_layout().total_bytes};
+  if (load.incarnation != 0) event.incarnation = load.incarnation;
   if (ticket.stripes.size() == 1) event.rank = ticket.stripes.front().rank;
   return event;
 }

@@ -9,11 +9,18 @@
 #include "library/net/call.h"
 #include "library/net/units.h"
 #include "library/transfer/load_table.h"
+#include "library/transfer/validation.h"
 
 namespace kvhandoff {
 namespace {
 
 void validate_options(const LoaderOptions& options) {
+  transfer::validate_fingerprint(options.fingerprint);
+  transfer::validate_duration("stall_timeout", options.stall_timeout, kMinSilenceTimeout,
+                              kMaxStallTimeout);
+  if (std::ranges::count(options.receive_runtimes, nullptr) > 0) {
+    throw std::invalid_argument("receive_runtimes contains a null pointer");
+  }
   if (options.silence_timeout < kMinSilenceTimeout ||
       options.silence_timeout > options.stall_timeout) {
     throw std::invalid_argument(fmt::format(
@@ -26,11 +33,15 @@ void validate_options(const LoaderOptions& options) {
 }  // namespace
 
 std::string_view to_string(FallbackReason reason) {
-  constexpr std::array kNames{
-      "pod_dead", "pod_quarantined", "pod_suspected", "no_lease",          "connection_failed",
-      "silent",   "stalled",         "slow",          "checksum_mismatch", "offer_unavailable",
-      "timeout",  "cancelled"};
-  static_assert(kNames.size() == static_cast<std::size_t>(FallbackReason::kCancelled) + 1);
+  constexpr std::array kNames{"pod_dead",          "pod_quarantined",
+                              "pod_suspected",     "no_lease",
+                              "connection_failed", "silent",
+                              "stalled",           "slow",
+                              "checksum_mismatch", "offer_unavailable",
+                              "timeout",           "cancelled",
+                              "deadline",          "fingerprint_mismatch",
+                              "content_mismatch"};
+  static_assert(kNames.size() == static_cast<std::size_t>(FallbackReason::kContentMismatch) + 1);
   return kNames.at(static_cast<std::size_t>(reason));
 }
 
@@ -61,17 +72,36 @@ void Loader::cancel_load(LoadId load_id, FallbackReason reason) {
   runtime_.run_and_wait([&] { impl_->cancel_load(load_id, reason); });
 }
 
-void Loader::announce_first_block(LoadId load_id, std::size_t stripe_index) {
-  runtime_.run_and_wait([&] { impl_->announce_first_block(load_id, stripe_index); });
+std::optional<LoadProgress> Loader::get_progress(LoadId load_id) {
+  return net::call_on(runtime_, [&] { return impl_->get_progress(load_id); });
+}
+
+void Loader::set_recompute_time(LoadId load_id, std::optional<Duration> recompute_time) {
+  runtime_.run_and_wait([&] { impl_->set_recompute_time(load_id, recompute_time); });
+}
+
+OfferHold Loader::hold_offer(const Ticket& ticket) {
+  ticket.validate();
+  return net::call_on(runtime_, [&] { return impl_->hold_offer(ticket); });
+}
+
+void Loader::release_offer(const Ticket& ticket) {
+  ticket.validate();
+  runtime_.run_and_wait([&] { impl_->release_offer(ticket); });
 }
 
 std::optional<FallbackReason> Loader::check_domain(const FailureDomain& domain) {
-  return net::call_on(runtime_, [&] { return impl_->check_domain(domain, std::nullopt); });
+  return net::call_on(runtime_, [&] { return impl_->check_domain(domain); });
+}
+
+std::optional<FallbackReason> Loader::check_ticket(const Ticket& ticket) {
+  ticket.validate();
+  return net::call_on(runtime_, [&] { return impl_->check_ticket(ticket); });
 }
 
 void Loader::report_failure(const FailureDomain& domain, const Address& data_address,
                             FallbackReason reason) {
-  runtime_.run_and_wait([&] { impl_->report_failure(domain, data_address, reason, ""); });
+  runtime_.run_and_wait([&] { impl_->report_failure(domain, data_address, reason); });
 }
 
 }  // namespace kvhandoff

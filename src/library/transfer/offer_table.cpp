@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <mutex>
+#include <stdexcept>
 
 namespace kvhandoff::transfer {
 namespace {
@@ -14,18 +15,48 @@ void retain_until_exit(std::shared_ptr<OfferState> state) {
   retained_offers.push_back(std::move(state));
 }
 
+using Unavailable = proto::SourceMessage::Unavailable;
+
+/// A string of another length gives a value that matches no offer.
+Capability parse_capability(const std::string& bytes) {
+  Capability capability{};
+  if (bytes.size() == capability.size()) std::memcpy(capability.data(), bytes.data(), bytes.size());
+  return capability;
+}
+
+std::optional<Unavailable::Cause> find_mismatch(const proto::ConsumerMessage::Read& read,
+                                                const Ticket& ticket) {
+  if (read.fingerprint() != ticket.fingerprint) return Unavailable::FINGERPRINT_MISMATCH;
+  if (read.content_digest() != ticket.content_digest) return Unavailable::CONTENT_MISMATCH;
+  if (read.request_id() != ticket.request_id || read.attempt() != ticket.attempt ||
+      BlockLayout{read.block_bytes(), read.total_bytes()} != ticket.layout ||
+      read.first_block_index() >= ticket.layout.get_block_count()) {
+    return Unavailable::NO_OFFER;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
-void OfferTable::add_offer(std::shared_ptr<OfferState> state, OfferCallbacks callbacks) {
+void OfferTable::add_offer(std::shared_ptr<OfferState> state, OfferCallbacks callbacks,
+                           Incarnation incarnation) {
   const Capability capability = state->ticket.stripes.front().capability;
-  Event event = create_event("offer", state->ticket);
-  event.byte_count = state->ticket.layout.total_bytes;
+  if (offers_.contains(capability)) {
+    throw std::invalid_argument("ticket already has an offer that is not released");
+  }
+  const Entry& entry = offers_[capability] = {.state = std::move(state),
+                                              .callbacks = std::move(callbacks),
+                                              .incarnation = incarnation,
+                                              .claim_timer = runtime_.create_timer()};
+  Event event = create_event("offer", entry);
+  event.byte_count = entry.state->ticket.layout.total_bytes;
   options_.on_event(event);
-  Entry& entry = offers_[capability] = {.state = std::move(state),
-                                        .callbacks = std::move(callbacks),
-                                        .claim_timer = runtime_.create_timer()};
-  entry.claim_timer->start(options_.claim_timeout,
-                           [this, capability] { cancel_offer(capability); });
+  progress_.add_work();
+  start_claim_timer(capability);
+  if (early_reads_.mark_open(capability)) cancel_offer(capability);
+  if (const auto read = early_reads_.take_read(capability)) {
+    claim_offer(*read->connection, read->message);
+  }
 }
 
 OfferTable::Entry* OfferTable::find_entry(const Capability& capability) {
@@ -33,18 +64,61 @@ OfferTable::Entry* OfferTable::find_entry(const Capability& capability) {
   return entry == offers_.end() ? nullptr : &entry->second;
 }
 
-bool OfferTable::claim_offer(SendConnection& connection, const proto::ConsumerMessage::Read& read) {
-  Capability capability{};
-  if (read.capability().size() != capability.size()) return false;
-  std::memcpy(capability.data(), read.capability().data(), capability.size());
-  Entry* entry = find_entry(capability);
-  if (entry == nullptr) return false;
-  const Ticket& ticket = entry->state->ticket;
-  if (read.request_id() != ticket.request_id || read.attempt() != ticket.attempt ||
-      BlockLayout{read.block_bytes(), read.total_bytes()} != ticket.layout ||
-      !entry->lifecycle.claim()) {
-    return false;
+void OfferTable::start_claim_timer(const Capability& capability) {
+  offers_.at(capability).claim_timer->start(options_.claim_timeout, [this, capability] {
+    const bool is_being_computed =
+        offers_.at(capability).is_pending_work && !progress_.is_stalled();
+    is_being_computed ? start_claim_timer(capability) : cancel_offer(capability);
+  });
+}
+
+void OfferTable::handle_request(SendConnection& connection, const proto::ConsumerMessage& message) {
+  if (message.has_read()) {
+    claim_offer(connection, message.read());
+  } else if (message.has_cancel()) {
+    early_reads_.remove_reads(connection, message.cancel().read_id());
+  } else if (message.has_hold()) {
+    hold_offer(parse_capability(message.hold().capability()));
+  } else if (message.has_decline()) {
+    decline_offer(parse_capability(message.decline().capability()),
+                  message.decline().may_precede_offer());
   }
+}
+
+void OfferTable::handle_close(const SendConnection& connection) {
+  early_reads_.remove_reads(connection, std::nullopt);
+}
+
+void OfferTable::hold_offer(const Capability& capability) {
+  const Entry* entry = find_entry(capability);
+  if (entry == nullptr || !entry->claim_timer) return;
+  entry->claim_timer->start(options_.consumer_timeout,
+                            [this, capability] { cancel_offer(capability); });
+}
+
+void OfferTable::decline_offer(const Capability& capability, bool may_precede_offer) {
+  if (const Entry* entry = find_entry(capability)) {
+    if (entry->claim_timer) cancel_offer(capability);
+  } else if (may_precede_offer) {
+    early_reads_.mark_closed(capability, /*is_declined=*/true);
+  }
+}
+
+void OfferTable::claim_offer(SendConnection& connection, const proto::ConsumerMessage::Read& read) {
+  const Capability capability = parse_capability(read.capability());
+  Entry* entry = find_entry(capability);
+  if (entry == nullptr) {
+    if (!read.may_precede_offer() || !early_reads_.add_read(capability, {&connection, read})) {
+      connection.send_unavailable(read.read_id());
+    }
+    return;
+  }
+  if (const auto cause = find_mismatch(read, entry->state->ticket)) {
+    connection.send_unavailable(read.read_id(), *cause);
+    if (cause != Unavailable::NO_OFFER) decline_offer(capability, /*may_precede_offer=*/false);
+    return;
+  }
+  if (!entry->lifecycle.claim()) return connection.send_unavailable(read.read_id());
   entry->claim_timer.reset();
   entry->connection = &connection;
   entry->read_id = read.read_id();
@@ -53,8 +127,8 @@ bool OfferTable::claim_offer(SendConnection& connection, const proto::ConsumerMe
       [this, capability](const SendState& state) { handle_send_state(capability, state); },
       [this, blocks = entry->state->blocks](std::size_t acknowledged_bytes) {
         if (options_.recycle_delivered_blocks) blocks->recycle_blocks(acknowledged_bytes);
-      });
-  return true;
+      },
+      read.first_block_index() * read.block_bytes());
 }
 
 void OfferTable::resume_offer(const Capability& capability) {
@@ -62,6 +136,17 @@ void OfferTable::resume_offer(const Capability& capability) {
   if (entry != nullptr && entry->connection != nullptr) {
     entry->connection->resume_send(entry->read_id);
   }
+}
+
+void OfferTable::finish_publishing(const Capability& capability) {
+  Entry* entry = find_entry(capability);
+  if (entry == nullptr || !entry->is_pending_work) return;
+  clear_pending_work(*entry);
+  if (entry->claim_timer) start_claim_timer(capability);
+}
+
+void OfferTable::clear_pending_work(Entry& entry) {
+  if (std::exchange(entry.is_pending_work, false)) progress_.remove_work();
 }
 
 void OfferTable::cancel_offer(const Capability& capability) {
@@ -81,10 +166,11 @@ void OfferTable::finish_producing(const Capability& capability) {
   release_if_proven(capability);
 }
 
-void OfferTable::cancel_offers_through(Incarnation incarnation) {
+void OfferTable::cancel_unclaimed_offers_through(Incarnation incarnation) {
   for (auto entry = offers_.begin(); entry != offers_.end();) {
-    const TicketStripe stripe = (entry++)->second.state->ticket.stripes.front();
-    if (stripe.incarnation <= incarnation) cancel_offer(stripe.capability);
+    const Capability capability = entry->first;
+    const Entry& offer = (entry++)->second;
+    if (offer.incarnation <= incarnation && offer.claim_timer) cancel_offer(capability);
   }
 }
 
@@ -96,7 +182,7 @@ void OfferTable::shut_down() {
   }
   for (auto& [capability, entry] : offers_) retain_until_exit(std::move(entry.state));
   offers_.clear();
-  run_callbacks();
+  while (!queued_callbacks_.empty()) run_next_callback();
 }
 
 void OfferTable::handle_send_state(const Capability& capability, const SendState& state) {
@@ -108,6 +194,8 @@ void OfferTable::handle_send_state(const Capability& capability, const SendState
 }
 
 void OfferTable::mark_cancelled(Entry& entry) {
+  clear_pending_work(entry);
+  entry.claim_timer.reset();
   if (entry.lifecycle.cancel() && entry.callbacks.on_cancelled) {
     queue_callback(std::move(entry.callbacks.on_cancelled));
   }
@@ -133,7 +221,7 @@ void OfferTable::release_if_proven(const Capability& capability) {
   if (proof == ReleaseProof::kDetached) {
     blocks.detach_blocks(unacknowledged_begin, unacknowledged_end);
   }
-  Event event = create_event("release", ticket);
+  Event event = create_event("release", *entry);
   event.reason = to_string(*proof);
   event.byte_count = state->sent_bytes - state->acknowledged_bytes;
   options_.on_event(event);
@@ -144,26 +232,35 @@ void OfferTable::release_if_proven(const Capability& capability) {
       on_released(delivered);
     });
   }
+  clear_pending_work(*entry);
+  if (ticket.stripes.front().incarnation == 0) {
+    early_reads_.mark_closed(capability, /*is_declined=*/false);
+  }
   offers_.erase(capability);
 }
 
-Event OfferTable::create_event(std::string_view name, const Ticket& ticket) const {
+Event OfferTable::create_event(std::string_view name, const Entry& entry) const {
+  const Ticket& ticket = entry.state->ticket;
   return {.name = name,
           .time = runtime_.get_time(),
           .request_id = ticket.request_id,
           .attempt = ticket.attempt,
           .domain = ticket.domain,
           .rank = options_.rank,
-          .incarnation = ticket.stripes.front().incarnation};
+          .incarnation = entry.incarnation};
 }
 
+// One task for each callback, so that one which throws loses no other.
 void OfferTable::queue_callback(Task callback) {
-  if (queued_callbacks_.empty()) runtime_.post(lifetime_.guard([this] { run_callbacks(); }));
   queued_callbacks_.push_back(std::move(callback));
+  runtime_.post(lifetime_.guard([this] { run_next_callback(); }));
 }
 
-void OfferTable::run_callbacks() {
-  for (const Task& callback : std::exchange(queued_callbacks_, {})) callback();
+void OfferTable::run_next_callback() {
+  if (queued_callbacks_.empty()) return;
+  const Task callback = std::move(queued_callbacks_.front());
+  queued_callbacks_.pop_front();
+  callback();
 }
 
 }  // namespace kvhandoff::transfer

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "library/assertion.h"
 #include "library/net/units.h"
 
 namespace kvhandoff::transfer {
@@ -15,16 +16,19 @@ constexpr Duration kCheckInterval = milliseconds(25);
 /// Renews the consumer's lease at the source even while a chunk trickles in.
 constexpr Duration kMaxAcknowledgeInterval = milliseconds(200);
 constexpr Duration kMaxProbeTime = std::chrono::seconds(2);
+constexpr std::string_view kEngineStalled = "the source's engine has work and reports no progress";
 constexpr std::size_t kDiscardBufferBytes = std::size_t{64} << 10;
 /// With room for a whole window, the source's thread transmits the packets. Otherwise this thread
 /// does, as its acknowledgements make room. The former has the lower latency, the latter the lower
 /// CPU time. See journal/data-path-socket-buffers.md.
 constexpr std::size_t kParallelReceiveBufferBytes = std::size_t{16} << 20;
 
-proto::ConsumerMessage create_read_message(ReadId read_id, const ReadRequest& request) {
+proto::ConsumerMessage create_read_message(ReadId read_id, const ReadRequest& request,
+                                           const ReceiveOptions& options) {
   proto::ConsumerMessage message;
   if (request.is_probe) {
     message.mutable_probe()->set_read_id(read_id);
+    message.mutable_probe()->set_requires_progress(options.probes_require_progress);
     return message;
   }
   proto::ConsumerMessage::Read& read = *message.mutable_read();
@@ -34,6 +38,10 @@ proto::ConsumerMessage create_read_message(ReadId read_id, const ReadRequest& re
   read.set_capability(request.identity.capability.data(), request.identity.capability.size());
   read.set_block_bytes(request.destination.get_layout().block_bytes);
   read.set_total_bytes(request.destination.get_layout().total_bytes);
+  read.set_fingerprint(options.fingerprint);
+  read.set_content_digest(request.content_digest);
+  read.set_first_block_index(request.destination.get_begin_offset() / read.block_bytes());
+  read.set_may_precede_offer(request.may_precede_offer);
   return message;
 }
 
@@ -46,19 +54,31 @@ ReceiveConnection::ReceiveConnection(Runtime& runtime, const Address& address,
       address_(address),
       options_(options),
       on_close_(std::move(on_close)),
-      clock_(kCheckInterval),
+      open_time_(runtime.get_time()),
+      last_resume_time_(TimePoint::min()),
       monitor_(options.silence_timeout),
-      check_timer_(runtime.create_timer()) {}
+      silence_timer_(runtime, kCheckInterval,
+                     std::bind_front(&ReceiveConnection::check_progress, this)),
+      idle_timer_(runtime.create_timer()) {}
 
 void ReceiveConnection::start_read(ReadId read_id, ReadRequest request) {
+  KVHANDOFF_ASSERT(read_id > last_read_id_);
+  last_read_id_ = read_id;
   const TimePoint now = get_runtime().get_time();
-  send(create_read_message(read_id, request));
+  send(create_read_message(read_id, request, options_));
   const BlockChecksummer checksummer(request.identity, request.destination);
-  reads_.emplace(read_id, Read{std::move(request), checksummer, now});
+  reads_.emplace(read_id, Read{.request = std::move(request),
+                               .checksummer = checksummer,
+                               .start_time = now,
+                               .stall_clock = StallClock(now),
+                               .published_bytes = checksummer.get_offset(),
+                               .checked_offset = checksummer.get_offset()});
   if (reads_.size() == 1) {
-    monitor_.start_waiting(clock_.advance(now));
-    last_acknowledge_time_ = now;
-    schedule_check();
+    idle_timer_->cancel();
+    silence_timer_.start();
+    silence_timer_.record_input();
+    monitor_.start_waiting(silence_timer_.get_observed_time());
+    last_acknowledge_time_ = last_check_time_ = now;
   }
 }
 
@@ -66,14 +86,26 @@ void ReceiveConnection::abandon_read(ReadId read_id, FallbackReason reason) {
   end_read(read_id, {.failure = reason});
 }
 
-void ReceiveConnection::abandon_read_without_payload(ReadId read_id, FallbackReason reason) {
-  const auto entry = reads_.find(read_id);
-  if (entry != reads_.end() && entry->second.published_bytes == 0) abandon_read(read_id, reason);
+void ReceiveConnection::abandon_read_if_unresponsive(ReadId read_id, FallbackReason reason) {
+  if (const auto entry = reads_.find(read_id); entry != reads_.end())
+    entry->second.verdict = reason;
 }
 
-void ReceiveConnection::start_stall_clock(ReadId read_id) {
-  const auto entry = reads_.find(read_id);
-  if (entry != reads_.end()) entry->second.stall_clock.start(get_runtime().get_time());
+void ReceiveConnection::require_payload(ReadId read_id) {
+  if (const auto entry = reads_.find(read_id); entry != reads_.end()) {
+    entry->second.requires_payload = true;
+  }
+}
+
+void ReceiveConnection::set_recompute_time(ReadId read_id, std::optional<Duration> recompute_time) {
+  if (const auto entry = reads_.find(read_id); entry != reads_.end()) {
+    entry->second.request.recompute_time = recompute_time;
+  }
+}
+
+void ReceiveConnection::send_notice(const proto::ConsumerMessage& message) {
+  send(message);
+  if (reads_.empty()) start_idle_timer();
 }
 
 void ReceiveConnection::end_read(ReadId read_id, ReadOutcome outcome) {
@@ -86,17 +118,60 @@ void ReceiveConnection::end_read(ReadId read_id, ReadOutcome outcome) {
     // The source needs the deferred acknowledgements to release the read's blocks.
     send_acknowledge(false);
   }
-  outcome.stall_clock = entry.mapped().stall_clock;
-  entry.mapped().request.on_done(outcome);
+  const Read& read = entry.mapped();
+  if (read.request.progress && !outcome.failure) {
+    const std::size_t byte_count =
+        read.checksummer.get_offset() - read.request.destination.get_begin_offset();
+    read.request.progress->set_value({.received_bytes = byte_count, .published_bytes = byte_count});
+  }
+  outcome.stall_clock = read.stall_clock;
+  read.request.on_done(outcome);
 }
 
 void ReceiveConnection::handle_input() {
-  monitor_.record_input(clock_.advance(get_runtime().get_time()));
+  silence_timer_.record_input();
 }
 
 void ReceiveConnection::handle_message(const proto::SourceMessage& message) {
-  if (message.has_unavailable()) {
-    abandon_read(message.unavailable().read_id(), FallbackReason::kOfferUnavailable);
+  if (message.has_unavailable()) handle_unavailable(message.unavailable());
+  if (message.has_pong()) handle_pong(message.pong());
+}
+
+void ReceiveConnection::handle_unavailable(const proto::SourceMessage::Unavailable& unavailable) {
+  using Unavailable = proto::SourceMessage::Unavailable;
+  ReadOutcome outcome{.failure = FallbackReason::kOfferUnavailable};
+  if (unavailable.cause() == Unavailable::FINGERPRINT_MISMATCH) {
+    outcome.failure = FallbackReason::kFingerprintMismatch;
+    outcome.detail = "the source does not have the fingerprint that its ticket names";
+  } else if (unavailable.cause() == Unavailable::CONTENT_MISMATCH) {
+    outcome.failure = FallbackReason::kContentMismatch;
+    outcome.detail = "the offer does not have the content_digest that its ticket names";
+  } else if (unavailable.cause() == Unavailable::ENGINE_STALLED) {
+    outcome.failure = FallbackReason::kStalled;
+    outcome.detail = kEngineStalled;
+  }
+  end_read(unavailable.read_id(), std::move(outcome));
+}
+
+void ReceiveConnection::handle_pong(const proto::SourceMessage::Pong& pong) {
+  for (const ReadId read_id : pong.ready_read_ids()) {
+    if (const auto entry = reads_.find(read_id); entry != reads_.end()) {
+      entry->second.is_ready = entry->second.requires_payload = true;
+    }
+  }
+  // The pong may have queued behind payload, so it is only as recent as its ping.
+  const TimePoint ping_time =
+      std::min(open_time_ + net::from_microseconds(pong.ping_time_us()), get_runtime().get_time());
+  for (auto entry = reads_.begin(); entry != reads_.end() && entry->first <= pong.last_read_id();) {
+    auto& [read_id, read] = *entry++;
+    if (read.has_backlog() || read.request.is_probe) continue;
+    if (!pong.is_engine_stalled()) {
+      if (!read.requires_payload) read.stall_clock.record_progress(ping_time);
+    } else if (options_.detects_stalls) {
+      end_read(read_id, {.failure = FallbackReason::kStalled,
+                         .is_evidence = true,
+                         .detail = std::string(kEngineStalled)});
+    }
   }
 }
 
@@ -104,6 +179,11 @@ void ReceiveConnection::handle_message_with_payload(const proto::SourceMessage& 
                                                     std::size_t payload_bytes) {
   if (!message.has_chunk()) return reject("payload follows a message that is not a chunk");
   const proto::SourceMessage::Chunk& chunk = message.chunk();
+  // Such a read could start while the payload arrives, and would then get it without these checks.
+  if (chunk.read_id() > last_read_id_) {
+    return reject(fmt::format("a chunk has read_id {}, but the last read is {}", chunk.read_id(),
+                              last_read_id_));
+  }
   chunk_read_id_ = chunk.read_id();
   chunk_remaining_bytes_ = payload_bytes;
   chunk_defers_acknowledge_ = chunk.defers_acknowledge();
@@ -122,12 +202,13 @@ void ReceiveConnection::handle_message_with_payload(const proto::SourceMessage& 
         "a chunk has {} bytes at offset {} with {} published, expected offset {} of {} bytes",
         payload_bytes, chunk.offset(), chunk.published_bytes(), offset, total_bytes));
   }
-  if (offset == 0 && options_.receives_stripes_in_parallel &&
-      read.request.destination.get_stripe_count() > 1) {
+  if (offset == read.request.destination.get_begin_offset() &&
+      options_.receives_stripes_in_parallel && read.request.destination.get_stripe_count() > 1) {
     reserve_receive_buffer(kParallelReceiveBufferBytes);
   }
   read.published_bytes = chunk.published_bytes();
-  read.stall_clock.start(get_runtime().get_time());
+  read.is_ready = false;
+  read.requires_payload = true;
 }
 
 void ReceiveConnection::get_payload_buffers(std::size_t max_bytes,
@@ -176,57 +257,92 @@ void ReceiveConnection::send_acknowledge(bool requests_pong) {
   proto::ConsumerMessage message;
   message.mutable_acknowledge()->set_payload_bytes(received_payload_bytes_);
   message.mutable_acknowledge()->set_requests_pong(requests_pong);
-  send(message);
   last_acknowledge_time_ = get_runtime().get_time();
-}
-
-void ReceiveConnection::schedule_check() {
-  if (reads_.empty()) {
-    check_timer_->start(options_.idle_timeout, [this] { close({}); });
-  } else {
-    check_timer_->start(kCheckInterval, [this] { check_progress(); });
+  if (requests_pong) {
+    message.mutable_acknowledge()->set_ping_time_us(
+        net::to_microseconds(last_acknowledge_time_ - open_time_));
   }
+  send(message);
 }
 
-void ReceiveConnection::check_progress() {
-  schedule_check();
-  if (reads_.empty()) return;
+void ReceiveConnection::start_idle_timer() {
+  silence_timer_.stop();
+  idle_timer_->start(options_.idle_timeout, [this] { close({}); });
+}
+
+void ReceiveConnection::check_progress(Duration input_silence) {
+  if (reads_.empty()) return start_idle_timer();
   const TimePoint now = get_runtime().get_time();
-  const bool was_running = clock_.get_gap(now) < options_.silence_timeout;
-  const bool has_backlog = std::ranges::any_of(reads_, [](const auto& entry) {
-    return entry.second.checksummer.get_offset() < entry.second.published_bytes;
-  });
-  const LinkMonitor::Assessment link = monitor_.assess(clock_.advance(now), has_backlog);
+  if (now - std::exchange(last_check_time_, now) >= options_.silence_timeout)
+    last_resume_time_ = now;
+  Backlog backlog;
+  for (const auto& [read_id, read] : reads_) {
+    if (!read.has_backlog()) continue;
+    ++backlog.read_count;
+    backlog.remaining_bytes += read.get_remaining_bytes();
+  }
+  const bool has_backlog = backlog.read_count > 0;
+  const LinkMonitor::Assessment link =
+      monitor_.assess(silence_timer_.get_observed_time(), input_silence, has_backlog,
+                      backlog.read_count < reads_.size());
   if (link.needs_ping || now - last_acknowledge_time_ >= kMaxAcknowledgeInterval) {
     send_acknowledge(link.needs_ping);
   }
+  for (auto& [read_id, read] : reads_) sample_read(read, link, backlog);
   if (!options_.detects_stalls) return;
-  if (link.is_silent) {
+  if (link.silence >= options_.silence_timeout) {
     close_failure_ = FallbackReason::kSilent;
     return close({.description = fmt::format("nothing arrived for {} ms",
                                              net::to_milliseconds(options_.silence_timeout))});
   }
-  if (link.has_become_late) reads_.begin()->second.request.on_late();
+  const bool was_running = last_resume_time_ < now - options_.stall_timeout;
   for (auto entry = reads_.begin(); entry != reads_.end();) {
     const auto& [read_id, read] = *entry++;
-    if (const auto failure = assess_read(read, now, link.saturated_rate)) {
+    if (link.has_become_late) read.request.on_late();
+    if (const auto failure = assess_read(read, now, link.silence)) {
       // With a backlog and no silence, payload is arriving for other reads, so the path works.
+      const bool is_path_failure = failure == FallbackReason::kStalled && !has_backlog;
       end_read(read_id, {.failure = failure,
-                         .is_evidence = was_running && (!has_backlog || read.request.is_probe)});
+                         .is_evidence = was_running && (is_path_failure || read.request.is_probe)});
     }
   }
 }
 
-std::optional<FallbackReason> ReceiveConnection::assess_read(
-    const Read& read, TimePoint now, std::optional<double> saturated_rate) const {
+void ReceiveConnection::sample_read(Read& read, const LinkMonitor::Assessment& link,
+                                    const Backlog& backlog) {
+  const std::size_t begin = read.request.destination.get_begin_offset();
+  const std::size_t offset = read.checksummer.get_offset();
+  const std::size_t remaining_bytes = read.get_remaining_bytes();
+  const double gained_share =
+      static_cast<double>(offset - std::exchange(read.checked_offset, offset)) /
+      static_cast<double>(offset + remaining_bytes - begin);
+  if (read.requires_payload) {
+    // The source interleaves its reads, so each other one sends at most as much as this one.
+    const std::size_t shared_bytes =
+        std::min(backlog.remaining_bytes, remaining_bytes * backlog.read_count);
+    read.slow_detector.add_sample(
+        link, {.has_backlog = read.has_backlog(),
+               .gained_time = std::chrono::duration_cast<Duration>(
+                   gained_share * read.request.recompute_time.value_or(Duration::zero())),
+               .remaining_bytes = std::max(remaining_bytes, shared_bytes)});
+  }
+  if (!read.request.progress) return;
+  read.request.progress->set_value({.received_bytes = offset - begin,
+                                    .published_bytes = read.published_bytes - begin,
+                                    .silence = link.silence,
+                                    .remaining_time = read.slow_detector.get_remaining_time()});
+}
+
+std::optional<FallbackReason> ReceiveConnection::assess_read(const Read& read, TimePoint now,
+                                                             Duration silence) const {
   if (is_stalled(read, now)) return FallbackReason::kStalled;
+  if (read.verdict && silence >= options_.silence_timeout / 3) return read.verdict;
   if (read.request.is_probe && now - read.start_time >= kMaxProbeTime) {
     return FallbackReason::kTimeout;
   }
-  const std::size_t remaining_bytes =
-      read.request.destination.get_layout().total_bytes - read.checksummer.get_offset();
-  if (saturated_rate && read.request.recompute_time && read.stall_clock.get_last_progress() &&
-      is_transfer_slower(remaining_bytes, *saturated_rate, *read.request.recompute_time)) {
+  if (read.request.recompute_time &&
+      read.slow_detector.is_slower(*read.request.recompute_time, silence,
+                                   options_.silence_timeout)) {
     return FallbackReason::kSlow;
   }
   return std::nullopt;

@@ -2,12 +2,14 @@
 
 #include <functional>
 #include <map>
+#include <memory>
+#include <mutex>
 #include <optional>
 
 #include "kvhandoff/loader.h"
 #include "kvhandoff/transfer.pb.h"
 #include "library/net/channel.h"
-#include "library/net/observed_clock.h"
+#include "library/net/silence_timer.h"
 #include "library/transfer/block_checksummer.h"
 #include "library/transfer/stall_detector.h"
 
@@ -24,6 +26,23 @@ struct ReadOutcome {
   StallClock stall_clock;
 };
 
+/// The progress of one read, which its connection writes and another thread reads.
+class SharedProgress {
+ public:
+  void set_value(const LoadProgress& value) {
+    const std::scoped_lock lock(mutex_);
+    value_ = value;
+  }
+  [[nodiscard]] LoadProgress get_value() const {
+    const std::scoped_lock lock(mutex_);
+    return value_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  LoadProgress value_;
+};
+
 /// One stripe of a load, or a probe.
 struct ReadRequest {
   OfferIdentity identity;
@@ -31,6 +50,10 @@ struct ReadRequest {
   BlockStripe destination;
   std::optional<Duration> recompute_time;
   bool is_probe = false;
+  std::string content_digest{};
+  bool may_precede_offer = false;
+  /// May be null.
+  std::shared_ptr<SharedProgress> progress{};
   /// These two must not call the connection. `on_done` runs once; no I/O targets the destination
   /// afterwards. `on_late` warns that the connection is halfway to its silence timeout.
   std::function<void(const ReadOutcome&)> on_done;
@@ -39,7 +62,10 @@ struct ReadRequest {
 
 struct ReceiveOptions {
   std::string secret;
+  std::string fingerprint{};
   bool detects_stalls = true;
+  /// Whether a probe fails while the source's engine is stalled.
+  bool probes_require_progress = false;
   bool receives_stripes_in_parallel = false;
   Duration silence_timeout = LoaderOptions{}.silence_timeout;
   Duration stall_timeout = LoaderOptions{}.stall_timeout;
@@ -59,8 +85,14 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   /// `read_id` exceeds every earlier one. The other functions ignore a read that has ended.
   void start_read(ReadId read_id, ReadRequest request);
   void abandon_read(ReadId read_id, FallbackReason reason);
-  void abandon_read_without_payload(ReadId read_id, FallbackReason reason);
-  void start_stall_clock(ReadId read_id);
+  /// Applies a verdict: the read ends as soon as the connection is unresponsive, which is well
+  /// before the silence timeout. A source that answers shows that the verdict does not concern it.
+  void abandon_read_if_unresponsive(ReadId read_id, FallbackReason reason);
+  /// From now on, only payload is progress for the read.
+  void require_payload(ReadId read_id);
+  void set_recompute_time(ReadId read_id, std::optional<Duration> recompute_time);
+  /// Sends a `Hold` or `Decline`.
+  void send_notice(const proto::ConsumerMessage& message);
 
  private:
   struct Read {
@@ -69,6 +101,28 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
     TimePoint start_time;
     StallClock stall_clock;
     std::size_t published_bytes = 0;
+    /// The offset at the previous check.
+    std::size_t checked_offset = 0;
+    /// A pong said that the read has published bytes, and no chunk has followed yet.
+    bool is_ready = false;
+    /// Until then, a pong that reports a working engine counts as progress.
+    bool requires_payload = false;
+    /// Set by `abandon_read_if_unresponsive`.
+    std::optional<FallbackReason> verdict{};
+    SlowReadDetector slow_detector{};
+
+    [[nodiscard]] bool has_backlog() const {
+      return is_ready || checksummer.get_offset() < published_bytes;
+    }
+    [[nodiscard]] std::size_t get_remaining_bytes() const {
+      return request.destination.get_layout().total_bytes - checksummer.get_offset();
+    }
+  };
+
+  /// The reads that have a backlog, and so share the link.
+  struct Backlog {
+    std::size_t read_count = 0;
+    std::size_t remaining_bytes = 0;
   };
 
   void handle_input() override;
@@ -79,19 +133,24 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   void handle_payload(std::size_t byte_count) override;
   void handle_close(const net::CloseReason& reason) override;
 
+  void handle_unavailable(const proto::SourceMessage::Unavailable& unavailable);
+  void handle_pong(const proto::SourceMessage::Pong& pong);
   void verify_payload(Read& read, std::size_t byte_count);
   void end_read(ReadId read_id, ReadOutcome outcome);
   void send_acknowledge(bool requests_pong);
-  void schedule_check();
-  void check_progress();
-  [[nodiscard]] std::optional<FallbackReason> assess_read(
-      const Read& read, TimePoint now, std::optional<double> saturated_rate) const;
+  void start_idle_timer();
+  void check_progress(Duration input_silence);
+  static void sample_read(Read& read, const LinkMonitor::Assessment& link, const Backlog& backlog);
+  [[nodiscard]] std::optional<FallbackReason> assess_read(const Read& read, TimePoint now,
+                                                          Duration silence) const;
   [[nodiscard]] bool is_stalled(const Read& read, TimePoint now) const;
 
   Address address_;
   const ReceiveOptions& options_;
   Task on_close_;
+  TimePoint open_time_;
   std::map<ReadId, Read> reads_;
+  ReadId last_read_id_ = 0;
 
   /// The chunk whose payload is arriving. If its read has ended, the payload is discarded.
   ReadId chunk_read_id_ = 0;
@@ -104,10 +163,13 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
 
   std::uint64_t received_payload_bytes_ = 0;
   TimePoint last_acknowledge_time_;
-  net::ObservedClock clock_;
+  TimePoint last_check_time_;
+  /// When this thread last resumed after a long pause, which is no evidence against the source.
+  TimePoint last_resume_time_;
   LinkMonitor monitor_;
   FallbackReason close_failure_ = FallbackReason::kConnectionFailed;
-  std::unique_ptr<Timer> check_timer_;
+  net::SilenceTimer silence_timer_;
+  std::unique_ptr<Timer> idle_timer_;
 };
 
 }  // namespace kvhandoff::transfer

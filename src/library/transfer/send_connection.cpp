@@ -25,11 +25,12 @@ constexpr Duration kIdleTimeout = std::chrono::seconds(60);
 }  // namespace
 
 SendConnection::SendConnection(Runtime& runtime, std::unique_ptr<Stream> stream,
-                               const SourceOptions& options,
+                               const SourceOptions& options, const ProgressMonitor& progress,
                                std::shared_ptr<const PublishedBlocks> probe_block,
                                Callbacks callbacks)
     : MessageChannel(runtime, std::move(stream), net::Side::kServer, options.secret),
       options_(options),
+      progress_(progress),
       probe_block_(std::move(probe_block)),
       callbacks_(std::move(callbacks)),
       max_chunk_bytes_(kInitialChunkBytes),
@@ -46,7 +47,10 @@ void SendConnection::handle_input() {
 
 void SendConnection::handle_message(const proto::ConsumerMessage& message) {
   if (message.has_acknowledge()) return handle_acknowledge(message.acknowledge());
-  if (message.has_cancel()) return stop_send(message.cancel().read_id());
+  if (message.has_cancel()) stop_send(message.cancel().read_id());
+  // A connection that only holds offers, or whose reads precede their offers, is not idle.
+  if (sends_.empty()) schedule_check();
+  if (!message.has_read() && !message.has_probe()) return callbacks_.on_request(*this, message);
 
   const std::uint64_t read_id =
       message.has_read() ? message.read().read_id() : message.probe().read_id();
@@ -54,12 +58,12 @@ void SendConnection::handle_message(const proto::ConsumerMessage& message) {
     return reject(fmt::format("read_id {} does not follow {}", read_id, last_read_id_));
   }
   last_read_id_ = read_id;
-  const bool has_capacity = sends_.size() < kMaxReadCount;
-  if (has_capacity && message.has_probe()) {
-    start_send(read_id, probe_block_, [](const SendState& /*state*/) {});
-  } else if (!has_capacity || !callbacks_.on_read(*this, message.read())) {
-    send_unavailable(read_id);
+  if (sends_.size() >= kMaxReadCount) return send_unavailable(read_id);
+  if (message.has_read()) return callbacks_.on_request(*this, message);
+  if (message.probe().requires_progress() && progress_.is_stalled()) {
+    return send_unavailable(read_id, proto::SourceMessage::Unavailable::ENGINE_STALLED);
   }
+  start_send(read_id, probe_block_, [](const SendState& /*state*/) {});
 }
 
 void SendConnection::handle_acknowledge(const proto::ConsumerMessage::Acknowledge& acknowledge) {
@@ -83,16 +87,20 @@ void SendConnection::handle_acknowledge(const proto::ConsumerMessage::Acknowledg
       stop_send(chunk.read_id);
     }
   }
-  if (acknowledge.requests_pong()) send_pong();
+  if (acknowledge.requests_pong()) send_pong(acknowledge.ping_time_us());
+  if (sends_.empty() && acknowledge.requests_pong()) schedule_check();
   send_chunks();
 }
 
 void SendConnection::start_send(std::uint64_t read_id,
                                 std::shared_ptr<const PublishedBlocks> blocks,
-                                SendStateHandler on_state, ProgressHandler on_progress) {
-  sends_.emplace(read_id, Send{.blocks = std::move(blocks),
-                               .on_state = std::move(on_state),
-                               .on_progress = std::move(on_progress)});
+                                SendStateHandler on_state, ProgressHandler on_progress,
+                                std::size_t begin_offset) {
+  sends_.emplace(read_id,
+                 Send{.blocks = std::move(blocks),
+                      .on_state = std::move(on_state),
+                      .on_progress = std::move(on_progress),
+                      .state = {.sent_bytes = begin_offset, .acknowledged_bytes = begin_offset}});
   if (sends_.size() == 1) schedule_check();
   resume_send(read_id);
 }
@@ -121,15 +129,24 @@ void SendConnection::stop_send(std::uint64_t read_id) {
   on_state(state);
 }
 
-void SendConnection::send_unavailable(std::uint64_t read_id) {
+void SendConnection::send_unavailable(std::uint64_t read_id,
+                                      proto::SourceMessage::Unavailable::Cause cause) {
   proto::SourceMessage message;
   message.mutable_unavailable()->set_read_id(read_id);
+  message.mutable_unavailable()->set_cause(cause);
   send(message);
 }
 
-void SendConnection::send_pong() {
+void SendConnection::send_pong(std::uint64_t ping_time_us) {
   proto::SourceMessage message;
-  message.mutable_pong();
+  proto::SourceMessage::Pong& pong = *message.mutable_pong();
+  pong.set_ping_time_us(ping_time_us);
+  pong.set_last_read_id(last_read_id_);
+  for (const auto& [read_id, send] : sends_) {
+    if (send.state.sent_bytes < send.blocks->get_published_bytes())
+      pong.add_ready_read_ids(read_id);
+  }
+  pong.set_is_engine_stalled(progress_.is_work_overdue());
   send(message);
 }
 

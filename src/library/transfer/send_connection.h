@@ -10,6 +10,7 @@
 #include "library/net/channel.h"
 #include "library/net/observed_clock.h"
 #include "library/transfer/offer_lifecycle.h"
+#include "library/transfer/progress_monitor.h"
 #include "library/transfer/published_blocks.h"
 
 namespace kvhandoff::transfer {
@@ -26,18 +27,24 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   using ProgressHandler = std::function<void(std::size_t acknowledged_bytes)>;
 
   struct Callbacks {
-    /// Calls `start_send` and returns true, or returns false to refuse the read.
-    std::function<bool(SendConnection&, const proto::ConsumerMessage::Read&)> on_read;
+    /// Receives each `Read`, `Cancel`, `Hold` and `Decline`. It answers a `Read` with `start_send`
+    /// or `send_unavailable`, at once or later.
+    std::function<void(SendConnection&, const proto::ConsumerMessage&)> on_request;
     /// May destroy the connection.
     std::function<void(const net::CloseReason&)> on_close;
   };
 
   SendConnection(Runtime& runtime, std::unique_ptr<Stream> stream, const SourceOptions& options,
+                 const ProgressMonitor& progress,
                  std::shared_ptr<const PublishedBlocks> probe_block, Callbacks callbacks);
 
+  /// The bytes before `begin_offset` count as sent and acknowledged.
   void start_send(
       std::uint64_t read_id, std::shared_ptr<const PublishedBlocks> blocks,
-      SendStateHandler on_state, ProgressHandler on_progress = [](std::size_t) {});
+      SendStateHandler on_state, ProgressHandler on_progress = [](std::size_t) {},
+      std::size_t begin_offset = 0);
+  void send_unavailable(std::uint64_t read_id, proto::SourceMessage::Unavailable::Cause cause =
+                                                   proto::SourceMessage::Unavailable::NO_OFFER);
   /// More bytes were published.
   void resume_send(std::uint64_t read_id);
   /// Sends nothing further for the read, and tells the consumer so.
@@ -74,8 +81,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   void handle_close(const net::CloseReason& reason) override;
   void handle_acknowledge(const proto::ConsumerMessage::Acknowledge& acknowledge);
 
-  void send_unavailable(std::uint64_t read_id);
-  void send_pong();
+  void send_pong(std::uint64_t ping_time_us = 0);
   void send_chunks();
   [[nodiscard]] bool is_window_full() const;
   std::uint64_t dequeue_next_read();
@@ -86,6 +92,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   void check_consumer();
 
   const SourceOptions& options_;
+  const ProgressMonitor& progress_;
   std::shared_ptr<const PublishedBlocks> probe_block_;
   Callbacks callbacks_;
   std::map<std::uint64_t, Send> sends_;

@@ -10,6 +10,7 @@
 #include "library/net/server.h"
 #include "library/transfer/offer_table.h"
 #include "library/transfer/send_connection.h"
+#include "library/transfer/validation.h"
 
 namespace kvhandoff {
 namespace {
@@ -19,17 +20,31 @@ using transfer::PublishedBlocks;
 using transfer::SendConnection;
 
 SourceOptions validate_options(SourceOptions options) {
+  if (options.rank == kUnsetRank) {
+    if (options.rank_count > 1) {
+      throw std::invalid_argument(
+          fmt::format("rank is required because rank_count is {}", options.rank_count));
+    }
+    options.rank = 0;
+  }
   if (options.rank_count > kMaxRankCount || options.rank >= options.rank_count) {
     throw std::invalid_argument(
         fmt::format("rank is {} and rank_count is {}, expected rank < rank_count <= {}",
                     options.rank, options.rank_count, kMaxRankCount));
   }
   if (options.domain.host.empty() || options.domain.pod.empty()) {
-    throw std::invalid_argument("domain.host and domain.pod must not be empty");
+    throw std::invalid_argument("domain.host and domain.pod are required");
   }
   if (options.window_bytes == 0 || options.heartbeat_interval <= Duration::zero()) {
     throw std::invalid_argument("window_bytes and heartbeat_interval must be positive");
   }
+  transfer::validate_fingerprint(options.fingerprint);
+  for (Duration* timeout :
+       {&options.progress_timeout, &options.claim_timeout, &options.consumer_timeout}) {
+    *timeout = transfer::clamp_duration(*timeout);
+  }
+  transfer::validate_duration("progress_timeout", options.progress_timeout,
+                              std::chrono::milliseconds(100), transfer::kMaxDuration);
   return options;
 }
 
@@ -52,12 +67,14 @@ class Source::Impl {
       : runtime_(runtime),
         options_(validate_options(std::move(options))),
         probe_block_(create_probe_block(runtime)),
-        offers_(std::make_shared<OfferTable>(runtime, options_)),
+        progress_(runtime, options_.progress_timeout,
+                  std::bind_front(&Impl::handle_stall_change, this)),
+        offers_(std::make_shared<OfferTable>(runtime, options_, progress_)),
         server_(runtime, options_.listen_address, Traffic::kData, options_.secret,
                 std::bind_front(&Impl::create_connection, this)),
         address_(net::get_advertised_address(server_.get_address(), options_.advertised_host)),
         heartbeater_(runtime, options_, address_, [this](Incarnation dead_through) {
-          offers_->cancel_offers_through(dead_through);
+          offers_->cancel_unclaimed_offers_through(dead_through);
         }) {}
 
   void shut_down() {
@@ -68,43 +85,90 @@ class Source::Impl {
   }
 
   std::shared_ptr<OfferState> create_offer(std::string request_id, std::uint32_t attempt,
-                                           BlockLayout layout, OfferCallbacks callbacks) {
+                                           BlockLayout layout, OfferCallbacks callbacks,
+                                           std::string content_digest) {
     const auto capability = net::generate_random<Capability>(runtime_);
-    Ticket ticket{std::move(request_id),
-                  attempt,
-                  options_.domain,
-                  layout,
-                  {{address_, options_.rank, heartbeater_.get_incarnation(), capability}}};
-    ticket.validate();
-    auto state = std::make_shared<OfferState>(runtime_, offers_, std::move(ticket));
-    offers_->add_offer(state, std::move(callbacks));
-    return state;
+    return add_offer({std::move(request_id),
+                      attempt,
+                      options_.domain,
+                      layout,
+                      {{address_, options_.rank, heartbeater_.get_incarnation(), capability}},
+                      options_.fingerprint,
+                      std::move(content_digest)},
+                     std::move(callbacks));
   }
 
-  [[nodiscard]] const Address& get_address() const { return address_; }
+  std::shared_ptr<OfferState> create_offer(const Ticket& ticket, OfferCallbacks callbacks) {
+    if (ticket.stripes.size() != 1 || ticket.stripes.front().incarnation != 0 ||
+        get_endpoint() != SourceEndpoint{ticket.domain, ticket.stripes.front().address,
+                                         ticket.stripes.front().rank, ticket.fingerprint}) {
+      throw std::invalid_argument(fmt::format(
+          "ticket was not created from the endpoint of this source, rank {} of pod {:?} at {}",
+          options_.rank, options_.domain.pod, address_.to_string()));
+    }
+    return add_offer(ticket, std::move(callbacks));
+  }
+
+  /// Thread-safe.
+  void set_pending_work(bool has_pending_work) {
+    if (has_pending_work_.exchange(has_pending_work) == has_pending_work) return;
+    runtime_.post(lifetime_.guard([this] {
+      const bool has_work = has_pending_work_;
+      if (std::exchange(is_pending_work_counted_, has_work) == has_work) return;
+      has_work ? progress_.add_work() : progress_.remove_work();
+    }));
+  }
+
+  /// Thread-safe.
+  [[nodiscard]] SourceEndpoint get_endpoint() const {
+    return {options_.domain, address_, options_.rank, options_.fingerprint};
+  }
+  [[nodiscard]] const transfer::ProgressMonitor& get_progress() const { return progress_; }
   [[nodiscard]] OfferTable& get_offers() { return *offers_; }
   [[nodiscard]] liveness::Heartbeater& get_heartbeater() { return heartbeater_; }
 
  private:
+  std::shared_ptr<OfferState> add_offer(Ticket ticket, OfferCallbacks callbacks) {
+    ticket.validate();
+    auto state =
+        std::make_shared<OfferState>(runtime_, offers_, progress_.get_counter(), std::move(ticket));
+    offers_->add_offer(state, std::move(callbacks), heartbeater_.get_incarnation());
+    return state;
+  }
+
+  void handle_stall_change(bool is_stalled) {
+    heartbeater_.set_stalled(is_stalled);
+    options_.on_event({.name = is_stalled ? "engine_stall" : "engine_stall_end",
+                       .time = runtime_.get_time(),
+                       .domain = options_.domain,
+                       .rank = options_.rank});
+  }
+
   std::unique_ptr<SendConnection> create_connection(net::ConnectionId connection_id,
                                                     std::unique_ptr<Stream> stream) {
     SendConnection::Callbacks callbacks{
-        .on_read = std::bind_front(&OfferTable::claim_offer, offers_.get()),
+        .on_request = std::bind_front(&OfferTable::handle_request, offers_.get()),
         .on_close = [this, connection_id](const net::CloseReason& reason) {
           net::report_rejection(options_.on_event, runtime_.get_time(), reason);
+          offers_->handle_close(*server_.find_connection(connection_id));
           server_.remove_connection(connection_id);
         }};
-    return std::make_unique<SendConnection>(runtime_, std::move(stream), options_, probe_block_,
-                                            std::move(callbacks));
+    return std::make_unique<SendConnection>(runtime_, std::move(stream), options_, progress_,
+                                            probe_block_, std::move(callbacks));
   }
 
   Runtime& runtime_;
   SourceOptions options_;
   std::shared_ptr<const PublishedBlocks> probe_block_;
+  transfer::ProgressMonitor progress_;
   std::shared_ptr<OfferTable> offers_;
   net::Server<SendConnection> server_;
   Address address_;
   liveness::Heartbeater heartbeater_;
+  /// The caller's last value, and the one that `progress_` has seen.
+  std::atomic<bool> has_pending_work_ = false;
+  bool is_pending_work_counted_ = false;
+  net::Lifetime lifetime_;
 };
 
 Source::Source(Runtime& runtime, SourceOptions options) : runtime_(runtime) {
@@ -119,10 +183,16 @@ Source::~Source() {
 }
 
 Offer Source::create_offer(std::string request_id, std::uint32_t attempt, BlockLayout layout,
-                           OfferCallbacks callbacks) {
+                           OfferCallbacks callbacks, std::string content_digest) {
   return Offer(net::call_on(runtime_, [&] {
-    return impl_->create_offer(std::move(request_id), attempt, layout, std::move(callbacks));
+    return impl_->create_offer(std::move(request_id), attempt, layout, std::move(callbacks),
+                               std::move(content_digest));
   }));
+}
+
+Offer Source::create_offer(const Ticket& ticket, OfferCallbacks callbacks) {
+  return Offer(
+      net::call_on(runtime_, [&] { return impl_->create_offer(ticket, std::move(callbacks)); }));
 }
 
 void Source::cancel_offer(const Ticket& ticket) {
@@ -131,6 +201,14 @@ void Source::cancel_offer(const Ticket& ticket) {
       impl_->get_offers().cancel_offer(stripe.capability);
     }
   });
+}
+
+void Source::report_progress() {
+  ++*impl_->get_progress().get_counter();
+}
+
+void Source::set_pending_work(bool has_pending_work) {
+  impl_->set_pending_work(has_pending_work);
 }
 
 void Source::set_backlog(Duration backlog) {
@@ -142,7 +220,19 @@ void Source::start_drain() {
 }
 
 Address Source::get_address() const {
-  return impl_->get_address();
+  return get_endpoint().address;
+}
+
+SourceEndpoint Source::get_endpoint() const {
+  return impl_->get_endpoint();
+}
+
+bool Source::is_stalled() const {
+  return net::call_on(runtime_, [&] { return impl_->get_progress().is_stalled(); });
+}
+
+std::string Source::get_registration_error() const {
+  return net::call_on(runtime_, [&] { return impl_->get_heartbeater().get_registration_error(); });
 }
 
 std::size_t Source::get_offer_count() const {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "library/transfer/validation.h"
+
 namespace kvhandoff::transfer {
 namespace {
 
@@ -11,68 +13,105 @@ using Seconds = std::chrono::duration<double>;
 
 /// Pings repeat while unanswered, so that TCP repairs a lost one without a retransmission timeout.
 constexpr Duration kPingInterval = milliseconds(50);
-constexpr Duration kRateWindow = milliseconds(400);
 /// A read this large found its bytes waiting in the socket, so the consumer was the slower side.
 constexpr std::size_t kBackloggedReadBytes = std::size_t{256} << 10;
 /// A fallback costs the decode worker compute, so a near tie goes to the transfer.
-constexpr Duration kSlowMargin = milliseconds(250);
+constexpr Duration kSlowMargin = milliseconds(100);
+constexpr Duration kMinRateWindow = milliseconds(75);
+constexpr Duration kMaxRateWindow = milliseconds(600);
+
+double compute_rate(std::size_t byte_count, Duration time) {
+  return time > Duration::zero() ? static_cast<double>(byte_count) / Seconds(time).count() : 0;
+}
 
 }  // namespace
 
-void StallClock::start(TimePoint now) {
-  if (!last_progress_) last_progress_ = now;
-}
-
-void StallClock::record_progress(TimePoint now) {
-  longest_stall_ = get_longest_stall(now);
-  last_progress_ = now;
+void StallClock::record_progress(TimePoint time) {
+  longest_stall_ = get_longest_stall(time);
+  last_progress_ = std::max(last_progress_, time);
 }
 
 Duration StallClock::get_longest_stall(TimePoint now) const {
-  return std::max(longest_stall_, now - last_progress_.value_or(now));
+  return std::max(longest_stall_, now - last_progress_);
 }
 
 void LinkMonitor::start_waiting(TimePoint now) {
-  last_input_time_ = last_delivery_time_ = last_ping_time_ = window_start_ = now;
-  window_bytes_ = window_backlogged_bytes_ = 0;
-  is_late_ = false;
-}
-
-void LinkMonitor::record_input(TimePoint now) {
-  last_input_time_ = now;
+  *this = LinkMonitor(silence_timeout_);
+  last_assessment_time_ = last_delivery_time_ = last_ping_time_ = now;
 }
 
 void LinkMonitor::record_payload(std::size_t byte_count, std::size_t awaited_bytes) {
-  last_delivery_time_ = last_input_time_;
-  window_bytes_ += byte_count;
-  if (byte_count >= awaited_bytes + kBackloggedReadBytes) window_backlogged_bytes_ += byte_count;
+  payload_bytes_ += byte_count;
+  if (byte_count >= awaited_bytes + kBackloggedReadBytes) backlogged_bytes_ += byte_count;
 }
 
-LinkMonitor::Assessment LinkMonitor::assess(TimePoint now, bool has_backlog) {
-  Assessment assessment;
-  if (!has_backlog) last_delivery_time_ = now;
-  const Duration silence = now - std::min(last_input_time_, last_delivery_time_);
-  assessment.is_silent = silence >= silence_timeout_;
-  const bool is_late = silence >= silence_timeout_ / 2;
-  assessment.has_become_late = !std::exchange(is_late_, is_late) && is_late;
-  assessment.needs_ping = now - std::max(last_input_time_, last_ping_time_) >= kPingInterval;
-  if (assessment.needs_ping) last_ping_time_ = now;
+LinkMonitor::Assessment LinkMonitor::assess(TimePoint now, Duration input_silence, bool has_backlog,
+                                            bool awaits_engine) {
+  Assessment link{.elapsed_time = now - std::exchange(last_assessment_time_, now),
+                  .payload_bytes = std::exchange(payload_bytes_, 0)};
+  link.is_consumer_bottleneck = std::exchange(backlogged_bytes_, 0) > link.payload_bytes / 4;
 
-  const Duration window_time = now - window_start_;
-  if (has_backlog && window_time < kRateWindow) return assessment;
-  // Page faults or a busy thread on this side would slow local prefill just as much.
-  if (has_backlog && window_backlogged_bytes_ <= window_bytes_ / 4) {
-    assessment.saturated_rate = static_cast<double>(window_bytes_) / Seconds(window_time).count();
+  if (!has_backlog || link.payload_bytes > 0) last_delivery_time_ = now;
+  link.silence = std::max(input_silence, now - last_delivery_time_);
+  const Duration previous_silence = std::exchange(last_silence_, link.silence);
+  link.has_become_late =
+      link.silence >= silence_timeout_ / 2 && previous_silence < silence_timeout_ / 2;
+  if (link.silence >= silence_timeout_ / 3) {
+    link.unresponsive_time =
+        previous_silence < silence_timeout_ / 3 ? link.silence : link.elapsed_time;
   }
-  window_start_ = now;
-  window_bytes_ = window_backlogged_bytes_ = 0;
-  return assessment;
+
+  // Only a pong tells whether the engine makes progress, so other input does not replace it.
+  link.needs_ping =
+      now - last_ping_time_ >= kPingInterval && (awaits_engine || input_silence >= kPingInterval);
+  if (link.needs_ping) last_ping_time_ = now;
+
+  std::shift_right(recent_intervals_.begin(), recent_intervals_.end(), 1);
+  recent_intervals_.front() = {link.elapsed_time, link.payload_bytes};
+  Interval sum;
+  for (const Interval& interval : recent_intervals_) {
+    sum.elapsed_time += interval.elapsed_time;
+    sum.payload_bytes += interval.payload_bytes;
+  }
+  link.recent_bytes_per_second = compute_rate(sum.payload_bytes, sum.elapsed_time);
+  return link;
 }
 
-bool is_transfer_slower(std::size_t remaining_bytes, double bytes_per_second,
-                        Duration recompute_time) {
-  return static_cast<double>(remaining_bytes) >
-         bytes_per_second * Seconds(recompute_time + kSlowMargin).count();
+void SlowReadDetector::add_sample(const LinkMonitor::Assessment& link, const Sample& sample) {
+  Duration blocked_time = sample.has_backlog ? link.elapsed_time : link.unresponsive_time;
+  if (link.is_consumer_bottleneck) blocked_time = {};
+  if (blocked_time > Duration::zero()) {
+    lost_time_ += blocked_time - sample.gained_time;
+  } else if (link.silence < link.elapsed_time) {
+    // The engine sets the pace, so the read cannot make up for lost time, however good the link is.
+    lost_time_ -= link.elapsed_time / 2;
+  }
+  if (lost_time_ <= Duration::zero()) {
+    *this = {};
+    return;
+  }
+  blocked_time_ += blocked_time;
+  window_time_ += window_time_ == Duration::zero() ? blocked_time : link.elapsed_time;
+  window_bytes_ += link.payload_bytes;
+  if (window_time_ > kMaxRateWindow) {
+    window_time_ /= 2;
+    window_bytes_ /= 2;
+  }
+  remaining_time_.reset();
+  if (blocked_time == Duration::zero() || window_time_ < kMinRateWindow) return;
+  // A link that is speeding up gets its recent rate. The floor keeps the result finite.
+  const auto remaining_bytes = static_cast<double>(sample.remaining_bytes);
+  const double rate =
+      std::max({compute_rate(window_bytes_, window_time_), link.recent_bytes_per_second,
+                (remaining_bytes + 1) / Seconds(kMaxDuration).count()});
+  remaining_time_ = std::chrono::duration_cast<Duration>(Seconds(remaining_bytes / rate));
+}
+
+bool SlowReadDetector::is_slower(Duration recompute_time, Duration silence,
+                                 Duration silence_timeout) const {
+  const bool has_lasted = lost_time_ >= silence_timeout || blocked_time_ >= silence_timeout * 4 / 3;
+  return has_lasted && blocked_time_ - silence >= silence_timeout / 3 && remaining_time_ &&
+         *remaining_time_ - kSlowMargin > recompute_time;
 }
 
 }  // namespace kvhandoff::transfer

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "library/net/units.h"
+
 namespace kvhandoff::transfer {
 namespace {
 
@@ -9,8 +11,18 @@ constexpr Duration kMinProbeDelay = std::chrono::milliseconds(25);
 constexpr Duration kMaxProbeDelay = std::chrono::milliseconds(400);
 /// A domain that nobody asks about for this long has probably left the fleet.
 constexpr Duration kForgetTimeout = std::chrono::seconds(60);
+// Without trackers, only a ticket tells a consumer that a pod has a new address, and a caller asks
+// a suspected pod for none. So evidence expires when its address refuses connections or stays
+// silent for this long. If the pod is still broken, the next load renews the evidence.
+constexpr Duration kRefusedAddressTimeout = std::chrono::seconds(1);
+constexpr Duration kSilentAddressTimeout = std::chrono::seconds(10);
 
 }  // namespace
+
+bool is_evidence_current(const PodStatus& status, const Address& data_address) {
+  return status.verdict != Verdict::kDead &&
+         std::ranges::count(status.ranks, data_address, &RankStatus::data_address) > 0;
+}
 
 SuspicionList::SuspicionList(Runtime& runtime, const LoaderOptions& options,
                              ReceiveOptions probe_options)
@@ -21,13 +33,17 @@ const std::string& SuspicionList::get_key(const FailureDomain& domain) const {
 }
 
 void SuspicionList::suspect_domain(const FailureDomain& domain, const Address& data_address,
-                                   FallbackReason reason, const std::string& detail) {
+                                   std::optional<std::uint32_t> rank, FallbackReason reason,
+                                   const std::string& detail) {
   const auto [entry, is_new] = suspicions_.try_emplace(get_key(domain));
   if (!is_new) return;
   entry->second = {.domain = domain,
                    .data_address = data_address,
+                   .rank = rank,
                    .probe_timer = runtime_.create_timer(),
-                   .last_query_time = runtime_.get_time()};
+                   .last_query_time = runtime_.get_time(),
+                   .last_answer_time = runtime_.get_time(),
+                   .start_wall_time = net::to_microseconds(runtime_.get_wall_time())};
   options_.on_event({.name = "suspect",
                      .time = runtime_.get_time(),
                      .domain = domain,
@@ -44,9 +60,30 @@ bool SuspicionList::is_suspected(const FailureDomain& domain) {
   return true;
 }
 
-void SuspicionList::forget_pod(const FailureDomain& domain) {
-  const auto entry = suspicions_.find(get_key(domain));
-  if (entry != suspicions_.end() && entry->second.domain == domain) remove_suspicion(domain);
+void SuspicionList::observe_status(const PodStatus& status) {
+  // By pod name, because a pod that moves can change its host too.
+  const auto entry = std::ranges::find(suspicions_, status.domain.pod,
+                                       [](const auto& pair) { return pair.second.domain.pod; });
+  if (entry != suspicions_.end() && !is_evidence_current(status, entry->second.data_address)) {
+    remove_suspicion(FailureDomain(entry->second.domain));
+  }
+}
+
+void SuspicionList::observe_ticket(const Ticket& ticket) {
+  const auto entry = suspicions_.find(get_key(ticket.domain));
+  if (entry == suspicions_.end() || options_.fleet_watcher != nullptr) return;
+  const Suspicion& suspicion = entry->second;
+  // Without trackers, an incarnation is the wall time at which its source started. A wrong clock
+  // only delays this rule or lets one load try the pod.
+  const bool has_restarted = std::ranges::all_of(ticket.stripes, [&](const TicketStripe& stripe) {
+    return stripe.incarnation > suspicion.start_wall_time;
+  });
+  const bool has_moved = std::ranges::any_of(ticket.stripes, [&](const TicketStripe& stripe) {
+    return stripe.rank == suspicion.rank && stripe.address != suspicion.data_address;
+  });
+  if (has_restarted || (has_moved && ticket.domain.pod == suspicion.domain.pod)) {
+    remove_suspicion(FailureDomain(suspicion.domain));
+  }
 }
 
 void SuspicionList::schedule_probe(Suspicion& suspicion) {
@@ -63,11 +100,25 @@ void SuspicionList::handle_probe(const FailureDomain& domain, ReadId probe_id,
                                  const ReadOutcome& outcome) {
   const auto entry = suspicions_.find(get_key(domain));
   if (entry == suspicions_.end() || entry->second.probe_id != probe_id) return;
-  if (outcome.failure && runtime_.get_time() - entry->second.last_query_time < kForgetTimeout) {
-    schedule_probe(entry->second);
+  Suspicion& suspicion = entry->second;
+  if (outcome.failure != FallbackReason::kConnectionFailed &&
+      outcome.failure != FallbackReason::kSilent) {
+    suspicion.last_answer_time = runtime_.get_time();
+  }
+  if (outcome.failure && !has_expired(suspicion, *outcome.failure)) {
+    schedule_probe(suspicion);
   } else {
     remove_suspicion(domain);
   }
+}
+
+bool SuspicionList::has_expired(const Suspicion& suspicion, FallbackReason probe_failure) const {
+  const TimePoint now = runtime_.get_time();
+  const Duration address_timeout = probe_failure == FallbackReason::kConnectionFailed
+                                       ? kRefusedAddressTimeout
+                                       : kSilentAddressTimeout;
+  return now - suspicion.last_query_time >= kForgetTimeout ||
+         (options_.fleet_watcher == nullptr && now - suspicion.last_answer_time >= address_timeout);
 }
 
 void SuspicionList::remove_suspicion(const FailureDomain& domain) {

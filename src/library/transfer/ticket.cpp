@@ -2,14 +2,20 @@
 
 #include <fmt/format.h>
 #include <google/protobuf/util/json_util.h>
+#include <sodium.h>
 
+#include <algorithm>
 #include <cstring>
 #include <stdexcept>
 
 #include "kvhandoff/transfer.pb.h"
+#include "library/transfer/validation.h"
 
 namespace kvhandoff {
 namespace {
+
+using transfer::validate_content_digest;
+using transfer::validate_fingerprint;
 
 proto::Ticket encode_ticket(const Ticket& ticket) {
   proto::Ticket message;
@@ -19,6 +25,8 @@ proto::Ticket encode_ticket(const Ticket& ticket) {
   message.set_pod(ticket.domain.pod);
   message.set_block_bytes(ticket.layout.block_bytes);
   message.set_total_bytes(ticket.layout.total_bytes);
+  message.set_fingerprint(ticket.fingerprint);
+  message.set_content_digest(ticket.content_digest);
   for (const TicketStripe& stripe : ticket.stripes) {
     proto::Ticket::Stripe& encoded = *message.add_stripes();
     encoded.set_address(stripe.address.to_string());
@@ -34,7 +42,9 @@ Ticket decode_ticket(const proto::Ticket& message) {
       .request_id = message.request_id(),
       .attempt = message.attempt(),
       .domain = {.host = message.host(), .pod = message.pod()},
-      .layout = {.block_bytes = message.block_bytes(), .total_bytes = message.total_bytes()}};
+      .layout = {.block_bytes = message.block_bytes(), .total_bytes = message.total_bytes()},
+      .fingerprint = message.fingerprint(),
+      .content_digest = message.content_digest()};
   for (const proto::Ticket::Stripe& encoded : message.stripes()) {
     TicketStripe stripe{.address = Address::parse(encoded.address()),
                         .rank = encoded.rank(),
@@ -51,7 +61,67 @@ Ticket decode_ticket(const proto::Ticket& message) {
   return ticket;
 }
 
+Capability create_capability(const Ticket& ticket, std::uint32_t rank, std::string_view key) {
+  if (sodium_init() < 0) throw std::runtime_error("libsodium failed to initialize");
+  Capability capability{};
+  if (key.empty()) {
+    randombytes_buf(capability.data(), capability.size());
+    return capability;
+  }
+  // The lengths make the encoding unambiguous. BLAKE2b is a MAC when the key is a prefix.
+  const std::string input = fmt::format(
+      "kvhandoff capability {}:{} {}:{} {} {}:{} {}", key.size(), key, ticket.request_id.size(),
+      ticket.request_id, ticket.attempt, ticket.domain.pod.size(), ticket.domain.pod, rank);
+  crypto_generichash(reinterpret_cast<unsigned char*>(capability.data()), capability.size(),
+                     reinterpret_cast<const unsigned char*>(input.data()), input.size(), nullptr,
+                     0);
+  return capability;
+}
+
+/// Throws std::invalid_argument unless `tickets` are parts of one handoff, from distinct ranks.
+std::vector<Ticket> sort_by_rank(std::span<const Ticket> tickets) {
+  if (tickets.empty()) throw std::invalid_argument("tickets is empty");
+  const auto get_shared_fields = [](const Ticket& ticket) {
+    return std::tie(ticket.request_id, ticket.attempt, ticket.domain, ticket.fingerprint,
+                    ticket.content_digest);
+  };
+  for (std::size_t index = 0; index < tickets.size(); ++index) {
+    if (tickets[index].stripes.size() != 1 ||
+        get_shared_fields(tickets[index]) != get_shared_fields(tickets.front())) {
+      throw std::invalid_argument(
+          fmt::format("tickets[{}] must have one stripe and the request_id, attempt, domain, "
+                      "fingerprint and content_digest of tickets[0]",
+                      index));
+    }
+  }
+  const auto get_rank = [](const Ticket& ticket) { return ticket.stripes.front().rank; };
+  std::vector<Ticket> sorted(tickets.begin(), tickets.end());
+  std::ranges::sort(sorted, {}, get_rank);
+  if (const auto repeated = std::ranges::adjacent_find(sorted, {}, get_rank);
+      repeated != sorted.end()) {
+    throw std::invalid_argument(
+        fmt::format("two tickets are from rank {}, so the order of their stripes is undefined",
+                    get_rank(*repeated)));
+  }
+  return sorted;
+}
+
 }  // namespace
+
+Ticket Ticket::create(const SourceEndpoint& endpoint, std::string request_id, std::uint32_t attempt,
+                      BlockLayout layout, std::string content_digest, std::string_view key) {
+  Ticket ticket{.request_id = std::move(request_id),
+                .attempt = attempt,
+                .domain = endpoint.domain,
+                .layout = layout,
+                .fingerprint = endpoint.fingerprint,
+                .content_digest = std::move(content_digest)};
+  ticket.stripes.push_back({.address = endpoint.address,
+                            .rank = endpoint.rank,
+                            .capability = create_capability(ticket, endpoint.rank, key)});
+  ticket.validate();
+  return ticket;
+}
 
 void Ticket::validate() const {
   layout.validate();
@@ -59,6 +129,8 @@ void Ticket::validate() const {
     throw std::invalid_argument(fmt::format("request_id has {} bytes; the limit is {}",
                                             request_id.size(), kMaxRequestIdBytes));
   }
+  validate_fingerprint(fingerprint);
+  validate_content_digest(content_digest);
   const std::size_t max_stripe_count = std::min(kMaxRankCount, layout.get_block_count());
   if (stripes.empty() || stripes.size() > max_stripe_count) {
     throw std::invalid_argument(
@@ -67,27 +139,20 @@ void Ticket::validate() const {
 }
 
 Ticket Ticket::merge(std::span<const Ticket> tickets) {
-  if (tickets.empty()) throw std::invalid_argument("tickets is empty");
-  Ticket merged = tickets.front();
-  merged.stripes.clear();
-  merged.layout.total_bytes = 0;
-  for (const Ticket& ticket : tickets) {
-    if (ticket.stripes.size() != 1 || ticket.request_id != merged.request_id ||
-        ticket.attempt != merged.attempt || ticket.domain != merged.domain) {
-      throw std::invalid_argument(fmt::format(
-          "tickets[{}] must have one stripe and the request_id, attempt and domain of tickets[0]",
-          merged.stripes.size()));
-    }
+  const std::vector<Ticket> sorted = sort_by_rank(tickets);
+  Ticket merged = sorted.front();
+  for (const Ticket& ticket : std::span(sorted).subspan(1)) {
     merged.stripes.push_back(ticket.stripes.front());
     merged.layout.total_bytes += ticket.layout.total_bytes;
   }
   merged.validate();
-  for (std::size_t index = 0; index < tickets.size(); ++index) {
-    const BlockLayout expected = merged.layout.get_stripe(index, tickets.size());
-    if (tickets[index].layout != expected) {
+  for (std::size_t index = 0; index < sorted.size(); ++index) {
+    const BlockLayout& layout = sorted[index].layout;
+    const BlockLayout expected = merged.layout.get_stripe(index, sorted.size());
+    if (layout != expected) {
       throw std::invalid_argument(
-          fmt::format("tickets[{}] offers {} bytes in blocks of {}, expected {} in blocks of {}",
-                      index, tickets[index].layout.total_bytes, tickets[index].layout.block_bytes,
+          fmt::format("rank {} offers {} bytes in blocks of {}, expected {} in blocks of {}",
+                      merged.stripes[index].rank, layout.total_bytes, layout.block_bytes,
                       expected.total_bytes, expected.block_bytes));
     }
   }

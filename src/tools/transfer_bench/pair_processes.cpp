@@ -65,8 +65,10 @@ class SourceProcess {
   }
 
   [[nodiscard]] SourceOptions make_options() const {
-    SourceOptions options{.rank = static_cast<std::uint32_t>(rank_),
+    SourceOptions options{.domain = {.host = "host", .pod = "pod"},
+                          .rank = static_cast<std::uint32_t>(rank_),
                           .rank_count = static_cast<std::uint32_t>(settings_.rank_count),
+                          .progress_timeout = 10 * kTimeout,
                           .claim_timeout = 10 * kTimeout,
                           .consumer_timeout = kTimeout,
                           .borrow_caller_memory = settings_.memory_mode != MemoryMode::kCopied};

@@ -49,7 +49,8 @@ TEST_F(Channel, RankWithoutTheSecretCannotReplaceALiveOne) {
   start_trackers(1);
   start_rank({.secret = "right"});
   world_.run_for(1s);
-  const Source unauthenticated_source(client_, {.trackers = tracker_options_.trackers});
+  const Source unauthenticated_source(
+      client_, {.domain = {"host/0", "pod/0"}, .trackers = tracker_options_.trackers});
   world_.run_for(1s);
   EXPECT_FALSE(unauthenticated_source.is_registered());
   EXPECT_EQ(events_.count_events("vote"), 0);
@@ -58,9 +59,11 @@ TEST_F(Channel, RankWithoutTheSecretCannotReplaceALiveOne) {
 
 TEST_F(Channel, AddressBeyondLoopbackRequiresASecret) {
   const Address address{.host = "192.0.2.1"};
-  EXPECT_THROW(Source(client_, {.listen_address = address}), std::invalid_argument);
+  EXPECT_THROW(Source(client_, {.listen_address = address, .domain = {"host", "pod"}}),
+               std::invalid_argument);
   EXPECT_THROW(Tracker(client_, {.listen_address = address}), std::invalid_argument);
-  EXPECT_NO_THROW(Source(client_, {.listen_address = address, .secret = "right"}));
+  EXPECT_NO_THROW(
+      Source(client_, {.listen_address = address, .domain = {"host", "pod"}, .secret = "right"}));
 }
 
 TEST_F(Channel, PeerThatSendsNoHandshakeIsDisconnected) {

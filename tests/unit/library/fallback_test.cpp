@@ -101,17 +101,8 @@ TEST_F(Fallback, ProgressJustBeforeTheStallTimeoutKeepsTheLoad) {
   EXPECT_TRUE(load.has_succeeded());
 }
 
-TEST_F(Fallback, AnnouncementStartsTheStallClock) {
-  const TestLoad& load = consumer_.start_load(pod_[0]->create_offer().ticket);
-  world_.run_for(5s);
-  consumer_.loader->announce_first_block(load.id, 0);
-  world_.run_for(1s);
-  consumer_.loader->announce_first_block(load.id, 0);
-  EXPECT_LT(wait_for_load(load), 1s);
-  EXPECT_EQ(load.fallback_reason, FallbackReason::kStalled);
-}
-
 TEST_F(Fallback, TimeoutEndsTheLoadAtExpiryAndNotBefore) {
+  pod_[0]->report_progress_for(4s);
   const TestLoad& load = consumer_.start_load(pod_[0]->create_offer().ticket, {.timeout = 3s});
   world_.run_for(3s - 1ns);
   EXPECT_FALSE(load.end_time);
@@ -163,6 +154,7 @@ TEST_F(Fallback, CallersOwnEvidenceExcludesThePodUntilAProbePasses) {
 }
 
 TEST_F(Fallback, PausedConsumerSuspectsNoPod) {
+  pod_[0]->report_progress_for(1min);
   TestOffer& offer = pod_[0]->create_offer();
   const TestLoad& load = consumer_.start_load(offer.ticket);
   for (Duration running_time = 1ms; running_time < 200ms; running_time += 7ms) {

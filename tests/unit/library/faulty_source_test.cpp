@@ -138,9 +138,27 @@ TEST_F(FaultySource, PongsAreNoProgress) {
 
 TEST_F(FaultySource, PayloadOfAnotherReadIsNoProgress) {
   send_blocks({0});
+  consumer_.loader->cancel_load(consumer_.start_load(ticket_).id);
   ++read_id_;
   EXPECT_LT(repeat_until_load_ends([&] { send_blocks({1}); }), 2s);
   EXPECT_EQ(load_->fallback_reason, FallbackReason::kStalled);
+}
+
+TEST_F(FaultySource, ChunkOfAReadThatHasNotStarted) {
+  ++read_id_;
+  send_blocks({0});
+  EXPECT_EQ(load_->fallback_reason, FallbackReason::kConnectionFailed);
+}
+
+TEST_F(FaultySource, PongsAreNoProgressForAReadWithPublishedBytes) {
+  const auto send_ready_pong = [&] {
+    proto::SourceMessage message;
+    message.mutable_pong()->set_ping_time_us(UINT64_MAX);
+    message.mutable_pong()->set_last_read_id(read_id_);
+    message.mutable_pong()->add_ready_read_ids(read_id_);
+    peer_->send(message);
+  };
+  EXPECT_LT(repeat_until_load_ends(send_ready_pong), 2s);
 }
 
 TEST_F(FaultySource, AnnouncedBlocksThatDoNotComeTakeTheFastPath) {

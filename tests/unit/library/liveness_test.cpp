@@ -169,6 +169,7 @@ TEST_F(Liveness, RestartedTrackersDoNotReadmitADeadIncarnation) {
 }
 
 TEST_F(Liveness, VoteOfOneCutOffTrackerHarmsNoLoad) {
+  pod_[0]->report_progress_for(12s);
   TestOffer& offer = pod_[0]->create_offer();
   const TestLoad& load = consumer_->start_load(offer.ticket);
   for (int round = 0; round < 3; ++round) {

@@ -49,6 +49,7 @@ TEST_F(Release, UnclaimedOfferIsReleasedAtItsClaimTimeout) {
 }
 
 TEST_F(Release, ClaimedOfferDoesNotHideNewerExpiredOnes) {
+  rank_.report_progress_for(1min);
   TestOffer& oldest = rank_.create_offer();
   consumer_.start_load(oldest.ticket, {.timeout = 1h});
   for (int index = 0; index < 100; ++index) rank_.publish_offer();

@@ -46,9 +46,18 @@ void Rank::reuse_free_blocks() {
   fill_blocks(pool.allocate(pool.get_free_block_count() * kBlockBytes).value(), 0);
 }
 
+void Rank::report_progress_for(Duration duration) {
+  if (!source || duration < 0ms) return;
+  source->report_progress();
+  if (!progress_timer) progress_timer = process.create_timer();
+  progress_timer->start(100ms, [this, duration] { report_progress_for(duration - 100ms); });
+}
+
 TestLoad& Consumer::start_load(const Ticket& ticket, const LoadOptions& options) {
+  const std::size_t byte_count =
+      ticket.layout.total_bytes - options.first_block_index * kBlockBytes;
   TestLoad& load = loads.emplace_back();
-  load.id = loader->start_load(ticket, pool.allocate(ticket.layout.total_bytes).value(), options,
+  load.id = loader->start_load(ticket, pool.allocate(byte_count).value(), options,
                                [this, &load](LoadResult result) {
                                  EXPECT_FALSE(load.end_time) << "on_done ran twice";
                                  load.end_time = process.get_time();
@@ -87,6 +96,8 @@ void Testbed::restart_tracker(std::size_t tracker_index) {
 }
 
 Rank& Testbed::start_rank(SourceOptions options) {
+  if (options.domain == FailureDomain{}) options.domain = {"host/0", "pod/0"};
+  if (options.rank == kUnsetRank) options.rank = 0;
   Process& process =
       world_.start_process(fmt::format("{}/rank/{}", options.domain.pod, options.rank));
   options.trackers = tracker_options_.trackers;

@@ -65,12 +65,15 @@ struct Rank {
                            std::optional<BlockList> blocks = std::nullopt);
   /// Overwrites every free block, as new requests would.
   void reuse_free_blocks();
+  /// Reports progress every 100 ms for `duration`, as an engine that is busy with other requests.
+  void report_progress_for(Duration duration);
 
   Process& process;
   SourceOptions options;
   BlockPool pool{{.block_bytes = kBlockBytes, .capacity_bytes = kPoolBlocks * kBlockBytes}};
   std::deque<TestOffer> offers{};
   std::unique_ptr<Source> source{};
+  std::unique_ptr<Timer> progress_timer{};
 };
 
 struct Consumer {

@@ -45,6 +45,7 @@ TEST_F(Transfer, StreamsBytesAsTheyArePublished) {
 }
 
 TEST_F(Transfer, WaitingForPrefillIsNoStall) {
+  rank_.report_progress_for(20s);
   TestOffer& offer = rank_.create_offer();
   const TestLoad& load = consumer_.start_load(offer.ticket);
   world_.run_for(20s);

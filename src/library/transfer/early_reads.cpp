@@ -1,0 +1,62 @@
+#include "library/transfer/early_reads.h"
+
+namespace kvhandoff::transfer {
+namespace {
+
+constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
+constexpr std::size_t kMaxReadCount = 8192;
+/// A read of a closed offer that is older than these ends by `progress_timeout` or its own timeout.
+constexpr std::size_t kMaxClosedOfferCount = 16'384;
+
+}  // namespace
+
+bool EarlyReads::add_read(const Capability& capability, Read read) {
+  if (reads_.size() >= kMaxReadCount || reads_.contains(capability) ||
+      closed_offers_.contains(capability)) {
+    return false;
+  }
+  auto timer = std::make_unique<net::SilenceTimer>(
+      runtime_, kCheckInterval, std::bind_front(&EarlyReads::check_progress, this, capability));
+  timer->start();
+  reads_.emplace(capability, Entry{std::move(read), progress_counter_, std::move(timer)});
+  return true;
+}
+
+std::optional<EarlyReads::Read> EarlyReads::take_read(const Capability& capability) {
+  auto entry = reads_.extract(capability);
+  return entry ? std::optional(std::move(entry.mapped().read)) : std::nullopt;
+}
+
+void EarlyReads::remove_reads(const SendConnection& connection,
+                              std::optional<std::uint64_t> read_id) {
+  std::erase_if(reads_, [&](const auto& entry) {
+    const Read& read = entry.second.read;
+    return read.connection == &connection && (!read_id || read.message.read_id() == *read_id);
+  });
+}
+
+void EarlyReads::mark_closed(const Capability& capability, bool is_declined) {
+  if (reads_.contains(capability) || !closed_offers_.emplace(capability, is_declined).second)
+    return;
+  closing_order_.push_back(capability);
+  if (closing_order_.size() > kMaxClosedOfferCount) {
+    closed_offers_.erase(closing_order_.front());
+    closing_order_.pop_front();
+  }
+}
+
+bool EarlyReads::mark_open(const Capability& capability) {
+  const auto entry = closed_offers_.extract(capability);
+  return entry && entry.mapped();
+}
+
+void EarlyReads::check_progress(const Capability& capability, Duration idle_time) {
+  Entry& entry = reads_.at(capability);
+  const std::uint64_t count = progress_counter_;
+  if (std::exchange(entry.progress_count, count) != count) return entry.timer->record_input();
+  if (idle_time < progress_timeout_) return;
+  entry.read.connection->send_unavailable(entry.read.message.read_id());
+  reads_.erase(capability);
+}
+
+}  // namespace kvhandoff::transfer

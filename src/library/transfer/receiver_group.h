@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "library/net/periodic_timer.h"
+#include "library/transfer/receiver.h"
+
+namespace kvhandoff::transfer {
+
+/// A loader's receivers, one for each receive runtime. It runs on the loader's runtime, and sends
+/// them only posted tasks.
+class ReceiverGroup {
+ public:
+  using ReceiverTask = std::function<void(Receiver&, const Address&)>;
+
+  ReceiverGroup(Runtime& runtime, const std::vector<Runtime*>& receive_runtimes,
+                const ReceiveOptions& options);
+
+  /// Stops all I/O. Later tasks are dropped.
+  void shut_down();
+  /// Runs `task` on the receiver that serves the stripe.
+  void post_task(const Ticket& ticket, std::size_t stripe_index, ReceiverTask task);
+
+  /// Sends a `Hold` for each stripe at intervals, until the result is destroyed or `end_hold`.
+  [[nodiscard]] OfferHold hold_offer(const Ticket& ticket);
+  void end_hold(const Ticket& ticket);
+  void decline_stripe(const Ticket& ticket, std::size_t stripe_index);
+
+ private:
+  struct Shard {
+    Runtime* runtime;
+    /// Used and destroyed on the thread of `runtime`.
+    std::shared_ptr<Receiver> receiver;
+  };
+
+  struct Hold {
+    Ticket ticket;
+    std::weak_ptr<void> handle;
+  };
+
+  void send_notice(const Ticket& ticket, std::size_t stripe_index, proto::ConsumerMessage message);
+  void send_holds(const Ticket& ticket);
+  void renew_holds();
+
+  std::vector<Shard> shards_;
+  /// By the capability of the first stripe.
+  std::map<Capability, Hold> holds_;
+  net::PeriodicTimer hold_timer_;
+};
+
+}  // namespace kvhandoff::transfer

@@ -184,7 +184,7 @@ void Connection::end_stream(std::string_view data) {
 
 void Connection::begin_response(const Response& response, Framing framing) {
   framing_ = framing;
-  keeps_alive_ = keeps_alive_ && is_request_complete_ && !context_.is_draining;
+  keeps_alive_ = keeps_alive_ && is_request_complete_ && context_.allows_keep_alive;
   ++context_.statistics.response_counts_by_status[response.status];
   HeaderOptions options{.framing = framing,
                         .keeps_alive = keeps_alive_,

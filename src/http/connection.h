@@ -26,6 +26,7 @@ struct ServerContext {
   FlushQueue flush_queue{runtime};
   RetryDelay retry_delay{net::generate_random<std::uint64_t>(runtime)};
   ServerStatistics statistics{};
+  bool allows_keep_alive = true;
   bool is_draining = false;
   std::size_t total_body_bytes = 0;
   /// One buffer for all reads, so that a connection holds none while it streams or is idle.

@@ -43,8 +43,11 @@ class ListeningServer final : public Server {
     context_.router.add_route(std::move(method), std::move(path), access, std::move(handler));
   }
 
+  void disable_keep_alive() override { context_.allows_keep_alive = false; }
+
   void stop_accepting() override {
     listener_.reset();
+    disable_keep_alive();
     context_.is_draining = true;
     for (const auto& entry : connections_) entry.second->close_if_idle();
   }

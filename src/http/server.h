@@ -75,6 +75,9 @@ class Server {
   virtual void add_route(std::string method, std::string path, Access access, Handler handler) = 0;
   /// Adds a GET route that responds at once.
   void add_get_route(std::string path, Access access, std::function<Response()> get_response);
+  /// From now on each connection closes after its next response, which says so. Clients then
+  /// connect anew through their load balancer, instead of racing with `stop_accepting`.
+  virtual void disable_keep_alive() = 0;
   /// Closes the listener and the idle connections. Every other connection closes after its current
   /// request, so the server is drained when `connection_count` is 0.
   virtual void stop_accepting() = 0;

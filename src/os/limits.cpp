@@ -8,22 +8,34 @@
 #include <algorithm>
 #include <fstream>
 #include <stdexcept>
+#include <vector>
 
 #include "os/files.h"
 
 namespace kvhandoff::os {
 namespace {
 
-/// The lowest value of `file_name` in `group` and its ancestors. A missing file or "max" is no
-/// limit.
-std::uint64_t read_cgroup_limit(const std::filesystem::path& mount, std::filesystem::path group,
-                                std::string_view file_name) {
-  std::uint64_t lowest_limit = UINT64_MAX;
-  for (;; group = group.parent_path()) {
-    std::ifstream file(mount / group.relative_path() / file_name);
-    if (std::uint64_t limit = 0; file >> limit) lowest_limit = std::min(lowest_limit, limit);
-    if (!group.has_relative_path()) return lowest_limit;
+namespace fs = std::filesystem;
+
+/// The directories of this process's cgroups and of their ancestors, in cgroup v2 and in the cgroup
+/// v1 hierarchy of `controller`.
+std::vector<fs::path> list_cgroup_directories(const std::string& controller) {
+  std::vector<fs::path> directories;
+  std::ifstream groups("/proc/self/cgroup");
+  std::string hierarchy;
+  std::string controllers;
+  std::string group;
+  while (std::getline(groups, hierarchy, ':') && std::getline(groups, controllers, ':') &&
+         std::getline(groups, group)) {
+    const bool has_controller =
+        fmt::format(",{},", controllers).find(',' + controller + ',') != std::string::npos;
+    if (!controllers.empty() && !has_controller) continue;
+    directories.push_back(fs::path("/sys/fs/cgroup") / (has_controller ? controller : ""));
+    for (const fs::path& name : fs::path(group).relative_path()) {
+      directories.push_back(directories.back() / name);
+    }
   }
+  return directories;
 }
 
 }  // namespace
@@ -31,25 +43,34 @@ std::uint64_t read_cgroup_limit(const std::filesystem::path& mount, std::filesys
 std::uint32_t get_cpu_count() {
   cpu_set_t cpus;
   check_system_call(::sched_getaffinity(0, sizeof(cpus), &cpus), "sched_getaffinity");
-  return static_cast<std::uint32_t>(CPU_COUNT(&cpus));
+  std::int64_t cpu_count = CPU_COUNT(&cpus);
+  for (const fs::path& directory : list_cgroup_directories("cpu")) {
+    // Without a quota, the files are missing or hold "max" or -1.
+    std::int64_t quota_us = 0;
+    std::int64_t period_us = 0;
+    std::ifstream(directory / "cpu.max") >> quota_us >> period_us;
+    std::ifstream(directory / "cpu.cfs_quota_us") >> quota_us;
+    std::ifstream(directory / "cpu.cfs_period_us") >> period_us;
+    if (quota_us > 0 && period_us > 0) {
+      cpu_count = std::min(cpu_count, (quota_us + period_us - 1) / period_us);
+    }
+  }
+  return static_cast<std::uint32_t>(cpu_count);
+}
+
+std::uint64_t get_physical_memory_bytes() {
+  return static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
 }
 
 std::uint64_t get_memory_limit() {
-  auto limit = static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-  std::ifstream groups("/proc/self/cgroup");
-  std::string hierarchy;
-  std::string controllers;
-  std::string group;
-  while (std::getline(groups, hierarchy, ':') && std::getline(groups, controllers, ':') &&
-         std::getline(groups, group)) {
-    if (controllers.empty()) {
-      limit = std::min(limit, read_cgroup_limit("/sys/fs/cgroup", group, "memory.max"));
-    } else if (controllers == "memory") {
-      limit = std::min(limit,
-                       read_cgroup_limit("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"));
+  std::uint64_t lowest_limit = UINT64_MAX;
+  for (const fs::path& directory : list_cgroup_directories("memory")) {
+    for (const char* file_name : {"memory.max", "memory.limit_in_bytes"}) {
+      std::ifstream file(directory / file_name);
+      if (std::uint64_t limit = 0; file >> limit) lowest_limit = std::min(lowest_limit, limit);
     }
   }
-  return limit;
+  return lowest_limit;
 }
 
 std::uint64_t raise_descriptor_limit(std::uint64_t required_count) {

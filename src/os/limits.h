@@ -5,9 +5,11 @@
 
 namespace kvhandoff::os {
 
-/// The size of the affinity mask.
+/// The size of the affinity mask, or the CPU quota of this process's cgroups, rounded up, if that
+/// is lower.
 [[nodiscard]] std::uint32_t get_cpu_count();
-/// The lowest of the physical memory and the limits of this process's cgroups, in bytes.
+[[nodiscard]] std::uint64_t get_physical_memory_bytes();
+/// The lowest memory limit of this process's cgroups, in bytes, or UINT64_MAX.
 [[nodiscard]] std::uint64_t get_memory_limit();
 
 /// Raises the soft RLIMIT_NOFILE to the hard limit, and returns it. Throws std::runtime_error if

@@ -11,7 +11,6 @@ from support.waiting import get_time_ms, sleep_until, wait_until
 
 RANK_COUNT = 8
 IN_FLIGHT_COUNT = 400
-BASELINE_TIMEOUT_MS = 30_000
 STORM_SETTINGS = {
     "pods": 1,
     "ranks_per_pod": RANK_COUNT,
@@ -72,19 +71,23 @@ def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_clust
 
 
 @pytest.mark.heavy
-def test_per_connection_liveness_waits_30_s_for_the_siblings_of_a_dead_rank(start_cluster):
-    """The control of the test above: the same fault reproduces the reported bug in the baseline."""
+def test_per_connection_liveness_keeps_waiting_for_the_siblings_of_a_dead_rank(start_cluster):
+    """The control of the test above: the same fault reproduces the reported bug in the baseline.
+
+    A unit test shows in virtual time that the wait lasts for the whole 30 s timeout.
+    """
     cluster = start_cluster(**STORM_SETTINGS, liveness="connection")
     fault_ms, _ = kill_rank_zero_under_load(cluster)
     with cluster.generate_traffic(timeout_ms=120_000):
         sleep_until(fault_ms + PROMISE_MS + 1000)
+        kill_ms = cluster.inject_fault("kill", "pod/0")
 
     cluster.assert_all_succeeded()
     late_dispatches = cluster.events.find("dispatch", fault_ms + PROMISE_MS, pod="pod/0")
     assert late_dispatches
     assert 0 not in {dispatch["rank"] for dispatch in late_dispatches}
-    slow_fallbacks = cluster.events.find("fallback", fault_ms + 0.9 * BASELINE_TIMEOUT_MS)
-    assert len(slow_fallbacks) >= IN_FLIGHT_COUNT / 2
+    stalled_loads = cluster.events.find_open_transfers(kill_ms, pod="pod/0")
+    assert sum(start["time_ms"] < fault_ms for start in stalled_loads) >= IN_FLIGHT_COUNT / 2
 
 
 def test_frozen_data_path_is_detected_behind_healthy_heartbeats(start_cluster, transport):

@@ -9,6 +9,7 @@
 #include "tools/bench/files.h"
 #include "tools/bench/json_fields.h"
 #include "tools/bench/json_format.h"
+#include "tools/bench/progress.h"
 
 namespace kvhandoff::bench {
 
@@ -47,6 +48,12 @@ void TokenGapWriter::flush_interval() {
 
 std::vector<TokenGapInterval> read_token_gaps(const std::filesystem::path& output_directory) {
   return parse_file(output_directory / kTokenGapFileName, [](std::string_view text) {
+    if (!text.empty() && !text.ends_with('\n') && !text.ends_with('}')) {
+      text = text.substr(0, text.rfind('\n') + 1);
+      print_progress(std::string("warning: the last line of ")
+                         .append(kTokenGapFileName)
+                         .append(" is cut short, as by a full disk, and was left out"));
+    }
     std::vector<TokenGapInterval> intervals;
     visit_json_lines(text, [&](const json::value& value, std::size_t line) {
       JsonFields fields(value, "line " + std::to_string(line) + ": ");

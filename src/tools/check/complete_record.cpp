@@ -146,10 +146,12 @@ Coverage check_complete_record(const Evidence& evidence, Findings& findings) {
   check_fields(evidence, findings);
   check_nodes(evidence, findings);
   const Record& record = evidence.record;
-  return {
-      .is_exercised = true,
-      .summary = fmt::format("{} requests, {} events, {} faults, {}", record.requests.size(),
-                             record.events.size(), record.faults.size(), describe_clocks(record))};
+  std::string warnings;
+  for (const std::string& warning : record.warnings) warnings += "; " + warning;
+  return {.is_exercised = true,
+          .summary = fmt::format("{} requests, {} events, {} faults, {}{}", record.requests.size(),
+                                 record.events.size(), record.faults.size(),
+                                 describe_clocks(record), warnings)};
 }
 
 }  // namespace kvhandoff::check

@@ -43,7 +43,7 @@ void read_json_file(const std::filesystem::path& path, const ObjectCallback& on_
   }
 }
 
-void read_json_lines(const std::filesystem::path& path, TornLinePolicy policy,
+void read_json_lines(const std::filesystem::path& path, Record& record,
                      const ObjectCallback& on_object) {
   std::ifstream file = open_input_file(path);
   std::string line;
@@ -53,10 +53,12 @@ void read_json_lines(const std::filesystem::path& path, TornLinePolicy policy,
       // A restarted node appends its first line to whatever its predecessor left.
       const std::size_t restart_offset = line.rfind('{');
       const bool has_restart = line.find("\"node_start\"", restart_offset) != std::string::npos;
-      const bool is_torn =
-          policy == TornLinePolicy::kSkip &&
-          (file.eof() || (has_restart && parse_object(line.substr(restart_offset), on_object)));
-      if (!is_torn) throw std::invalid_argument("not valid JSON");
+      const bool is_cut = (file.eof() && line.starts_with('{')) ||
+                          (has_restart && parse_object(line.substr(restart_offset), on_object));
+      if (!is_cut) throw std::invalid_argument("not valid JSON");
+      record.warnings.push_back(
+          fmt::format("{}: line {} is cut short, as by a full disk, and was left out",
+                      path.string(), line_number));
     } catch (const std::invalid_argument& error) {
       throw std::runtime_error(
           fmt::format("{}: line {}: {}", path.string(), line_number, error.what()));

@@ -19,12 +19,10 @@ namespace kvhandoff::check {
 
 using ObjectCallback = std::function<void(const boost::json::object&)>;
 
-/// What to do with a process's last line in an event file, which SIGKILL may have cut short.
-enum class TornLinePolicy { kReject, kSkip };
-
 // Both throw std::runtime_error with the path and line, also for an exception from `on_object`.
 void read_json_file(const std::filesystem::path& path, const ObjectCallback& on_object);
-void read_json_lines(const std::filesystem::path& path, TornLinePolicy policy,
+/// Skips a line that its writer did not finish, and adds a warning to `record`.
+void read_json_lines(const std::filesystem::path& path, Record& record,
                      const ObjectCallback& on_object);
 
 /// Throws std::invalid_argument if one of `keys` is absent or null.

@@ -51,7 +51,7 @@ template <typename Struct>
 std::vector<Struct> read_rows(const fs::path& path, Record& record,
                               std::initializer_list<std::string_view> required_keys) {
   std::vector<Struct> rows;
-  read_json_lines(path, TornLinePolicy::kReject, [&](const object& fields) {
+  read_json_lines(path, record, [&](const object& fields) {
     require_fields(fields, required_keys);
     rows.push_back(read_struct<Struct>(fields, record));
   });
@@ -95,7 +95,7 @@ void sort_events(std::vector<EventRecord>& events) {
 void read_event_file(const fs::path& path, Record& record, ClockAssignment& clocks,
                      std::map<std::string, std::size_t>& clock_indices) {
   std::optional<std::size_t> clock_index;
-  read_json_lines(path, TornLinePolicy::kSkip, [&](const object& fields) {
+  read_json_lines(path, record, [&](const object& fields) {
     require_fields(fields, {"time_ms", "node", "event"});
     const auto event = read_struct<EventRecord>(fields, record);
     if (event.event == "node_start") {

@@ -146,6 +146,8 @@ class Record {
   std::vector<FaultRecord> faults;
   std::vector<NodeSample> samples;
   std::optional<FinalState> final_state;
+  /// One message for each line that was left out because its writer did not finish it.
+  std::vector<std::string> warnings;
 
   /// Returns a view of `text` that is valid as long as this record or a copy of it.
   std::string_view intern_string(std::string_view text);

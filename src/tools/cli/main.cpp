@@ -7,7 +7,9 @@
 #include "tools/cli/check_command.h"
 #include "tools/cli/role_commands.h"
 #include "tools/cli/run_directory_commands.h"
+#include "tools/cli/status_command.h"
 #include "tools/cli/up_command.h"
+#include "tools/telemetry/line_writer.h"
 
 namespace kvhandoff::cli {
 namespace {
@@ -18,6 +20,7 @@ void add_commands(CLI::App& app) {
   app.require_subcommand(0, 1);
   add_up_command(app);
   add_role_commands(app);
+  add_status_command(app);
   add_run_directory_commands(app);
   add_bench_commands(app);
   add_check_command(app);
@@ -48,7 +51,7 @@ int main(int argc, char** argv) {
   try {
     return kvhandoff::cli::run_command(argc, argv);
   } catch (const std::exception& error) {
-    std::cerr << "error: " << error.what() << '\n';
+    kvhandoff::telemetry::print_error_line(std::string("error: ") + error.what());
     return kvhandoff::cli::kErrorExitCode;
   }
 }

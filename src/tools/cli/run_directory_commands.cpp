@@ -1,7 +1,6 @@
 #include "tools/cli/run_directory_commands.h"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <boost/json.hpp>
@@ -12,7 +11,7 @@
 #include "backends/fake/tokenizer.h"
 #include "http/completion_request.h"
 #include "tools/cluster/control_socket.h"
-#include "tools/cluster/status_report.h"
+#include "tools/cluster/run_directory.h"
 
 namespace kvhandoff::cli {
 namespace {
@@ -20,12 +19,10 @@ namespace {
 namespace fs = std::filesystem;
 using cluster::FaultAction;
 
-constexpr auto kWatchInterval = std::chrono::seconds(1);
 constexpr auto kNodePollInterval = std::chrono::milliseconds(10);
 /// `restart` is not an error if the old processes take longer than this to exit.
 constexpr auto kRespawnTimeout = std::chrono::seconds(2);
 constexpr auto kReadyTimeout = std::chrono::seconds(60);
-constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
 
 CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& description,
                       fs::path& run_directory) {
@@ -34,38 +31,6 @@ CLI::App& add_command(CLI::App& app, const std::string& name, const std::string&
       ->type_name("DIR")
       ->required();
   return command;
-}
-
-struct StatusFlags {
-  fs::path run_directory;
-  bool is_json = false;
-  bool is_watching = false;
-};
-
-void print_status(const StatusFlags& flags) {
-  const cluster::StatusReport report = cluster::collect_status(flags.run_directory);
-  if (flags.is_json) {
-    std::cout << to_json(report) << '\n';
-  } else {
-    if (flags.is_watching) std::cout << (::isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n");
-    std::cout << format_status(report);
-  }
-  std::cout.flush();
-}
-
-void add_status_command(CLI::App& app) {
-  auto flags = std::make_shared<StatusFlags>();
-  CLI::App& command = add_command(app, "status", "Show hosts, pods, verdicts, evidence and load",
-                                  flags->run_directory);
-  command.add_flag("--json", flags->is_json, "Print one line of JSON");
-  command.add_flag("--watch", flags->is_watching, "Repeat every second");
-  command.callback([flags] {
-    print_status(*flags);
-    while (flags->is_watching && std::cout) {
-      std::this_thread::sleep_for(kWatchInterval);
-      print_status(*flags);
-    }
-  });
 }
 
 /// Whether cluster.json shows every node of `target` meeting `condition` within `timeout`.
@@ -152,7 +117,6 @@ void add_reference_command(CLI::App& app) {
 }  // namespace
 
 void add_run_directory_commands(CLI::App& app) {
-  add_status_command(app);
   add_fault_command(app);
   add_reference_command(app);
 }

@@ -6,7 +6,7 @@ class App;
 
 namespace kvhandoff::cli {
 
-/// Adds `status`, `fault` and `reference`, which work on the cluster of a run directory.
+/// Adds `fault` and `reference`, which work on the cluster of a run directory.
 void add_run_directory_commands(CLI::App& app);
 
 }  // namespace kvhandoff::cli

@@ -1,24 +1,23 @@
 #include "tools/cli/up_command.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <iostream>
 
 #include "os/signals.h"
 #include "tools/cli/settings_flags.h"
 #include "tools/cluster/launcher.h"
+#include "tools/telemetry/line_writer.h"
 
 namespace kvhandoff::cli {
 namespace {
 
 constexpr Duration kSignalPollInterval = std::chrono::milliseconds(20);
 
-void print_line(const std::string& line) {
-  std::cout << line + '\n' << std::flush;
-}
-
-void run_cluster(const cluster::LauncherOptions& options) {
+void run_cluster(cluster::LauncherOptions options) {
+  telemetry::LineWriter output(STDOUT_FILENO);
+  options.on_message = [&output](const std::string& line) { output.append_line(line); };
   const sigset_t signals = os::get_stop_signals();
   os::block_signals(signals);
   const auto start_time = std::chrono::steady_clock::now();
@@ -27,11 +26,11 @@ void run_cluster(const cluster::LauncherOptions& options) {
     if (os::wait_for_signal(signals, Duration::zero())) return;
   }
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
-  print_line(fmt::format("ready: {} processes in {:.1f} s; logs and events are in {}",
-                         launcher.get_nodes().size(), elapsed.count(),
-                         options.run_directory.string()));
+  output.append_line(fmt::format("ready: {} processes in {:.1f} s; logs and events are in {}",
+                                 launcher.get_nodes().size(), elapsed.count(),
+                                 options.run_directory.string()));
   for (const Address& address : launcher.get_gateway_addresses()) {
-    print_line("gateway: " + cluster::format_url(address));
+    output.append_line("gateway: " + cluster::format_url(address));
   }
   std::ignore = os::wait_for_signal(signals);
 }
@@ -54,7 +53,6 @@ void add_up_command(CLI::App& app) {
     // A reader of the output that goes away, such as `head`, must not end the cluster.
     std::ignore = std::signal(SIGPIPE, SIG_IGN);
     options->settings = flags->get_settings();
-    options->on_message = print_line;
     run_cluster(*options);
   });
 }

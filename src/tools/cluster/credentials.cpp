@@ -9,7 +9,6 @@
 #include "os/files.h"
 
 namespace kvhandoff::cluster {
-namespace {
 
 std::string read_credential(const std::string& path, const char* variable_name) {
   if (path.empty()) {
@@ -21,8 +20,6 @@ std::string read_credential(const std::string& path, const char* variable_name) 
   if (credential.empty()) throw std::invalid_argument(path + " is empty");
   return credential;
 }
-
-}  // namespace
 
 std::string read_secret(const Settings& settings) {
   return read_credential(settings.secret_file, "KVHANDOFF_SECRET");

@@ -7,6 +7,10 @@
 
 namespace kvhandoff::cluster {
 
+/// The content of the file `path` without surrounding whitespace, or else that of the environment
+/// variable, or else empty.
+[[nodiscard]] std::string read_credential(const std::string& path, const char* variable_name);
+
 /// The content of `secret_file` without surrounding whitespace, or else $KVHANDOFF_SECRET, or else
 /// empty. Throws std::exception if the file is unreadable or empty.
 [[nodiscard]] std::string read_secret(const Settings& settings);

@@ -55,6 +55,9 @@ NodeStatus get_status(const std::string& node_name, const Service& service) {
     status.gauges.emplace(gauge.name, gauge.value);
   }
   for (const PodStatus& pod : service.get_pods()) status.pods.push_back(summarize_pod(pod));
+  for (const FailureDomain& domain : service.get_degraded_domains()) {
+    status.degraded_pods.push_back(domain.pod);
+  }
   return status;
 }
 
@@ -79,8 +82,8 @@ serving::FleetOptions Node::get_fleet_options() {
 }
 
 Runtime& Node::start_runtime() {
-  Runtime& event_loop =
-      *event_loops_.emplace_back(start_event_loop({.transport = options_.settings.transport}));
+  Runtime& event_loop = *event_loops_.emplace_back(start_event_loop(
+      {.transport = options_.settings.transport, .on_event = telemetry_.get_event_sink()}));
   if (!fault_table_) return event_loop;
   Runtime& runtime = *alias_runtimes_.emplace_back(create_alias_runtime(event_loop, *fault_table_));
   if (!options_.enable_fault_injection) return runtime;
@@ -120,13 +123,17 @@ void Node::run_service(const std::function<std::unique_ptr<Service>(Runtime&)>& 
   });
 }
 
-std::unique_ptr<http::Server> Node::start_admin_server(Runtime& runtime, const Service& service) {
-  auto server = http::start_server(runtime, {.address = get_admin_address(options_)});
-  telemetry_.add_admin_routes(*server, service);
-  server->add_get_route("/status", http::Access::kPublic, [this, &service] {
+void Node::add_admin_routes(http::Server& server, const Service& service) {
+  telemetry_.add_admin_routes(server, service);
+  server.add_get_route("/status", http::Access::kRequiresApiKey, [this, &service] {
     return http::Response{.body =
                               boost::json::serialize(get_status(options_.name, service).to_json())};
   });
+}
+
+std::unique_ptr<http::Server> Node::start_admin_server(Runtime& runtime, const Service& service) {
+  auto server = http::start_server(runtime, {.address = get_admin_address(options_)});
+  add_admin_routes(*server, service);
   spdlog::info("admin endpoints are at http://{}", server->get_address().to_string());
   return server;
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "serving/compute_device.h"
 #include "serving/roles.h"
 #include "tools/cluster/fault_table.h"
 #include "tools/cluster/settings.h"
@@ -46,6 +47,8 @@ class Service : public serving::Role {
  public:
   /// The verdicts that it holds, if it keeps a view of the fleet.
   [[nodiscard]] virtual std::vector<PodStatus> get_pods() const { return {}; }
+  /// The pods that a gateway gives less work because they are slow.
+  [[nodiscard]] virtual std::vector<FailureDomain> get_degraded_domains() const { return {}; }
 };
 
 /// One process: its telemetry, event loops, admin endpoints and signals. Use it on the main thread.
@@ -56,13 +59,14 @@ class Node {
   ~Node();
 
   [[nodiscard]] const NodeOptions& get_options() const { return options_; }
-  [[nodiscard]] telemetry::Telemetry& get_telemetry() { return telemetry_; }
   [[nodiscard]] serving::FleetOptions get_fleet_options();
   /// Starts another event loop, which lives as long as the node and obeys the fault table.
   [[nodiscard]] Runtime& start_runtime();
   /// Starts the compute thread of a role on `runtime`. It obeys the fault table.
   [[nodiscard]] std::unique_ptr<serving::ComputeDevice> start_compute_device(
       Runtime& runtime, serving::ComputePriority priority) const;
+  /// Adds GET /healthz, /readyz, /metrics and /status. `service` outlives `server`.
+  void add_admin_routes(http::Server& server, const Service& service);
 
   /// Creates the service on a new runtime, and serves until a stop signal and the drain after it.
   void run_service(const std::function<std::unique_ptr<Service>(Runtime&)>& create_service);

@@ -80,21 +80,32 @@ class GatewayService final : public Service {
       : settings_(node.get_options().settings),
         dispatcher_(serving::create_dispatcher(runtime, std::move(options))),
         server_(http::start_server(runtime, {.address = {settings_.listen_host, settings_.port},
-                                             .api_key = read_api_key(settings_)})) {
+                                             .api_key = read_api_key(settings_)})),
+        shutdown_timer_(runtime.create_timer()) {
     http::add_openai_routes(*server_, runtime, *dispatcher_, model::kFakeTextModel);
-    node.get_telemetry().add_admin_routes(*server_, *dispatcher_);
+    node.add_admin_routes(*server_, *this);
   }
 
-  [[nodiscard]] bool is_ready() const override { return dispatcher_->is_ready(); }
+  [[nodiscard]] bool is_ready() const override { return !is_stopping_ && dispatcher_->is_ready(); }
   [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
     return dispatcher_->get_gauges();
   }
+  /// A load balancer sends requests until it has noticed that this gateway is not ready.
   void start_drain() override {
-    server_->stop_accepting();
-    dispatcher_->start_drain();
+    is_stopping_ = true;
+    server_->disable_keep_alive();
+    // At least half of the drain timeout remains for the last requests.
+    const std::chrono::milliseconds delay(
+        std::min(settings_.shutdown_delay_ms, settings_.drain_timeout_ms / 2));
+    shutdown_timer_->start(delay, [this] {
+      server_->stop_accepting();
+      dispatcher_->start_drain();
+      is_accepting_ = false;
+    });
   }
   [[nodiscard]] bool is_drained() const override {
-    return dispatcher_->is_drained() && server_->get_statistics().connection_count == 0;
+    return !is_accepting_ && dispatcher_->is_drained() &&
+           server_->get_statistics().connection_count == 0;
   }
   [[nodiscard]] std::vector<PodStatus> get_pods() const override { return dispatcher_->get_pods(); }
 
@@ -102,6 +113,9 @@ class GatewayService final : public Service {
   const Settings& settings_;
   std::unique_ptr<serving::Dispatcher> dispatcher_;
   std::unique_ptr<http::Server> server_;
+  std::unique_ptr<Timer> shutdown_timer_;
+  bool is_stopping_ = false;
+  bool is_accepting_ = true;
 };
 
 }  // namespace

@@ -1,12 +1,16 @@
 #include "tools/cluster/node_status.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/json.hpp>
 #include <deque>
+#include <stdexcept>
 
 namespace kvhandoff::cluster {
 namespace {
@@ -26,37 +30,57 @@ PodSummary parse_pod(const json::value& pod) {
           .connected_rank_count = pod.at("connected_rank_count").to_number<std::size_t>()};
 }
 
-/// One GET /status. Any failure leaves `result` empty.
+/// One GET /status, which proceeds while its context runs.
 class StatusQuery {
  public:
-  StatusQuery(asio::io_context& context, const Address& address, std::optional<NodeStatus>& result)
-      : socket_(context), result_(result) {
+  /// Throws boost::system::system_error if the host of `address` does not resolve.
+  StatusQuery(asio::io_context& context, const Address& address, const std::string& api_key)
+      : socket_(context) {
     request_.set(beast_http::field::host, address.to_string());
+    if (!api_key.empty()) request_.set(beast_http::field::authorization, "Bearer " + api_key);
     request_.keep_alive(false);
-    socket_.async_connect({asio::ip::make_address(address.host), address.port},
-                          [this](error_code error) {
-                            if (!error) send_request();
-                          });
+    asio::async_connect(
+        socket_,
+        asio::ip::tcp::resolver(context).resolve(address.host, std::to_string(address.port)),
+        [this](error_code error, const asio::ip::tcp::endpoint& /*endpoint*/) {
+          if (error) {
+            error_ = error.message();
+          } else {
+            send_request();
+          }
+        });
   }
+
+  [[nodiscard]] const std::optional<NodeStatus>& get_status() const { return status_; }
+  /// Why `get_status` is empty.
+  [[nodiscard]] const std::string& get_error() const { return error_; }
 
  private:
   void send_request() {
     beast_http::async_write(socket_, request_, [](error_code, std::size_t) {});
     beast_http::async_read(socket_, buffer_, response_, [this](error_code error, std::size_t) {
-      if (!error) parse_response();
+      if (error) {
+        error_ = "no HTTP response; use the --admin-port of a tracker, or a port of a gateway";
+      } else if (response_.result() == beast_http::status::unauthorized) {
+        error_ = "the API key is missing or wrong; set --api-key-file or KVHANDOFF_API_KEY";
+      } else {
+        parse_response();
+      }
     });
   }
 
   void parse_response() {
     try {
-      result_ = NodeStatus::from_json(json::parse(response_.body()).as_object());
+      status_ = NodeStatus::from_json(json::parse(response_.body()).as_object());
     } catch (const std::exception&) {
-      result_.reset();
+      error_ = fmt::format("the response, with HTTP status {}, is not the status of a node",
+                           response_.result_int());
     }
   }
 
   asio::ip::tcp::socket socket_;
-  std::optional<NodeStatus>& result_;
+  std::optional<NodeStatus> status_;
+  std::string error_ = "timeout";
   beast_http::request<beast_http::empty_body> request_{beast_http::verb::get, "/status", 11};
   boost::beast::flat_buffer buffer_;
   beast_http::response<beast_http::string_body> response_;
@@ -69,6 +93,9 @@ NodeStatus NodeStatus::from_json(const json::object& object) {
                     .is_ready = object.at("ready").as_bool(),
                     .gauges = json::value_to<std::map<std::string, double>>(object.at("gauges"))};
   for (const json::value& pod : object.at("pods").as_array()) status.pods.push_back(parse_pod(pod));
+  if (const json::value* names = object.if_contains("degraded_pods")) {
+    status.degraded_pods = json::value_to<std::vector<std::string>>(*names);
+  }
   return status;
 }
 
@@ -85,7 +112,8 @@ json::object NodeStatus::to_json() const {
   return {{"node", node},
           {"ready", is_ready},
           {"gauges", std::move(gauge_object)},
-          {"pods", std::move(pod_array)}};
+          {"pods", std::move(pod_array)},
+          {"degraded_pods", json::value_from(degraded_pods)}};
 }
 
 PodSummary summarize_pod(const PodStatus& pod) {
@@ -109,15 +137,30 @@ json::object to_json(const PodSummary& pod) {
           {"connected_rank_count", pod.connected_rank_count}};
 }
 
+NodeStatus fetch_node_status(const Address& address, const std::string& api_key, Duration timeout) {
+  std::string cause;
+  try {
+    asio::io_context context;
+    StatusQuery query(context, address, api_key);
+    context.run_for(timeout);
+    if (const std::optional<NodeStatus>& status = query.get_status()) return *status;
+    cause = query.get_error();
+  } catch (const boost::system::system_error& error) {
+    cause = error.code().message();
+  }
+  throw std::runtime_error(
+      fmt::format("cannot get the status of {}: {}", address.to_string(), cause));
+}
+
 std::vector<std::optional<NodeStatus>> fetch_node_statuses(std::span<const Address> admin_addresses,
                                                            Duration timeout) {
-  std::vector<std::optional<NodeStatus>> statuses(admin_addresses.size());
   asio::io_context context;
   std::deque<StatusQuery> queries;
-  for (std::size_t index = 0; index < admin_addresses.size(); ++index) {
-    queries.emplace_back(context, admin_addresses[index], statuses[index]);
-  }
+  for (const Address& address : admin_addresses) queries.emplace_back(context, address, "");
   context.run_for(timeout);
+  std::vector<std::optional<NodeStatus>> statuses;
+  statuses.reserve(queries.size());
+  for (const StatusQuery& query : queries) statuses.push_back(query.get_status());
   return statuses;
 }
 

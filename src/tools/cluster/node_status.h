@@ -29,6 +29,8 @@ struct NodeStatus {
   std::map<std::string, double> gauges;
   /// Gateways and trackers only.
   std::vector<PodSummary> pods;
+  /// Gateways only: the pods that get less work because they are slow.
+  std::vector<std::string> degraded_pods;
 
   /// Throws std::exception if `object` has another shape.
   static NodeStatus from_json(const boost::json::object& object);
@@ -37,6 +39,11 @@ struct NodeStatus {
 
 [[nodiscard]] PodSummary summarize_pod(const PodStatus& pod);
 [[nodiscard]] boost::json::object to_json(const PodSummary& pod);
+
+/// Asks the admin port of a node, or the API port of a gateway, which may require `api_key`. Throws
+/// std::runtime_error with the cause if there is no valid answer within `timeout`.
+[[nodiscard]] NodeStatus fetch_node_status(const Address& address, const std::string& api_key,
+                                           Duration timeout);
 
 /// Asks all `admin_addresses` concurrently. The result has one entry for each, which is empty if
 /// that node gave no valid answer within `timeout`.

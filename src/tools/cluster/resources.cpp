@@ -1,6 +1,9 @@
 #include "tools/cluster/resources.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <stdexcept>
 
 #include "os/limits.h"
 
@@ -11,6 +14,7 @@ namespace {
 constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
 constexpr std::uint64_t kGibibyte = std::uint64_t{1} << 30;
 constexpr std::uint64_t kPoolMemoryPercent = 60;
+constexpr std::uint64_t kMaxPoolMemoryPercent = 85;
 constexpr std::uint64_t kDecodeWorkerWeight = 2;
 constexpr std::uint64_t kTypicalPromptTokens = 2400;
 constexpr std::uint64_t kMinTypicalPromptCount = 4;
@@ -36,12 +40,44 @@ std::uint64_t get_allocation_size(const Settings& settings, std::uint64_t token_
   return (state_bytes + settings.block_bytes - 1) / settings.block_bytes * settings.block_bytes;
 }
 
-std::uint64_t get_minimum_capacity(const Settings& settings) {
-  const bool must_fit_longest_prompt =
+std::uint64_t get_pool_count(const Settings& settings) {
+  return settings.get_rank_count() + settings.decode_workers;
+}
+
+/// The memory that all pools together may occupy under a memory limit.
+std::uint64_t get_pool_budget(const MachineResources& machine) {
+  return machine.memory_bytes / 100 * kMaxPoolMemoryPercent;
+}
+
+[[noreturn]] void throw_memory_error(const Settings& settings, const MachineResources& machine,
+                                     std::string_view need, std::uint64_t total_bytes) {
+  throw std::invalid_argument(fmt::format(
+      "the pools of {} ranks and {} decode workers need {} MiB {}, which is more than {}% of the "
+      "cgroup's memory limit of {} MiB; raise the limit, or set a lower pool_bytes, "
+      "kv_bytes_per_token or node count",
+      settings.get_rank_count(), settings.decode_workers, total_bytes / kMebibyte, need,
+      kMaxPoolMemoryPercent, machine.memory_bytes / kMebibyte));
+}
+
+/// The capacity of a default pool whose share of the memory is smaller than that.
+std::uint64_t get_minimum_capacity(const Settings& settings, const MachineResources& machine) {
+  const std::uint64_t typical_bytes = get_allocation_size(settings, kTypicalPromptTokens);
+  const std::uint64_t longest_bytes = get_allocation_size(settings, model::kMaxPromptTokens);
+  std::uint64_t typical_count = kMinTypicalPromptCount;
+  bool must_fit_longest_prompt =
       model::kMaxPromptTokens * settings.kv_bytes_per_token <= kMaxGuaranteedPromptBytes;
-  return std::max(
-      kMinTypicalPromptCount * get_allocation_size(settings, kTypicalPromptTokens),
-      must_fit_longest_prompt ? get_allocation_size(settings, model::kMaxPromptTokens) : 0);
+  if (machine.has_memory_limit) {
+    const std::uint64_t total_bytes = typical_bytes * get_pool_count(settings);
+    typical_count = std::min(typical_count, get_pool_budget(machine) / total_bytes);
+    if (typical_count == 0) {
+      throw_memory_error(settings, machine, "to hold one 2,400-token prompt each", total_bytes);
+    }
+    // The longest prompt occupies a rank and a decode worker, beside the shares of all pools.
+    must_fit_longest_prompt &=
+        2 * longest_bytes <=
+        machine.memory_bytes / 100 * (kMaxPoolMemoryPercent - kPoolMemoryPercent);
+  }
+  return std::max(typical_count * typical_bytes, must_fit_longest_prompt ? longest_bytes : 0);
 }
 
 /// A rank that computes faster than it can send gets up to a whole prompt ahead of its consumer.
@@ -80,7 +116,11 @@ std::uint64_t get_default_prefault_bytes(const Settings& settings, PoolOwner own
 }  // namespace
 
 MachineResources get_machine_resources() {
-  return {.cpu_count = os::get_cpu_count(), .memory_bytes = os::get_memory_limit()};
+  const std::uint64_t physical_bytes = os::get_physical_memory_bytes();
+  const std::uint64_t limit_bytes = os::get_memory_limit();
+  return {.cpu_count = os::get_cpu_count(),
+          .memory_bytes = std::min(physical_bytes, limit_bytes),
+          .has_memory_limit = limit_bytes < physical_bytes};
 }
 
 BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
@@ -102,12 +142,18 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
                                 (is_decode_worker ? kDecodeWorkerWeight : 1);
     options.resident_bytes =
         std::min({share, kMaxPoolBytes, useful_bytes, kMaxBlockCount * settings.block_bytes});
-    options.capacity_bytes = std::max(options.resident_bytes, get_minimum_capacity(settings));
+    options.capacity_bytes =
+        std::max(options.resident_bytes, get_minimum_capacity(settings, machine));
   }
   const std::uint64_t default_prefault_bytes =
       std::min(get_default_prefault_bytes(settings, owner, machine), options.resident_bytes);
   options.prefault_bytes =
       std::min(settings.prefault_bytes.value_or(default_prefault_bytes), options.capacity_bytes);
+  const std::uint64_t total_prefault_bytes = options.prefault_bytes * get_pool_count(settings);
+  if (machine.has_memory_limit && settings.prefault_bytes &&
+      total_prefault_bytes > get_pool_budget(machine)) {
+    throw_memory_error(settings, machine, "for prefault_bytes", total_prefault_bytes);
+  }
   options.resident_bytes = std::max(options.resident_bytes, options.prefault_bytes);
   return options;
 }

@@ -11,13 +11,16 @@ namespace kvhandoff::cluster {
 struct MachineResources {
   std::uint32_t cpu_count = 1;
   std::uint64_t memory_bytes = 0;
+  /// Whether `memory_bytes` is the limit of a cgroup, in which the pools must fit together.
+  bool has_memory_limit = false;
 };
 
 [[nodiscard]] MachineResources get_machine_resources();
 
 enum class PoolOwner { kRank, kDecodeWorker };
 
-/// Sizes one pool as if every rank and decode worker of `settings` ran on `machine`.
+/// Sizes one pool as if every rank and decode worker of `settings` ran on `machine`. Throws
+/// std::invalid_argument if the pools cannot fit its memory limit.
 [[nodiscard]] BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
                                                 const MachineResources& machine);
 

@@ -44,6 +44,7 @@ struct Settings {
   std::optional<std::uint32_t> heartbeat_timeout_ms;
   std::optional<std::uint32_t> max_queue_wait_ms;
   std::uint32_t drain_timeout_ms = 30'000;
+  std::uint32_t shutdown_delay_ms = 5000;
   std::optional<std::uint32_t> receive_threads;
   std::optional<std::uint32_t> max_streams;
   std::string secret_file;

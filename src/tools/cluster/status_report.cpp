@@ -154,6 +154,38 @@ std::string format_section(std::string_view title, const std::vector<std::string
   return text;
 }
 
+/// One line for each pod that is not healthy, with the evidence.
+std::vector<std::string> describe_excluded_pods(const std::vector<PodSummary>& pods) {
+  std::vector<std::string> lines;
+  for (const PodSummary& pod : pods) {
+    if (pod.verdict == to_string(Verdict::kHealthy)) continue;
+    lines.push_back(fmt::format("{} is {}{}{}", pod.domain.pod, pod.verdict,
+                                pod.evidence.empty() ? "" : ": ", pod.evidence));
+  }
+  return lines;
+}
+
+/// Maps each degraded pod to the gateways that regard it as degraded.
+using GatewaysByPod = std::map<std::string, std::vector<std::string>>;
+
+GatewaysByPod list_degraded_pods(std::span<const std::optional<NodeStatus>> statuses) {
+  GatewaysByPod gateways;
+  for (const std::optional<NodeStatus>& status : statuses) {
+    if (!status) continue;
+    for (const std::string& pod : status->degraded_pods) gateways[pod].push_back(status->node);
+  }
+  return gateways;
+}
+
+std::string format_degraded_pods(std::span<const std::optional<NodeStatus>> statuses) {
+  std::vector<std::string> lines;
+  for (const auto& [pod, gateways] : list_degraded_pods(statuses)) {
+    lines.push_back(fmt::format("{} is slower than its peers, and gets less work from {}", pod,
+                                fmt::join(gateways, ", ")));
+  }
+  return format_section("Degraded pods", lines);
+}
+
 }  // namespace
 
 StatusReport collect_status(const std::filesystem::path& run_directory) {
@@ -174,6 +206,7 @@ StatusReport collect_status(const std::filesystem::path& run_directory) {
 json::object to_json(const StatusReport& report) {
   json::array hosts;
   json::array pods;
+  const GatewaysByPod degraded_pods = list_degraded_pods(report.statuses);
   for (const PodSummary& summary : list_pods(report)) {
     const auto pod_index = static_cast<std::uint32_t>(pods.size());
     if (pod_index % report.cluster.settings.pods_per_host == 0) {
@@ -182,6 +215,7 @@ json::object to_json(const StatusReport& report) {
     hosts.back().at("pods").as_array().emplace_back(summary.domain.pod);
     json::object pod = to_json(summary);
     pod[kOpenRequestsGauge] = count_pod_requests(report, pod_index);
+    pod["degraded"] = degraded_pods.contains(summary.domain.pod);
     pods.emplace_back(std::move(pod));
   }
   json::array processes;
@@ -204,12 +238,7 @@ json::object to_json(const StatusReport& report) {
 
 std::string format_status(const StatusReport& report) {
   const std::vector<PodSummary> pods = list_pods(report);
-  std::vector<std::string> excluded_pods;
-  for (const PodSummary& pod : pods) {
-    if (pod.verdict == to_string(Verdict::kHealthy)) continue;
-    excluded_pods.push_back(fmt::format("{} is {}{}{}", pod.domain.pod, pod.verdict,
-                                        pod.evidence.empty() ? "" : ": ", pod.evidence));
-  }
+  const std::vector<std::string> excluded_pods = describe_excluded_pods(pods);
   std::vector<std::string> faults;
   for (const Fault& fault : report.cluster.faults) faults.push_back(fault.to_string());
   return format_role(report, Kind::kGateway, "gateways") +
@@ -219,8 +248,29 @@ std::string format_status(const StatusReport& report) {
          fmt::format("\n{} of {} pods are healthy (ok, with their open requests)",
                      pods.size() - excluded_pods.size(), pods.size()) +
          format_pod_grid(report, pods) + format_section("Excluded pods", excluded_pods) +
+         format_degraded_pods(report.statuses) +
          format_section("Processes", list_unready_processes(report)) +
          format_section("Injected faults", faults);
+}
+
+std::string format_status(const NodeStatus& status) {
+  std::string text =
+      fmt::format("{} is {}\n", status.node, status.is_ready ? "ready" : "not ready");
+  for (const auto& [name, value] : status.gauges) text += fmt::format("  {:<24}{}\n", name, value);
+  if (status.pods.empty()) return text + "\nIt lists no pod.\n";
+
+  std::map<std::string, std::vector<std::string>> cells_by_host;
+  for (const PodSummary& pod : status.pods) {
+    cells_by_host[pod.domain.host].push_back(pod.domain.pod + ' ' + pod.verdict);
+  }
+  const std::vector<std::string> excluded_pods = describe_excluded_pods(status.pods);
+  text += fmt::format("\n{} of {} pods are healthy\n", status.pods.size() - excluded_pods.size(),
+                      status.pods.size());
+  for (const auto& [host, cells] : cells_by_host) {
+    text += fmt::format("  {}: {}\n", host, fmt::join(cells, ", "));
+  }
+  return text + format_section("Excluded pods", excluded_pods) +
+         format_degraded_pods(std::vector<std::optional<NodeStatus>>{status});
 }
 
 }  // namespace kvhandoff::cluster

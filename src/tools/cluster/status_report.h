@@ -22,5 +22,7 @@ struct StatusReport {
 [[nodiscard]] boost::json::object to_json(const StatusReport& report);
 /// A fleet of 64 pods takes about 30 lines.
 [[nodiscard]] std::string format_status(const StatusReport& report);
+/// What one node knows: its readiness, its gauges and its view of the pods.
+[[nodiscard]] std::string format_status(const NodeStatus& status);
 
 }  // namespace kvhandoff::cluster

@@ -13,6 +13,7 @@
 #include "os/signals.h"
 #include "tools/cluster/node_roles.h"
 #include "tools/cluster/notification.h"
+#include "tools/telemetry/line_writer.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -39,7 +40,7 @@ std::string get_rank_name(const PodOptions& options, std::uint32_t rank) {
         node,
         {.domain = options.domain, .rank = rank, .data_port = ports[0], .rpc_port = ports[1]});
   } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}: {}\n", node.name, error.what());
+    telemetry::print_error_line(fmt::format("error: {}: {}", node.name, error.what()));
     ::_exit(EXIT_FAILURE);
   }
   ::_exit(EXIT_SUCCESS);
@@ -109,7 +110,8 @@ class Supervisor {
     signal_ranks(SIGKILL);
     kill_time_.reset();
     if (std::exchange(has_failed_, true)) return;
-    fmt::print(stderr, "{}: killing the pod because {}\n", options_.domain.pod, reason);
+    telemetry::print_error_line(
+        fmt::format("{}: killing the pod because {}", options_.domain.pod, reason));
   }
 
   void reap_ranks() {

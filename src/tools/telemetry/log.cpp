@@ -1,17 +1,21 @@
 #include "tools/telemetry/log.h"
 
-#include <spdlog/async.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
-#include "os/signal_mask.h"
+#include <algorithm>
+#include <array>
+#include <mutex>
+
 #include "tools/telemetry/event_format.h"
 
 namespace kvhandoff::telemetry {
 namespace {
 
-/// The queue is allocated at start-up, at about 400 bytes a line, in each of hundreds of processes.
-constexpr std::size_t kMaxQueuedLines = 1024;
+constexpr std::array<std::string_view, 7> kWarningEvents{
+    "verdict",      "worker_lost", "connection_rejected", "lookup_failed", "fast_path_degraded",
+    "pod_degraded", "pod_restored"};
 
 spdlog::level::level_enum parse_level(const std::string& name) {
   const spdlog::level::level_enum level = spdlog::level::from_str(name);
@@ -23,29 +27,36 @@ spdlog::level::level_enum parse_level(const std::string& name) {
 }
 
 spdlog::level::level_enum get_event_level(const Event& event) {
-  if (event.name == "verdict" || event.name == "worker_lost" ||
-      event.name == "connection_rejected" || (event.name == "finish" && event.reason == "failed")) {
+  if (event.name == "registration_error" || event.name == "task_failed") return spdlog::level::err;
+  if (std::ranges::find(kWarningEvents, event.name) != kWarningEvents.end() ||
+      (event.name == "finish" && event.reason == "failed")) {
     return spdlog::level::warn;
   }
   // Every consumer repeats each verdict as a change of its own view.
   return event.name == "view" ? spdlog::level::debug : spdlog::level::info;
 }
 
-/// The thread inherits a signal mask. So it never takes a signal that the main thread waits
-/// for, and a closed standard error does not raise SIGPIPE.
-std::shared_ptr<spdlog::details::thread_pool> start_writer_thread() {
-  const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
-  return std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLines, 1);
-}
+class LineSink final : public spdlog::sinks::base_sink<std::mutex> {
+ public:
+  explicit LineSink(std::shared_ptr<LineWriter> writer) : writer_(std::move(writer)) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    writer_->append_line({line.data(), line.size()});
+  }
+  void flush_() override {}
+
+  std::shared_ptr<LineWriter> writer_;
+};
 
 }  // namespace
 
 Log::Log(const std::string& node_name, const std::string& level_name)
     : previous_logger_(spdlog::default_logger()),
-      writer_thread_(start_writer_thread()),
-      logger_(std::make_shared<spdlog::async_logger>(
-          node_name, std::make_shared<spdlog::sinks::stderr_sink_st>(), writer_thread_,
-          spdlog::async_overflow_policy::overrun_oldest)) {
+      writer_(std::make_shared<LineWriter>(STDERR_FILENO)),
+      logger_(std::make_shared<spdlog::logger>(node_name, std::make_shared<LineSink>(writer_))) {
   logger_->set_level(parse_level(level_name));
   logger_->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n %v", spdlog::pattern_time_type::utc);
   spdlog::set_default_logger(logger_);
@@ -53,7 +64,7 @@ Log::Log(const std::string& node_name, const std::string& level_name)
 
 Log::~Log() {
   spdlog::set_default_logger(previous_logger_);
-  writer_thread_.reset();  // Joins the thread while the logger and its sink still exist.
+  spdlog::drop(logger_->name());
 }
 
 void Log::write_event(const Event& event) {
@@ -62,7 +73,7 @@ void Log::write_event(const Event& event) {
 }
 
 std::uint64_t Log::get_dropped_line_count() const {
-  return writer_thread_->overrun_counter();
+  return writer_->get_lost_line_count();
 }
 
 }  // namespace kvhandoff::telemetry

@@ -4,23 +4,20 @@
 #include <string>
 
 #include "kvhandoff/event.h"
+#include "tools/telemetry/line_writer.h"
 
 namespace spdlog {
 class logger;
-namespace details {
-class thread_pool;
-}
 }  // namespace spdlog
 
 namespace kvhandoff::telemetry {
 
-/// spdlog's default logger for as long as it lives. A background thread writes to standard error;
-/// when that blocks, the oldest queued lines are dropped and the caller never waits. Thread-safe.
+/// spdlog's default logger for as long as it lives. It writes to standard error through a
+/// `LineWriter`, so the caller never waits. Thread-safe.
 class Log {
  public:
   /// Throws std::invalid_argument if `level_name` is unknown.
   Log(const std::string& node_name, const std::string& level_name);
-  /// Writes the queued lines.
   ~Log();
   Log(const Log&) = delete;
   Log& operator=(const Log&) = delete;
@@ -30,7 +27,7 @@ class Log {
 
  private:
   std::shared_ptr<spdlog::logger> previous_logger_;
-  std::shared_ptr<spdlog::details::thread_pool> writer_thread_;
+  std::shared_ptr<LineWriter> writer_;
   std::shared_ptr<spdlog::logger> logger_;
 };
 

@@ -2,13 +2,15 @@
 
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
+#include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <fstream>
 #include <optional>
 
-#include "tools/telemetry/event_file.h"
 #include "tools/telemetry/event_format.h"
 #include "tools/telemetry/event_metrics.h"
+#include "tools/telemetry/line_writer.h"
 #include "tools/telemetry/log.h"
 
 namespace kvhandoff::telemetry {
@@ -64,12 +66,16 @@ struct Telemetry::Outputs {
   explicit Outputs(const TelemetryOptions& options)
       : node_name(options.node_name), log(options.node_name, options.log_level) {
     if (options.event_file.empty()) return;
-    event_file.emplace(options.event_file);
-    event_file->append_line(format_node_start_line(node_name, get_clock_id()));
+    event_file.emplace(options.event_file, format_node_start_line(node_name, get_clock_id()));
   }
 
   void record_event(const Event& event) {
-    if (event_file) event_file->append_line(format_event_line(event, node_name));
+    if (event_file) {
+      event_file->append_line(format_event_line(event, node_name));
+      if (event_file->get_lost_line_count() > 0 && !has_logged_event_loss.exchange(true)) {
+        spdlog::error("event_file_failed detail={:?}", event_file->get_last_error().message());
+      }
+    }
     log.write_event(event);
     metrics.record_event(event);
   }
@@ -90,7 +96,8 @@ struct Telemetry::Outputs {
 
   std::string node_name;
   Log log;
-  std::optional<EventFile> event_file;
+  std::optional<LineWriter> event_file;
+  std::atomic<bool> has_logged_event_loss = false;
   EventMetrics metrics;
 };
 

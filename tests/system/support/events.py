@@ -1,6 +1,7 @@
 """Reads the event files of running nodes. docs/events.md defines the fields."""
 
 import json
+import time
 from collections import defaultdict
 from pathlib import Path
 from typing import Any
@@ -8,6 +9,8 @@ from typing import Any
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 Event = dict[str, Any]
+# A node's writer thread appends an event this soon after it happened, unless it lacks CPU time.
+WRITE_DELAY_S = 0.002
 
 
 class EventLog:
@@ -20,6 +23,7 @@ class EventLog:
 
     def find(self, name: str, after_ms: float = 0, **fields: object) -> list[Event]:
         """Returns the events named `name` since `after_ms` that have `fields`, oldest first."""
+        time.sleep(WRITE_DELAY_S)
         self._read_new_lines()
         matches = (
             event

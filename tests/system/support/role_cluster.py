@@ -61,7 +61,7 @@ class RoleCluster(Cluster):
             listen_host = options.get("listen_host", self.host)
             self._admin_urls[f"{pod}/rank/{rank}"] = f"http://{listen_host}:{data_port + 2}"
         options |= {"host": f"host/{pod_index}", "pod": pod, "ranks_per_pod": rank_count}
-        options["event_file"] = self._get_path(pod + "/rank/{rank}", ".jsonl")
+        options.setdefault("event_file", self._get_path(pod + "/rank/{rank}", ".jsonl"))
         self._start_process("prefill", f"{pod}/supervisor", prefix, base_port=base_port, **options)
         return data_ports
 

@@ -82,8 +82,12 @@ TEST_F(RecordFileTest, NamesLineAndFieldOfBadValue) {
   expect_read_error("line 1: expected a JSON object");
 }
 
-TEST_F(RecordFileTest, RejectsTornLineInMergedFile) {
-  write_file("events.jsonl", R"({"time_ms":1,"no)");
+TEST_F(RecordFileTest, SkipsOnlyACutLastLineOfTheMergedFileAndWarns) {
+  const std::string cut_line = R"({"time_ms":1,"no)";
+  write_file("events.jsonl", cut_line);
+  EXPECT_THAT(read_record(directory_).warnings,
+              testing::ElementsAre(testing::HasSubstr("events.jsonl: line 1 is cut short")));
+  write_file("events.jsonl", cut_line + "\n");
   expect_read_error("line 1: not valid JSON");
 }
 

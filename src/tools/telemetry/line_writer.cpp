@@ -1,0 +1,207 @@
+#include "tools/telemetry/line_writer.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <climits>
+#include <condition_variable>
+#include <mutex>
+#include <utility>
+
+#include "os/files.h"
+#include "os/signal_mask.h"
+
+namespace kvhandoff::telemetry {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// About 5 s of the events of a saturated gateway.
+constexpr std::size_t kMaxQueuedFileBytes = std::size_t{16} << 20;
+constexpr std::size_t kMaxQueuedDescriptorBytes = std::size_t{1} << 20;
+constexpr auto kExitTimeout = std::chrono::milliseconds(500);
+/// Lines that arrive within this time after a write share the next one, and wake no thread.
+constexpr auto kBatchInterval = std::chrono::milliseconds(1);
+/// With O_NONBLOCK, opening a FIFO that has no reader fails instead of blocking.
+constexpr int kOpenFlags = O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK | O_CLOEXEC;
+constexpr unsigned kFileMode = 0644;
+
+/// The whole lines at the start of `text` that a pipe takes in one atomic write, so that the lines
+/// of several processes do not interleave. A longer first line is returned alone.
+std::string_view get_first_chunk(std::string_view text) {
+  const std::size_t last_newline = text.rfind('\n', PIPE_BUF - 1);
+  return text.substr(0,
+                     (last_newline == std::string_view::npos ? text.find('\n') : last_newline) + 1);
+}
+
+}  // namespace
+
+/// The destination. Only the writer thread uses it, and each of its functions may block.
+class LineWriter::Output {
+ public:
+  Output(os::FileDescriptor file, std::string header_line)
+      : file_(std::move(file)), header_line_(std::move(header_line)), pending_text_(header_line_) {
+    std::error_code ignored;
+    path_ = fs::read_symlink("/proc/self/fd/" + std::to_string(file_.get()), ignored);
+    if (!fs::is_regular_file(path_, ignored)) path_.clear();
+  }
+
+  /// Returns how many of `lines` were lost, and leaves the cause in errno.
+  std::uint64_t write_lines(std::string_view lines) {
+    follow_rotation();
+    pending_text_.erase(0, write_text(pending_text_));
+    if (pending_text_.empty()) {
+      const std::size_t written_bytes = write_text(lines);
+      const bool is_line_cut = written_bytes > 0 && lines[written_bytes - 1] != '\n';
+      lines.remove_prefix(written_bytes);
+      if (is_line_cut) pending_text_ = lines.substr(0, lines.find('\n') + 1);
+      lines.remove_prefix(pending_text_.size());
+    }
+    return static_cast<std::uint64_t>(std::ranges::count(lines, '\n'));
+  }
+
+ private:
+  /// Returns the number of bytes written before the first error.
+  [[nodiscard]] std::size_t write_text(std::string_view text) const {
+    std::size_t offset = 0;
+    while (offset < text.size()) {
+      const std::string_view chunk = get_first_chunk(text.substr(offset));
+      const ssize_t byte_count = ::write(file_.get(), chunk.data(), chunk.size());
+      if (byte_count > 0) {
+        offset += static_cast<std::size_t>(byte_count);
+      } else if (errno == EAGAIN) {
+        pollfd request{.fd = file_.get(), .events = POLLOUT};
+        ::poll(&request, 1, -1);
+      } else {
+        break;
+      }
+    }
+    return offset;
+  }
+
+  void follow_rotation() {
+    struct stat open_file {};
+    struct stat named_file {};
+    if (path_.empty() || ::fstat(file_.get(), &open_file) != 0) return;
+    if (::stat(path_.c_str(), &named_file) != 0 || named_file.st_ino != open_file.st_ino) {
+      os::FileDescriptor successor(::open(path_.c_str(), kOpenFlags, kFileMode));
+      if (!successor.is_open()) return;
+      file_ = std::move(successor);
+      pending_text_ = header_line_;
+    } else if (open_file.st_size == 0) {
+      pending_text_ = header_line_;
+    }
+  }
+
+  os::FileDescriptor file_;
+  /// Empty unless `file_` is a regular file.
+  fs::path path_;
+  std::string header_line_;
+  /// Precedes the next line: the header, or the rest of a line that a full disk cut. So only the
+  /// last line of a file can be incomplete.
+  std::string pending_text_;
+};
+
+struct LineWriter::Queue {
+  void record_loss(std::uint64_t line_count, int error) {
+    last_error = error;
+    lost_line_count += line_count;
+  }
+
+  void write_until_closed(Output& output) {
+    std::string batch;
+    for (bool is_last_batch = false; !is_last_batch; batch.clear()) {
+      {
+        std::unique_lock lock(mutex);
+        condition.wait(lock, [this] { return has_work; });
+        batch.swap(lines);
+        has_work = false;
+        is_last_batch = is_closed;
+      }
+      if (const std::uint64_t count = output.write_lines(batch)) record_loss(count, errno);
+      if (!is_last_batch) std::this_thread::sleep_for(kBatchInterval);
+    }
+    const std::lock_guard lock(mutex);
+    is_finished = true;
+    condition.notify_all();
+  }
+
+  std::size_t max_bytes = 0;
+  /// Never held during I/O. It guards `lines` and the three flags.
+  std::mutex mutex;
+  std::condition_variable condition;
+  std::string lines;
+  /// True at first, so that the header is written at once.
+  bool has_work = true;
+  bool is_closed = false;
+  bool is_finished = false;
+  std::atomic<std::uint64_t> lost_line_count = 0;
+  std::atomic<int> last_error = 0;
+};
+
+LineWriter::LineWriter(const fs::path& path, std::string header_line) {
+  start_thread({os::open_file(path, kOpenFlags, kFileMode), std::move(header_line)},
+               kMaxQueuedFileBytes);
+}
+
+LineWriter::LineWriter(int descriptor) {
+  start_thread({os::FileDescriptor(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0)), {}},
+               kMaxQueuedDescriptorBytes);
+}
+
+void LineWriter::start_thread(Output output, std::size_t max_queued_bytes) {
+  queue_ = std::make_shared<Queue>();
+  queue_->max_bytes = max_queued_bytes;
+  // The thread inherits this mask. So it never takes a signal that the main thread waits for, and
+  // neither a closed pipe nor a file size limit ends the process.
+  const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
+  thread_ = std::thread([queue = queue_, thread_output = std::move(output)]() mutable {
+    queue->write_until_closed(thread_output);
+  });
+}
+
+LineWriter::~LineWriter() {
+  std::unique_lock lock(queue_->mutex);
+  queue_->is_closed = queue_->has_work = true;
+  queue_->condition.notify_all();
+  const bool is_finished =
+      queue_->condition.wait_for(lock, kExitTimeout, [this] { return queue_->is_finished; });
+  lock.unlock();
+  if (is_finished) {
+    thread_.join();
+  } else {
+    thread_.detach();
+  }
+}
+
+void LineWriter::append_line(std::string_view line) {
+  {
+    const std::lock_guard lock(queue_->mutex);
+    if (queue_->lines.size() + line.size() > queue_->max_bytes) {
+      queue_->record_loss(1, ENOBUFS);
+      return;
+    }
+    queue_->lines += line;
+    if (!line.ends_with('\n')) queue_->lines += '\n';
+    if (std::exchange(queue_->has_work, true)) return;
+  }
+  queue_->condition.notify_all();
+}
+
+std::uint64_t LineWriter::get_lost_line_count() const {
+  return queue_->lost_line_count;
+}
+
+std::error_code LineWriter::get_last_error() const {
+  return {queue_->last_error, std::generic_category()};
+}
+
+void print_error_line(const std::string& message) {
+  LineWriter(STDERR_FILENO).append_line(message);
+}
+
+}  // namespace kvhandoff::telemetry

@@ -55,6 +55,9 @@ std::vector<serving::GenerationRequest> read_generation_requests(const Request& 
   return requests;
 }
 
+/// A token id takes at most 7 bytes of JSON, and a token of text usually fewer.
+constexpr std::size_t kMaxBytesPerToken = 8;
+
 struct CompletionHandler {
   std::unique_ptr<PendingResponse> operator()(const Request& request, Responder& responder) const {
     const std::string request_id = read_request_id(request, runtime);
@@ -65,7 +68,8 @@ struct CompletionHandler {
       return nullptr;
     };
     // Under overload this is the common case, so it throws no exception.
-    if (const auto error = generator.shed_request(request_id, server.has_accept_backlog())) {
+    if (const auto error =
+            generator.shed_request(request_id, request.body.size() / kMaxBytesPerToken)) {
       return send_error(to_request_error(*error, ""));
     }
     try {
@@ -81,7 +85,6 @@ struct CompletionHandler {
     }
   }
 
-  const Server& server;
   Runtime& runtime;
   serving::Generator& generator;
   const TextModel& model;
@@ -98,9 +101,9 @@ void add_json_route(Server& server, std::string path, const json::object& body) 
 void add_openai_routes(Server& server, Runtime& runtime, serving::Generator& generator,
                        const TextModel& model) {
   server.add_route("POST", "/v1/chat/completions", Access::kRequiresApiKey,
-                   CompletionHandler{server, runtime, generator, model, CompletionKind::kChat});
+                   CompletionHandler{runtime, generator, model, CompletionKind::kChat});
   server.add_route("POST", "/v1/completions", Access::kRequiresApiKey,
-                   CompletionHandler{server, runtime, generator, model, CompletionKind::kText});
+                   CompletionHandler{runtime, generator, model, CompletionKind::kText});
   const json::object entry{{"id", model.get_name()},
                            {"object", "model"},
                            {"created", get_unix_seconds(runtime)},

@@ -54,10 +54,6 @@ class ListeningServer final : public Server {
 
   [[nodiscard]] Address get_address() const override { return address_; }
 
-  [[nodiscard]] bool has_accept_backlog() const override {
-    return listener_ && listener_->has_backlog();
-  }
-
   [[nodiscard]] const ServerStatistics& get_statistics() const override {
     return context_.statistics;
   }

@@ -83,8 +83,6 @@ class Server {
   virtual void stop_accepting() = 0;
   /// The bound address, with the port that was chosen if 0 was requested.
   [[nodiscard]] virtual Address get_address() const = 0;
-  /// Whether connections arrive faster than it accepts them.
-  [[nodiscard]] virtual bool has_accept_backlog() const = 0;
   [[nodiscard]] virtual const ServerStatistics& get_statistics() const = 0;
 };
 

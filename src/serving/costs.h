@@ -10,9 +10,6 @@ namespace kvhandoff::serving {
 /// With this much local prefill ahead of it, a fallback still adds less than a second.
 inline constexpr Duration kMaxSpreadExposure = std::chrono::milliseconds(400);
 
-/// The backlog that a stalled rank reports. Gateways treat half of it or more as out of service.
-inline constexpr Duration kStalledBacklog = std::chrono::hours(24 * 365);
-
 /// The prefill time of `byte_count` bytes on an idle device. Writing them takes time even where the
 /// model's own cost is zero.
 inline Duration estimate_prefill_time(const model::ModelOptions& model, std::size_t byte_count) {

@@ -91,6 +91,10 @@ class DecodeWorker final : public Role {
         } catch (const std::invalid_argument& error) {
           reject(error.what());
         }
+      } else if (message.has_ping()) {
+        proto::WorkerMessage reply;
+        reply.mutable_pong();
+        send(reply);
       } else if (const auto entry = request_indexes.find(message.cancelled_stream_id());
                  entry != request_indexes.end()) {
         worker_.end_stream(entry->second, "cancelled");
@@ -125,6 +129,7 @@ class DecodeWorker final : public Role {
         net::get_advertised_address(server_.get_address(), options_.advertised_host);
     return {.trackers = options_.fleet.trackers,
             .secret = options_.fleet.secret,
+            .fingerprint = options_.fleet.model.get_profile().fingerprint,
             .advertisement = ConsumerInfo{options_.name, address.to_string()},
             .on_event = options_.fleet.on_event};
   }
@@ -133,6 +138,7 @@ class DecodeWorker final : public Role {
     proto::WorkerMessage message;
     message.mutable_status()->set_pool_bytes(pool_.get_block_count() *
                                              options_.fleet.model.block_bytes);
+    message.mutable_status()->set_fingerprint(options_.fleet.model.get_profile().fingerprint);
     message.mutable_status()->set_is_draining(drain_.is_started());
     return message;
   }
@@ -170,11 +176,7 @@ class DecodeWorker final : public Role {
   void refuse_request(RequestIndex request_index, std::string_view reason) {
     const TokenStream& stream = streams_.at(request_index);
     proto::WorkerMessage message;
-    if (reason == StateAcquirer::kSpreadRefusal) {
-      message.set_spread_refused_stream_id(stream.stream_id);
-    } else {
-      message.set_refused_stream_id(stream.stream_id);
-    }
+    message.set_refused_stream_id(stream.stream_id);
     stream.connection->send(message);
     remove_stream(request_index, "refuse", reason);
   }
@@ -182,11 +184,9 @@ class DecodeWorker final : public Role {
   void report_fallback(RequestIndex request_index, std::string_view reason) {
     const TokenStream& stream = streams_.at(request_index);
     proto::WorkerMessage message;
-    if (reason == StateAcquirer::kStallFallback) {
-      message.set_stalled_stream_id(stream.stream_id);
-    } else {
-      message.set_fallback_stream_id(stream.stream_id);
-    }
+    message.mutable_fallback()->set_stream_id(stream.stream_id);
+    message.mutable_fallback()->set_is_pod_at_fault(reason != "no_pod" && reason != "deadline" &&
+                                                    reason != "no_lease");
     stream.connection->send(message);
   }
 

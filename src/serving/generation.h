@@ -6,15 +6,15 @@
 #include <string>
 #include <vector>
 
-#include "backends/fake/fake_model.h"
 #include "kvhandoff/types.h"
+#include "serving/model_profile.h"
 
 namespace kvhandoff::serving {
 
 struct GenerationRequest {
   std::string request_id;
-  /// Between 1 and kMaxPromptTokens tokens.
-  std::vector<model::Token> prompt;
+  /// Between 1 and `ModelProfile::max_prompt_tokens` tokens.
+  std::vector<Token> prompt;
   std::uint32_t max_tokens = 0;
   /// The index of the first token to deliver. It is below `max_tokens`.
   std::uint32_t first_token_index = 0;
@@ -33,6 +33,8 @@ struct GenerationError {
 
   Kind kind;
   std::string message;
+  /// For the retryable kinds: how long the cause is expected to last.
+  Duration retry_delay{};
 };
 
 /// Receives one generation. No call is made inline by `start_generation`. The last call is the one
@@ -43,7 +45,7 @@ class GenerationObserver {
   /// Comes just before the first token. `pod` is the pod first assigned, or empty.
   virtual void on_start(bool used_transfer, const std::string& pod) = 0;
   /// Each index comes once, in order.
-  virtual void on_token(std::uint32_t token_index, model::Token token) = 0;
+  virtual void on_token(std::uint32_t token_index, Token token) = 0;
   virtual void on_error(const GenerationError& error, const std::string& pod) = 0;
 };
 
@@ -56,11 +58,10 @@ class Generation {
 class Generator {
  public:
   virtual ~Generator() = default;
-  /// Returns an error if no request can start now, whatever it asks for. Call it first, so that a
-  /// refusal under overload does not cost the parsing of a prompt. `has_backlog` says that further
-  /// requests wait for the caller to read them.
+  /// Returns an error if no request with at least `min_token_count` prompt tokens can start now.
+  /// Call it first, so that a refusal under overload does not cost the parsing of a prompt.
   [[nodiscard]] virtual std::optional<GenerationError> shed_request(
-      const std::string& /*request_id*/, bool /*has_backlog*/) {
+      const std::string& /*request_id*/, std::size_t /*min_token_count*/) {
     return std::nullopt;
   }
   /// `observer` outlives the result, and the result does not outlive the generator.

@@ -84,6 +84,7 @@ void Handoff::handle_rpc_failure(std::size_t stripe_index, FallbackReason reason
 void Handoff::start_load() {
   const Ticket ticket = Ticket::merge(tickets_);
   expected_ticket_.stripes = ticket.stripes;
+  expected_ticket_.fingerprint = ticket.fingerprint;  // The loader checks it.
   if (ticket != expected_ticket_) throw std::invalid_argument("the ticket names another attempt");
   if (const TicketCallback on_tickets = on_tickets_; !on_tickets(completion_time_)) return;
   load_id_ = services_.loader.start_load(ticket, std::move(destination_), load_options_,

@@ -149,6 +149,7 @@ class PrefillRank final : public Role {
                 .to_string(),
         .trackers = options_.fleet.trackers,
         .secret = options_.fleet.secret,
+        .fingerprint = options_.fleet.model.get_profile().fingerprint,
         .claim_timeout = kClaimTimeout,
         .recycle_delivered_blocks = true,
         .on_event = options_.fleet.on_event};
@@ -228,9 +229,7 @@ class PrefillRank final : public Role {
     report_backlog();
   }
 
-  void report_backlog() {
-    source_.set_backlog(watchdog_.is_stalled() ? kStalledBacklog : get_backlog());
-  }
+  void report_backlog() { source_.set_backlog(get_backlog()); }
 
   /// Each decode worker decides, because only it knows whether it has time for local prefill.
   void report_stall() {

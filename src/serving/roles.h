@@ -9,8 +9,8 @@
 #include "backends/fake/fake_model.h"
 #include "kvhandoff/blocks.h"
 #include "kvhandoff/loader.h"
+#include "kvhandoff/policy/admission_controller.h"
 #include "kvhandoff/source.h"
-#include "serving/contention_limit.h"
 #include "serving/generation.h"
 #include "serving/role.h"
 
@@ -29,10 +29,7 @@ struct DispatcherOptions {
   FleetOptions fleet;
   /// Spread each handoff over all ranks of a pod instead of using one rank.
   bool is_striped = false;
-  /// The longest wait for a rank that the gateway accepts under sustained load.
-  Duration max_queue_wait = std::chrono::seconds(1);
-  /// Set if the whole cluster runs on one machine.
-  std::optional<SharedMachine> shared_machine;
+  policy::AdmissionOptions admission;
 };
 
 /// The gateway without its HTTP side: placement, admission retries and exactly-once delivery.
@@ -40,6 +37,7 @@ class Dispatcher : public Role, public Generator {
  public:
   /// The fleet as this gateway sees it.
   [[nodiscard]] virtual std::vector<PodStatus> get_pods() const = 0;
+  [[nodiscard]] virtual std::vector<FailureDomain> get_degraded_domains() const = 0;
   [[nodiscard]] virtual std::size_t get_connected_worker_count() const = 0;
 };
 

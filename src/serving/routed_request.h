@@ -1,107 +1,119 @@
 #pragma once
 
 #include <memory>
-#include <set>
-#include <unordered_map>
+#include <optional>
+#include <string>
+#include <vector>
 
+#include "library/net/lifetime.h"
 #include "serving/generation.h"
-#include "serving/handoff_limit.h"
-#include "serving/rank_placement.h"
-#include "serving/worker_pool.h"
+#include "serving/router.h"
 
 namespace kvhandoff::serving {
-
-class RoutedRequest;
-
-/// What all the requests of one gateway share.
-struct RoutingContext {
-  Runtime& runtime;
-  const DispatcherOptions& options;
-  RankPlacement& placement;
-  WorkerPool& workers;
-  QueueGate queue_gate;
-  ContentionLimit contention_limit;
-  HandoffLimit handoff_limit;
-  /// Each request's current attempt, by stream id. A frame with any other id is dropped.
-  std::unordered_map<std::uint64_t, RoutedRequest*> streams;
-  std::uint64_t last_stream_id = 0;
-  std::size_t open_request_count = 0;
-  /// The requests that have no first token yet.
-  std::size_t waiting_request_count = 0;
-};
 
 /// One request at its gateway, which owns exactly-once delivery: it tries decode workers until one
 /// accepts, passes on each token index once, and dispatches again if that worker is lost.
 ///
-/// Each `handle_` function may call the observer last, which may destroy the request.
+///     kNew -> kHeld -> kDispatched -> kStreaming
+///                        ^     |          |
+///                        |     v          |
+///                       kRetrying <-------+          Every state can go to kFinished.
+///
+/// `retry_start` and each `handle_` function may call the observer last, which may destroy the
+/// request.
 class RoutedRequest final : public Generation {
  public:
-  RoutedRequest(RoutingContext& context, GenerationRequest request, GenerationObserver& observer);
+  RoutedRequest(Router& router, GenerationRequest request, GenerationObserver& observer);
   ~RoutedRequest() override;
 
-  /// `is_spread_refusal` means that the worker would accept it without `requires_spread`.
-  void handle_refusal(bool is_spread_refusal);
-  /// `is_stall` means that a rank reported a stall.
-  void handle_fallback(bool is_stall);
-  void handle_first_token(bool used_transfer, model::Token token);
-  void handle_token(std::uint32_t token_index, model::Token token);
+  /// Asks the admission controller again. The request must be in `Router::held_requests`.
+  void retry_start();
+  // A message that does not fit the state is ignored.
+  void handle_refusal();
+  void handle_fallback(bool is_pod_at_fault);
+  void handle_first_token(bool used_transfer, Token token);
+  void handle_token(std::uint32_t token_index, Token token);
   void handle_worker_loss();
 
  private:
-  void start();
-  /// Chooses ranks, then tries workers. Every attempt of one round keeps those ranks.
-  void start_round();
-  /// Returns false if the fleet is overloaded.
-  [[nodiscard]] bool assign_ranks();
-  /// Returns false if the devices of `assignment_` would slow a request past its deadline.
-  [[nodiscard]] bool claim_devices();
-  void release_devices();
-  void try_next_worker();
-  void dispatch_to(WorkerClient& worker, bool requires_spread);
-  void handle_exhausted_round();
-  void start_handoff_tracking();
-  void stop_handoff_tracking(bool has_first_token);
-  void stop_waiting();
-  void set_exposure(std::optional<std::string> host);
-  void end_attempt(bool cancels_stream);
-  void fail(GenerationError::Kind kind, std::string message);
+  enum class State {
+    /// It starts in the next turn of the event loop.
+    kNew,
+    /// It waits for the admission controller.
+    kHeld,
+    /// A worker has the attempt, and has sent no token for it.
+    kDispatched,
+    /// The attempt delivers tokens, so the deadline does not end it.
+    kStreaming,
+    /// Its worker was lost, and it waits to look for another one.
+    kRetrying,
+    kFinished,
+  };
+
+  /// What a request holds from the choice of its ranks until its first token. Workers that refuse
+  /// it do not change those ranks.
+  struct Round {
+    Route route;
+    /// Empty for local prefill, and once the rank selector has the outcome.
+    std::optional<policy::HandoffId> handoff_id;
+    std::vector<std::string> refusing_workers;
+  };
+
+  /// One dispatch to one worker.
+  struct Attempt {
+    WorkerClient* worker = nullptr;
+    std::uint64_t stream_id = 0;
+    policy::WorkerSelector::AssignmentId assignment_id = 0;
+  };
+
+  /// Changes the state, and asserts that the request holds exactly what `state` needs.
+  void enter_state(State state);
+  void check_arrival();
+  void try_start(Route route);
+  void start_round(Route route);
+  void start_attempt(const std::string& worker_address);
+  void restart_round();
+  /// Every worker of a round has refused the request, or there was none.
+  void handle_failed_round();
+  void start_deadline_timer();
+
+  void finish_handoff(policy::HandoffOutcome outcome);
+  void end_round();
+  void end_attempt(bool cancels_work);
+  void end_admission(bool has_first_token);
+  void refuse_without_worker();
+  void fail(GenerationError error);
   void finish(std::string_view reason);
+
+  [[nodiscard]] std::optional<Route> select_route() const;
   [[nodiscard]] Duration get_remaining_decode_time() const;
+  [[nodiscard]] TimePoint get_first_token_deadline() const;
   [[nodiscard]] Event create_event(std::string_view name) const;
 
-  RoutingContext& context_;
-  GenerationRequest request_;
+  Router& router_;
+  const GenerationRequest request_;
   GenerationObserver& observer_;
-  BlockLayout layout_;
-  Duration prefill_time_;
+  const BlockLayout layout_;
+  const Duration prefill_time_;
   TimePoint deadline_;
   std::uint32_t next_token_index_;
+  std::uint32_t attempt_number_ = 0;
   std::string first_pod_;
-  /// A worker has, or may have, admitted the request. It can no longer be refused.
+
+  State state_ = State::kNew;
+  /// A worker was lost that had, or may have had, admitted the request. It cannot be refused.
   bool is_accepted_ = false;
   /// No worker could finish in time, so only the next token is still due by the deadline.
   bool is_overdue_ = false;
-  /// It is counted in `waiting_request_count`.
-  bool is_waiting_ = true;
-  bool is_finished_ = false;
+  /// Set from `kHeld` until the request's first token.
+  std::optional<policy::AdmissionController::RequestId> admission_id_;
+  /// Set in `kDispatched`.
+  std::optional<Round> round_;
+  /// Set in `kDispatched` and `kStreaming`.
+  std::optional<Attempt> attempt_;
 
-  proto::Dispatch::Assignment assignment_;
-  std::optional<DeviceClaim> device_claim_;
-  std::set<ConsumerInfo> tried_workers_;
-  std::vector<ConsumerInfo> spread_refusing_workers_;
-  std::size_t try_count_ = 0;
-
-  std::uint32_t attempt_ = 0;
-  /// Null between attempts.
-  WorkerClient* worker_ = nullptr;
-  std::uint64_t stream_id_ = 0;
-  /// The key under which `worker_` counts this request's prefill time, until the first token.
-  std::optional<std::string> exposed_host_;
-  /// Set while the attempt waits for a handoff, or for local prefill after a stall.
-  std::optional<HandoffLimit::Handle> handoff_handle_;
-
-  std::unique_ptr<Timer> retry_timer_;
-  std::unique_ptr<Timer> deadline_timer_;
+  /// Ends `kNew` and `kRetrying`, and enforces the deadline in `kHeld` and `kDispatched`.
+  std::unique_ptr<Timer> timer_;
   net::Lifetime lifetime_;
 };
 

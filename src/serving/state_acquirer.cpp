@@ -29,6 +29,7 @@ StateAcquirer::StateAcquirer(Runtime& runtime, std::unique_ptr<ComputeDevice> de
                       is_baseline() ? kBaselineLoadTimeout : options.silence_timeout),
       loader_(runtime, {.fleet_watcher = &fleet_watcher,
                         .secret = options.fleet.secret,
+                        .fingerprint = options.fleet.model.get_profile().fingerprint,
                         .failure_scope = options.fleet.failure_scope,
                         .silence_timeout = options.silence_timeout,
                         .receive_runtimes = options.receive_runtimes,
@@ -66,7 +67,7 @@ std::optional<std::string_view> StateAcquirer::admit_request(RequestIndex reques
   commitment.expected_end += net::from_microseconds(assignment.queue_wait_us());
   request.expected_end = commitment.expected_end;
 
-  if (const auto refusal = find_refusal(commitment, dispatch.requires_spread())) return refusal;
+  if (const auto refusal = find_refusal(commitment, false)) return refusal;
   std::optional<BlockList> blocks = pool_.reserve(state_bytes);
   if (!blocks) return "memory";
   if (!local_reason) start_handoff(request_index, request, dispatch, std::move(*blocks));

@@ -1,166 +1,175 @@
 #include "serving/worker_pool.h"
 
-#include <algorithm>
 #include <stdexcept>
 
-#include "library/net/random.h"
+#include "library/assertion.h"
+#include "library/net/units.h"
+#include "serving/timeouts.h"
 
 namespace kvhandoff::serving {
 namespace {
 
-using std::chrono::milliseconds;
-
-constexpr Duration kPollInterval = milliseconds(50);
-/// A worker with open streams sends something in every decode step.
-constexpr Duration kBusySilenceTimeout = milliseconds(500);
-constexpr Duration kConnectTimeout = milliseconds(1500);
-/// Comparing a sample keeps the cost of a request independent of the fleet's size.
-constexpr std::size_t kMaxCandidateCount = 32;
-/// Each rank has this many preferred workers, in an order that all gateways share, so that most
-/// handoffs find their two connections open. See journal/turn-cost.md.
-constexpr std::size_t kPreferredWorkerCount = 8;
-/// Added for each step down that order. It is small next to the cost of exposure to one host.
-constexpr Duration kPreferenceStepCost = std::chrono::microseconds(300);
+/// The first ping fills whole packets at any MTU, so a path that drops prompts never gets one.
+constexpr std::size_t kFirstPingBytes = std::size_t{64} * 1024;
 
 }  // namespace
 
-WorkerClient::WorkerClient(WorkerPool& pool, ConsumerInfo info, const Address& address)
-    : PersistentClient(pool.runtime_,
-                       {address, pool.options_.secret, kPollInterval, pool.options_.on_event}),
+WorkerClient::WorkerClient(WorkerPool& pool, std::string address)
+    : PersistentClient(pool.runtime_, {Address::parse(address), pool.options_.secret,
+                                       kGatewayPollInterval, pool.options_.on_event}),
       pool_(pool),
-      info_(std::move(info)) {}
+      address_(std::move(address)) {}
 
-void WorkerClient::add_stream(std::uint64_t stream_id) {
-  if (stream_ids_.empty()) reset_silence();
-  stream_ids_.insert(stream_id);
-}
-
-void WorkerClient::add_exposure(const std::string& host, Duration prefill_time,
-                                std::size_t state_bytes) {
-  total_exposure_ += prefill_time;
-  reserved_bytes_ += state_bytes;
-  exposures_[host] += prefill_time;
-}
-
-void WorkerClient::remove_exposure(const std::string& host, Duration prefill_time,
-                                   std::size_t state_bytes) {
-  total_exposure_ -= prefill_time;
-  reserved_bytes_ -= state_bytes;
-  if ((exposures_[host] -= prefill_time) == Duration::zero()) exposures_.erase(host);
-}
-
-Duration WorkerClient::get_exposure(const std::string& host) const {
-  Duration sum{};
-  for (const auto& [exposed_host, exposure] : exposures_) {
-    if (exposed_host.empty() || exposed_host == host) sum += exposure;
+void WorkerClient::open_stream(const proto::GatewayMessage& message) {
+  if (stream_ids_.empty()) {
+    reset_silence();
+    silent_time_ = {};
   }
-  return sum;
+  const std::uint64_t stream_id = message.dispatch().stream_id();
+  stream_ids_.insert(stream_ids_.end(), stream_id);
+  if (std::exchange(unconfirmed_stream_id_, stream_id) == 0) unconfirmed_time_ = {};
+  send(message);
 }
 
-Duration WorkerClient::get_placement_cost(const std::string& host, std::size_t state_bytes) const {
-  constexpr int kSharedFateWeight = 8;
-  constexpr Duration kStreamCost = std::chrono::microseconds(100);
-  constexpr Duration kFullPoolCost = std::chrono::hours(1);
-  Duration cost = total_exposure_ + std::ssize(stream_ids_) * kStreamCost;
-  if (reserved_bytes_ + state_bytes > get_available_pool_bytes()) cost += kFullPoolCost;
-  return cost + kSharedFateWeight * get_exposure(host);
+void WorkerClient::close_stream(std::uint64_t stream_id, bool cancels_work) {
+  const std::size_t erased_count = stream_ids_.erase(stream_id);
+  KVHANDOFF_ASSERT(erased_count == 1);
+  if (!cancels_work) return;
+  proto::GatewayMessage message;
+  message.set_cancelled_stream_id(stream_id);
+  send(message);
+}
+
+void WorkerClient::handle_connect() {
+  send_ping(kFirstPingBytes);
 }
 
 void WorkerClient::handle_message(const proto::WorkerMessage& message) {
+  silent_time_ = {};
   if (message.has_status()) {
-    status_ = message.status();
+    handle_status(message.status());
+  } else if (message.has_pong()) {
+    ping_time_.reset();
+    if (!std::exchange(has_answered_ping_, true)) update_selector();
   } else {
+    if (message.first_token().stream_id() == unconfirmed_stream_id_ && message.has_first_token()) {
+      unconfirmed_stream_id_ = 0;
+    }
     pool_.callbacks_.on_message(message);
+  }
+  if (message.has_load()) {
+    pool_.selector_.update_load(pool_.runtime_.get_time(), address_,
+                                net::from_microseconds(message.load().prefill_queue_us()),
+                                static_cast<double>(message.load().prefill_ns_per_token()) /
+                                    static_cast<double>(pool_.token_prefill_time_.count()));
+  }
+}
+
+void WorkerClient::handle_status(const proto::WorkerMessage::Status& status) {
+  // The trackers list only compatible workers, but another one may have taken over the address.
+  if (status.fingerprint() != pool_.fingerprint_) return;
+  status_ = status;
+  update_selector();
+  if (status.is_stalled() && !stream_ids_.empty()) {
+    pool_.callbacks_.on_lost(*this, "its engine makes no progress");
   }
 }
 
 void WorkerClient::handle_disconnect(const std::string& description) {
-  const bool has_drained = status_ && status_->is_draining() && stream_ids_.empty();
+  const bool was_serving = !stream_ids_.empty() || (status_ && !status_->is_draining());
   status_.reset();
-  if (!has_drained) pool_.callbacks_.on_lost(*this, description);
+  ping_time_.reset();
+  has_answered_ping_ = false;
+  unconfirmed_stream_id_ = 0;
+  update_selector();
+  if (was_serving) pool_.callbacks_.on_lost(*this, description);
+  KVHANDOFF_ASSERT(stream_ids_.empty());
 }
 
-WorkerPool::WorkerPool(Runtime& runtime, const FleetOptions& options, Callbacks callbacks)
+void WorkerClient::send_ping(std::size_t padding_bytes) {
+  proto::GatewayMessage message;
+  message.mutable_ping()->mutable_padding()->resize(padding_bytes);
+  send(message);
+  ping_time_.emplace();
+  unconfirmed_stream_id_ = 0;
+}
+
+void WorkerClient::check_connection() {
+  const Duration ping_delay = stream_ids_.empty() ? kWorkerPingTimeout : kBusyPingDelay;
+  poll(stream_ids_.empty() ? ping_delay + kWorkerSilenceTimeout : kWorkerSilenceTimeout);
+  if (!is_connected()) return;
+  silent_time_ += kGatewayPollInterval;
+  unconfirmed_time_ += kGatewayPollInterval;
+  if (ping_time_) {
+    if ((*ping_time_ += kGatewayPollInterval) > kWorkerPingTimeout) {
+      handle_close({net::CloseCause::kLocal, "it does not receive this gateway's messages"});
+    }
+  } else if (silent_time_ > ping_delay ||
+             (unconfirmed_stream_id_ != 0 && unconfirmed_time_ > kBusyPingDelay)) {
+    send_ping();
+  }
+}
+
+void WorkerClient::update_selector() {
+  const bool is_usable =
+      status_ && has_answered_ping_ && !status_->is_draining() && !status_->is_stalled();
+  pool_.selector_.update_worker(address_, is_usable ? status_->pool_bytes() : 0);
+}
+
+WorkerPool::WorkerPool(Runtime& runtime, const FleetOptions& options, std::string fingerprint,
+                       Duration token_prefill_time, policy::WorkerSelector& selector,
+                       Callbacks callbacks)
     : runtime_(runtime),
       options_(options),
+      fingerprint_(std::move(fingerprint)),
+      token_prefill_time_(std::max(token_prefill_time, Duration(1))),
+      selector_(selector),
       callbacks_(std::move(callbacks)),
-      random_(net::generate_random<std::uint64_t>(runtime)),
-      poll_timer_(runtime, kPollInterval, [this] { poll_workers(); }) {
+      poll_timer_(runtime, kGatewayPollInterval, [this] { poll_workers(); }) {
   poll_timer_.start();
 }
 
 void WorkerPool::update_listing(const ConsumerInfo& info, bool is_listed) {
-  const auto worker = std::ranges::find(workers_, info, &WorkerClient::get_info);
-  if (worker != workers_.end()) {
-    (*worker)->is_listed_ = is_listed;
+  auto entry = workers_.find(info.service_address);
+  if (!is_listed) {
+    if (entry != workers_.end()) entry->second->listed_names_.erase(info.name);
     return;
   }
-  if (!is_listed) return;
-  try {
-    workers_.insert(
-        std::ranges::upper_bound(workers_, info, {}, &WorkerClient::get_info),
-        std::make_unique<WorkerClient>(*this, info, Address::parse(info.service_address)));
-  } catch (const std::invalid_argument& error) {
-    net::report_rejection(options_.on_event, runtime_.get_time(),
-                          {net::CloseCause::kRejected, error.what()});
+  if (entry == workers_.end()) {
+    try {
+      auto worker = std::make_unique<WorkerClient>(*this, info.service_address);
+      entry = workers_.emplace(info.service_address, std::move(worker)).first;
+    } catch (const std::invalid_argument& error) {
+      return net::report_rejection(options_.on_event, runtime_.get_time(),
+                                   {net::CloseCause::kRejected, error.what()});
+    }
   }
+  entry->second->name_ = info.name;
+  entry->second->listed_names_.insert(info.name);
+}
+
+WorkerClient& WorkerPool::get_worker(const std::string& address) const {
+  return *workers_.at(address);
 }
 
 void WorkerPool::poll_workers() {
-  for (const auto& worker : workers_) {
-    // The next dispatch reveals a connection that broke silently. A draining worker gets none, so
-    // only a new connection finds the process that replaced it after a power loss.
-    const Duration idle_timeout =
-        worker->get_available_pool_bytes() > 0 ? Duration::max() : kConnectTimeout;
-    worker->poll(worker->stream_ids_.empty() ? idle_timeout : kBusySilenceTimeout);
-  }
-  std::erase_if(workers_,
-                [](const auto& worker) { return !worker->is_listed_ && !worker->is_connected(); });
-}
-
-WorkerClient* WorkerPool::select_worker(const proto::Dispatch::Assignment& assignment,
-                                        std::size_t state_bytes,
-                                        const std::set<ConsumerInfo>& excluded) {
-  WorkerClient* best = nullptr;
-  Duration best_cost = Duration::max();
-  std::size_t candidate_count = 0;
-  const auto visit_workers = [&](std::size_t first_index, std::size_t worker_count,
-                                 bool is_preferred) {
-    for (std::size_t offset = 0; offset < worker_count && candidate_count < kMaxCandidateCount;
-         ++offset) {
-      WorkerClient& worker = *workers_[(first_index + offset) % workers_.size()];
-      if (worker.get_available_pool_bytes() < state_bytes || excluded.contains(worker.info_)) {
-        continue;
-      }
-      ++candidate_count;
-      const Duration cost =
-          worker.get_placement_cost(assignment.host(), state_bytes) +
-          static_cast<int>(is_preferred ? offset : kPreferredWorkerCount) * kPreferenceStepCost;
-      if (cost < best_cost) {
-        best = &worker;
-        best_cost = cost;
-      }
+  const bool has_quorum = callbacks_.has_quorum();
+  for (auto entry = workers_.begin(); entry != workers_.end();) {
+    WorkerClient& worker = *entry->second;
+    worker.check_connection();
+    if (worker.status_ || !worker.listed_names_.empty()) {
+      worker.absent_time_ = {};
+    } else if (has_quorum) {
+      worker.absent_time_ += kGatewayPollInterval;
     }
-  };
-  if (!assignment.ranks().empty()) {
-    visit_workers(std::hash<std::string>{}(assignment.ranks(0).data_address()),
-                  std::min(kPreferredWorkerCount, workers_.size()), true);
+    // Trackers also unlist a worker that has only paused, and may fail before they list it again.
+    if (worker.absent_time_ < kDefaultFirstTokenTimeout) {
+      ++entry;
+      continue;
+    }
+    selector_.remove_worker(worker.address_);
+    entry = workers_.erase(entry);
   }
-  visit_workers(random_(), workers_.size(), false);
-  return best;
-}
-
-std::size_t WorkerPool::get_available_count() const {
-  return std::ranges::count_if(
-      workers_, [](const auto& worker) { return worker->get_available_pool_bytes() > 0; });
-}
-
-std::size_t WorkerPool::get_max_pool_bytes() const {
-  std::size_t pool_bytes = 0;
-  for (const auto& worker : workers_) {
-    pool_bytes = std::max(pool_bytes, worker->get_available_pool_bytes());
-  }
-  return pool_bytes;
 }
 
 }  // namespace kvhandoff::serving

@@ -3,10 +3,9 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <random>
 #include <set>
-#include <vector>
 
+#include "kvhandoff/policy/worker_selector.h"
 #include "kvhandoff/serving.pb.h"
 #include "library/net/periodic_timer.h"
 #include "library/net/persistent_client.h"
@@ -16,45 +15,54 @@ namespace kvhandoff::serving {
 
 class WorkerPool;
 
-/// A gateway's connection to one decode worker, and what the gateway has placed on that worker.
+/// A gateway's connection to the decode worker at one address.
+///
+/// A worker is *usable* from the answer to its first ping until it drains, stalls or disconnects.
+/// The gateway pings only when nothing else shows that both directions of the connection work.
 class WorkerClient final : public net::PersistentClient<proto::WorkerMessage> {
  public:
-  WorkerClient(WorkerPool& pool, ConsumerInfo info, const Address& address);
+  WorkerClient(WorkerPool& pool, std::string address);
 
-  [[nodiscard]] const ConsumerInfo& get_info() const { return info_; }
+  /// It names the worker in the `WorkerSelector`.
+  [[nodiscard]] const std::string& get_address() const { return address_; }
+  /// The name that the trackers listed last at this address.
+  [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] const std::set<std::uint64_t>& get_stream_ids() const { return stream_ids_; }
-  void add_stream(std::uint64_t stream_id);
-  void remove_stream(std::uint64_t stream_id) { stream_ids_.erase(stream_id); }
-  /// Counts prefill that the worker must do if `host` fails, or in any case if `host` is empty, and
-  /// the pool bytes that the request holds meanwhile.
-  void add_exposure(const std::string& host, Duration prefill_time, std::size_t state_bytes);
-  void remove_exposure(const std::string& host, Duration prefill_time, std::size_t state_bytes);
-  /// The prefill of this gateway's requests that the worker would have queued if `host` failed now.
-  [[nodiscard]] Duration get_exposure(const std::string& host) const;
+  /// `message` has a dispatch whose stream id is higher than all earlier ones.
+  void open_stream(const proto::GatewayMessage& message);
+  /// `cancels_work` tells the worker, which has not ended the stream itself.
+  void close_stream(std::uint64_t stream_id, bool cancels_work);
 
  private:
   friend class WorkerPool;
 
-  void handle_connect() override {}
+  void handle_connect() override;
   void handle_message(const proto::WorkerMessage& message) override;
   void handle_disconnect(const std::string& description) override;
-
-  /// The size of the worker's pool, or 0 if the worker takes no requests.
-  [[nodiscard]] std::size_t get_available_pool_bytes() const {
-    return status_ && !status_->is_draining() ? status_->pool_bytes() : 0;
-  }
-  /// Lower is better for a request that depends on `host`.
-  [[nodiscard]] Duration get_placement_cost(const std::string& host, std::size_t state_bytes) const;
+  void handle_status(const proto::WorkerMessage::Status& status);
+  void send_ping(std::size_t padding_bytes = 0);
+  void check_connection();
+  void update_selector();
 
   WorkerPool& pool_;
-  ConsumerInfo info_;
-  bool is_listed_ = true;
+  const std::string address_;
+  std::string name_;
+  /// The names that the trackers list at this address. A replaced worker may have two for a while.
+  std::set<std::string> listed_names_;
   /// Empty unless the worker is connected.
   std::optional<proto::WorkerMessage::Status> status_;
+  bool has_answered_ping_ = false;
   std::set<std::uint64_t> stream_ids_;
-  std::map<std::string, Duration> exposures_;
-  Duration total_exposure_{};
-  std::size_t reserved_bytes_ = 0;
+  /// The latest dispatch that neither an answer nor a ping has followed, or 0.
+  std::uint64_t unconfirmed_stream_id_ = 0;
+
+  // Each poll adds its interval to these times, so a paused gateway blames no worker.
+  Duration silent_time_{};
+  Duration unconfirmed_time_{};
+  /// Empty unless a ping is unanswered.
+  std::optional<Duration> ping_time_;
+  /// While it is disconnected, and a majority of the trackers is up and does not list it.
+  Duration absent_time_{};
 };
 
 /// The decode workers that a gateway knows. It learns of them from the trackers, but judges them by
@@ -63,21 +71,20 @@ class WorkerPool {
  public:
   struct Callbacks {
     std::function<void(const proto::WorkerMessage&)> on_message;
-    /// Must remove every stream of the worker.
+    /// Must close every stream of the worker.
     std::function<void(WorkerClient&, const std::string& description)> on_lost;
+    /// Whether a majority of the trackers answers.
+    std::function<bool()> has_quorum;
   };
 
-  WorkerPool(Runtime& runtime, const FleetOptions& options, Callbacks callbacks);
+  /// It keeps `selector` up to date. `fingerprint` is what each worker must report, and
+  /// `token_prefill_time` is the prefill time of one token on an idle device.
+  WorkerPool(Runtime& runtime, const FleetOptions& options, std::string fingerprint,
+             Duration token_prefill_time, policy::WorkerSelector& selector, Callbacks callbacks);
 
   void update_listing(const ConsumerInfo& info, bool is_listed);
-  /// Picks a worker that is not in `excluded` and whose pool holds `state_bytes`, preferring one
-  /// that a failure of the assigned host would burden least. Returns null if there is none.
-  [[nodiscard]] WorkerClient* select_worker(const proto::Dispatch::Assignment& assignment,
-                                            std::size_t state_bytes,
-                                            const std::set<ConsumerInfo>& excluded);
-  [[nodiscard]] std::size_t get_available_count() const;
-  /// The largest pool among the available workers.
-  [[nodiscard]] std::size_t get_max_pool_bytes() const;
+  /// `address` is a worker that the selector has just chosen.
+  [[nodiscard]] WorkerClient& get_worker(const std::string& address) const;
 
  private:
   friend class WorkerClient;
@@ -86,10 +93,12 @@ class WorkerPool {
 
   Runtime& runtime_;
   const FleetOptions& options_;
+  const std::string fingerprint_;
+  const Duration token_prefill_time_;
+  policy::WorkerSelector& selector_;
   Callbacks callbacks_;
-  std::minstd_rand random_;
-  /// Sorted by `ConsumerInfo`.
-  std::vector<std::unique_ptr<WorkerClient>> workers_;
+  /// By address.
+  std::map<std::string, std::unique_ptr<WorkerClient>> workers_;
   net::PeriodicTimer poll_timer_;
 };
 

@@ -87,7 +87,9 @@ MUTATIONS = [
         "verdict_ignored",
         [
             Replacement(
-                "src/serving/rank_placement.cpp", "if (pod.status.verdict == Verdict::kHealthy)", ""
+                "src/policy/rank_selector.cpp",
+                "return status.verdict == Verdict::kHealthy;",
+                "return true;",
             ),
             Replacement(
                 "src/library/transfer/load_table.cpp",
@@ -172,8 +174,8 @@ MUTATIONS = [
             ),
             Replacement(
                 "src/serving/routed_request.cpp",
-                "deadline_timer_->start(timeout,",
-                "deadline_timer_->start(timeout + std::chrono::hours(1),",
+                "timer_->start(deadline_ - kGatewayPollInterval -",
+                "timer_->start(deadline_ + std::chrono::hours(1) -",
             ),
         ],
         "overload_refusal: queued_past_deadline",

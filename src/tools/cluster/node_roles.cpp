@@ -162,13 +162,7 @@ void run_gateway(NodeOptions options) {
   const Settings& settings = node.get_options().settings;
   serving::DispatcherOptions dispatcher{.fleet = node.get_fleet_options(),
                                         .is_striped = settings.sharding == Sharding::kStriped};
-  override_duration(dispatcher.max_queue_wait, settings.max_queue_wait_ms);
-  if (node.get_options().notifies_launcher && settings.admission != Admission::kQueueLimit) {
-    dispatcher.shared_machine = {.cpu_count = get_machine_resources().cpu_count,
-                                 .rank_count = settings.get_rank_count(),
-                                 .worker_count = settings.decode_workers,
-                                 .gateway_count = settings.gateways};
-  }
+  override_duration(dispatcher.admission.max_queue_wait, settings.max_queue_wait_ms);
   node.run_service([&](Runtime& runtime) {
     return std::make_unique<GatewayService>(runtime, node, dispatcher);
   });

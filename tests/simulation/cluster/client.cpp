@@ -18,7 +18,7 @@ Client::Client(World& world, const Member& gateway, const model::ModelOptions& m
   process_.post([this, request = std::move(request)] {
     if (has_ended()) return;
     serving::Generator& generator = gateway_.get_dispatcher();
-    if (const auto error = generator.shed_request(request.request_id, /*has_backlog=*/false)) {
+    if (const auto error = generator.shed_request(request.request_id, request.prompt.size())) {
       return on_error(*error, "");
     }
     generation_ = generator.start_generation(request, *this);

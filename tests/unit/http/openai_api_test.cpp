@@ -36,7 +36,7 @@ struct ScriptedGenerator : serving::Generator {
   explicit ScriptedGenerator(Runtime& loop) : runtime(loop) {}
 
   std::optional<serving::GenerationError> shed_request(const std::string& request_id,
-                                                       bool /*has_backlog*/) override {
+                                                       std::size_t /*min_token_count*/) override {
     if (request_id != "shed") return std::nullopt;
     return serving::GenerationError{ErrorKind::kOverloaded, "scripted overload"};
   }

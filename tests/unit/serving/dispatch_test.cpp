@@ -86,8 +86,10 @@ TEST_F(Dispatch, OverloadIsRefusedAtOnceAndTheRestMeetTheirDeadlines) {
   start_cluster({.worker_count = 2, .worker_pool_blocks = 1024});
   for (int index = 0; index < 200; ++index) start_request(200, 5, 3s);
   simulation_->run_for(20ms);
+  EXPECT_GT(events_->count_events("finish", "refused"), 100);
+  // The requests that the gateway held are decided when the first prefills have been measured.
+  simulation_->run_for(500ms);
   const std::size_t refused_count = events_->count_events("finish", "refused");
-  EXPECT_GT(refused_count, 100);
   EXPECT_LT(refused_count, 190);
   simulation_->run_for(3s);
   EXPECT_EQ(events_->count_events("finish", "completed"), 200 - refused_count);

@@ -20,6 +20,9 @@ class PodFault : public ClusterFixture, public ::testing::WithParamInterface<Pod
 
 TEST_P(PodFault, FourHundredTransfersFallBackAndComplete) {
   start_cluster({.pod_count = 1, .ranks_per_pod = 8, .worker_count = 8});
+  // A gateway queues deeply on the ranks only after it has seen them work in parallel.
+  for (int index = 0; index < 8; ++index) start_request(20);
+  simulation_->run_for(100ms);
   std::vector<const Client*> clients(400);
   for (const Client*& client : clients) client = &start_request(20);
   simulation_->run_for(10ms);

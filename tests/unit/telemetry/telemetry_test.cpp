@@ -37,7 +37,6 @@ struct FakeServer : http::Server, http::Responder {
   }
   void disable_keep_alive() override {}
   void stop_accepting() override {}
-  [[nodiscard]] bool has_accept_backlog() const override { return false; }
   [[nodiscard]] Address get_address() const override { return {}; }
   [[nodiscard]] const http::ServerStatistics& get_statistics() const override { return statistics; }
   void send_response(const http::Response& response) override { last_response = response; }

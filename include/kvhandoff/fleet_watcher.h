@@ -26,7 +26,7 @@ enum class Verdict {
 struct RankStatus {
   Address data_address;
   std::string service_address;
-  /// False only while its heartbeat connection is closed.
+  /// False once its heartbeat connection has closed and it has exited or failed to reconnect.
   bool connected = false;
   /// Routers only. The rank reports that its engine has work and makes no progress.
   bool is_stalled = false;
@@ -80,34 +80,39 @@ struct FleetWatcherOptions {
 
 /// Any member may be empty. They run on the runtime's thread.
 struct FleetCallbacks {
-  /// A pod's status changed. A pod that the trackers forgot is reported once more, without ranks.
+  /// A pod's status changed. A pod that is no longer listed is reported once more, without ranks.
+  /// A pod leaves the list at once after a drain, and 10 minutes after its death.
   std::function<void(const PodStatus&)> on_pod;
   /// Routers only. The wait that each rank of `pod` reported within about the last 250 ms.
   std::function<void(const std::string& pod, std::span<const Duration> backlogs)> on_backlogs;
-  /// Routers only. A consumer appeared, or no tracker lists it any more.
+  /// Routers only. A consumer appeared, or no tracker lists it any more because it has exited,
+  /// has withdrawn its advertisement or has been silent for 1 s. Nothing changes while no tracker
+  /// answers.
   std::function<void(const ConsumerInfo&, bool is_listed)> on_consumer;
 };
 
 /// Keeps a leased view of the fleet. Thread-safe. Do not destroy it inside one of its callbacks.
 class FleetWatcher {
  public:
-  /// Ends a subscription when it is destroyed.
+  /// Destroying it, on any thread, waits for a callback that is running and prevents further ones.
+  /// It may outlive the watcher, but not the runtime.
   using Subscription = std::shared_ptr<void>;
 
-  /// Throws std::invalid_argument if `options.trackers` is empty or repeats an address.
+  /// Throws std::invalid_argument if `options.trackers` is empty or repeats an address, or if
+  /// `options.secret` is invalid.
   FleetWatcher(Runtime& runtime, FleetWatcherOptions options);
   ~FleetWatcher();
 
-  /// Reports changes from now on.
+  /// Reports every listed pod and consumer before it returns, and each change from then on.
   [[nodiscard]] Subscription subscribe(FleetCallbacks callbacks);
-  /// Every pod that a connected tracker lists, sorted by name.
+  /// Every listed pod, sorted by name.
   [[nodiscard]] std::vector<PodStatus> get_pods() const;
-  /// One entry of `get_pods`, without copying the others. Empty if no tracker lists `pod`.
+  /// One entry of `get_pods`, without copying the others. Empty if `pod` is not listed.
   [[nodiscard]] std::optional<PodStatus> find_pod(const std::string& pod) const;
   /// `kUnknown` if unlisted. A verdict is for display and routing; a transfer needs a lease.
   [[nodiscard]] Verdict get_verdict(const std::string& pod) const;
-  /// Whether a majority vouched for `incarnation` of `pod` in replies to requests that were sent
-  /// within the last 1.5 s. Without `incarnation`, it checks the latest one.
+  /// Whether a majority granted a lease on `incarnation` of `pod` in replies to requests that were
+  /// sent within the last 1.5 s. Without `incarnation`, it checks the latest one.
   [[nodiscard]] bool has_lease(const std::string& pod,
                                std::optional<Incarnation> incarnation = std::nullopt) const;
   /// Whether a majority of the trackers answered recently.

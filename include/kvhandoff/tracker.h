@@ -15,6 +15,8 @@ struct TrackerOptions {
   Address listen_address;
   /// Every tracker of the fleet, this one included. Empty means that it is the only one.
   std::vector<Address> trackers;
+  /// Authenticates every connection. It has at least 16 bytes. During a rotation it holds up to
+  /// four secrets, one on each line; two nodes connect if they have one secret in common.
   std::string secret;
   /// `kConnection` makes the tracker a plain directory that neither votes nor quarantines.
   FailureScope failure_scope = FailureScope::kPod;
@@ -38,7 +40,7 @@ class Tracker {
 
   /// The bound address, with the port that was chosen if 0 was requested.
   [[nodiscard]] Address get_address() const;
-  /// Whether it has an opinion of every pod that its peers know, or has waited 3 s for that. Wait
+  /// Whether it has decided on every pod that its peers know, or has waited 3 s for that. Wait
   /// for it before restarting the next tracker.
   [[nodiscard]] bool has_caught_up() const;
   /// The majority's verdicts, as this tracker sees them.

@@ -62,7 +62,8 @@ Outcome run_handoff(std::string_view edits, const std::string& secret) {
 }  // namespace
 
 void fuzz_input(std::string_view input) {
-  const Outcome outcome = run_handoff(input, input.size() % 4 == 3 ? "secret" : "");
+  const Outcome outcome =
+      run_handoff(input, input.size() % 4 == 3 ? "the secret of this fuzzer" : "");
   require_invariant(input.size() > 1 || (outcome.is_loaded && outcome.release_count == 1),
                     "a run without edits succeeds");
 }

@@ -72,8 +72,8 @@ MUTATIONS = [
         "no_pod_wide_verdict",
         [
             Replacement(
-                "src/library/tracker/vote_ledger.cpp",
-                "if (!pod.is_vouched_for()) pod.restart_probes(now);",
+                "src/library/tracker/pod_health_table.cpp",
+                "if (!pod.is_leased()) pod.restart_probes(now);",
                 "if (std::ranges::any_of(pod.ranks, &RankRecord::is_alive)) return;",
             )
         ],

@@ -4,48 +4,50 @@
 
 #include <algorithm>
 
+#include "library/assertion.h"
 #include "library/liveness/quorum.h"
+#include "library/timeouts.h"
 
 namespace kvhandoff::liveness {
 namespace {
 
-using proto::Opinion;
+using proto::PodReport;
+using timeouts::kLeaseDuration;
+using Reports = std::vector<const PodReport*>;
 
-bool is_voucher(const Opinion& opinion) {
-  return opinion.state() == Opinion::HEALTHY || opinion.state() == Opinion::DRAINING;
+bool grants_lease(const PodReport& report) {
+  return report.state() == PodReport::HEALTHY || report.state() == PodReport::DRAINING;
 }
 
-Verdict count_verdict(std::vector<const Opinion*> opinions, Incarnation dead_through,
-                      std::size_t majority) {
-  // A tracker that was paused or cut off may still vouch for an incarnation that the others have
-  // declared dead. It would complete a majority for the pod's successor, which it has never seen,
-  // and then take the pod out of service again when it learns of the death.
-  std::erase_if(opinions, [&](const Opinion* opinion) {
-    return is_voucher(*opinion) && opinion->incarnation() <= dead_through;
+Verdict count_verdict(Reports reports, Incarnation dead_through, std::size_t majority) {
+  // A tracker that was paused or cut off may still grant a lease on an incarnation that the others
+  // have declared dead. It would complete a majority for the pod's successor, which it has never
+  // seen, and then take the pod out of service again when it learns of the death.
+  std::erase_if(reports, [&](const PodReport* report) {
+    return grants_lease(*report) && report->incarnation() <= dead_through;
   });
-  const auto count_state = [&](Opinion::State state) -> std::size_t {
-    return std::ranges::count(opinions, state, &Opinion::state);
+  const auto count_state = [&](PodReport::State state) -> std::size_t {
+    return std::ranges::count(reports, state, &PodReport::state);
   };
-  if (count_state(Opinion::DEAD) >= majority) return Verdict::kDead;
-  if (count_state(Opinion::DEAD) + count_state(Opinion::QUARANTINED) >= majority) {
+  if (count_state(PodReport::DEAD) >= majority) return Verdict::kDead;
+  if (count_state(PodReport::DEAD) + count_state(PodReport::QUARANTINED) >= majority) {
     return Verdict::kQuarantined;
   }
-  if (count_state(Opinion::HEALTHY) + count_state(Opinion::DRAINING) >= majority) {
-    return count_state(Opinion::DRAINING) > 0 ? Verdict::kDraining : Verdict::kHealthy;
+  if (count_state(PodReport::HEALTHY) + count_state(PodReport::DRAINING) >= majority) {
+    return count_state(PodReport::DRAINING) > 0 ? Verdict::kDraining : Verdict::kHealthy;
   }
   return Verdict::kUnknown;
 }
 
-std::string describe_evidence(const std::vector<const Opinion*>& opinions,
-                              std::size_t tracker_count) {
+std::string describe_evidence(const Reports& reports, std::size_t tracker_count) {
   std::map<std::string, std::size_t> report_counts;
-  for (const Opinion* opinion : opinions) {
-    if (!opinion->evidence().empty()) ++report_counts[opinion->evidence()];
+  for (const PodReport* report : reports) {
+    if (!report->evidence().empty()) ++report_counts[report->evidence()];
   }
   std::vector<std::string> parts;
-  if (opinions.size() < get_majority(tracker_count)) {
+  if (reports.size() < get_majority(tracker_count)) {
     parts.push_back(
-        fmt::format("only {} of {} trackers report on it", opinions.size(), tracker_count));
+        fmt::format("only {} of {} trackers report on it", reports.size(), tracker_count));
   }
   for (const auto& [evidence, report_count] : report_counts) {
     parts.push_back(fmt::format("{} ({} of {} trackers)", evidence, report_count, tracker_count));
@@ -53,56 +55,90 @@ std::string describe_evidence(const std::vector<const Opinion*>& opinions,
   return fmt::format("{}", fmt::join(parts, "; "));
 }
 
-/// Prefers the opinion that has the current addresses.
-bool is_less_current(const Opinion& left, const Opinion& right) {
-  const auto get_key = [](const Opinion& opinion) {
-    return std::pair(opinion.state() == Opinion::HEALTHY, opinion.incarnation());
-  };
-  return get_key(left) < get_key(right);
+/// Returns the report that is most likely to have the pod's present addresses.
+const PodReport& select_current_report(const Reports& reports) {
+  return **std::ranges::max_element(reports, {}, [](const PodReport* report) {
+    return std::pair(grants_lease(*report), report->incarnation());
+  });
+}
+
+/// Takes the addresses from `current`, and each signal from a majority of `reports`.
+std::vector<RankStatus> combine_ranks(const PodReport& current, const Reports& reports,
+                                      std::size_t majority) {
+  std::vector<RankStatus> ranks;
+  for (int index = 0; index < current.ranks_size(); ++index) {
+    const auto has_majority = [&](bool (PodReport::Rank::*get_signal)() const) {
+      const std::size_t count = std::ranges::count_if(reports, [&](const PodReport* report) {
+        return index < report->ranks_size() && (report->ranks(index).*get_signal)();
+      });
+      return count >= majority;
+    };
+    const PodReport::Rank& rank = current.ranks(index);
+    ranks.push_back({.data_address = Address::parse(rank.data_address()),
+                     .service_address = rank.service_address(),
+                     .connected = rank.connected(),
+                     .is_stalled = has_majority(&PodReport::Rank::is_stalled),
+                     .is_overdue = has_majority(&PodReport::Rank::is_overdue)});
+  }
+  return ranks;
 }
 
 }  // namespace
 
-void FleetView::apply_opinion(std::size_t tracker_index, const Opinion& opinion) {
-  for (const Opinion::Rank& rank : opinion.ranks()) Address::parse(rank.data_address());
-  auto& opinions = trackers_[tracker_index].opinions;
-  if (opinion.state() == Opinion::FORGOTTEN) {
-    opinions.erase(opinion.pod());
+const PodReport* FleetView::TrackerState::find_report(const std::string& pod) const {
+  const auto entry = reports.find(pod);
+  return entry == reports.end() ? nullptr : &entry->second;
+}
+
+void FleetView::apply_report(std::size_t tracker_index, const PodReport& report) {
+  for (const PodReport::Rank& rank : report.ranks()) Address::parse(rank.data_address());
+  TrackerState& tracker = trackers_[tracker_index];
+  if (report.state() == PodReport::REMOVED) {
+    tracker.reports.erase(report.pod());
   } else {
-    opinions[opinion.pod()] = opinion;
+    tracker.reports[report.pod()] = report;
   }
-  stale_pods_.insert(opinion.pod());
+  tracker.unconfirmed_pods.erase(report.pod());
+  stale_pods_.insert(report.pod());
 }
 
 void FleetView::renew_lease(std::size_t tracker_index, TimePoint request_time) {
-  trackers_[tracker_index].lease_request_time = request_time;
+  TrackerState& tracker = trackers_[tracker_index];
+  KVHANDOFF_ASSERT(request_time >= tracker.lease_request_time.value_or(request_time));
+  // The snapshot precedes the first answer on a connection, so the tracker lists none of these.
+  remove_unconfirmed_reports(tracker);
+  tracker.lease_request_time = request_time;
 }
 
-void FleetView::clear_tracker(std::size_t tracker_index) {
-  invalidate_pods(trackers_[tracker_index]);
-  trackers_[tracker_index] = {};
+void FleetView::record_disconnect(std::size_t tracker_index) {
+  TrackerState& tracker = trackers_[tracker_index];
+  for (const auto& [pod, report] : tracker.reports) tracker.unconfirmed_pods.insert(pod);
 }
 
-void FleetView::invalidate_pods(const TrackerState& tracker) {
-  for (const auto& [pod, opinion] : tracker.opinions) stale_pods_.insert(pod);
+void FleetView::remove_unconfirmed_reports(TrackerState& tracker) {
+  for (const std::string& pod : std::exchange(tracker.unconfirmed_pods, {})) {
+    tracker.reports.erase(pod);
+    stale_pods_.insert(pod);
+  }
 }
 
 std::vector<PodStatus> FleetView::update_statuses(TimePoint now) {
   for (TrackerState& tracker : trackers_) {
     const bool is_counted = tracker.has_answered(now, kLeaseDuration);
-    if (std::exchange(tracker.is_counted, is_counted) != is_counted) invalidate_pods(tracker);
+    if (!is_counted) remove_unconfirmed_reports(tracker);
+    if (std::exchange(tracker.is_counted, is_counted) == is_counted) continue;
+    for (const TrackerState& other : trackers_) {
+      for (const auto& [pod, report] : other.reports) stale_pods_.insert(pod);
+    }
   }
   std::vector<PodStatus> changes;
   for (const std::string& pod : std::exchange(stale_pods_, {})) {
-    PodStatus status = compute_status(now, pod);
-    PodStatus& previous = statuses_[pod];
-    const bool is_forgotten = status.ranks.empty();
-    if (is_forgotten) status.domain = previous.domain;
-    if (status != previous) changes.push_back(status);
-    if (is_forgotten) {
-      statuses_.erase(pod);
-    } else {
-      previous = std::move(status);
+    PodStatus status = compute_status(pod);
+    if (status.ranks.empty()) {
+      const auto entry = statuses_.extract(pod);
+      if (entry) changes.push_back({.domain = entry.mapped().domain});
+    } else if (PodStatus& previous = statuses_[pod]; status != previous) {
+      changes.push_back(previous = std::move(status));
     }
   }
   return changes;
@@ -113,59 +149,56 @@ const PodStatus* FleetView::find_status(const std::string& pod) const {
   return entry == statuses_.end() ? nullptr : &entry->second;
 }
 
-PodStatus FleetView::compute_status(TimePoint now, const std::string& pod) const {
-  // A vote is final, so it counts without a lease.
+PodStatus FleetView::compute_status(const std::string& pod) const {
+  const std::size_t majority = get_majority(trackers_.size());
+  Reports all_reports;
+  Reports counted_reports;
   std::vector<Incarnation> voted_through;
-  const Opinion* best = nullptr;
+  std::size_t absence_count = 0;
   for (const TrackerState& tracker : trackers_) {
-    const auto entry = tracker.opinions.find(pod);
-    const Opinion* opinion = entry == tracker.opinions.end() ? nullptr : &entry->second;
-    voted_through.push_back(opinion == nullptr ? 0 : opinion->voted_through());
-    if (opinion != nullptr && (best == nullptr || is_less_current(*best, *opinion))) {
-      best = opinion;
-    }
+    const PodReport* report = tracker.find_report(pod);
+    // A vote is final, so it counts without a lease.
+    voted_through.push_back(report == nullptr ? 0 : report->voted_through());
+    if (report != nullptr) all_reports.push_back(report);
+    if (report != nullptr && tracker.is_counted) counted_reports.push_back(report);
+    if (report == nullptr && tracker.is_counted) ++absence_count;
   }
-  if (best == nullptr) return {};
+  // A tracker that missed a planned departure keeps the pod as dead, and the others overrule it.
+  if (all_reports.empty() || absence_count >= majority) return {};
 
-  const std::vector<const Opinion*> opinions = get_leased_opinions(now, pod);
+  const PodReport& current =
+      select_current_report(counted_reports.empty() ? all_reports : counted_reports);
   const Incarnation dead_through = get_dead_through(std::move(voted_through));
-  PodStatus status{.domain = {best->host(), pod},
-                   .verdict = count_verdict(opinions, dead_through, get_majority(trackers_.size())),
-                   .incarnation = best->incarnation(),
-                   .dead_through = dead_through};
+  PodStatus status{.domain = {current.host(), pod},
+                   .verdict = count_verdict(counted_reports, dead_through, majority),
+                   .incarnation = current.incarnation(),
+                   .dead_through = dead_through,
+                   .ranks = combine_ranks(current, counted_reports, majority),
+                   .fingerprint = current.fingerprint()};
   if (status.verdict == Verdict::kDead) status.incarnation = status.dead_through;
-  if (status.verdict != Verdict::kHealthy) {
-    status.evidence = describe_evidence(opinions, trackers_.size());
-  }
-  for (const Opinion::Rank& rank : best->ranks()) {
-    status.ranks.push_back(
-        {Address::parse(rank.data_address()), rank.service_address(), rank.connected()});
+  if (status.verdict != Verdict::kDead && !is_compatible(current)) {
+    status.verdict = Verdict::kIncompatible;
+    status.evidence = fmt::format("the pod has fingerprint {:?}, but this node has {:?}",
+                                  status.fingerprint, fingerprint_);
+  } else if (status.verdict != Verdict::kHealthy) {
+    status.evidence = describe_evidence(counted_reports, trackers_.size());
   }
   return status;
 }
 
-std::vector<const Opinion*> FleetView::get_leased_opinions(TimePoint now,
-                                                           const std::string& pod) const {
-  std::vector<const Opinion*> opinions;
-  for (const TrackerState& tracker : trackers_) {
-    const auto entry = tracker.opinions.find(pod);
-    if (entry != tracker.opinions.end() && tracker.has_answered(now, kLeaseDuration)) {
-      opinions.push_back(&entry->second);
-    }
-  }
-  return opinions;
-}
-
-// Any majority that vouches shares a tracker with any majority that votes. That tracker vouched
-// before it voted, in reply to a request that was sent earlier still. So a lease ends at most
-// kLeaseDuration after the pod is declared dead, however long the reply sat in a socket buffer.
+// Any majority that grants a lease shares a tracker with any majority that votes. That tracker
+// granted the lease before it voted, in reply to a request that was sent earlier still. So a lease
+// ends at most kLeaseDuration after the pod is declared dead, however long the reply sat in a
+// socket buffer, and whether or not the connection is still open.
 bool FleetView::has_lease(TimePoint now, const std::string& pod,
                           std::optional<Incarnation> incarnation) const {
-  const std::size_t voucher_count =
-      std::ranges::count_if(get_leased_opinions(now, pod), [&](const Opinion* opinion) {
-        return is_voucher(*opinion) && (!incarnation || *incarnation > opinion->vouches_above());
-      });
-  return voucher_count >= get_majority(trackers_.size());
+  const std::size_t grant_count = std::ranges::count_if(trackers_, [&](const auto& tracker) {
+    const PodReport* report = tracker.find_report(pod);
+    return report != nullptr && tracker.has_answered(now, kLeaseDuration) &&
+           grants_lease(*report) && is_compatible(*report) &&
+           (!incarnation || *incarnation >= report->min_leased_incarnation());
+  });
+  return grant_count >= get_majority(trackers_.size());
 }
 
 bool FleetView::has_quorum(TimePoint now, Duration max_age) const {

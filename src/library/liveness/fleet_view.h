@@ -1,4 +1,3 @@
-// Combines the trackers' opinions into verdicts and leases. No I/O and no clock.
 #pragma once
 
 #include <map>
@@ -12,21 +11,25 @@
 
 namespace kvhandoff::liveness {
 
+/// Combines the trackers' pod reports into verdicts and leases. It has no I/O and no clock.
 class FleetView {
  public:
-  explicit FleetView(std::size_t tracker_count) : trackers_(tracker_count) {}
+  /// Unless `fingerprint` is empty, pods with another one are incompatible.
+  explicit FleetView(std::size_t tracker_count, std::string fingerprint = "")
+      : trackers_(tracker_count), fingerprint_(std::move(fingerprint)) {}
 
-  /// Throws std::invalid_argument, and changes nothing, if `opinion` has a malformed address.
-  void apply_opinion(std::size_t tracker_index, const proto::Opinion& opinion);
+  /// Throws std::invalid_argument, and changes nothing, if `report` has a malformed address.
+  void apply_report(std::size_t tracker_index, const proto::PodReport& report);
   /// The tracker answered a request that was sent at `request_time`.
   void renew_lease(std::size_t tracker_index, TimePoint request_time);
-  /// The connection ended. The next one starts with a snapshot.
-  void clear_tracker(std::size_t tracker_index);
+  /// The connection ended, which revokes no lease. The tracker's reports count until the lease
+  /// expires, or until the snapshot of the next connection has replaced them.
+  void record_disconnect(std::size_t tracker_index);
 
   /// Brings the statuses up to `now`, and returns those that changed.
   [[nodiscard]] std::vector<PodStatus> update_statuses(TimePoint now);
   [[nodiscard]] const std::map<std::string, PodStatus>& get_statuses() const { return statuses_; }
-  /// Null if no tracker lists `pod`. Valid until the next `update_statuses`.
+  /// Null if `pod` is not listed. Valid until the next `update_statuses`.
   [[nodiscard]] const PodStatus* find_status(const std::string& pod) const;
 
   /// These two do not depend on `update_statuses`, so they are right even just after a pause.
@@ -37,23 +40,30 @@ class FleetView {
 
  private:
   struct TrackerState {
-    std::map<std::string, proto::Opinion> opinions;
+    std::map<std::string, proto::PodReport> reports;
+    /// The pods whose reports came on a connection that has ended.
+    std::set<std::string> unconfirmed_pods;
     std::optional<TimePoint> lease_request_time;
-    /// As of the last `update_statuses`.
+    /// Whether the lease was valid at the last `update_statuses`.
     bool is_counted = false;
 
     [[nodiscard]] bool has_answered(TimePoint now, Duration max_age) const {
       return lease_request_time && now - *lease_request_time < max_age;
     }
+    [[nodiscard]] const proto::PodReport* find_report(const std::string& pod) const;
   };
 
-  [[nodiscard]] std::vector<const proto::Opinion*> get_leased_opinions(
-      TimePoint now, const std::string& pod) const;
-  [[nodiscard]] PodStatus compute_status(TimePoint now, const std::string& pod) const;
-  void invalidate_pods(const TrackerState& tracker);
+  void remove_unconfirmed_reports(TrackerState& tracker);
+  /// The result has no ranks if `pod` is not listed.
+  [[nodiscard]] PodStatus compute_status(const std::string& pod) const;
+  [[nodiscard]] bool is_compatible(const proto::PodReport& report) const {
+    return fingerprint_.empty() || report.fingerprint() == fingerprint_;
+  }
 
   std::vector<TrackerState> trackers_;
+  std::string fingerprint_;
   std::map<std::string, PodStatus> statuses_;
+  /// The pods whose status the next `update_statuses` computes again.
   std::set<std::string> stale_pods_;
 };
 

@@ -3,18 +3,11 @@
 
 #include <array>
 
-#include "library/liveness/quorum.h"
 #include "library/liveness/view_client.h"
 #include "library/net/call.h"
+#include "library/timeouts.h"
 
 namespace kvhandoff {
-namespace {
-
-/// A router's renewals also fetch the ranks' backlogs, which change faster than a lease expires.
-constexpr Duration kRouterRenewInterval = std::chrono::milliseconds(100);
-constexpr Duration kConsumerRenewInterval = std::chrono::milliseconds(450);
-
-}  // namespace
 
 std::string_view to_string(Verdict verdict) {
   constexpr std::array kNames{"unknown",     "healthy", "draining",
@@ -27,12 +20,11 @@ class FleetWatcher::Impl : public liveness::ViewClient {
 };
 
 FleetWatcher::FleetWatcher(Runtime& runtime, FleetWatcherOptions options) : runtime_(runtime) {
-  const Duration renew_interval = options.is_router ? kRouterRenewInterval : kConsumerRenewInterval;
   const auto on_verdict = [&runtime, on_event = options.on_event](const PodStatus& status) {
     on_event(liveness::create_status_event("view", runtime.get_time(), status));
   };
   runtime_.run_and_wait([&] {
-    impl_ = std::make_unique<Impl>(runtime, std::move(options), renew_interval, on_verdict);
+    impl_ = std::make_unique<Impl>(runtime, std::move(options), Impl::Owner::kWatcher, on_verdict);
   });
 }
 
@@ -69,7 +61,7 @@ bool FleetWatcher::has_lease(const std::string& pod, std::optional<Incarnation> 
 
 bool FleetWatcher::has_quorum() const {
   return net::call_on(runtime_, [&] {
-    return impl_->get_view().has_quorum(runtime_.get_time(), liveness::kLeaseDuration);
+    return impl_->get_view().has_quorum(runtime_.get_time(), timeouts::kLeaseDuration);
   });
 }
 

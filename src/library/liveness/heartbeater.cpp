@@ -2,53 +2,58 @@
 
 #include <algorithm>
 
-#include "library/liveness/quorum.h"
 #include "library/net/persistent_client.h"
 #include "library/net/random.h"
 #include "library/net/units.h"
+#include "library/timeouts.h"
 
 namespace kvhandoff::liveness {
-namespace {
-
-/// Replies only show that the connection works, so most heartbeats need none.
-constexpr Duration kReplyInterval = std::chrono::milliseconds(800);
-/// After a partition, a new connection recovers sooner than TCP's retransmission back-off.
-constexpr Duration kTrackerSilenceTimeout = std::chrono::milliseconds(1900);
-
-}  // namespace
 
 class Heartbeater::TrackerClient final : public net::PersistentClient<proto::TrackerMessage> {
  public:
-  TrackerClient(Heartbeater& owner, std::size_t tracker_index, net::PersistentClientOptions options)
-      : PersistentClient(owner.runtime_, std::move(options)),
+  TrackerClient(Heartbeater& owner, std::size_t tracker_index,
+                const net::PersistentClientOptions& options)
+      : PersistentClient(owner.runtime_, options),
         owner_(owner),
-        tracker_index_(tracker_index) {}
+        tracker_index_(tracker_index),
+        is_tracker_remote_(!options.address.is_loopback()) {}
+
+  [[nodiscard]] bool is_registered() const { return is_registered_; }
 
  private:
-  // The registration is built only now, so that a restarted tracker learns an incarnation that is
-  // at least as high as any that its predecessor voted against.
+  // The heartbeat is built only now, so that a restarted tracker learns an incarnation that is at
+  // least as high as any that its predecessor voted against.
   void handle_connect() override {
     proto::ClientMessage message;
     *message.mutable_registration() = owner_.registration_;
+    message.mutable_registration()->set_is_tracker_remote(is_tracker_remote_);
     send(message);
     send(owner_.create_heartbeat(false));
   }
 
   void handle_message(const proto::TrackerMessage& message) override {
-    if (message.has_instruction()) owner_.handle_instruction(tracker_index_, message.instruction());
+    if (!message.has_instruction()) return;
+    is_registered_ = message.instruction().is_reachable() && !message.instruction().has_error();
+    owner_.handle_instruction(tracker_index_, message.instruction());
   }
 
-  void handle_disconnect(const std::string& /*description*/) override {}
+  void handle_disconnect(const std::string& /*description*/) override { is_registered_ = false; }
 
   Heartbeater& owner_;
   std::size_t tracker_index_;
+  bool is_tracker_remote_;
+  bool is_registered_ = false;
 };
 
 Heartbeater::Heartbeater(Runtime& runtime, const SourceOptions& options,
                          const Address& data_address, std::function<void(Incarnation)> on_dead)
     : runtime_(runtime),
       on_dead_(std::move(on_dead)),
+      on_event_(options.on_event),
+      // If the wall clock went backwards across a restart, the trackers ask for a higher value.
+      incarnation_(net::to_microseconds(runtime.get_wall_time()) + 1),
       voted_through_(options.trackers.size()),
+      errors_(options.trackers.size()),
       timer_(runtime, options.heartbeat_interval, [this] { poll_trackers(); }) {
   validate_trackers(options.trackers);
   registration_.set_host(options.domain.host);
@@ -58,8 +63,10 @@ Heartbeater::Heartbeater(Runtime& runtime, const SourceOptions& options,
   registration_.set_data_address(data_address.to_string());
   registration_.set_service_address(options.service_address);
   registration_.set_process_id(net::generate_random<std::uint64_t>(runtime));
-  // If the wall clock went backwards across a restart, the trackers ask for a higher value.
-  registration_.set_incarnation(net::to_microseconds(runtime.get_wall_time()) + 1);
+  registration_.set_fingerprint(options.fingerprint);
+  registration_.set_heartbeat_interval_us(net::to_microseconds(options.heartbeat_interval));
+  registration_.set_is_tracker_remote(true);
+  validate_registration_size(registration_);
   for (const Address& address : options.trackers) {
     clients_.push_back(std::make_unique<TrackerClient>(
         *this, clients_.size(),
@@ -77,8 +84,12 @@ Heartbeater::~Heartbeater() {
 }
 
 bool Heartbeater::is_registered() const {
-  const std::size_t connected_count = std::ranges::count_if(clients_, &TrackerClient::is_connected);
-  return clients_.empty() || connected_count >= get_majority(clients_.size());
+  const std::size_t count = std::ranges::count_if(clients_, &TrackerClient::is_registered);
+  return clients_.empty() || count >= get_majority(clients_.size());
+}
+
+void Heartbeater::set_stalled(bool is_stalled) {
+  if (std::exchange(is_stalled_, is_stalled) != is_stalled) send_heartbeats(false);
 }
 
 void Heartbeater::set_backlog(Duration backlog) {
@@ -91,9 +102,10 @@ void Heartbeater::start_drain() {
 }
 
 void Heartbeater::poll_trackers() {
-  for (const auto& client : clients_) client->poll(kTrackerSilenceTimeout);
-  const bool requests_reply = runtime_.get_time() >= next_reply_request_time_;
-  if (requests_reply) next_reply_request_time_ = runtime_.get_time() + kReplyInterval;
+  for (const auto& client : clients_) client->poll(timeouts::kTrackerSilenceTimeout);
+  const TimePoint now = runtime_.get_time();
+  const bool requests_reply = now >= next_reply_request_time_;
+  if (requests_reply) next_reply_request_time_ = now + timeouts::kHeartbeatReplyInterval;
   send_heartbeats(requests_reply);
 }
 
@@ -105,17 +117,25 @@ void Heartbeater::send_heartbeats(bool requests_reply) {
 proto::ClientMessage Heartbeater::create_heartbeat(bool requests_reply) const {
   proto::ClientMessage message;
   proto::ClientMessage::Heartbeat& heartbeat = *message.mutable_heartbeat();
-  heartbeat.set_incarnation(get_incarnation());
+  heartbeat.set_incarnation(incarnation_);
   heartbeat.set_backlog_us(net::to_microseconds(backlog_end_ - runtime_.get_time()));
   heartbeat.set_is_draining(is_draining_);
+  heartbeat.set_is_stalled(is_stalled_);
+  heartbeat.set_is_duplicate(errors_.get_error().cause() == proto::RegistrationError::IDENTITY);
   heartbeat.set_requests_reply(requests_reply);
   return message;
 }
 
 void Heartbeater::handle_instruction(std::size_t tracker_index,
                                      const proto::TrackerMessage::Instruction& instruction) {
-  if (instruction.min_incarnation() > get_incarnation()) {
-    registration_.set_incarnation(instruction.min_incarnation());
+  if (errors_.set_error(tracker_index, instruction.error())) {
+    Event event = errors_.create_event(runtime_.get_time());
+    event.domain = {registration_.host(), registration_.pod()};
+    event.rank = registration_.rank();
+    on_event_(event);
+  }
+  if (instruction.min_incarnation() > incarnation_) {
+    incarnation_ = instruction.min_incarnation();
     send_heartbeats(false);
   }
   if (instruction.voted_through() > voted_through_[tracker_index]) {

@@ -6,6 +6,7 @@
 
 #include "kvhandoff/liveness.pb.h"
 #include "kvhandoff/source.h"
+#include "library/liveness/quorum.h"
 #include "library/net/periodic_timer.h"
 
 namespace kvhandoff::liveness {
@@ -20,12 +21,15 @@ class Heartbeater {
   /// After `start_drain`, tells the trackers that this rank leaves in order.
   ~Heartbeater();
 
-  [[nodiscard]] Incarnation get_incarnation() const { return registration_.incarnation(); }
+  [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
+  /// Whether a majority of the trackers has reached the advertised address and reports no error.
   [[nodiscard]] bool is_registered() const;
   /// Why a majority of the trackers refuses this rank. Empty otherwise.
-  [[nodiscard]] const std::string& get_registration_error() const { return registration_error_; }
+  [[nodiscard]] const std::string& get_registration_error() const {
+    return errors_.get_error().description();
+  }
   /// Sets `RankStatus::is_stalled`. A change reaches the routers at once.
-  void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
+  void set_stalled(bool is_stalled);
   void set_backlog(Duration backlog);
   void start_drain();
 
@@ -40,14 +44,18 @@ class Heartbeater {
 
   Runtime& runtime_;
   std::function<void(Incarnation)> on_dead_;
+  EventSink on_event_;
   proto::Registration registration_;
+  /// Never decreases.
+  Incarnation incarnation_;
   std::vector<std::unique_ptr<TrackerClient>> clients_;
+  /// For each tracker, the highest incarnation that it has voted against.
   std::vector<Incarnation> voted_through_;
+  RegistrationErrors errors_;
   TimePoint backlog_end_;
   TimePoint next_reply_request_time_;
   bool is_draining_ = false;
   bool is_stalled_ = false;
-  std::string registration_error_;
   net::PeriodicTimer timer_;
 };
 

@@ -1,37 +1,44 @@
+// What ranks and watchers have in common as clients of the trackers.
 #pragma once
 
-#include <algorithm>
-#include <functional>
-#include <set>
-#include <stdexcept>
+#include <string>
 #include <vector>
 
+#include "kvhandoff/event.h"
+#include "kvhandoff/liveness.pb.h"
 #include "kvhandoff/types.h"
 
 namespace kvhandoff::liveness {
-
-/// How long a tracker's answer counts, from the time that the request was sent. It is below the
-/// 2 s within which a dead pod must be excluded.
-inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(1500);
 
 inline std::size_t get_majority(std::size_t tracker_count) {
   return tracker_count / 2 + 1;
 }
 
 /// The highest incarnation that a majority voted against, given each tracker's highest.
-inline Incarnation get_dead_through(std::vector<Incarnation> voted_through) {
-  std::ranges::sort(voted_through, std::greater<>());
-  return voted_through[get_majority(voted_through.size()) - 1];
-}
+[[nodiscard]] Incarnation get_dead_through(std::vector<Incarnation> voted_through);
 
 /// Throws std::invalid_argument if an address repeats, because that tracker would vote twice.
-inline void validate_trackers(const std::vector<Address>& trackers) {
-  std::set<Address> distinct_addresses;
-  for (const Address& address : trackers) {
-    if (!distinct_addresses.insert(address).second) {
-      throw std::invalid_argument("trackers lists " + address.to_string() + " twice");
-    }
-  }
-}
+void validate_trackers(const std::vector<Address>& trackers);
+
+/// Throws std::invalid_argument if a client's first message is so large that the report of a pod
+/// with `kMaxRankCount` such ranks would not fit into one message.
+void validate_registration_size(const google::protobuf::MessageLite& message);
+
+/// The registration error on which a majority of the trackers agrees.
+class RegistrationErrors {
+ public:
+  explicit RegistrationErrors(std::size_t tracker_count) : errors_(tracker_count) {}
+
+  /// Replaces the error from one tracker. Returns true if the majority now has a new error.
+  bool set_error(std::size_t tracker_index, const proto::RegistrationError& error);
+  /// Its cause is `NONE`, and its description is empty, unless a majority reports an error.
+  [[nodiscard]] const proto::RegistrationError& get_error() const { return majority_error_; }
+  /// Returns the event `registration_error` for `get_error()`.
+  [[nodiscard]] Event create_event(TimePoint now) const;
+
+ private:
+  std::vector<proto::RegistrationError> errors_;
+  proto::RegistrationError majority_error_;
+};
 
 }  // namespace kvhandoff::liveness

@@ -4,11 +4,39 @@
 #include <set>
 #include <stdexcept>
 
-#include "library/liveness/quorum.h"
+#include "library/assertion.h"
 #include "library/net/persistent_client.h"
 #include "library/net/units.h"
+#include "library/timeouts.h"
 
 namespace kvhandoff::liveness {
+namespace {
+
+Duration get_renew_interval(const proto::ClientMessage::Watch& watch) {
+  if (watch.is_tracker()) return timeouts::kPeerRenewInterval;
+  return watch.is_router() ? timeouts::kRouterRenewInterval : timeouts::kConsumerRenewInterval;
+}
+
+proto::ClientMessage::Watch create_watch(const FleetWatcherOptions& options,
+                                         ViewClient::Owner owner) {
+  proto::ClientMessage::Watch watch;
+  watch.set_is_router(options.is_router);
+  watch.set_is_tracker(owner == ViewClient::Owner::kTracker);
+  watch.set_is_tracker_remote(true);
+  watch.set_fingerprint(options.fingerprint);
+  if (options.advertisement) {
+    watch.mutable_advertisement()->set_name(options.advertisement->name);
+    watch.mutable_advertisement()->set_service_address(options.advertisement->service_address);
+  }
+  validate_registration_size(watch);
+  return watch;
+}
+
+ConsumerInfo decode_consumer(const proto::Consumer& consumer) {
+  return {consumer.name(), consumer.service_address(), consumer.fingerprint()};
+}
+
+}  // namespace
 
 class ViewClient::TrackerClient final : public net::PersistentClient<proto::TrackerMessage> {
  public:
@@ -21,34 +49,35 @@ class ViewClient::TrackerClient final : public net::PersistentClient<proto::Trac
     if (!is_connected()) return;
     request_times_.push_back(owner_.runtime_.get_time());
     proto::ClientMessage message;
-    message.mutable_renew();
+    message.mutable_renew()->set_is_withdrawn(!owner_.is_advertised_);
     send(message);
   }
 
+  /// Whether the tracker has answered for so long that every live consumer has reached it.
+  [[nodiscard]] bool has_complete_list() const { return is_list_complete_; }
+
  private:
   void handle_connect() override {
+    connect_time_ = owner_.runtime_.get_time();
     proto::ClientMessage message;
-    proto::ClientMessage::Watch& watch = *message.mutable_watch();
-    watch.set_is_router(owner_.options_.is_router);
-    if (const auto& advertisement = owner_.options_.advertisement) {
-      watch.mutable_advertisement()->set_name(advertisement->name);
-      watch.mutable_advertisement()->set_service_address(advertisement->service_address);
-    }
+    *message.mutable_watch() = owner_.watch_;
+    message.mutable_watch()->set_is_tracker_remote(
+        !owner_.options_.trackers[tracker_index_].is_loopback());
     send(message);
     request_lease();
   }
 
   void handle_message(const proto::TrackerMessage& message) override {
-    if (message.has_opinion()) {
+    if (message.has_pod_report()) {
       try {
-        owner_.view_.apply_opinion(tracker_index_, message.opinion());
+        owner_.view_.apply_report(tracker_index_, message.pod_report());
       } catch (const std::invalid_argument& error) {
         return handle_close({net::CloseCause::kRejected, error.what()});
       }
     } else if (message.has_lease() && !request_times_.empty()) {
-      owner_.view_.renew_lease(tracker_index_, request_times_.front());
-      request_times_.pop_front();
-      owner_.publish_backlogs(message.lease());
+      handle_lease(message.lease());
+    } else if (message.has_ping()) {
+      request_lease();
     } else if (message.has_consumer_added()) {
       const ConsumerInfo consumer = decode_consumer(message.consumer_added());
       consumers_.insert(consumer);
@@ -60,40 +89,53 @@ class ViewClient::TrackerClient final : public net::PersistentClient<proto::Trac
     owner_.publish_changes();
   }
 
-  void handle_disconnect(const std::string& /*description*/) override {
-    request_times_.clear();
-    owner_.view_.clear_tracker(tracker_index_);
-    owner_.publish_changes();
-    for (const ConsumerInfo& consumer : std::exchange(consumers_, {})) {
-      owner_.update_listing(consumer, false);
+  void handle_lease(const proto::TrackerMessage::Lease& lease) {
+    const TimePoint request_time = request_times_.front();
+    request_times_.pop_front();
+    owner_.view_.renew_lease(tracker_index_, request_time);
+    is_list_complete_ = request_time - connect_time_ >= timeouts::kMinCatchUpTime;
+    if (owner_.errors_.set_error(tracker_index_, lease.error())) {
+      owner_.options_.on_event(owner_.errors_.create_event(owner_.runtime_.get_time()));
     }
+    owner_.publish_backlogs(lease);
   }
 
-  static ConsumerInfo decode_consumer(const proto::Consumer& consumer) {
-    return {consumer.name(), consumer.service_address()};
+  void handle_disconnect(const std::string& /*description*/) override {
+    request_times_.clear();
+    is_list_complete_ = false;
+    owner_.view_.record_disconnect(tracker_index_);
+    for (const ConsumerInfo& consumer : std::exchange(consumers_, {})) {
+      owner_.unconfirmed_consumers_.push_back(consumer);
+    }
   }
 
   ViewClient& owner_;
   std::size_t tracker_index_;
+  TimePoint connect_time_;
+  bool is_list_complete_ = false;
   /// When each unanswered lease request was sent.
   std::deque<TimePoint> request_times_;
   /// A consumer that reconnects is listed twice until its old connection ends.
   std::multiset<ConsumerInfo> consumers_;
 };
 
-ViewClient::ViewClient(Runtime& runtime, FleetWatcherOptions options, Duration renew_interval,
+ViewClient::ViewClient(Runtime& runtime, FleetWatcherOptions options, Owner owner,
                        VerdictHandler on_verdict)
     : runtime_(runtime),
       options_(std::move(options)),
+      watch_(create_watch(options_, owner)),
       on_verdict_(std::move(on_verdict)),
-      view_(options_.trackers.size()),
-      renew_timer_(runtime, renew_interval, [this] { poll_trackers(); }) {
+      view_(options_.trackers.size(), options_.fingerprint),
+      errors_(options_.trackers.size()),
+      renew_timer_(runtime, get_renew_interval(watch_), [this] { poll_trackers(); }) {
   if (options_.trackers.empty()) throw std::invalid_argument("trackers is empty");
   validate_trackers(options_.trackers);
+  net::validate_secret(options_.secret);
   for (const Address& address : options_.trackers) {
     clients_.push_back(std::make_unique<TrackerClient>(
         *this, clients_.size(),
-        net::PersistentClientOptions{address, options_.secret, renew_interval, options_.on_event}));
+        net::PersistentClientOptions{address, options_.secret, get_renew_interval(watch_),
+                                     options_.on_event}));
   }
   renew_timer_.start();
 }
@@ -101,9 +143,18 @@ ViewClient::ViewClient(Runtime& runtime, FleetWatcherOptions options, Duration r
 ViewClient::~ViewClient() = default;
 
 FleetWatcher::Subscription ViewClient::subscribe(FleetCallbacks callbacks) {
-  auto subscription = std::make_shared<FleetCallbacks>(std::move(callbacks));
-  std::erase_if(subscribers_, [](const auto& subscriber) { return subscriber.expired(); });
-  subscribers_.push_back(subscription);
+  const auto subscriber = std::make_shared<Subscriber>(Subscriber{std::move(callbacks)});
+  FleetWatcher::Subscription subscription(
+      subscriber.get(), [&runtime = runtime_, subscriber](void* /*pointer*/) {
+        runtime.run_and_wait([&] { subscriber->is_active = false; });
+      });
+  subscribers_.push_back(subscriber);
+  if (const auto& on_pod = subscriber->callbacks.on_pod) {
+    for (const auto& [pod, status] : view_.get_statuses()) on_pod(status);
+  }
+  if (const auto& on_consumer = subscriber->callbacks.on_consumer) {
+    for (const auto& [consumer, listing_count] : listing_counts_) on_consumer(consumer, true);
+  }
   return subscription;
 }
 
@@ -111,6 +162,11 @@ void ViewClient::report_pod(const std::string& pod) {
   proto::ClientMessage message;
   message.mutable_report()->set_pod(pod);
   for (const auto& client : clients_) client->send(message);
+}
+
+void ViewClient::set_advertised(bool is_advertised) {
+  if (std::exchange(is_advertised_, is_advertised) == is_advertised) return;
+  for (const auto& client : clients_) client->request_lease();
 }
 
 std::vector<PodStatus> ViewClient::get_pods() const {
@@ -121,19 +177,27 @@ std::vector<PodStatus> ViewClient::get_pods() const {
 
 void ViewClient::poll_trackers() {
   for (const auto& client : clients_) {
-    client->poll(kLeaseDuration);
+    client->poll(timeouts::kLeaseDuration);
     client->request_lease();
   }
+  if (std::ranges::any_of(clients_, &TrackerClient::has_complete_list)) {
+    for (const ConsumerInfo& consumer : std::exchange(unconfirmed_consumers_, {})) {
+      update_listing(consumer, false);
+    }
+  }
   publish_changes();
+  std::erase_if(subscribers_, [](const auto& subscriber) { return !subscriber->is_active; });
 }
 
 template <typename Callback, typename... Arguments>
 void ViewClient::notify_subscribers(Callback FleetCallbacks::*callback,
                                     const Arguments&... arguments) {
-  // The list is copied because a callback may subscribe.
-  for (const auto& subscriber : std::vector(subscribers_)) {
-    const auto callbacks = subscriber.lock();
-    if (callbacks && *callbacks.*callback) (*callbacks.*callback)(arguments...);
+  // A callback may subscribe. The new subscriber's snapshot already includes this change.
+  const std::size_t subscriber_count = subscribers_.size();
+  for (std::size_t index = 0; index < subscriber_count; ++index) {
+    const Subscriber& subscriber = *subscribers_[index];
+    const Callback& function = subscriber.callbacks.*callback;
+    if (subscriber.is_active && function) function(arguments...);
   }
 }
 
@@ -156,7 +220,9 @@ void ViewClient::publish_backlogs(const proto::TrackerMessage::Lease& lease) {
 }
 
 void ViewClient::update_listing(const ConsumerInfo& consumer, bool is_listed) {
+  if (!options_.fingerprint.empty() && consumer.fingerprint != options_.fingerprint) return;
   std::size_t& listing_count = listing_counts_[consumer];
+  KVHANDOFF_ASSERT(is_listed || listing_count > 0);
   const bool is_change = is_listed ? listing_count++ == 0 : --listing_count == 0;
   if (listing_count == 0) listing_counts_.erase(consumer);
   if (is_change) notify_subscribers(&FleetCallbacks::on_consumer, consumer, is_listed);

@@ -6,6 +6,7 @@
 
 #include "kvhandoff/fleet_watcher.h"
 #include "library/liveness/fleet_view.h"
+#include "library/liveness/quorum.h"
 #include "library/net/periodic_timer.h"
 
 namespace kvhandoff::liveness {
@@ -15,38 +16,52 @@ class ViewClient {
  public:
   /// Receives each status whose verdict differs from the one before.
   using VerdictHandler = std::function<void(const PodStatus&)>;
+  enum class Owner { kWatcher, kTracker };
 
-  ViewClient(Runtime& runtime, FleetWatcherOptions options, Duration renew_interval,
-             VerdictHandler on_verdict);
+  ViewClient(Runtime& runtime, FleetWatcherOptions options, Owner owner, VerdictHandler on_verdict);
   ~ViewClient();
 
+  /// These four implement the functions of `FleetWatcher` with the same names.
   [[nodiscard]] FleetWatcher::Subscription subscribe(FleetCallbacks callbacks);
   void report_pod(const std::string& pod);
-  void set_advertised(bool is_advertised) { is_advertised_ = is_advertised; }
-  [[nodiscard]] const std::string& get_registration_error() const { return registration_error_; }
+  void set_advertised(bool is_advertised);
+  [[nodiscard]] const std::string& get_registration_error() const {
+    return errors_.get_error().description();
+  }
+
   [[nodiscard]] const FleetView& get_view() const { return view_; }
   [[nodiscard]] std::vector<PodStatus> get_pods() const;
 
  private:
   class TrackerClient;
+  struct Subscriber {
+    FleetCallbacks callbacks;
+    /// Changes only on the runtime's thread, so no callback runs once it is false.
+    bool is_active = true;
+  };
 
   void poll_trackers();
   void publish_changes();
   void publish_backlogs(const proto::TrackerMessage::Lease& lease);
-  /// Counts one tracker more or less among those that list `consumer`.
+  /// Counts one listing of `consumer` more or less.
   void update_listing(const ConsumerInfo& consumer, bool is_listed);
   template <typename Callback, typename... Arguments>
   void notify_subscribers(Callback FleetCallbacks::*callback, const Arguments&... arguments);
 
   Runtime& runtime_;
   FleetWatcherOptions options_;
+  proto::ClientMessage::Watch watch_;
   VerdictHandler on_verdict_;
   FleetView view_;
+  RegistrationErrors errors_;
   bool is_advertised_ = true;
-  std::string registration_error_;
   std::map<std::string, Verdict> last_verdicts_;
+  /// Over all connections and `unconfirmed_consumers_`.
   std::map<ConsumerInfo, std::size_t> listing_counts_;
-  std::vector<std::weak_ptr<FleetCallbacks>> subscribers_;
+  /// The listings of connections that have ended. The loss of a tracker says nothing about a
+  /// consumer, so they stay until some tracker's list is complete.
+  std::vector<ConsumerInfo> unconfirmed_consumers_;
+  std::vector<std::shared_ptr<Subscriber>> subscribers_;
   std::vector<std::unique_ptr<TrackerClient>> clients_;
   net::PeriodicTimer renew_timer_;
 };

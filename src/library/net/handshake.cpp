@@ -3,17 +3,62 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
+#include <algorithm>
+#include <stdexcept>
+
 namespace kvhandoff::net {
 namespace {
 
-constexpr std::uint32_t kProtocolVersion = 1;
+constexpr std::uint32_t kProtocolVersion = 2;
 constexpr std::size_t kNonceBytes = 16;
+constexpr const char* kDifferentSecretError = "the peer has a different cluster secret";
 
-const unsigned char* get_bytes(const std::string& text) {
+const unsigned char* get_bytes(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
 
+/// Returns the lines of `text` that are not empty.
+std::vector<std::string_view> split_lines(std::string_view text) {
+  std::vector<std::string_view> lines;
+  while (!text.empty()) {
+    const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+    if (!line.empty()) lines.push_back(line);
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+  }
+  return lines;
+}
+
+std::string compute_proof(std::string_view secret, std::string_view transcript) {
+  std::string proof(crypto_auth_hmacsha256_BYTES, '\0');
+  crypto_auth_hmacsha256_state state;
+  crypto_auth_hmacsha256_init(&state, get_bytes(secret), secret.size());
+  crypto_auth_hmacsha256_update(&state, get_bytes(transcript), transcript.size());
+  crypto_auth_hmacsha256_final(&state, reinterpret_cast<unsigned char*>(proof.data()));
+  return proof;
+}
+
+std::string get_greeting_transcript(const std::string& client_nonce) {
+  return "greeting" + client_nonce;
+}
+
 }  // namespace
+
+void validate_secret(std::string_view secret) {
+  if (secret.empty()) return;
+  const std::vector<std::string_view> lines = split_lines(secret);
+  if (lines.empty() || lines.size() > kMaxSecretCount) {
+    throw std::invalid_argument(
+        fmt::format("the cluster secret has {} lines, expected 1 to {} with one secret on each",
+                    lines.size(), kMaxSecretCount));
+  }
+  for (std::size_t index = 0; index < lines.size(); ++index) {
+    if (lines[index].size() >= kMinSecretBytes) continue;
+    throw std::invalid_argument(fmt::format(
+        "line {} of the cluster secret has {} bytes, expected at least {}; `openssl rand -hex 32` "
+        "generates a secret",
+        index + 1, lines[index].size(), kMinSecretBytes));
+  }
+}
 
 Handshake::Handshake(Runtime& runtime, Side side, std::string secret)
     : side_(side), secret_(std::move(secret)), nonce_(secret_.empty() ? 0 : kNonceBytes, '\0') {
@@ -24,51 +69,72 @@ proto::Handshake Handshake::create_greeting() const {
   proto::Handshake greeting;
   greeting.set_protocol_version(kProtocolVersion);
   greeting.set_nonce(nonce_);
+  if (side_ == Side::kServer) return greeting;
+  for (const std::string_view secret : split_lines(secret_)) {
+    greeting.add_greeting_proofs(compute_proof(secret, get_greeting_transcript(nonce_)));
+  }
   return greeting;
 }
 
 Handshake::Step Handshake::handle_message(const proto::Handshake& message) {
   if (peer_nonce_.empty()) return handle_greeting(message);
-  return {.error = verify_proof(message.proof())};
+  is_complete_ = select_secret(get_transcript(Side::kClient), {message.proof()});
+  return {.error = is_complete_ ? "" : kDifferentSecretError};
 }
 
 Handshake::Step Handshake::handle_greeting(const proto::Handshake& message) {
   Step step;
+  // A server also answers a greeting that it rejects, so that both ends log the cause.
   if (side_ == Side::kServer) step.reply = create_greeting();
   if (message.protocol_version() != kProtocolVersion) {
     step.error = fmt::format("the peer has protocol version {}, expected {}",
                              message.protocol_version(), kProtocolVersion);
-  } else if (message.nonce().size() != nonce_.size()) {
-    step.error = "only one side of the connection has a cluster secret";
-  } else if (secret_.empty()) {
-    is_complete_ = true;
-  } else {
-    peer_nonce_ = message.nonce();
-    if (side_ == Side::kClient) step.error = verify_proof(message.proof());
-    if (!step.reply) step.reply.emplace();
-    // A client sends an empty proof to a server that failed, so that both ends log the cause.
-    if (step.error.empty()) step.reply->set_proof(compute_proof(side_));
+    return step;
   }
+  if (message.nonce().size() != nonce_.size()) {
+    step.error = "only one side of the connection has a cluster secret";
+    return step;
+  }
+  if (secret_.empty()) {
+    is_complete_ = true;
+    return step;
+  }
+
+  peer_nonce_ = message.nonce();
+  const auto& greeting_proofs = message.greeting_proofs();
+  const bool has_shared_secret =
+      side_ == Side::kServer ? select_secret(get_greeting_transcript(peer_nonce_),
+                                             {greeting_proofs.begin(), greeting_proofs.end()})
+                             : select_secret(get_transcript(Side::kServer), {message.proof()});
+  if (!has_shared_secret) {
+    step.error = kDifferentSecretError;
+    return step;
+  }
+  is_complete_ = side_ == Side::kClient;
+  if (!step.reply) step.reply.emplace();
+  step.reply->set_proof(compute_proof(secret_, get_transcript(side_)));
   return step;
 }
 
-std::string Handshake::compute_proof(Side prover) const {
-  const std::string transcript = (prover == Side::kClient ? "client" : "server") +
-                                 (prover == side_ ? nonce_ + peer_nonce_ : peer_nonce_ + nonce_);
-  std::string proof(crypto_auth_hmacsha256_BYTES, '\0');
-  crypto_auth_hmacsha256_state state;
-  crypto_auth_hmacsha256_init(&state, get_bytes(secret_), secret_.size());
-  crypto_auth_hmacsha256_update(&state, get_bytes(transcript), transcript.size());
-  crypto_auth_hmacsha256_final(&state, reinterpret_cast<unsigned char*>(proof.data()));
-  return proof;
+bool Handshake::select_secret(std::string_view transcript,
+                              const std::vector<std::string_view>& proofs) {
+  for (const std::string_view secret : split_lines(secret_)) {
+    const std::string expected = compute_proof(secret, transcript);
+    const auto is_expected = [&](std::string_view proof) {
+      return proof.size() == expected.size() &&
+             sodium_memcmp(proof.data(), expected.data(), expected.size()) == 0;
+    };
+    if (std::ranges::any_of(proofs, is_expected)) {
+      secret_ = std::string(secret);
+      return true;
+    }
+  }
+  return false;
 }
 
-std::string Handshake::verify_proof(const std::string& proof) {
-  const std::string expected =
-      compute_proof(side_ == Side::kClient ? Side::kServer : Side::kClient);
-  is_complete_ = proof.size() == expected.size() &&
-                 sodium_memcmp(proof.data(), expected.data(), expected.size()) == 0;
-  return is_complete_ ? "" : "the peer has a different cluster secret";
+std::string Handshake::get_transcript(Side prover) const {
+  return (prover == Side::kClient ? "client" : "server") +
+         (prover == side_ ? nonce_ + peer_nonce_ : peer_nonce_ + nonce_);
 }
 
 }  // namespace kvhandoff::net

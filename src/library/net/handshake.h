@@ -2,6 +2,8 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "kvhandoff/handshake.pb.h"
 #include "kvhandoff/runtime.h"
@@ -10,13 +12,23 @@ namespace kvhandoff::net {
 
 enum class Side { kClient, kServer };
 
-/// Checks the protocol version and, with a secret, proves to each side that the other holds it:
+inline constexpr std::size_t kMinSecretBytes = 16;
+inline constexpr std::size_t kMaxSecretCount = 4;
+
+/// Throws std::invalid_argument unless `secret` is empty, or holds between 1 and `kMaxSecretCount`
+/// secrets of at least `kMinSecretBytes`, one on each line.
+void validate_secret(std::string_view secret);
+
+/// Checks the protocol version and, with secrets, proves to each side that the other holds one of
+/// the same secrets:
 ///
-///   client: version, nonce
-///   server: version, nonce, proof
-///   client: proof
+///   client: version, nonce, and a proof over that nonce for each of its secrets
+///   server: version, nonce, and a proof over both nonces
+///   client: a proof over both nonces
 ///
-/// Without a secret, each side sends only its version.
+/// The server sends a proof only after it has verified one, so a client without a secret gets
+/// nothing against which it could test guesses. The client's first message can be replayed, so only
+/// its second one authenticates it. Without a secret, each side sends only its version.
 class Handshake {
  public:
   struct Step {
@@ -25,6 +37,7 @@ class Handshake {
     std::string error;
   };
 
+  /// `secret` has the format that `validate_secret` checks.
   Handshake(Runtime& runtime, Side side, std::string secret);
 
   /// The client's first message.
@@ -38,9 +51,11 @@ class Handshake {
 
  private:
   [[nodiscard]] Step handle_greeting(const proto::Handshake& message);
-  [[nodiscard]] std::string compute_proof(Side prover) const;
-  /// Completes the handshake, or returns the error.
-  [[nodiscard]] std::string verify_proof(const std::string& proof);
+  /// Reduces `secret_` to the line under which one of `proofs` authenticates `transcript`. Returns
+  /// false if there is no such line.
+  [[nodiscard]] bool select_secret(std::string_view transcript,
+                                   const std::vector<std::string_view>& proofs);
+  [[nodiscard]] std::string get_transcript(Side prover) const;
 
   Side side_;
   std::string secret_;

@@ -8,6 +8,7 @@
 #include "library/net/channel.h"
 #include "library/net/observed_clock.h"
 #include "library/net/server.h"
+#include "library/timeouts.h"
 
 namespace kvhandoff::net {
 
@@ -20,7 +21,7 @@ struct PersistentClientOptions {
 };
 
 /// Keeps a control connection to one server, and replaces it when it closes or goes silent. It has
-/// no timer of its own, so that one wake-up of the owner serves all its clients. A handler must not
+/// no periodic timer, so that one wake-up of the owner serves all its clients. A handler must not
 /// destroy the client.
 template <typename Incoming>
 class PersistentClient {
@@ -35,7 +36,7 @@ class PersistentClient {
   void poll(Duration silence_timeout) {
     const TimePoint observed_time = clock_.advance(runtime_.get_time());
     if (connection_ && observed_time - last_input_time_ >= silence_timeout) {
-      disconnect("the connection went silent");
+      handle_close({CloseCause::kStreamEnd, "the connection went silent"});
     }
     if (!connection_ && runtime_.get_time() >= next_connect_time_) connect();
   }
@@ -59,15 +60,20 @@ class PersistentClient {
   /// Ends the present connection.
   void handle_close(const CloseReason& reason) {
     // A misconfigured peer fails every attempt in the same way, which is reported once.
-    if (std::exchange(last_rejection_, reason.description) != reason.description) {
-      report_rejection(options_.on_event, runtime_.get_time(), reason);
+    if (std::exchange(last_failure_, reason.description) != reason.description) {
+      report_failure(reason);
     }
-    disconnect(reason.description);
+    // `reason` may belong to the connection.
+    const std::string description = reason.description;
+    connection_.reset();
+    if (!std::exchange(has_opened_, false)) return;
+    // A reset is no sign that the server is gone, so the first attempt does not wait for `poll`.
+    reconnect_timer_->start(std::max(next_connect_time_ - runtime_.get_time(), Duration::zero()),
+                            [this] { connect(); });
+    handle_disconnect(description);
   }
 
  private:
-  static constexpr Duration kReconnectInterval = std::chrono::milliseconds(200);
-
   class Connection final : public MessageChannel<Incoming> {
    public:
     explicit Connection(PersistentClient& client)
@@ -79,7 +85,7 @@ class PersistentClient {
    private:
     void handle_open() override {
       client_.has_opened_ = true;
-      client_.last_rejection_.clear();
+      client_.last_failure_.clear();
       client_.handle_connect();
     }
     void handle_input() override { client_.reset_silence(); }
@@ -91,13 +97,18 @@ class PersistentClient {
 
   void connect() {
     reset_silence();
-    next_connect_time_ = runtime_.get_time() + kReconnectInterval;
+    reconnect_timer_->cancel();
+    next_connect_time_ = runtime_.get_time() + timeouts::kReconnectInterval;
     connection_ = std::make_unique<Connection>(*this);
   }
 
-  void disconnect(const std::string& description) {
-    connection_.reset();
-    if (std::exchange(has_opened_, false)) handle_disconnect(description);
+  void report_failure(const CloseReason& reason) const {
+    const bool is_rejection = reason.cause == CloseCause::kRejected;
+    if (has_opened_ && !is_rejection) return;
+    options_.on_event({.name = is_rejection ? "connection_rejected" : "connect_failed",
+                       .time = runtime_.get_time(),
+                       .detail = reason.description,
+                       .peer = options_.address.to_string()});
   }
 
   Runtime& runtime_;
@@ -107,7 +118,8 @@ class PersistentClient {
   bool has_opened_ = false;
   TimePoint last_input_time_;
   TimePoint next_connect_time_;
-  std::string last_rejection_;
+  std::string last_failure_;
+  std::unique_ptr<Timer> reconnect_timer_ = runtime_.create_timer();
 };
 
 }  // namespace kvhandoff::net

@@ -7,6 +7,7 @@
 namespace kvhandoff::net {
 
 void require_secret(const Address& address, const std::string& secret) {
+  validate_secret(secret);
   if (!address.is_loopback() && secret.empty()) {
     throw std::invalid_argument(
         fmt::format("listen address {} is not a loopback address, so it requires a cluster secret",

@@ -16,7 +16,8 @@ inline constexpr std::size_t kMaxConnectionCount = 16'384;
 
 using ConnectionId = std::uint64_t;
 
-/// Throws std::invalid_argument if `address` is not a loopback address and `secret` is empty.
+/// Throws std::invalid_argument if `secret` is invalid, or is empty although `address` is not a
+/// loopback address.
 void require_secret(const Address& address, const std::string& secret);
 
 /// The address that peers use to reach a listener. Throws std::invalid_argument if that would be a

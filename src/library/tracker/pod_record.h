@@ -1,7 +1,6 @@
 // One tracker's soft state about one pod.
 #pragma once
 
-#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,102 +10,106 @@
 
 namespace kvhandoff::tracker {
 
-/// Names one connection from a rank. Zero is none.
+/// Names one connection from a rank. Later connections have higher ids. Zero is none.
 using SessionId = std::uint64_t;
 /// Zero is none.
 using ProbeId = std::uint64_t;
 
+/// Describes one process. A new process for the same rank starts with a new record.
 struct RankRecord {
-  /// Empty until the rank registers with this tracker for the first time.
+  /// Empty until some process registers as this rank.
   std::optional<std::uint64_t> process_id;
+  /// Zero while the process has no connection.
   SessionId session_id = 0;
+  TimePoint connect_time;
   Address data_address;
   std::string service_address;
-  Incarnation incarnation = 0;
-  /// Empty once the rank is lost or has left, so that each loss causes one vote.
-  std::optional<TimePoint> heartbeat_deadline;
-  bool is_draining = false;
-  TimePoint backlog_end;
+  /// The process is overdue this long before `heartbeat_deadline`.
+  Duration overdue_margin{};
 
+  Incarnation incarnation = 0;
+  TimePoint last_heartbeat_time;
+  /// Empty once the rank is lost or has left, so that each loss causes at most one vote.
+  std::optional<TimePoint> heartbeat_deadline;
+  TimePoint backlog_end;
+  bool is_overdue = false;
+  /// These three repeat the latest heartbeat.
+  bool is_draining = false;
+  bool is_stalled = false;
+  bool is_duplicate = false;
+  /// It exited in order after a drain.
+  bool has_left = false;
+
+  /// The probe whose result is awaited.
   ProbeId probe_id = 0;
   TimePoint last_probe_time;
   TimePoint next_probe_time;
   /// A report or a failed probe points at this rank, so one failed probe is enough to quarantine.
   bool is_under_suspicion = false;
+  /// The connection of the last probe was reset or refused.
+  bool has_broken_probe = false;
+  /// It passed a probe since the last `PodRecord::restart_probes`.
   bool has_passed_probe = false;
+  /// The process has ever passed a probe, so its advertised address works.
+  bool is_reachable = false;
+  /// These two describe the failed probes before the first one that passed.
+  unsigned failed_probe_count = 0;
+  std::string probe_failure;
 
   [[nodiscard]] bool is_alive() const { return heartbeat_deadline.has_value(); }
 };
 
+/// The state changes as follows:
+///
+///   from                         to           when
+///   JOINING, DEAD, QUARANTINED   HEALTHY      the pod is complete and every rank passes a probe
+///   HEALTHY                      DRAINING     a rank starts to drain
+///   DRAINING                     JOINING      the last draining rank leaves
+///   HEALTHY, DRAINING            QUARANTINED  a rank under suspicion fails a probe
+///   any but JOINING              DEAD         a rank is lost
+///
+/// Invariants: `voted_through < min_leased_incarnation <= incarnation + 1`, and none of the three
+/// decreases. While the pod has a lease, `min_leased_incarnation <= incarnation`.
 struct PodRecord {
   FailureDomain domain;
-  proto::Opinion::State state = proto::Opinion::JOINING;
+  std::string fingerprint;
+  proto::PodReport::State state = proto::PodReport::JOINING;
   std::string evidence = "waiting for every rank to register and pass a data probe";
   /// The highest that any rank has reported.
   Incarnation incarnation = 0;
   Incarnation voted_through = 0;
-  Incarnation vouches_above = 0;
+  Incarnation min_leased_incarnation = 1;
   std::vector<RankRecord> ranks;
 
+  /// When the newest process registered.
+  TimePoint start_time;
   TimePoint last_heartbeat_time;
-  /// Set if the pod has come back from a failure.
+  /// When a rank was last lost.
+  TimePoint loss_time;
+  /// Set if the present processes have come back from a failure.
   std::optional<TimePoint> readmit_time;
   unsigned flap_count = 0;
   /// How long the pod still has to wait once its probes pass.
   Duration readmit_delay{};
 
-  [[nodiscard]] bool is_vouched_for() const {
-    return state == proto::Opinion::HEALTHY || state == proto::Opinion::DRAINING;
+  [[nodiscard]] bool is_leased() const {
+    return state == proto::PodReport::HEALTHY || state == proto::PodReport::DRAINING;
   }
-
   [[nodiscard]] bool has_failed() const {
-    return state == proto::Opinion::DEAD || state == proto::Opinion::QUARANTINED;
+    return state == proto::PodReport::DEAD || state == proto::PodReport::QUARANTINED;
   }
-
-  /// Whether every rank serves an incarnation for which this tracker could vouch.
-  [[nodiscard]] bool is_complete() const {
-    return std::ranges::all_of(ranks, [&](const RankRecord& rank) {
-      return rank.is_alive() && !rank.is_draining && rank.incarnation > vouches_above;
-    });
-  }
-
-  [[nodiscard]] bool has_passed_probes() const {
-    return is_complete() && std::ranges::all_of(ranks, &RankRecord::has_passed_probe);
-  }
-
+  /// Whether every rank serves an incarnation on which this tracker could grant a lease.
+  [[nodiscard]] bool is_complete() const;
+  [[nodiscard]] bool has_passed_probes() const;
+  /// Whether the tracker has no further use for the record.
+  [[nodiscard]] bool is_obsolete(TimePoint now) const;
   /// Discards the probe results so far, and those that are still to come.
-  void restart_probes(TimePoint start_time) {
-    for (RankRecord& rank : ranks) {
-      rank.probe_id = 0;
-      rank.has_passed_probe = false;
-      rank.next_probe_time = start_time;
-    }
-  }
+  void restart_probes(TimePoint first_probe_time);
+  void assert_invariants() const;
 
-  [[nodiscard]] proto::Opinion get_opinion() const {
-    proto::Opinion opinion;
-    opinion.set_host(domain.host);
-    opinion.set_pod(domain.pod);
-    opinion.set_state(state);
-    opinion.set_incarnation(incarnation);
-    opinion.set_voted_through(voted_through);
-    opinion.set_vouches_above(vouches_above);
-    opinion.set_evidence(evidence);
-    for (const RankRecord& rank : ranks) {
-      proto::Opinion::Rank& entry = *opinion.add_ranks();
-      entry.set_data_address(rank.data_address.to_string());
-      entry.set_service_address(rank.service_address);
-      entry.set_connected(rank.session_id != 0);
-    }
-    return opinion;
-  }
-
-  [[nodiscard]] proto::TrackerMessage get_instruction() const {
-    proto::TrackerMessage message;
-    message.mutable_instruction()->set_min_incarnation(std::max(incarnation, vouches_above + 1));
-    message.mutable_instruction()->set_voted_through(voted_through);
-    return message;
-  }
+  /// `includes_signals` adds what only routers need.
+  [[nodiscard]] proto::PodReport create_report(bool includes_signals) const;
+  [[nodiscard]] proto::TrackerMessage::Instruction create_instruction(const RankRecord& rank) const;
 };
 
 }  // namespace kvhandoff::tracker

@@ -18,13 +18,13 @@ Prober::Prober(Runtime& runtime, const TrackerOptions& options)
       hedge_interval_(options.probe_timeout / (kMaxHedgesPerProbe + 1)),
       receiver_(runtime, receive_options_) {}
 
-void Prober::start_probe(TimePoint now, const LedgerActions::Probe& probe, ResultHandler on_done) {
+void Prober::start_probe(TimePoint now, const TrackerActions::Probe& probe, ResultHandler on_done) {
   if (probe.can_cause_vote) {
-    hedged_probes_[probe.probe_id] = {.address = probe.address,
+    hedged_probes_[probe.probe_id] = {.address = probe.target.data_address,
                                       .next_hedge_time = now + hedge_interval_};
   }
   receiver_.start_probe(
-      probe.probe_id, probe.address,
+      probe.probe_id, probe.target.data_address,
       [this, probe_id = probe.probe_id, on_done = std::move(on_done)](
           const transfer::ReadOutcome& outcome) { on_done(finish_probe(probe_id, outcome)); });
 }
@@ -54,6 +54,7 @@ ProbeResult Prober::finish_probe(ProbeId probe_id, const transfer::ReadOutcome& 
     result.is_inconclusive =
         entry.mapped().has_passed_hedge && outcome.failure == FallbackReason::kSilent;
   }
+  result.is_connection_broken = outcome.failure == FallbackReason::kConnectionFailed;
   if (outcome.failure) {
     result.failure = outcome.detail.empty() ? to_string(*outcome.failure) : outcome.detail;
   }

@@ -5,7 +5,7 @@
 #include <list>
 #include <map>
 
-#include "library/tracker/vote_ledger.h"
+#include "library/tracker/pod_health_table.h"
 #include "library/transfer/receiver.h"
 
 namespace kvhandoff::tracker {
@@ -20,7 +20,7 @@ class Prober {
   Prober(Runtime& runtime, const TrackerOptions& options);
 
   /// `on_done` is posted, and does not run after the prober is destroyed.
-  void start_probe(TimePoint now, const LedgerActions::Probe& probe, ResultHandler on_done);
+  void start_probe(TimePoint now, const TrackerActions::Probe& probe, ResultHandler on_done);
   void start_due_hedges(TimePoint now);
 
  private:

@@ -1,8 +1,9 @@
-// Connects a `VoteLedger` to ranks, watchers and data probes.
+// Connects a `PodHealthTable` to ranks, watchers and data probes.
 #include "kvhandoff/tracker.h"
 
 #include <fmt/format.h>
 
+#include <list>
 #include <stdexcept>
 
 #include "library/liveness/view_client.h"
@@ -11,26 +12,20 @@
 #include "library/net/random.h"
 #include "library/net/server.h"
 #include "library/net/units.h"
+#include "library/timeouts.h"
+#include "library/tracker/identity.h"
+#include "library/tracker/pod_health_table.h"
+#include "library/tracker/port_check.h"
 #include "library/tracker/prober.h"
-#include "library/tracker/vote_ledger.h"
+#include "library/tracker/watcher_table.h"
 
 namespace kvhandoff {
 namespace {
 
-using std::chrono::milliseconds;
-
-constexpr Duration kTickInterval = milliseconds(25);
-constexpr Duration kPeerRenewInterval = milliseconds(100);
-constexpr Duration kMinTimeout = milliseconds(200);
-/// A shorter pause of the tracker is too short for any rank to drop its connection.
-constexpr Duration kMinPauseDuration = milliseconds(700);
-constexpr Duration kMaxCatchUpTime = std::chrono::seconds(3);
-/// Longer than ranks and watchers take to reconnect.
-constexpr Duration kMinCatchUpTime = milliseconds(700);
-/// Watchers and ranks send something several times a second.
-constexpr Duration kClientSilenceTimeout = std::chrono::seconds(30);
+using Role = tracker::FingerprintRegistry::Role;
 
 TrackerOptions validate_options(TrackerOptions options) {
+  constexpr Duration kMinTimeout = timeouts::kMinTrackerTimeout;
   if (options.heartbeat_timeout < kMinTimeout || options.probe_timeout < kMinTimeout) {
     throw std::invalid_argument(fmt::format(
         "heartbeat_timeout is {} ms and probe_timeout is {} ms, expected at least {} ms",
@@ -40,6 +35,13 @@ TrackerOptions validate_options(TrackerOptions options) {
   return options;
 }
 
+/// Empty for a watcher that only observes, and so has no fingerprint to compare.
+std::optional<Role> get_role(const proto::ClientMessage::Watch& watch) {
+  if (watch.has_advertisement()) return Role::kConsumer;
+  if (watch.fingerprint().empty()) return std::nullopt;
+  return watch.is_router() ? Role::kRouter : Role::kConsumer;
+}
+
 }  // namespace
 
 class Tracker::Impl {
@@ -47,17 +49,18 @@ class Tracker::Impl {
   Impl(Runtime& runtime, TrackerOptions options)
       : runtime_(runtime),
         options_(validate_options(std::move(options))),
-        ledger_(options_, net::generate_random<std::uint64_t>(runtime)),
+        table_(options_, net::generate_random<std::uint64_t>(runtime)),
         prober_(runtime, options_),
         server_(runtime, options_.listen_address, Traffic::kControl, options_.secret,
                 net::Server<Connection>::create_factory(*this)),
+        watchers_(runtime, table_.get_pods()),
         peers_(
             runtime,
             {.trackers = options_.trackers.empty() ? std::vector{get_address()} : options_.trackers,
              .secret = options_.secret,
              .on_event = options_.on_event},
-            kPeerRenewInterval, std::bind_front(&Impl::report_verdict, this)),
-        timer_(runtime, kTickInterval, [this] { run_tick(); }) {
+            liveness::ViewClient::Owner::kTracker, std::bind_front(&Impl::report_verdict, this)),
+        timer_(runtime, timeouts::kTrackerTickInterval, [this] { run_tick(); }) {
     timer_.start();
   }
 
@@ -66,13 +69,13 @@ class Tracker::Impl {
 
   [[nodiscard]] bool has_caught_up() const {
     const Duration uptime = runtime_.get_time() - start_time_;
-    const auto has_opinion = [&](const auto& status) {
-      const auto pod = ledger_.get_pods().find(status.first);
-      return pod != ledger_.get_pods().end() && pod->second.state != proto::Opinion::JOINING;
+    const auto has_decided = [&](const auto& status) {
+      const auto pod = table_.get_pods().find(status.first);
+      return pod != table_.get_pods().end() && pod->second.state != proto::PodReport::JOINING;
     };
-    return uptime >= kMaxCatchUpTime ||
-           (uptime >= kMinCatchUpTime &&
-            std::ranges::all_of(peers_.get_view().get_statuses(), has_opinion));
+    return uptime >= timeouts::kMaxCatchUpTime ||
+           (uptime >= timeouts::kMinCatchUpTime &&
+            std::ranges::all_of(peers_.get_view().get_statuses(), has_decided));
   }
 
  private:
@@ -86,65 +89,134 @@ class Tracker::Impl {
           last_input_time_(tracker.get_observed_time()) {}
 
     void close_if_silent(TimePoint now) {
-      if (now - last_input_time_ >= kClientSilenceTimeout) close({});
+      if (now - last_input_time_ >= timeouts::kClientSilenceTimeout) close({});
     }
 
-    [[nodiscard]] const proto::ClientMessage::Watch& get_watch() const { return watch_; }
+    void send_instruction(const proto::TrackerMessage::Instruction& instruction) {
+      proto::TrackerMessage message;
+      *message.mutable_instruction() = instruction;
+      if (const auto error = find_error(); error && !instruction.has_error()) {
+        *message.mutable_instruction()->mutable_error() = *error;
+      }
+      send(message);
+    }
 
    private:
+    /// The first message decides.
+    enum class Client { kUnknown, kRank, kWatcher, kRouter, kTracker };
+
     void handle_message(const proto::ClientMessage& message) override {
-      last_input_time_ = tracker_.get_observed_time();
+      const TimePoint now = last_input_time_ = tracker_.get_observed_time();
       try {
-        apply_message(message, last_input_time_);
+        if (client_ == Client::kUnknown) {
+          handle_first_message(now, message);
+        } else if (client_ == Client::kRank) {
+          handle_rank_message(now, message);
+        } else {
+          handle_watcher_message(now, message);
+        }
       } catch (const std::invalid_argument& error) {
         return reject(error.what());
       }
       tracker_.apply_actions();
     }
 
-    void apply_message(const proto::ClientMessage& message, TimePoint now) {
-      tracker::VoteLedger& ledger = tracker_.ledger_;
+    void handle_first_message(TimePoint now, const proto::ClientMessage& message) {
+      if (message.has_registration()) {
+        liveness::validate_registration_size(message.registration());
+        tracker_.table_.register_rank(now, connection_id_, message.registration());
+        client_ = Client::kRank;
+        role_ = Role::kRank;
+        fingerprint_ = message.registration().fingerprint();
+      } else if (message.has_watch()) {
+        const proto::ClientMessage::Watch& watch = message.watch();
+        liveness::validate_registration_size(watch);
+        client_ = watch.is_router() ? Client::kRouter : Client::kWatcher;
+        if (watch.is_tracker()) client_ = Client::kTracker;
+        role_ = get_role(watch);
+        fingerprint_ = watch.fingerprint();
+        address_error_ = tracker::check_advertised_address(tracker_.options_.listen_address,
+                                                           watch.is_tracker_remote(),
+                                                           watch.advertisement().service_address());
+        tracker_.watchers_.add_watcher(connection_id_, *this, watch);
+      } else {
+        throw std::invalid_argument("the first message is neither a registration nor a watch");
+      }
+      if (role_) tracker_.fingerprints_.add_node(*role_, fingerprint_);
+    }
+
+    void handle_rank_message(TimePoint now, const proto::ClientMessage& message) {
       if (message.has_heartbeat()) {
-        ledger.record_heartbeat(now, connection_id_, message.heartbeat());
-      } else if (message.has_renew()) {
-        send(tracker_.create_lease(now, watch_.is_router()));
-      } else if (message.has_registration()) {
-        ledger.register_rank(now, connection_id_, message.registration());
+        tracker_.table_.record_heartbeat(now, connection_id_, message.heartbeat());
       } else if (message.has_leave()) {
-        ledger.record_leave(now, connection_id_);
-      } else if (message.has_report()) {
-        ledger.record_report(now, message.report().pod());
-      } else if (message.has_watch() && !tracker_.watchers_.contains(connection_id_)) {
-        watch_ = message.watch();
-        tracker_.add_watcher(connection_id_, *this);
+        tracker_.table_.record_leave(now, connection_id_);
       }
     }
 
+    void handle_watcher_message(TimePoint now, const proto::ClientMessage& message) {
+      if (client_ != Client::kTracker) tracker_.table_.record_watcher_input(now);
+      if (message.has_report()) {
+        tracker_.table_.record_failure_report(now, message.report().pod());
+      } else if (message.has_renew()) {
+        // The input may have caused a vote, which must precede the lease.
+        tracker_.apply_actions();
+        tracker_.watchers_.record_renewal(now, connection_id_,
+                                          !message.renew().is_withdrawn() && !address_error_);
+        proto::TrackerMessage reply;
+        proto::TrackerMessage::Lease& lease = *reply.mutable_lease();
+        if (client_ == Client::kRouter) tracker_.add_backlogs(now, lease);
+        if (const auto error = find_error()) *lease.mutable_error() = *error;
+        send(reply);
+      }
+    }
+
+    [[nodiscard]] std::optional<proto::RegistrationError> find_error() const {
+      if (address_error_ || !role_) return address_error_;
+      return tracker_.fingerprints_.find_conflict(*role_, fingerprint_);
+    }
+
     void handle_close(const net::CloseReason& reason) override {
+      if (role_) tracker_.fingerprints_.remove_node(*role_, fingerprint_);
       tracker_.remove_connection(connection_id_, reason);
     }
 
     Impl& tracker_;
     net::ConnectionId connection_id_;
     TimePoint last_input_time_;
-    proto::ClientMessage::Watch watch_;
+    Client client_ = Client::kUnknown;
+    /// Set while `fingerprint_` is counted in the tracker's registry.
+    std::optional<Role> role_;
+    std::string fingerprint_;
+    /// Why routers could not use a watcher's advertisement.
+    std::optional<proto::RegistrationError> address_error_;
+  };
+
+  struct PendingPortCheck {
+    tracker::RankProcess process;
+    std::unique_ptr<tracker::PortCheck> check;
   };
 
   /// Messages do not advance the clock. An overloaded tracker handles them without a break while
   /// other sockets wait, but each tick waits behind every socket that was ready before it.
   TimePoint get_observed_time() {
     const TimePoint now = runtime_.get_time();
-    if (clock_.get_gap(now) >= kMinPauseDuration) ledger_.record_own_pause(clock_.advance(now));
+    if (clock_.get_gap(now) >= timeouts::kMinTrackerPause) {
+      table_.record_own_pause(clock_.advance(now));
+    }
     return clock_.get_time(now);
   }
 
   void run_tick() {
     const TimePoint now = get_observed_time();
     clock_.advance(runtime_.get_time());
-    ledger_.check_timeouts(
+    table_.check_timeouts(
         now, peers_.get_view().has_quorum(runtime_.get_time(), options_.heartbeat_timeout / 2));
     apply_actions();
     prober_.start_due_hedges(now);
+    port_checks_.remove_if([&](const PendingPortCheck& entry) {
+      return !table_.is_awaiting_reconnect(entry.process);
+    });
+    if (!table_.is_in_grace_period(now)) watchers_.remove_silent_listings(now);
     if (now < next_sweep_time_) return;
     next_sweep_time_ = now + std::chrono::seconds(1);
     const auto& connections = server_.get_connections();
@@ -153,105 +225,66 @@ class Tracker::Impl {
     }
   }
 
-  void add_watcher(net::ConnectionId connection_id, Connection& watcher) {
-    for (const auto& [name, pod] : ledger_.get_pods()) watcher.queue(create_opinion(name));
-    proto::TrackerMessage message;
-    for (const auto& [other_id, other] : watchers_) {
-      if (!watcher.get_watch().is_router() || !other->get_watch().has_advertisement()) continue;
-      *message.mutable_consumer_added() = other->get_watch().advertisement();
-      watcher.queue(message);
-    }
-    watcher.flush();
-    watchers_[connection_id] = &watcher;
-    announce_consumer(watcher, &proto::TrackerMessage::mutable_consumer_added);
-  }
-
-  void announce_consumer(const Connection& watcher,
-                         proto::Consumer* (proto::TrackerMessage::*get_field)()) {
-    if (!watcher.get_watch().has_advertisement()) return;
-    proto::TrackerMessage message;
-    *(message.*get_field)() = watcher.get_watch().advertisement();
-    for (const auto& [other_id, other] : watchers_) {
-      if (other->get_watch().is_router()) other->send(message);
-    }
-  }
-
   void remove_connection(net::ConnectionId connection_id, const net::CloseReason& reason) {
     net::report_rejection(options_.on_event, runtime_.get_time(), reason);
-    if (const auto watcher = watchers_.extract(connection_id)) {
-      announce_consumer(*watcher.mapped(), &proto::TrackerMessage::mutable_consumer_removed);
-    }
-    ledger_.record_disconnect(get_observed_time(), connection_id);
+    watchers_.remove_watcher(connection_id);
+    table_.record_disconnect(get_observed_time(), connection_id);
     server_.remove_connection(connection_id);
     apply_actions();
   }
 
-  /// Runs after every input of the ledger, so a lease never overtakes a vote.
+  /// Runs after every input of the table, so a lease never overtakes a vote.
   void apply_actions() {
-    const tracker::LedgerActions actions = ledger_.take_actions();
-    for (const proto::Opinion& vote : actions.votes) {
-      const bool is_dead = vote.state() == proto::Opinion::DEAD;
-      options_.on_event(liveness::create_status_event(
-          "vote", runtime_.get_time(),
-          {.domain = {vote.host(), vote.pod()},
-           .verdict = is_dead ? Verdict::kDead : Verdict::kQuarantined,
-           .incarnation = vote.incarnation(),
-           .evidence = vote.evidence()}));
+    const tracker::TrackerActions actions = table_.take_actions();
+    for (const proto::PodReport& vote : actions.votes) report_vote(vote);
+    for (const std::string& pod : actions.changed_pods) {
+      watchers_.publish_report(pod, /*is_for_routers_only=*/false);
     }
-    if (!actions.changed_pods.empty()) publish_opinions(actions.changed_pods);
+    for (const std::string& pod : actions.signalled_pods) {
+      if (actions.changed_pods.contains(pod)) continue;
+      watchers_.publish_report(pod, /*is_for_routers_only=*/true);
+    }
+    if (actions.pings_watchers) watchers_.ping_watchers();
     for (const auto& [session_id, instruction] : actions.instructions) {
       if (Connection* connection = server_.find_connection(session_id)) {
-        connection->send(instruction);
+        connection->send_instruction(instruction);
       }
     }
-    for (const tracker::LedgerActions::Probe& probe : actions.probes) {
+    for (const tracker::TrackerActions::Probe& probe : actions.probes) {
       prober_.start_probe(get_observed_time(), probe, [this, probe](const auto& result) {
-        ledger_.record_probe(get_observed_time(), probe, result);
+        table_.record_probe(get_observed_time(), probe, result);
         apply_actions();
       });
     }
-  }
-
-  void publish_opinions(const std::set<std::string>& pods) {
-    std::vector<proto::TrackerMessage> messages;
-    messages.reserve(pods.size());
-    for (const std::string& pod : pods) messages.push_back(create_opinion(pod));
-    for (const auto& [connection_id, watcher] : watchers_) {
-      for (const proto::TrackerMessage& message : messages) watcher->queue(message);
+    for (const tracker::RankProcess& process : actions.port_checks) {
+      const Task on_refused = [this, process] {
+        table_.record_closed_port(get_observed_time(), process);
+        apply_actions();
+      };
+      port_checks_.push_back({process, std::make_unique<tracker::PortCheck>(
+                                           runtime_, process.data_address, on_refused)});
     }
-    // A flush costs one system call for each watcher, so the changes of one turn of the event loop
-    // share it. See journal/liveness-topology.md.
-    if (std::exchange(is_flush_pending_, true)) return;
-    runtime_.post(lifetime_.guard([this] {
-      is_flush_pending_ = false;
-      for (const auto& [connection_id, watcher] : watchers_) watcher->flush();
-    }));
   }
 
-  [[nodiscard]] proto::TrackerMessage create_opinion(const std::string& pod) const {
-    proto::TrackerMessage message;
-    if (const auto entry = ledger_.get_pods().find(pod); entry != ledger_.get_pods().end()) {
-      *message.mutable_opinion() = entry->second.get_opinion();
-    } else {
-      message.mutable_opinion()->set_pod(pod);
-      message.mutable_opinion()->set_state(proto::Opinion::FORGOTTEN);
-    }
-    return message;
-  }
-
-  [[nodiscard]] proto::TrackerMessage create_lease(TimePoint now, bool includes_backlogs) const {
-    proto::TrackerMessage message;
-    proto::TrackerMessage::Lease& lease = *message.mutable_lease();
-    if (!includes_backlogs) return message;
-    for (const auto& [name, pod] : ledger_.get_pods()) {
-      if (pod.state != proto::Opinion::HEALTHY) continue;
+  void add_backlogs(TimePoint now, proto::TrackerMessage::Lease& lease) const {
+    for (const auto& [name, pod] : table_.get_pods()) {
+      if (pod.state != proto::PodReport::HEALTHY) continue;
       proto::TrackerMessage::Lease::Backlogs& backlogs = *lease.add_backlogs();
       backlogs.set_pod(name);
       for (const tracker::RankRecord& rank : pod.ranks) {
         backlogs.add_backlog_us(net::to_microseconds(rank.backlog_end - now));
       }
     }
-    return message;
+  }
+
+  void report_vote(const proto::PodReport& vote) const {
+    const bool is_dead = vote.state() == proto::PodReport::DEAD;
+    options_.on_event(
+        liveness::create_status_event("vote", runtime_.get_time(),
+                                      {.domain = {vote.host(), vote.pod()},
+                                       .verdict = is_dead ? Verdict::kDead : Verdict::kQuarantined,
+                                       .incarnation = vote.incarnation(),
+                                       .evidence = vote.evidence()}));
   }
 
   void report_verdict(const PodStatus& status) const {
@@ -265,18 +298,18 @@ class Tracker::Impl {
   Runtime& runtime_;
   TrackerOptions options_;
   TimePoint start_time_ = runtime_.get_time();
-  net::ObservedClock clock_{kTickInterval};
-  tracker::VoteLedger ledger_;
+  net::ObservedClock clock_{timeouts::kTrackerTickInterval};
+  tracker::PodHealthTable table_;
+  tracker::FingerprintRegistry fingerprints_;
   tracker::Prober prober_;
+  std::list<PendingPortCheck> port_checks_;
   net::Server<Connection> server_;
-  std::map<net::ConnectionId, Connection*> watchers_;
+  tracker::WatcherTable watchers_;
   /// Trackers watch each other only to log the majority's verdicts and to notice their own
-  /// isolation. No vote depends on another tracker's opinion.
+  /// isolation. No vote depends on another tracker's reports.
   liveness::ViewClient peers_;
   TimePoint next_sweep_time_;
-  bool is_flush_pending_ = false;
   net::PeriodicTimer timer_;
-  net::Lifetime lifetime_;
 };
 
 Tracker::Tracker(Runtime& runtime, TrackerOptions options) : runtime_(runtime) {

@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "library/net/call.h"
+#include "library/net/handshake.h"
 #include "library/net/units.h"
 #include "library/transfer/load_table.h"
 #include "library/transfer/validation.h"
@@ -15,6 +16,7 @@ namespace kvhandoff {
 namespace {
 
 void validate_options(const LoaderOptions& options) {
+  net::validate_secret(options.secret);
   transfer::validate_fingerprint(options.fingerprint);
   transfer::validate_duration("stall_timeout", options.stall_timeout, kMinSilenceTimeout,
                               kMaxStallTimeout);

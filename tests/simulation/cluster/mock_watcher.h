@@ -36,7 +36,7 @@ class MockWatcher {
           tracker_bit_(1U << owner.clients_.size()) {}
 
     void renew_lease() {
-      poll(liveness::kLeaseDuration);
+      poll(timeouts::kLeaseDuration);
       proto::ClientMessage message;
       message.mutable_renew();
       send(message);
@@ -49,7 +49,7 @@ class MockWatcher {
       send(message);
     }
     void handle_message(const proto::TrackerMessage& message) override {
-      owner_.count_opinion(tracker_bit_, message.opinion());
+      owner_.count_report(tracker_bit_, message.pod_report());
     }
     void handle_disconnect(const std::string& /*description*/) override {}
 
@@ -57,16 +57,16 @@ class MockWatcher {
     const unsigned tracker_bit_;
   };
 
-  void count_opinion(unsigned tracker_bit, const proto::Opinion& opinion) {
-    const bool is_dead = opinion.state() == proto::Opinion::DEAD;
-    if (!is_dead && opinion.state() != proto::Opinion::HEALTHY) return;
-    unsigned& tracker_bits = tracker_bits_[{opinion.pod(), is_dead}];
+  void count_report(unsigned tracker_bit, const proto::PodReport& report) {
+    const bool is_dead = report.state() == proto::PodReport::DEAD;
+    if (!is_dead && report.state() != proto::PodReport::HEALTHY) return;
+    unsigned& tracker_bits = tracker_bits_[{report.pod(), is_dead}];
     if ((tracker_bits & tracker_bit) != 0) return;
     tracker_bits |= tracker_bit;
     if (std::cmp_not_equal(std::popcount(tracker_bits), liveness::get_majority(clients_.size())))
       return;
     on_event_({.name = "view",
-               .domain = {opinion.host(), opinion.pod()},
+               .domain = {report.host(), report.pod()},
                .verdict = is_dead ? "dead" : "healthy"});
   }
 

@@ -108,7 +108,7 @@ void Connection::attempt_handshake() {
     return;
   }
   // The kernel accepts the connection even if the listening process is paused.
-  Executor* const executor = network_.find_listener(address_, traffic_);
+  Executor* const executor = network_.find_listener(address_);
   // An address that was unbound at the connect gave this connection no server node. If it were
   // accepted, it would escape every fault of the node that has bound the address since.
   if (executor == nullptr || &network_.find_node(address_) != &server) {

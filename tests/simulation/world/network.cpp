@@ -10,11 +10,10 @@ namespace kvhandoff::simulation {
 class Network::VirtualListener final : public Listener {
  public:
   VirtualListener(Scheduler& scheduler, Port& port, Executor& executor, Address address,
-                  Traffic traffic, AcceptHandler on_accept)
+                  AcceptHandler on_accept)
       : port_(port),
         executor_(executor),
         address_(std::move(address)),
-        traffic_(traffic),
         on_accept_(std::move(on_accept)),
         accept_timer_(scheduler, &executor) {}
   ~VirtualListener() override {
@@ -22,9 +21,7 @@ class Network::VirtualListener final : public Listener {
   }
 
   [[nodiscard]] Address get_address() const override { return address_; }
-  [[nodiscard]] Executor* get_executor(Traffic traffic) const {
-    return traffic == traffic_ ? &executor_ : nullptr;
-  }
+  [[nodiscard]] Executor* get_executor() const { return &executor_; }
   void queue_accept(std::unique_ptr<Stream> stream) {
     accept_queue_.push_back(std::move(stream));
     schedule_accept();
@@ -54,7 +51,6 @@ class Network::VirtualListener final : public Listener {
   Port& port_;
   Executor& executor_;
   const Address address_;
-  const Traffic traffic_;
   const AcceptHandler on_accept_;
   std::deque<std::unique_ptr<Stream>> accept_queue_;
   VirtualTimer accept_timer_;
@@ -112,14 +108,14 @@ void Network::abort_process(const Node& node) {
 }
 
 std::unique_ptr<Listener> Network::create_listener(Node& node, Executor& executor, Address address,
-                                                   Traffic traffic, AcceptHandler on_accept) {
+                                                   AcceptHandler on_accept) {
   if (address.port == 0) address.port = next_ephemeral_port_++;
   Port& port = ports_[address];
   if (port.listener != nullptr) {
     throw std::system_error(std::make_error_code(std::errc::address_in_use), address.to_string());
   }
   auto listener = std::make_unique<VirtualListener>(scheduler_, port, executor, std::move(address),
-                                                    traffic, std::move(on_accept));
+                                                    std::move(on_accept));
   port = {&node, listener.get()};
   return listener;
 }
@@ -129,10 +125,10 @@ Node& Network::find_node(const Address& address) {
   return port != ports_.end() ? *port->second.node : get_node("unbound");
 }
 
-Executor* Network::find_listener(const Address& address, Traffic traffic) const {
+Executor* Network::find_listener(const Address& address) const {
   const auto port = ports_.find(address);
   if (port == ports_.end() || port->second.listener == nullptr) return nullptr;
-  return port->second.listener->get_executor(traffic);
+  return port->second.listener->get_executor();
 }
 
 void Network::queue_accept(const Address& address, std::unique_ptr<Stream> stream) {

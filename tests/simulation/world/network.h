@@ -78,11 +78,11 @@ class Network {
   [[nodiscard]] Scheduler& get_scheduler() const { return scheduler_; }
   [[nodiscard]] Random& get_random() const { return random_; }
   std::unique_ptr<Listener> create_listener(Node& node, Executor& executor, Address address,
-                                            Traffic traffic, AcceptHandler on_accept);
+                                            AcceptHandler on_accept);
   /// The node that last listened on `address`, or one that refuses every connection.
   Node& find_node(const Address& address);
   /// The thread that listens on `address`, or null.
-  [[nodiscard]] Executor* find_listener(const Address& address, Traffic traffic) const;
+  [[nodiscard]] Executor* find_listener(const Address& address) const;
   void queue_accept(const Address& address, std::unique_ptr<Stream> stream);
   [[nodiscard]] bool can_deliver(const Node& sender, const Node& receiver, Traffic traffic) const;
   std::uint64_t allocate_connection_id() { return next_connection_id_++; }

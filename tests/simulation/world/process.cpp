@@ -72,9 +72,9 @@ std::unique_ptr<Stream> Process::connect(const Address& address, Traffic traffic
   return Connection::open_stream(network_, node_, executor_, address, traffic);
 }
 
-std::unique_ptr<Listener> Process::listen(const Address& address, Traffic traffic,
+std::unique_ptr<Listener> Process::listen(const Address& address, Traffic /*traffic*/,
                                           AcceptHandler on_accept) {
-  return network_.create_listener(node_, executor_, address, traffic, std::move(on_accept));
+  return network_.create_listener(node_, executor_, address, std::move(on_accept));
 }
 
 }  // namespace kvhandoff::simulation

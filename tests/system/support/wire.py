@@ -18,7 +18,7 @@ from google.protobuf import descriptor_pb2, message_factory
 Address = tuple[str, int]
 
 PROTO_DIRECTORY = Path(__file__).parents[3] / "proto"
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 FRAME_HEADER = struct.Struct("<II")
 NONCE = b"0123456789abcdef"
 MOCK_TIMEOUT_S = 20
@@ -26,7 +26,7 @@ MOCK_TIMEOUT_S = 20
 
 @functools.cache
 def _load_message_types() -> Any:
-    files = ["handshake.proto", "liveness.proto", "transfer.proto"]
+    files = [f"kvhandoff/{name}.proto" for name in ("handshake", "liveness", "transfer")]
     descriptors = subprocess.check_output(
         ["protoc", "--descriptor_set_out=/dev/stdout", *files], cwd=PROTO_DIRECTORY
     )
@@ -75,7 +75,9 @@ class FrameSocket:
     def send_handshake(self, secret: bytes = b"") -> None:
         """Performs the client's side. It does not verify the server's proof."""
         nonce = NONCE if secret else b""
-        self.send(Frame.create("Handshake", protocol_version=PROTOCOL_VERSION, nonce=nonce))
+        proofs = [hmac.digest(secret, b"greeting" + nonce, "sha256")] if secret else []
+        fields = {"protocol_version": PROTOCOL_VERSION, "nonce": nonce, "greeting_proofs": proofs}
+        self.send(Frame.create("Handshake", b"", **fields))
         greeting = next(self.receive_frames()).parse("Handshake")
         if secret:
             proof = hmac.digest(secret, b"client" + nonce + greeting.nonce, "sha256")

@@ -10,6 +10,8 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
+constexpr const char* kSecret = "the cluster secret of these tests";
+
 class Channel : public Testbed {
  protected:
   Channel() : Testbed({.split_probability = 0.5}) {}
@@ -29,9 +31,9 @@ class Channel : public Testbed {
 };
 
 TEST_F(Channel, OnlyTheSameSecretReadsBlocks) {
-  Rank& rank = start_rank({.secret = "right"});
-  EXPECT_EQ(transfer_request(rank, start_consumer({.secret = "right"})), std::nullopt);
-  for (const char* secret : {"wrong", ""}) {
+  Rank& rank = start_rank({.secret = kSecret});
+  EXPECT_EQ(transfer_request(rank, start_consumer({.secret = kSecret})), std::nullopt);
+  for (const char* secret : {"another secret of the same length", ""}) {
     Consumer& consumer = start_consumer({.secret = secret});
     EXPECT_EQ(transfer_request(rank, consumer), FallbackReason::kConnectionFailed);
     EXPECT_THAT(consumer.process.get_node().last_payload_times, IsEmpty());
@@ -40,14 +42,14 @@ TEST_F(Channel, OnlyTheSameSecretReadsBlocks) {
 }
 
 TEST_F(Channel, ConsumerWithASecretRefusesASourceWithoutOne) {
-  EXPECT_EQ(transfer_request(start_rank(), start_consumer({.secret = "right"})),
+  EXPECT_EQ(transfer_request(start_rank(), start_consumer({.secret = kSecret})),
             FallbackReason::kConnectionFailed);
 }
 
 TEST_F(Channel, RankWithoutTheSecretCannotReplaceALiveOne) {
-  tracker_options_.secret = "right";
+  tracker_options_.secret = kSecret;
   start_trackers(1);
-  start_rank({.secret = "right"});
+  start_rank({.secret = kSecret});
   world_.run_for(1s);
   const Source unauthenticated_source(
       client_, {.domain = {"host/0", "pod/0"}, .trackers = tracker_options_.trackers});
@@ -63,7 +65,7 @@ TEST_F(Channel, AddressBeyondLoopbackRequiresASecret) {
                std::invalid_argument);
   EXPECT_THROW(Tracker(client_, {.listen_address = address}), std::invalid_argument);
   EXPECT_NO_THROW(
-      Source(client_, {.listen_address = address, .domain = {"host", "pod"}, .secret = "right"}));
+      Source(client_, {.listen_address = address, .domain = {"host", "pod"}, .secret = kSecret}));
 }
 
 TEST_F(Channel, PeerThatSendsNoHandshakeIsDisconnected) {

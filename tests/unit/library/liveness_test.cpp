@@ -213,7 +213,7 @@ TEST_F(Liveness, BriefIsolationOfATrackerDelaysAVerdictOnlyBriefly) {
   EXPECT_TRUE(wait_for_pod(Verdict::kDead, 1s));
 }
 
-TEST_F(Liveness, VoucherOfADeadIncarnationDoesNotReadmitThePod) {
+TEST_F(Liveness, LeaseOnADeadIncarnationDoesNotReadmitThePod) {
   // Tracker 0 misses the pod's death and restart, and the consumer misses tracker 2's readmission.
   for (Rank& rank : ranks_) set_partitioned(true, get_tracker(0), &rank.process);
   set_partitioned(true, get_tracker(0), &get_tracker(1));
@@ -228,7 +228,7 @@ TEST_F(Liveness, VoucherOfADeadIncarnationDoesNotReadmitThePod) {
   EXPECT_TRUE(wait_for_pod(Verdict::kHealthy, 10ms));
 }
 
-TEST_F(Liveness, TrackerThatNeverVotedStillVouchesAfterBothOthersDid) {
+TEST_F(Liveness, TrackerThatNeverVotedStillGrantsALeaseAfterBothOthersDid) {
   set_partitioned(true, get_tracker(1), &pod_[1]->process);
   world_.run_for(1s);
   set_partitioned(false, get_tracker(1), &pod_[1]->process);

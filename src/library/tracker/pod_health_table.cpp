@@ -1,0 +1,480 @@
+#include "library/tracker/pod_health_table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "kvhandoff/ticket.h"
+#include "library/assertion.h"
+#include "library/net/units.h"
+#include "library/timeouts.h"
+#include "library/tracker/identity.h"
+
+namespace kvhandoff::tracker {
+namespace {
+
+using proto::PodReport;
+
+constexpr unsigned kMaxFlapCount = 7;
+/// Far above any wall time in microseconds, and far below an overflow.
+constexpr Incarnation kMaxIncarnation = Incarnation{1} << 62;
+
+RankProcess get_process(const PodRecord& pod, std::size_t rank_index) {
+  const RankRecord& rank = pod.ranks[rank_index];
+  return {pod.domain.pod, rank_index, rank.process_id.value_or(0), rank.data_address};
+}
+
+/// Whether the failure of `member` keeps the other pods of `unit` out of service.
+bool excludes_unit(TimePoint now, const PodRecord& member, const std::vector<PodRecord*>& unit) {
+  if (!member.has_failed() || member.has_passed_probes()) return false;
+  if (std::ranges::all_of(member.ranks, [](const RankRecord& rank) {
+        return rank.is_alive() && rank.is_reachable && !rank.is_draining;
+      })) {
+    return true;
+  }
+  // The name of a pod that lost a process may never return. The host works if it has started a
+  // process since then, or if its other pods have kept working.
+  return now - member.loss_time < timeouts::kMaxHostExclusion &&
+         std::ranges::none_of(
+             unit, [&](const PodRecord* other) { return other->start_time > member.loss_time; });
+}
+
+}  // namespace
+
+void PodHealthTable::register_rank(TimePoint now, SessionId session_id,
+                                   const proto::Registration& registration) {
+  if (registration.rank_count() > kMaxRankCount ||
+      registration.rank() >= registration.rank_count() || sessions_.contains(session_id)) {
+    throw std::invalid_argument(fmt::format("invalid or repeated registration of rank {} of {}",
+                                            registration.rank(), registration.rank_count()));
+  }
+  Address::parse(registration.data_address());
+  sessions_[session_id] = {.registration = registration, .claim_time = now};
+}
+
+bool PodHealthTable::claim_rank(TimePoint now, SessionId session_id, Session& session,
+                                const proto::ClientMessage::Heartbeat& heartbeat) {
+  const proto::Registration& registration = session.registration;
+  const RankRecord* own_rank =
+      find_rank({registration.pod(), registration.rank(), registration.process_id(), {}});
+  // The process has replaced this connection, on which old messages can still arrive.
+  if (own_rank != nullptr && own_rank->session_id > session_id) return false;
+
+  const auto check_address = [&](const std::string& address) {
+    return check_advertised_address(options_.listen_address, registration.is_tracker_remote(),
+                                    address);
+  };
+  auto error = check_address(registration.data_address());
+  if (!error) error = check_address(registration.service_address());
+  if (!error) {
+    error = find_identity_conflict(pods_, registration, heartbeat.is_duplicate());
+    if (!error) {
+      bind_session(now, session_id, session, heartbeat.incarnation());
+      return true;
+    }
+    // The holder may be a predecessor that lost power, which only its heartbeat timeout shows.
+    if (now - session.claim_time <= options_.heartbeat_timeout) return false;
+  }
+  *actions_.instructions.emplace_back(session_id, proto::TrackerMessage::Instruction{})
+       .second.mutable_error() = std::move(*error);
+  return false;
+}
+
+void PodHealthTable::bind_session(TimePoint now, SessionId session_id, Session& session,
+                                  Incarnation incarnation) {
+  const proto::Registration& registration = session.registration;
+  PodRecord& pod = pods_[registration.pod()];
+  if (!has_same_layout(pod, registration)) {
+    for (std::size_t rank_index = 0; rank_index < pod.ranks.size(); ++rank_index) {
+      unbind_session(now, pod.ranks[rank_index]);
+      mark_rank_failed(now, pod, rank_index, "was replaced by a pod with another layout");
+    }
+    pod.domain = {registration.host(), registration.pod()};
+    pod.fingerprint = registration.fingerprint();
+    pod.ranks.assign(registration.rank_count(), {});
+    if (pod.is_leased()) set_state(pod, PodReport::JOINING, PodRecord{}.evidence);
+  }
+
+  RankRecord& rank = pod.ranks[registration.rank()];
+  unbind_session(now, rank);
+  const bool is_new_process = rank.process_id != registration.process_id();
+  if (is_new_process) {
+    mark_rank_failed(now, pod, registration.rank(), "was replaced by a new process");
+    if (!rank.process_id) {
+      // This tracker may have voted against the pod before it restarted or removed the pod. Such a
+      // vote named no incarnation above these, so leasing only later ones keeps every vote final.
+      pod.incarnation = std::max({pod.incarnation, incarnation, max_removed_incarnation_});
+      pod.min_leased_incarnation = pod.incarnation + 1;
+    }
+    const Duration interval = net::from_microseconds(registration.heartbeat_interval_us());
+    rank = {.process_id = registration.process_id(),
+            .data_address = Address::parse(registration.data_address()),
+            .service_address = registration.service_address(),
+            .overdue_margin =
+                std::min(options_.heartbeat_timeout / 2,
+                         options_.heartbeat_timeout - interval - timeouts::kMinOverdueDelay)};
+    // The flaps of the earlier process say nothing about this one.
+    pod.start_time = now;
+    pod.readmit_time.reset();
+    pod.readmit_delay = {};
+  }
+  if (!rank.is_alive()) actions_.changed_pods.insert(pod.domain.pod);
+  rank.session_id = session_id;
+  rank.connect_time = now;
+  session.pod = &pod;
+  pod.incarnation = std::max(pod.incarnation, incarnation);
+  if (!is_new_process) return instruct_rank(pod, rank);
+  for (const RankRecord& sibling : pod.ranks) instruct_rank(pod, sibling);
+}
+
+void PodHealthTable::unbind_session(TimePoint now, RankRecord& rank) {
+  if (rank.session_id == 0) return;
+  Session& session = sessions_.at(std::exchange(rank.session_id, 0));
+  KVHANDOFF_ASSERT(session.pod != nullptr);
+  session.pod = nullptr;
+  session.claim_time = now;
+}
+
+RankRecord* PodHealthTable::find_rank(const RankProcess& process) {
+  const auto entry = pods_.find(process.pod);
+  if (entry == pods_.end() || process.rank >= entry->second.ranks.size()) return nullptr;
+  RankRecord& rank = entry->second.ranks[process.rank];
+  return rank.process_id == process.process_id ? &rank : nullptr;
+}
+
+void PodHealthTable::record_heartbeat(TimePoint now, SessionId session_id,
+                                      const proto::ClientMessage::Heartbeat& heartbeat) {
+  if (heartbeat.incarnation() > kMaxIncarnation) {
+    throw std::invalid_argument(fmt::format("incarnation {} exceeds the limit of {}",
+                                            heartbeat.incarnation(), kMaxIncarnation));
+  }
+  const auto entry = sessions_.find(session_id);
+  if (entry == sessions_.end()) return;
+  isolation_.record_heartbeat(now);
+  check_closed_ports(now);
+  Session& session = entry->second;
+  if (session.pod == nullptr && !claim_rank(now, session_id, session, heartbeat)) return;
+
+  PodRecord& pod = *session.pod;
+  RankRecord& rank = pod.ranks[session.registration.rank()];
+  KVHANDOFF_ASSERT(rank.session_id == session_id);
+  if (rank.is_overdue || rank.is_stalled != heartbeat.is_stalled()) {
+    actions_.signalled_pods.insert(pod.domain.pod);
+  }
+  rank.last_heartbeat_time = pod.last_heartbeat_time = now;
+  rank.heartbeat_deadline = now + options_.heartbeat_timeout;
+  rank.incarnation = heartbeat.incarnation();
+  rank.backlog_end = now + net::from_microseconds(heartbeat.backlog_us());
+  rank.is_overdue = false;
+  rank.is_draining = heartbeat.is_draining();
+  rank.is_stalled = heartbeat.is_stalled();
+  rank.is_duplicate = heartbeat.is_duplicate();
+  if (rank.incarnation > pod.incarnation) {
+    pod.incarnation = rank.incarnation;
+    // Watchers ignore a lease grant whose incarnation they know to be dead.
+    if (pod.is_leased()) actions_.changed_pods.insert(pod.domain.pod);
+  }
+  if (heartbeat.requests_reply()) instruct_rank(pod, rank);
+  if (rank.is_draining || pod.state != PodReport::HEALTHY) {
+    update_drain_state(now, pod);
+    admit_if_ready(now, pod);
+    start_due_probes(now, pod);
+  }
+}
+
+void PodHealthTable::record_leave(TimePoint now, SessionId session_id) {
+  const auto entry = sessions_.find(session_id);
+  if (entry == sessions_.end() || entry->second.pod == nullptr) return;
+  PodRecord& pod = *entry->second.pod;
+  RankRecord& rank = pod.ranks[entry->second.registration.rank()];
+  if (!rank.is_draining) return;
+  unbind_session(now, rank);
+  sessions_.erase(entry);
+  rank.heartbeat_deadline.reset();
+  rank.has_left = true;
+  update_drain_state(now, pod);
+  remove_if_obsolete(now, pod);
+}
+
+void PodHealthTable::record_disconnect(TimePoint now, SessionId session_id) {
+  const auto entry = sessions_.find(session_id);
+  if (entry == sessions_.end()) return;
+  if (PodRecord* pod = entry->second.pod) {
+    const std::size_t rank_index = entry->second.registration.rank();
+    RankRecord& rank = pod->ranks[rank_index];
+    unbind_session(now, rank);
+    if (rank.heartbeat_deadline) {
+      rank.heartbeat_deadline =
+          std::max(*rank.heartbeat_deadline, now + options_.heartbeat_timeout);
+      actions_.port_checks.push_back(get_process(*pod, rank_index));
+    } else if (pod->is_leased()) {
+      actions_.changed_pods.insert(pod->domain.pod);
+    }
+  }
+  sessions_.erase(entry);
+}
+
+bool PodHealthTable::is_awaiting_reconnect(const RankProcess& process) {
+  const RankRecord* rank = find_rank(process);
+  return rank != nullptr && rank->session_id == 0 && rank->is_alive();
+}
+
+// A firewall in front of this tracker can also reset its connections and refuse new ones. Then no
+// rank or watcher reaches the tracker either, so a refusal counts only after later input.
+void PodHealthTable::record_closed_port(TimePoint now, const RankProcess& process) {
+  closed_ports_.push_back({process, now});
+  check_closed_ports(now);
+  actions_.pings_watchers = !closed_ports_.empty();
+}
+
+void PodHealthTable::check_closed_ports(TimePoint now) {
+  std::erase_if(closed_ports_, [&](const ClosedPort& port) {
+    if (!is_awaiting_reconnect(port.process)) return true;
+    if (now - port.refusal_time > timeouts::kMaxRefusalAge) return true;
+    if (!isolation_.has_input_since(port.refusal_time)) return false;
+    mark_rank_failed(now, pods_.at(port.process.pod), port.process.rank,
+                     "closed its heartbeat connection and its data port");
+    return true;
+  });
+}
+
+void PodHealthTable::record_watcher_input(TimePoint now) {
+  isolation_.record_watcher_input(now);
+  check_closed_ports(now);
+}
+
+void PodHealthTable::record_failure_report(TimePoint now, const std::string& pod_name) {
+  const auto reported = pods_.find(pod_name);
+  if (reported == pods_.end()) return;
+  for (auto& [name, pod] : pods_) {
+    if (pod.domain.host != reported->second.domain.host || pod.state != PodReport::HEALTHY)
+      continue;
+    for (RankRecord& rank : pod.ranks) {
+      rank.is_under_suspicion = true;
+      rank.next_probe_time =
+          std::min(rank.next_probe_time, rank.last_probe_time + timeouts::kMinProbeInterval);
+    }
+    start_due_probes(now, pod);
+  }
+}
+
+void PodHealthTable::record_probe(TimePoint now, const TrackerActions::Probe& probe,
+                                  const ProbeResult& result) {
+  RankRecord* const rank = find_rank(probe.target);
+  if (rank == nullptr) return;
+  PodRecord& pod = pods_.at(probe.target.pod);
+  const bool has_passed = result.failure.empty();
+  if (!rank->is_reachable) {
+    rank->is_reachable = has_passed;
+    rank->probe_failure = result.failure;
+    if (!has_passed) ++rank->failed_probe_count;
+    instruct_rank(pod, *rank);
+  }
+  if (rank->probe_id != probe.probe_id) return;
+  rank->probe_id = 0;
+  const bool was_under_suspicion = std::exchange(rank->is_under_suspicion, !has_passed);
+  // A fault that resets this tracker's connections also resets the heartbeat connection. So a
+  // broken connection counts only the second time, and only if the heartbeat connection lasted.
+  const bool is_first_break = !std::exchange(rank->has_broken_probe, result.is_connection_broken);
+  const bool may_be_own_fault = is_first_break || rank->session_id == 0 ||
+                                now - rank->connect_time < options_.heartbeat_timeout;
+  const bool is_conclusive =
+      !result.is_inconclusive && !(result.is_connection_broken && may_be_own_fault);
+  rank->has_passed_probe = has_passed && pod.is_complete();
+  if (has_passed) {
+    if (!rank->has_passed_probe) rank->next_probe_time = now;
+    return admit_if_ready(now, pod);
+  }
+
+  const std::string evidence = fmt::format("data probe of {} rank {} failed: {}", probe.target.pod,
+                                           probe.target.rank, result.failure);
+  if (!pod.is_leased()) {
+    pod.restart_probes(now + timeouts::kProbeRetryDelay);
+    if (pod.state == PodReport::JOINING) set_state(pod, pod.state, evidence);
+  } else if (pod.state == PodReport::HEALTHY && was_under_suspicion && is_conclusive &&
+             !is_in_grace_period(now)) {
+    for (PodRecord* member : get_verdict_unit(pod)) {
+      if (member->is_leased()) vote_against(now, *member, PodReport::QUARANTINED, evidence);
+    }
+  } else {
+    rank->next_probe_time = rank->last_probe_time + timeouts::kMinProbeInterval;
+  }
+}
+
+void PodHealthTable::record_own_pause(TimePoint now) {
+  extend_grace_period(now + timeouts::kMaxGracePeriod);
+}
+
+void PodHealthTable::extend_grace_period(TimePoint end_time) {
+  for (auto& [name, pod] : pods_) {
+    for (RankRecord& rank : pod.ranks) {
+      if (!rank.heartbeat_deadline) continue;
+      grace_period_end_ = std::max(grace_period_end_, end_time);
+      rank.heartbeat_deadline = std::max(*rank.heartbeat_deadline, grace_period_end_);
+    }
+  }
+}
+
+void PodHealthTable::check_timeouts(TimePoint now, bool has_tracker_quorum) {
+  if (has_tracker_quorum) isolation_.record_tracker_quorum(now);
+  // Retransmissions back off, so the time that ranks need to reach the tracker after a partition
+  // grows with the length of the partition.
+  if (const std::optional<Duration> isolation = isolation_.get_isolation(now)) {
+    extend_grace_period(now + std::min(2 * *isolation, timeouts::kMaxGracePeriod));
+  }
+  bool has_live_rank = false;
+  for (auto entry = pods_.begin(); entry != pods_.end();) {
+    PodRecord& pod = (entry++)->second;
+    check_heartbeats(now, pod);
+    start_due_probes(now, pod);
+    has_live_rank = has_live_rank || std::ranges::any_of(pod.ranks, &RankRecord::is_alive);
+    remove_if_obsolete(now, pod);
+  }
+  if (has_live_rank && now >= next_ping_time_ && isolation_.needs_watcher_input(now)) {
+    next_ping_time_ = now + isolation_.get_min_isolation() / 2;
+    actions_.pings_watchers = true;
+  }
+}
+
+void PodHealthTable::check_heartbeats(TimePoint now, PodRecord& pod) {
+  for (std::size_t rank_index = 0; rank_index < pod.ranks.size(); ++rank_index) {
+    RankRecord& rank = pod.ranks[rank_index];
+    if (!rank.heartbeat_deadline) continue;
+    if (now >= *rank.heartbeat_deadline) {
+      mark_rank_failed(now, pod, rank_index,
+                       fmt::format("sent no heartbeat for {} ms",
+                                   net::to_milliseconds(options_.heartbeat_timeout)));
+    } else if (!rank.is_overdue && now >= *rank.heartbeat_deadline - rank.overdue_margin) {
+      rank.is_overdue = true;
+      actions_.signalled_pods.insert(pod.domain.pod);
+    }
+  }
+}
+
+void PodHealthTable::remove_if_obsolete(TimePoint now, PodRecord& pod) {
+  if (!pod.is_obsolete(now)) return;
+  for (RankRecord& rank : pod.ranks) unbind_session(now, rank);
+  max_removed_incarnation_ = std::max(max_removed_incarnation_, pod.min_leased_incarnation - 1);
+  pods_.erase(*actions_.changed_pods.insert(pod.domain.pod).first);
+}
+
+void PodHealthTable::mark_rank_failed(TimePoint now, PodRecord& pod, std::size_t rank_index,
+                                      std::string_view cause) {
+  RankRecord& rank = pod.ranks[rank_index];
+  if (!rank.is_alive()) return;
+  rank.heartbeat_deadline.reset();
+  pod.loss_time = now;
+  if (!pod.is_leased()) pod.restart_probes(now);
+  if (options_.failure_scope == FailureScope::kConnection) {
+    actions_.changed_pods.insert(pod.domain.pod);
+    return;
+  }
+  const std::string evidence = fmt::format("{} rank {} {}", pod.domain.pod, rank_index, cause);
+  if (pod.state == PodReport::DEAD) {
+    // A process that never served a later incarnation is no evidence against that incarnation.
+    if (rank.incarnation > pod.voted_through) vote_against(now, pod, PodReport::DEAD, evidence);
+  } else if (pod.state != PodReport::JOINING) {
+    for (PodRecord* member : get_verdict_unit(pod)) {
+      // A pod that started after the rank's last heartbeat did not share the rank's fault.
+      if (member == &pod ||
+          (member->state != PodReport::JOINING && member->start_time <= rank.last_heartbeat_time)) {
+        vote_against(now, *member, PodReport::DEAD, evidence);
+      }
+    }
+  }
+}
+
+void PodHealthTable::vote_against(TimePoint now, PodRecord& pod, PodReport::State state,
+                                  const std::string& evidence) {
+  if (options_.failure_scope == FailureScope::kConnection) return;
+  KVHANDOFF_ASSERT(state == PodReport::DEAD ? pod.state != PodReport::JOINING : pod.is_leased());
+  if (pod.is_leased()) {
+    const bool is_flap = pod.readmit_time && now - *pod.readmit_time < timeouts::kFlapWindow;
+    pod.flap_count = is_flap ? std::min(pod.flap_count + 1, kMaxFlapCount) : 0;
+    pod.readmit_delay = add_jitter(timeouts::kFirstReadmitDelay * ((1U << pod.flap_count) / 2));
+  }
+  const bool is_new_vote = pod.state != state;
+  if (state == PodReport::DEAD) {
+    KVHANDOFF_ASSERT(pod.incarnation >= pod.voted_through);
+    pod.voted_through = pod.incarnation;
+    pod.min_leased_incarnation = pod.incarnation + 1;
+    for (const RankRecord& rank : pod.ranks) instruct_rank(pod, rank);
+  }
+  pod.restart_probes(now);
+  set_state(pod, state, evidence);
+  actions_.changed_pods.insert(pod.domain.pod);
+  if (is_new_vote) actions_.votes.push_back(pod.create_report(/*includes_signals=*/false));
+}
+
+void PodHealthTable::update_drain_state(TimePoint now, PodRecord& pod) {
+  const bool is_draining = std::ranges::any_of(
+      pod.ranks, [](const RankRecord& rank) { return rank.is_alive() && rank.is_draining; });
+  if (pod.state == PodReport::HEALTHY && is_draining) {
+    set_state(pod, PodReport::DRAINING, "finishing its work before it exits");
+  } else if (pod.state == PodReport::DRAINING && !is_draining) {
+    pod.restart_probes(now);
+    set_state(pod, PodReport::JOINING, "some ranks left after a drain");
+  }
+}
+
+void PodHealthTable::start_due_probes(TimePoint now, PodRecord& pod) {
+  for (std::size_t rank_index = 0; rank_index < pod.ranks.size(); ++rank_index) {
+    RankRecord& rank = pod.ranks[rank_index];
+    if (rank.probe_id != 0 || now < rank.next_probe_time || !rank.is_alive()) continue;
+    // A new process learns whether its address works without waiting for the rest of its pod.
+    if (rank.is_reachable && !pod.is_complete()) continue;
+    rank.probe_id = ++last_probe_id_;
+    rank.last_probe_time = now;
+    rank.next_probe_time = now + add_jitter(options_.idle_probe_interval);
+    actions_.probes.push_back(
+        {rank.probe_id, get_process(pod, rank_index), pod.state == PodReport::HEALTHY});
+  }
+}
+
+void PodHealthTable::admit_if_ready(TimePoint now, PodRecord& pod) {
+  if (pod.is_leased() || !pod.has_passed_probes()) return;
+  if (pod.readmit_delay > Duration::zero()) {
+    pod.restart_probes(now + std::exchange(pod.readmit_delay, {}));
+    return;
+  }
+  const std::vector<PodRecord*> unit = get_verdict_unit(pod);
+  if (std::ranges::any_of(
+          unit, [&](const PodRecord* member) { return excludes_unit(now, *member, unit); })) {
+    return;
+  }
+  for (PodRecord* member : unit) {
+    if (member->is_leased() || !member->has_passed_probes()) continue;
+    if (member->has_failed()) member->readmit_time = now;
+    set_state(*member, PodReport::HEALTHY, "");
+  }
+}
+
+void PodHealthTable::instruct_rank(const PodRecord& pod, const RankRecord& rank) {
+  if (rank.session_id == 0) return;
+  actions_.instructions.emplace_back(rank.session_id, pod.create_instruction(rank));
+}
+
+void PodHealthTable::set_state(PodRecord& pod, PodReport::State state, std::string evidence) {
+  if (pod.state == state && pod.evidence == evidence) return;
+  pod.state = state;
+  pod.evidence = std::move(evidence);
+  pod.assert_invariants();
+  actions_.changed_pods.insert(pod.domain.pod);
+}
+
+std::vector<PodRecord*> PodHealthTable::get_verdict_unit(PodRecord& pod) {
+  if (options_.failure_scope != FailureScope::kHost) return {&pod};
+  std::vector<PodRecord*> unit;
+  for (auto& [name, other] : pods_) {
+    if (other.domain.host == pod.domain.host) unit.push_back(&other);
+  }
+  return unit;
+}
+
+Duration PodHealthTable::add_jitter(Duration duration) {
+  return duration +
+         Duration(std::uniform_int_distribution<Duration::rep>(0, duration.count() / 4)(random_));
+}
+
+}  // namespace kvhandoff::tracker

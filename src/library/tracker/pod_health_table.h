@@ -1,0 +1,148 @@
+#pragma once
+
+#include <map>
+#include <random>
+#include <set>
+#include <unordered_map>
+#include <vector>
+
+#include "kvhandoff/tracker.h"
+#include "library/tracker/isolation_monitor.h"
+#include "library/tracker/pod_record.h"
+
+namespace kvhandoff::tracker {
+
+/// Names one process of a rank, so that a late result never applies to its successor.
+struct RankProcess {
+  std::string pod;
+  std::size_t rank;
+  std::uint64_t process_id;
+  Address data_address;
+};
+
+/// What the owner of a `PodHealthTable` has to do.
+struct TrackerActions {
+  struct Probe {
+    ProbeId probe_id;
+    RankProcess target;
+    /// The pod is healthy, so a failure could quarantine it.
+    bool can_cause_vote;
+  };
+
+  std::vector<std::pair<SessionId, proto::TrackerMessage::Instruction>> instructions;
+  std::vector<Probe> probes;
+  /// Connect to each of these data ports, and call `record_closed_port` if it refuses.
+  std::vector<RankProcess> port_checks;
+  /// The pods whose report every watcher needs again.
+  std::set<std::string> changed_pods;
+  /// The pods whose report only routers need again.
+  std::set<std::string> signalled_pods;
+  /// The reports that have just turned against a pod.
+  std::vector<proto::PodReport> votes;
+  /// Ask some watchers for input.
+  bool pings_watchers = false;
+};
+
+struct ProbeResult {
+  /// Why the probe failed. Empty if it passed.
+  std::string failure;
+  /// Its connection was silent, but the rank served the same read on another one meanwhile.
+  bool is_inconclusive = false;
+  /// Its connection was reset or refused.
+  bool is_connection_broken = false;
+};
+
+/// One tracker's decisions: evidence goes in, and votes, probes and instructions come out. It has
+/// no I/O and no clock, and every `now` is observed time. `PodRecord` has the transitions.
+///
+/// A rank is lost when its heartbeats stop, or when its connection has closed and its data port
+/// refuses connections. A closed connection alone is no evidence, because a fault of the tracker
+/// closes connections too.
+class PodHealthTable {
+ public:
+  /// `options` outlives the table.
+  PodHealthTable(const TrackerOptions& options, std::uint64_t jitter_seed)
+      : options_(options), random_(jitter_seed), isolation_(options.heartbeat_timeout) {}
+
+  /// Throws std::invalid_argument if `registration` is malformed or repeated.
+  void register_rank(TimePoint now, SessionId session_id, const proto::Registration& registration);
+  /// A session takes its rank with the first heartbeat at which no live process holds the rank.
+  /// Throws std::invalid_argument if the incarnation is out of range.
+  void record_heartbeat(TimePoint now, SessionId session_id,
+                        const proto::ClientMessage::Heartbeat& heartbeat);
+  void record_leave(TimePoint now, SessionId session_id);
+  void record_disconnect(TimePoint now, SessionId session_id);
+  void record_closed_port(TimePoint now, const RankProcess& process);
+  /// Any message from a watcher that is not a tracker.
+  void record_watcher_input(TimePoint now);
+  void record_failure_report(TimePoint now, const std::string& pod_name);
+  void record_probe(TimePoint now, const TrackerActions::Probe& probe, const ProbeResult& result);
+  /// The tracker itself was paused. Ranks may have closed their connections meanwhile, so for a
+  /// grace period their silence is no evidence against them.
+  void record_own_pause(TimePoint now);
+  /// Applies the timeouts and starts the probes that are due. `has_tracker_quorum` says whether a
+  /// majority of the trackers answered within half of `heartbeat_timeout`.
+  void check_timeouts(TimePoint now, bool has_tracker_quorum);
+
+  [[nodiscard]] TrackerActions take_actions() { return std::exchange(actions_, {}); }
+  [[nodiscard]] const std::map<std::string, PodRecord>& get_pods() const { return pods_; }
+  /// Whether `process` has no connection and is not lost yet.
+  [[nodiscard]] bool is_awaiting_reconnect(const RankProcess& process);
+  /// Whether silence may be due to a pause or an isolation of this tracker.
+  [[nodiscard]] bool is_in_grace_period(TimePoint now) const { return now < grace_period_end_; }
+
+ private:
+  struct Session {
+    proto::Registration registration;
+    /// Null unless the session holds its rank. Then the rank's `session_id` is this session's.
+    PodRecord* pod = nullptr;
+    /// When the session registered or last held its rank.
+    TimePoint claim_time;
+  };
+  struct ClosedPort {
+    RankProcess process;
+    TimePoint refusal_time;
+  };
+
+  /// Returns whether the session now holds its rank. Otherwise it may send the session an error.
+  bool claim_rank(TimePoint now, SessionId session_id, Session& session,
+                  const proto::ClientMessage::Heartbeat& heartbeat);
+  void bind_session(TimePoint now, SessionId session_id, Session& session, Incarnation incarnation);
+  void unbind_session(TimePoint now, RankRecord& rank);
+  /// Null unless `process` is the present process of its rank.
+  [[nodiscard]] RankRecord* find_rank(const RankProcess& process);
+  void remove_if_obsolete(TimePoint now, PodRecord& pod);
+  void extend_grace_period(TimePoint end_time);
+  void check_heartbeats(TimePoint now, PodRecord& pod);
+  void check_closed_ports(TimePoint now);
+  void mark_rank_failed(TimePoint now, PodRecord& pod, std::size_t rank_index,
+                        std::string_view cause);
+  /// Turns this tracker's report of `pod` to `state`, which is DEAD or QUARANTINED.
+  void vote_against(TimePoint now, PodRecord& pod, proto::PodReport::State state,
+                    const std::string& evidence);
+  void update_drain_state(TimePoint now, PodRecord& pod);
+  void start_due_probes(TimePoint now, PodRecord& pod);
+  void admit_if_ready(TimePoint now, PodRecord& pod);
+  void instruct_rank(const PodRecord& pod, const RankRecord& rank);
+  void set_state(PodRecord& pod, proto::PodReport::State state, std::string evidence);
+  /// `pod` and the pods that share its verdicts.
+  [[nodiscard]] std::vector<PodRecord*> get_verdict_unit(PodRecord& pod);
+  /// Returns between 1 and 1.25 times `duration`.
+  [[nodiscard]] Duration add_jitter(Duration duration);
+
+  const TrackerOptions& options_;
+  std::minstd_rand random_;
+  std::map<std::string, PodRecord> pods_;
+  std::unordered_map<SessionId, Session> sessions_;
+  /// Refusals that count as soon as later input shows that this tracker's network works.
+  std::vector<ClosedPort> closed_ports_;
+  TrackerActions actions_;
+  IsolationMonitor isolation_;
+  ProbeId last_probe_id_ = 0;
+  /// No removed pod had a vote against a higher incarnation.
+  Incarnation max_removed_incarnation_ = 0;
+  TimePoint grace_period_end_;
+  TimePoint next_ping_time_;
+};
+
+}  // namespace kvhandoff::tracker

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "kvhandoff/liveness.pb.h"
+#include "library/net/server.h"
+#include "library/tracker/pod_record.h"
+
+namespace kvhandoff::tracker {
+
+/// A tracker's watchers. It sends them pod reports, and tells routers which consumers exist. Every
+/// `now` is observed time.
+class WatcherTable {
+ public:
+  using Pods = std::map<std::string, PodRecord>;
+
+  /// `pods` outlives the table.
+  WatcherTable(Runtime& runtime, const Pods& pods) : runtime_(runtime), pods_(pods) {}
+
+  /// Queues a snapshot on `channel`, which stays valid until `remove_watcher`.
+  void add_watcher(net::ConnectionId connection_id, net::Channel& channel,
+                   const proto::ClientMessage::Watch& watch);
+  /// Ignores a connection that is not a watcher's.
+  void remove_watcher(net::ConnectionId connection_id);
+  /// The watcher renewed its lease. Routers list its advertisement, if any, while `is_advertised`.
+  void record_renewal(TimePoint now, net::ConnectionId connection_id, bool is_advertised);
+  /// Stops listing the consumers that have not renewed in time.
+  void remove_silent_listings(TimePoint now);
+
+  /// Sends the present report of `pod` to every watcher, or only to routers.
+  void publish_report(const std::string& pod, bool is_for_routers_only);
+  /// Asks the watchers that renewed last, other than trackers, to renew again.
+  void ping_watchers();
+
+ private:
+  struct Watcher {
+    net::Channel* channel;
+    bool is_router;
+    bool is_tracker;
+    std::optional<proto::Consumer> advertisement{};
+    bool is_listed = false;
+    TimePoint last_renewal_time{};
+  };
+
+  [[nodiscard]] proto::TrackerMessage create_report(const std::string& pod,
+                                                    bool is_for_router) const;
+  void set_listed(Watcher& consumer, bool is_listed);
+  void schedule_flush();
+
+  Runtime& runtime_;
+  const Pods& pods_;
+  std::map<net::ConnectionId, Watcher> watchers_;
+  bool is_flush_pending_ = false;
+  net::Lifetime lifetime_;
+};
+
+}  // namespace kvhandoff::tracker

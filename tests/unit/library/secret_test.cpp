@@ -1,0 +1,68 @@
+// The format of the cluster secret, the order of the proofs, and rotation.
+#include "library/net/handshake.h"
+#include "unit/library/testbed.h"
+
+namespace kvhandoff::simulation {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+const std::string kOld = "the old secret of the cluster";
+const std::string kNew = "the new secret of the cluster";
+
+class Secret : public Testbed {
+ protected:
+  Process& process_ = world_.start_process("node");
+};
+
+TEST_F(Secret, ShortSecretIsRefusedByEveryRole) {
+  const auto is_refused = ThrowsMessage<std::invalid_argument>(HasSubstr("at least 16"));
+  for (const std::string& secret : {std::string("x"), std::string(15, 'x'), kOld + "\nx"}) {
+    EXPECT_THAT([&] { Tracker(process_, {.secret = secret}); }, is_refused);
+    EXPECT_THAT([&] { Source(process_, {.domain = {"h", "p"}, .secret = secret}); }, is_refused);
+    EXPECT_THAT([&] { Loader(process_, {.secret = secret}); }, is_refused);
+    EXPECT_THAT([&] { FleetWatcher(process_, {.trackers = {{}}, .secret = secret}); }, is_refused);
+  }
+  EXPECT_NO_THROW(Tracker(process_, {.secret = std::string(16, 'x')}));
+  EXPECT_THROW(Tracker(process_, {.secret = "\n"}), std::invalid_argument);
+}
+
+TEST_F(Secret, ServerSendsNoProofToAClientWithoutTheSecret) {
+  net::Handshake client(process_, net::Side::kClient, kNew);
+  net::Handshake server(process_, net::Side::kServer, kOld);
+  const net::Handshake::Step step = server.handle_message(client.create_greeting());
+  EXPECT_EQ(step.reply.value().proof(), "");
+  EXPECT_THAT(step.error, HasSubstr("different cluster secret"));
+  EXPECT_THAT(client.handle_message(*step.reply).error, HasSubstr("different cluster secret"));
+}
+
+TEST_F(Secret, RepeatedMessagesOfAnEarlierHandshakeAuthenticateNothing) {
+  net::Handshake client(process_, net::Side::kClient, kOld);
+  net::Handshake server(process_, net::Side::kServer, kOld);
+  const proto::Handshake greeting = client.create_greeting();
+  const auto proof = client.handle_message(server.handle_message(greeting).reply.value()).reply;
+  EXPECT_EQ(server.handle_message(proof.value()).error, "");
+  EXPECT_TRUE(server.is_complete());
+
+  net::Handshake later_server(process_, net::Side::kServer, kOld);
+  std::ignore = later_server.handle_message(greeting);
+  EXPECT_NE(later_server.handle_message(*proof).error, "");
+  EXPECT_FALSE(later_server.is_complete());
+}
+
+TEST_F(Secret, NodesConnectIfTheyHaveOneSecretInCommon) {
+  const std::vector<std::string> steps{kOld, kOld + "\n" + kNew, kNew + "\r\n" + kOld + "\n", kNew};
+  for (std::size_t source_step = 0; source_step < steps.size(); ++source_step) {
+    Rank& rank = start_rank(
+        {.domain = {"host/0", "pod/" + std::to_string(source_step)}, .secret = steps[source_step]});
+    for (const std::string& secret : steps) {
+      const std::set<std::string> pair{steps[source_step], secret};
+      EXPECT_EQ(transfer_request(rank, start_consumer({.secret = secret})).has_value(),
+                pair == (std::set{kOld, kNew}));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kvhandoff::simulation

@@ -1,0 +1,95 @@
+// Faults of the trackers alone cause no verdict, and leave the routers' lists as they are.
+#include "unit/library/testbed.h"
+
+namespace kvhandoff::simulation {
+namespace {
+
+class TrackerFault : public Testbed {
+ protected:
+  TrackerFault() {
+    start_trackers(3);
+    start_pod({"host/0", "pod/0"}, 2);
+    start_pod({"host/1", "pod/1"}, 2);
+    consumer_ = &start_consumer();
+    world_.run_for(2s);
+  }
+
+  void reset_connections(std::size_t tracker_index) {
+    for (const Traffic traffic : {Traffic::kControl, Traffic::kData}) {
+      world_.get_network().reset_connections(trackers_[tracker_index]->process.get_node(), traffic);
+    }
+  }
+  /// Cuts trackers 0 and 1 off from every other node, but not from each other.
+  void set_majority_partitioned(bool is_partitioned) {
+    for (std::size_t index = 0; index < 2; ++index) {
+      const Process& tracker = trackers_[index]->process;
+      set_partitioned(is_partitioned, tracker, &trackers_[2]->process);
+      set_partitioned(is_partitioned, tracker, &consumer_->process);
+      for (const Rank& rank : ranks_) set_partitioned(is_partitioned, tracker, &rank.process);
+    }
+  }
+
+  Consumer* consumer_;
+};
+
+TEST_F(TrackerFault, ResetConnectionsCauseNoVoteAndEndNoLease) {
+  const auto has_lapsed = [&] {
+    return !consumer_->watcher->has_lease("pod/0") ||
+           consumer_->watcher->get_verdict("pod/0") != Verdict::kHealthy;
+  };
+  for (const Duration interval : {1000ms, 100ms, 30ms}) {
+    for (int round = 0; round < 30; ++round) {
+      // The report puts probes in flight, which the reset then breaks.
+      consumer_->watcher->report_pod("pod/0");
+      world_.run_for(150us);
+      for (std::size_t index = 0; index < 3; ++index) reset_connections(index);
+      ASSERT_FALSE(world_.run_until(has_lapsed, interval));
+    }
+  }
+  EXPECT_EQ(events_.count_events("vote"), 0);
+}
+
+TEST_F(TrackerFault, RankThatDiesJustAfterAResetIsStillDeclaredDead) {
+  world_.run_for(10ms);
+  for (std::size_t index = 0; index < 3; ++index) reset_connections(index);
+  ranks_[0].process.cut_power();
+  EXPECT_TRUE(wait_for_verdict(*consumer_, "pod/0", Verdict::kDead, 600ms));
+}
+
+TEST_F(TrackerFault, MajorityThatIsCutOffTogetherCastsNoVote) {
+  for (const Duration duration : {400ms, 600ms, 1000ms, 5000ms}) {
+    set_majority_partitioned(true);
+    world_.run_for(duration);
+    set_majority_partitioned(false);
+    world_.run_for(4s);
+  }
+  EXPECT_EQ(events_.count_events("vote"), 0);
+  EXPECT_EQ(transfer_request(ranks_[0], *consumer_), std::nullopt);
+}
+
+TEST_F(TrackerFault, ConsumersStayListedWhileNoTrackerAnswers) {
+  const auto& trackers = tracker_options_.trackers;
+  FleetWatcher router(world_.start_process("router"), {.trackers = trackers, .is_router = true});
+  std::map<std::string, std::vector<bool>> changes;
+  const auto subscription =
+      router.subscribe({.on_consumer = [&](const ConsumerInfo& consumer, bool is_listed) {
+        changes[consumer.name].push_back(is_listed);
+      }});
+  const FleetWatcher survivor(world_.start_process("survivor"),
+                              {.trackers = trackers, .advertisement = {{"survivor", "a:1"}}});
+  Process& process = world_.start_process("casualty");
+  const FleetWatcher casualty(process,
+                              {.trackers = trackers, .advertisement = {{"casualty", "b:1"}}});
+  world_.run_for(1s);
+  for (auto& tracker : trackers_) tracker->process.kill();
+  process.kill();
+  world_.run_for(10s);
+  EXPECT_EQ(changes["casualty"], std::vector{true});
+  restart_tracker(0);
+  world_.run_for(2s);
+  EXPECT_EQ(changes["survivor"], std::vector{true});
+  EXPECT_EQ(changes["casualty"], (std::vector{true, false}));
+}
+
+}  // namespace
+}  // namespace kvhandoff::simulation

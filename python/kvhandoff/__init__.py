@@ -1,8 +1,19 @@
 """Moves KV cache blocks from prefill to decode workers, and gives up quickly on a dead source."""
 
+from kvhandoff._events import Metrics
 from kvhandoff._liveness import FleetWatcher, Tracker
 from kvhandoff._loader import FallbackError, Load, Loader
-from kvhandoff._native import Blocks, FailureScope, PodStatus, Ticket
+from kvhandoff._native import (
+    Blocks,
+    FailureScope,
+    LoadProgress,
+    OfferHold,
+    PagedCache,
+    PodStatus,
+    RankStatus,
+    SourceEndpoint,
+    Ticket,
+)
 from kvhandoff._source import Offer, Source
 
 __all__ = [
@@ -11,10 +22,16 @@ __all__ = [
     "FallbackError",
     "FleetWatcher",
     "Load",
+    "LoadProgress",
     "Loader",
+    "Metrics",
     "Offer",
+    "OfferHold",
+    "PagedCache",
     "PodStatus",
+    "RankStatus",
     "Source",
+    "SourceEndpoint",
     "Ticket",
     "Tracker",
 ]

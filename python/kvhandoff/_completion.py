@@ -20,6 +20,7 @@ class Operation(ABC, Generic[ResultT]):
     def __init__(self, blocks: _native.Blocks) -> None:
         self._blocks: _native.Blocks | None = blocks
         self._outcome: Future[str] = Future()
+        self._detail = ""
         # Cancelling an asyncio task must not mark the operation as done.
         self._outcome.set_running_or_notify_cancel()
 
@@ -98,11 +99,12 @@ class Dispatcher:
         while not is_last_batch:
             os.eventfd_read(self._event_descriptor)
             is_last_batch = self._is_stopping
-            for operation_id, outcome in self._queue.pop_all():
-                self._deliver_outcome(operation_id, outcome)
+            for operation_id, outcome, detail in self._queue.pop_all():
+                self._deliver_outcome(operation_id, outcome, detail)
 
-    def _deliver_outcome(self, operation_id: int, outcome: str) -> None:
+    def _deliver_outcome(self, operation_id: int, outcome: str, detail: str) -> None:
         operation = self._operations[operation_id]
+        operation._detail = detail
         operation._handle_outcome(outcome)
         if operation.is_done():
             del self._operations[operation_id]

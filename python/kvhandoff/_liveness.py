@@ -3,21 +3,38 @@
 from collections.abc import Sequence
 
 from kvhandoff import _native
+from kvhandoff._events import EventDispatcher, EventHandler, PodHandler
 from kvhandoff._node import Node, Transport, set_options
 
 
-def create_native_watcher(
-    runtime: _native.Runtime, trackers: Sequence[str], secret: str | bytes | None
-) -> _native.FleetWatcher:
-    options = set_options(_native.FleetWatcherOptions(), trackers=trackers, secret=secret)
-    return _native.FleetWatcher(runtime, options)
-
-
 class FleetWatcher(Node[_native.FleetWatcher]):
-    """Follows the verdicts of `trackers`, which lists every tracker of the fleet once."""
+    """A router's view of the verdicts of `trackers`, which lists every tracker of the fleet once.
 
-    def __init__(self, trackers: Sequence[str], *, secret: str | bytes | None = None) -> None:
-        super().__init__(create_native_watcher(_native.Runtime("tcp"), trackers, secret))
+    With a `fingerprint`, pods that have another one are "incompatible". `on_pod` receives the
+    status of each pod at the start and at each change, on the thread that runs `on_event`.
+    """
+
+    def __init__(
+        self,
+        trackers: Sequence[str],
+        *,
+        secret: str | bytes | None = None,
+        fingerprint: str | None = None,
+        on_pod: PodHandler | None = None,
+        on_event: EventHandler | None = None,
+    ) -> None:
+        events = EventDispatcher(on_event, on_pod)
+        options = set_options(
+            _native.FleetWatcherOptions(),
+            trackers=trackers,
+            secret=secret,
+            fingerprint=fingerprint,
+            is_router=True,
+            event_queue=events.queue,
+        )
+        runtime = _native.Runtime("tcp", (), events.queue)
+        super().__init__(_native.FleetWatcher(runtime, options), events)
+        self._subscription = self._get_native().subscribe(events.queue) if on_pod else None
 
     def get_pods(self) -> list[_native.PodStatus]:
         with self._lock:
@@ -27,6 +44,10 @@ class FleetWatcher(Node[_native.FleetWatcher]):
         """Returns whether a majority of the trackers answered recently."""
         with self._lock:
             return self._get_native().has_quorum()
+
+    def _shut_down(self) -> None:
+        self._subscription = None
+        super()._shut_down()
 
 
 class Tracker(Node[_native.Tracker]):
@@ -45,7 +66,9 @@ class Tracker(Node[_native.Tracker]):
         failure_scope: _native.FailureScope | None = None,
         heartbeat_timeout: float | None = None,
         transport: Transport = "tcp",
+        on_event: EventHandler | None = None,
     ) -> None:
+        events = EventDispatcher(on_event)
         options = set_options(
             _native.TrackerOptions(),
             listen_address=listen_address,
@@ -53,6 +76,8 @@ class Tracker(Node[_native.Tracker]):
             secret=secret,
             failure_scope=failure_scope,
             heartbeat_timeout=heartbeat_timeout,
+            event_queue=events.queue,
         )
-        super().__init__(_native.Tracker(_native.Runtime(transport), options))
+        runtime = _native.Runtime(transport, (), events.queue)
+        super().__init__(_native.Tracker(runtime, options), events)
         self.address = self._get_native().get_address()

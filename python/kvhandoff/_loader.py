@@ -1,12 +1,12 @@
 """The decode side of a handoff."""
 
 import asyncio
-from collections.abc import Generator, Sequence
+from collections.abc import Generator, Iterable, Sequence
 from typing import Any, Self
 
 from kvhandoff import _native
 from kvhandoff._completion import Dispatcher, Operation
-from kvhandoff._liveness import create_native_watcher
+from kvhandoff._events import EventDispatcher, EventHandler
 from kvhandoff._node import Node, Transport, set_options
 
 
@@ -14,10 +14,12 @@ class FallbackError(Exception):
     """The load was abandoned: use none of its blocks, and compute the state locally.
 
     `reason` names a `FallbackReason` of kvhandoff/loader.h, such as "pod_dead" or "stalled".
+    `detail` explains it for a log, and may be empty.
     """
 
-    def __init__(self, reason: str) -> None:
+    def __init__(self, reason: str, detail: str = "") -> None:
         super().__init__(reason)
+        self.detail = detail
         self.reason = reason
 
 
@@ -41,6 +43,10 @@ class Load(Operation[None]):
             self._loader._cancel_load(self._load_id)
             self._outcome.result()
 
+    def get_progress(self) -> _native.LoadProgress | None:
+        """Returns how far the load is, or None if it has ended."""
+        return self._loader._get_progress(self._load_id)
+
     def __enter__(self) -> Self:
         return self
 
@@ -56,7 +62,7 @@ class Load(Operation[None]):
 
     def _convert_outcome(self, outcome: str) -> None:
         if outcome != "loaded":
-            raise FallbackError(outcome)
+            raise FallbackError(outcome, self._detail)
 
 
 class Loader(Node[_native.Loader]):
@@ -64,7 +70,8 @@ class Loader(Node[_native.Loader]):
 
     The arguments are those of `LoaderOptions` in kvhandoff/loader.h, and None keeps its default.
     Timeouts are in seconds. Without `trackers`, the loader works from its own evidence. With
-    `receive_thread_count`, that many extra threads share the connections.
+    `receive_thread_count`, that many extra threads share the connections. `advertisement` is the
+    name and the service address under which routers learn of this process through the trackers.
     """
 
     def __init__(
@@ -72,25 +79,46 @@ class Loader(Node[_native.Loader]):
         *,
         trackers: Sequence[str] = (),
         secret: str | bytes | None = None,
+        fingerprint: str | None = None,
+        advertisement: tuple[str, str] | None = None,
         failure_scope: _native.FailureScope | None = None,
         silence_timeout: float | None = None,
         stall_timeout: float | None = None,
         receive_thread_count: int = 0,
         transport: Transport = "tcp",
+        cpu_affinity: Iterable[int] = (),
+        on_event: EventHandler | None = None,
     ) -> None:
-        runtime = _native.Runtime(transport)
-        receive_runtimes = [_native.Runtime(transport) for _ in range(receive_thread_count)]
-        watcher = create_native_watcher(runtime, trackers, secret) if trackers else None
+        if advertisement is not None and not trackers:
+            raise ValueError("advertisement requires trackers")
+        events = EventDispatcher(on_event)
+        cpus = list(cpu_affinity)
+        runtime, *receive_runtimes = (
+            _native.Runtime(transport, cpus, events.queue)
+            for _ in range(1 + max(receive_thread_count, 0))
+        )
+        watcher_options = set_options(
+            _native.FleetWatcherOptions(),
+            trackers=trackers,
+            secret=secret,
+            fingerprint=fingerprint,
+            advertisement=advertisement,
+            event_queue=events.queue,
+        )
+        watcher = _native.FleetWatcher(runtime, watcher_options) if trackers else None
         options = set_options(
             _native.LoaderOptions(),
             fleet_watcher=watcher,
             secret=secret,
+            fingerprint=fingerprint,
+            event_queue=events.queue,
             failure_scope=failure_scope,
             silence_timeout=silence_timeout,
             stall_timeout=stall_timeout,
             receive_runtimes=receive_runtimes,
         )
-        super().__init__(_native.Loader(runtime, options, (watcher, receive_runtimes)))
+        super().__init__(_native.Loader(runtime, options, (watcher, receive_runtimes)), events)
+        self._watcher = watcher
         self._dispatcher = Dispatcher()
 
     def start_load(
@@ -100,13 +128,23 @@ class Loader(Node[_native.Loader]):
         *,
         timeout: float | None = None,
         recompute_time: float | None = None,
+        first_block_index: int = 0,
+        content_digest: str | bytes | None = None,
     ) -> Load:
         """Starts to fill `destination`, which has the ticket's `block_bytes` and `total_bytes`.
 
         `timeout` bounds the whole load (default 30 s). With `recompute_time`, the time that local
-        prefill would take, a slower transfer is abandoned.
+        prefill would take, a slower transfer is abandoned. With `first_block_index`, `destination`
+        holds only the blocks from that one on. With `content_digest`, the load falls back unless
+        the offer has the same one.
         """
-        options = set_options(_native.LoadOptions(), timeout=timeout, recompute_time=recompute_time)
+        options = set_options(
+            _native.LoadOptions(),
+            timeout=timeout,
+            recompute_time=recompute_time,
+            first_block_index=first_block_index,
+            content_digest=content_digest,
+        )
         load = Load(self, destination)
         with self._lock:
             load._load_id = self._dispatcher.start_operation(
@@ -122,6 +160,53 @@ class Loader(Node[_native.Loader]):
         with self._lock:
             return self._get_native().check_domain(_native.FailureDomain(host, pod))
 
+    def check_ticket(self, ticket: _native.Ticket) -> str | None:
+        """Like `check_domain`, and also checks the ticket's fingerprint and incarnation."""
+        with self._lock:
+            return self._get_native().check_ticket(ticket)
+
+    def hold_offer(self, ticket: _native.Ticket) -> _native.OfferHold:
+        """Keeps the offer while the caller cannot load it yet, for as long as the result is open.
+
+        The source cancels it `consumer_timeout` after this process is lost or the hold is closed,
+        unless a load has started. `start_load` and `release_offer` also end the hold.
+        """
+        with self._lock:
+            return self._get_native().hold_offer(ticket)
+
+    def release_offer(self, ticket: _native.Ticket) -> None:
+        """Tells the source that nobody will load `ticket`, without waiting for an answer."""
+        with self._lock:
+            self._get_native().release_offer(ticket)
+
+    def report_failure(
+        self, host: str, pod: str, data_address: str, reason: str = "silent"
+    ) -> None:
+        """Adds the caller's own evidence: no load starts from `pod` until a probe passes.
+
+        `reason` is "connection_failed", "silent" or "stalled".
+        """
+        with self._lock:
+            domain = _native.FailureDomain(host, pod)
+            self._get_native().report_failure(domain, data_address, reason)
+
+    def set_advertised(self, is_advertised: bool) -> None:
+        """Withdraws the `advertisement`, as for a stalled engine, or restores it."""
+        with self._lock:
+            self._get_native()
+            if self._watcher is not None:
+                self._watcher.set_advertised(is_advertised)
+
+    def get_registration_error(self) -> str:
+        """Returns why the trackers say that this process can get no work, or ""."""
+        with self._lock:
+            self._get_native()
+            return "" if self._watcher is None else self._watcher.get_registration_error()
+
+    def _get_progress(self, load_id: int) -> _native.LoadProgress | None:
+        with self._lock:
+            return None if self._native is None else self._get_native().get_progress(load_id)
+
     def _cancel_load(self, load_id: int) -> None:
         with self._lock:
             if self._native is not None:
@@ -129,4 +214,5 @@ class Loader(Node[_native.Loader]):
 
     def _shut_down(self) -> None:
         super()._shut_down()
+        self._watcher = None
         self._dispatcher.stop()

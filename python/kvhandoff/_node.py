@@ -5,6 +5,8 @@ import os
 import threading
 from typing import Generic, Literal, Self, TypeVar
 
+from kvhandoff._events import EventDispatcher, Metrics
+
 Transport = Literal["tcp", "ucx"]
 NativeT = TypeVar("NativeT")
 OptionsT = TypeVar("OptionsT")
@@ -28,22 +30,31 @@ def set_options(options: OptionsT, **values: object) -> OptionsT:
 class Node(Generic[NativeT]):
     """Runs until it is closed or the interpreter exits. Thread-safe. Unusable in a forked child."""
 
-    def __init__(self, native: NativeT) -> None:
+    def __init__(self, native: NativeT, events: EventDispatcher) -> None:
         # Dropping this reference destroys the native object, so no method stores another one, not
         # even in a local variable that a traceback could keep.
         self._native: NativeT | None = native
         self._lock = threading.RLock()
         self._creator_pid = os.getpid()
+        self._events = events
+        events.start()
         atexit.register(self.close)
+
+    def get_metrics(self) -> Metrics:
+        """Returns the totals of this node's events. It also works after `close`."""
+        return self._events.get_metrics()
 
     def close(self) -> None:
         """Ends all pending operations and stops the threads. Further calls do nothing."""
         if os.getpid() != self._creator_pid:
             return
         with self._lock:
-            if self._native is not None:
-                self._shut_down()
-                atexit.unregister(self.close)
+            if self._native is None:
+                return
+            self._shut_down()
+            atexit.unregister(self.close)
+        # Without the lock, for which a handler may be waiting.
+        self._events.stop()
 
     def __enter__(self) -> Self:
         return self

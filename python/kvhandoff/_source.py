@@ -2,11 +2,12 @@
 
 import socket
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Self
 
 from kvhandoff import _native
 from kvhandoff._completion import Dispatcher, Operation
+from kvhandoff._events import EventDispatcher, EventHandler
 from kvhandoff._node import Node, Transport, set_options
 
 
@@ -30,9 +31,11 @@ class Offer(Operation[bool]):
     def publish(self, byte_count: int | None = None) -> None:
         """Declares the first `byte_count` bytes final, by default all, and checksums the new ones.
 
-        After the first call, call it at least every 100 ms until all bytes are published. It does
-        nothing once the offer is fully published or cancelled.
+        It implies `Source.report_progress`. After the first call, publish more bytes within each
+        `stall_timeout` of the loader (1.7 s), or the load falls back. It publishes nothing once the
+        offer is fully published or cancelled.
         """
+        self._source.report_progress()
         with self._lock:
             if self._native is None:
                 return
@@ -90,14 +93,19 @@ class Source(Node[_native.Source]):
         rank_count: int | None = None,
         trackers: Sequence[str] = (),
         secret: str | bytes | None = None,
+        fingerprint: str | None = None,
         advertised_host: str | None = None,
         service_address: str | None = None,
+        progress_timeout: float | None = None,
         claim_timeout: float | None = None,
         consumer_timeout: float | None = None,
         window_bytes: int | None = None,
         borrow_caller_memory: bool | None = None,
         transport: Transport = "tcp",
+        cpu_affinity: Iterable[int] = (),
+        on_event: EventHandler | None = None,
     ) -> None:
+        events = EventDispatcher(on_event)
         options = set_options(
             _native.SourceOptions(),
             listen_address=listen_address,
@@ -108,28 +116,71 @@ class Source(Node[_native.Source]):
             secret=secret,
             advertised_host=advertised_host,
             service_address=service_address,
+            fingerprint=fingerprint,
+            event_queue=events.queue,
+            progress_timeout=progress_timeout,
             claim_timeout=claim_timeout,
             consumer_timeout=consumer_timeout,
             window_bytes=window_bytes,
             borrow_caller_memory=borrow_caller_memory,
         )
-        super().__init__(_native.Source(_native.Runtime(transport), options))
+        runtime = _native.Runtime(transport, list(cpu_affinity), events.queue)
+        super().__init__(_native.Source(runtime, options), events)
         self._dispatcher = Dispatcher()
-        self.address = self._get_native().get_address()
+        self.endpoint = self._get_native().get_endpoint()
+        self.address = self.endpoint.address
 
-    def create_offer(self, request_id: str, blocks: _native.Blocks, *, attempt: int = 0) -> Offer:
-        """Offers `blocks`. Their contents may be computed later: send the ticket at once."""
+    def create_offer(
+        self,
+        request_id: str | _native.Ticket,
+        blocks: _native.Blocks,
+        *,
+        attempt: int = 0,
+        content_digest: str | bytes = b"",
+    ) -> Offer:
+        """Offers `blocks`. Their contents may be computed later: send the ticket at once.
+
+        In place of `request_id`, it takes a ticket that any process made with `Ticket.create` from
+        this source's `endpoint`. That ticket then supplies `attempt` and `content_digest`.
+        """
+        if isinstance(request_id, _native.Ticket) and (attempt or content_digest):
+            raise ValueError("a ticket already has its attempt and content_digest")
         offer = Offer(self, blocks)
 
         def start_native(queue: _native.CompletionQueue, operation_id: int) -> None:
-            offer._native = self._get_native().create_offer(
-                request_id, attempt, blocks, queue, operation_id
-            )
+            if isinstance(request_id, _native.Ticket):
+                offer._native = self._get_native().create_offer_for_ticket(
+                    request_id, blocks, queue, operation_id
+                )
+            else:
+                offer._native = self._get_native().create_offer(
+                    request_id, attempt, content_digest, blocks, queue, operation_id
+                )
             offer.ticket = offer._native.get_ticket()
 
         with self._lock, offer._lock:
             self._dispatcher.start_operation(offer, start_native)
         return offer
+
+    def report_progress(self) -> None:
+        """Says that the engine's compute has advanced, so loads that wait for it go on waiting.
+
+        It does not wait for the I/O thread, so call it after each layer or step. It does nothing
+        after `close`.
+        """
+        with self._lock:
+            if self._native is not None:
+                self._get_native().report_progress()
+
+    def set_pending_work(self, has_pending_work: bool) -> None:
+        """Says whether the engine has work without an offer, which can stall too."""
+        with self._lock:
+            self._get_native().set_pending_work(has_pending_work)
+
+    def set_backlog(self, backlog: float) -> None:
+        """Tells routers for how many seconds new work would wait."""
+        with self._lock:
+            self._get_native().set_backlog(backlog)
 
     def start_drain(self) -> None:
         """Tells the trackers that the pod takes no new work, so that closing is not a failure."""
@@ -140,6 +191,21 @@ class Source(Node[_native.Source]):
         """Returns whether a majority of the trackers answer. Always true without trackers."""
         with self._lock:
             return self._get_native().is_registered()
+
+    def get_registration_error(self) -> str:
+        """Returns why a majority of the trackers refuses this rank, or ""."""
+        with self._lock:
+            return self._get_native().get_registration_error()
+
+    def is_stalled(self) -> bool:
+        """Returns whether `progress_timeout` has passed with pending work and no progress."""
+        with self._lock:
+            return self._get_native().is_stalled()
+
+    def get_offer_count(self) -> int:
+        """Returns the number of offers that are not done."""
+        with self._lock:
+            return self._get_native().get_offer_count()
 
     def _cancel_offer(self, ticket: _native.Ticket) -> None:
         with self._lock:

@@ -1,7 +1,7 @@
 // The parts of the module kvhandoff._native. python/kvhandoff wraps them in the public API.
 //
 // No Python object ever reaches an I/O thread, so none waits for the GIL: callbacks only push onto
-// a CompletionQueue, and the Python layer keeps each buffer alive until it pops that completion.
+// a queue, and the Python layer keeps each buffer alive until it pops that completion.
 #pragma once
 
 #include <unistd.h>
@@ -32,6 +32,12 @@ struct CreatorOnlyDeleter {
 template <typename T>
 using ThreadedClass = py::class_<T, std::unique_ptr<T, CreatorOnlyDeleter>>;
 
+/// Text that came from a peer need not be UTF-8.
+inline py::object decode_text(const std::string& text) {
+  return py::bytes(text).attr("decode")("utf-8", "backslashreplace");
+}
+
+void bind_events(py::module_& module);
 void bind_blocks(py::module_& module);
 void bind_ticket(py::module_& module);
 void bind_runtime(py::module_& module);

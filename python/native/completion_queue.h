@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <mutex>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -14,16 +15,16 @@ namespace kvhandoff::python {
 /// held while the GIL is requested.
 class CompletionQueue {
  public:
-  /// An operation id and the name of its outcome.
-  using Completion = std::pair<std::uint64_t, std::string>;
+  /// An operation id, the name of its outcome, and an explanation that may be empty.
+  using Completion = std::tuple<std::uint64_t, std::string, std::string>;
 
   /// Each `push` increments the eventfd `event_descriptor`, which the caller owns.
   explicit CompletionQueue(int event_descriptor) : event_descriptor_(event_descriptor) {}
 
-  void push(std::uint64_t operation_id, std::string_view outcome) {
+  void push(std::uint64_t operation_id, std::string_view outcome, std::string_view detail = {}) {
     {
       const std::scoped_lock lock(mutex_);
-      completions_.emplace_back(operation_id, outcome);
+      completions_.emplace_back(operation_id, outcome, detail);
     }
     eventfd_write(event_descriptor_, 1);
   }

@@ -2,6 +2,7 @@
 
 #include "bindings.h"
 #include "completion_queue.h"
+#include "event_queue.h"
 #include "exported_blocks.h"
 
 namespace kvhandoff::python {
@@ -15,22 +16,36 @@ LoadId start_load(Loader& loader, const Ticket& ticket, const ExportedBlocks& de
   return loader.start_load(
       ticket, destination.create_list(), options, [queue, operation_id](const LoadResult& result) {
         queue->push(operation_id,
-                    result.fallback_reason ? to_string(*result.fallback_reason) : "loaded");
+                    result.fallback_reason ? to_string(*result.fallback_reason) : "loaded",
+                    result.detail);
       });
 }
 
-std::optional<std::string_view> check_domain(Loader& loader, const FailureDomain& domain) {
-  const std::optional<FallbackReason> reason = loader.check_domain(domain);
+struct HoldHandle {
+  OfferHold hold;
+};
+
+std::optional<std::string_view> get_name(std::optional<FallbackReason> reason) {
   return reason ? std::optional(to_string(*reason)) : std::nullopt;
+}
+
+void report_failure(Loader& loader, const FailureDomain& domain, const Address& data_address,
+                    std::string_view reason_name) {
+  for (const FallbackReason reason :
+       {FallbackReason::kConnectionFailed, FallbackReason::kSilent, FallbackReason::kStalled}) {
+    if (to_string(reason) == reason_name)
+      return loader.report_failure(domain, data_address, reason);
+  }
+  throw std::invalid_argument(
+      fmt::format("reason is {:?}, expected connection_failed, silent or stalled", reason_name));
 }
 
 }  // namespace
 
 void bind_loader(py::module_& module) {
-  py::class_<LoaderOptions>(module, "LoaderOptions")
-      .def(py::init())
+  bind_node_options<LoaderOptions>(module, "LoaderOptions")
       .def_readwrite("fleet_watcher", &LoaderOptions::fleet_watcher)
-      .def_readwrite("secret", &LoaderOptions::secret)
+      .def_readwrite("fingerprint", &LoaderOptions::fingerprint)
       .def_readwrite("failure_scope", &LoaderOptions::failure_scope)
       .def_readwrite("silence_timeout", &LoaderOptions::silence_timeout)
       .def_readwrite("stall_timeout", &LoaderOptions::stall_timeout)
@@ -39,7 +54,21 @@ void bind_loader(py::module_& module) {
   py::class_<LoadOptions>(module, "LoadOptions")
       .def(py::init())
       .def_readwrite("timeout", &LoadOptions::timeout)
-      .def_readwrite("recompute_time", &LoadOptions::recompute_time);
+      .def_readwrite("recompute_time", &LoadOptions::recompute_time)
+      .def_readwrite("first_block_index", &LoadOptions::first_block_index)
+      .def_readwrite("content_digest", &LoadOptions::content_digest);
+
+  py::class_<LoadProgress>(module, "LoadProgress", "The state of a running load.")
+      .def_readonly("received_bytes", &LoadProgress::received_bytes)
+      .def_readonly("published_bytes", &LoadProgress::published_bytes)
+      .def_readonly("total_bytes", &LoadProgress::total_bytes)
+      .def_readonly("silence", &LoadProgress::silence)
+      .def_readonly("remaining_time", &LoadProgress::remaining_time);
+
+  py::class_<HoldHandle>(module, "OfferHold", "Keeps an offer until it is closed or destroyed.")
+      .def("close", [](HoldHandle& self) { self.hold.reset(); })
+      .def("__enter__", [](const py::object& self) { return self; })
+      .def("__exit__", [](HoldHandle& self, const py::args& /*exception*/) { self.hold.reset(); });
 
   // The last argument holds the objects that `options` points to, which outlive the loader.
   const auto create_loader = [](Runtime& runtime, const LoaderOptions& options,
@@ -52,7 +81,23 @@ void bind_loader(py::module_& module) {
       .def(
           "cancel_load", [](Loader& self, LoadId load_id) { self.cancel_load(load_id); },
           ReleaseGil())
-      .def("check_domain", &check_domain, ReleaseGil());
+      .def("get_progress", &Loader::get_progress, ReleaseGil())
+      .def(
+          "hold_offer",
+          [](Loader& self, const Ticket& ticket) { return HoldHandle{self.hold_offer(ticket)}; },
+          ReleaseGil())
+      .def("release_offer", &Loader::release_offer, ReleaseGil())
+      .def(
+          "check_domain",
+          [](Loader& self, const FailureDomain& domain) {
+            return get_name(self.check_domain(domain));
+          },
+          ReleaseGil())
+      .def(
+          "check_ticket",
+          [](Loader& self, const Ticket& ticket) { return get_name(self.check_ticket(ticket)); },
+          ReleaseGil())
+      .def("report_failure", &report_failure, ReleaseGil());
 }
 
 }  // namespace kvhandoff::python

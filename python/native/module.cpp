@@ -17,6 +17,7 @@ void translate_system_error(std::exception_ptr exception) {
 
 PYBIND11_MODULE(_native, module) {
   py::register_local_exception_translator(translate_system_error);
+  bind_events(module);
   bind_blocks(module);
   bind_ticket(module);
   bind_runtime(module);

@@ -1,4 +1,5 @@
-// The requests of a run, and the Mooncake JSON Lines format that they can be read from.
+// The requests of a run, and the trace files that they can be read from. docs/bench.md describes
+// the formats.
 #pragma once
 
 #include <cstdint>
@@ -12,7 +13,7 @@
 
 namespace kvhandoff::bench {
 
-/// The number of tokens that one hash id stands for.
+/// The number of tokens that one hash id stands for in Mooncake's format.
 inline constexpr std::size_t kHashBlockTokens = 512;
 /// The default timeout is this plus the generation time.
 inline constexpr double kDefaultFirstTokenTimeoutMs = 30'000;
@@ -29,6 +30,8 @@ struct TraceRequest {
   double timeout_ms = 0;
   /// If set, the client disconnects this long after `timestamp_ms`.
   std::optional<double> cancel_after_ms;
+  /// The number of tokens that one of `hash_ids` stands for.
+  std::size_t hash_block_tokens = kHashBlockTokens;
 
   bool operator==(const TraceRequest&) const = default;
 };
@@ -45,9 +48,12 @@ struct TraceOptions {
   double output_length_scale = 1;
   std::optional<std::uint32_t> max_input_length;
   std::optional<std::uint32_t> max_output_length;
+  /// The unit of a numeric timestamp. Empty means the unit of the file's format.
+  std::optional<double> timestamp_unit_ms;
 };
 
-/// Throws std::invalid_argument, which names the line and the field.
+/// Recognizes the format from `text`. Throws std::invalid_argument, which names the line and the
+/// field.
 [[nodiscard]] Trace parse_trace(std::string_view text, const TraceOptions& options);
 
 [[nodiscard]] std::vector<model::Token> build_prompt(const TraceRequest& request);

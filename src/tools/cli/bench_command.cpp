@@ -121,7 +121,9 @@ void add_baseline_flag(CLI::App& command, fs::path& file) {
 
 void add_traffic_flags(CLI::App& command, BenchOptions& options) {
   CLI::Option* trace =
-      command.add_option("--trace", options.trace_file, "Replay this Mooncake JSON Lines trace")
+      command
+          .add_option("--trace", options.trace_file,
+                      "Replay this Mooncake, Qwen-Bailian, Azure or BurstGPT trace")
           ->check(CLI::ExistingFile)
           ->group("Traffic");
   const CLI::Range factor_range(1e-6, 1e6);
@@ -142,6 +144,16 @@ void add_traffic_flags(CLI::App& command, BenchOptions& options) {
                  "Shorten longer prompts to this many tokens, after scaling");
   add_trace_flag("--max-output-length", options.trace.max_output_length, count_range,
                  "Shorten longer outputs to this many tokens, after scaling");
+  command
+      .add_option_function<std::string>(
+          "--timestamp-unit",
+          [&options](const std::string& unit) {
+            options.trace.timestamp_unit_ms = unit == "s" ? 1000 : 1;
+          },
+          "The unit of the trace's numeric timestamps; default: that of its format")
+      ->check(CLI::IsMember({"ms", "s"}))
+      ->needs(trace)
+      ->group("Traffic");
   command.add_option("--seed", options.inputs.seed, "Replace the seed of the generated traffic")
       ->excludes(trace)
       ->group("Traffic");

@@ -108,6 +108,9 @@ class GatewayService final : public Service {
            server_->get_statistics().connection_count == 0;
   }
   [[nodiscard]] std::vector<PodStatus> get_pods() const override { return dispatcher_->get_pods(); }
+  [[nodiscard]] std::vector<FailureDomain> get_degraded_domains() const override {
+    return dispatcher_->get_degraded_domains();
+  }
 
  private:
   const Settings& settings_;

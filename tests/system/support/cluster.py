@@ -48,6 +48,8 @@ class Cluster(ABC):
         self.model = FakeModel(**{name: self.settings[name] for name in sizes})
         self.events = EventLog(run_directory / "events")
         self.gateways: list[str] = []
+        # Sent with each completion, such as an API key.
+        self.request_headers: dict[str, str] = {}
         self.completions: list[Completion] = []
         # Each target of an injected fault or a signal. It may be a pod or a host.
         self.faulted_targets: set[str] = set()
@@ -91,6 +93,7 @@ class Cluster(ABC):
         timeout_ms: int | None = None,
         last_event_id: int | None = None,
         gateway_index: int = 0,
+        gateway_url: str | None = None,
         withholds_last_byte: bool = False,
         **body_fields: object,
     ) -> Completion:
@@ -106,9 +109,10 @@ class Cluster(ABC):
             "X-Request-Id": f"request-{next(self._request_numbers)}",
             "X-Request-Timeout-Ms": timeout_ms,
             "Last-Event-ID": last_event_id,
+            **self.request_headers,
         }
         completion = Completion(
-            self.gateways[gateway_index],
+            gateway_url or self.gateways[gateway_index],
             body,
             {name: str(value) for name, value in headers.items() if value is not None},
         )

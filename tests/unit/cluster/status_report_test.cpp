@@ -47,6 +47,20 @@ TEST(StatusReportTest, FleetFitsOneScreenAndExplainsExclusions) {
   }
 }
 
+TEST(StatusReportTest, ShowsThePodsThatAGatewayRegardsAsDegraded) {
+  StatusReport report = create_report(4);
+  const NodeStatus gateway = NodeStatus::from_json(NodeStatus{
+      .node = "gateway/0",
+      .pods = {{.domain = {"host/1", "pod/7"}, .verdict = "unknown"}},
+      .degraded_pods = {"pod/7"}}.to_json());
+  report.statuses.back() = gateway;
+  const auto has_line =
+      HasSubstr("pod/7 is slower than its peers, and gets less work from gateway/0");
+  EXPECT_THAT(format_status(report), has_line);
+  EXPECT_THAT(format_status(gateway), has_line);
+  EXPECT_EQ(boost::json::value(to_json(report)).at_pointer("/pods/7/degraded"), true);
+}
+
 TEST(StatusReportTest, JsonGroupsPodsByHost) {
   const boost::json::value document = to_json(create_report(4));
   EXPECT_EQ(document.at_pointer("/hosts/1/pods/1"), "pod/5");

@@ -62,6 +62,8 @@ struct OpenHandoff {
   TimePoint start_time;
   Duration queue_wait;
   Duration prefill_time;
+  /// Set by `finish_prefill`.
+  std::optional<TimePoint> prefill_end_time{};
 
   [[nodiscard]] Duration get_stripe_time() const { return prefill_time / std::ssize(ranks); }
   [[nodiscard]] Duration get_predicted_time() const { return queue_wait + get_stripe_time(); }
@@ -163,11 +165,17 @@ class RankSelector::Impl {
     return last_handoff_id_;
   }
 
-  void finish_handoff(TimePoint now, HandoffId handoff_id, HandoffOutcome outcome) {
-    const auto entry = handoffs_.extract(handoff_id);
-    if (entry.empty()) {
-      throw std::invalid_argument(fmt::format("handoff_id {} is not open", handoff_id));
+  void finish_prefill(TimePoint now, HandoffId handoff_id) {
+    OpenHandoff& handoff = find_handoff(handoff_id)->second;
+    Pod* const pod = find_pod(handoff.pod);
+    if (pod != nullptr && pod->status.incarnation == handoff.incarnation) {
+      remove_remaining_work(now, *pod, handoff);
     }
+    handoff.prefill_end_time = handoff.prefill_end_time.value_or(now);
+  }
+
+  void finish_handoff(TimePoint now, HandoffId handoff_id, HandoffOutcome outcome) {
+    const auto entry = handoffs_.extract(find_handoff(handoff_id));
     const OpenHandoff& handoff = entry.mapped();
     Pod* const pod = find_pod(handoff.pod);
     if (pod == nullptr || pod->status.incarnation != handoff.incarnation) return;
@@ -190,6 +198,14 @@ class RankSelector::Impl {
   }
 
  private:
+  std::unordered_map<HandoffId, OpenHandoff>::iterator find_handoff(HandoffId handoff_id) {
+    const auto entry = handoffs_.find(handoff_id);
+    if (entry == handoffs_.end()) {
+      throw std::invalid_argument(fmt::format("handoff_id {} is not open", handoff_id));
+    }
+    return entry;
+  }
+
   std::vector<Pod>::iterator find_position(const std::string& pod_name) {
     return std::ranges::partition_point(
         pods_, [&](const Pod& pod) { return pod.status.domain.pod < pod_name; });
@@ -244,6 +260,7 @@ class RankSelector::Impl {
   }
 
   static void remove_remaining_work(TimePoint now, Pod& pod, const OpenHandoff& handoff) {
+    if (handoff.prefill_end_time) return;
     const Duration remaining_time =
         std::clamp(handoff.start_time + handoff.get_predicted_time() - now, Duration{},
                    handoff.get_stripe_time());
@@ -253,7 +270,7 @@ class RankSelector::Impl {
   }
 
   void judge_handoff(TimePoint now, Pod& pod, const OpenHandoff& handoff, HandoffOutcome outcome) {
-    const Duration elapsed_time = now - handoff.start_time;
+    const Duration elapsed_time = handoff.prefill_end_time.value_or(now) - handoff.start_time;
     const bool is_delivered = outcome == HandoffOutcome::kDelivered;
     const std::size_t level_count =
         is_delivered
@@ -336,6 +353,10 @@ std::optional<Placement> RankSelector::select_ranks(TimePoint now, Duration pref
 HandoffId RankSelector::start_handoff(TimePoint now, const Placement& placement,
                                       Duration prefill_time) {
   return impl_->start_handoff(now, placement, prefill_time);
+}
+
+void RankSelector::finish_prefill(TimePoint now, HandoffId handoff_id) {
+  impl_->finish_prefill(now, handoff_id);
 }
 
 void RankSelector::finish_handoff(TimePoint now, HandoffId handoff_id, HandoffOutcome outcome) {

@@ -77,6 +77,9 @@ class RankSelector {
   /// Adds `prefill_time`, divided among its ranks, to the queues of `placement`, and starts timing.
   [[nodiscard]] HandoffId start_handoff(TimePoint now, const Placement& placement,
                                         Duration prefill_time);
+  /// Optional, for a router that learns the outcome long after the prefill. It takes the handoff
+  /// off its ranks' queues and stops its timing. Throws as `finish_handoff` does.
+  void finish_prefill(TimePoint now, HandoffId handoff_id);
   /// Call it once for each handoff. Throws std::invalid_argument if `handoff_id` is not open.
   void finish_handoff(TimePoint now, HandoffId handoff_id, HandoffOutcome outcome);
 

@@ -66,10 +66,10 @@ CLI::App& add_role_command(CLI::App& app, const std::string& name, const std::st
 }
 
 /// Without `default_port`, the `port` setting applies.
-void add_single_process_command(CLI::App& app, const std::string& name,
-                                const std::string& description,
-                                std::optional<std::uint16_t> default_port,
-                                void (*run_role)(cluster::NodeOptions)) {
+CLI::App& add_single_process_command(CLI::App& app, const std::string& name,
+                                     const std::string& description,
+                                     std::optional<std::uint16_t> default_port,
+                                     const std::function<void(cluster::NodeOptions)>& run_role) {
   auto flags = std::make_shared<RoleFlags>();
   flags->port = default_port;
   CLI::App& command = add_role_command(app, name, description, *flags);
@@ -90,6 +90,20 @@ void add_single_process_command(CLI::App& app, const std::string& name,
     if (name != "gateway") cluster::validate_reachability(options);
     run_role(std::move(options));
   });
+  return command;
+}
+
+void add_gateway_command(CLI::App& app) {
+  auto backend = std::make_shared<std::string>("fake");
+  const auto run_gateway = [backend](cluster::NodeOptions options) {
+    (*backend == "vllm" ? cluster::run_vllm_gateway : cluster::run_gateway)(std::move(options));
+  };
+  add_single_process_command(app, "gateway", "Run one gateway, which serves the HTTP API",
+                             std::nullopt, run_gateway)
+      .add_option("--backend", *backend,
+                  "What serves the requests: the prefill and decode roles, or vLLM instances")
+      ->check(CLI::IsMember({"fake", "vllm"}))
+      ->capture_default_str();
 }
 
 std::vector<std::uint16_t> list_ports(std::uint16_t base_port, std::uint32_t rank_count) {
@@ -142,8 +156,7 @@ void add_role_commands(CLI::App& app) {
                              kDefaultTrackerPort, cluster::run_tracker);
   add_prefill_command(app);
   add_single_process_command(app, "decode", "Run one decode worker", 0, cluster::run_decode_worker);
-  add_single_process_command(app, "gateway", "Run one gateway, which serves the HTTP API",
-                             std::nullopt, cluster::run_gateway);
+  add_gateway_command(app);
 }
 
 }  // namespace kvhandoff::cli

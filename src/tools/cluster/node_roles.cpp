@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "backends/fake/fake_text_model.h"
+#include "backends/vllm/gateway.h"
 #include "http/openai_api.h"
 #include "kvhandoff/tracker.h"
 #include "serving/engine_roles.h"
@@ -74,15 +75,27 @@ class WorkerService final : public Service {
   std::unique_ptr<serving::Role> role_;
 };
 
+void add_api_routes(http::Server& server, Runtime& runtime, serving::Dispatcher& dispatcher) {
+  http::add_openai_routes(server, runtime, dispatcher, model::kFakeTextModel);
+}
+
+void add_api_routes(http::Server& server, Runtime& /*runtime*/, vllm::Gateway& gateway) {
+  gateway.add_routes(server);
+}
+
+/// `Dispatcher` is the part of a gateway that knows its backend.
+template <typename Dispatcher>
 class GatewayService final : public Service {
  public:
-  GatewayService(Runtime& runtime, Node& node, serving::DispatcherOptions options)
+  GatewayService(Runtime& runtime, Node& node, std::unique_ptr<Dispatcher> dispatcher,
+                 std::size_t max_body_bytes = http::ServerOptions().max_body_bytes)
       : settings_(node.get_options().settings),
-        dispatcher_(serving::create_dispatcher(runtime, std::move(options))),
+        dispatcher_(std::move(dispatcher)),
         server_(http::start_server(runtime, {.address = {settings_.listen_host, settings_.port},
-                                             .api_key = read_api_key(settings_)})),
+                                             .api_key = read_api_key(settings_),
+                                             .max_body_bytes = max_body_bytes})),
         shutdown_timer_(runtime.create_timer()) {
-    http::add_openai_routes(*server_, runtime, *dispatcher_, model::kFakeTextModel);
+    add_api_routes(*server_, runtime, *dispatcher_);
     node.add_admin_routes(*server_, *this);
   }
 
@@ -114,7 +127,7 @@ class GatewayService final : public Service {
 
  private:
   const Settings& settings_;
-  std::unique_ptr<serving::Dispatcher> dispatcher_;
+  std::unique_ptr<Dispatcher> dispatcher_;
   std::unique_ptr<http::Server> server_;
   std::unique_ptr<Timer> shutdown_timer_;
   bool is_stopping_ = false;
@@ -167,7 +180,20 @@ void run_gateway(NodeOptions options) {
                                         .is_striped = settings.sharding == Sharding::kStriped};
   override_duration(dispatcher.admission.max_queue_wait, settings.max_queue_wait_ms);
   node.run_service([&](Runtime& runtime) {
-    return std::make_unique<GatewayService>(runtime, node, dispatcher);
+    return std::make_unique<GatewayService<serving::Dispatcher>>(
+        runtime, node, serving::create_dispatcher(runtime, dispatcher));
+  });
+}
+
+void run_vllm_gateway(NodeOptions options) {
+  Node node(std::move(options));
+  const serving::FleetOptions fleet = node.get_fleet_options();
+  vllm::GatewayOptions gateway{
+      .trackers = fleet.trackers, .secret = fleet.secret, .on_event = fleet.on_event};
+  override_duration(gateway.max_queue_wait, node.get_options().settings.max_queue_wait_ms);
+  node.run_service([&](Runtime& runtime) {
+    return std::make_unique<GatewayService<vllm::Gateway>>(
+        runtime, node, vllm::create_gateway(runtime, gateway), vllm::kMaxBodyBytes);
   });
 }
 

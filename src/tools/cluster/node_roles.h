@@ -13,10 +13,11 @@ struct RankOptions {
   std::uint16_t rpc_port = 0;
 };
 
-// These three listen on `options.settings.port`.
+// These four listen on `options.settings.port`.
 void run_tracker(NodeOptions options);
 void run_decode_worker(NodeOptions options);
 void run_gateway(NodeOptions options);
+void run_vllm_gateway(NodeOptions options);
 
 void run_prefill_rank(NodeOptions options, const RankOptions& rank);
 

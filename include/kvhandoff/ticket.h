@@ -60,9 +60,9 @@ struct Ticket {
   static Ticket create(const SourceEndpoint& endpoint, std::string request_id,
                        std::uint32_t attempt, BlockLayout layout, std::string content_digest = {},
                        std::string_view key = {});
-  /// Combines the tickets of one pod's ranks (tensor parallel), which may come in any order. The
-  /// `i`-th lowest rank must offer `layout.get_stripe(i, tickets.size())` of the combined layout,
-  /// for one request and attempt. No rank may appear twice.
+  /// Combines the tickets of one pod's ranks (tensor parallel), in the order of increasing rank.
+  /// `tickets[i]` must offer `layout.get_stripe(i, tickets.size())` of the combined layout, for one
+  /// request and attempt.
   static Ticket merge(std::span<const Ticket> tickets);
   /// Both encodings are those of `Ticket` in proto/kvhandoff/transfer.proto. Parsing ignores
   /// unknown fields and validates the result.

@@ -84,7 +84,7 @@ void bind_ticket(py::module_& module) {
                   "Names an offer that Source.create_offer(ticket, blocks) creates, then or later.")
       .def_static(
           "merge", [](const std::vector<Ticket>& tickets) { return Ticket::merge(tickets); },
-          py::arg("tickets"), "Combines one pod's ranks, in the order of their ranks.")
+          py::arg("tickets"), "Combines one pod's ranks, which must be in increasing order.")
       .def_static("from_json", &Ticket::from_json, py::arg("text"))
       .def("to_json", &Ticket::to_json)
       .def_static("from_dict", &convert_from_dict, py::arg("fields"))

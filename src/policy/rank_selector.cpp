@@ -81,6 +81,7 @@ Placement create_placement(TimePoint now, const Candidate& candidate) {
     placement.ranks.push_back(
         {rank, status.ranks[rank].data_address, status.ranks[rank].service_address});
   }
+  std::ranges::sort(placement.ranks, {}, &Placement::Rank::rank);
   return placement;
 }
 

@@ -23,7 +23,7 @@ struct Placement {
 
   FailureDomain domain;
   Incarnation incarnation = 0;
-  /// One for each stripe.
+  /// One for each stripe, in the order of increasing rank, as `Ticket::merge` requires.
   std::vector<Rank> ranks;
   /// The expected time until all of `ranks` can start.
   Duration queue_wait{};

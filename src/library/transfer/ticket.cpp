@@ -78,8 +78,8 @@ Capability create_capability(const Ticket& ticket, std::uint32_t rank, std::stri
   return capability;
 }
 
-/// Throws std::invalid_argument unless `tickets` are parts of one handoff, from distinct ranks.
-std::vector<Ticket> sort_by_rank(std::span<const Ticket> tickets) {
+/// Throws std::invalid_argument unless `tickets` are parts of one handoff, in the order of ranks.
+void validate_parts(std::span<const Ticket> tickets) {
   if (tickets.empty()) throw std::invalid_argument("tickets is empty");
   const auto get_shared_fields = [](const Ticket& ticket) {
     return std::tie(ticket.request_id, ticket.attempt, ticket.domain, ticket.fingerprint,
@@ -94,16 +94,14 @@ std::vector<Ticket> sort_by_rank(std::span<const Ticket> tickets) {
                       index));
     }
   }
+  // Sorting would be wrong for a caller that gave out the stripes in the order of `tickets`.
   const auto get_rank = [](const Ticket& ticket) { return ticket.stripes.front().rank; };
-  std::vector<Ticket> sorted(tickets.begin(), tickets.end());
-  std::ranges::sort(sorted, {}, get_rank);
-  if (const auto repeated = std::ranges::adjacent_find(sorted, {}, get_rank);
-      repeated != sorted.end()) {
+  if (const auto pair = std::ranges::adjacent_find(tickets, std::greater_equal{}, get_rank);
+      pair != tickets.end()) {
     throw std::invalid_argument(
-        fmt::format("two tickets are from rank {}, so the order of their stripes is undefined",
-                    get_rank(*repeated)));
+        fmt::format("tickets has rank {} before rank {}, expected increasing ranks",
+                    get_rank(pair[0]), get_rank(pair[1])));
   }
-  return sorted;
 }
 
 }  // namespace
@@ -139,16 +137,16 @@ void Ticket::validate() const {
 }
 
 Ticket Ticket::merge(std::span<const Ticket> tickets) {
-  const std::vector<Ticket> sorted = sort_by_rank(tickets);
-  Ticket merged = sorted.front();
-  for (const Ticket& ticket : std::span(sorted).subspan(1)) {
+  validate_parts(tickets);
+  Ticket merged = tickets.front();
+  for (const Ticket& ticket : tickets.subspan(1)) {
     merged.stripes.push_back(ticket.stripes.front());
     merged.layout.total_bytes += ticket.layout.total_bytes;
   }
   merged.validate();
-  for (std::size_t index = 0; index < sorted.size(); ++index) {
-    const BlockLayout& layout = sorted[index].layout;
-    const BlockLayout expected = merged.layout.get_stripe(index, sorted.size());
+  for (std::size_t index = 0; index < tickets.size(); ++index) {
+    const BlockLayout& layout = tickets[index].layout;
+    const BlockLayout expected = merged.layout.get_stripe(index, tickets.size());
     if (layout != expected) {
       throw std::invalid_argument(
           fmt::format("rank {} offers {} bytes in blocks of {}, expected {} in blocks of {}",

@@ -124,11 +124,12 @@ TEST_F(Offers, LoadFromAnyBlockOfAnyStripingGetsExactlyTheRest) {
   }
 }
 
-TEST_F(Offers, MergeOrdersTicketsByRankAndRejectsARepeatedRank) {
+TEST_F(Offers, MergeRejectsRanksThatAreSwappedOrRepeated) {
   const std::vector<Rank*> ranks = start_pod({"host/1", "pod/1"}, 2);
   const Ticket first = ranks[0]->create_offer({kBlockBytes, kBlockBytes}).ticket;
   const Ticket second = ranks[1]->create_offer({kBlockBytes, kBlockBytes}).ticket;
-  EXPECT_TRUE(Ticket::merge(std::array{second, first}) == Ticket::merge(std::array{first, second}));
+  EXPECT_EQ(Ticket::merge(std::array{first, second}).stripes.size(), 2);
+  EXPECT_THROW(Ticket::merge(std::array{second, first}), std::invalid_argument);
   EXPECT_THROW(Ticket::merge(std::array{first, first}), std::invalid_argument);
 }
 

@@ -7,12 +7,12 @@ pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 
 kvhandoff_add_component(os os)
 kvhandoff_add_component(model backends/fake PkgConfig::xxhash)
-kvhandoff_add_component(serving serving kvhandoff_model)
+kvhandoff_add_component(serving serving)
 kvhandoff_add_protos(kvhandoff_serving serving prefill)
 kvhandoff_add_component(http http kvhandoff_model Boost::json spdlog::spdlog PkgConfig::sodium)
 kvhandoff_add_component(vllm backends/vllm kvhandoff_http)
 kvhandoff_add_component(telemetry tools/telemetry kvhandoff_os kvhandoff_http PkgConfig::prometheus)
-kvhandoff_add_component(cluster tools/cluster kvhandoff_serving kvhandoff_telemetry
+kvhandoff_add_component(cluster tools/cluster kvhandoff_serving kvhandoff_model kvhandoff_telemetry
                         kvhandoff_vllm PkgConfig::tomlplusplus)
 kvhandoff_add_component(check tools/check Boost::json)
 include(cmake/report_page.cmake)

@@ -69,10 +69,15 @@ Duration ReservationSchedule::apply_slowdown(Duration prefill_time) const {
 }
 
 bool ReservationSchedule::can_reserve(TimePoint now, const Reservation& candidate) const {
-  const bool is_independent = are_hosts_independent(now);
+  return survives_loss(now, candidate, /*loses_all_hosts=*/false) &&
+         (are_hosts_independent(now) || survives_loss(now, candidate, /*loses_all_hosts=*/true));
+}
+
+bool ReservationSchedule::survives_loss(TimePoint now, const Reservation& candidate,
+                                        bool loses_all_hosts) const {
   // A handoff delays only the local prefill and the handoffs of its own host.
-  const bool skips_other_hosts = is_independent && !candidate.host.empty();
-  Pass pass(now, !is_independent || skips_other_hosts);
+  const bool skips_other_hosts = !loses_all_hosts && !candidate.host.empty();
+  Pass pass(now, loses_all_hosts || skips_other_hosts);
   const auto meets_deadline = [&](const Reservation& reservation) {
     if (skips_other_hosts && !reservation.host.empty() && reservation.host != candidate.host) {
       return true;
@@ -80,9 +85,12 @@ bool ReservationSchedule::can_reserve(TimePoint now, const Reservation& candidat
     const Pass::Group* group =
         pass.add_reservation(reservation, apply_slowdown(reservation.prefill_time));
     // Two cases bound the worst moment. The host fails now, and its requests queue with the local
-    // ones; or it fails just before its last handoff ends, and all its requests start over.
+    // ones; or it fails just before its last handoff ends, and all its requests start over. A
+    // cause that is common to all hosts is assumed to exist already.
     TimePoint end = pass.get_end(group);
-    if (group != nullptr) end = std::max(end, group->last_handoff_end + group->prefill_time);
+    if (group != nullptr && !loses_all_hosts) {
+      end = std::max(end, group->last_handoff_end + group->prefill_time);
+    }
     if (pass.has_handoff()) end += options_.detection_time;
     return end <= reservation.deadline;
   };

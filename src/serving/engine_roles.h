@@ -8,7 +8,7 @@
 #include "kvhandoff/blocks.h"
 #include "kvhandoff/loader.h"
 #include "kvhandoff/source.h"
-#include "serving/compute_device.h"
+#include "serving/engine.h"
 #include "serving/roles.h"
 
 namespace kvhandoff::serving {
@@ -31,6 +31,8 @@ struct DecodeWorkerOptions {
   Address rpc_address;
   std::string advertised_host;
   Duration silence_timeout = LoaderOptions{}.silence_timeout;
+  /// Whether a request whose pod has failed may use another pod instead of local prefill.
+  bool allows_second_attempts = true;
   std::size_t max_stream_count = 4096;
   /// Passed to `LoaderOptions`.
   std::vector<Runtime*> receive_runtimes;
@@ -39,11 +41,11 @@ struct DecodeWorkerOptions {
 // `pool` has the model's block size and outlives the role. Build it before the role and off the
 // runtime's thread, because prefaulting takes seconds.
 [[nodiscard]] std::unique_ptr<Role> create_prefill_rank(Runtime& runtime,
-                                                        std::unique_ptr<ComputeDevice> device,
+                                                        std::unique_ptr<Engine> engine,
                                                         BlockPool& pool,
                                                         PrefillRankOptions options);
 [[nodiscard]] std::unique_ptr<Role> create_decode_worker(Runtime& runtime,
-                                                         std::unique_ptr<ComputeDevice> device,
+                                                         std::unique_ptr<Engine> engine,
                                                          BlockPool& pool,
                                                          DecodeWorkerOptions options);
 

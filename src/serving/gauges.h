@@ -29,4 +29,9 @@ inline Gauge create_open_requests_gauge(std::size_t request_count) {
   return create_gauge("open_requests", "Requests that this node is working on.", request_count);
 }
 
+inline Gauge create_slowdown_gauge(double slowdown) {
+  return {"prefill_slowdown", "Recent prefill time over its nominal time, without decode steps.",
+          slowdown};
+}
+
 }  // namespace kvhandoff::serving

@@ -3,42 +3,55 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "library/assertion.h"
 #include "library/net/units.h"
 
 namespace kvhandoff::serving {
-namespace {
 
-constexpr std::string_view kPrefillRefused = "prefill_refused";
-
-}  // namespace
-
-Handoff::Handoff(Services services, const proto::Dispatch& dispatch, BlockList destination,
-                 const LoadOptions& load_options, TicketCallback on_tickets, Callback on_done)
-    : services_(services),
-      expected_ticket_{dispatch.request_id(),
-                       dispatch.attempt(),
-                       {dispatch.assignment().host(), dispatch.assignment().pod()},
-                       destination.get_layout()},
-      destination_(std::move(destination)),
-      load_options_(load_options),
-      on_tickets_(std::move(on_tickets)),
-      on_done_(std::move(on_done)),
-      tickets_(dispatch.assignment().ranks_size()) {
-  for (const proto::Dispatch::Rank& rank : dispatch.assignment().ranks()) {
-    stripes_.push_back(
-        {Address::parse(rank.service_address()), Address::parse(rank.data_address())});
+std::string_view to_string(const FallbackCause& cause) {
+  if (const auto* reason = std::get_if<FallbackReason>(&cause))
+    return kvhandoff::to_string(*reason);
+  switch (std::get<SkipReason>(cause)) {
+    case SkipReason::kNoPod:
+      return "no_pod";
+    case SkipReason::kShortDeadline:
+      return "deadline";
+    case SkipReason::kPrefillRefused:
+      break;
   }
+  return "prefill_refused";
+}
+
+bool is_pod_at_fault(const FallbackCause& cause) {
+  const auto* reason = std::get_if<FallbackReason>(&cause);
+  return reason != nullptr && *reason != FallbackReason::kNoLease;
+}
+
+Handoff::Handoff(Services services, HandoffPlan plan, std::span<const Token> prompt,
+                 Observer& observer)
+    : services_(services),
+      plan_(std::move(plan)),
+      observer_(observer),
+      start_time_(services.runtime.get_time()),
+      stripes_(plan_.ranks.size()),
+      stripe_tickets_(plan_.ranks.size()) {
+  const Task handle_late_reply = [this] {
+    services_.fleet_watcher.report_pod(plan_.domain.pod);
+    observer_.handle_silence(*this);
+  };
   for (std::size_t stripe_index = 0; stripe_index < stripes_.size(); ++stripe_index) {
     proto::PrefillRequest::Start start;
-    start.set_request_id(dispatch.request_id());
-    start.set_attempt(dispatch.attempt());
-    *start.mutable_prompt() = dispatch.prompt();
+    start.set_request_id(plan_.request_id);
+    start.set_attempt(plan_.attempt);
+    start.mutable_prompt()->Add(prompt.begin(), prompt.end());
     start.set_stripe_index(stripe_index);
     start.set_stripe_count(stripes_.size());
+    start.set_timeout_us(net::to_microseconds(plan_.timeout));
+    start.set_is_urgent(plan_.is_urgent);
     stripes_[stripe_index].job_id = services_.prefill_client.start_job(
-        stripes_[stripe_index].service_address, std::move(start),
+        plan_.ranks[stripe_index].service_address, std::move(start),
         {.on_reply = std::bind_front(&Handoff::handle_reply, this, stripe_index),
-         .on_late = [this] { services_.fleet_watcher.report_pod(expected_ticket_.domain.pod); },
+         .on_late = handle_late_reply,
          .on_failure = std::bind_front(&Handoff::handle_rpc_failure, this, stripe_index)});
   }
 }
@@ -48,65 +61,77 @@ Handoff::~Handoff() {
   end_jobs(true);
 }
 
-void Handoff::abandon(std::string_view fallback_reason) {
-  if (!load_id_) return finish(fallback_reason, std::move(destination_));
-  abandon_reason_ = fallback_reason;
-  services_.loader.cancel_load(*load_id_, FallbackReason::kDeadline);
+void Handoff::handle_reply(std::size_t stripe_index, const proto::PrefillReply& reply) {
+  stripes_[stripe_index].expected_end =
+      services_.runtime.get_time() + net::from_microseconds(reply.remaining_us());
+  if (reply.has_delay()) {
+    return observer_.handle_delay(*this, net::from_microseconds(reply.delay().lateness_us()));
+  }
+  if (has_tickets()) return;
+  if (!reply.has_ticket() || !add_ticket(stripe_index, reply.ticket())) {
+    return finish(SkipReason::kPrefillRefused, std::nullopt);
+  }
+  if (has_tickets()) observer_.handle_tickets(*this);
 }
 
-void Handoff::handle_reply(std::size_t stripe_index, const proto::PrefillReply& reply) {
-  if (reply.has_first_block()) {
-    stripes_[stripe_index].has_first_block = true;
-    has_stalled_rank_ = false;
-    return;
-  }
-  has_stalled_rank_ = has_stalled_rank_ || reply.has_stall();
-  if (load_id_ || reply.has_stall()) return;
-  if (!reply.has_ticket()) return abandon(kPrefillRefused);
-  completion_time_ = std::max(completion_time_, net::from_microseconds(reply.completion_us()));
+bool Handoff::add_ticket(std::size_t stripe_index, std::string_view bytes) {
   try {
-    tickets_[stripe_index] = Ticket::from_bytes(reply.ticket());
-    if (std::ranges::none_of(tickets_,
-                             [](const Ticket& ticket) { return ticket.stripes.empty(); })) {
-      start_load();
+    stripe_tickets_[stripe_index] = Ticket::from_bytes(bytes);
+    const auto is_missing = [](const Ticket& ticket) { return ticket.stripes.empty(); };
+    if (std::ranges::any_of(stripe_tickets_, is_missing)) return true;
+    Ticket ticket = Ticket::merge(stripe_tickets_);
+    if (ticket.request_id != plan_.request_id || ticket.attempt != plan_.attempt ||
+        ticket.domain != plan_.domain || ticket.layout != plan_.layout) {
+      return false;
     }
+    ticket_ = std::move(ticket);
+    return true;
   } catch (const std::invalid_argument&) {
-    abandon(kPrefillRefused);
+    return false;
   }
 }
 
 void Handoff::handle_rpc_failure(std::size_t stripe_index, FallbackReason reason) {
-  services_.loader.report_failure(expected_ticket_.domain, stripes_[stripe_index].data_address,
-                                  reason);
-  abandon(to_string(reason));
+  services_.loader.report_failure(plan_.domain, plan_.ranks[stripe_index].data_address, reason);
+  if (is_loading()) return abandon_load(reason);
+  finish(reason, std::nullopt);
 }
 
-void Handoff::start_load() {
-  const Ticket ticket = Ticket::merge(tickets_);
-  expected_ticket_.stripes = ticket.stripes;
-  expected_ticket_.fingerprint = ticket.fingerprint;  // The loader checks it.
-  if (ticket != expected_ticket_) throw std::invalid_argument("the ticket names another attempt");
-  if (const TicketCallback on_tickets = on_tickets_; !on_tickets(completion_time_)) return;
-  load_id_ = services_.loader.start_load(ticket, std::move(destination_), load_options_,
-                                         [this, observer = lifetime_.observe()](LoadResult result) {
-                                           if (observer.expired()) return;
-                                           std::string_view fallback_reason = abandon_reason_;
-                                           if (fallback_reason.empty() && result.fallback_reason) {
-                                             fallback_reason = to_string(*result.fallback_reason);
-                                           }
-                                           finish(fallback_reason, std::move(result.blocks));
-                                         });
+void Handoff::start_load(BlockList destination, LoadOptions options) {
+  KVHANDOFF_ASSERT(ticket_ && !load_id_);
+  options.on_silence = lifetime_.guard([this] { observer_.handle_silence(*this); });
+  load_id_ =
+      services_.loader.start_load(*ticket_, std::move(destination), options,
+                                  [this, observer = lifetime_.observe()](LoadResult result) {
+                                    if (!observer.expired())
+                                      finish(result.fallback_reason, std::move(result.blocks));
+                                  });
 }
 
-void Handoff::finish(std::string_view fallback_reason, BlockList blocks) {
-  end_jobs(!fallback_reason.empty());
-  const Callback on_done = std::move(on_done_);
-  on_done(fallback_reason, std::move(blocks));
+void Handoff::abandon_load(FallbackReason reason) {
+  KVHANDOFF_ASSERT(load_id_);
+  services_.loader.cancel_load(*load_id_, reason);
+}
+
+void Handoff::set_recompute_time(Duration recompute_time) {
+  KVHANDOFF_ASSERT(load_id_);
+  services_.loader.set_recompute_time(*load_id_, recompute_time);
+}
+
+TimePoint Handoff::get_expected_end() const {
+  return std::ranges::max(stripes_, {}, &Stripe::expected_end).expected_end;
+}
+
+void Handoff::finish(std::optional<FallbackCause> cause, std::optional<BlockList> blocks) {
+  end_jobs(cause.has_value());
+  load_id_.reset();
+  observer_.handle_end(*this, cause, std::move(blocks));
 }
 
 void Handoff::end_jobs(bool cancels_work) {
-  for (const Stripe& stripe : std::exchange(stripes_, {})) {
-    services_.prefill_client.end_job(stripe.service_address, stripe.job_id, cancels_work);
+  for (std::size_t stripe_index = 0; stripe_index < stripes_.size(); ++stripe_index) {
+    services_.prefill_client.end_job(plan_.ranks[stripe_index].service_address,
+                                     stripes_[stripe_index].job_id, cancels_work);
   }
 }
 

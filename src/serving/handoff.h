@@ -2,73 +2,118 @@
 
 #include <functional>
 #include <optional>
+#include <span>
+#include <variant>
 #include <vector>
 
 #include "kvhandoff/loader.h"
-#include "kvhandoff/serving.pb.h"
 #include "library/net/lifetime.h"
+#include "serving/model_profile.h"
 #include "serving/prefill_client.h"
 
 namespace kvhandoff::serving {
 
-/// One attempt to get a request's state from its assigned ranks: it starts their jobs, collects
-/// their tickets and loads the blocks. Destroying it abandons the attempt, and the blocks return to
-/// their pool once no I/O targets them.
+/// Why a request has no load at all.
+enum class SkipReason {
+  /// The gateway assigned no pod.
+  kNoPod,
+  /// Its deadline leaves no time for a handoff and then a fallback.
+  kShortDeadline,
+  /// A rank refused the job, or answered with a ticket for something else.
+  kPrefillRefused,
+};
+
+using FallbackCause = std::variant<FallbackReason, SkipReason>;
+
+/// The `reason` of a `fallback` event.
+[[nodiscard]] std::string_view to_string(const FallbackCause& cause);
+/// Whether `cause` is evidence against the pod, and not a matter of this worker or this request.
+[[nodiscard]] bool is_pod_at_fault(const FallbackCause& cause);
+
+/// What one handoff asks of which ranks.
+struct HandoffPlan {
+  struct Rank {
+    Address service_address;
+    Address data_address;
+  };
+
+  std::string request_id;
+  std::uint32_t attempt = 0;
+  FailureDomain domain;
+  /// One for each stripe, in the order of their ranks.
+  std::vector<Rank> ranks;
+  BlockLayout layout;
+  /// The time until the first token is due.
+  Duration timeout{};
+  bool is_urgent = false;
+};
+
+/// One attempt to get a request's state from the ranks of one pod. It starts their jobs and
+/// collects their tickets; its owner then decides whether to load the blocks. Destroying it
+/// abandons the attempt, and the blocks return to their pool once no I/O targets them.
 class Handoff {
  public:
   struct Services {
+    Runtime& runtime;
     PrefillClient& prefill_client;
     Loader& loader;
     FleetWatcher& fleet_watcher;
   };
 
-  /// `fallback_reason` is empty if `blocks` hold the verified state. It may destroy the handoff.
-  using Callback = std::function<void(std::string_view fallback_reason, BlockList blocks)>;
-  /// Runs when every rank has answered, with the longest of their estimates. It returns false if it
-  /// has destroyed the handoff.
-  using TicketCallback = std::function<bool(Duration completion_time)>;
+  /// No call is made inline by a member of the handoff, and any call may destroy the handoff.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    /// Every rank has answered, so `start_load` is possible.
+    virtual void handle_tickets(Handoff& handoff) = 0;
+    /// A rank has been silent for half of the silence timeout.
+    virtual void handle_silence(Handoff& handoff) = 0;
+    /// A rank reports that it is too slow, and that the handoff will end `lateness` too late.
+    virtual void handle_delay(Handoff& handoff, Duration lateness) = 0;
+    /// The last call. Without `cause`, `blocks` hold the verified state. `blocks` is empty if no
+    /// load had started.
+    virtual void handle_end(Handoff& handoff, std::optional<FallbackCause> cause,
+                            std::optional<BlockList> blocks) = 0;
+  };
 
-  /// Throws std::invalid_argument if the assignment of `dispatch` has a malformed address.
-  /// `on_done` runs at most once, and never in the constructor.
-  Handoff(Services services, const proto::Dispatch& dispatch, BlockList destination,
-          const LoadOptions& load_options, TicketCallback on_tickets, Callback on_done);
+  Handoff(Services services, HandoffPlan plan, std::span<const Token> prompt, Observer& observer);
   ~Handoff();
 
-  /// Ends the attempt, now or once the loader has returned the blocks. It may run `on_done`.
-  void abandon(std::string_view fallback_reason);
-  /// Whether the loader has taken over, and applies the trackers' verdicts itself.
+  /// Requires `has_tickets`. Call it at most once.
+  void start_load(BlockList destination, LoadOptions options);
+  /// Requires a load. `handle_end` follows when the loader has returned the blocks.
+  void abandon_load(FallbackReason reason);
+  /// Tells the loader how long a fallback would take now. Requires a load.
+  void set_recompute_time(Duration recompute_time);
+
+  [[nodiscard]] const HandoffPlan& get_plan() const { return plan_; }
+  [[nodiscard]] bool has_tickets() const { return ticket_.has_value(); }
   [[nodiscard]] bool is_loading() const { return load_id_.has_value(); }
-  /// Whether a rank has reported that it is stalled, and no job has started since.
-  [[nodiscard]] bool has_stalled_rank() const { return has_stalled_rank_; }
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  /// When the slowest rank will have computed its stripe, as last reported.
+  [[nodiscard]] TimePoint get_expected_end() const;
 
  private:
   struct Stripe {
-    Address service_address;
-    Address data_address;
     PrefillClient::JobId job_id = 0;
-    bool has_first_block = false;
+    TimePoint expected_end{};
   };
 
   void handle_reply(std::size_t stripe_index, const proto::PrefillReply& reply);
+  /// Returns false unless the tickets so far describe exactly this attempt.
+  [[nodiscard]] bool add_ticket(std::size_t stripe_index, std::string_view bytes);
   void handle_rpc_failure(std::size_t stripe_index, FallbackReason reason);
-  /// Throws std::invalid_argument unless the tickets describe exactly this attempt.
-  void start_load();
-  void finish(std::string_view fallback_reason, BlockList blocks);
+  void finish(std::optional<FallbackCause> cause, std::optional<BlockList> blocks);
   void end_jobs(bool cancels_work);
 
   Services services_;
-  /// What the merged ticket must say, apart from its stripes.
-  Ticket expected_ticket_;
-  BlockList destination_;
-  LoadOptions load_options_;
-  TicketCallback on_tickets_;
-  Callback on_done_;
-  Duration completion_time_{};
+  HandoffPlan plan_;
+  Observer& observer_;
+  TimePoint start_time_;
   std::vector<Stripe> stripes_;
-  std::vector<Ticket> tickets_;
+  std::vector<Ticket> stripe_tickets_;
+  std::optional<Ticket> ticket_;
   std::optional<LoadId> load_id_;
-  std::string_view abandon_reason_;
-  bool has_stalled_rank_ = false;
   net::Lifetime lifetime_;
 };
 

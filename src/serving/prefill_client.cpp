@@ -3,15 +3,10 @@
 #include <set>
 
 #include "library/net/channel.h"
-#include "library/net/observed_clock.h"
+#include "library/net/silence_timer.h"
+#include "serving/timeouts.h"
 
 namespace kvhandoff::serving {
-namespace {
-
-constexpr Duration kCheckInterval = std::chrono::milliseconds(25);
-constexpr Duration kIdleTimeout = std::chrono::seconds(5);
-
-}  // namespace
 
 class PrefillClient::Connection final : public net::MessageChannel<proto::PrefillReply> {
  public:
@@ -20,39 +15,43 @@ class PrefillClient::Connection final : public net::MessageChannel<proto::Prefil
                        net::Side::kClient, client.secret_),
         client_(client),
         address_(address),
-        timer_(client.runtime_.create_timer()) {}
+        silence_timer_(client.runtime_, kHandoffCheckInterval / 2,
+                       [this](Duration silence) { check_silence(silence); }),
+        idle_timer_(client.runtime_.create_timer()) {}
 
   void start_job(const proto::PrefillRequest& request, JobCallbacks callbacks) {
     send(request);
     jobs_.emplace(request.job_id(), std::move(callbacks));
+    if (unanswered_jobs_.empty()) is_late_ = false;
     unanswered_jobs_.insert(request.job_id());
-    if (unanswered_jobs_.size() > 1) return;
-    handle_input();
-    schedule_check();
+    silence_timer_.start();
   }
 
   void end_job(JobId job_id, bool cancels_work) {
     if (jobs_.erase(job_id) == 0) return;
-    unanswered_jobs_.erase(job_id);
+    mark_answered(job_id);
     if (cancels_work) {
       proto::PrefillRequest request;
       request.set_job_id(job_id);
       request.mutable_cancel();
       send(request);
     }
-    if (jobs_.empty()) schedule_check();
+    if (!jobs_.empty()) return;
+    idle_timer_->start(kPrefillIdleTimeout, [this] {
+      if (jobs_.empty()) close({});
+    });
   }
 
  private:
   void handle_input() override {
-    last_input_time_ = clock_.advance(get_runtime().get_time());
+    silence_timer_.record_input();
     is_late_ = false;
   }
 
   void handle_message(const proto::PrefillReply& reply) override {
     const auto entry = jobs_.find(reply.job_id());
     if (entry == jobs_.end()) return;
-    unanswered_jobs_.erase(reply.job_id());
+    mark_answered(reply.job_id());
     const auto on_reply = entry->second.on_reply;
     on_reply(reply);
   }
@@ -69,22 +68,19 @@ class PrefillClient::Connection final : public net::MessageChannel<proto::Prefil
     client_.connections_.erase(Address(address_));
   }
 
-  void schedule_check() {
-    if (jobs_.empty()) {
-      timer_->start(kIdleTimeout, [this] { close({}); });
-    } else if (!unanswered_jobs_.empty()) {
-      timer_->start(kCheckInterval, [this] { check_silence(); });
-    }
+  void mark_answered(JobId job_id) {
+    unanswered_jobs_.erase(job_id);
+    if (unanswered_jobs_.empty()) silence_timer_.stop();
   }
 
-  void check_silence() {
-    if (unanswered_jobs_.empty()) return;
-    const Duration silence = clock_.advance(get_runtime().get_time()) - last_input_time_;
+  void check_silence(Duration silence) {
     if (silence >= client_.reply_timeout_) return close({});
-    schedule_check();
-    if (silence >= client_.reply_timeout_ / 2 && !std::exchange(is_late_, true)) {
-      const Task on_late = jobs_.at(*unanswered_jobs_.begin()).on_late;
-      on_late();
+    if (silence < client_.reply_timeout_ / 2 || std::exchange(is_late_, true)) return;
+    for (const JobId job_id : std::set(unanswered_jobs_)) {
+      if (const auto entry = jobs_.find(job_id); entry != jobs_.end()) {
+        const Task on_late = entry->second.on_late;
+        on_late();
+      }
     }
   }
 
@@ -92,10 +88,9 @@ class PrefillClient::Connection final : public net::MessageChannel<proto::Prefil
   Address address_;
   std::map<JobId, JobCallbacks> jobs_;
   std::set<JobId> unanswered_jobs_;
-  net::ObservedClock clock_{kCheckInterval};
-  TimePoint last_input_time_;
+  net::SilenceTimer silence_timer_;
   bool is_late_ = false;
-  std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> idle_timer_;
 };
 
 PrefillClient::PrefillClient(Runtime& runtime, std::string secret, Duration reply_timeout)

@@ -1,59 +1,53 @@
-// A prefill rank: it computes the jobs of decode workers in arrival order, and offers each through
-// the library while it is still being computed.
+// A prefill rank: it computes the jobs of decode workers, and offers each through the library while
+// it is still being computed.
 #include <map>
 
 #include "kvhandoff/prefill.pb.h"
+#include "kvhandoff/source.h"
+#include "library/assertion.h"
+#include "library/net/periodic_timer.h"
 #include "library/net/server.h"
 #include "library/net/units.h"
-#include "serving/costs.h"
 #include "serving/drain_state.h"
 #include "serving/engine_roles.h"
 #include "serving/gauges.h"
-#include "serving/prefill_pipeline.h"
-#include "serving/progress_watchdog.h"
+#include "serving/job_queue.h"
+#include "serving/metered_engine.h"
 
 namespace kvhandoff::serving {
 namespace {
 
 constexpr std::size_t kMaxJobCount = 8192;
-/// A decode worker claims its ticket as soon as it has it.
-constexpr Duration kClaimTimeout = std::chrono::seconds(2);
-constexpr Duration kBaselineTimeout = std::chrono::seconds(30);
-/// A device that finishes fewer kernels in this time is at least 20 times slower than nominal,
-/// unless the model is so slow that one byte takes longer than a slice.
-constexpr Duration kProgressTimeout = std::chrono::milliseconds(500);
-constexpr int kMinKernelCount = 5;
-/// Decode workers close their idle connections sooner, so this only removes those that vanished.
-constexpr Duration kIdleTimeout = std::chrono::seconds(60);
+
+Duration multiply_duration(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
 
 class PrefillRank final : public Role {
  public:
-  PrefillRank(Runtime& runtime, std::unique_ptr<ComputeDevice> device, BlockPool& pool,
+  PrefillRank(Runtime& runtime, std::unique_ptr<Engine> engine, BlockPool& pool,
               PrefillRankOptions options)
       : runtime_(runtime),
         pool_(pool),
         options_(std::move(options)),
         server_(runtime, options_.rpc_address, Traffic::kControl, options_.fleet.secret,
                 net::Server<Connection>::create_factory(*this)),
-        source_(runtime, get_source_options()),
-        watchdog_(
-            runtime,
-            kProgressTimeout + kMinKernelCount * estimate_prefill_time(options_.fleet.model, 1),
-            kMinKernelCount, [this] { report_stall(); }),
-        pipeline_(runtime, std::move(device), options_.fleet.model, [this] {
-          watchdog_.record_step();
-          run_jobs();
-        }) {}
+        source_(runtime, get_source_options(engine->get_profile())),
+        speed_timer_(runtime, kHandoffCheckInterval, [this] { check_speed(); }),
+        engine_(runtime, std::move(engine), [this] { run_jobs(); }) {}
 
   [[nodiscard]] bool is_ready() const override {
-    return source_.is_registered() && !drain_.is_started();
+    return source_.is_registered() && !drain_.is_started() && !source_.is_stalled();
   }
+
+  [[nodiscard]] bool is_healthy() const override { return !source_.is_stalled(); }
 
   [[nodiscard]] std::vector<Gauge> get_gauges() const override {
     std::vector<Gauge> gauges = get_pool_gauges(pool_);
     gauges.push_back(create_open_requests_gauge(jobs_.size()));
     gauges.push_back(
         create_gauge("open_offers", "Offers that are not released.", source_.get_offer_count()));
+    gauges.push_back(create_slowdown_gauge(engine_.get_mean_slowdown()));
     return gauges;
   }
 
@@ -67,19 +61,27 @@ class PrefillRank final : public Role {
   }
 
  private:
-  /// Increases in arrival order.
+  class Connection;
   using JobIndex = std::uint64_t;
 
-  /// The pipeline's kernels share it, so a cancelled job keeps its blocks until they have run.
-  struct Job : PrefillWork {
-    Offer offer;
-    net::ConnectionId connection_id;
-    std::uint64_t job_id;
-    /// As estimated when it arrived.
-    TimePoint expected_end;
-    bool has_announced_first_block = false;
-    bool has_reported_stall = false;
+  /// It stays in the queue until its last chunk has run.
+  struct Job {
+    JobIndex index;
+    /// A closing connection cancels its jobs.
+    Connection* connection;
+    proto::PrefillRequest request;
+    /// The engine shares it, so a cancelled job keeps its blocks until its chunks have run.
+    std::shared_ptr<Offer> offer;
+    /// Null until the job has blocks.
+    std::unique_ptr<Prefill> prefill{};
+    std::size_t submitted_bytes = 0;
+    TimePoint last_submit_time{};
+
+    [[nodiscard]] std::size_t get_total_bytes() const {
+      return offer->get_ticket().layout.total_bytes;
+    }
   };
+  using Queue = JobQueue<Job>;
 
   class Connection final : public net::MessageChannel<proto::PrefillRequest> {
    public:
@@ -92,52 +94,40 @@ class PrefillRank final : public Role {
       start_idle_timer();
     }
 
-    void forget_job(std::uint64_t job_id) {
-      job_indexes_.erase(job_id);
-      start_idle_timer();
-    }
+    /// The unfinished jobs of this decode worker, by job id.
+    std::map<std::uint64_t, JobIndex> job_indexes;
 
    private:
     void handle_message(const proto::PrefillRequest& request) override {
-      const auto entry = job_indexes_.find(request.job_id());
-      if (request.has_cancel() && entry != job_indexes_.end()) rank_.cancel_job(entry->second);
-      if (!request.has_start() || entry != job_indexes_.end()) return;
-      proto::PrefillReply reply;
-      reply.set_job_id(request.job_id());
-      if (const Job* job = rank_.add_job(connection_id_, request)) {
-        job_indexes_[request.job_id()] = rank_.last_job_index_;
-        reply.set_ticket(job->offer.get_ticket().to_bytes());
-        reply.set_completion_us(net::to_microseconds(rank_.get_backlog()));
-      } else {
-        reply.mutable_refusal();
-      }
-      send(reply);
-      start_idle_timer();
-      rank_.run_jobs();
-      if (rank_.watchdog_.is_stalled()) rank_.report_stall();
+      has_recent_message_ = true;
+      const auto entry = job_indexes.find(request.job_id());
+      if (request.has_cancel() && entry != job_indexes.end()) rank_.cancel_job(entry->second);
+      if (request.has_start() && entry == job_indexes.end()) rank_.handle_start(*this, request);
     }
 
     void handle_close(const net::CloseReason& reason) override {
       net::report_rejection(rank_.options_.fleet.on_event, rank_.runtime_.get_time(), reason);
-      for (const auto& [job_id, job_index] : std::exchange(job_indexes_, {})) {
-        rank_.cancel_job(job_index);
-      }
+      while (!job_indexes.empty()) rank_.cancel_job(job_indexes.begin()->second);
       rank_.server_.remove_connection(connection_id_);
     }
 
+    /// Decode workers close their idle connections much sooner, so this removes only those whose
+    /// worker has vanished.
     void start_idle_timer() {
-      idle_timer_->start(kIdleTimeout, [this] {
-        if (job_indexes_.empty()) close({});
+      idle_timer_->start(12 * kPrefillIdleTimeout, [this] {
+        const bool is_in_use = !job_indexes.empty();
+        if (!std::exchange(has_recent_message_, is_in_use) && !is_in_use) return close({});
+        start_idle_timer();
       });
     }
 
     PrefillRank& rank_;
     net::ConnectionId connection_id_;
-    std::map<std::uint64_t, JobIndex> job_indexes_;
+    bool has_recent_message_ = false;
     std::unique_ptr<Timer> idle_timer_;
   };
 
-  [[nodiscard]] SourceOptions get_source_options() const {
+  [[nodiscard]] SourceOptions get_source_options(const ModelProfile& model) const {
     SourceOptions source_options{
         .listen_address = options_.data_address,
         .advertised_host = options_.advertised_host,
@@ -149,8 +139,8 @@ class PrefillRank final : public Role {
                 .to_string(),
         .trackers = options_.fleet.trackers,
         .secret = options_.fleet.secret,
-        .fingerprint = options_.fleet.model.get_profile().fingerprint,
-        .claim_timeout = kClaimTimeout,
+        .fingerprint = model.fingerprint,
+        .claim_timeout = kPrefillIdleTimeout / 2,
         .recycle_delivered_blocks = true,
         .on_event = options_.fleet.on_event};
     if (options_.fleet.failure_scope == FailureScope::kConnection) {
@@ -159,135 +149,175 @@ class PrefillRank final : public Role {
     return source_options;
   }
 
-  /// Returns null if the job is invalid or does not fit.
-  const Job* add_job(net::ConnectionId connection_id, const proto::PrefillRequest& request) {
-    const proto::PrefillRequest::Start& start = request.start();
-    const std::span<const model::Token> prompt(start.prompt().data(), start.prompt_size());
-    const model::ModelOptions& model = options_.fleet.model;
-    const BlockLayout whole_layout = model.get_layout(prompt.size());
-    if (jobs_.size() >= kMaxJobCount || prompt.size() > model::kMaxPromptTokens ||
+  void handle_start(Connection& connection, const proto::PrefillRequest& request) {
+    proto::PrefillReply reply;
+    reply.set_job_id(request.job_id());
+    const std::optional<BlockLayout> layout = find_layout(request.start());
+    if (!layout || jobs_.size() >= kMaxJobCount) {
+      reply.mutable_refusal();
+      return connection.send(reply);
+    }
+    const TimePoint now = runtime_.get_time();
+    const Queue::Entry& entry = *add_job(now, connection, request, *layout);
+    reply.set_ticket(entry.job.offer->get_ticket().to_bytes());
+    reply.set_remaining_us(net::to_microseconds(estimate_time(entry.nominal_end - now)));
+    connection.send(reply);
+    run_jobs();
+  }
+
+  /// Returns nothing if the job is invalid or could never fit the pool.
+  [[nodiscard]] std::optional<BlockLayout> find_layout(
+      const proto::PrefillRequest::Start& start) const {
+    const std::size_t token_count = start.prompt_size();
+    const BlockLayout whole_layout = engine_.get_profile().get_layout(token_count);
+    if (token_count > engine_.get_profile().max_prompt_tokens ||
         start.request_id().size() > kMaxRequestIdBytes ||
         start.stripe_index() >= start.stripe_count() ||
         start.stripe_count() > whole_layout.get_block_count()) {
-      return nullptr;
+      return std::nullopt;
     }
     const BlockLayout layout = whole_layout.get_stripe(start.stripe_index(), start.stripe_count());
-    if (layout.get_block_count() > pool_.get_block_count()) return nullptr;
+    if (layout.get_block_count() > pool_.get_block_count()) return std::nullopt;
+    return layout;
+  }
 
+  Queue::Iterator add_job(TimePoint now, Connection& connection,
+                          const proto::PrefillRequest& request, const BlockLayout& layout) {
+    const proto::PrefillRequest::Start& start = request.start();
     const JobIndex job_index = ++last_job_index_;
     // The source runs callbacks while it is destroyed, after the members below it are gone.
     OfferCallbacks callbacks{
         .on_cancelled = lifetime_.guard([this, job_index] { cancel_job(job_index); }),
         .on_released = [resume = lifetime_.guard([this] { run_jobs(); })](bool) { resume(); }};
-    Offer offer =
-        source_.create_offer(start.request_id(), start.attempt(), layout, std::move(callbacks));
-    PrefillWork work{.generator = model::KvGenerator(model, prompt),
-                     .stripe_index = start.stripe_index(),
-                     .stripe_count = start.stripe_count()};
-    backlog_bytes_ += layout.total_bytes;
-    const TimePoint expected_end = runtime_.get_time() + pipeline_.estimate_time(backlog_bytes_);
-    const auto job = std::make_shared<Job>(
-        Job{std::move(work), std::move(offer), connection_id, request.job_id(), expected_end});
-    job->on_written = std::bind_front(&Offer::compute_checksums, &job->offer);
-    jobs_.emplace(job_index, job);
-    return job.get();
+    auto offer = std::make_shared<Offer>(
+        source_.create_offer(start.request_id(), start.attempt(), layout, std::move(callbacks)));
+    connection.job_indexes[request.job_id()] = job_index;
+    return jobs_[job_index] = queue_.add_job(
+               now + engine_.get_pending_time(),
+               {.job = {job_index, &connection, request, std::move(offer)},
+                .remaining_time =
+                    engine_.get_profile().get_nominal_prefill_time(layout.total_bytes),
+                .deadline = now + net::from_microseconds(start.timeout_us()),
+                .is_urgent = start.is_urgent()});
   }
 
   void cancel_job(JobIndex job_index) {
     const auto entry = jobs_.find(job_index);
     if (entry == jobs_.end()) return;
-    entry->second->offer.cancel();
+    entry->second->job.offer->cancel();
     remove_job(job_index);
     // Deferred, so that a batch of cancellations starts none of the jobs that it removes.
     runtime_.post(lifetime_.guard([this] { run_jobs(); }));
   }
 
   void remove_job(JobIndex job_index) {
-    const std::shared_ptr<Job> job = jobs_.extract(job_index).mapped();
-    backlog_bytes_ -= job->offer.get_ticket().layout.total_bytes - job->submitted_bytes;
-    if (Connection* connection = server_.find_connection(job->connection_id)) {
-      connection->forget_job(job->job_id);
-    }
+    const Queue::Iterator entry = jobs_.extract(job_index).mapped();
+    entry->job.connection->job_indexes.erase(entry->job.request.job_id());
+    std::erase(running_jobs_, entry);
+    queue_.remove_job(entry);
+    KVHANDOFF_ASSERT(queue_.size() == jobs_.size());
   }
 
   void run_jobs() {
-    while (!jobs_.empty() && pipeline_.has_capacity()) {
-      const auto [job_index, job] = *jobs_.begin();
-      if (job->blocks == nullptr && !start_job(*job)) break;
-      const std::size_t computed_bytes = job->submitted_bytes;
-      pipeline_.submit_slice(job, [job = job.get(), computed_bytes] {
-        if (computed_bytes > 0) job->offer.publish(computed_bytes);
-      });
-      backlog_bytes_ -= job->submitted_bytes - computed_bytes;
-      if (job->get_remaining_bytes() == 0) {
-        finish_job(job_index, job);
-      } else if (computed_bytes == 0) {
-        pipeline_.submit_kernel([] {}, [this, job = job] { announce_first_block(*job); });
-      }
+    while (engine_.has_capacity()) {
+      const std::optional<Queue::Iterator> entry = select_job();
+      if (!entry) break;
+      submit_chunk(*entry);
     }
-    watchdog_.set_has_work(!jobs_.empty() || !pipeline_.is_idle());
-    report_backlog();
+    const bool is_busy = engine_.is_prefilling() || !queue_.empty();
+    is_busy ? speed_timer_.start() : speed_timer_.stop();
+    source_.set_pending_work(is_busy);
+    source_.set_backlog(estimate_time(queue_.get_backlog() + engine_.get_pending_time()));
+    if (!std::exchange(was_impaired_, engine_.is_impaired()) && was_impaired_) report_delays();
   }
 
-  void report_backlog() { source_.set_backlog(get_backlog()); }
-
-  /// Each decode worker decides, because only it knows whether it has time for local prefill.
-  void report_stall() {
-    report_backlog();
-    proto::PrefillReply reply;
-    reply.mutable_stall();
-    for (const auto* jobs : {&finishing_jobs_, &jobs_}) {
-      for (const auto& [job_index, job] : *jobs) {
-        if (!std::exchange(job->has_reported_stall, true)) send_reply(*job, reply);
-      }
+  /// The job whose chunk comes next. It has blocks.
+  std::optional<Queue::Iterator> select_job() {
+    // An overtaken job still gets a chunk now and then, or its load would count as stalled.
+    for (const Queue::Iterator entry : running_jobs_) {
+      if (runtime_.get_time() - entry->job.last_submit_time > kAddedDelayBudget / 2) return entry;
     }
+    const auto first = std::ranges::find_if(
+        queue_, [](const Queue::Entry& entry) { return entry.remaining_time > Duration::zero(); });
+    if (first != queue_.end() && (first->job.prefill || try_start_job(first))) return first;
+    // The pool is short of blocks, so an overtaken job that holds some has to finish first.
+    return running_jobs_.empty() ? std::nullopt : std::optional(running_jobs_.front());
   }
 
-  void send_reply(const Job& job, proto::PrefillReply reply) {
-    reply.set_job_id(job.job_id);
-    if (Connection* connection = server_.find_connection(job.connection_id))
-      connection->send(reply);
-  }
-
-  /// A starved device or a full pool makes every estimate too low. New work then waits about as
-  /// much longer as the oldest job has.
-  [[nodiscard]] Duration get_backlog() const {
-    if (jobs_.empty()) return {};
-    const Duration lateness = runtime_.get_time() - jobs_.begin()->second->expected_end;
-    return pipeline_.estimate_time(backlog_bytes_) + std::max(lateness, Duration{});
-  }
-
-  /// Returns false while the pool lacks blocks.
-  bool start_job(Job& job) {
-    std::optional<BlockList> blocks = pool_.reserve(job.offer.get_ticket().layout.total_bytes);
+  bool try_start_job(Queue::Iterator entry) {
+    Job& job = entry->job;
+    std::optional<BlockList> blocks = pool_.reserve(job.get_total_bytes());
     if (!blocks) return false;
-    job.offer.attach(std::move(*blocks));
-    job.blocks = &job.offer.get_blocks();
+    job.offer->attach(std::move(*blocks));
+    const proto::PrefillRequest::Start& start = job.request.start();
+    job.prefill =
+        engine_.create_prefill({start.prompt().data(), start.prompt().data() + start.prompt_size()},
+                               {.blocks = {job.offer, &job.offer->get_blocks()},
+                                .stripe_index = start.stripe_index(),
+                                .stripe_count = start.stripe_count(),
+                                .on_written = std::bind_front(&Offer::compute_checksums, job.offer),
+                                .on_computed = std::bind_front(&Offer::publish, job.offer)});
+    running_jobs_.push_back(entry);
     emit_event("prefill_start", job);
     return true;
   }
 
-  /// Starts the consumer's stall clock even if the data connection delivers nothing.
-  void announce_first_block(Job& job) {
-    if (std::exchange(job.has_announced_first_block, true)) return;
-    proto::PrefillReply reply;
-    reply.mutable_first_block();
-    send_reply(job, reply);
+  void submit_chunk(Queue::Iterator entry) {
+    Job& job = entry->job;
+    const auto is_last_chunk = std::make_shared<bool>();
+    job.last_submit_time = runtime_.get_time();
+    job.submitted_bytes =
+        engine_.submit_chunk(*job.prefill, job.submitted_bytes, job.get_total_bytes(),
+                             [this, job_index = job.index, is_last_chunk] {
+                               if (*is_last_chunk) finish_job(job_index);
+                             });
+    const std::size_t remaining_bytes = job.get_total_bytes() - job.submitted_bytes;
+    queue_.set_remaining_time(entry,
+                              engine_.get_profile().get_nominal_prefill_time(remaining_bytes));
+    *is_last_chunk = remaining_bytes == 0;
+    if (*is_last_chunk) std::erase(running_jobs_, entry);
   }
 
-  void finish_job(JobIndex job_index, const std::shared_ptr<Job>& job) {
-    pipeline_.submit_kernel([job] { job->offer.publish(job->submitted_bytes); },
-                            [this, job_index, job] {
-                              finishing_jobs_.erase(job_index);
-                              announce_first_block(*job);
-                              emit_event("prefill_end", *job);
-                            });
-    finishing_jobs_.emplace(job_index, job);
+  void finish_job(JobIndex job_index) {
+    const auto entry = jobs_.find(job_index);
+    if (entry == jobs_.end()) return;
+    emit_event("prefill_end", entry->second->job);
     remove_job(job_index);
   }
 
+  /// The wall time of `nominal_time` of prefill. A chunk that has hung so far is assumed to take as
+  /// long again.
+  [[nodiscard]] Duration estimate_time(Duration nominal_time) const {
+    return multiply_duration(nominal_time, engine_.get_mean_slowdown()) +
+           (engine_.is_impaired() ? engine_.get_running_time() : Duration{});
+  }
+
+  void check_speed() {
+    if (was_impaired_ && engine_.is_impaired()) report_delays();
+    run_jobs();
+  }
+
+  /// Each decode worker decides, because only it knows what a fallback would cost.
+  void report_delays() {
+    const TimePoint now = runtime_.get_time();
+    const double slowdown = engine_.get_recent_slowdown();
+    Duration nominal_time = engine_.get_pending_time();
+    proto::PrefillReply reply;
+    for (const Queue::Entry& entry : queue_) {
+      nominal_time += entry.remaining_time;
+      const Duration remaining_time =
+          std::max(multiply_duration(nominal_time, slowdown), engine_.get_running_time());
+      reply.set_job_id(entry.job.request.job_id());
+      reply.set_remaining_us(net::to_microseconds(remaining_time));
+      reply.mutable_delay()->set_lateness_us(
+          net::to_microseconds(now + remaining_time - entry.nominal_end));
+      entry.job.connection->queue(reply);
+    }
+    for (const Queue::Entry& entry : queue_) entry.job.connection->flush();
+  }
+
   void emit_event(std::string_view name, const Job& job) const {
-    const Ticket& ticket = job.offer.get_ticket();
+    const Ticket& ticket = job.offer->get_ticket();
     options_.fleet.on_event({.name = name,
                              .time = runtime_.get_time(),
                              .request_id = ticket.request_id,
@@ -301,23 +331,23 @@ class PrefillRank final : public Role {
   PrefillRankOptions options_;
   net::Server<Connection> server_;
   Source source_;
-  /// The jobs that have slices left to submit.
-  std::map<JobIndex, std::shared_ptr<Job>> jobs_;
-  /// The jobs whose last slice is on the device.
-  std::map<JobIndex, std::shared_ptr<Job>> finishing_jobs_;
-  JobIndex last_job_index_ = 0;
-  std::size_t backlog_bytes_ = 0;
   DrainState drain_;
-  ProgressWatchdog watchdog_;
-  PrefillPipeline pipeline_;
+  net::PeriodicTimer speed_timer_;
+  bool was_impaired_ = false;
+  MeteredEngine engine_;
+  Queue queue_;
+  std::map<JobIndex, Queue::Iterator> jobs_;
+  /// The jobs that have blocks, and chunks left to submit.
+  std::vector<Queue::Iterator> running_jobs_;
+  JobIndex last_job_index_ = 0;
   net::Lifetime lifetime_;
 };
 
 }  // namespace
 
-std::unique_ptr<Role> create_prefill_rank(Runtime& runtime, std::unique_ptr<ComputeDevice> device,
+std::unique_ptr<Role> create_prefill_rank(Runtime& runtime, std::unique_ptr<Engine> engine,
                                           BlockPool& pool, PrefillRankOptions options) {
-  return std::make_unique<PrefillRank>(runtime, std::move(device), pool, std::move(options));
+  return std::make_unique<PrefillRank>(runtime, std::move(engine), pool, std::move(options));
 }
 
 }  // namespace kvhandoff::serving

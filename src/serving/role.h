@@ -18,6 +18,8 @@ class Role {
  public:
   virtual ~Role() = default;
   [[nodiscard]] virtual bool is_ready() const = 0;
+  /// False while the role's engine is stalled, which a restart may repair.
+  [[nodiscard]] virtual bool is_healthy() const { return true; }
   [[nodiscard]] virtual std::vector<Gauge> get_gauges() const = 0;
   /// Asks routers for no more work, and keeps serving what it has.
   virtual void start_drain() = 0;

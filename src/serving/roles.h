@@ -6,19 +6,19 @@
 #include <string>
 #include <vector>
 
-#include "backends/fake/fake_model.h"
 #include "kvhandoff/blocks.h"
 #include "kvhandoff/loader.h"
 #include "kvhandoff/policy/admission_controller.h"
 #include "kvhandoff/source.h"
 #include "serving/generation.h"
+#include "serving/model_profile.h"
 #include "serving/role.h"
 
 namespace kvhandoff::serving {
 
 /// The same on every node of a cluster, except for `on_event`.
 struct FleetOptions {
-  model::ModelOptions model;
+  ModelProfile model;
   std::vector<Address> trackers;
   std::string secret;
   FailureScope failure_scope = FailureScope::kPod;

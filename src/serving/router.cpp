@@ -9,7 +9,7 @@ namespace kvhandoff::serving {
 Router::Router(Runtime& runtime, const DispatcherOptions& options, std::function<bool()> has_quorum)
     : runtime(runtime),
       options(options),
-      model(options.fleet.model.get_profile()),
+      model(options.fleet.model),
       admission(options.admission),
       rank_selector(net::generate_random<std::uint64_t>(runtime), options.fleet.on_event),
       worker_selector(net::generate_random<std::uint64_t>(runtime)),

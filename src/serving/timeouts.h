@@ -28,4 +28,21 @@ static_assert(kWorkerSilenceTimeout < kWorkerPingTimeout);
 // A request has time to move to another worker, even if the first one never receives it.
 static_assert(2 * (kBusyPingDelay + kWorkerPingTimeout) < kDefaultFirstTokenTimeout);
 
+/// What a fault may add to a request's time to first token, and a rescue to that of a bystander.
+inline constexpr Duration kAddedDelayBudget = std::chrono::milliseconds(500);
+/// A decode worker checks its handoffs this often, and a rank with jobs checks its own speed.
+inline constexpr Duration kHandoffCheckInterval = std::chrono::milliseconds(50);
+/// A decode worker is stalled when its device has work and finishes none for this long. It also
+/// measures an idle device this often.
+inline constexpr Duration kDeviceTimeout = std::chrono::seconds(1);
+/// A decode worker closes an idle connection to a rank after this time, and claims a ticket sooner.
+inline constexpr Duration kPrefillIdleTimeout = std::chrono::seconds(5);
+/// The only timeout of a handoff in the comparison baseline, `FailureScope::kConnection`.
+inline constexpr Duration kBaselineTimeout = std::chrono::seconds(30);
+
+// A second attempt that goes unanswered for two checks is replaced, twice within the budget.
+static_assert(4 * kHandoffCheckInterval < kAddedDelayBudget);
+// A request has time to move away from a stalled worker.
+static_assert(2 * kDeviceTimeout < kDefaultFirstTokenTimeout);
+
 }  // namespace kvhandoff::serving

@@ -1,4 +1,5 @@
 // Edits the frames between a gateway, a decode worker and a prefill rank during one request.
+#include "backends/fake/fake_engine.h"
 #include "fuzzer.h"
 #include "kvhandoff/tracker.h"
 #include "mutating_runtime.h"
@@ -45,16 +46,18 @@ void fuzz_input(std::string_view input) {
   simulation::Process& worker_process = world.start_process("decode");
   MutatingRuntime worker_runtime(worker_process, script);
   MutatingRuntime gateway_runtime(world.start_process("gateway"), script);
-  const auto create_device = [&](simulation::Process& process) {
-    return std::make_unique<simulation::VirtualDevice>(world.get_network(), process);
+  const model::ModelOptions model{.kv_bytes_per_token = 1024, .block_bytes = 4096};
+  const auto create_engine = [&](simulation::Process& process) {
+    return model::create_fake_engine(
+        process, std::make_unique<simulation::VirtualDevice>(world.get_network(), process), model);
   };
 
   const Tracker tracker(world.start_process("tracker"), {});
-  const serving::FleetOptions fleet{.model = {.kv_bytes_per_token = 1024, .block_bytes = 4096},
+  const serving::FleetOptions fleet{.model = model.get_profile(),
                                     .trackers = {tracker.get_address()}};
-  const auto rank = serving::create_prefill_rank(rank_runtime, create_device(rank_process),
+  const auto rank = serving::create_prefill_rank(rank_runtime, create_engine(rank_process),
                                                  rank_pool, {fleet, {"host", "pod"}});
-  const auto worker = serving::create_decode_worker(worker_runtime, create_device(worker_process),
+  const auto worker = serving::create_decode_worker(worker_runtime, create_engine(worker_process),
                                                     worker_pool, {fleet, "decode/0"});
   const auto dispatcher = serving::create_dispatcher(gateway_runtime, {fleet});
   world.run_for(milliseconds(500));

@@ -140,7 +140,9 @@ MUTATIONS = [
         "abandoned_attempt_used",
         [
             Replacement(
-                "src/serving/state_acquirer.cpp", "if (fallback_reason.empty()) {", "if (true) {"
+                "src/serving/pending_request.cpp",
+                "if (!cause) return read_state(true);",
+                "if (blocks) return read_state(true);",
             )
         ],
         "exactly_once: wrong_output",
@@ -168,9 +170,9 @@ MUTATIONS = [
         "no_deadline_check",
         [
             Replacement(
-                "src/serving/state_acquirer.cpp",
-                'if (!schedule.can_admit(candidate)) return "deadline";',
-                "",
+                "src/policy/reservation_schedule.cpp",
+                "return end <= reservation.deadline;",
+                "return true;",
             ),
             Replacement(
                 "src/serving/routed_request.cpp",

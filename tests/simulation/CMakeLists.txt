@@ -8,7 +8,7 @@ target_link_options(kvhandoff_world INTERFACE LINKER:--wrap=madvise LINKER:--und
 if(KVHANDOFF_BUILD_CLUSTER)
   file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cpp)
   add_library(kvhandoff_simulation STATIC ${cluster_sources})
-  target_link_libraries(kvhandoff_simulation PUBLIC kvhandoff_world kvhandoff_serving)
+  target_link_libraries(kvhandoff_simulation PUBLIC kvhandoff_world kvhandoff_serving kvhandoff_model)
 
   add_executable(simulate simulate.cpp)
   target_link_libraries(simulate PRIVATE kvhandoff_simulation)

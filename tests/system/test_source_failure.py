@@ -121,7 +121,7 @@ def test_requests_behind_hung_compute_fall_back_and_later_ones_avoid_the_rank(st
         fault_ms = get_time_ms()
         queued = cluster.start_completion()
         for completion in (running, queued):
-            assert assert_fell_back(cluster, completion, fault_ms)["reason"] == "prefill_stalled"
+            assert assert_fell_back(cluster, completion, fault_ms)["reason"] == "slow"
         sleep_until(fault_ms + PROMISE_MS)
         later = cluster.complete()
         assert (

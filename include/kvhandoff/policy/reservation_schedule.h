@@ -40,9 +40,9 @@ struct ReservationScheduleOptions {
 /// request only if local prefill, earliest deadline first, would meet every deadline after the loss
 /// of any one host. `FallbackScheduler` makes the decisions that then keep those deadlines.
 ///
-/// Not thread-safe. `can_reserve`, `try_reserve` and `visit_reservations` make one pass over the
-/// reservations; every other call takes logarithmic time. A call with an unknown id throws
-/// std::out_of_range, except for `release`.
+/// Not thread-safe. `can_reserve`, `try_reserve` and `visit_reservations` take time linear in the
+/// number of reservations; every other call takes logarithmic time. A call with an unknown id
+/// throws std::out_of_range, except for `release`.
 class ReservationSchedule {
  public:
   /// One reservation's position in the schedule, if its host failed now. For local prefill, that is
@@ -98,6 +98,8 @@ class ReservationSchedule {
   using Entries = std::map<std::pair<TimePoint, ReservationId>, Reservation>;
 
   [[nodiscard]] Duration apply_slowdown(Duration prefill_time) const;
+  [[nodiscard]] bool survives_loss(TimePoint now, const Reservation& candidate,
+                                   bool loses_all_hosts) const;
   [[nodiscard]] bool are_hosts_independent(TimePoint now) const;
 
   ReservationScheduleOptions options_;

@@ -18,6 +18,10 @@ using Digest = std::uint64_t;
 inline constexpr Token kVocabularySize = 128'000;
 inline constexpr std::size_t kMaxPromptTokens = 131'072;
 inline constexpr Duration kDecodeStepInterval = std::chrono::milliseconds(50);
+/// The default `decode_step_us` of a cluster with the default `kv_bytes_per_token`.
+inline constexpr std::uint32_t kFullSizeDecodeStepUs = 20'000;
+/// Leaves a fifth of the device to local prefill.
+inline constexpr std::uint32_t kMaxDecodeStepUs = 40'000;
 
 struct ModelOptions {
   std::size_t kv_bytes_per_token = 131'072;

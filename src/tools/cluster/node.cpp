@@ -74,7 +74,7 @@ Node::Node(NodeOptions options)
 Node::~Node() = default;
 
 serving::FleetOptions Node::get_fleet_options() {
-  return {.model = options_.settings.get_model_options(),
+  return {.model = options_.settings.get_model_options().get_profile(),
           .trackers = options_.trackers,
           .secret = read_secret(options_.settings),
           .failure_scope = options_.settings.get_failure_scope(),
@@ -91,11 +91,14 @@ Runtime& Node::start_runtime() {
       create_fault_runtime(runtime, *fault_table_, get_node_index()));
 }
 
-std::unique_ptr<serving::ComputeDevice> Node::start_compute_device(
-    Runtime& runtime, serving::ComputePriority priority) const {
-  auto device = serving::start_compute_thread(runtime, priority);
-  if (!fault_table_ || !options_.enable_fault_injection) return device;
-  return create_throttled_device(std::move(device), *fault_table_, get_node_index());
+std::unique_ptr<serving::Engine> Node::start_engine(Runtime& runtime,
+                                                    model::ComputePriority priority) const {
+  auto device = model::start_compute_thread(runtime, priority);
+  if (fault_table_ && options_.enable_fault_injection) {
+    device = create_throttled_device(std::move(device), *fault_table_, get_node_index());
+  }
+  return model::create_fake_engine(runtime, std::move(device),
+                                   options_.settings.get_model_options());
 }
 
 std::uint32_t Node::get_node_index() const {

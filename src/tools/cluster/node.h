@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "serving/compute_device.h"
+#include "backends/fake/fake_engine.h"
 #include "serving/roles.h"
 #include "tools/cluster/fault_table.h"
 #include "tools/cluster/settings.h"
@@ -63,8 +63,8 @@ class Node {
   /// Starts another event loop, which lives as long as the node and obeys the fault table.
   [[nodiscard]] Runtime& start_runtime();
   /// Starts the compute thread of a role on `runtime`. It obeys the fault table.
-  [[nodiscard]] std::unique_ptr<serving::ComputeDevice> start_compute_device(
-      Runtime& runtime, serving::ComputePriority priority) const;
+  [[nodiscard]] std::unique_ptr<serving::Engine> start_engine(
+      Runtime& runtime, model::ComputePriority priority) const;
   /// Adds GET /healthz, /readyz, /metrics and /status. `service` outlives `server`.
   void add_admin_routes(http::Server& server, const Service& service);
 

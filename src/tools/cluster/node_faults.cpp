@@ -34,15 +34,20 @@ class AliasRuntime final : public net::ForwardingRuntime {
   FaultTable table_;
 };
 
-class ThrottledDevice final : public serving::ComputeDevice {
+class ThrottledDevice final : public model::ComputeDevice {
  public:
-  ThrottledDevice(std::unique_ptr<serving::ComputeDevice> inner, FaultTable table,
+  ThrottledDevice(std::unique_ptr<model::ComputeDevice> inner, FaultTable table,
                   std::uint32_t node_index)
       : inner_(std::move(inner)), table_(std::move(table)), node_index_(node_index) {}
 
   void submit(Duration cpu_time, Task kernel, Task on_done) override {
     inner_->submit(std::chrono::duration_cast<Duration>(cpu_time * get_slowdown()),
                    std::move(kernel), std::move(on_done));
+  }
+
+  void submit_step(Duration time, Task on_done) override {
+    inner_->submit_step(std::chrono::duration_cast<Duration>(time * get_slowdown()),
+                        std::move(on_done));
   }
 
  private:
@@ -57,7 +62,7 @@ class ThrottledDevice final : public serving::ComputeDevice {
     return slowdown;
   }
 
-  std::unique_ptr<serving::ComputeDevice> inner_;
+  std::unique_ptr<model::ComputeDevice> inner_;
   FaultTable table_;
   std::uint32_t node_index_;
   FaultSnapshot snapshot_;
@@ -76,8 +81,8 @@ std::unique_ptr<Runtime> create_alias_runtime(Runtime& inner, FaultTable table) 
   return std::make_unique<AliasRuntime>(inner, std::move(table));
 }
 
-std::unique_ptr<serving::ComputeDevice> create_throttled_device(
-    std::unique_ptr<serving::ComputeDevice> inner, FaultTable table, std::uint32_t node_index) {
+std::unique_ptr<model::ComputeDevice> create_throttled_device(
+    std::unique_ptr<model::ComputeDevice> inner, FaultTable table, std::uint32_t node_index) {
   return std::make_unique<ThrottledDevice>(std::move(inner), std::move(table), node_index);
 }
 

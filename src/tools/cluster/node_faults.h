@@ -3,8 +3,8 @@
 
 #include <memory>
 
+#include "backends/fake/compute_device.h"
 #include "kvhandoff/runtime.h"
-#include "serving/compute_device.h"
 #include "tools/cluster/fault_table.h"
 
 namespace kvhandoff::cluster {
@@ -15,8 +15,8 @@ namespace kvhandoff::cluster {
 
 /// Wraps `inner` so that each kernel takes as many times as long as the highest `slowdown` of the
 /// `throttle_compute` rules for node `node_index` says when the kernel is submitted.
-[[nodiscard]] std::unique_ptr<serving::ComputeDevice> create_throttled_device(
-    std::unique_ptr<serving::ComputeDevice> inner, FaultTable table, std::uint32_t node_index);
+[[nodiscard]] std::unique_ptr<model::ComputeDevice> create_throttled_device(
+    std::unique_ptr<model::ComputeDevice> inner, FaultTable table, std::uint32_t node_index);
 
 /// Aborts every TCP connection of this process. Both ends get ECONNRESET, as if a firewall between
 /// them had lost its state.

@@ -65,6 +65,7 @@ class WorkerService final : public Service {
   explicit WorkerService(std::unique_ptr<serving::Role> role) : role_(std::move(role)) {}
 
   [[nodiscard]] bool is_ready() const override { return role_->is_ready(); }
+  [[nodiscard]] bool is_healthy() const override { return role_->is_healthy(); }
   [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
     return role_->get_gauges();
   }
@@ -168,8 +169,7 @@ void run_decode_worker(NodeOptions options) {
   BlockPool pool = create_pool(node_options, PoolOwner::kDecodeWorker);
   node.run_service([&](Runtime& runtime) {
     return std::make_unique<WorkerService>(serving::create_decode_worker(
-        runtime, node.start_compute_device(runtime, serving::ComputePriority::kDecodeWorker), pool,
-        worker));
+        runtime, node.start_engine(runtime, model::ComputePriority::kDecodeWorker), pool, worker));
   });
 }
 
@@ -212,7 +212,7 @@ void run_prefill_rank(NodeOptions options, const RankOptions& rank) {
   BlockPool pool = create_pool(node_options, PoolOwner::kRank);
   node.run_service([&](Runtime& runtime) {
     return std::make_unique<WorkerService>(serving::create_prefill_rank(
-        runtime, node.start_compute_device(runtime, serving::ComputePriority::kRank), pool, role));
+        runtime, node.start_engine(runtime, model::ComputePriority::kRank), pool, role));
   });
 }
 

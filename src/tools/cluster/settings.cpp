@@ -116,6 +116,8 @@ std::vector<SettingDefinition> create_definitions() {
       define_number("block_bytes", &S::block_bytes, 1, kMaxBlockBytes, "Size of a KV block"),
       define_number("prefill_us_per_token", &S::prefill_us_per_token, 0, 1'000'000,
                     "CPU time of prefill; default 110 x kv_bytes_per_token / 131072"),
+      define_number("decode_step_us", &S::decode_step_us, 0, model::kMaxDecodeStepUs,
+                    "Device time of a decode step; default 20000 x kv_bytes_per_token / 131072"),
       define_choice("sharding", &S::sharding,
                     {{"single", Sharding::kSingle}, {"striped", Sharding::kStriped}},
                     "Serve a handoff from one rank, or from all ranks of a pod"),
@@ -130,7 +132,7 @@ std::vector<SettingDefinition> create_definitions() {
       define_choice(
           "admission", &S::admission,
           {{"domain-loss", Admission::kDomainLoss}, {"queue-limit", Admission::kQueueLimit}},
-          "`domain-loss` admits only what can fall back in time if one host fails"),
+          "Has no effect; it is accepted so that older settings still load"),
       define_text("listen_host", &S::listen_host, "HOST",
                   "The address to bind; `up` applies it to the gateways' API only"),
       define_number("port", &S::port, 0, 65535, "The first gateway's port; 0 picks a free one"),
@@ -196,10 +198,12 @@ model::ModelOptions Settings::get_model_options() const {
   const model::ModelOptions full_size;
   const double scale =
       static_cast<double>(kv_bytes_per_token) / static_cast<double>(full_size.kv_bytes_per_token);
-  return {.kv_bytes_per_token = kv_bytes_per_token,
-          .block_bytes = block_bytes,
-          .prefill_us_per_token =
-              prefill_us_per_token.value_or(full_size.prefill_us_per_token * scale)};
+  return {
+      .kv_bytes_per_token = kv_bytes_per_token,
+      .block_bytes = block_bytes,
+      .prefill_us_per_token = prefill_us_per_token.value_or(full_size.prefill_us_per_token * scale),
+      .decode_step_us = decode_step_us.value_or(
+          std::min<double>(model::kFullSizeDecodeStepUs * scale, model::kMaxDecodeStepUs))};
 }
 
 FailureScope Settings::get_failure_scope() const {

@@ -30,6 +30,7 @@ struct Settings {
   std::uint64_t kv_bytes_per_token = 131'072;
   std::uint64_t block_bytes = std::uint64_t{2} << 20;
   std::optional<double> prefill_us_per_token;
+  std::optional<double> decode_step_us;
   Sharding sharding = Sharding::kSingle;
   Transport transport = Transport::kTcp;
   Liveness liveness = Liveness::kDomain;

@@ -74,8 +74,8 @@ prometheus::Counter& EventMetrics::get_event_counter(const Event& event) {
 
 void EventMetrics::Interval::record_event(const Event& event) {
   if (event.name != start_event && event.name != end_event && event.name != cancel_event) return;
-  // A request starts before its first attempt, and ends with its last one.
-  std::pair key(event.request_id, start_event == "request" ? 0 : event.attempt.value_or(0));
+  // Only a load belongs to one attempt. A request ends with its last one.
+  std::pair key(event.request_id, start_event == "transfer_start" ? event.attempt.value_or(0) : 0);
   if (event.name == start_event) {
     start_times.emplace(std::move(key), event.time);
     return;

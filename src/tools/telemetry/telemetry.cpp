@@ -111,8 +111,10 @@ EventSink Telemetry::get_event_sink() {
 }
 
 void Telemetry::add_admin_routes(http::Server& server, const serving::Role& role) {
-  server.add_get_route("/healthz", http::Access::kPublic,
-                       [] { return create_text_response(200, "ok\n"); });
+  server.add_get_route("/healthz", http::Access::kPublic, [&role] {
+    return role.is_healthy() ? create_text_response(200, "ok\n")
+                             : create_text_response(503, "the engine is stalled\n");
+  });
   server.add_get_route("/readyz", http::Access::kPublic, [&role] {
     return role.is_ready() ? create_text_response(200, "ready\n")
                            : create_text_response(503, "not ready\n");

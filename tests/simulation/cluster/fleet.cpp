@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "backends/fake/fake_engine.h"
 #include "serving/engine_roles.h"
 #include "simulation/world/virtual_device.h"
 
@@ -102,7 +103,7 @@ void Fleet::destroy_role(Member& member) const {
 
 void Fleet::create_role(Member& member) {
   Process& process = *member.process;
-  const serving::FleetOptions fleet{.model = topology_.model,
+  const serving::FleetOptions fleet{.model = topology_.model.get_profile(),
                                     .trackers = tracker_addresses_,
                                     .secret = topology_.secret,
                                     .failure_scope = topology_.failure_scope,
@@ -128,7 +129,8 @@ void Fleet::create_role(Member& member) {
       break;
     case RoleKind::kRank:
       member.role = serving::create_prefill_rank(
-          process, std::move(device), create_pool(topology_.rank_pool_blocks),
+          process, model::create_fake_engine(process, std::move(device), topology_.model),
+          create_pool(topology_.rank_pool_blocks),
           {.fleet = fleet,
            .domain = member.domain,
            .rank = member.rank,
@@ -138,7 +140,8 @@ void Fleet::create_role(Member& member) {
       break;
     case RoleKind::kWorker:
       member.role = serving::create_decode_worker(
-          process, std::move(device), create_pool(topology_.worker_pool_blocks),
+          process, model::create_fake_engine(process, std::move(device), topology_.model),
+          create_pool(topology_.worker_pool_blocks),
           {.fleet = fleet, .name = member.name, .rpc_address = member.address});
       break;
     case RoleKind::kGateway:

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "backends/fake/fake_model.h"
 #include "kvhandoff/tracker.h"
 #include "serving/roles.h"
 #include "simulation/world/world.h"

@@ -49,7 +49,12 @@ class LifecycleCheck final : public Check {
     }
     for (const Transition& transition : kTransitions) {
       if (transition.event != event.name) continue;
-      if (!history.open_events.contains(transition.predecessor)) report("has no open predecessor");
+      // A second attempt has a number of its own, and continues the admission of the first.
+      const bool continues_admission =
+          !transition.ends_predecessor && history.seen_events.contains("second_attempt");
+      if (!history.open_events.contains(transition.predecessor) && !continues_admission) {
+        report("has no open predecessor");
+      }
       if (transition.ends_predecessor) history.open_events.erase(transition.predecessor);
     }
     if (event.name == "first_token") {

@@ -26,9 +26,6 @@ class StallCheck final : public Check {
       handoffs_[key].ranks = event.rank ? Members{ranks.at(*event.rank)} : ranks;
     }
     if (event.longest_stall) check_reported_stall(member, event, *event.longest_stall);
-    // The event is written when the ranks have answered, and has the time at which they were asked.
-    if (event.name == "admit")
-      check_reported_stall(member, event, member.process->get_time() - event.time);
 
     const auto handoff = handoffs_.find(key);
     if (handoff == handoffs_.end()) return;

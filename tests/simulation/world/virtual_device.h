@@ -1,15 +1,16 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
-#include "serving/compute_device.h"
+#include "backends/fake/compute_device.h"
 #include "simulation/world/process.h"
 
 namespace kvhandoff::simulation {
 
 /// A compute device whose kernels cost virtual time. A real kernel runs beside the event loop, so
 /// this one takes effect at a random moment within its interval.
-class VirtualDevice final : public serving::ComputeDevice {
+class VirtualDevice final : public model::ComputeDevice {
  public:
   VirtualDevice(Network& network, Process& process)
       : random_(network.get_random()), timer_(network.get_scheduler(), &process.get_executor()) {}
@@ -17,6 +18,12 @@ class VirtualDevice final : public serving::ComputeDevice {
   void submit(Duration cpu_time, Task kernel, Task on_done) override {
     jobs_.push_back({std::max(cpu_time, kMinKernelTime), std::move(kernel), std::move(on_done)});
     if (jobs_.size() == 1) start_job();
+  }
+
+  /// The step waits for the running kernel.
+  void submit_step(Duration time, Task on_done) override {
+    submit(time, {}, std::move(on_done));
+    if (jobs_.size() > 2) std::rotate(jobs_.begin() + 1, jobs_.end() - 1, jobs_.end());
   }
 
  private:

@@ -31,8 +31,12 @@ def assert_correct_output(cluster: Cluster, completion: Completion) -> None:
 def assert_fell_back(cluster: Cluster, completion: Completion, fault_ms: float) -> Event:
     """The request fell back once, within PROMISE_MS of `fault_ms`. Returns that `fallback`."""
     cluster.assert_succeeded(completion)
-    assert completion.path == "local_prefill", completion
     fallback = cluster.events.wait_for("fallback", request_id=completion.request_id)
+    first_token = cluster.events.wait_for("first_token", request_id=completion.request_id)
+    if completion.path != "local_prefill":
+        (second_attempt,) = cluster.events.find("second_attempt", request_id=completion.request_id)
+        assert second_attempt["host"] != fallback["host"], second_attempt
+        assert first_token["attempt"] == second_attempt["attempt"] != fallback["attempt"]
     assert cluster.events.find("fallback", request_id=completion.request_id) == [fallback]
     assert 0 <= fallback["time_ms"] - fault_ms <= PROMISE_MS, fallback
     return fallback

@@ -8,24 +8,24 @@
 #include <latch>
 #include <thread>
 
+#include "backends/fake/compute_device.h"
+#include "library/assertion.h"
 #include "library/net/lifetime.h"
 #include "os/cpu_time.h"
-#include "serving/compute_device.h"
 
-namespace kvhandoff::serving {
+namespace kvhandoff::model {
 namespace {
 
 Duration get_thread_cpu_time() {
   return os::get_cpu_time(CLOCK_THREAD_CPUTIME_ID);
 }
 
-void burn_cpu_until(Duration cpu_time) {
-  constexpr int kIterationsPerClockRead = 2000;
+/// Takes a few microseconds.
+void burn_cpu() {
+  constexpr int kIterationCount = 2000;
   volatile std::uint64_t state = 1;
-  while (get_thread_cpu_time() < cpu_time) {
-    for (int iteration = 0; iteration < kIterationsPerClockRead; ++iteration) {
-      state = state * 6364136223846793005U + 1;
-    }
+  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
+    state = state * 6364136223846793005U + 1;
   }
 }
 
@@ -34,7 +34,8 @@ class ComputeThread final : public ComputeDevice {
  public:
   ComputeThread(Runtime& runtime, ComputePriority priority)
       : runtime_(runtime),
-        finish_oldest_job_(lifetime_.guard([this] { finish_oldest_job(); })),
+        finish_jobs_(lifetime_.guard([this] { finish_jobs(); })),
+        finish_step_(lifetime_.guard([this] { std::exchange(on_step_done_, {})(); })),
         thread_(
             [this, priority, first_job = &jobs_.emplace_back()](const std::stop_token& stop_token) {
               // A killed process closes a socket when the last thread that shares it has exited,
@@ -58,10 +59,18 @@ class ComputeThread final : public ComputeDevice {
 
   void submit(Duration cpu_time, Task kernel, Task on_done) override {
     Job& job = jobs_.back();
+    const bool has_on_done = on_done != nullptr;
     job.cpu_time = cpu_time;
     job.kernel = std::move(kernel);
     job.on_done = std::move(on_done);
     job.next = &jobs_.emplace_back();
+    if (has_on_done) wake_thread();
+  }
+
+  void submit_step(Duration time, Task on_done) override {
+    KVHANDOFF_ASSERT(!on_step_done_);
+    on_step_done_ = std::move(on_done);
+    step_time_ = std::max(time, Duration(1));
     wake_thread();
   }
 
@@ -80,37 +89,71 @@ class ComputeThread final : public ComputeDevice {
   }
 
   void run_jobs(const std::stop_token& stop_token, const Job* job) {
-    // A kernel that overruns its cost shortens the next ones, so a whole prefill costs its sum.
-    Duration busy_until = get_thread_cpu_time();
+    busy_until_ = get_thread_cpu_time();
     for (;;) {
       const unsigned wake_count = wake_count_;
       if (stop_token.stop_requested()) return;
-      const Job* next_job = job->next;
-      if (next_job == nullptr) {
+      run_pending_step();
+      if (const Job* next_job = job->next) {
+        run_job(*std::exchange(job, next_job));
+      } else {
         wake_count_.wait(wake_count);
-        busy_until = get_thread_cpu_time();
-        continue;
+        busy_until_ = get_thread_cpu_time();
       }
-      job->kernel();
-      busy_until =
-          job->cpu_time > Duration::zero() ? busy_until + job->cpu_time : get_thread_cpu_time();
-      burn_cpu_until(busy_until);
-      runtime_.post(finish_oldest_job_);
-      job = next_job;
     }
   }
 
-  void finish_oldest_job() {
-    const Task on_done = std::move(jobs_.front().on_done);
-    jobs_.pop_front();
+  void run_job(const Job& job) {
+    if (job.cpu_time == Duration::zero()) {
+      run_uncharged(job.kernel);
+    } else {
+      job.kernel();
+      busy_until_ += job.cpu_time;
+      while (get_thread_cpu_time() < busy_until_) {
+        run_pending_step();
+        burn_cpu();
+      }
+    }
+    if (job.on_done) runtime_.post(finish_jobs_);
+  }
+
+  /// A step occupies the device for wall time, because the host's other threads do not slow down a
+  /// GPU. See journal/decode-step.md.
+  void run_pending_step() {
+    if (step_time_.load(std::memory_order_relaxed) == Duration::zero()) return;
+    run_uncharged([this] {
+      const TimePoint end = std::chrono::steady_clock::now() + step_time_.exchange({});
+      while (std::chrono::steady_clock::now() < end) burn_cpu();
+    });
+    runtime_.post(finish_step_);
+  }
+
+  /// Runs `task` without counting its CPU time towards the cost of any kernel.
+  void run_uncharged(const Task& task) {
+    const Duration start_time = get_thread_cpu_time();
+    task();
+    busy_until_ += get_thread_cpu_time() - start_time;
+  }
+
+  /// Removes the jobs up to the oldest one that has `on_done`.
+  void finish_jobs() {
+    Task on_done;
+    for (; !on_done; jobs_.pop_front()) on_done = std::move(jobs_.front().on_done);
     on_done();
   }
 
   Runtime& runtime_;
   net::Lifetime lifetime_;
-  const Task finish_oldest_job_;
+  const Task finish_jobs_;
+  const Task finish_step_;
   /// Owned by the runtime's thread. The last entry is empty, and the next job fills it.
   std::deque<Job> jobs_;
+  Task on_step_done_;
+  /// Positive while a step waits for the thread.
+  std::atomic<Duration> step_time_{};
+  /// The thread's CPU time at which all kernels so far are paid for. A kernel that overruns its
+  /// cost shortens the next ones, so a whole prefill costs its sum.
+  Duration busy_until_{};
   std::atomic<unsigned> wake_count_ = 0;
   std::latch started_{1};
   std::jthread thread_;
@@ -122,4 +165,4 @@ std::unique_ptr<ComputeDevice> start_compute_thread(Runtime& runtime, ComputePri
   return std::make_unique<ComputeThread>(runtime, priority);
 }
 
-}  // namespace kvhandoff::serving
+}  // namespace kvhandoff::model

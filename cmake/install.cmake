@@ -20,7 +20,7 @@ install(FILES ${PROJECT_BINARY_DIR}/kvhandoff.pc DESTINATION ${CMAKE_INSTALL_LIB
 
 if(KVHANDOFF_BUILD_CLUSTER)
   install(TARGETS kvhandoff_cli)
-  install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/kvhandoff)
+  install(DIRECTORY deploy scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/kvhandoff)
   install(DIRECTORY docs examples TYPE DOC PATTERN __pycache__ EXCLUDE)
   install(FILES README.md CHANGELOG.md TYPE DOC OPTIONAL)
 

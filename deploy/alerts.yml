@@ -26,7 +26,12 @@ groups:
           summary: "Gateway {{ $labels.instance }} reaches no decode worker."
 
       - alert: KvhandoffTrackerMajorityLost
-        expr: avg(up{job="kvhandoff-tracker"}) <= 0.5
+        # A tracker that has left service discovery has no `up` series. So the size of the set comes
+        # from the nodes' tracker lists, or, if no node is scraped, from the last day.
+        expr: >-
+          (sum(up{job="kvhandoff-tracker"}) or vector(0))
+          <= (max(kvhandoff_configured_trackers > 0)
+              or max_over_time(count(up{job="kvhandoff-tracker"})[1d:1m])) / 2
         for: 1m
         labels: {severity: page}
         annotations:
@@ -37,6 +42,26 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A pod was declared {{ $labels.verdict }}. The trackers' logs have the evidence."
+
+      - alert: KvhandoffPodDegraded
+        expr: max(kvhandoff_degraded_pods) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A pod is much slower than its peers. `kvhandoff status` on a gateway names it.
+
+      - alert: KvhandoffNodeNotReady
+        expr: kvhandoff_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but takes no work. Its log has the cause."
+
+      - alert: KvhandoffFastPathDegraded
+        expr: kvhandoff_events_total{event="fast_path_degraded"} > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} copies the blocks that it sends: {{ $labels.reason }}."
 
       - alert: KvhandoffHighFallbackRatio
         expr: >-

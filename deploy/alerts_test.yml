@@ -49,6 +49,8 @@ tests:
       - series: 'kvhandoff_events_total{event="first_token", reason="local_prefill"}'
         values: 0+20x10
       - {series: kvhandoff_connected_workers, values: 0+0x10}
+      - {series: kvhandoff_degraded_pods, values: 1+0x10}
+      - {series: kvhandoff_ready, values: 0+0x10}
       - {series: kvhandoff_pool_blocks, values: 100+0x10}
       - {series: kvhandoff_pool_blocks_used, values: 91+0x10}
       - {series: kvhandoff_http_max_connections, values: 100+0x10}
@@ -63,7 +65,43 @@ tests:
         exp_samples:
           - {labels: '{alertname="KvhandoffOverloaded"}', value: 1}
           - {labels: '{alertname="KvhandoffNoDecodeWorker"}', value: 1}
+          - {labels: '{alertname="KvhandoffPodDegraded"}', value: 1}
+          - {labels: '{alertname="KvhandoffNodeNotReady"}', value: 1}
           - {labels: '{alertname="KvhandoffTrackerMajorityLost"}', value: 1}
           - {labels: '{alertname="KvhandoffHighFallbackRatio"}', value: 1}
           - {labels: '{alertname="KvhandoffPoolNearlyFull"}', value: 1}
           - {labels: '{alertname="KvhandoffConnectionLimitNear"}', value: 1}
+
+  - name: the majority is lost when two of three trackers leave service discovery
+    interval: 1m
+    input_series:
+      - {series: 'kvhandoff_configured_trackers{job="kvhandoff-gateway"}', values: 3+0x10}
+      - {series: 'up{job="kvhandoff-tracker", instance="a"}', values: 1+0x10}
+      - {series: 'up{job="kvhandoff-tracker", instance="b"}', values: 1+0x5 stale}
+      - {series: 'up{job="kvhandoff-tracker", instance="c"}', values: 1 stale}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="KvhandoffTrackerMajorityLost"}', value: 1}]
+
+  - name: the majority is lost when every target leaves service discovery
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kvhandoff-tracker", instance="a"}', values: 1 1 stale}
+      - {series: 'up{job="kvhandoff-tracker", instance="b"}', values: 1 1 stale}
+      - {series: 'up{job="kvhandoff-tracker", instance="c"}', values: 1 1 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="KvhandoffTrackerMajorityLost"}', value: 1}]
+
+  - name: a degraded fast path fires although its counter appears with the value 1
+    interval: 1m
+    input_series:
+      - series: 'kvhandoff_events_total{event="fast_path_degraded", reason="pipe_quota"}'
+        values: 1+0x10
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="KvhandoffFastPathDegraded"}', value: 1}]

@@ -112,4 +112,7 @@ def test_debian_package_runs_the_demo(tmp_path):
         assert library in dependencies
 
     run_command("dpkg-deb", "--extract", package, tmp_path / "root")
+    run_command(
+        "promtool", "check", "rules", tmp_path / "root/usr/share/kvhandoff/deploy/alerts.yml"
+    )
     run_command(tmp_path / "root/usr/bin/kvhandoff", "demo", cwd=tmp_path, timeout=300)

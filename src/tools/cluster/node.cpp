@@ -67,7 +67,8 @@ Node::Node(NodeOptions options)
     : options_(prepare_process(std::move(options))),
       telemetry_({.node_name = options_.name,
                   .event_file = options_.event_file,
-                  .log_level = options_.log_level}) {
+                  .log_level = options_.log_level,
+                  .tracker_count = options_.trackers.size()}) {
   if (!options_.fault_table.empty()) fault_table_ = FaultTable::open_file(options_.fault_table);
 }
 

@@ -38,7 +38,9 @@ void lower_priority(const NodeOptions& options) {
 }
 
 BlockPool create_pool(const NodeOptions& options, PoolOwner owner) {
-  return BlockPool(get_pool_options(get_local_topology(options), owner, get_machine_resources()));
+  MachineResources machine = get_machine_resources();
+  machine.has_one_role = machine.has_memory_limit && !options.notifies_launcher;
+  return BlockPool(get_pool_options(get_local_topology(options), owner, machine));
 }
 
 class TrackerService final : public Service {

@@ -126,6 +126,9 @@ MachineResources get_machine_resources() {
 BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
                                   const MachineResources& machine) {
   const bool is_decode_worker = owner == PoolOwner::kDecodeWorker;
+  // The nodes whose pools share the memory.
+  Settings sharers = settings;
+  if (machine.has_one_role) (is_decode_worker ? sharers.pods : sharers.decode_workers) = 0;
   BlockPoolOptions options{.block_bytes = settings.block_bytes};
   const std::optional<std::uint64_t> configured_bytes =
       is_decode_worker && settings.decode_pool_bytes ? settings.decode_pool_bytes
@@ -137,22 +140,22 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
     const std::uint64_t useful_bytes =
         std::max(get_allocation_size(settings, kMaxPoolTokens), 4096 * settings.block_bytes);
     const std::uint64_t total_weight =
-        settings.get_rank_count() + kDecodeWorkerWeight * settings.decode_workers;
+        sharers.get_rank_count() + kDecodeWorkerWeight * sharers.decode_workers;
     const std::uint64_t share = machine.memory_bytes / 100 * kPoolMemoryPercent / total_weight *
                                 (is_decode_worker ? kDecodeWorkerWeight : 1);
     options.resident_bytes =
         std::min({share, kMaxPoolBytes, useful_bytes, kMaxBlockCount * settings.block_bytes});
     options.capacity_bytes =
-        std::max(options.resident_bytes, get_minimum_capacity(settings, machine));
+        std::max(options.resident_bytes, get_minimum_capacity(sharers, machine));
   }
   const std::uint64_t default_prefault_bytes =
       std::min(get_default_prefault_bytes(settings, owner, machine), options.resident_bytes);
   options.prefault_bytes =
       std::min(settings.prefault_bytes.value_or(default_prefault_bytes), options.capacity_bytes);
-  const std::uint64_t total_prefault_bytes = options.prefault_bytes * get_pool_count(settings);
+  const std::uint64_t total_prefault_bytes = options.prefault_bytes * get_pool_count(sharers);
   if (machine.has_memory_limit && settings.prefault_bytes &&
       total_prefault_bytes > get_pool_budget(machine)) {
-    throw_memory_error(settings, machine, "for prefault_bytes", total_prefault_bytes);
+    throw_memory_error(sharers, machine, "for prefault_bytes", total_prefault_bytes);
   }
   options.resident_bytes = std::max(options.resident_bytes, options.prefault_bytes);
   return options;

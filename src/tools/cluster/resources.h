@@ -13,6 +13,8 @@ struct MachineResources {
   std::uint64_t memory_bytes = 0;
   /// Whether `memory_bytes` is the limit of a cgroup, in which the pools must fit together.
   bool has_memory_limit = false;
+  /// Whether only the role that asks uses `memory_bytes`, as in a container of its own.
+  bool has_one_role = false;
 };
 
 [[nodiscard]] MachineResources get_machine_resources();

@@ -64,7 +64,9 @@ std::string get_clock_id() {
 
 struct Telemetry::Outputs {
   explicit Outputs(const TelemetryOptions& options)
-      : node_name(options.node_name), log(options.node_name, options.log_level) {
+      : node_name(options.node_name),
+        tracker_count(options.tracker_count),
+        log(options.node_name, options.log_level) {
     if (options.event_file.empty()) return;
     event_file.emplace(options.event_file, format_node_start_line(node_name, get_clock_id()));
   }
@@ -84,6 +86,8 @@ struct Telemetry::Outputs {
                                            const serving::Role& role) const {
     Families families = metrics.collect_families();
     add_gauge(families, {"ready", "1 if /readyz succeeds.", role.is_ready() ? 1.0 : 0.0});
+    add_gauge(families, {"configured_trackers", "The length of the tracker list.",
+                         static_cast<double>(tracker_count)});
     for (const serving::Gauge& gauge : role.get_gauges()) add_gauge(families, gauge);
     add_server_metrics(families, server.get_statistics());
     add_counter(families, "kvhandoff_dropped_log_lines_total",
@@ -95,6 +99,7 @@ struct Telemetry::Outputs {
   }
 
   std::string node_name;
+  std::size_t tracker_count;
   Log log;
   std::optional<LineWriter> event_file;
   std::atomic<bool> has_logged_event_loss = false;

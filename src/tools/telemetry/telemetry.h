@@ -18,6 +18,8 @@ struct TelemetryOptions {
   std::filesystem::path event_file{};
   /// "debug", "info", "warning", "error" or "off". Logs go to standard error.
   std::string log_level = "info";
+  /// The length of the tracker list, from which an alert derives the majority.
+  std::size_t tracker_count = 0;
 };
 
 /// The kernel's boot id. Monotonic times are comparable between processes with the same id.

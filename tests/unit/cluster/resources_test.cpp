@@ -59,6 +59,16 @@ TEST(ResourcesTest, PoolFitsTheLongestPromptUpToTwoGibibytes) {
   EXPECT_EQ(get_pool(131072).capacity_bytes, kMebibyte * 4 * 300);
 }
 
+TEST(ResourcesTest, RoleInItsOwnContainerSharesTheLimitWithNoOtherRole) {
+  const Settings settings{.pods = 1, .ranks_per_pod = 8, .decode_workers = 1};
+  const MachineResources container{
+      .memory_bytes = 2 * kGibibyte, .has_memory_limit = true, .has_one_role = true};
+  EXPECT_THAT(get_pool_options(settings, PoolOwner::kDecodeWorker, container).capacity_bytes,
+              testing::AllOf(testing::Ge(1200 * kMebibyte), testing::Le(1700 * kMebibyte)));
+  EXPECT_THAT([&] { return get_pool_options(settings, PoolOwner::kRank, container); },
+              throws_invalid_argument("8 ranks and 0 decode workers need 2400 MiB"));
+}
+
 TEST(ResourcesTest, ExplicitSizesWinAndBoundThePrefault) {
   const Settings settings{.pool_bytes = 8 * kMebibyte, .decode_pool_bytes = 16 * kMebibyte};
   const BlockPoolOptions rank = get_pool_options(settings, PoolOwner::kRank, kSmallMachine);

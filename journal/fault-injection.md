@@ -35,3 +35,24 @@ Only the last was built.
 Measured: a 9.83 MB handoff throttled to 20 MB/s took 0.45 s longer than without the throttle, against
 0.49 s by arithmetic; the difference is within the 50 ms decode step. On the simulated network, four
 connections each get their share within 4% at 100 B/s and at 1 MB/s.
+
+## New addresses and names
+
+`up` restarted every node at its old address under its old name, and that hid a whole class of defects.
+`move` and `replace` reserve new ports, and keep the old ones bound so that no other program on the
+machine receives the cluster's traffic.
+
+- **Trackers.** A running node's tracker list cannot change; in Kubernetes it holds DNS names. Editing
+  `/etc/hosts` needs root, so a tracker's first port serves as its name, and a decorator maps it to the
+  current port through the fault table. This bypasses the library's resolver, and `delay_lookups` does
+  too. The rollout tests cover the resolver, with a hosts file in each node's mount namespace.
+- **The record.** Events keep the real names. The checker maps `pod/3-r1` to `pod/3` when it reads them,
+  instead of teaching every rule about names. That is sound because incarnations start from the wall
+  clock, so a replacement's is above its predecessor's.
+- **Resets.** A rule in the table would reach an idle connection only at its next read. So the node gets
+  a signal, and calls `connect(AF_UNSPEC)` on each of its sockets, which sends a real RST without root.
+- **Slow compute** multiplies the CPU time of each kernel, so on a shared machine it also takes CPU from
+  other nodes, which a slow GPU would not.
+
+A limit: an old port refuses connections at once, whereas a deleted pod's address is silent. The
+rollout tests delete each node's network namespace, and so cover the silent case.

@@ -78,3 +78,15 @@ touched. Their page faults lengthened the queues further.
 Under overload, workers also refused long prompts for lack of blocks (900 refusals in 22 s, with
 2.5 GB each). 7a267f3 gave them the memory that ranks rarely touch now. We took that back: ranks whose
 consumers stall can still fill their pools, and the capacities then added up to 93% of memory.
+
+## Under a cgroup's limit
+
+`up` under a 2 GiB limit grew to 2.78 GiB. The shares followed the limit, but the minimum of four typical
+prompts for each of six pools is 7 GiB. On a bare machine that overcommitment is harmless until memory
+really runs out; in a container the kernel kills the process.
+
+Under a limit, the minimum now falls to what fits in 85% of it, and start-up fails if one typical prompt
+for each pool does not. Failing whenever the sum of all capacities exceeds the limit was rejected: with
+room for the longest prompt in each, 64 ranks at 4,096 bytes a token would need 32 GiB, and no fleet
+scenario would start in a 24 GiB container. A role started by hand takes a limit for its own, because the
+old assumption of one pod and one decode worker gave a decode container a fifth of its memory.

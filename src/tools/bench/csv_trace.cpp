@@ -78,12 +78,14 @@ std::optional<double> parse_number(std::string_view text) {
   return is_valid ? std::optional(number) : std::nullopt;
 }
 
-/// Accepts "12.0", as data frames write it, but not "12.000", which may mean 12,000.
+/// Accepts "12.0" and "1.2E+01", as data frames and spreadsheets write them, but not "12.000",
+/// which may mean 12,000.
 std::optional<std::uint32_t> parse_token_count(std::string_view text) {
-  if (text.ends_with(".0")) text.remove_suffix(2);
-  std::uint32_t count = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), count);
-  return error == std::errc() && end == text.end() ? std::optional(count) : std::nullopt;
+  const std::optional<double> count = parse_number(text);
+  if (!count || std::trunc(*count) != *count || *count > UINT32_MAX || text.ends_with(".000")) {
+    return std::nullopt;
+  }
+  return static_cast<std::uint32_t>(*count);
 }
 
 /// Parses an ISO 8601 time, with an optional fraction and zone, to Unix time in milliseconds.

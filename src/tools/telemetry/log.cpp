@@ -13,9 +13,9 @@
 namespace kvhandoff::telemetry {
 namespace {
 
-constexpr std::array<std::string_view, 7> kWarningEvents{
-    "verdict",      "worker_lost", "connection_rejected", "lookup_failed", "fast_path_degraded",
-    "pod_degraded", "pod_restored"};
+constexpr std::array<std::string_view, 8> kWarningEvents{
+    "verdict",       "worker_lost",        "connection_rejected", "connect_failed",
+    "lookup_failed", "fast_path_degraded", "pod_degraded",        "pod_restored"};
 
 spdlog::level::level_enum parse_level(const std::string& name) {
   const spdlog::level::level_enum level = spdlog::level::from_str(name);

@@ -45,7 +45,7 @@ TEST(TraceFormatsTest, ReadsBurstGptWithFailedRequestsAndSessionColumns) {
 TEST(TraceFormatsTest, ReadsCsvAsSpreadsheetsSaveIt) {
   EXPECT_THAT(
       parse_trace("\xEF\xBB\xBFMy trace;;\r\n\r\n\"response tokens\"; timestamp;Request Tokens\r\n"
-                  "3;1;\"10\"\r\n;;\r\n4.0;2.5;20\r\n",
+                  "3;1;\"10\"\r\n;;\r\n4.0;2.5;2.0E+01\r\n",
                   {}),
       ElementsAre(is_request(0, 10, 3), is_request(1500, 20, 4)));
 }

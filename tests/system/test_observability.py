@@ -92,7 +92,9 @@ def test_prometheus_scrapes_every_role_and_alerts_on_a_dead_pod(
     }
     for query, value in expected_values.items():
         wait_until(lambda query=query, value=value: evaluate_query(query) == [value], query)
-    assert evaluate_query("ALERTS") == []
+    # The majority alert is pending until two trackers have had their first scrape.
+    wait_until(lambda: evaluate_query("ALERTS") == [], "no alert")
+    assert evaluate_query('count_over_time(ALERTS{alertstate="firing"}[1h])') == []
 
     cluster.inject_fault("kill", "pod/0")
     alert = 'ALERTS{alertname="KvhandoffPodExcluded", alertstate="firing", verdict="dead"}'

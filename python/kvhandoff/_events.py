@@ -3,7 +3,7 @@
 import logging
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -11,7 +11,6 @@ from kvhandoff import _native
 
 Event = dict[str, Any]
 EventHandler = Callable[[Event], object]
-PodHandler = Callable[[_native.PodStatus], object]
 
 _logger = logging.getLogger("kvhandoff")
 
@@ -20,6 +19,7 @@ _LOG_LEVELS = {
     **dict.fromkeys(
         [
             "abandon",
+            "connect_failed",
             "connection_rejected",
             "engine_stall",
             "fast_path_degraded",
@@ -61,10 +61,14 @@ class EventDispatcher:
     A slow handler therefore delays no completion, and a handler may call its node.
     """
 
-    def __init__(self, on_event: EventHandler | None, on_pod: PodHandler | None = None) -> None:
+    def __init__(
+        self,
+        on_event: EventHandler | None,
+        fleet_handlers: Mapping[str, Callable[..., object] | None] | None = None,
+    ) -> None:
         self.queue = _native.EventQueue(on_event is not None)
         self._on_event = on_event
-        self._on_pod = on_pod
+        self._fleet_handlers = fleet_handlers or {}
         self._is_stopping = False
         self._thread = threading.Thread(target=self._run, name="kvhandoff-events", daemon=True)
 
@@ -94,13 +98,13 @@ class EventDispatcher:
                 try:
                     self._deliver_item(item)
                 except Exception:
-                    _logger.exception("an on_event or on_pod handler failed")
+                    _logger.exception("a handler failed")
         self.queue.close_descriptor()
 
-    def _deliver_item(self, item: Event | _native.PodStatus) -> None:
+    def _deliver_item(self, item: Event | tuple[str, tuple[Any, ...]]) -> None:
         if isinstance(item, dict):
             _log_event(item)
             if self._on_event is not None:
                 self._on_event(item)
-        elif self._on_pod is not None:
-            self._on_pod(item)
+        elif handler := self._fleet_handlers.get(item[0]):
+            handler(*item[1])

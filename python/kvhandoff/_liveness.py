@@ -1,17 +1,18 @@
 """Trackers, and a router's view of their verdicts."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from kvhandoff import _native
-from kvhandoff._events import EventDispatcher, EventHandler, PodHandler
+from kvhandoff._events import EventDispatcher, EventHandler
 from kvhandoff._node import Node, Transport, set_options
 
 
 class FleetWatcher(Node[_native.FleetWatcher]):
     """A router's view of the verdicts of `trackers`, which lists every tracker of the fleet once.
 
-    With a `fingerprint`, pods that have another one are "incompatible". `on_pod` receives the
-    status of each pod at the start and at each change, on the thread that runs `on_event`.
+    With a `fingerprint`, pods that have another one are "incompatible". The handlers are those of
+    `FleetCallbacks` in kvhandoff/fleet_watcher.h: `on_pod(status)`, `on_backlogs(pod, seconds)` and
+    `on_consumer(name, service_address, is_listed)`. They run on the thread that runs `on_event`.
     """
 
     def __init__(
@@ -20,10 +21,13 @@ class FleetWatcher(Node[_native.FleetWatcher]):
         *,
         secret: str | bytes | None = None,
         fingerprint: str | None = None,
-        on_pod: PodHandler | None = None,
+        on_pod: Callable[[_native.PodStatus], object] | None = None,
+        on_backlogs: Callable[[str, list[float]], object] | None = None,
+        on_consumer: Callable[[str, str, bool], object] | None = None,
         on_event: EventHandler | None = None,
     ) -> None:
-        events = EventDispatcher(on_event, on_pod)
+        handlers = {"on_pod": on_pod, "on_backlogs": on_backlogs, "on_consumer": on_consumer}
+        events = EventDispatcher(on_event, handlers)
         options = set_options(
             _native.FleetWatcherOptions(),
             trackers=trackers,
@@ -34,7 +38,9 @@ class FleetWatcher(Node[_native.FleetWatcher]):
         )
         runtime = _native.Runtime("tcp", (), events.queue)
         super().__init__(_native.FleetWatcher(runtime, options), events)
-        self._subscription = self._get_native().subscribe(events.queue) if on_pod else None
+        self._subscription = (
+            self._get_native().subscribe(events.queue) if any(handlers.values()) else None
+        )
 
     def get_pods(self) -> list[_native.PodStatus]:
         with self._lock:

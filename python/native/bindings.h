@@ -44,5 +44,6 @@ void bind_runtime(py::module_& module);
 void bind_liveness(py::module_& module);
 void bind_source(py::module_& module);
 void bind_loader(py::module_& module);
+void bind_policy(py::module_& module);
 
 }  // namespace kvhandoff::python

@@ -1,4 +1,5 @@
-// Converts addresses to and from "host:port", and durations from seconds.
+// Converts addresses to and from "host:port", durations to and from seconds, and times from the
+// seconds of `time.monotonic()`.
 #pragma once
 
 #include <fmt/format.h>
@@ -52,6 +53,24 @@ struct type_caster<kvhandoff::Duration> {
   static handle cast(kvhandoff::Duration duration, return_value_policy /*policy*/,
                      handle /*parent*/) {
     return float_(Seconds(duration).count()).release();
+  }
+};
+
+template <>
+struct type_caster<kvhandoff::TimePoint> {
+  PYBIND11_TYPE_CASTER(kvhandoff::TimePoint, const_name("float"));
+
+  bool load(handle source, bool convert) {
+    make_caster<kvhandoff::Duration> duration;
+    if (!duration.load(source, convert)) {
+      return false;
+    }
+    value = kvhandoff::TimePoint(cast_op<kvhandoff::Duration>(duration));
+    return true;
+  }
+
+  static handle cast(kvhandoff::TimePoint time, return_value_policy policy, handle parent) {
+    return make_caster<kvhandoff::Duration>::cast(time.time_since_epoch(), policy, parent);
   }
 };
 

@@ -69,9 +69,30 @@ void EventQueue::push_event(const Event& event) {
                           std::string(event.reason)});
 }
 
-void EventQueue::push_status(const PodStatus& status) {
+FleetCallbacks EventQueue::create_fleet_callbacks() {
+  const std::shared_ptr<EventQueue> self = shared_from_this();
+  return {
+      .on_pod =
+          [self](const PodStatus& status) {
+            self->push_call({"on_pod", PodCall{status}});
+          },
+      .on_backlogs =
+          [self](const std::string& pod, std::span<const Duration> backlogs) {
+            self->push_call({"on_backlogs", BacklogsCall{pod, {backlogs.begin(), backlogs.end()}}});
+          },
+      .on_consumer =
+          [self](const ConsumerInfo& consumer, bool is_listed) {
+            self->push_call(
+                {"on_consumer", ConsumerCall{consumer.name, consumer.service_address, is_listed}});
+          }};
+}
+
+void EventQueue::push_call(FleetCall call) {
   const std::scoped_lock lock(mutex_);
-  append_item(status);
+  // Backlogs are periodic, so a later report replaces a dropped one.
+  if (items_.size() >= kMaxQueuedItemCount && std::holds_alternative<BacklogsCall>(call.second))
+    return;
+  append_item(std::move(call));
 }
 
 void EventQueue::append_item(Item item) {
@@ -90,7 +111,7 @@ py::list EventQueue::pop_all() {
     if (const auto* event = std::get_if<StoredEvent>(&item)) {
       objects.append(convert_to_dict(*event));
     } else {
-      objects.append(py::cast(std::get<PodStatus>(item)));
+      objects.append(py::cast(std::get<FleetCall>(item), py::return_value_policy::copy));
     }
   }
   return objects;

@@ -13,7 +13,7 @@
 
 namespace kvhandoff::python {
 
-/// Counts one node's events, and carries them and pod statuses from its I/O threads to Python.
+/// Counts one node's events, and carries them and fleet callbacks from its I/O threads to Python.
 /// Thread-safe. Its mutex is never held while the GIL is requested.
 class EventQueue : public std::enable_shared_from_this<EventQueue> {
  public:
@@ -29,14 +29,15 @@ class EventQueue : public std::enable_shared_from_this<EventQueue> {
   ~EventQueue();
 
   [[nodiscard]] EventSink create_sink();
-  void push_status(const PodStatus& status);
+  [[nodiscard]] FleetCallbacks create_fleet_callbacks();
 
   /// An eventfd that is incremented when the queue stops being empty.
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
   void wake_reader();
   /// Later items wake nobody.
   void close_descriptor();
-  /// Returns a dict for each event, and each `PodStatus`. It needs the GIL.
+  /// Returns a dict for each event, and for each fleet callback its name and its arguments. It
+  /// needs the GIL.
   [[nodiscard]] pybind11::list pop_all();
   [[nodiscard]] Metrics get_metrics() const;
 
@@ -48,9 +49,14 @@ class EventQueue : public std::enable_shared_from_this<EventQueue> {
     std::string verdict;
     std::string reason;
   };
-  using Item = std::variant<StoredEvent, PodStatus>;
+  using PodCall = std::tuple<PodStatus>;
+  using BacklogsCall = std::tuple<std::string, std::vector<Duration>>;
+  using ConsumerCall = std::tuple<std::string, std::string, bool>;
+  using FleetCall = std::pair<std::string_view, std::variant<PodCall, BacklogsCall, ConsumerCall>>;
+  using Item = std::variant<StoredEvent, FleetCall>;
 
   void push_event(const Event& event);
+  void push_call(FleetCall call);
   /// Requires `mutex_`.
   void append_item(Item item);
   [[nodiscard]] static pybind11::dict convert_to_dict(const StoredEvent& stored);

@@ -20,8 +20,7 @@ struct SubscriptionHandle {
 };
 
 SubscriptionHandle* subscribe(FleetWatcher& watcher, const std::shared_ptr<EventQueue>& queue) {
-  return new SubscriptionHandle{watcher.subscribe(
-      {.on_pod = [queue](const PodStatus& status) { queue->push_status(status); }})};
+  return new SubscriptionHandle{watcher.subscribe(queue->create_fleet_callbacks())};
 }
 
 void set_advertisement(FleetWatcherOptions& options,

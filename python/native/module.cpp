@@ -24,6 +24,7 @@ PYBIND11_MODULE(_native, module) {
   bind_liveness(module);
   bind_source(module);
   bind_loader(module);
+  bind_policy(module);
 }
 
 }  // namespace kvhandoff::python

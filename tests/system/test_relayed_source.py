@@ -106,7 +106,8 @@ def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, delivered_block_c
     def answer_with_noise(link, message):
         if message.acknowledge.requests_pong:
             link.consumer.send(Frame.create("SourceMessage", pong={}))
-            link.consumer.send(Frame.create("SourceMessage", b"noise", chunk={"read_id": 2**40}))
+            # No read has id 0. An id that is not issued yet would end the connection instead.
+            link.consumer.send(Frame.create("SourceMessage", b"noise", chunk={"read_id": 0}))
         if message.HasField("acknowledge"):
             # The source would reject an acknowledgement of the noise, which it never sent.
             message.acknowledge.payload_bytes = 0

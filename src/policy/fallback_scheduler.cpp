@@ -44,7 +44,8 @@ std::vector<ReservationId> FallbackScheduler::select_late_handoffs(TimePoint now
     if (slot->group_index == 0) {
       if (slot->prefill_time == Duration::zero()) continue;
       min_local_laxity = std::min(min_local_laxity, local_laxity);
-    } else if (is_group_urgent[slot->group_index] && now > slot->reservation.expected_end) {
+    } else if (is_group_urgent[slot->group_index] &&
+               now > slot->reservation.expected_end + reaction_time_) {
       candidates.push_back({&*slot, std::min(local_laxity, min_local_laxity - slot->prefill_time)});
     }
   }

@@ -24,9 +24,10 @@ class FallbackScheduler {
   /// one with the earliest deadline. Ask again after each chunk.
   [[nodiscard]] std::optional<ReservationId> select_local_prefill(TimePoint now) const;
 
-  /// The handoffs to abandon now. Each is past its `expected_end`, and its reserved time is about
-  /// to begin. A handoff continues if local prefill would be too late as well, would make another
-  /// local prefill late, or could not start yet. Call it periodically while handoffs are open.
+  /// The handoffs to abandon now. Each is `reaction_time` past its `expected_end`, and its reserved
+  /// time is about to begin. A handoff continues if local prefill would be too late as well, would
+  /// make another local prefill late, or could not start yet. Call it periodically while handoffs
+  /// are open.
   [[nodiscard]] std::vector<ReservationId> select_late_handoffs(TimePoint now) const;
 
  private:

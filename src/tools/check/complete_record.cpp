@@ -77,7 +77,13 @@ void check_requests(const Evidence& evidence, Findings& findings) {
 void check_predecessors(const Evidence& evidence, Findings& findings) {
   for (const auto& [name, predecessor] : kPredecessors) {
     for (const EventRecord* event : evidence.index.get_events(name)) {
-      if (evidence.index.get_attempt(*event).find_event(predecessor) != nullptr) continue;
+      const EventList& attempt = evidence.index.get_attempt(*event);
+      // A second attempt has a number of its own, and continues the admission of the first.
+      const bool is_second_attempt =
+          predecessor == "admit" && attempt.find_event("second_attempt") != nullptr;
+      const EventList& events =
+          is_second_attempt ? evidence.index.get_history(event->request_id).events : attempt;
+      if (events.find_event(predecessor) != nullptr) continue;
       // A process that wrote the later event has also written the earlier one, if it was its own.
       const bool is_from_rank = predecessor == "prefill_start" || name == "transfer_start";
       const std::string_view role = predecessor == "dispatch" ? "gateway/" : event->pod;

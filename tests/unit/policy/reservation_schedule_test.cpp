@@ -131,33 +131,33 @@ TEST_F(ScheduleTest, OverdueHandoffFallsBackWhenItsReservedTimeBegins) {
     add_reservation(create_reservation("a", timeout, expected_time));
     return scheduler_.select_late_handoffs(kNow);
   };
-  EXPECT_THAT(select_for(1100ms, -1ms), ElementsAre(1));
-  EXPECT_THAT(select_for(5s, -1ms), IsEmpty()) << "there is time to wait";
-  EXPECT_THAT(select_for(1100ms, 10ms), IsEmpty()) << "it is on schedule";
-  EXPECT_THAT(select_for(900ms, -1ms), IsEmpty()) << "local prefill would be late too";
+  EXPECT_THAT(select_for(1100ms, -301ms), ElementsAre(1));
+  EXPECT_THAT(select_for(5s, -301ms), IsEmpty()) << "there is time to wait";
+  EXPECT_THAT(select_for(1100ms, -300ms), IsEmpty()) << "it is almost on schedule";
+  EXPECT_THAT(select_for(900ms, -301ms), IsEmpty()) << "local prefill would be late too";
 }
 
 TEST_F(ScheduleTest, FirstHandoffFallsBackInTimeForTheLastOfItsHost) {
-  for (int index = 0; index < 3; ++index) add_reservation(create_reservation("a", 3200ms, -1ms));
+  for (int index = 0; index < 3; ++index) add_reservation(create_reservation("a", 3200ms, -301ms));
   EXPECT_THAT(scheduler_.select_late_handoffs(kNow), ElementsAre(1));
 }
 
 TEST_F(ScheduleTest, HandoffContinuesWhileTheDeviceWorksOnAnEarlierDeadline) {
   add_reservation(create_reservation(kLocal, 2s));
-  add_reservation(create_reservation("a", 2100ms, -1ms));
+  add_reservation(create_reservation("a", 2100ms, -301ms));
   EXPECT_THAT(scheduler_.select_late_handoffs(kNow), IsEmpty());
 }
 
 TEST_F(ScheduleTest, FallbackDoesNotMakeLocalPrefillLate) {
-  add_reservation(create_reservation("a", 1100ms, -1ms));
+  add_reservation(create_reservation("a", 1100ms, -301ms));
   add_reservation(create_reservation(kLocal, 1500ms));
   EXPECT_THAT(scheduler_.select_late_handoffs(kNow), IsEmpty());
 }
 
 TEST_F(ScheduleTest, FallbacksOfSeveralHostsDoNotOvercommitTheDevice) {
-  add_reservation({100ms, kNow + 150ms, "a", kNow - 1ms});
-  add_reservation({100ms, kNow + 160ms, "b", kNow - 1ms});
-  add_reservation({100ms, kNow + 250ms, "c", kNow - 1ms});
+  add_reservation({100ms, kNow + 150ms, "a", kNow - 301ms});
+  add_reservation({100ms, kNow + 160ms, "b", kNow - 301ms});
+  add_reservation({100ms, kNow + 250ms, "c", kNow - 301ms});
   EXPECT_THAT(scheduler_.select_late_handoffs(kNow), ElementsAre(1, 3));
 }
 

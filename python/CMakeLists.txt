@@ -1,4 +1,5 @@
-# Assembles the importable package in python/kvhandoff under the build directory.
+# Builds the module for a wheel, or else assembles the importable package in python/kvhandoff under
+# the build directory.
 find_package(Python 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(pybind11 2.10 CONFIG REQUIRED)
 
@@ -10,7 +11,21 @@ target_link_options(kvhandoff_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(kvhandoff_python PROPERTIES OUTPUT_NAME _native
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/kvhandoff)
 
-file(GLOB package_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
+if(SKBUILD)
+  target_link_options(kvhandoff_python PRIVATE LINKER:--strip-all)
+  find_program(PATCHELF patchelf REQUIRED)
+  install(TARGETS kvhandoff_python DESTINATION kvhandoff COMPONENT python)
+  install(CODE "
+    include([[${PROJECT_SOURCE_DIR}/cmake/bundle_libraries.cmake]])
+    kvhandoff_bundle_libraries(
+      BUILT_MODULE [[$<TARGET_FILE:kvhandoff_python>]]
+      PACKAGE_DIRECTORY \"\${CMAKE_INSTALL_PREFIX}/kvhandoff\"
+      PATCHELF [[${PATCHELF}]] NM [[${CMAKE_NM}]])"
+    COMPONENT python)
+  return()
+endif()
+
+file(GLOB_RECURSE package_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
      kvhandoff/*.py kvhandoff/*.pyi kvhandoff/py.typed)
 foreach(file IN LISTS package_files)
   configure_file(${file} ${file} COPYONLY)

@@ -1,6 +1,7 @@
 """Uses each distributed form of the project from outside the checkout. Needs `make build`."""
 
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -9,14 +10,10 @@ from pathlib import Path
 
 import pytest
 
-ROOT = Path(__file__).parents[2]
+from commands import ROOT, run_command
+
 BUILD = ROOT / "build"
-
-
-def run_command(*command, **options):
-    result = subprocess.run(command, capture_output=True, text=True, **options)
-    assert result.returncode == 0, result.stdout + result.stderr
-    return result.stdout
+RELEASED_COMMIT = "554d556"
 
 
 def build_with_cmake(directory, *options):
@@ -44,16 +41,27 @@ def prefix(tmp_path_factory):
     return (directory / "original").rename(directory / "moved")
 
 
+@pytest.fixture
+def released_examples(tmp_path):
+    """The examples of the last release, which have to keep working."""
+    archive = tmp_path / "released.tar"
+    command = ["git", "archive", f"--output={archive}", f"{RELEASED_COMMIT}:examples"]
+    if subprocess.run(command, cwd=ROOT).returncode != 0:
+        pytest.skip(f"the checkout lacks commit {RELEASED_COMMIT}")
+    shutil.unpack_archive(archive, tmp_path / "released")
+    return tmp_path / "released"
+
+
 @pytest.fixture(scope="module")
-def git_url(tmp_path_factory):
-    """A repository with the library's files as they are now, committed or not."""
-    directory = tmp_path_factory.mktemp("repository")
-    names = ["CMakeLists.txt", "pyproject.toml", "cmake", "include", "proto", "python", "src"]
-    run_command("cp", "-r", *names, directory, cwd=ROOT)
-    identity = ["-c", "user.name=test", "-c", "user.email=test@localhost"]
-    for arguments in (["init", "-b", "main"], ["add", "."], ["commit", "-m", "Snapshot"]):
-        run_command("git", *identity, *arguments, cwd=directory)
-    return directory.as_uri()
+def wheel_environment(git_url, tmp_path_factory):
+    """A venv with NumPy from the system, and the wheel that pip builds from `git_url`."""
+    directory = tmp_path_factory.mktemp("wheel")
+    run_command(sys.executable, "-m", "venv", "--system-site-packages", directory / "venv")
+    pip = [directory / "venv" / "bin" / "python", "-m", "pip"]
+    run_command(*pip, "wheel", f"git+{git_url}", cwd=directory)
+    [wheel] = directory.glob("kvhandoff-*.whl")
+    run_command(*pip, "install", "--no-index", wheel)
+    return directory / "venv"
 
 
 def test_find_package(prefix, examples):
@@ -88,19 +96,81 @@ def test_fetch_content(git_url, examples):
     check_examples(build_with_cmake(examples.parent) / "examples")
 
 
-def test_wheel_from_git_url_installs_without_an_index(git_url, tmp_path):
-    run_command(sys.executable, "-m", "venv", "--system-site-packages", tmp_path / "venv")
-    python = tmp_path / "venv" / "bin" / "python"
-    run_command(python, "-m", "pip", "wheel", "--no-index", f"git+{git_url}", cwd=tmp_path)
-    [wheel] = tmp_path.glob("kvhandoff-*.whl")
-    run_command(python, "-m", "pip", "install", "--no-index", wheel)
+def test_released_examples(prefix, released_examples):
+    check_examples(build_with_cmake(released_examples, f"-DCMAKE_PREFIX_PATH={prefix}"))
 
-    assert run_command(python, ROOT / "examples" / "paged_cache.py").count("correct: True") == 2
-    [package] = tmp_path.glob("venv/lib/*/site-packages/kvhandoff")
-    assert (package / "py.typed").exists()
-    assert (package / "_native.pyi").exists()
-    # pyproject.toml and CMakeLists.txt each state the version.
-    assert wheel.name.split("-")[1] in run_command(BUILD / "bin" / "kvhandoff", "--version")
+
+def test_engine_with_its_own_transfer_proto(prefix, tmp_path):
+    """Protobuf derives symbols from a file's path, and aborts if two files register one path."""
+    for name in ("handshake", "liveness", "transfer"):
+        (tmp_path / f"{name}.proto").write_text(
+            f'syntax = "proto3"; package engine; message {name.title()} {{ string text = 1; }}'
+        )
+    (tmp_path / "main.cpp").write_text("""
+        #include <kvhandoff/event_loop.h>
+        #include <kvhandoff/source.h>
+        #include <iostream>
+        #include "transfer.pb.h"
+        int main() {
+          const auto runtime = kvhandoff::start_event_loop();
+          kvhandoff::Source source(*runtime, {.domain = {.host = "host", .pod = "pod"}});
+          engine::Transfer message;
+          message.set_text(source.create_offer("request", 1, {1, 1}).get_ticket().to_json());
+          std::cout << message.GetDescriptor()->file()->name() << " " << message.text();
+        }
+    """)
+    (tmp_path / "CMakeLists.txt").write_text("""
+        cmake_minimum_required(VERSION 3.25)
+        project(engine LANGUAGES CXX)
+        find_package(kvhandoff REQUIRED)
+        add_executable(engine main.cpp handshake.proto liveness.proto transfer.proto)
+        protobuf_generate(TARGET engine)
+        target_include_directories(engine PRIVATE ${PROJECT_BINARY_DIR})
+        target_link_libraries(engine PRIVATE kvhandoff::kvhandoff protobuf::libprotobuf)
+    """)
+    output = run_command(build_with_cmake(tmp_path, f"-DCMAKE_PREFIX_PATH={prefix}") / "engine")
+    assert output.startswith('transfer.proto {"request_id":"request"')
+
+
+def test_wheel_runs_the_examples(wheel_environment, examples, released_examples):
+    for directory in (examples, released_examples):
+        output = run_command(wheel_environment / "bin" / "python", directory / "paged_cache.py")
+        assert output.count("correct: True") == 2
+
+
+def test_wheel_contents(wheel_environment):
+    [package] = wheel_environment.glob("lib/*/site-packages/kvhandoff")
+    for name in ("py.typed", "_native.pyi", "vllm/_connector.py"):
+        assert (package / name).exists()
+    [metadata] = package.parent.glob("kvhandoff-*.dist-info")
+    version = metadata.stem.removeprefix("kvhandoff-")
+    assert version in run_command(BUILD / "bin" / "kvhandoff", "--version")
+
+    [module] = package.glob("_native.*.so")
+    libraries = re.findall(r"=> (\S+)", run_command("ldd", module))
+    system_libraries = {
+        Path(path).name.partition(".")[0] for path in libraries if not path.startswith(str(package))
+    }
+    assert system_libraries <= {"libc", "libgcc_s", "libm", "libstdc++", "libz"}
+
+
+def test_wheel_never_binds_to_another_copy_of_its_libraries(wheel_environment):
+    """PyTorch from conda loads its own protobuf into the global scope."""
+    program = (
+        "import ctypes, ctypes.util;"
+        "[ctypes.CDLL(ctypes.util.find_library(name), ctypes.RTLD_GLOBAL)"
+        " for name in ('protobuf', 'fmt')];"
+        "import kvhandoff"
+    )
+    command = [wheel_environment / "bin" / "python", "-c", program]
+    result = subprocess.run(
+        command, env={"LD_DEBUG": "bindings", "PATH": os.defpath}, capture_output=True, text=True
+    )
+    assert result.returncode == 0
+    targets = set(re.findall(r"binding file \S*kvhandoff\S* \S+ to (\S+)", result.stderr))
+    targets = {Path(path).name.partition(".")[0] for path in targets}
+    assert "kvhandoff-libprotobuf" in targets
+    assert not targets & {"libprotobuf", "libfmt"}
 
 
 @pytest.mark.skipif(not shutil.which("dpkg-deb"), reason="needs Debian's packaging tools")

@@ -4,6 +4,7 @@
 PREFIX ?= /usr/local
 PYTHON ?= /usr/bin/python3
 FUZZ_SECONDS ?= 30
+VLLM_VERSION ?= 0.33.0
 CORE_COUNT := $(shell nproc)
 # One compiler for each core, as far as each gets 2 GiB.
 JOBS ?= $(shell awk -v cores=$(CORE_COUNT) '/MemAvailable/ { jobs = int($$2 / 2^21); \
@@ -25,7 +26,7 @@ run_system_tests = PYTHONPATH=$(CURDIR)/$(PYTHON_TOOLS)/lib/python3.11/site-pack
 
 .NOTPARALLEL:
 .PHONY: build demo install package wheel test build-tests test-unit test-system test-python \
-  test-package asan tsan mutation-test fuzz lint lint-cpp lint-python format python-tools clean \
+  test-package test-connector test-wheels asan tsan mutation-test fuzz lint lint-cpp lint-python format python-tools clean \
   help
 
 build: ## Build the program at build/bin/kvhandoff
@@ -62,6 +63,15 @@ test-system: build-tests ## Tests on clusters of real processes
 
 test-package: build-tests ## Tests of the installed library, the Debian package and the wheel
 	$(PYTHON) -m pytest tests/package $(PYTEST_FLAGS)
+
+test-connector: build-tests ## Tests of the vLLM connector against vLLM's scheduler
+	scripts/install-vllm-scheduler.sh .cache/vllm-$(VLLM_VERSION) $(VLLM_VERSION)
+	PYTHONPATH=$(CURDIR)/build/python .cache/vllm-$(VLLM_VERSION)/bin/python -m pytest \
+	  tests/connector $(PYTEST_FLAGS)
+
+test-wheels: ## Install the wheel next to PyTorch for each supported Python; needs micromamba
+	@$(INSTALL_PACKAGES) build python test
+	$(PYTHON) -m pytest tests/package/wheel_matrix.py $(PYTEST_FLAGS)
 
 build-tests:
 	@$(INSTALL_PACKAGES) build python package test

@@ -1,0 +1,76 @@
+"""One process's metric samples and event file."""
+
+import collections
+import contextlib
+import json
+import logging
+import os
+import queue
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from kvhandoff.vllm._messages import AttemptId
+
+logger = logging.getLogger("vllm.kvhandoff")
+
+MAX_QUEUED_EVENTS = 65_536
+CLOSE_TIMEOUT = 1.0
+
+# The name of a metric of _metrics.py, the values of its labels, and the observed value.
+Sample = tuple[str, list[str], float]
+
+
+class Telemetry:
+    """Thread-safe. No method waits for the file: events that it cannot take are dropped."""
+
+    def __init__(self, node: str, event_file: Path | None) -> None:
+        self._node = node
+        self._samples: collections.deque[Sample] = collections.deque(maxlen=MAX_QUEUED_EVENTS)
+        self._events: queue.Queue[dict[str, Any] | None] = queue.Queue(MAX_QUEUED_EVENTS)
+        self._writer: threading.Thread | None = None
+        if event_file is None:
+            return
+        descriptor = os.open(event_file, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o666)
+        self._writer = threading.Thread(target=self._write_events, args=[descriptor], daemon=True)
+        self._writer.start()
+        clock_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        self.record_event(
+            "node_start", pid=os.getpid(), clock_id=clock_id, wall_time_ms=time.time() * 1000
+        )
+
+    def add_sample(self, name: str, *label_values: str, value: float = 1) -> None:
+        self._samples.append((name, list(label_values), value))
+
+    def take_samples(self) -> list[Sample]:
+        return [self._samples.popleft() for _ in range(len(self._samples))]
+
+    def record_event(self, name: str, attempt_id: AttemptId | None = None, **fields: Any) -> None:
+        fields |= attempt_id._asdict() if attempt_id else {}
+        self.handle_event({"time_ms": time.monotonic() * 1000, "event": name, **fields})
+
+    def handle_event(self, event: dict[str, Any]) -> None:
+        """Takes an event in the format of docs/events.md, without its `node`."""
+        self.add_sample("events", event["event"], event.get("reason", ""))
+        if self._writer is not None:
+            with contextlib.suppress(queue.Full):
+                self._events.put_nowait(event | {"node": self._node})
+
+    def close(self) -> None:
+        if self._writer is not None:
+            with contextlib.suppress(queue.Full):
+                self._events.put_nowait(None)
+            self._writer.join(CLOSE_TIMEOUT)
+
+    def _write_events(self, descriptor: int) -> None:
+        has_failed = False
+        for event in iter(self._events.get, None):
+            try:
+                # One write for each line, because all ranks append to the same file.
+                os.write(descriptor, f"{json.dumps(event)}\n".encode())
+            except OSError as error:
+                if not has_failed:
+                    logger.warning("Cannot write event_file: %s", error)
+                has_failed = True
+        os.close(descriptor)

@@ -1,0 +1,49 @@
+import contextlib
+import os
+
+# The official package is built for CUDA. Its scheduler also runs on the CPU platform.
+os.environ["VLLM_TARGET_DEVICE"] = "cpu"
+
+import pytest
+import torch
+
+from handoffs import Relay
+from synthetic_engine import Engine, create_config, write_model
+
+torch.set_num_threads(1)
+
+
+@pytest.fixture(scope="session")
+def model(tmp_path_factory):
+    return write_model(tmp_path_factory.mktemp("models") / "model")
+
+
+@pytest.fixture
+def resources():
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def start_engine(model, resources):
+    def start(role, extra_config=None, arguments=None, model=model, **options):
+        engine = Engine(create_config(model, role, extra_config, **arguments or {}), **options)
+        resources.callback(engine.close)
+        return engine
+
+    return start
+
+
+@pytest.fixture
+def prefill(start_engine):
+    return start_engine("kv_producer")
+
+
+@pytest.fixture
+def decode(start_engine):
+    return start_engine("kv_consumer")
+
+
+@pytest.fixture
+def relay(resources):
+    return resources.enter_context(contextlib.closing(Relay()))

@@ -1,0 +1,108 @@
+"""Plays the router between synthetic engines, and injects faults into their data path."""
+
+import contextlib
+import json
+import random
+import socket
+import threading
+import time
+
+from synthetic_engine import VOCABULARY_SIZE
+
+OUTPUT_TOKEN_COUNT = 4
+
+
+def create_prompt(token_count, seed=0):
+    return random.Random(seed).choices(range(VOCABULARY_SIZE), k=token_count)
+
+
+def run_until(condition, *engines, timeout=10):
+    """Returns the elapsed time."""
+    start_time = time.monotonic()
+    while not condition():
+        assert time.monotonic() - start_time < timeout, f"no result after {timeout} s"
+        for engine in engines:
+            engine.run_step()
+        time.sleep(0.001)
+    return time.monotonic() - start_time
+
+
+def run_for(duration, *engines):
+    end_time = time.monotonic() + duration
+    run_until(lambda: time.monotonic() > end_time, *engines)
+
+
+def run_until_empty(*engines, timeout=1):
+    """The default `timeout` is below `claim_timeout`, so an offer has to be released explicitly."""
+    run_until(lambda: all(engine.is_idle() for engine in engines), *engines, timeout=timeout)
+    assert [engine.count_used_blocks() for engine in engines] == [0] * len(engines)
+
+
+def run_prefill(engine, prompt, **options):
+    """Returns the parameters for the decode instance."""
+    response = engine.submit_request(prompt, 1, {"do_remote_decode": True}, **options)
+    run_until(lambda: response.is_finished, engine)
+    return response.parameters
+
+
+def run_decode(engine, prompt, parameters, **options):
+    response = engine.submit_request(prompt, OUTPUT_TOKEN_COUNT, parameters, **options)
+    run_until(lambda: response.is_finished, engine)
+    assert response.has_expected_tokens()
+    return response
+
+
+def assert_transferred(response):
+    assert response.parameters == {"kv_path": "transfer"}
+    # vLLM computes the last prompt token again, to sample from it.
+    assert response.computed_token_count == OUTPUT_TOKEN_COUNT
+
+
+def assert_computed_locally(response):
+    assert response.parameters == {"kv_path": "local_prefill"}
+    assert response.computed_token_count == response.request.num_tokens - 1
+
+
+class Relay:
+    """Forwards connections to one source, and holds back its bytes beyond `byte_limit`."""
+
+    def __init__(self):
+        self.byte_limit = float("inf")
+        self.forwarded_bytes = 0
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self._sockets = [self._listener]
+        self._is_closed = False
+
+    def redirect_ticket(self, parameters, rank=0):
+        ticket = json.loads(parameters["tickets"][rank])
+        [stripe] = ticket["stripes"]
+        host, port = stripe["address"].split(":")
+        stripe["address"] = "{}:{}".format(*self._listener.getsockname())
+        parameters["tickets"][rank] = json.dumps(ticket)
+        threading.Thread(target=self._accept, args=[(host, int(port))], daemon=True).start()
+        return parameters
+
+    def close(self):
+        self._is_closed = True
+        for connection in self._sockets:
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+            connection.close()
+
+    def _accept(self, source_address):
+        with contextlib.suppress(OSError):
+            while True:
+                consumer, _ = self._listener.accept()
+                source = socket.create_connection(source_address)
+                self._sockets += [consumer, source]
+                for arguments in ((consumer, source, False), (source, consumer, True)):
+                    threading.Thread(target=self._forward, args=arguments, daemon=True).start()
+
+    def _forward(self, sender, receiver, is_from_source):
+        with contextlib.suppress(OSError):
+            while data := sender.recv(4096):
+                while self.forwarded_bytes >= self.byte_limit and not self._is_closed:
+                    time.sleep(0.005)
+                self.forwarded_bytes += len(data) if is_from_source else 0
+                receiver.sendall(data)
+            receiver.shutdown(socket.SHUT_WR)

@@ -1,0 +1,155 @@
+"""State of another model, layout or prompt is never loaded, and bad input harms no engine."""
+
+import dataclasses
+import json
+
+import pytest
+import torch
+from vllm.distributed.kv_transfer.kv_connector.v1 import KVConnectorRole
+from vllm.v1.kv_cache_interface import SlidingWindowSpec
+
+from handoffs import (
+    assert_computed_locally,
+    assert_transferred,
+    create_prompt,
+    run_decode,
+    run_prefill,
+    run_until,
+    run_until_empty,
+)
+from kvhandoff.vllm import KvHandoffConnector
+from kvhandoff.vllm._pages import view_pages
+from synthetic_engine import ATTENTION_SPEC, create_cache_config, create_config, write_model
+
+PROMPT = create_prompt(200)
+
+
+@pytest.mark.parametrize(
+    "model_options",
+    [{"weights": b"fine-tuned"}, {"rope_theta": 5e5}, {"dtype": "float16"}],
+    ids=str,
+)
+def test_other_model(start_engine, prefill, tmp_path, model_options):
+    decode = start_engine("kv_consumer", model=write_model(tmp_path / "model", **model_options))
+    assert_computed_locally(run_decode(decode, PROMPT, run_prefill(prefill, PROMPT)))
+    assert decode.sum_samples("events", "fallback", "fingerprint_mismatch") == 1
+    run_until_empty(prefill, decode)
+
+
+def test_same_model_at_another_path(start_engine, prefill, tmp_path):
+    decode = start_engine("kv_consumer", model=write_model(tmp_path / "copy"))
+    assert_transferred(run_decode(decode, PROMPT, run_prefill(prefill, PROMPT)))
+
+
+@pytest.mark.parametrize(
+    ("prefill_options", "decode_options"),
+    [
+        ({}, {"layout": "LBNHC"}),
+        ({}, {"arguments": {"tensor_parallel_size": 2}}),
+        ({"arguments": {"tensor_parallel_size": 2}}, {}),
+    ],
+    ids=str,
+)
+def test_other_layout(start_engine, prefill_options, decode_options):
+    prefill = start_engine("kv_producer", **prefill_options)
+    decode = start_engine("kv_consumer", **decode_options)
+    assert_computed_locally(run_decode(decode, PROMPT, run_prefill(prefill, PROMPT)))
+    assert decode.sum_samples("events", "fallback", "fingerprint_mismatch") == 1
+    run_until_empty(prefill, decode)
+
+
+@pytest.mark.parametrize(
+    ("prompt", "cache_salt"),
+    [
+        ([*PROMPT[:-1], PROMPT[-1] + 1], None),
+        (PROMPT[:-1], None),
+        (PROMPT * 2, None),
+        (PROMPT, "a"),
+    ],
+    ids=["last token", "shorter", "more pages", "cache salt"],
+)
+def test_ticket_of_another_prompt(prefill, decode, prompt, cache_salt):
+    parameters = run_prefill(prefill, PROMPT)
+    assert_computed_locally(run_decode(decode, prompt, parameters, cache_salt=cache_salt))
+    assert decode.sum_samples("events", "fallback", "content_mismatch") == 1
+    run_until_empty(prefill, decode)
+
+
+def test_tickets_in_the_wrong_rank_order(start_engine):
+    prefill = start_engine("kv_producer", arguments={"tensor_parallel_size": 2})
+    decode = start_engine("kv_consumer", arguments={"tensor_parallel_size": 2})
+    parameters = run_prefill(prefill, PROMPT)
+    parameters["tickets"].reverse()
+    assert_computed_locally(run_decode(decode, PROMPT, parameters))
+    run_until_empty(prefill, decode)
+
+
+def test_invalid_parameters_are_served_locally(start_engine):
+    engine = start_engine("kv_both")
+    for seed, parameters in enumerate(
+        [
+            {"do_remote_prefill": True},
+            {"do_remote_prefill": True, "remote_block_ids": [1], "remote_engine_id": "other"},
+            {"do_remote_prefill": True, "tickets": "text"},
+            {"do_remote_prefill": True, "tickets": [{}]},
+            {"do_remote_prefill": True, "tickets": ["{}"]},
+            {"do_remote_prefill": True, "tickets": ["\ud800"], "request_id": "\ud800"},
+            {"do_remote_prefill": [], "attempt": -1},
+            {"do_remote_decode": True},  # With max_tokens above 1.
+        ]
+    ):
+        response = run_decode(engine, create_prompt(40, seed), parameters)
+        assert response.computed_token_count == response.request.num_tokens - 1
+        run_until_empty(engine)
+
+
+def test_long_request_id_is_shortened(prefill, decode):
+    response = prefill.submit_request(
+        PROMPT, 1, {"do_remote_decode": True, "request_id": "é" * 999}
+    )
+    run_until(lambda: response.is_finished, prefill)
+    assert json.loads(response.parameters["tickets"][0])["request_id"] == "é" * 128
+    assert_transferred(run_decode(decode, PROMPT, response.parameters))
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ({"policy": "fail"}, 'kv_load_failure_policy must be "recompute"'),
+        ({"pipeline_parallel_size": 2}, "pipeline_parallel_size must be 1, but is 2"),
+        ({"data_parallel_size": 2}, "data_parallel_size must be 1, but is 2"),
+        ({"weight_transfer_config": {"backend": "nccl"}}, "would change the weights"),
+        ({"extra_config": {"tracker": []}}, r"unknown keys \['tracker'\]"),
+        ({"extra_config": {"port": "high"}}, "port"),
+    ],
+    ids=str,
+)
+def test_unsupported_configuration_is_refused(model, arguments, message):
+    config = create_config(model, "kv_consumer", **arguments)
+    with pytest.raises(ValueError, match=message):
+        KvHandoffConnector(config, KVConnectorRole.WORKER, create_cache_config(config))
+
+
+def test_sliding_window_cache_is_refused(model):
+    config = create_config(model, "kv_producer")
+    names = ("block_size", "num_kv_heads", "head_size", "dtype")
+    fields = {name: dataclasses.asdict(ATTENTION_SPEC)[name] for name in names}
+    cache_config = create_cache_config(config, spec=SlidingWindowSpec(**fields, sliding_window=64))
+    with pytest.raises(ValueError, match="SlidingWindowSpec"):
+        KvHandoffConnector(config, KVConnectorRole.WORKER, cache_config)
+
+
+@pytest.mark.parametrize("layout", ["LHBNC", "BHLNC"])
+def test_layout_with_scattered_pages_is_refused(start_engine, layout):
+    with pytest.raises(ValueError, match="contiguous pages"):
+        start_engine("kv_producer", layout=layout)
+
+
+def test_remote_address_requires_a_secret(start_engine):
+    with pytest.raises(ValueError, match="secret"):
+        start_engine("kv_producer", {"listen_host": "0.0.0.0"})
+
+
+def test_page_of_several_kernel_blocks():
+    cache = torch.arange(2 * 8 * 6, dtype=torch.uint8).view(2, 8, 2, 3)
+    assert torch.equal(view_pages(cache.unbind(0), 4), cache.view(2, 4, 12).transpose(0, 1))

@@ -1,0 +1,70 @@
+"""The connector's metrics and event files."""
+
+import json
+
+import prometheus_client
+from vllm.distributed.kv_transfer.kv_connector.v1.metrics import KVConnectorLogging, KVConnectorProm
+
+from handoffs import create_prompt, run_decode, run_prefill, run_until, run_until_empty
+from synthetic_engine import PAGE_BYTES
+
+PROMPT = create_prompt(100)
+
+
+def test_metrics(prefill, decode):
+    metrics = KVConnectorProm(decode.config, ["engine"], {0: ["0"]})
+
+    def read_metric(name, **labels):
+        for engine in (prefill, decode):
+            metrics.observe({"samples": engine.samples})
+            engine.samples.clear()
+        return prometheus_client.REGISTRY.get_sample_value(
+            f"kvhandoff_{name}", labels | {"engine": "0"}
+        )
+
+    parameters = run_prefill(prefill, PROMPT)
+    assert read_metric("held_blocks") == 4
+    run_decode(decode, PROMPT, parameters)
+    run_until_empty(prefill)
+    run_decode(decode, PROMPT, parameters)
+    lines = []
+    logging = KVConnectorLogging(decode.config.kv_transfer_config)
+    logging.observe({"samples": decode.samples})
+    logging.log(lambda message, *arguments: lines.append(message % arguments))
+
+    assert "transfer=1" in lines[0]
+    assert read_metric("held_blocks") == 0
+    assert read_metric("requests_total", path="transfer") == 1
+    assert read_metric("requests_total", path="local_prefill") == 1
+    assert read_metric("events_total", event="fallback", reason="offer_unavailable") == 1
+    assert read_metric("loaded_bytes_total") == 4 * PAGE_BYTES
+    assert read_metric("load_seconds_count") == 1
+
+
+def test_event_files(start_engine, tmp_path):
+    secret_file = tmp_path / "secret"
+    secret_file.write_text("0123456789abcdef\n")
+    options = {"event_file": str(tmp_path / "events.jsonl"), "secret_file": str(secret_file)}
+    prefill = start_engine("kv_producer", {"name": "pod/0", **options})
+    decode = start_engine("kv_consumer", {"name": "decode/0", **options})
+    attempt = {"request_id": "first", "attempt": 2}
+    response = prefill.submit_request(PROMPT, 1, {"do_remote_decode": True, **attempt})
+    run_until(lambda: response.is_finished, prefill)
+    run_decode(decode, PROMPT, response.parameters)
+    run_until_empty(prefill, decode)
+    prefill.close()
+    decode.close()
+
+    lines = (tmp_path / "events.jsonl").read_text().splitlines()
+    events = sorted(map(json.loads, lines), key=lambda event: event["time_ms"])
+
+    def list_events(node):
+        own_events = [event for event in events if event["node"] == node]
+        assert all(attempt.items() <= event.items() for event in own_events[1:])
+        return " ".join(event["event"] for event in own_events)
+
+    assert list_events("pod/0/rank/0") in (
+        "node_start prefill_start offer prefill_end release",
+        "node_start prefill_start prefill_end offer release",
+    )
+    assert list_events("decode/0") == "node_start transfer_start transfer_end first_token"

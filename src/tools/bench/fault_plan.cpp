@@ -296,8 +296,12 @@ std::vector<GatewayOutage> list_gateway_outages(const FaultPlan& plan,
   for (std::size_t index = 0; index < plan.size(); ++index) {
     const Fault& fault = plan[index].fault;
     if (fault.target.kind != Kind::kGateway || fault.peer) continue;
-    const double end_ms =
+    double end_ms =
         find_fault_end_ms(faults, index, settings).value_or(std::numeric_limits<double>::max());
+    if (fault.action == FaultAction::kDrain || fault.action == FaultAction::kGracefulRestart) {
+      // The successor starts only after the gateway has exited.
+      end_ms = std::max(end_ms, plan[index].at_ms + settings.shutdown_delay_ms);
+    }
     outages.push_back({fault.target.index, plan[index].at_ms, end_ms + kGatewayStartupMs});
   }
   return outages;

@@ -89,6 +89,12 @@ TEST(ScenarioTest, AFaultEndsWithItsDurationOrALaterRestartOrHeal) {
   EXPECT_THAT(end_times_ms, ElementsAre(10, 20, 7, std::nullopt, 10, 20));
 }
 
+TEST(ScenarioTest, ClientsAvoidADrainingGatewayUntilItsSuccessorHasStarted) {
+  const Scenario scenario = parse_scenario(R"({"shutdown_delay_ms": 4000,
+      "faults": [{"at_ms": 100, "action": "graceful_restart", "target": "gateway/0"}]})");
+  EXPECT_GT(list_gateway_outages(scenario.faults, scenario.settings).at(0).end_ms, 4100);
+}
+
 TEST(ScenarioTest, ErrorsNameTheKey) {
   const std::vector<std::pair<std::string_view, std::string>> cases{
       {"{\n\"pods\": 2,\n}", "line 3"},

@@ -107,6 +107,8 @@ void PodHealthTable::bind_session(TimePoint now, SessionId session_id, Session& 
       pod.incarnation = std::max({pod.incarnation, incarnation, max_removed_incarnation_});
       pod.min_leased_incarnation = pod.incarnation + 1;
     }
+    // While other ranks still drain, the pod has a lease that must not cover the new process.
+    if (pod.state == PodReport::DRAINING) set_state(pod, PodReport::JOINING, PodRecord{}.evidence);
     const Duration interval = net::from_microseconds(registration.heartbeat_interval_us());
     rank = {.process_id = registration.process_id(),
             .data_address = Address::parse(registration.data_address()),
@@ -191,10 +193,14 @@ void PodHealthTable::record_leave(TimePoint now, SessionId session_id) {
   if (!rank.is_draining) return;
   unbind_session(now, rank);
   sessions_.erase(entry);
+  mark_rank_left(now, pod, rank);
+  remove_if_obsolete(now, pod);
+}
+
+void PodHealthTable::mark_rank_left(TimePoint now, PodRecord& pod, RankRecord& rank) {
   rank.heartbeat_deadline.reset();
   rank.has_left = true;
   update_drain_state(now, pod);
-  remove_if_obsolete(now, pod);
 }
 
 void PodHealthTable::record_disconnect(TimePoint now, SessionId session_id) {
@@ -205,8 +211,7 @@ void PodHealthTable::record_disconnect(TimePoint now, SessionId session_id) {
     RankRecord& rank = pod->ranks[rank_index];
     unbind_session(now, rank);
     if (rank.heartbeat_deadline) {
-      rank.heartbeat_deadline =
-          std::max(*rank.heartbeat_deadline, now + options_.heartbeat_timeout);
+      rank.heartbeat_deadline = std::max(grace_period_end_, now + options_.heartbeat_timeout);
       actions_.port_checks.push_back(get_process(*pod, rank_index));
     } else if (pod->is_leased()) {
       actions_.changed_pods.insert(pod->domain.pod);
@@ -363,6 +368,8 @@ void PodHealthTable::mark_rank_failed(TimePoint now, PodRecord& pod, std::size_t
                                       std::string_view cause) {
   RankRecord& rank = pod.ranks[rank_index];
   if (!rank.is_alive()) return;
+  // The last message of an exiting process can be lost when it closes the connection.
+  if (rank.is_draining && rank.session_id == 0) return mark_rank_left(now, pod, rank);
   rank.heartbeat_deadline.reset();
   pod.loss_time = now;
   if (!pod.is_leased()) pod.restart_probes(now);

@@ -115,6 +115,7 @@ class PodHealthTable {
   void extend_grace_period(TimePoint end_time);
   void check_heartbeats(TimePoint now, PodRecord& pod);
   void check_closed_ports(TimePoint now);
+  void mark_rank_left(TimePoint now, PodRecord& pod, RankRecord& rank);
   void mark_rank_failed(TimePoint now, PodRecord& pod, std::size_t rank_index,
                         std::string_view cause);
   /// Turns this tracker's report of `pod` to `state`, which is DEAD or QUARANTINED.

@@ -20,8 +20,9 @@ struct OfferIdentity {
   return {ticket.request_id, ticket.attempt, ticket.stripes[stripe_index].capability};
 }
 
-/// The block that every source serves to probes. It spans several packets on any network.
-inline constexpr std::size_t kProbeBytes = 8192;
+/// The block that every source serves to probes. It is larger than any IP packet, so a path that
+/// drops full-sized packets fails the probe.
+inline constexpr std::size_t kProbeBytes = std::size_t{64} << 10;
 
 [[nodiscard]] inline OfferIdentity get_probe_identity() {
   return {.request_id = "probe"};

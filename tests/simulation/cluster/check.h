@@ -26,6 +26,8 @@ class Check {
  public:
   virtual ~Check() = default;
   virtual void observe_event(const Member& member, const Event& event) = 0;
+  /// `member` has a new process.
+  virtual void observe_start(const Member& /*member*/) {}
   /// The process of `member` ends.
   virtual void observe_stop(const Member& /*member*/) {}
   /// Runs every few milliseconds, to find what should have happened and did not.
@@ -38,7 +40,7 @@ class Check {
 [[nodiscard]] std::unique_ptr<Check> create_lifecycle_check(const CheckContext& context);
 /// Nothing waits past its deadline, and a failure needs more than one lost host.
 [[nodiscard]] std::unique_ptr<Check> create_deadline_check(const CheckContext& context);
-/// No load goes 2 s without payload.
+/// No load goes 2 s without payload from any one of its ranks.
 [[nodiscard]] std::unique_ptr<Check> create_stall_check(const CheckContext& context);
 /// No verdict is false or missing, and no transfer starts 2 s after a pod was declared dead.
 [[nodiscard]] std::unique_ptr<Check> create_verdict_check(const CheckContext& context);

@@ -22,7 +22,9 @@ class DeadlineCheck final : public Check {
     // A request that is shed has no deadline, and ends at once.
     if (event.name == "request" && event.deadline) {
       requests_[event.request_id] = {
-          .gateway = &member, .deadline = *event.deadline - member.process->get_clock_offset()};
+          .gateway = &member,
+          .start_time = context_.world.get_time(),
+          .deadline = *event.deadline - member.process->get_clock_offset()};
       return;
     }
     const auto request = requests_.find(event.request_id);
@@ -32,7 +34,7 @@ class DeadlineCheck final : public Check {
     }
     if (event.name == "admit") {
       request->second.is_accepted = true;
-      request->second.worker_deadline = *event.deadline - member.process->get_clock_offset();
+      request->second.worker_nodes.push_back(&member.process->get_node());
     }
     if (event.name == "first_token") request->second.has_first_token = true;
     if (event.name != "finish") return;
@@ -59,8 +61,10 @@ class DeadlineCheck final : public Check {
  private:
   struct Request {
     const Member* gateway = nullptr;
+    TimePoint start_time;
     TimePoint deadline;
-    TimePoint worker_deadline;
+    /// The nodes of the workers that accepted it.
+    std::vector<const Node*> worker_nodes{};
     bool is_accepted = false;
     bool has_first_token = false;
   };
@@ -75,12 +79,14 @@ class DeadlineCheck final : public Check {
            });
   }
 
-  /// A retransmission between gateway and worker is a fault of the worker's path. It delayed the
-  /// dispatch, which shifts the worker's deadline, or else a first token that the worker has sent.
-  [[nodiscard]] bool is_delayed_by_loss(const Request& request) const {
-    return context_.world.get_network().get_options().loss_probability > 0 &&
-           (request.worker_deadline > request.deadline + kDelayAllowance ||
-            request.has_first_token);
+  /// Whether the network lost a packet between the gateway and a worker of `request` during its
+  /// life. That is a fault of the worker's path, after which a request may end late or fail. No
+  /// slack at admission could cover it, because the worker cannot know how late a dispatch is.
+  [[nodiscard]] static bool is_delayed_by_loss(const Request& request) {
+    const auto& times = request.gateway->process->get_node().retransmission_times;
+    return std::ranges::any_of(request.worker_nodes, [&](const Node* worker) {
+      return times.contains(worker) && times.at(worker) >= request.start_time;
+    });
   }
 
   void check_request(const std::string& request_id, const Request& request) const {
@@ -90,7 +96,7 @@ class DeadlineCheck final : public Check {
     if (request.has_first_token && context_.fault_extent == FaultExtent::kAnyNode) return;
     const NetworkOptions& network = context_.world.get_network().get_options();
     const Duration allowance =
-        kDelayAllowance + (network.loss_probability > 0 ? 2 * network.retransmission_delay : 0s);
+        kDelayAllowance + (is_delayed_by_loss(request) ? 2 * network.retransmission_delay : 0s);
     if (now <=
         std::max(request.deadline, context_.faults.get_resume_time(*request.gateway)) + allowance) {
       return;

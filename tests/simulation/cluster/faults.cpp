@@ -1,12 +1,17 @@
 #include "simulation/cluster/faults.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 
 namespace kvhandoff::simulation {
 namespace {
 
-constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
+using namespace std::chrono_literals;
+
+constexpr Duration kDrainPollInterval = 20ms;
+constexpr double kLossProbability = 0.15;
 
 bool ends_with_restart(FaultKind kind) {
   return kind <= FaultKind::kDrain;
@@ -14,58 +19,108 @@ bool ends_with_restart(FaultKind kind) {
 
 }  // namespace
 
-std::string_view to_string(FaultKind kind) {
-  constexpr std::array kNames{"kill",
-                              "power_loss",
-                              "kill_and_pause_siblings",
-                              "drain",
-                              "pause",
-                              "partition",
-                              "partition_outbound",
-                              "partition_inbound",
-                              "reset_control",
-                              "reset_data",
-                              "freeze_data",
-                              "throttle_data",
-                              "corrupt_data"};
-  return kNames.at(static_cast<std::size_t>(kind));
+const FaultTraits& get_traits(FaultKind kind) {
+  using enum Severity;
+  static constexpr std::array<FaultTraits, kFaultKindCount> kTraits{{
+      {"kill", kDead, kNone},
+      {"power_loss", kDead, kNone},
+      {"kill_and_pause_siblings", kDead, kNone},
+      {"drain", kDead, kNone},
+      {"pause", kDead, kNone},
+      {"partition", kDead, kDead},
+      {"partition_outbound", kDead, kDead},
+      {"partition_inbound", kDead, kDead},
+      {"reset_control", kNone, kNone},
+      {"reset_data", kQuarantined, kNone},
+      {"freeze_data", kQuarantined, kQuarantined},
+      {"throttle_data", kQuarantined, kQuarantined},
+      {"corrupt_data", kQuarantined, kNone},
+      {"repeated_pause", kDead, kNone},
+      {"slow_link", kQuarantined, kQuarantined},
+      {"packet_loss", kDead, kDead},
+      {"mtu_black_hole", kQuarantined, kQuarantined},
+      {"block_rpc_port", kNone, kDead},
+      {"throttle_compute", kNone, kNone},
+      {"hang_compute", kNone, kNone},
+      {"delay_lookups", kNone, kNone},
+      {"fail_lookups", kNone, kNone},
+      {"scale_down", kNone, kNone},
+      {"scale_up", kNone, kNone},
+  }};
+  return kTraits.at(static_cast<std::size_t>(kind));
+}
+
+std::string describe_fault(const Fault& fault) {
+  constexpr std::array kRestartModes{"restart", "move", "replace", "relocate"};
+  std::string parameter = fault.peer;
+  const FaultKind kind = fault.kind;
+  if (ends_with_restart(kind)) {
+    parameter =
+        fmt::format("then {}", kRestartModes.at(static_cast<std::size_t>(fault.restart_mode)));
+  } else if (kind == FaultKind::kThrottleData || kind == FaultKind::kSlowLink) {
+    parameter = fmt::format("{} B/s", fault.bytes_per_second);
+  } else if (kind == FaultKind::kMtuBlackHole) {
+    parameter = fmt::format("above {} B", fault.max_write_bytes);
+  } else if (kind == FaultKind::kThrottleCompute) {
+    parameter = fmt::format("{} times", fault.compute_slowdown);
+  } else if (kind == FaultKind::kScaleUp && fault.has_other_model) {
+    parameter = "with another model";
+  }
+  return fmt::format("{} {} {}", to_string(kind), fault.target, parameter);
 }
 
 void FaultInjector::start_fault(const Fault& fault) {
   const TimePoint now = world_.get_time();
-  const FaultRecord& record = records_.emplace_back(
+  FaultRecord& record = records_.emplace_back(
       FaultRecord{.fault = fault,
-                  .targets = fleet_.find_members(fault.target),
                   .peers = fault.peer.empty() ? Members{} : fleet_.find_members(fault.peer),
                   .start_time = now,
                   .end_time = now + fault.duration});
+  if (fault.kind != FaultKind::kScaleUp) {
+    record.targets = fleet_.find_members(fault.target);
+  } else {
+    record.targets = fault.target == "pod" ? fleet_.add_pod() : fleet_.add_worker();
+  }
   for (Member* member : record.targets) {
-    if (Task end_fault = apply_fault(record, *member)) {
+    record.domains.insert(member->domain);
+    if (fault.kind == FaultKind::kScaleUp) {
+      member->has_other_model = fault.has_other_model;
+      fleet_.restart_member(*member);
+    } else if (Task end_fault = apply_fault(record, *member)) {
       world_.schedule_task(fault.duration, std::move(end_fault));
     }
   }
   if (!ends_with_restart(fault.kind)) return;
+  world_.schedule_task(fault.duration, [this, &record] { restart_targets(record); });
+}
 
+void FaultInjector::restart_targets(FaultRecord& record) {
   const Member& first = *record.targets.front();
-  const Members restarted = first.kind == RoleKind::kRank && record.targets.size() == 1
-                                ? fleet_.find_members(first.domain.pod)
-                                : record.targets;
-  world_.schedule_task(fault.duration, [this, restarted] {
-    for (Member* member : restarted) fleet_.kill_member(*member);
-    for (Member* member : restarted) fleet_.restart_member(*member);
-  });
+  const Members members = first.kind == RoleKind::kRank && record.targets.size() == 1
+                              ? fleet_.get_pod_members(first)
+                              : record.targets;
+  for (Member* member : members) {
+    record.domains.insert(member->domain);
+    fleet_.kill_member(*member);
+  }
+  for (Member* member : members) {
+    if (!member->is_removed) fleet_.restart_member(*member, record.fault.restart_mode);
+  }
 }
 
 Task FaultInjector::apply_fault(const FaultRecord& record, Member& member) {
   Process& process = *member.process;
   switch (const FaultKind kind = record.fault.kind) {
     case FaultKind::kKillAndPauseSiblings:
-      for (Member* sibling : fleet_.find_members(member.domain.pod)) sibling->process->pause();
+      for (Member* sibling : fleet_.get_pod_members(member)) sibling->process->pause();
       [[fallthrough]];
     case FaultKind::kKill:
     case FaultKind::kPowerLoss:
       fleet_.kill_member(member, kind == FaultKind::kPowerLoss);
       return nullptr;
+    case FaultKind::kScaleDown:
+      member.is_removed = true;
+      [[fallthrough]];
     case FaultKind::kDrain:
       process.post([this, &member, &process] {
         if (member.role) member.role->start_drain();
@@ -75,6 +130,9 @@ Task FaultInjector::apply_fault(const FaultRecord& record, Member& member) {
     case FaultKind::kPause:
       process.pause();
       return [&process] { process.resume(); };
+    case FaultKind::kRepeatedPause:
+      repeat_pauses(record, process);
+      return nullptr;
     case FaultKind::kPartition:
     case FaultKind::kPartitionOutbound:
     case FaultKind::kPartitionInbound:
@@ -86,7 +144,12 @@ Task FaultInjector::apply_fault(const FaultRecord& record, Member& member) {
           record.fault.reset_probability);
       return nullptr;
     default:
-      return change_data_conditions(record.fault, process.get_node());
+      set_conditions(record.fault, member, process.get_node(), true);
+      return [this, &record, &member, &process] {
+        set_conditions(record.fault, member, process.get_node(), false);
+        // `Fleet::restart_member` copies some conditions to a new node.
+        set_conditions(record.fault, member, member.process->get_node(), false);
+      };
   }
 }
 
@@ -107,18 +170,45 @@ Task FaultInjector::block_links(const FaultRecord& record, const Node& node) {
   };
 }
 
-Task FaultInjector::change_data_conditions(const Fault& fault, Node& node) {
-  const auto set_active = [this, &fault, &node](bool is_active) {
-    DataConditions conditions = node.data_conditions;
-    if (fault.kind == FaultKind::kFreezeData) conditions.is_frozen = is_active;
-    if (fault.kind == FaultKind::kCorruptData) conditions.is_corrupting = is_active;
-    if (fault.kind == FaultKind::kThrottleData) {
-      conditions.bytes_per_second = is_active ? fault.bytes_per_second : 0;
-    }
-    world_.get_network().set_data_conditions(node, conditions);
+void FaultInjector::set_conditions(const Fault& fault, const Member& member, Node& node,
+                                   bool is_active) {
+  DataConditions data = node.data_conditions;
+  LinkConditions link = node.link_conditions;
+  HostConditions& host = node.host_conditions;
+  const auto set_value = [&]<typename Value>(FaultKind kind, Value& field,
+                                             std::type_identity_t<Value> value,
+                                             std::type_identity_t<Value> normal_value = {}) {
+    if (fault.kind == kind) field = is_active ? value : normal_value;
+    return fault.kind == kind;
   };
-  set_active(true);
-  return [set_active] { set_active(false); };
+  using enum FaultKind;
+  if (set_value(kFreezeData, data.is_frozen, true) ||
+      set_value(kCorruptData, data.is_corrupting, true) ||
+      set_value(kThrottleData, data.bytes_per_second, fault.bytes_per_second)) {
+    world_.get_network().set_data_conditions(node, data);
+  }
+  if (set_value(kSlowLink, link.bytes_per_second, fault.bytes_per_second) ||
+      set_value(kPacketLoss, link.loss_probability, kLossProbability) ||
+      set_value(kMtuBlackHole, link.max_write_bytes, fault.max_write_bytes) ||
+      set_value(kBlockRpcPort, link.blocked_port, member.address.port)) {
+    world_.get_network().set_link_conditions(node, link);
+  }
+  set_value(kThrottleCompute, host.compute_slowdown, fault.compute_slowdown, 1);
+  set_value(kHangCompute, host.is_compute_hung, true);
+  set_value(kDelayLookups, host.lookup_delay, fault.lookup_delay);
+  set_value(kFailLookups, host.fails_lookups, true);
+}
+
+void FaultInjector::repeat_pauses(const FaultRecord& record, Process& process) {
+  const Duration remaining_time = record.end_time - world_.get_time();
+  if (remaining_time <= Duration::zero()) return;
+  process.pause();
+  world_.schedule_task(
+      std::min(record.fault.pause_time, remaining_time), [this, &record, &process] {
+        process.resume();
+        world_.schedule_task(record.fault.pause_time / 8,
+                             [this, &record, &process] { repeat_pauses(record, process); });
+      });
 }
 
 void FaultInjector::exit_when_drained(Member& member, const Process& process) {
@@ -134,7 +224,9 @@ void FaultInjector::exit_when_drained(Member& member, const Process& process) {
 TimePoint FaultInjector::get_resume_time(const Member& member) const {
   TimePoint resume_time;
   for (const FaultRecord& record : records_) {
-    if (record.fault.kind == FaultKind::kPause && std::ranges::count(record.targets, &member) > 0) {
+    const FaultKind kind = record.fault.kind;
+    if ((kind == FaultKind::kPause || kind == FaultKind::kRepeatedPause) &&
+        std::ranges::count(record.targets, &member) > 0) {
       resume_time = std::max(resume_time, record.end_time);
     }
   }

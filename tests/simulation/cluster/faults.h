@@ -25,9 +25,43 @@ enum class FaultKind {
   kFreezeData,
   kThrottleData,
   kCorruptData,
+  /// Pauses the target for `pause_time` again and again, with short breaks.
+  kRepeatedPause,
+  /// Limits all that the target sends to `bytes_per_second`.
+  kSlowLink,
+  /// Loses 15% of the target's packets.
+  kPacketLoss,
+  /// Holds each write above `max_write_bytes`.
+  kMtuBlackHole,
+  /// Holds the traffic to the target's own port, but not to its data port.
+  kBlockRpcPort,
+  kThrottleCompute,
+  kHangCompute,
+  kDelayLookups,
+  kFailLookups,
+  /// Drains the target, which never returns.
+  kScaleDown,
+  /// Adds a pod or a decode worker, for the target "pod" or "decode".
+  kScaleUp,
 };
 
-[[nodiscard]] std::string_view to_string(FaultKind kind);
+inline constexpr std::size_t kFaultKindCount = static_cast<std::size_t>(FaultKind::kScaleUp) + 1;
+
+/// The strongest verdict that a fault justifies.
+enum class Severity { kNone, kQuarantined, kDead };
+
+struct FaultTraits {
+  std::string_view name;
+  /// Against the pod that has the fault.
+  Severity on_pod;
+  /// Against any pod, if a majority of the trackers has such a fault.
+  Severity on_tracker;
+};
+
+[[nodiscard]] const FaultTraits& get_traits(FaultKind kind);
+[[nodiscard]] inline std::string_view to_string(FaultKind kind) {
+  return get_traits(kind).name;
+}
 
 struct Fault {
   FaultKind kind = FaultKind::kKill;
@@ -40,13 +74,26 @@ struct Fault {
   std::uint64_t bytes_per_second = 0;
   /// Resets only: the chance of each connection.
   double reset_probability = 1;
+  RestartMode restart_mode = RestartMode::kInPlace;
+  /// Each of these belongs to the kind whose comment or name mentions it.
+  Duration pause_time = std::chrono::milliseconds(260);
+  std::size_t max_write_bytes = 9000;
+  int compute_slowdown = 5;
+  Duration lookup_delay = std::chrono::seconds(5);
+  /// Scale-ups only: the new node runs another model.
+  bool has_other_model = false;
 };
+
+/// The kind, the target and the parameters that apply, for a trace.
+[[nodiscard]] std::string describe_fault(const Fault& fault);
 
 /// A fault that has started.
 struct FaultRecord {
   Fault fault;
   Members targets;
   Members peers;
+  /// The names that the targeted ranks had at the start and at the end of the fault.
+  std::set<FailureDomain> domains;
   TimePoint start_time;
   TimePoint end_time;
 };
@@ -65,7 +112,10 @@ class FaultInjector {
   /// Applies the fault to `member`, and returns what ends it.
   Task apply_fault(const FaultRecord& record, Member& member);
   Task block_links(const FaultRecord& record, const Node& node);
-  Task change_data_conditions(const Fault& fault, Node& node);
+  /// Starts or ends a fault that is a condition of `node`.
+  void set_conditions(const Fault& fault, const Member& member, Node& node, bool is_active);
+  void repeat_pauses(const FaultRecord& record, Process& process);
+  void restart_targets(FaultRecord& record);
   void exit_when_drained(Member& member, const Process& process);
 
   World& world_;

@@ -10,24 +10,31 @@
 
 namespace kvhandoff::simulation {
 
+namespace {
+
+constexpr std::uint16_t kFirstPort = 7000;
+constexpr std::uint16_t kDataPort = 8000;
+
+std::string get_dns_name(const Member& tracker) {
+  return tracker.name + ".cluster.test";
+}
+
+bool is_target(const Member& member, std::string_view target) {
+  const bool is_prefix = member.name.starts_with(target) && member.name[target.size()] == '/';
+  return target.empty() || is_prefix || target == member.name || target == member.first_host;
+}
+
+}  // namespace
+
 Fleet::Fleet(World& world, Topology topology, FleetObserver observer)
     : world_(world), topology_(std::move(topology)), observer_(std::move(observer)) {
   for (std::size_t index = 0; index < topology_.tracker_count; ++index) {
+    const Member& tracker = add_member(fmt::format("tracker/{}", index), RoleKind::kTracker);
     tracker_addresses_.push_back(
-        add_member(fmt::format("tracker/{}", index), RoleKind::kTracker).address);
+        {topology_.uses_dns ? get_dns_name(tracker) : tracker.address.host, tracker.address.port});
   }
-  for (std::size_t pod = 0; pod < topology_.pod_count; ++pod) {
-    for (std::uint32_t rank = 0; rank < topology_.ranks_per_pod; ++rank) {
-      Member& member = add_member(fmt::format("pod/{}/rank/{}", pod, rank), RoleKind::kRank);
-      member.domain = {.host = fmt::format("host/{}", pod / topology_.pods_per_host),
-                       .pod = fmt::format("pod/{}", pod)};
-      member.rank = rank;
-      member.data_address.port = next_port_++;
-    }
-  }
-  for (std::size_t index = 0; index < topology_.worker_count; ++index) {
-    add_member(fmt::format("decode/{}", index), RoleKind::kWorker);
-  }
+  while (pod_count_ < topology_.pod_count) add_pod();
+  while (worker_count_ < topology_.worker_count) add_worker();
   for (std::size_t index = 0; index < topology_.gateway_count; ++index) {
     add_member(fmt::format("gateway/{}", index), RoleKind::kGateway);
   }
@@ -38,8 +45,47 @@ Fleet::~Fleet() {
 }
 
 Member& Fleet::add_member(std::string name, RoleKind kind) {
-  return members_.emplace_back(
-      Member{.name = std::move(name), .kind = kind, .address = {.port = next_port_++}});
+  Member& member =
+      members_.emplace_back(Member{.name = name, .kind = kind, .advertised_name = std::move(name)});
+  assign_address(member);
+  return member;
+}
+
+Members Fleet::add_pod() {
+  const std::size_t pod = pod_count_++;
+  Members ranks;
+  for (std::uint32_t rank = 0; rank < topology_.ranks_per_pod; ++rank) {
+    Member& member = add_member(fmt::format("pod/{}/rank/{}", pod, rank), RoleKind::kRank);
+    member.first_host = fmt::format("host/{}", pod / topology_.pods_per_host);
+    member.domain = {.host = member.first_host, .pod = fmt::format("pod/{}", pod)};
+    member.rank = rank;
+    ranks.push_back(&member);
+  }
+  return ranks;
+}
+
+Members Fleet::add_worker() {
+  return {&add_member(fmt::format("decode/{}", worker_count_++), RoleKind::kWorker)};
+}
+
+// As in Kubernetes, all nodes of one role have the same ports, and IP addresses are reused. So a
+// connection to an old address can reach another node. Loopback addresses need no secret.
+void Fleet::assign_address(Member& member) {
+  std::string host;
+  if (!free_ip_addresses_.empty() && world_.get_random().draw_boolean(0.5)) {
+    std::swap(free_ip_addresses_[world_.get_random().draw_index(free_ip_addresses_.size())],
+              free_ip_addresses_.back());
+    host = std::move(free_ip_addresses_.back());
+    free_ip_addresses_.pop_back();
+  } else {
+    ++ip_address_count_;
+    host = fmt::format("127.1.{}.{}", ip_address_count_ / 256, ip_address_count_ % 256);
+  }
+  member.address = {host, static_cast<std::uint16_t>(kFirstPort + static_cast<int>(member.kind))};
+  member.data_address = {host, kDataPort};
+  if (member.kind == RoleKind::kTracker) {
+    world_.get_network().set_dns_record(get_dns_name(member), host);
+  }
 }
 
 Members Fleet::get_members(RoleKind kind) {
@@ -51,31 +97,82 @@ Members Fleet::get_members(RoleKind kind) {
 Members Fleet::find_members(std::string_view target) {
   Members members;
   for (Member& member : members_) {
-    const bool is_prefix = member.name.starts_with(target) && member.name[target.size()] == '/';
-    if (target.empty() || is_prefix || target == member.name || target == member.domain.host) {
+    std::string_view rest = target;
+    for (std::size_t comma = 0; comma != std::string_view::npos; rest.remove_prefix(comma + 1)) {
+      comma = rest.find(',');
+      if (!is_target(member, rest.substr(0, comma))) continue;
       members.push_back(&member);
+      break;
     }
   }
   return members;
 }
 
+Members Fleet::get_pod_members(const Member& rank) {
+  return find_members(std::string_view(rank.name).substr(0, rank.name.find("/rank/")));
+}
+
+std::set<std::string> Fleet::get_serving_pods() const {
+  std::set<std::string> pods;
+  for (const Member& member : members_) {
+    if (member.kind == RoleKind::kRank && member.should_serve()) pods.insert(member.domain.pod);
+  }
+  return pods;
+}
+
 bool Fleet::is_healthy() {
-  return std::ranges::all_of(get_members(RoleKind::kGateway), [this](const Member* gateway) {
+  const std::size_t worker_count =
+      std::ranges::count_if(get_members(RoleKind::kWorker), &Member::should_serve);
+  return std::ranges::all_of(get_members(RoleKind::kGateway), [&](const Member* gateway) {
     if (!gateway->is_alive()) return true;
     const serving::Dispatcher& dispatcher = gateway->get_dispatcher();
-    const std::size_t healthy_count =
-        std::ranges::count(dispatcher.get_pods(), Verdict::kHealthy, &PodStatus::verdict);
-    return healthy_count == topology_.pod_count &&
-           dispatcher.get_connected_worker_count() == topology_.worker_count;
+    std::set<std::string> healthy_pods;
+    for (const PodStatus& status : dispatcher.get_pods()) {
+      if (status.verdict == Verdict::kHealthy) healthy_pods.insert(status.domain.pod);
+    }
+    return healthy_pods == get_serving_pods() &&
+           dispatcher.get_connected_worker_count() == worker_count;
   });
 }
 
-void Fleet::restart_member(Member& member) {
+void Fleet::restart_member(Member& member, RestartMode mode) {
   kill_member(member);
+  const Node* const old_node = member.process != nullptr ? &member.process->get_node() : nullptr;
+  if (mode != RestartMode::kInPlace && (member.kind != RoleKind::kTracker || topology_.uses_dns)) {
+    move_member(member, mode);
+  }
   const Duration max_offset = topology_.max_clock_offset;
   member.process = &world_.start_process(
-      member.name, world_.get_random().draw_duration({}, 2 * max_offset) - max_offset);
+      member.move_count == 0 ? member.name : fmt::format("{}#{}", member.name, member.move_count),
+      world_.get_random().draw_duration({}, 2 * max_offset) - max_offset);
+  if (old_node != nullptr) {
+    // A fault of the name servers follows the member to its new node.
+    HostConditions& conditions = member.process->get_node().host_conditions;
+    conditions.lookup_delay = old_node->host_conditions.lookup_delay;
+    conditions.fails_lookups = old_node->host_conditions.fails_lookups;
+  }
+  observer_.on_start(member);
   create_role(member);
+}
+
+void Fleet::move_member(Member& member, RestartMode mode) {
+  // Packets to the old address are either refused or dropped.
+  if (world_.get_random().draw_boolean(0.5)) {
+    world_.get_network().set_power(member.process->get_node(), false);
+  }
+  abandoned_nodes_.push_back(&member.process->get_node());
+  std::string old_host = member.address.host;
+  assign_address(member);
+  free_ip_addresses_.push_back(std::move(old_host));
+  const std::string suffix = fmt::format("-r{}", ++member.move_count);
+  if (mode == RestartMode::kReplace) member.advertised_name += suffix;
+  if (member.kind != RoleKind::kRank) return;
+  if (mode == RestartMode::kReplace) member.domain.pod += suffix;
+  if (mode == RestartMode::kRelocate) member.domain.host += suffix;
+}
+
+void Fleet::restore_abandoned_nodes() {
+  for (Node* node : abandoned_nodes_) world_.get_network().set_power(*node, true);
 }
 
 void Fleet::kill_member(Member& member, bool cuts_power) {
@@ -103,7 +200,9 @@ void Fleet::destroy_role(Member& member) const {
 
 void Fleet::create_role(Member& member) {
   Process& process = *member.process;
-  const serving::FleetOptions fleet{.model = topology_.model.get_profile(),
+  model::ModelOptions model_options = topology_.model;
+  if (member.has_other_model) ++model_options.kv_bytes_per_token;
+  const serving::FleetOptions fleet{.model = model_options.get_profile(),
                                     .trackers = tracker_addresses_,
                                     .secret = topology_.secret,
                                     .failure_scope = topology_.failure_scope,
@@ -129,7 +228,7 @@ void Fleet::create_role(Member& member) {
       break;
     case RoleKind::kRank:
       member.role = serving::create_prefill_rank(
-          process, model::create_fake_engine(process, std::move(device), topology_.model),
+          process, model::create_fake_engine(process, std::move(device), model_options),
           create_pool(topology_.rank_pool_blocks),
           {.fleet = fleet,
            .domain = member.domain,
@@ -140,9 +239,9 @@ void Fleet::create_role(Member& member) {
       break;
     case RoleKind::kWorker:
       member.role = serving::create_decode_worker(
-          process, model::create_fake_engine(process, std::move(device), topology_.model),
+          process, model::create_fake_engine(process, std::move(device), model_options),
           create_pool(topology_.worker_pool_blocks),
-          {.fleet = fleet, .name = member.name, .rpc_address = member.address});
+          {.fleet = fleet, .name = member.advertised_name, .rpc_address = member.address});
       break;
     case RoleKind::kGateway:
       member.role =

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,19 +31,43 @@ struct Topology {
   std::string secret;
   /// Each process's clocks are ahead or behind by up to this much.
   Duration max_clock_offset{};
+  /// Nodes know the trackers by DNS names, which lets trackers change their addresses.
+  bool uses_dns = false;
 };
 
 enum class RoleKind { kTracker, kRank, kWorker, kGateway };
 
+/// What a restarted process keeps from its predecessor.
+enum class RestartMode {
+  kInPlace,
+  /// It gets a new IP address, which another node may have had before.
+  kMove,
+  /// As `kMove`, and a pod or decode worker also gets a new name.
+  kReplace,
+  /// As `kMove`, and a pod also gets a new host.
+  kRelocate,
+};
+
 /// One node, and the process that runs on it now.
 struct Member {
   [[nodiscard]] bool is_alive() const { return process != nullptr && process->is_alive(); }
+  [[nodiscard]] bool should_serve() const { return !is_removed && !has_other_model; }
   [[nodiscard]] serving::Dispatcher& get_dispatcher() const {
     return dynamic_cast<serving::Dispatcher&>(*role);
   }
 
+  /// These two identify the member as the target of a fault, and never change.
   std::string name;
+  std::string first_host;
   RoleKind kind = RoleKind::kTracker;
+  /// The name by which gateways know a decode worker.
+  std::string advertised_name;
+  /// Counts the changes of its address.
+  int move_count = 0;
+  /// It has left, or is leaving, for good.
+  bool is_removed = false;
+  /// It runs another model than the rest of the fleet, so it must get no work.
+  bool has_other_model = false;
   Address address;
   /// Ranks only.
   FailureDomain domain;
@@ -61,6 +86,8 @@ using Members = std::vector<Member*>;
 struct FleetObserver {
   /// An event of a live process.
   std::function<void(const Member&, const Event&)> on_event = [](auto&, auto&) {};
+  /// The member has a new process, which has no role yet.
+  std::function<void(const Member&)> on_start = [](auto&) {};
   /// The member's role is about to be destroyed.
   std::function<void(const Member&)> on_stop = [](auto&) {};
 };
@@ -76,20 +103,32 @@ class Fleet {
     return tracker_addresses_;
   }
   [[nodiscard]] Members get_members(RoleKind kind);
-  /// The members that a target such as "pod/3", "host/1", "decode/0" or "tracker" names. "" names
-  /// all.
+  /// The members that a target such as "pod/3", "host/1", "decode/0", "tracker" or
+  /// "host/0,host/2" names. "" names all.
   [[nodiscard]] Members find_members(std::string_view target);
-  /// Whether every live gateway sees every pod healthy and reaches every decode worker.
+  /// The ranks of the pod of `rank`.
+  [[nodiscard]] Members get_pod_members(const Member& rank);
+  /// The present names of the pods that should serve.
+  [[nodiscard]] std::set<std::string> get_serving_pods() const;
+  /// Whether every live gateway sees exactly the pods healthy, and reaches exactly the decode
+  /// workers, that should serve.
   [[nodiscard]] bool is_healthy();
 
-  /// Kills any survivor and starts a new process at the same address.
-  void restart_member(Member& member);
+  /// These two start no process.
+  Members add_pod();
+  Members add_worker();
+  /// Kills any survivor and starts a new process. All ranks of a pod need the same `mode`.
+  void restart_member(Member& member, RestartMode mode = RestartMode::kInPlace);
+  /// Makes every address that a member has left answer with resets, as after its reuse.
+  void restore_abandoned_nodes();
   void kill_member(Member& member, bool cuts_power = false);
   /// Destroys the role while its process still runs, as a return from main does.
   void exit_member(Member& member);
 
  private:
   Member& add_member(std::string name, RoleKind kind);
+  void assign_address(Member& member);
+  void move_member(Member& member, RestartMode mode);
   void create_role(Member& member);
   void destroy_role(Member& member) const;
 
@@ -98,7 +137,12 @@ class Fleet {
   const FleetObserver observer_;
   std::vector<Address> tracker_addresses_;
   std::deque<Member> members_;
-  std::uint16_t next_port_ = 1024;
+  std::size_t pod_count_ = 0;
+  std::size_t worker_count_ = 0;
+  std::size_t ip_address_count_ = 0;
+  /// The addresses that members have moved away from.
+  std::vector<std::string> free_ip_addresses_;
+  std::vector<Node*> abandoned_nodes_;
 };
 
 }  // namespace kvhandoff::simulation

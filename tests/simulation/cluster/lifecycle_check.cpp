@@ -45,6 +45,7 @@ class LifecycleCheck final : public Check {
     };
     if (std::ranges::count(kOpeningEvents, event.name) > 0) {
       if (history.seen_events.contains(event.name)) report("came twice");
+      if (member.has_other_model) report("came from a node with another model");
       history.open_events.insert(event.name);
     }
     for (const Transition& transition : kTransitions) {

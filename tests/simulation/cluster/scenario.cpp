@@ -14,7 +14,7 @@ constexpr std::size_t kMaxPromptTokens = 600;
 
 Topology draw_topology(Random& random) {
   Topology topology{
-      .pod_count = random.draw_integer(1, 4),
+      .pod_count = random.draw_boolean(0.05) ? 8 : random.draw_integer(1, 4),
       .ranks_per_pod = random.draw_integer(1, 3),
       .pods_per_host = random.draw_integer(1, 2),
       .worker_count = random.draw_integer(1, 3),
@@ -27,7 +27,8 @@ Topology draw_topology(Random& random) {
       .is_striped = random.draw_boolean(0.3),
       .failure_scope = random.draw_boolean(0.2) ? FailureScope::kHost : FailureScope::kPod,
       .secret = random.draw_boolean(0.1) ? "a simulated cluster secret" : "",
-      .max_clock_offset = random.draw_choice<Duration>({0s, 1s, 60s})};
+      .max_clock_offset = random.draw_choice<Duration>({0s, 1s, 60s}),
+      .uses_dns = random.draw_boolean(0.5)};
   // Pools of a few prompts turn over quickly, which exposes early reuse.
   const std::size_t prompt_blocks = topology.model.get_layout(kMaxPromptTokens).get_block_count();
   topology.rank_pool_blocks = prompt_blocks * random.draw_choice({1, 2, 8});
@@ -92,8 +93,19 @@ std::string draw_prefill_target(Random& random, const Topology& topology, std::s
   }
 }
 
+/// A quarter of the hosts, but two if there are two.
+std::string draw_host_quarter(Random& random, const Topology& topology) {
+  const std::size_t host_count = (topology.pod_count - 1) / topology.pods_per_host + 1;
+  const std::size_t first_host = random.draw_index(host_count);
+  std::vector<std::string> hosts;
+  while (hosts.size() < std::max<std::size_t>(host_count / 4, 2)) {
+    hosts.push_back(fmt::format("host/{}", (first_host + hosts.size()) % host_count));
+  }
+  return fmt::format("{}", fmt::join(hosts, ","));
+}
+
 std::string draw_any_target(Random& random, const Topology& topology) {
-  switch (random.draw_index(10)) {
+  switch (random.draw_index(11)) {
     case 0:
     case 1:
       return fmt::format("tracker/{}", random.draw_index(topology.tracker_count));
@@ -104,6 +116,8 @@ std::string draw_any_target(Random& random, const Topology& topology) {
       return fmt::format("gateway/{}", random.draw_index(topology.gateway_count));
     case 5:
       return random.draw_choice({"tracker", "tracker", "decode"});
+    case 6:
+      return draw_host_quarter(random, topology);
     default:
       return draw_prefill_target(random, topology, topology.pod_count);
   }
@@ -112,23 +126,58 @@ std::string draw_any_target(Random& random, const Topology& topology) {
 std::string draw_target(Random& random, const Scenario& scenario) {
   const Topology& topology = scenario.topology;
   if (scenario.fault_extent == FaultExtent::kAnyNode) return draw_any_target(random, topology);
+  if (scenario.fault_extent == FaultExtent::kTrackers) {
+    return random.draw_boolean(0.4)
+               ? "tracker"
+               : fmt::format("tracker/{}", random.draw_index(topology.tracker_count));
+  }
   if (topology.tracker_count > 1 && random.draw_boolean(0.25)) return "tracker/0";
   return draw_prefill_target(random, topology,
                              std::min(topology.pods_per_host, topology.pod_count));
 }
 
+/// Gives the kinds that only some nodes can have a suitable target.
+void adjust_target(Random& random, const Topology& topology, Fault& fault) {
+  if (fault.kind == FaultKind::kScaleUp) {
+    fault.target = random.draw_choice({"pod", "decode"});
+  } else if (fault.kind == FaultKind::kScaleDown) {
+    // The first decode worker stays, so that the fleet can serve.
+    fault.target = topology.worker_count > 1 && random.draw_boolean(0.5)
+                       ? fmt::format("decode/{}", random.draw_integer(1, topology.worker_count - 1))
+                       : fmt::format("pod/{}", random.draw_index(topology.pod_count));
+  } else if (fault.kind == FaultKind::kDelayLookups || fault.kind == FaultKind::kFailLookups) {
+    if (random.draw_boolean(0.5)) fault.target = "";
+  }
+}
+
 PlannedFault draw_fault(Random& random, const Scenario& scenario) {
-  constexpr auto kLastKind = static_cast<std::uint64_t>(FaultKind::kCorruptData);
-  Fault fault{.kind = static_cast<FaultKind>(random.draw_integer(0, kLastKind)),
+  // A pod on a new host is a second host, whose failure the other extents exclude.
+  const RestartMode last_mode = scenario.fault_extent == FaultExtent::kAnyNode
+                                    ? RestartMode::kRelocate
+                                    : RestartMode::kReplace;
+  Fault fault{.kind = static_cast<FaultKind>(random.draw_index(kFaultKindCount)),
               .target = draw_target(random, scenario),
               .bytes_per_second = random.draw_choice<std::uint64_t>({1, 200, 5'000, 100'000}),
-              .reset_probability = random.draw_choice({0.3, 1.0})};
+              .reset_probability = random.draw_choice({0.3, 1.0}),
+              .restart_mode = static_cast<RestartMode>(
+                  random.draw_integer(0, static_cast<std::uint64_t>(last_mode))),
+              .pause_time = random.draw_choice<Duration>({140ms, 260ms, 290ms}),
+              .max_write_bytes = random.draw_choice<std::size_t>({1400, 9000}),
+              .compute_slowdown = random.draw_choice({5, 5, 30}),
+              .lookup_delay = random.draw_choice<Duration>({250ms, 5s}),
+              .has_other_model = random.draw_boolean(0.3)};
+  // Restarts are a sixth of the kinds, but have the most variants.
+  if (random.draw_boolean(0.15)) fault.kind = static_cast<FaultKind>(random.draw_index(4));
   // A pause leaves the most stale state behind, so it gets more than its share.
   if (random.draw_boolean(0.15)) fault.kind = FaultKind::kPause;
   if (fault.kind == FaultKind::kKillAndPauseSiblings &&
       fault.target.find("rank") == std::string::npos) {
     fault.kind = FaultKind::kPause;
   }
+  if (fault.kind == FaultKind::kSlowLink) {
+    fault.bytes_per_second = random.draw_choice<std::uint64_t>({20'000, 200'000});
+  }
+  adjust_target(random, scenario.topology, fault);
   const bool is_partition = to_string(fault.kind).starts_with("partition");
   if (is_partition && random.draw_boolean(0.5)) {
     fault.peer = draw_any_target(random, scenario.topology);
@@ -159,6 +208,7 @@ Scenario generate_scenario(std::uint64_t seed) {
   Scenario scenario{.topology = draw_topology(random),
                     .network = draw_network(random),
                     .fault_extent = random.draw_boolean(0.05)  ? FaultExtent::kNone
+                                    : random.draw_boolean(0.1) ? FaultExtent::kTrackers
                                     : random.draw_boolean(0.4) ? FaultExtent::kOneHost
                                                                : FaultExtent::kAnyNode,
                     .duration = random.draw_duration(1s, 6s)};
@@ -192,15 +242,11 @@ std::string describe_scenario(const Scenario& scenario) {
       topology.model.prefill_us_per_token, to_milliseconds(network.max_delay),
       network.loss_probability, network.split_probability, network.data_buffer_bytes,
       network.is_one_sided, scenario.requests.size(),
-      std::array{"none", "one_host", "any_node"}.at(
+      std::array{"none", "one_host", "trackers", "any_node"}.at(
           static_cast<std::size_t>(scenario.fault_extent)));
   for (const auto& [start_offset, fault] : scenario.faults) {
-    text += fmt::format("fault: {:.1f} to {:.1f} ms {} {} {}{}\n", to_milliseconds(start_offset),
-                        to_milliseconds(start_offset + fault.duration), to_string(fault.kind),
-                        fault.target, fault.peer,
-                        fault.kind == FaultKind::kThrottleData
-                            ? fmt::format("{} B/s", fault.bytes_per_second)
-                            : "");
+    text += fmt::format("fault: {:.1f} to {:.1f} ms {}\n", to_milliseconds(start_offset),
+                        to_milliseconds(start_offset + fault.duration), describe_fault(fault));
   }
   return text;
 }

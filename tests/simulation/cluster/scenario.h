@@ -12,7 +12,10 @@ namespace kvhandoff::simulation {
 enum class FaultExtent {
   kNone,
   /// The pods of one host, and a minority of the trackers: no accepted request may fail.
+  /// Scale-ups, scale-downs and faults of name lookups can affect any node.
   kOneHost,
+  /// Any number of trackers: no accepted request may fail.
+  kTrackers,
   kAnyNode,
 };
 

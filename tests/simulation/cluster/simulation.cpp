@@ -45,6 +45,10 @@ Simulation::Simulation(std::uint64_t seed, const Topology& topology, const Netwo
       trace_(trace),
       fleet_(world_, topology,
              {.on_event = std::bind_front(&Simulation::handle_event, this),
+              .on_start =
+                  [this](const Member& member) {
+                    for (const auto& check : checks_) check->observe_start(member);
+                  },
               .on_stop = std::bind_front(&Simulation::handle_stop, this)}) {
   const CheckContext context{world_,       fleet_,
                              faults_,      clients_,
@@ -110,8 +114,7 @@ Client& Simulation::start_request(serving::GenerationRequest request, std::size_
 }
 
 void Simulation::start_fault(const Fault& fault) {
-  write_trace("FAULT", fmt::format("{} {} {} for {} ms", to_string(fault.kind), fault.target,
-                                   fault.peer, fault.duration / 1ms));
+  write_trace("FAULT", fmt::format("{} for {} ms", describe_fault(fault), fault.duration / 1ms));
   ++event_counts_[fmt::format("fault {}", to_string(fault.kind))];
   faults_.start_fault(fault);
 }
@@ -146,10 +149,7 @@ void Simulation::wait_until_healthy(Duration timeout) {
 }
 
 void Simulation::check_pods_serve() {
-  std::set<std::string> unproven_pods;
-  for (const Member* rank : fleet_.get_members(RoleKind::kRank)) {
-    unproven_pods.insert(rank->domain.pod);
-  }
+  std::set<std::string> unproven_pods = fleet_.get_serving_pods();
   const Client* client = nullptr;
   require_within(kRecoveryTimeout, [&]() -> std::string {
     if (client != nullptr && client->has_used_transfer()) unproven_pods.erase(client->get_pod());
@@ -170,9 +170,12 @@ void Simulation::check_recovery() {
   require_within(kRecoveryTimeout, [this] {
     return std::ranges::all_of(clients_, &Client::has_ended) ? "" : "a request never ends";
   });
+  // Only a reset proves that a one-sided consumer has exited, and no timeout may free its blocks.
+  if (world_.get_network().get_options().is_one_sided) fleet_.restore_abandoned_nodes();
   const Members members = fleet_.find_members("");
   require_within(kRecoveryTimeout, [&]() -> std::string {
     for (const Member* member : members) {
+      if (member->is_removed && member->is_alive()) return member->name + " never ends its drain";
       const BlockPool* pool = member->pool.get();
       if (pool != nullptr && pool->get_free_block_count() != pool->get_block_count()) {
         return member->name + " leaks blocks";

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "simulation/cluster/check.h"
+#include "simulation/cluster/payload_observer.h"
 
 namespace kvhandoff::simulation {
 namespace {
@@ -12,92 +13,113 @@ using namespace std::chrono_literals;
 /// A started prefill publishes its first bytes within this time.
 constexpr Duration kPublishInterval = 100ms;
 
-/// Follows each handoff from its admission. Progress is what the network saw the worker read, not
-/// what the loader reports.
+/// Follows each load from its start until its request has the state or falls back. Progress is the
+/// payload that the network saw the worker read for that load from that rank, not what the loader
+/// reports. A paused worker cannot act, so every time is on the worker's running clock.
 class StallCheck final : public Check {
  public:
   explicit StallCheck(const CheckContext& context) : context_(context) {}
 
+  void observe_start(const Member& member) override {
+    if (member.kind != RoleKind::kWorker) return;
+    member.process->observe_data_connections([this](const Node& source) {
+      return std::make_unique<PayloadObserver>(
+          std::bind_front(&StallCheck::record_payload, this, &source));
+    });
+  }
+
   void observe_event(const Member& member, const Event& event) override {
     if (!event.attempt) return;
     const Key key(event.request_id, *event.attempt);
-    if (event.name == "dispatch" && !event.domain.pod.empty()) {
-      Members ranks = context_.fleet.find_members(event.domain.pod);
-      handoffs_[key].ranks = event.rank ? Members{ranks.at(*event.rank)} : ranks;
-    }
-    if (event.longest_stall) check_reported_stall(member, event, *event.longest_stall);
-
-    const auto handoff = handoffs_.find(key);
-    if (handoff == handoffs_.end()) return;
-    const TimePoint now = context_.world.get_time();
-    if (event.name == "admit") {
-      handoff->second.worker = &member;
-      handoff->second.admit_time = event.time - member.process->get_clock_offset();
+    if (event.name == "offer") {
+      handoffs_[key].stripes[&member.process->get_node()].rank = member.process;
     } else if (event.name == "prefill_start") {
-      handoff->second.due_times.emplace(&member, now + kPublishInterval);
+      handoffs_[key].stripes[&member.process->get_node()].has_started = true;
+    } else if (event.name == "transfer_start") {
+      Handoff& handoff = handoffs_[key];
+      handoff.worker = member.process;
+      handoff.start_time = handoff.get_time();
     } else if (event.name == "transfer_end" || event.name == "fallback" ||
-               event.name == "decode_end" || event.name == "refuse") {
-      handoffs_.erase(handoff);
+               event.name == "decode_end") {
+      // A worker's second attempts have higher numbers than the attempt that it admitted.
+      for (auto entry = handoffs_.lower_bound(key);
+           entry != handoffs_.end() && entry->first.first == event.request_id;) {
+        if (entry->second.worker != member.process) {
+          ++entry;
+          continue;
+        }
+        check_handoff(entry->first, entry->second);
+        entry = handoffs_.erase(entry);
+      }
     }
   }
 
   void observe_stop(const Member& member) override {
-    std::erase_if(handoffs_, [&](const auto& entry) { return entry.second.worker == &member; });
+    std::erase_if(handoffs_,
+                  [&](const auto& entry) { return entry.second.worker == member.process; });
   }
 
   void check_timeouts() override {
-    for (auto& [key, handoff] : handoffs_) {
-      if (handoff.worker == nullptr) continue;
-      const Duration stall = measure_stall(handoff);
-      if (stall <= kPromisedBound) continue;
-      context_.on_violation(
-          fmt::format("stall: no payload for {} ms: request {}, attempt {}, on {}", stall / 1ms,
-                      key.first, key.second, handoff.worker->name));
-    }
+    for (auto& [key, handoff] : handoffs_) check_handoff(key, handoff);
   }
 
  private:
   using Key = std::pair<std::string, std::uint32_t>;
+  /// One rank's share of a handoff.
+  struct Stripe {
+    const Process* rank = nullptr;
+    bool has_started = false;
+    bool is_complete = false;
+    /// Since when payload is due. Waiting in the queue of a working rank is no stall.
+    std::optional<TimePoint> due_time;
+  };
   struct Handoff {
-    Members ranks;
-    const Member* worker = nullptr;
-    TimePoint admit_time;
-    /// When the first payload of each rank that has started to compute is due.
-    std::map<const Member*, TimePoint> due_times;
-    /// Since when each other rank is down. Waiting in the queue of a working rank is no stall.
-    std::map<const Member*, TimePoint> down_times;
+    [[nodiscard]] TimePoint get_time() const { return worker->get_executor().get_running_time(); }
+
+    /// Null until the load starts.
+    Process* worker = nullptr;
+    TimePoint start_time;
+    std::map<const Node*, Stripe> stripes;
   };
 
-  Duration measure_stall(Handoff& handoff) const {
-    const TimePoint now = context_.world.get_time();
-    TimePoint since =
-        std::max(handoff.admit_time, context_.faults.get_resume_time(*handoff.worker));
-    const auto& payload_times = handoff.worker->process->get_node().last_payload_times;
-    for (const Member* rank : handoff.ranks) {
-      const Node& node = rank->process->get_node();
-      const bool is_down =
-          !rank->is_alive() || rank->process->is_paused() || node.data_conditions.is_frozen;
-      const auto due_time = handoff.due_times.find(rank);
-      if (due_time != handoff.due_times.end()) {
-        since = std::max(since, due_time->second);
-      } else {
-        if (!is_down) handoff.down_times.erase(rank);
-        since =
-            std::max(since, is_down ? handoff.down_times.emplace(rank, now).first->second : now);
-      }
-      if (const auto time = payload_times.find(&node); time != payload_times.end()) {
-        since = std::max(since, time->second);
-      }
-    }
-    return now - since;
+  void record_payload(const Node* source, const std::string& request_id, std::uint32_t attempt,
+                      bool is_complete) {
+    const auto entry = handoffs_.find({request_id, attempt});
+    if (entry == handoffs_.end() || entry->second.worker == nullptr) return;
+    check_handoff(entry->first, entry->second);
+    Stripe& stripe = entry->second.stripes[source];
+    stripe.due_time = entry->second.get_time();
+    stripe.has_started = true;
+    stripe.is_complete = is_complete;
   }
 
-  void check_reported_stall(const Member& worker, const Event& event, Duration stall) const {
+  /// Whether the rank cannot compute, or cannot tell the worker that it does.
+  [[nodiscard]] bool is_blocked(const Process& rank, const Process& worker) const {
+    const Node& node = rank.get_node();
+    return !rank.is_alive() || rank.is_paused() || node.host_conditions.is_compute_hung ||
+           !context_.world.get_network().can_deliver(node, worker.get_node(), Traffic::kData);
+  }
+
+  void check_handoff(const Key& key, Handoff& handoff) const {
+    if (handoff.worker == nullptr) return;
+    const TimePoint now = handoff.get_time();
+    Duration stall = 0s;
+    for (auto& [node, stripe] : handoff.stripes) {
+      if (stripe.is_complete || stripe.rank == nullptr) continue;
+      if (stripe.has_started) {
+        stripe.due_time = stripe.due_time.value_or(now + kPublishInterval);
+      } else if (is_blocked(*stripe.rank, *handoff.worker)) {
+        stripe.due_time = stripe.due_time.value_or(now);
+      } else {
+        stripe.due_time.reset();
+        continue;
+      }
+      stall = std::max(stall, now - std::max(*stripe.due_time, handoff.start_time));
+    }
     if (stall <= kPromisedBound) return;
-    // A paused worker cannot act, and its timers fire when it resumes.
-    if (context_.faults.get_resume_time(worker) != TimePoint()) return;
-    context_.on_violation(fmt::format("stall: {} reports {} ms without progress: request {}",
-                                      worker.name, stall / 1ms, event.request_id));
+    context_.on_violation(fmt::format("stall: no payload for {} ms: request {}, attempt {}, on {}",
+                                      stall / 1ms, key.first, key.second,
+                                      handoff.worker->get_node().name));
   }
 
   const CheckContext context_;

@@ -11,8 +11,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-bool is_data_fault(FaultKind kind) {
-  return kind >= FaultKind::kResetData;
+/// What `fault` justifies if a majority of the trackers has it.
+Severity get_tracker_severity(const Fault& fault) {
+  // A tracker that nothing reaches can tell that it is at fault.
+  const bool is_isolation = fault.peer.empty() && (fault.kind == FaultKind::kPartition ||
+                                                   fault.kind == FaultKind::kPartitionInbound);
+  return is_isolation ? Severity::kNone : get_traits(fault.kind).on_tracker;
 }
 
 class VerdictCheck final : public Check {
@@ -99,7 +103,7 @@ class VerdictCheck final : public Check {
   void check_justification(const Member& observer, const Event& event) {
     const bool was_admitted = admitted_pods_.erase({&observer, event.domain.pod}) > 0;
     const TimePoint window_start = context_.world.get_time() - kPromisedBound;
-    const bool is_fresh = was_admitted && context_.fault_extent != FaultExtent::kAnyNode &&
+    const bool is_fresh = was_admitted && context_.fault_extent <= FaultExtent::kOneHost &&
                           !has_fault_since(observer, window_start);
     if (is_justified(event, is_fresh ? window_start : TimePoint())) return;
     context_.on_violation(fmt::format("false verdict: {} sees {} as {}: {}", observer.name,
@@ -115,18 +119,26 @@ class VerdictCheck final : public Check {
   /// Whether the pod itself, or its path to a majority of the trackers, had a fault after `since`.
   [[nodiscard]] bool is_justified(const Event& event, TimePoint since) const {
     const bool is_host_scope = context_.fleet.get_topology().failure_scope == FailureScope::kHost;
+    const Severity severity = event.verdict == "dead" ? Severity::kDead : Severity::kQuarantined;
+    const auto is_in_unit = [&](const FailureDomain& domain) {
+      return is_host_scope ? domain.host == event.domain.host : domain.pod == event.domain.pod;
+    };
+    // A pod that exits while it cannot reach the trackers is rightly declared dead.
+    const bool has_exited =
+        std::ranges::any_of(context_.fleet.get_members(RoleKind::kRank), [&](const Member* rank) {
+          return is_in_unit(rank->domain) && rank->is_removed && !rank->is_alive();
+        });
     std::set<const Member*> cut_off_trackers;
     for (const FaultRecord& record : context_.faults.get_records()) {
-      const FaultKind kind = record.fault.kind;
-      if (record.end_time < since || (event.verdict == "dead" && is_data_fault(kind))) continue;
+      const Fault& fault = record.fault;
+      if (record.end_time < since || fault.kind == FaultKind::kScaleDown) continue;
+      if (std::ranges::any_of(record.domains, is_in_unit) &&
+          (has_exited || get_traits(fault.kind).on_pod >= severity)) {
+        return true;
+      }
+      if (!has_exited && get_tracker_severity(fault) < severity) continue;
       for (const Member* target : record.targets) {
-        if (is_host_scope ? target->domain.host == event.domain.host
-                          : target->domain.pod == event.domain.pod) {
-          return true;
-        }
-        if (target->kind == RoleKind::kTracker && kind > FaultKind::kPause) {
-          cut_off_trackers.insert(target);
-        }
+        if (target->kind == RoleKind::kTracker) cut_off_trackers.insert(target);
       }
     }
     return cut_off_trackers.size() >= get_majority();

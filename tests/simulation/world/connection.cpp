@@ -10,6 +10,18 @@ namespace {
 /// Linux's initial retransmission timeout.
 constexpr Duration kHandshakeRetryInterval = std::chrono::seconds(1);
 
+/// Passes the first `byte_count` bytes of `buffers` to `observe`, unless `observer` is null.
+template <typename Buffer>
+void report_bytes(StreamObserver* observer, void (StreamObserver::*observe)(ConstBytes),
+                  std::span<const Buffer> buffers, std::size_t byte_count) {
+  if (observer == nullptr) return;
+  for (const ConstBytes buffer : buffers) {
+    const ConstBytes part = buffer.first(std::min(buffer.size(), byte_count));
+    (observer->*observe)(part);
+    byte_count -= part.size();
+  }
+}
+
 }  // namespace
 
 class Connection::SideStream final : public Stream {
@@ -49,13 +61,16 @@ class Connection::SideStream final : public Stream {
 };
 
 std::unique_ptr<Stream> Connection::open_stream(Network& network, Node& client, Executor& executor,
-                                                const Address& address, Traffic traffic) {
+                                                const Address& address, Traffic traffic,
+                                                Duration start_delay,
+                                                std::unique_ptr<StreamObserver> observer) {
   const auto connection = std::make_shared<Connection>(network, client, address, traffic);
+  connection->ends_[kClient].observer = std::move(observer);
   auto stream = connection->open_side(kClient, executor);
   if (executor.is_stopped()) {
     connection->ends_[kClient].is_open = false;
   } else {
-    connection->handshake_timer_.start(network.draw_delay(),
+    connection->handshake_timer_.start(start_delay + connection->draw_delay(),
                                        [self = connection.get()] { self->attempt_handshake(); });
   }
   return stream;
@@ -72,8 +87,9 @@ Connection::Connection(Network& network, Node& client, const Address& address, T
   for (const Side side : {kClient, kServer}) {
     const Side receiver = get_other_side(side);
     End& end = ends_.at(side);
-    end.outbound = std::make_unique<Pipe>(network, *end.node, *ends_.at(receiver).node, traffic,
-                                          [this, receiver] { handle_arrival(receiver); });
+    end.outbound = std::make_unique<Pipe>(
+        network, *end.node, *ends_.at(receiver).node, traffic,
+        [this, receiver] { handle_arrival(receiver); }, [this] { return is_port_blocked(); });
     end.node->connections.emplace(id_, this);
   }
 }
@@ -103,7 +119,7 @@ void Connection::attempt_handshake() {
   const Node& client = *ends_[kClient].node;
   const Node& server = *ends_[kServer].node;
   if (!network_.can_deliver(client, server, Traffic::kControl) ||
-      !network_.can_deliver(server, client, Traffic::kControl)) {
+      !network_.can_deliver(server, client, Traffic::kControl) || is_port_blocked()) {
     handshake_timer_.start(kHandshakeRetryInterval, [this] { attempt_handshake(); });
     return;
   }
@@ -116,10 +132,15 @@ void Connection::attempt_handshake() {
     return;
   }
   network_.queue_accept(address_, open_side(kServer, *executor));
-  handshake_timer_.start(network_.draw_delay(), [this] {
+  handshake_timer_.start(draw_delay(), [this] {
     is_established_ = true;
     wake_side(kClient);
   });
+}
+
+bool Connection::is_port_blocked() const {
+  const std::uint16_t blocked_port = ends_[kServer].node->link_conditions.blocked_port;
+  return blocked_port != 0 && blocked_port == address_.port;
 }
 
 bool Connection::is_open_at(const Node& node) const {
@@ -179,6 +200,7 @@ IoResult Connection::read_bytes(Side side, std::span<const MutableBytes> buffers
   if (!end.is_open) return {};
   Pipe& inbound = get_inbound(side);
   const std::size_t byte_count = inbound.read_bytes(buffers);
+  report_bytes(end.observer.get(), &StreamObserver::observe_read, buffers, byte_count);
   end.executor->charge_cpu_time(network_.get_options().cpu_costs.get_read_time(byte_count));
   if (byte_count > 0) {
     wake_side(get_other_side(side));
@@ -196,6 +218,7 @@ IoResult Connection::write_bytes(Side side, std::span<const ConstBytes> buffers,
   if (is_write_broken(side)) return {.error = std::make_error_code(std::errc::broken_pipe)};
   if (side == kClient && !is_established_) return {};
   const std::size_t byte_count = end.outbound->write_bytes(buffers, mode, end.executor->get_time());
+  report_bytes(end.observer.get(), &StreamObserver::observe_write, buffers, byte_count);
   end.executor->charge_cpu_time(network_.get_options().cpu_costs.get_write_time(byte_count));
   return {.byte_count = byte_count};
 }

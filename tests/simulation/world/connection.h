@@ -3,18 +3,30 @@
 #include <array>
 #include <memory>
 
+#include "simulation/world/network.h"
 #include "simulation/world/pipe.h"
 
 namespace kvhandoff::simulation {
+
+/// Sees the bytes that a client writes to and reads from one connection.
+class StreamObserver {
+ public:
+  virtual ~StreamObserver() = default;
+  virtual void observe_write(ConstBytes bytes) = 0;
+  virtual void observe_read(ConstBytes bytes) = 0;
+};
 
 /// A TCP-like connection. Its two streams own it.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   enum Side { kClient, kServer };
 
-  /// Starts to connect to `address`, and returns the client's stream.
+  /// Starts to connect to `address` after `start_delay`, and returns the client's stream.
+  /// `observer` may be null.
   static std::unique_ptr<Stream> open_stream(Network& network, Node& client, Executor& executor,
-                                             const Address& address, Traffic traffic);
+                                             const Address& address, Traffic traffic,
+                                             Duration start_delay,
+                                             std::unique_ptr<StreamObserver> observer);
 
   Connection(Network& network, Node& client, const Address& address, Traffic traffic);
   ~Connection();
@@ -40,11 +52,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::unique_ptr<VirtualTimer> read_timer;
     std::unique_ptr<VirtualTimer> write_timer;
     std::unique_ptr<Pipe> outbound;
+    std::unique_ptr<StreamObserver> observer;
   };
 
   static Side get_other_side(Side side) { return side == kClient ? kServer : kClient; }
   [[nodiscard]] Pipe& get_outbound(Side side) const { return *ends_.at(side).outbound; }
   [[nodiscard]] Pipe& get_inbound(Side side) const { return get_outbound(get_other_side(side)); }
+  [[nodiscard]] bool is_port_blocked() const;
+  Duration draw_delay() { return network_.draw_delay(*ends_[kClient].node, *ends_[kServer].node); }
   [[nodiscard]] bool is_write_broken(Side side) const;
   std::unique_ptr<Stream> open_side(Side side, Executor& executor);
   void close_side(Side side);

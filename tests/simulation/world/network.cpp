@@ -73,8 +73,19 @@ void Network::unblock_link(const Node* sender, const Node* receiver) {
 
 void Network::set_data_conditions(Node& node, const DataConditions& conditions) {
   node.data_conditions = conditions;
+  node.next_data_send_time = {};
+  retry_deliveries(node);
+}
+
+void Network::set_link_conditions(Node& node, const LinkConditions& conditions) {
+  node.link_conditions = conditions;
   node.next_send_time = {};
   retry_deliveries(node);
+}
+
+const std::string* Network::find_dns_record(const std::string& name) const {
+  const auto record = dns_records_.find(name);
+  return record == dns_records_.end() ? nullptr : &record->second;
 }
 
 void Network::set_power(Node& node, bool has_power) {
@@ -147,10 +158,19 @@ bool Network::can_deliver(const Node& sender, const Node& receiver, Traffic traf
   });
 }
 
-Duration Network::draw_delay() {
-  const Duration delay = random_.draw_duration(options_.min_delay, options_.max_delay);
-  return random_.draw_boolean(options_.loss_probability) ? delay + options_.retransmission_delay
-                                                         : delay;
+Duration Network::draw_delay(Node& sender, Node& receiver) {
+  const double link_loss_probability =
+      std::max(sender.link_conditions.loss_probability, receiver.link_conditions.loss_probability);
+  const double loss_probability = std::max(options_.loss_probability, link_loss_probability);
+  const int max_loss_count = link_loss_probability > 0 ? 4 : 1;
+  Duration delay = random_.draw_duration(options_.min_delay, options_.max_delay);
+  for (int count = 0; count < max_loss_count && random_.draw_boolean(loss_probability); ++count) {
+    delay += options_.retransmission_delay * (1 << count);
+    TimePoint& arrival_time = sender.retransmission_times[&receiver];
+    arrival_time = std::max(arrival_time, scheduler_.get_time() + delay);
+    receiver.retransmission_times[&sender] = arrival_time;
+  }
+  return delay;
 }
 
 Duration Network::draw_recovery_delay() {

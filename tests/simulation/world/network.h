@@ -61,6 +61,11 @@ class Network {
   void block_link(const Node* sender, const Node* receiver);
   void unblock_link(const Node* sender, const Node* receiver);
   void set_data_conditions(Node& node, const DataConditions& conditions);
+  void set_link_conditions(Node& node, const LinkConditions& conditions);
+  /// Lookups of `name` return `host` from now on.
+  void set_dns_record(const std::string& name, const std::string& host) {
+    dns_records_[name] = host;
+  }
   void set_power(Node& node, bool has_power);
   /// Resets each `traffic` connection of `node` with `probability`.
   void reset_connections(const Node& node, Traffic traffic, double probability = 1);
@@ -84,9 +89,12 @@ class Network {
   /// The thread that listens on `address`, or null.
   [[nodiscard]] Executor* find_listener(const Address& address) const;
   void queue_accept(const Address& address, std::unique_ptr<Stream> stream);
+  /// Null if `name` has no record, as is the case for an IP address.
+  [[nodiscard]] const std::string* find_dns_record(const std::string& name) const;
   [[nodiscard]] bool can_deliver(const Node& sender, const Node& receiver, Traffic traffic) const;
   std::uint64_t allocate_connection_id() { return next_connection_id_++; }
-  Duration draw_delay();
+  /// The one-way delay of a write, including its retransmissions.
+  Duration draw_delay(Node& sender, Node& receiver);
   Duration draw_recovery_delay();
   std::size_t draw_segment_size(std::size_t max_size);
   void report_reuse(std::string message) { reuse_violations_.push_back(std::move(message)); }
@@ -106,6 +114,7 @@ class Network {
   const NetworkOptions options_;
   std::map<std::string, Node> nodes_;
   std::map<Address, Port> ports_;
+  std::map<std::string, std::string> dns_records_;
   std::vector<Link> blocked_links_;
   std::uint16_t next_ephemeral_port_ = 40'000;
   std::uint64_t next_connection_id_ = 0;

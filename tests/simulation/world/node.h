@@ -19,6 +19,29 @@ struct DataConditions {
   std::uint64_t bytes_per_second = 0;
 };
 
+/// Faults of all connections of one node, in both directions.
+struct LinkConditions {
+  /// Limits what the node sends. 0 means no limit.
+  std::uint64_t bytes_per_second = 0;
+  /// The share of writes and retransmissions that are lost. Each loss doubles the delay.
+  double loss_probability = 0;
+  /// An MTU black hole: a larger write, and all that follows it, is held. 0 means no limit.
+  std::size_t max_write_bytes = 0;
+  /// Holds the traffic of the connections that the node accepts on this port. 0 means none.
+  std::uint16_t blocked_port = 0;
+};
+
+/// Faults of a node's name lookups and compute device. They apply to work that starts later.
+struct HostConditions {
+  Duration lookup_delay{};
+  /// A lookup fails after `lookup_delay`.
+  bool fails_lookups = false;
+  /// Compute takes this many times as long.
+  int compute_slowdown = 1;
+  /// No kernel ends, while the event loop keeps running.
+  bool is_compute_hung = false;
+};
+
 /// Counts writes, each of which carries one message or a batch of them.
 struct WriteCounts {
   std::uint64_t sent_count = 0;
@@ -27,18 +50,23 @@ struct WriteCounts {
 };
 
 /// A network interface. It outlives the processes that use it, one after the other. Change it
-/// through `Network` only.
+/// through `Network` only, except for `host_conditions`.
 struct Node {
   std::string name;
   bool has_power = true;
   DataConditions data_conditions;
-  /// When a throttled node may send its next bytes.
+  LinkConditions link_conditions;
+  HostConditions host_conditions;
+  /// When a throttled node may send its next bytes, under each of its two limits.
+  TimePoint next_data_send_time;
   TimePoint next_send_time;
   /// The connections with an end here, in the order of their creation.
   std::map<std::uint64_t, Connection*> connections;
   WriteCounts control_writes;
   /// When a process on this node last read payload from each other node.
   std::map<const Node*, TimePoint> last_payload_times;
+  /// When the last retransmission between this node and each other node arrived or will arrive.
+  std::map<const Node*, TimePoint> retransmission_times;
 };
 
 }  // namespace kvhandoff::simulation

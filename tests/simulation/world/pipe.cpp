@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <utility>
 
@@ -19,7 +20,8 @@ constexpr std::uint64_t kThrottledSegmentsPerSecond = 100;
 
 }  // namespace
 
-Pipe::Pipe(Network& network, Node& sender, Node& receiver, Traffic traffic, Task on_arrival)
+Pipe::Pipe(Network& network, Node& sender, Node& receiver, Traffic traffic, Task on_arrival,
+           std::function<bool()> is_port_blocked)
     : network_(network),
       sender_(sender),
       receiver_(receiver),
@@ -27,6 +29,7 @@ Pipe::Pipe(Network& network, Node& sender, Node& receiver, Traffic traffic, Task
       capacity_(traffic == Traffic::kData ? network.get_options().data_buffer_bytes
                                           : network.get_options().control_buffer_bytes),
       on_arrival_(std::move(on_arrival)),
+      is_port_blocked_(std::move(is_port_blocked)),
       delivery_timer_(network.get_scheduler()) {}
 
 Pipe::~Pipe() {
@@ -56,7 +59,7 @@ std::size_t Pipe::write_bytes(std::span<const ConstBytes> buffers, WriteMode mod
     sender_.control_writes.sent_bytes += accepted_bytes;
     ++receiver_.control_writes.received_count;
   }
-  queue_arrival(send_time);
+  queue_arrival(send_time, accepted_bytes);
   return accepted_bytes;
 }
 
@@ -82,12 +85,13 @@ void Pipe::finish_stream(TimePoint send_time) {
   queue_arrival(send_time);
 }
 
-void Pipe::queue_arrival(TimePoint send_time) {
+void Pipe::queue_arrival(TimePoint send_time, std::size_t write_bytes) {
   if (std::exchange(loses_next_write_, false)) {
     send_time += network_.get_options().retransmission_delay;
   }
   // Delivery takes `arrivals_` in order, so a retransmitted segment delays those behind it.
-  arrivals_.push_back({send_time + network_.draw_delay(), write_offset_});
+  arrivals_.push_back(
+      {send_time + network_.draw_delay(sender_, receiver_), write_offset_, write_bytes});
   if (arrivals_.size() == 1) schedule_delivery(arrivals_.front().time);
 }
 
@@ -102,12 +106,22 @@ void Pipe::schedule_delivery(TimePoint time) {
   delivery_timer_.start(time - network_.get_scheduler().get_time(), [this] { deliver_bytes(); });
 }
 
+bool Pipe::exceeds_mtu(const Arrival& arrival) const {
+  return std::ranges::any_of(std::array{&sender_, &receiver_}, [&](const Node* node) {
+    const std::size_t max_bytes = node->link_conditions.max_write_bytes;
+    return max_bytes > 0 && arrival.write_bytes > max_bytes;
+  });
+}
+
 void Pipe::deliver_bytes() {
-  if (!network_.can_deliver(sender_, receiver_, traffic_)) return;
+  if (!network_.can_deliver(sender_, receiver_, traffic_) || is_port_blocked_() ||
+      exceeds_mtu(arrivals_.front())) {
+    return;
+  }
   const TimePoint now = network_.get_scheduler().get_time();
   std::uint64_t due_offset = arrived_offset_;
   for (const Arrival& arrival : arrivals_) {
-    if (arrival.time > now) break;
+    if (arrival.time > now || exceeds_mtu(arrival)) break;
     due_offset = arrival.end_offset;
   }
   TimePoint next_time = now;
@@ -125,8 +139,11 @@ void Pipe::deliver_bytes() {
 }
 
 std::size_t Pipe::limit_delivery(std::size_t due_bytes, TimePoint& next_time) {
-  const std::uint64_t rate = sender_.data_conditions.bytes_per_second;
-  is_throttled_ = traffic_ == Traffic::kData && rate > 0 && !is_discarded_;
+  const std::uint64_t data_rate = sender_.data_conditions.bytes_per_second;
+  const std::uint64_t rate = traffic_ == Traffic::kData && data_rate > 0
+                                 ? data_rate
+                                 : sender_.link_conditions.bytes_per_second;
+  is_throttled_ = rate > 0 && !is_discarded_;
   if (!is_throttled_) {
     const std::size_t byte_count = network_.draw_segment_size(due_bytes);
     if (byte_count < due_bytes) next_time += network_.get_options().min_delay;
@@ -134,9 +151,11 @@ std::size_t Pipe::limit_delivery(std::size_t due_bytes, TimePoint& next_time) {
   }
   // Each segment reserves the next free interval, so the node's connections take turns.
   const std::size_t byte_count = std::min(due_bytes, rate / kThrottledSegmentsPerSecond + 1);
-  sender_.next_send_time =
-      std::max(sender_.next_send_time, next_time) + Duration(1s) * byte_count / rate;
-  next_time = sender_.next_send_time;
+  TimePoint& next_send_time = rate == data_rate && traffic_ == Traffic::kData
+                                  ? sender_.next_data_send_time
+                                  : sender_.next_send_time;
+  next_send_time = std::max(next_send_time, next_time) + Duration(1s) * byte_count / rate;
+  next_time = next_send_time;
   return byte_count;
 }
 

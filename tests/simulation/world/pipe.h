@@ -15,7 +15,9 @@ class Network;
 class Pipe {
  public:
   /// `on_arrival` runs when bytes or the end of the stream reach `receiver`.
-  Pipe(Network& network, Node& sender, Node& receiver, Traffic traffic, Task on_arrival);
+  /// `is_port_blocked` says whether a firewall holds the connection's traffic at present.
+  Pipe(Network& network, Node& sender, Node& receiver, Traffic traffic, Task on_arrival,
+       std::function<bool()> is_port_blocked);
   ~Pipe();
 
   [[nodiscard]] bool is_readable() const {
@@ -46,6 +48,7 @@ class Pipe {
   struct Arrival {
     TimePoint time;
     std::uint64_t end_offset = 0;
+    std::size_t write_bytes = 0;
   };
   /// Unread payload. `buffer_` has what the memory held when it was written.
   struct Payload {
@@ -56,7 +59,8 @@ class Pipe {
   };
 
   void append_bytes(ConstBytes bytes, WriteMode mode);
-  void queue_arrival(TimePoint send_time);
+  void queue_arrival(TimePoint send_time, std::size_t write_bytes = 0);
+  [[nodiscard]] bool exceeds_mtu(const Arrival& arrival) const;
   void schedule_delivery(TimePoint time);
   void deliver_bytes();
   /// Returns how many of `due_bytes` arrive now, and sets `next_time` if some stay behind.
@@ -71,6 +75,7 @@ class Pipe {
   const Traffic traffic_;
   const std::size_t capacity_;
   const Task on_arrival_;
+  const std::function<bool()> is_port_blocked_;
   VirtualTimer delivery_timer_;
 
   // Offsets count from the start of the stream: buffer <= read <= arrived <= write.

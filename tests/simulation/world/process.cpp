@@ -1,6 +1,6 @@
 #include "simulation/world/process.h"
 
-#include "simulation/world/connection.h"
+#include <cstring>
 
 namespace kvhandoff::simulation {
 namespace {
@@ -55,7 +55,12 @@ Duration Process::get_wall_time() const {
 }
 
 void Process::fill_random(MutableBytes output) {
-  for (std::byte& byte : output) byte = static_cast<std::byte>(network_.get_random().draw_bits());
+  while (!output.empty()) {
+    const std::uint64_t bits = network_.get_random().draw_bits();
+    const std::size_t byte_count = std::min(output.size(), sizeof(bits));
+    std::memcpy(output.data(), &bits, byte_count);
+    output = output.subspan(byte_count);
+  }
 }
 
 void Process::post(Task task) {
@@ -68,8 +73,32 @@ std::unique_ptr<Timer> Process::create_timer() {
   return std::make_unique<LateTimer>(network_, executor_);
 }
 
+Duration Process::resolve_name(Address& address) {
+  const std::string* const host = network_.find_dns_record(address.host);
+  if (host == nullptr) return {};
+  const HostConditions& conditions = node_.host_conditions;
+  Scheduler& scheduler = network_.get_scheduler();
+  if (!conditions.fails_lookups) {
+    scheduler.schedule_task(
+        scheduler.get_time() + conditions.lookup_delay,
+        [this, name = address.host, result = *host] { cached_hosts_[name] = result; }, &executor_);
+  }
+  if (const auto cached = cached_hosts_.find(address.host); cached != cached_hosts_.end()) {
+    address.host = cached->second;
+    return {};
+  }
+  // Nothing listens on the name itself, so after a failed lookup the connection fails too.
+  if (!conditions.fails_lookups) address.host = *host;
+  return conditions.lookup_delay;
+}
+
 std::unique_ptr<Stream> Process::connect(const Address& address, Traffic traffic) {
-  return Connection::open_stream(network_, node_, executor_, address, traffic);
+  Address resolved = address;
+  const Duration lookup_delay = resolve_name(resolved);
+  const bool is_observed = create_observer_ && traffic == Traffic::kData;
+  return Connection::open_stream(
+      network_, node_, executor_, resolved, traffic, lookup_delay,
+      is_observed ? create_observer_(network_.find_node(resolved)) : nullptr);
 }
 
 std::unique_ptr<Listener> Process::listen(const Address& address, Traffic /*traffic*/,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "kvhandoff/runtime.h"
+#include "simulation/world/connection.h"
 #include "simulation/world/network.h"
 
 namespace kvhandoff::simulation {
@@ -8,6 +9,9 @@ namespace kvhandoff::simulation {
 /// One life of a process: the `Runtime` on which production code runs.
 class Process final : public Runtime {
  public:
+  /// Receives the node to which a data connection leads.
+  using ObserverFactory = std::function<std::unique_ptr<StreamObserver>(const Node&)>;
+
   /// `clock_offset` shifts both of its clocks against the scheduler's.
   Process(Network& network, Node& node, Duration clock_offset);
 
@@ -18,6 +22,9 @@ class Process final : public Runtime {
   [[nodiscard]] Duration get_clock_offset() const { return clock_offset_; }
   /// On the scheduler's clock.
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+
+  /// Applies to the data connections that the process opens from now on.
+  void observe_data_connections(ObserverFactory factory) { create_observer_ = std::move(factory); }
 
   /// Like SIGSTOP: its sockets still accept connections and buffer bytes. Pauses nest.
   void pause() { executor_.pause(); }
@@ -38,6 +45,10 @@ class Process final : public Runtime {
                                                  AcceptHandler on_accept) override;
 
  private:
+  /// Replaces a name in `address` as the real event loop does: a known name keeps its last address
+  /// during a lookup and after a failed one. Returns how long the connection has to wait.
+  Duration resolve_name(Address& address);
+
   Network& network_;
   Node& node_;
   const Duration clock_offset_;
@@ -45,6 +56,8 @@ class Process final : public Runtime {
   Executor executor_;
   /// Keeps delayed posts in order.
   TimePoint last_post_time_;
+  std::map<std::string, std::string> cached_hosts_;
+  ObserverFactory create_observer_;
 };
 
 }  // namespace kvhandoff::simulation

@@ -91,6 +91,7 @@ void Executor::pause() {
 }
 
 void Executor::resume() {
+  if (pause_count_ == 1 && !is_stopped_) past_downtime_ += get_downtime();
   --pause_count_;
   schedule_backlog();
 }

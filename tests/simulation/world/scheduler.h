@@ -81,6 +81,10 @@ class Executor {
   [[nodiscard]] Duration get_downtime() const {
     return is_paused() || is_stopped_ ? scheduler_.get_time() - halt_time_ : Duration{};
   }
+  /// A clock that stands still while the thread is paused or stopped.
+  [[nodiscard]] TimePoint get_running_time() const {
+    return scheduler_.get_time() - past_downtime_ - get_downtime();
+  }
 
   void charge_cpu_time(Duration cpu_time);
   /// Pauses nest: the thread runs again after as many calls of `resume`.
@@ -96,6 +100,7 @@ class Executor {
   Scheduler& scheduler_;
   TimePoint busy_until_;
   TimePoint halt_time_;
+  Duration past_downtime_{};
   Duration cpu_time_{};
   int pause_count_ = 0;
   bool is_stopped_ = false;

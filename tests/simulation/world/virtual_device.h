@@ -13,7 +13,9 @@ namespace kvhandoff::simulation {
 class VirtualDevice final : public model::ComputeDevice {
  public:
   VirtualDevice(Network& network, Process& process)
-      : random_(network.get_random()), timer_(network.get_scheduler(), &process.get_executor()) {}
+      : random_(network.get_random()),
+        conditions_(process.get_node().host_conditions),
+        timer_(network.get_scheduler(), &process.get_executor()) {}
 
   void submit(Duration cpu_time, Task kernel, Task on_done) override {
     jobs_.push_back({std::max(cpu_time, kMinKernelTime), std::move(kernel), std::move(on_done)});
@@ -28,6 +30,7 @@ class VirtualDevice final : public model::ComputeDevice {
 
  private:
   static constexpr Duration kMinKernelTime = std::chrono::microseconds(1);
+  static constexpr Duration kHangPollInterval = std::chrono::milliseconds(10);
 
   struct Job {
     Duration cpu_time;
@@ -36,6 +39,7 @@ class VirtualDevice final : public model::ComputeDevice {
   };
 
   void start_job() {
+    jobs_.front().cpu_time *= conditions_.compute_slowdown;
     const Duration kernel_delay = random_.draw_duration({}, jobs_.front().cpu_time);
     timer_.start(kernel_delay, [this, kernel_delay] {
       if (jobs_.front().kernel) jobs_.front().kernel();
@@ -43,6 +47,8 @@ class VirtualDevice final : public model::ComputeDevice {
     });
   }
   void finish_job() {
+    if (conditions_.is_compute_hung)
+      return timer_.start(kHangPollInterval, [this] { finish_job(); });
     const Job job = std::move(jobs_.front());
     jobs_.pop_front();
     if (!jobs_.empty()) start_job();
@@ -50,6 +56,7 @@ class VirtualDevice final : public model::ComputeDevice {
   }
 
   Random& random_;
+  const HostConditions& conditions_;
   std::deque<Job> jobs_;
   VirtualTimer timer_;
 };

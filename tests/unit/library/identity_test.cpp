@@ -69,11 +69,19 @@ TEST_F(Identity, DrainedPodLeavesAlthoughOneTrackerMissedItsDeparture) {
       world_.run_until([&] { return consumer_->watcher->find_pod("pod/0").has_value(); }, 5s));
 }
 
-TEST_F(Identity, PodThatIsKilledDuringItsDrainLeavesWithinSeconds) {
+TEST_F(Identity, PodThatIsKilledDuringItsDrainLeavesWithoutAVote) {
   for (Rank* rank : pod_) rank->source->start_drain();
   world_.run_for(100ms);
   for (Rank* rank : pod_) rank->process.kill();
-  EXPECT_TRUE(wait_for_verdict(*consumer_, "pod/0", Verdict::kDead, 10ms));
+  EXPECT_TRUE(world_.run_until([&] { return !consumer_->watcher->find_pod("pod/0"); }, 30ms));
+  EXPECT_EQ(events_.count_events("vote"), 0);
+}
+
+TEST_F(Identity, PodThatLosesPowerDuringItsDrainIsDeadAndLeavesWithinSeconds) {
+  for (Rank* rank : pod_) rank->source->start_drain();
+  world_.run_for(100ms);
+  for (Rank* rank : pod_) rank->process.cut_power();
+  EXPECT_TRUE(wait_for_verdict(*consumer_, "pod/0", Verdict::kDead, 600ms));
   EXPECT_TRUE(world_.run_until([&] { return !consumer_->watcher->find_pod("pod/0"); }, 4s));
 }
 

@@ -1,6 +1,7 @@
 #include "library/transport/ucx/library.h"
 
 #include <dlfcn.h>
+#include <fmt/format.h>
 #include <ucs/debug/log_def.h>
 
 #include <array>
@@ -12,23 +13,34 @@
 namespace kvhandoff::transport::ucx {
 namespace {
 
-constexpr auto kRequiredSettings = std::to_array<std::pair<const char*, const char*>>({
+constexpr unsigned kMinMinorVersion = 13;
+/// From this version on, a transport ignores a setting that lacks its prefix. Earlier versions
+/// ignore one that has it.
+constexpr unsigned kFirstMinorVersionWithPrefixes = 17;
+
+struct Setting {
+  const char* name;
+  const char* value;
+  const char* transport_prefix = "";
+};
+
+constexpr auto kRequiredSettings = std::to_array<Setting>({
     // No peer may write to this process, because a paused one would do so after a load has ended.
     {"RNDV_SCHEME", "get_zcopy"},
-    {"PUT_ENABLE", "n"},
+    {"PUT_ENABLE", "n", "TCP_"},
     // Every borrowed segment is read from the sender's memory, not pushed.
     {"RNDV_THRESH", "16K"},
     // Only the sender may request an endpoint's setup: see `Worker::connect_to_sender`.
     {"RESOLVE_REMOTE_EP_ID", "off"},
     // The TCP transport connects with a blocking call otherwise.
-    {"CONN_NB", "y"},
+    {"CONN_NB", "y", "TCP_"},
     // These let endpoints that report a peer's failure use shared memory and cross-memory attach.
     // Each connection has its own queue, and the source holds borrowed blocks until it has proof.
     {"MM_ERROR_HANDLING", "y"},
-    {"MEMORY_INVALIDATE", "y"},
+    {"MEMORY_INVALIDATE", "y", "CMA_"},
     // Otherwise a POSIX segment is named /proc/PID/fd/N. A peer that was paused connects to a
     // destroyed worker's address, and would write to whatever has that descriptor number now.
-    {"USE_PROC_LINK", "n"},
+    {"USE_PROC_LINK", "n", "POSIX_"},
     // One system call for each segment.
     {"SCOPY_SEG_SIZE", "1M"},
     // The default reserves 4 MiB for each shared-memory transport of each worker.
@@ -64,6 +76,15 @@ Library load_library() {
   void* const handle = ::dlopen("libucp.so.0", RTLD_NOW);
   if (handle == nullptr) throw std::runtime_error(std::string("transport ucx: ") + ::dlerror());
   Library library{};
+  decltype(&ucp_get_version) get_version = nullptr;
+  load_symbol(handle, "ucp_get_version", get_version);
+  unsigned major_version = 0;
+  unsigned release_number = 0;
+  get_version(&major_version, &library.minor_version, &release_number);
+  if (major_version != 1 || library.minor_version < kMinMinorVersion) {
+    throw std::runtime_error(fmt::format("transport ucx: found UCX {}.{}, expected 1.{} or later",
+                                         major_version, library.minor_version, kMinMinorVersion));
+  }
   load_symbol(handle, "ucp_cleanup", library.cleanup);
   load_symbol(handle, "ucp_config_modify", library.config_modify);
   load_symbol(handle, "ucp_config_print", library.config_print);
@@ -132,8 +153,10 @@ std::shared_ptr<ucp_context> create_context(bool is_loopback) {
   ucp_config_t* config = nullptr;
   check_status(library.config_read(nullptr, nullptr, &config), "ucp_config_read");
   const std::shared_ptr<ucp_config_t> config_owner(config, library.config_release);
-  for (const auto& [name, value] : kRequiredSettings) {
-    check_status(library.config_modify(config, name, value), name);
+  const bool uses_prefixes = library.minor_version >= kFirstMinorVersionWithPrefixes;
+  for (const Setting& setting : kRequiredSettings) {
+    const std::string name = std::string(uses_prefixes ? setting.transport_prefix : "") + setting.name;
+    check_status(library.config_modify(config, name.c_str(), setting.value), name.c_str());
   }
   // Named POSIX segments outlive a killed process. System V segments do not.
   if (allows_all_transports(config)) {

@@ -13,6 +13,7 @@
 namespace kvhandoff::transport::ucx {
 
 struct Library {
+  unsigned minor_version;
   decltype(&ucp_cleanup) cleanup;
   decltype(&ucp_config_modify) config_modify;
   decltype(&ucp_config_print) config_print;
@@ -38,7 +39,7 @@ struct Library {
   decltype(&ucs_status_string) status_string;
 };
 
-/// Throws std::runtime_error if UCX is not installed.
+/// Throws std::runtime_error if UCX is not installed or has an unsupported version.
 const Library& get_library();
 
 /// Throws std::system_error, in the category "ucx", unless `status` is UCS_OK.

@@ -52,20 +52,14 @@ class BlockList {
   [[nodiscard]] MutableBytes get_block(std::size_t block_index) const;
   [[nodiscard]] bool is_pooled() const { return pool_ != nullptr; }
 
-  /// Pooled lists only. Replaces the pages of blocks [begin, end) with new ones, so that the kernel
-  /// keeps the old contents for any reader that still references them.
-  void detach_blocks(std::size_t begin, std::size_t end);
-  /// Pooled lists only. Returns every block outside [begin, end) to the pool now. Another thread
-  /// may use the blocks inside that range meanwhile.
-  void retain_blocks(std::size_t begin, std::size_t end);
-
  private:
   friend class BlockPool;
+  friend class PooledBlocks;
 
   BlockLayout layout_;
   /// Null for a reserved block that has not been used yet.
   mutable std::vector<std::byte*> addresses_;
-  /// The blocks that `retain_blocks` has left.
+  /// The blocks that the library has not returned to the pool early.
   std::atomic<std::size_t> held_begin_ = 0;
   std::atomic<std::size_t> held_end_ = 0;
   std::shared_ptr<void> owner_;
@@ -77,8 +71,15 @@ struct BlockPoolOptions {
   std::size_t capacity_bytes = 0;
   /// How much the constructor touches, so that the first requests take no page faults.
   std::size_t prefault_bytes = 0;
-  /// Blocks beyond this offset give their pages back to the system when they are freed.
+  /// Blocks beyond this offset give their pages back to the system when they are freed. It applies
+  /// only with `is_unpinned`.
   std::size_t resident_bytes = SIZE_MAX;
+  /// Declares that nothing pins or registers the pool's memory, as cudaHostRegister, RDMA and
+  /// io_uring do. The pool may then replace the pages of a block. That saves the sender's copy on
+  /// the routes where the default needs one, such as between two containers of a host. It is off by
+  /// default because a device would keep writing to the replaced pages, and consumers would get
+  /// zeros. Turn it on if only the CPU accesses the pool. See journal/revocable-sends.md.
+  bool is_unpinned = false;
 };
 
 /// Reusable page-aligned blocks on huge pages. It hands out the lowest free addresses first, so the

@@ -4,6 +4,8 @@
 
 #include <memory>
 #include <span>
+#include <string>
+#include <string_view>
 #include <system_error>
 
 #include "kvhandoff/types.h"
@@ -43,6 +45,9 @@ enum class WriteMode {
   /// Payload that the stream may reference until the peer has read it, even after the stream is
   /// destroyed. The caller keeps the memory unchanged until it has proof of that.
   kBorrowPayload,
+  /// Payload that the stream may reference until the peer has read it or `Stream::revoke_payload`
+  /// has returned true. Requires `Stream::can_revoke_payload`.
+  kRevocablePayload,
 };
 
 /// A reliable, ordered, non-blocking byte stream. Use it on the runtime's thread only. Destroying
@@ -54,7 +59,7 @@ class Stream {
   virtual IoResult read_some(std::span<const MutableBytes> buffers) = 0;
   virtual IoResult write_some(std::span<const ConstBytes> buffers, WriteMode mode) = 0;
   /// Runs `task` once, never inline, when a read would not block. Spurious wake-ups are allowed.
-  /// At most one read wait and one write wait are pending.
+  /// At most one read wait and one write wait are pending: a new one replaces the earlier one.
   virtual void wait_readable(Task task) = 0;
   virtual void wait_writable(Task task) = 0;
   /// A hint that lets read waits last until `byte_count` bytes are readable, but no more than a few
@@ -66,6 +71,19 @@ class Stream {
   /// Whether the peer reads borrowed payload by address. Detaching the pages does not protect such
   /// a reader.
   [[nodiscard]] virtual bool is_one_sided() const = 0;
+
+  // A stream that leaves these four as they are makes its caller copy memory that needs a bounded
+  // release time.
+
+  /// Call it once on the connected stream. If the result is not empty, the peer has to pass it to
+  /// `permit_revocation` before payload becomes revocable.
+  [[nodiscard]] virtual std::string prepare_revocation() { return {}; }
+  virtual void permit_revocation(std::string_view /*token*/) {}
+  /// Whether `WriteMode::kRevocablePayload` would save a copy now.
+  [[nodiscard]] virtual bool can_revoke_payload() const { return false; }
+  /// Resets the connection without the peer's help. Returns whether the peer can no longer read
+  /// the memory of any revocable write. If not, call it again later.
+  [[nodiscard]] virtual bool revoke_payload() { return false; }
 };
 
 /// Accepts connections until it is destroyed.

@@ -46,10 +46,11 @@ struct SourceOptions {
   /// The most payload that one connection sends ahead of the consumer's acknowledgement. It bounds
   /// what a small load waits behind, and throughput is at most this much for each round trip.
   std::size_t window_bytes = std::size_t{8} << 20;
-  /// Sends caller-owned memory without a copy, as pooled memory always is. It saves the sender's
-  /// copy but is off by default: such memory cannot be detached, so a paused consumer delays its
-  /// release without bound. Turn it on if the engine can spare those blocks.
-  /// See journal/zero-copy-sends.md.
+  /// Sends caller-owned memory, and that of a pool without `is_unpinned`, by reference even where
+  /// the transport cannot take it back: over UCX, through a tunnel, or to another container of the
+  /// same host. It saves the sender's copy there, but is off by default: a paused or lost consumer
+  /// then delays the release without bound. Turn it on if the engine can spare those blocks.
+  /// See journal/revocable-sends.md.
   bool borrow_caller_memory = false;
   /// Returns each pooled block as soon as the consumer has acknowledged all of it. With
   /// `BlockPool::reserve`, an offer then touches about one window of memory, whatever its size. It

@@ -64,7 +64,7 @@ void Channel::reject(std::string description) {
 
 void Channel::close(const CloseReason& reason) {
   if (!stream_) return;
-  stream_.reset();
+  handle_stream_release(std::move(stream_));
   handshake_timer_.reset();
   handle_close(reason);
 }

@@ -65,7 +65,9 @@ class Channel {
   virtual void handle_payload(std::size_t /*byte_count*/) {}
   /// A payload that `send_with_payload` could not write at once has been written.
   virtual void handle_payload_written() {}
-  /// The stream is closed and no other handler runs afterwards.
+  /// Precedes `handle_close`. Unless it keeps `stream`, that closes the connection.
+  virtual void handle_stream_release(std::unique_ptr<Stream> /*stream*/) {}
+  /// The channel is closed and no other handler runs afterwards.
   virtual void handle_close(const CloseReason& reason) = 0;
 
   /// Requires an open channel and no pending payload. `payload` stays valid while it is pending.
@@ -73,10 +75,8 @@ class Channel {
                          std::vector<ConstBytes> payload, WriteMode mode);
   [[nodiscard]] bool has_pending_payload() const { return payload_index_ < payload_.size(); }
   [[nodiscard]] bool is_one_sided() const { return is_one_sided_; }
-  /// Requires an open channel.
-  void reserve_receive_buffer(std::size_t byte_count) {
-    stream_->reserve_receive_buffer(byte_count);
-  }
+  /// Requires an open channel. The caller neither reads nor writes it.
+  [[nodiscard]] Stream& get_stream() const { return *stream_; }
   /// How much payload the channel chose to let accumulate before the current read.
   [[nodiscard]] std::size_t get_awaited_payload_bytes() const { return awaited_payload_bytes_; }
   /// These close the stream and run `handle_close`, so the caller must not touch the channel again.

@@ -44,6 +44,7 @@ PoolStorage::PoolStorage(const BlockPoolOptions& options)
       stride_bytes_(round_up(options.block_bytes, get_page_bytes())),
       block_count_(count_pool_blocks(options)),
       resident_bytes_(options.resident_bytes),
+      is_detachable_(options.is_unpinned),
       assignment_words_(round_up(block_count_, kWordBits) / kWordBits),
       free_block_count_(block_count_) {
   if (const std::size_t bit_count = block_count_ % kWordBits; bit_count > 0) {
@@ -97,7 +98,7 @@ std::byte* PoolStorage::assign_address() {
 
 void PoolStorage::free_blocks(std::span<std::byte* const> addresses) {
   // Before the blocks can have a new owner. A refusal only leaves them resident.
-  std::ignore = discard_pages(addresses, resident_bytes_);
+  if (is_detachable_) std::ignore = discard_pages(addresses, resident_bytes_);
   std::size_t lowest_word_index = SIZE_MAX;
   for (const std::byte* address : addresses) {
     if (address == nullptr) continue;
@@ -111,11 +112,10 @@ void PoolStorage::free_blocks(std::span<std::byte* const> addresses) {
   free_block_count_ += addresses.size();
 }
 
-void PoolStorage::detach_blocks(std::span<std::byte* const> addresses) const {
-  if (!discard_pages(addresses, 0)) {
-    throw std::system_error(errno, std::system_category(),
-                            "cannot detach blocks; pool memory must not be locked");
-  }
+bool PoolStorage::detach_blocks(std::span<std::byte* const> addresses) {
+  // The kernel refuses for locked memory.
+  if (is_detachable_ && !discard_pages(addresses, 0)) is_detachable_ = false;
+  return is_detachable_;
 }
 
 bool PoolStorage::discard_pages(std::span<std::byte* const> addresses,

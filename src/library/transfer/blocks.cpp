@@ -6,21 +6,10 @@
 #include <stdexcept>
 #include <utility>
 
+#include "library/assertion.h"
 #include "library/transfer/pool_storage.h"
 
 namespace kvhandoff {
-namespace {
-
-void check_pooled_range(const BlockList& blocks, std::size_t begin, std::size_t end) {
-  if (!blocks.is_pooled()) throw std::logic_error("the block list is not from a BlockPool");
-  const std::size_t block_count = blocks.get_layout().get_block_count();
-  if (begin > end || end > block_count) {
-    throw std::out_of_range(
-        fmt::format("block range [{}, {}) is not within [0, {})", begin, end, block_count));
-  }
-}
-
-}  // namespace
 
 std::size_t BlockLayout::get_block_count() const {
   return block_bytes == 0 || total_bytes == 0 ? 0 : (total_bytes - 1) / block_bytes + 1;
@@ -114,23 +103,29 @@ MutableBytes BlockList::get_block(std::size_t block_index) const {
   return {address, layout_.get_block_size(block_index)};
 }
 
-void BlockList::detach_blocks(std::size_t begin, std::size_t end) {
-  check_pooled_range(*this, begin, end);
-  pool_->detach_blocks(std::span(addresses_).subspan(begin, end - begin));
+PooledBlocks::PooledBlocks(BlockList& blocks) : blocks_(blocks) {
+  KVHANDOFF_ASSERT(blocks.is_pooled());
 }
 
-void BlockList::retain_blocks(std::size_t begin, std::size_t end) {
-  check_pooled_range(*this, begin, end);
-  begin = std::clamp<std::size_t>(begin, held_begin_, held_end_);
-  end = std::clamp<std::size_t>(end, begin, held_end_);
-  const std::span<std::byte*> addresses(addresses_);
+bool PooledBlocks::detach_blocks(std::size_t begin, std::size_t end) {
+  KVHANDOFF_ASSERT(begin <= end && end <= blocks_.addresses_.size());
+  return blocks_.pool_->detach_blocks(std::span(blocks_.addresses_).subspan(begin, end - begin));
+}
+
+void PooledBlocks::retain_blocks(std::size_t begin, std::size_t end) {
+  KVHANDOFF_ASSERT(begin <= end && end <= blocks_.addresses_.size());
+  const std::size_t held_begin = blocks_.held_begin_;
+  const std::size_t held_end = blocks_.held_end_;
+  begin = std::clamp(begin, held_begin, held_end);
+  end = std::clamp(end, begin, held_end);
+  const std::span<std::byte*> addresses(blocks_.addresses_);
   for (const std::span<std::byte*> returned :
-       {addresses.first(begin).subspan(held_begin_), addresses.first(held_end_).subspan(end)}) {
-    pool_->free_blocks(returned);
+       {addresses.first(begin).subspan(held_begin), addresses.first(held_end).subspan(end)}) {
+    blocks_.pool_->free_blocks(returned);
     std::fill(returned.begin(), returned.end(), nullptr);
   }
-  held_begin_ = begin;
-  held_end_ = end;
+  blocks_.held_begin_ = begin;
+  blocks_.held_end_ = end;
 }
 
 }  // namespace kvhandoff

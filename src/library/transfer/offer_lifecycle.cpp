@@ -3,18 +3,25 @@
 #include <array>
 #include <utility>
 
+#include "library/assertion.h"
+
 namespace kvhandoff::transfer {
 
 std::string_view to_string(ReleaseProof proof) {
-  constexpr std::array kNames{"unread", "acknowledged", "copied", "detached", "consumer_closed"};
+  constexpr std::array kNames{"unread",  "acknowledged", "copied",
+                              "revoked", "detached",     "consumer_closed"};
   return kNames.at(static_cast<std::size_t>(proof));
 }
 
 std::optional<ReleaseProof> find_release_proof(const SendState& state) {
+  KVHANDOFF_ASSERT(state.acknowledged_bytes <= state.sent_bytes);
+  KVHANDOFF_ASSERT(!(state.is_borrowed && state.is_revocable));
   if (state.sent_bytes == 0) return ReleaseProof::kUnread;
   if (state.acknowledged_bytes == state.sent_bytes) return ReleaseProof::kAcknowledged;
   // An open connection may still be writing a chunk from this memory.
   if (!state.is_connection_closed) return std::nullopt;
+  if (state.is_revocable)
+    return state.is_revoked ? std::optional(ReleaseProof::kRevoked) : std::nullopt;
   if (!state.is_borrowed) return ReleaseProof::kCopied;
   // Detaching comes first because it holds even if a middlebox forged the consumer's reset.
   if (state.is_detachable) return ReleaseProof::kDetached;

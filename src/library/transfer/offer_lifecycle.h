@@ -8,7 +8,7 @@
 namespace kvhandoff::transfer {
 
 /// Why no consumer can read an offer's memory any more. docs/events.md explains each.
-enum class ReleaseProof { kUnread, kAcknowledged, kCopied, kDetached, kConsumerClosed };
+enum class ReleaseProof { kUnread, kAcknowledged, kCopied, kRevoked, kDetached, kConsumerClosed };
 
 [[nodiscard]] std::string_view to_string(ReleaseProof proof);
 
@@ -20,6 +20,9 @@ struct SendState {
   bool is_borrowed = false;
   /// Detaching the pages would leave such a reference with the old contents.
   bool is_detachable = false;
+  /// The stream may reference such bytes until it has revoked them.
+  bool is_revocable = false;
+  bool is_revoked = false;
   bool is_connection_closed = false;
   bool is_closed_by_consumer = false;
 };

@@ -4,6 +4,8 @@
 #include <mutex>
 #include <stdexcept>
 
+#include "library/transfer/pool_storage.h"
+
 namespace kvhandoff::transfer {
 namespace {
 
@@ -204,7 +206,7 @@ void OfferTable::mark_cancelled(Entry& entry) {
 void OfferTable::release_if_proven(const Capability& capability) {
   Entry* entry = find_entry(capability);
   if (entry == nullptr) return;
-  const std::optional<SendState> state = entry->lifecycle.get_final_send_state();
+  std::optional<SendState> state = entry->lifecycle.get_final_send_state();
   if (!state) return;
 
   const Ticket& ticket = entry->state->ticket;
@@ -212,14 +214,17 @@ void OfferTable::release_if_proven(const Capability& capability) {
   const std::size_t unacknowledged_begin = state->acknowledged_bytes / ticket.layout.block_bytes;
   const std::size_t unacknowledged_end =
       BlockLayout{ticket.layout.block_bytes, state->sent_bytes}.get_block_count();
-  const std::optional<ReleaseProof> proof = find_release_proof(*state);
+  std::optional<ReleaseProof> proof = find_release_proof(*state);
+  if (proof == ReleaseProof::kDetached &&
+      !PooledBlocks(blocks).detach_blocks(unacknowledged_begin, unacknowledged_end)) {
+    state->is_detachable = false;
+    proof = find_release_proof(*state);
+  }
   if (!proof) {
     // A consumer that never answers holds back at most one window of the pool.
-    if (blocks.is_pooled()) blocks.retain_blocks(unacknowledged_begin, unacknowledged_end);
+    if (blocks.is_pooled())
+      PooledBlocks(blocks).retain_blocks(unacknowledged_begin, unacknowledged_end);
     return;
-  }
-  if (proof == ReleaseProof::kDetached) {
-    blocks.detach_blocks(unacknowledged_begin, unacknowledged_end);
   }
   Event event = create_event("release", *entry);
   event.reason = to_string(*proof);

@@ -23,8 +23,10 @@ class PoolStorage {
   [[nodiscard]] std::byte* assign_address();
   /// One entry for each reserved block, which is null if it has no address.
   void free_blocks(std::span<std::byte* const> addresses);
-  void detach_blocks(std::span<std::byte* const> addresses) const;
+  /// Returns false if the pool is not detachable. After a refusal by the kernel, it never is again.
+  [[nodiscard]] bool detach_blocks(std::span<std::byte* const> addresses);
 
+  [[nodiscard]] bool is_detachable() const { return is_detachable_; }
   [[nodiscard]] std::size_t get_block_bytes() const { return block_bytes_; }
   [[nodiscard]] std::size_t get_block_count() const { return block_count_; }
   [[nodiscard]] std::size_t get_free_block_count() const { return free_block_count_; }
@@ -40,6 +42,8 @@ class PoolStorage {
   const std::size_t stride_bytes_;
   const std::size_t block_count_;
   const std::size_t resident_bytes_;
+  /// Whether the pool may replace its pages.
+  std::atomic<bool> is_detachable_;
   MutableBytes mapping_;
   /// The first huge page boundary in `mapping_`.
   std::byte* base_ = nullptr;
@@ -51,6 +55,26 @@ class PoolStorage {
   std::atomic<std::size_t> first_free_word_ = 0;
   /// Not reserved. It never exceeds the number of unassigned addresses that no reservation needs.
   std::atomic<std::size_t> free_block_count_;
+};
+
+/// The library's own operations on a list from a `BlockPool`. Ranges lie within the list.
+class PooledBlocks {
+ public:
+  explicit PooledBlocks(BlockList& blocks);
+
+  /// Whether `blocks` is from a pool that may replace its pages.
+  [[nodiscard]] static bool is_detachable(const BlockList& blocks) {
+    return blocks.is_pooled() && blocks.pool_->is_detachable();
+  }
+  /// Replaces the pages of blocks [begin, end) with new ones, so that the kernel keeps the old
+  /// contents for any reader that still references them. Returns false if that is not possible.
+  [[nodiscard]] bool detach_blocks(std::size_t begin, std::size_t end);
+  /// Returns every block outside [begin, end) to the pool now. Another thread may use the blocks
+  /// inside that range meanwhile.
+  void retain_blocks(std::size_t begin, std::size_t end);
+
+ private:
+  BlockList& blocks_;
 };
 
 }  // namespace kvhandoff

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "library/transfer/pool_storage.h"
+
 namespace kvhandoff::transfer {
 
 void PublishedBlocks::attach(BlockList blocks) {
@@ -47,7 +49,7 @@ bool PublishedBlocks::poll_bytes_beyond(std::size_t offset) const {
 
 void PublishedBlocks::recycle_blocks(std::size_t byte_count) {
   if (!blocks_.is_pooled()) return;
-  blocks_.retain_blocks(byte_count / layout_.block_bytes, layout_.get_block_count());
+  PooledBlocks(blocks_).retain_blocks(byte_count / layout_.block_bytes, layout_.get_block_count());
 }
 
 }  // namespace kvhandoff::transfer

@@ -133,6 +133,7 @@ void ReceiveConnection::handle_input() {
 }
 
 void ReceiveConnection::handle_message(const proto::SourceMessage& message) {
+  if (message.has_revocation_token()) get_stream().permit_revocation(message.revocation_token());
   if (message.has_unavailable()) handle_unavailable(message.unavailable());
   if (message.has_pong()) handle_pong(message.pong());
 }
@@ -204,7 +205,7 @@ void ReceiveConnection::handle_message_with_payload(const proto::SourceMessage& 
   }
   if (offset == read.request.destination.get_begin_offset() &&
       options_.receives_stripes_in_parallel && read.request.destination.get_stripe_count() > 1) {
-    reserve_receive_buffer(kParallelReceiveBufferBytes);
+    get_stream().reserve_receive_buffer(kParallelReceiveBufferBytes);
   }
   read.published_bytes = chunk.published_bytes();
   read.is_ready = false;

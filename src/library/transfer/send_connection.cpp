@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "library/transfer/pool_storage.h"
+
 namespace kvhandoff::transfer {
 namespace {
 
@@ -26,11 +28,13 @@ constexpr Duration kIdleTimeout = std::chrono::seconds(60);
 
 SendConnection::SendConnection(Runtime& runtime, std::unique_ptr<Stream> stream,
                                const SourceOptions& options, const ProgressMonitor& progress,
+                               ProofWaiter& proof_waiter,
                                std::shared_ptr<const PublishedBlocks> probe_block,
                                Callbacks callbacks)
     : MessageChannel(runtime, std::move(stream), net::Side::kServer, options.secret),
       options_(options),
       progress_(progress),
+      proof_waiter_(proof_waiter),
       probe_block_(std::move(probe_block)),
       callbacks_(std::move(callbacks)),
       max_chunk_bytes_(kInitialChunkBytes),
@@ -125,7 +129,7 @@ void SendConnection::stop_send(std::uint64_t read_id) {
   entry->second.is_stopped = true;
   const SendState state = entry->second.state;
   const SendStateHandler on_state = entry->second.on_state;
-  if (find_release_proof(state) || state.is_connection_closed) sends_.erase(entry);
+  if (find_release_proof(state)) sends_.erase(entry);
   on_state(state);
 }
 
@@ -203,10 +207,7 @@ void SendConnection::send_chunk(std::uint64_t read_id, Send& send) {
   std::vector<ConstBytes> payload;
   stripe.visit_range(begin, end, [&](ConstBytes bytes) { payload.push_back(bytes); });
 
-  const bool is_pooled = send.blocks->get_blocks().is_pooled();
-  send.state.is_borrowed =
-      is_pooled || (options_.borrow_caller_memory && send.blocks != probe_block_);
-  send.state.is_detachable = is_pooled && !is_one_sided();
+  const WriteMode mode = select_write_mode(send);
   send.state.sent_bytes = end;
   last_chunk_bytes_ = end - begin;
   last_chunk_time_ = get_runtime().get_time();
@@ -217,8 +218,27 @@ void SendConnection::send_chunk(std::uint64_t read_id, Send& send) {
                                    options_.window_bytes / 2);
   if (!chunk.defers_acknowledge()) acknowledge_request_bytes_ = sent_payload_bytes_;
   unacknowledged_chunks_.push_back({read_id, last_chunk_bytes_, sent_payload_bytes_});
-  send_with_payload(message, std::move(payload),
-                    send.state.is_borrowed ? WriteMode::kBorrowPayload : WriteMode::kCopyPayload);
+  send_with_payload(message, std::move(payload), mode);
+}
+
+WriteMode SendConnection::select_write_mode(Send& send) {
+  if (send.blocks == probe_block_) return WriteMode::kCopyPayload;
+  SendState& state = send.state;
+  const BlockList& blocks = send.blocks->get_blocks();
+  // A pool can stop being detachable in the middle of a read, which then stays borrowed.
+  state.is_detachable = !is_one_sided() && PooledBlocks::is_detachable(blocks);
+  state.is_borrowed = state.is_borrowed || state.is_detachable || options_.borrow_caller_memory ||
+                      (is_one_sided() && blocks.is_pooled());
+  if (state.is_borrowed) return WriteMode::kBorrowPayload;
+
+  if (!std::exchange(is_revocation_prepared_, true)) {
+    proto::SourceMessage message;
+    message.set_revocation_token(get_stream().prepare_revocation());
+    if (!message.revocation_token().empty()) queue(message);
+  }
+  if (!get_stream().can_revoke_payload()) return WriteMode::kCopyPayload;
+  state.is_revocable = true;
+  return WriteMode::kRevocablePayload;
 }
 
 void SendConnection::handle_payload_written() {
@@ -254,7 +274,7 @@ void SendConnection::check_consumer() {
   for (const auto& [read_id, send] : sends_) {
     read_ids.push_back(read_id);
     SendState closed_state = send.state;
-    closed_state.is_connection_closed = true;
+    closed_state.is_connection_closed = closed_state.is_revoked = true;
     can_close = can_close && find_release_proof(closed_state);
   }
   if (can_close) return shut_down();
@@ -268,12 +288,18 @@ void SendConnection::shut_down() {
   close({.cause = net::CloseCause::kLocal});
 }
 
+void SendConnection::handle_stream_release(std::unique_ptr<Stream> stream) {
+  released_stream_ = std::move(stream);
+}
+
 void SendConnection::handle_close(const net::CloseReason& reason) {
-  for (auto& [read_id, send] : sends_) {
+  std::vector<ProofWaiter::Read> reads;
+  for (auto& [read_id, send] : std::exchange(sends_, {})) {
     send.state.is_connection_closed = true;
     send.state.is_closed_by_consumer = reason.cause == net::CloseCause::kStreamEnd;
+    reads.push_back({send.state, std::move(send.on_state)});
   }
-  while (!sends_.empty()) stop_send(sends_.begin()->first);
+  proof_waiter_.add_stream(std::move(released_stream_), std::move(reads));
   const auto on_close = callbacks_.on_close;
   on_close(reason);
 }

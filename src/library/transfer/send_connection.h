@@ -11,6 +11,7 @@
 #include "library/net/observed_clock.h"
 #include "library/transfer/offer_lifecycle.h"
 #include "library/transfer/progress_monitor.h"
+#include "library/transfer/proof_waiter.h"
 #include "library/transfer/published_blocks.h"
 
 namespace kvhandoff::transfer {
@@ -19,10 +20,6 @@ namespace kvhandoff::transfer {
 /// one window, and tracks which of them the consumer has acknowledged.
 class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> {
  public:
-  /// Runs when a read has stopped or completed, and again at each change until the state yields a
-  /// release proof. It must not destroy the connection.
-  using SendStateHandler = std::function<void(const SendState&)>;
-
   /// Runs when the consumer has acknowledged more of a read. It must not call the connection.
   using ProgressHandler = std::function<void(std::size_t acknowledged_bytes)>;
 
@@ -35,7 +32,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   };
 
   SendConnection(Runtime& runtime, std::unique_ptr<Stream> stream, const SourceOptions& options,
-                 const ProgressMonitor& progress,
+                 const ProgressMonitor& progress, ProofWaiter& proof_waiter,
                  std::shared_ptr<const PublishedBlocks> probe_block, Callbacks callbacks);
 
   /// The bytes before `begin_offset` count as sent and acknowledged.
@@ -78,6 +75,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   void handle_input() override;
   void handle_message(const proto::ConsumerMessage& message) override;
   void handle_payload_written() override;
+  void handle_stream_release(std::unique_ptr<Stream> stream) override;
   void handle_close(const net::CloseReason& reason) override;
   void handle_acknowledge(const proto::ConsumerMessage::Acknowledge& acknowledge);
 
@@ -86,6 +84,8 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   [[nodiscard]] bool is_window_full() const;
   std::uint64_t dequeue_next_read();
   void send_chunk(std::uint64_t read_id, Send& send);
+  /// Records in `send.state` what its release will need.
+  WriteMode select_write_mode(Send& send);
   void adapt_chunk_size();
   void stop_send(std::uint64_t read_id);
   void schedule_check();
@@ -93,6 +93,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
 
   const SourceOptions& options_;
   const ProgressMonitor& progress_;
+  ProofWaiter& proof_waiter_;
   std::shared_ptr<const PublishedBlocks> probe_block_;
   Callbacks callbacks_;
   std::map<std::uint64_t, Send> sends_;
@@ -110,6 +111,9 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   net::ObservedClock clock_;
   TimePoint last_input_time_;
   std::unique_ptr<Timer> check_timer_;
+  bool is_revocation_prepared_ = false;
+  /// Set only while the channel closes.
+  std::unique_ptr<Stream> released_stream_;
 };
 
 }  // namespace kvhandoff::transfer

@@ -154,7 +154,7 @@ class Source::Impl {
           server_.remove_connection(connection_id);
         }};
     return std::make_unique<SendConnection>(runtime_, std::move(stream), options_, progress_,
-                                            probe_block_, std::move(callbacks));
+                                            proof_waiter_, probe_block_, std::move(callbacks));
   }
 
   Runtime& runtime_;
@@ -162,6 +162,7 @@ class Source::Impl {
   std::shared_ptr<const PublishedBlocks> probe_block_;
   transfer::ProgressMonitor progress_;
   std::shared_ptr<OfferTable> offers_;
+  transfer::ProofWaiter proof_waiter_{runtime_};
   net::Server<SendConnection> server_;
   Address address_;
   liveness::Heartbeater heartbeater_;

@@ -59,8 +59,12 @@ void enlarge_send_buffer(int socket) {
   }
 }
 
-void pin_receive_buffer(int socket) {
-  if (get_buffer_limits().receive_option_bytes < kPinnedReceiveBufferBytes) return;
+int get_max_receive_option_bytes() {
+  return get_buffer_limits().receive_option_bytes;
+}
+
+void pin_receive_buffer(int socket, int max_option_bytes) {
+  if (max_option_bytes < kPinnedReceiveBufferBytes) return;
   set_option(socket, SO_RCVBUF, kPinnedReceiveBufferBytes);
 }
 

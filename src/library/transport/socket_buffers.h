@@ -11,10 +11,13 @@ namespace kvhandoff::transport {
 /// and the option allows more.
 void enlarge_send_buffer(int socket);
 
+/// Returns net.core.rmem_max.
+[[nodiscard]] int get_max_receive_option_bytes();
+
 /// Call it before connecting, and only to a loopback address, because it ends autotuning. With half
 /// a window of buffer, the receiver's thread does most of the kernel's work for both ends, which
-/// takes less CPU time. Does nothing if net.core.rmem_max is too low.
-void pin_receive_buffer(int socket);
+/// takes less CPU time. Does nothing if `max_option_bytes` is too low.
+void pin_receive_buffer(int socket, int max_option_bytes = get_max_receive_option_bytes());
 
 /// Grows the buffer of a connected socket to hold `byte_count` bytes, within net.ipv4.tcp_rmem, and
 /// leaves autotuning on. It undoes `pin_receive_buffer`, and keeps the read watermark.

@@ -17,8 +17,6 @@ namespace {
 
 /// The default of fs.pipe-max-size, so it needs no privilege.
 constexpr int kPipeBytes = 1 << 20;
-/// Below this size, one copying system call costs less than vmsplice and splice.
-constexpr std::size_t kMinZeroCopyBytes = std::size_t{32} << 10;
 /// TCP_RTO_MIN_US. Kernels before Linux 6.15 refuse it and keep their 200 ms, with which one lost
 /// packet uses up most of the silence timeout. See journal/lossy-networks.md.
 constexpr int kMinRetransmitTimeoutOption = 45;
@@ -99,9 +97,20 @@ IoResult receive_bytes(int socket, std::span<const MutableBytes> buffers) {
   return to_io_result(return_value);
 }
 
-IoResult send_bytes(int socket, std::span<const ConstBytes> buffers, bool more_follows) {
+IoResult send_bytes(int socket, std::span<const ConstBytes> buffers, int flags) {
   IoVectors vectors(buffers);
-  return send_vectors(socket, vectors, more_follows ? MSG_MORE : 0);
+  return send_vectors(socket, vectors, flags);
+}
+
+bool reset_connection(int socket) {
+  const sockaddr no_address{.sa_family = AF_UNSPEC};
+  return ::connect(socket, &no_address, sizeof(no_address)) == 0;
+}
+
+std::size_t count_bytes(std::span<const ConstBytes> buffers) {
+  std::size_t byte_count = 0;
+  for (const ConstBytes buffer : buffers) byte_count += buffer.size();
+  return byte_count;
 }
 
 IoResult ZeroCopySender::send(int socket, std::span<const ConstBytes> buffers) {
@@ -116,7 +125,7 @@ IoResult ZeroCopySender::send(int socket, std::span<const ConstBytes> buffers) {
         ::vmsplice(pipe_.write_end.get(), message.msg_iov, message.msg_iovlen, SPLICE_F_NONBLOCK);
     if (return_value <= 0) {
       // A seccomp filter refuses the call, or the pages are mapped device memory.
-      report_degradation("vmsplice_refused", "vmsplice");
+      report_degradation("vmsplice_refused", "vmsplice", get_last_error().message());
       const IoResult result = send_vectors(socket, vectors, 0);
       return {.byte_count = sent_bytes + result.byte_count, .error = result.error};
     }
@@ -139,33 +148,34 @@ bool ZeroCopySender::open_pipe() {
   std::array<int, 2> ends{};
   if (is_pipe_size_refused_) return false;
   if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) {
-    report_degradation("no_pipe", "pipe2");
+    report_degradation("no_pipe", "pipe2", get_last_error().message());
     return false;
   }
   Pipe pipe{FileDescriptor(ends[0]), FileDescriptor(ends[1]),
             FileDescriptor(::open("/dev/null", O_WRONLY | O_CLOEXEC))};
   if (!pipe.null_device.is_open()) {
-    report_degradation("no_pipe", "opening /dev/null");
+    report_degradation("no_pipe", "opening /dev/null", get_last_error().message());
     return false;
   }
   is_pipe_size_refused_ = ::fcntl(ends[1], F_SETPIPE_SZ, kPipeBytes) < 0;
   if (is_pipe_size_refused_) {
     report_degradation("pipe_quota",
-                       "a pipe of 1 MiB (see fs.pipe-user-pages-soft and fs.pipe-max-size)");
+                       "a pipe of 1 MiB (see fs.pipe-user-pages-soft and fs.pipe-max-size)",
+                       get_last_error().message());
     return false;
   }
   pipe_ = std::move(pipe);
   return true;
 }
 
-void ZeroCopySender::report_degradation(std::string_view reason, std::string_view operation) {
-  const std::error_code error = get_last_error();
+void ZeroCopySender::report_degradation(std::string_view reason, std::string_view operation,
+                                        const std::string& cause) {
   if (!reported_reasons_.insert(reason).second) return;
   on_event_({.name = "fast_path_degraded",
              .time = std::chrono::steady_clock::now(),
              .reason = reason,
              .detail = fmt::format("payload is copied, at a higher CPU cost, because {} failed: {}",
-                                   operation, error.message())});
+                                   operation, cause)});
 }
 
 void ZeroCopySender::discard_residue(std::size_t byte_count) {

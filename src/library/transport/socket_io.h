@@ -14,6 +14,9 @@ namespace kvhandoff::transport {
 using os::FileDescriptor;
 using os::get_last_error;
 
+/// Below this size, a copy costs less than referencing the pages.
+inline constexpr std::size_t kMinZeroCopyBytes = std::size_t{32} << 10;
+
 /// Opens a non-blocking TCP socket, or returns a closed descriptor and sets errno.
 [[nodiscard]] FileDescriptor open_tcp_socket(int family);
 
@@ -22,9 +25,14 @@ void set_congestion_control(int socket, std::string_view algorithm);
 
 [[nodiscard]] IoResult receive_bytes(int socket, std::span<const MutableBytes> buffers);
 
-/// Copies `buffers` into the socket. With `more_follows`, the kernel may wait for the next write.
-[[nodiscard]] IoResult send_bytes(int socket, std::span<const ConstBytes> buffers,
-                                  bool more_follows);
+/// Calls sendmsg with `flags`.
+[[nodiscard]] IoResult send_bytes(int socket, std::span<const ConstBytes> buffers, int flags = 0);
+
+/// Sends a reset and empties the socket's queues, but keeps its descriptor open. Returns false if
+/// the kernel refuses.
+bool reset_connection(int socket);
+
+[[nodiscard]] std::size_t count_bytes(std::span<const ConstBytes> buffers);
 
 /// Sends pages by reference with vmsplice and splice. Its pipe is empty between calls, so all the
 /// sockets of one thread share it. See journal/zero-copy-sends.md.
@@ -36,6 +44,9 @@ class ZeroCopySender {
   /// Copies instead if `buffers` are small or the pipe is unavailable. The result may have both
   /// bytes and an error.
   [[nodiscard]] IoResult send(int socket, std::span<const ConstBytes> buffers);
+  /// Reports that `operation` failed because of `cause`, and that payload is copied instead.
+  void report_degradation(std::string_view reason, std::string_view operation,
+                          const std::string& cause);
 
  private:
   struct Pipe {
@@ -47,7 +58,6 @@ class ZeroCopySender {
 
   bool open_pipe();
   void discard_residue(std::size_t byte_count);
-  void report_degradation(std::string_view reason, std::string_view operation);
 
   const EventSink& on_event_;
   std::set<std::string_view> reported_reasons_;

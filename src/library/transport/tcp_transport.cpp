@@ -9,7 +9,9 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "library/assertion.h"
 #include "library/transport/read_watermark.h"
+#include "library/transport/revocable_sender.h"
 #include "library/transport/socket_buffers.h"
 #include "library/transport/task_slot.h"
 #include "library/transport/tcp_connector.h"
@@ -48,17 +50,14 @@ class TcpStream final : public Stream {
 
   IoResult read_some(std::span<const MutableBytes> buffers) override {
     if (!is_connected()) return {.error = error_};
+    if (revocable_sender_) revocable_sender_->read_completions();
     const IoResult result = record_error(receive_bytes(socket_.native_handle(), buffers));
     return result.error ? IoResult{.error = first_io_error_} : result;
   }
 
   IoResult write_some(std::span<const ConstBytes> buffers, WriteMode mode) override {
     if (!is_connected()) return {.error = error_};
-    const int socket = socket_.native_handle();
-    const IoResult result =
-        record_error(mode == WriteMode::kBorrowPayload
-                         ? context_.zero_copy_sender.send(socket, buffers)
-                         : send_bytes(socket, buffers, mode == WriteMode::kMessageBeforePayload));
+    const IoResult result = record_error(send_buffers(buffers, mode));
     // If bytes were written before the error, the next write fails too.
     return result.byte_count > 0 ? IoResult{.byte_count = result.byte_count} : result;
   }
@@ -87,7 +86,33 @@ class TcpStream final : public Stream {
 
   [[nodiscard]] bool is_one_sided() const override { return false; }
 
+  [[nodiscard]] std::string prepare_revocation() override {
+    KVHANDOFF_ASSERT(is_connected() && !revocable_sender_);
+    revocable_sender_ = std::make_unique<RevocableSender>(context_, socket_.native_handle());
+    return revocable_sender_->get_peer_socket_name();
+  }
+
+  void permit_revocation(std::string_view token) override {
+    if (!sender_connection_.is_open())
+      sender_connection_ = share_socket(socket_.native_handle(), token);
+  }
+
+  [[nodiscard]] bool can_revoke_payload() const override {
+    return revocable_sender_ && revocable_sender_->is_available();
+  }
+
+  [[nodiscard]] bool revoke_payload() override {
+    return !revocable_sender_ || revocable_sender_->revoke_payload();
+  }
+
  private:
+  IoResult send_buffers(std::span<const ConstBytes> buffers, WriteMode mode) {
+    const int socket = socket_.native_handle();
+    if (mode == WriteMode::kBorrowPayload) return context_.zero_copy_sender.send(socket, buffers);
+    if (mode == WriteMode::kRevocablePayload) return revocable_sender_->send(buffers);
+    return send_bytes(socket, buffers, mode == WriteMode::kMessageBeforePayload ? MSG_MORE : 0);
+  }
+
   [[nodiscard]] bool is_connected() const { return !connector_ && !error_; }
 
   void start_wait(const TaskSlot& slot, Descriptor::wait_type wait_type) {
@@ -127,6 +152,9 @@ class TcpStream final : public Stream {
   std::error_code first_io_error_;
   /// Only connections that receive payload have one.
   std::unique_ptr<ReadWatermark> read_watermark_;
+  std::unique_ptr<RevocableSender> revocable_sender_;
+  /// Open while the sender holds a copy of this socket.
+  FileDescriptor sender_connection_;
   TaskSlot on_readable_;
   TaskSlot on_writable_;
 };

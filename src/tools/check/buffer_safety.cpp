@@ -8,8 +8,8 @@
 namespace kvhandoff::check {
 namespace {
 
-constexpr std::array<std::string_view, 5> kProofs = {"unread", "acknowledged", "copied", "detached",
-                                                     "consumer_closed"};
+constexpr std::array<std::string_view, 6> kProofs = {"unread",  "acknowledged", "copied",
+                                                     "revoked", "detached",     "consumer_closed"};
 /// How long a source may take to notice that a consumer closed its connection.
 constexpr double kCloseDelayMs = 500;
 

@@ -55,17 +55,18 @@ void add_data_path_options(CLI::App& command, Settings& settings) {
                   {{"tcp", Transport::kTcp}, {"ucx", Transport::kUcx}}, "Default: tcp");
   add_enum_option(command, "--memory", settings.memory_mode,
                   {{"pool", MemoryMode::kPool},
-                   {"copied", MemoryMode::kCopied},
+                   {"caller", MemoryMode::kCaller},
+                   {"copied", MemoryMode::kCaller},
                    {"borrowed", MemoryMode::kBorrowed}},
-                  "The library's pool (default), or the caller's memory with or without a copy");
+                  "The library's pool (default), or the caller's memory with the default options "
+                  "(caller, or its former name copied) or with borrow_caller_memory");
   command.add_flag("--scatter", settings.is_scattered,
                    "Put the caller's blocks in random order, as in a paged KV cache");
   command.add_flag("--small-pages", settings.use_small_pages,
                    "Keep the caller's memory off huge pages");
-  command
-      .add_option("--congestion-control", settings.event_loop.congestion_control,
-                  "Algorithm of the data sockets; the host's default applies if it is unavailable")
-      ->capture_default_str();
+  command.add_option(
+      "--congestion-control", settings.event_loop.congestion_control,
+      "Algorithm of the data sockets. Default: reno, as the connections use loopback");
   add_count_option(command, "--receive-threads", settings.receive_thread_count, 1, kMaxRankCount,
                    "I/O threads of each loader");
   add_count_option(command, "--window-bytes", settings.window_bytes, 0, kMaxBlockBytes,

@@ -129,7 +129,7 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
   // The nodes whose pools share the memory.
   Settings sharers = settings;
   if (machine.has_one_role) (is_decode_worker ? sharers.pods : sharers.decode_workers) = 0;
-  BlockPoolOptions options{.block_bytes = settings.block_bytes};
+  BlockPoolOptions options{.block_bytes = settings.block_bytes, .is_unpinned = true};
   const std::optional<std::uint64_t> configured_bytes =
       is_decode_worker && settings.decode_pool_bytes ? settings.decode_pool_bytes
                                                      : settings.pool_bytes;

@@ -46,7 +46,8 @@ HandoffMemory::HandoffMemory(const Settings& settings, BlockLayout layout) : lay
   if (settings.memory_mode == MemoryMode::kPool) {
     pool_.emplace(BlockPoolOptions{.block_bytes = layout.block_bytes,
                                    .capacity_bytes = byte_count,
-                                   .prefault_bytes = SIZE_MAX});
+                                   .prefault_bytes = SIZE_MAX,
+                                   .is_unpinned = true});
     return;
   }
   caller_memory_ = map_caller_memory(byte_count, settings.use_small_pages);

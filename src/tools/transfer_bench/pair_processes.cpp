@@ -71,7 +71,7 @@ class SourceProcess {
                           .progress_timeout = 10 * kTimeout,
                           .claim_timeout = 10 * kTimeout,
                           .consumer_timeout = kTimeout,
-                          .borrow_caller_memory = settings_.memory_mode != MemoryMode::kCopied};
+                          .borrow_caller_memory = settings_.memory_mode == MemoryMode::kBorrowed};
     if (settings_.window_bytes > 0) options.window_bytes = settings_.window_bytes;
     return options;
   }

@@ -9,8 +9,8 @@ namespace kvhandoff::transfer_bench {
 
 enum class MemoryMode {
   kPool,
-  /// Caller-owned memory, which the source copies into the transport.
-  kCopied,
+  /// Caller-owned memory with the default options.
+  kCaller,
   /// Caller-owned memory with `SourceOptions::borrow_caller_memory`.
   kBorrowed,
 };

@@ -211,8 +211,10 @@ void Fleet::create_role(Member& member) {
                                     }};
   const auto create_pool = [&](std::size_t block_count) -> BlockPool& {
     const std::size_t block_bytes = topology_.model.block_bytes;
-    member.pool = std::make_unique<BlockPool>(
-        BlockPoolOptions{.block_bytes = block_bytes, .capacity_bytes = block_count * block_bytes});
+    member.pool =
+        std::make_unique<BlockPool>(BlockPoolOptions{.block_bytes = block_bytes,
+                                                     .capacity_bytes = block_count * block_bytes,
+                                                     .is_unpinned = true});
     return *member.pool;
   };
   auto device = std::make_unique<VirtualDevice>(world_.get_network(), process);

@@ -13,7 +13,7 @@ if TYPE_CHECKING:
 
 # The bound on both a transfer without progress and a transfer start after a verdict.
 PROMISE_MS = 2000
-RELEASE_PROOFS = {"unread", "acknowledged", "copied", "detached", "consumer_closed"}
+RELEASE_PROOFS = {"unread", "acknowledged", "copied", "revoked", "detached", "consumer_closed"}
 
 
 def assert_correct_output(cluster: Cluster, completion: Completion) -> None:

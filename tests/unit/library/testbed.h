@@ -70,7 +70,9 @@ struct Rank {
 
   Process& process;
   SourceOptions options;
-  BlockPool pool{{.block_bytes = kBlockBytes, .capacity_bytes = kPoolBlocks * kBlockBytes}};
+  BlockPool pool{{.block_bytes = kBlockBytes,
+                  .capacity_bytes = kPoolBlocks * kBlockBytes,
+                  .is_unpinned = true}};
   std::deque<TestOffer> offers{};
   std::unique_ptr<Source> source{};
   std::unique_ptr<Timer> progress_timer{};

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "library/transfer/pool_storage.h"
+
 namespace kvhandoff {
 namespace {
 
@@ -13,7 +15,8 @@ constexpr std::size_t kBlockBytes = 1000;
 BlockPool create_pool(std::size_t block_count, std::size_t resident_bytes = SIZE_MAX) {
   return BlockPool({.block_bytes = kBlockBytes,
                     .capacity_bytes = block_count * kBlockBytes,
-                    .resident_bytes = resident_bytes});
+                    .resident_bytes = resident_bytes,
+                    .is_unpinned = true});
 }
 
 void fill_blocks(const BlockList& blocks, char value) {
@@ -58,7 +61,7 @@ TEST(BlockListTest, WrapsCallerMemoryAndKeepsItsOwnerAlive) {
   BlockList blocks(*memory, 10, memory);
   EXPECT_EQ(blocks.get_block(2).data(), memory->data() + 20);
   EXPECT_EQ(blocks.get_block(2).size(), 5);
-  EXPECT_THROW(blocks.detach_blocks(0, 1), std::logic_error);
+  EXPECT_FALSE(PooledBlocks::is_detachable(blocks));
   EXPECT_EQ(memory.use_count(), 2);
   blocks = {};
   EXPECT_EQ(memory.use_count(), 1);
@@ -105,7 +108,7 @@ TEST(BlockPoolTest, UnusedReservedBlocksReturnOnce) {
   BlockPool pool = create_pool(10);
   auto blocks = pool.reserve(10 * kBlockBytes);
   std::ignore = blocks->get_block(3);
-  blocks->retain_blocks(2, 6);
+  PooledBlocks(*blocks).retain_blocks(2, 6);
   EXPECT_EQ(pool.get_free_block_count(), 6);
   EXPECT_THROW(std::ignore = blocks->get_block(6), std::out_of_range);
   blocks.reset();
@@ -115,13 +118,13 @@ TEST(BlockPoolTest, UnusedReservedBlocksReturnOnce) {
 TEST(BlockPoolTest, RetainReturnsEachOtherBlockOnce) {
   BlockPool pool = create_pool(10);
   auto blocks = pool.allocate(10 * kBlockBytes);
-  blocks->retain_blocks(2, 6);
-  blocks->retain_blocks(3, 8);
+  PooledBlocks(*blocks).retain_blocks(2, 6);
+  PooledBlocks(*blocks).retain_blocks(3, 8);
   EXPECT_EQ(pool.get_free_block_count(), 7);
   EXPECT_THROW(std::ignore = blocks->get_block(2), std::out_of_range);
   const auto others = pool.allocate(7 * kBlockBytes);
   fill_blocks(*others, 'b');
-  blocks->detach_blocks(0, 10);
+  EXPECT_TRUE(PooledBlocks(*blocks).detach_blocks(0, 10));
   blocks.reset();
   EXPECT_EQ(pool.get_free_block_count(), 3);
   EXPECT_EQ(sample_blocks(*others), "bbbbbbb");
@@ -130,7 +133,7 @@ TEST(BlockPoolTest, RetainReturnsEachOtherBlockOnce) {
 TEST(BlockPoolTest, DetachLeavesNeighbouringBlocksIntact) {
   auto blocks = create_pool(4).allocate(4 * kBlockBytes);
   fill_blocks(*blocks, 'a');
-  blocks->detach_blocks(1, 3);
+  EXPECT_TRUE(PooledBlocks(*blocks).detach_blocks(1, 3));
   EXPECT_EQ(sample_blocks(*blocks), "a00a");
 }
 
@@ -138,6 +141,16 @@ TEST(BlockPoolTest, ReturnsPagesBeyondTheResidentLimit) {
   BlockPool pool = create_pool(3, /*resident_bytes=*/1);
   fill_blocks(*pool.allocate(3 * kBlockBytes), 'a');
   EXPECT_EQ(sample_blocks(*pool.allocate(3 * kBlockBytes)), "a00");
+}
+
+TEST(BlockPoolTest, DefaultPoolNeverReplacesItsPages) {
+  BlockPool pool(
+      {.block_bytes = kBlockBytes, .capacity_bytes = 3 * kBlockBytes, .resident_bytes = 1});
+  auto blocks = pool.allocate(3 * kBlockBytes);
+  fill_blocks(*blocks, 'a');
+  EXPECT_FALSE(PooledBlocks(*blocks).detach_blocks(0, 3));
+  blocks.reset();
+  EXPECT_EQ(sample_blocks(*pool.allocate(3 * kBlockBytes)), "aaa");
 }
 
 TEST(BlockPoolTest, NeverGivesOneBlockToTwoThreads) {

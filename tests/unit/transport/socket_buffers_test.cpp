@@ -38,9 +38,15 @@ class SocketBuffersTest : public testing::Test {
 
 TEST_F(SocketBuffersTest, ReceiveBufferIsPinnedOnlyAtItsFullSize) {
   const int default_bytes = get_option(SO_RCVBUF);
-  pin_receive_buffer(socket_.native_handle());
-  const bool is_allowed = read_limit("core/rmem_max") >= 2 * kMebibyte;
-  EXPECT_EQ(get_option(SO_RCVBUF), is_allowed ? 4 * kMebibyte : default_bytes);
+  pin_receive_buffer(socket_.native_handle(), /*max_option_bytes=*/2 * kMebibyte - 1);
+  EXPECT_EQ(get_option(SO_RCVBUF), default_bytes);
+  EXPECT_EQ(get_option(SO_BUF_LOCK), 0);
+
+  const int host_limit = read_limit("core/rmem_max");
+  EXPECT_EQ(get_max_receive_option_bytes(), host_limit);
+  pin_receive_buffer(socket_.native_handle(), /*max_option_bytes=*/2 * kMebibyte);
+  EXPECT_EQ(get_option(SO_RCVBUF), 2 * std::min(host_limit, 2 * kMebibyte));
+  EXPECT_NE(get_option(SO_BUF_LOCK), 0);
 }
 
 TEST_F(SocketBuffersTest, GrowingAPinnedBufferRestoresAutotuningAndKeepsTheWatermark) {

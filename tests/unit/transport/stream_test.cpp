@@ -3,7 +3,7 @@
 #include <cstdlib>
 #include <thread>
 
-#include "kvhandoff/blocks.h"
+#include "library/transfer/pool_storage.h"
 #include "unit/transport/stream_test_support.h"
 
 namespace kvhandoff::transport {
@@ -176,12 +176,12 @@ std::size_t count_bytes_of_next_request(bool should_detach) {
   constexpr std::size_t kBlockBytes = 48 << 10;
   const auto runtime = start_event_loop();
   Connection connection(*runtime, *runtime);
-  BlockPool pool({.block_bytes = kBlockBytes, .capacity_bytes = kBlockBytes});
+  BlockPool pool({.block_bytes = kBlockBytes, .capacity_bytes = kBlockBytes, .is_unpinned = true});
   std::optional<BlockList> blocks = pool.allocate(kBlockBytes);
   std::ranges::fill(blocks->get_block(0), std::byte{'A'});
   connection.server->write(blocks->get_block(0), WriteMode::kBorrowPayload);
   connection.server->close();
-  if (should_detach) blocks->detach_blocks(0, 1);
+  EXPECT_EQ(should_detach && PooledBlocks(*blocks).detach_blocks(0, 1), should_detach);
   blocks.reset();
 
   blocks = pool.allocate(kBlockBytes);

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "kvhandoff/blocks.h"
+#include "library/transfer/pool_storage.h"
 
 namespace kvhandoff::simulation {
 namespace {
@@ -134,12 +134,12 @@ TEST(World, PowerLossIsSilentUntilTheRestartedNodeIsContacted) {
 
 /// Sends a pooled block of 'a' without a copy, overwrites it with 'b', and returns what arrives.
 std::string overwrite_borrowed_block(StreamPair& pair, bool detaches) {
-  BlockPool pool({.block_bytes = 4096, .capacity_bytes = 4096});
+  BlockPool pool({.block_bytes = 4096, .capacity_bytes = 4096, .is_unpinned = true});
   BlockList blocks = pool.allocate(4).value();
   std::ranges::fill(blocks.get_block(0), std::byte{'a'});
   pair.write_bytes(blocks.get_block(0), WriteMode::kBorrowPayload);
   pair.client_stream.reset();
-  if (detaches) blocks.detach_blocks(0, 1);
+  EXPECT_EQ(detaches && PooledBlocks(blocks).detach_blocks(0, 1), detaches);
   std::ranges::fill(blocks.get_block(0), std::byte{'b'});
   return pair.read_text();
 }

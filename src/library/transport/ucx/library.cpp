@@ -155,7 +155,8 @@ std::shared_ptr<ucp_context> create_context(bool is_loopback) {
   const std::shared_ptr<ucp_config_t> config_owner(config, library.config_release);
   const bool uses_prefixes = library.minor_version >= kFirstMinorVersionWithPrefixes;
   for (const Setting& setting : kRequiredSettings) {
-    const std::string name = std::string(uses_prefixes ? setting.transport_prefix : "") + setting.name;
+    const std::string name =
+        std::string(uses_prefixes ? setting.transport_prefix : "") + setting.name;
     check_status(library.config_modify(config, name.c_str(), setting.value), name.c_str());
   }
   // Named POSIX segments outlive a killed process. System V segments do not.

@@ -1,0 +1,59 @@
+#include "library/transfer/proof_waiter.h"
+
+#include <algorithm>
+#include <array>
+
+namespace kvhandoff::transfer {
+namespace {
+
+constexpr Duration kMinPollDelay = std::chrono::milliseconds(1);
+constexpr Duration kMaxPollDelay = std::chrono::milliseconds(100);
+
+bool has_proof(const ProofWaiter::Read& read) {
+  return find_release_proof(read.state).has_value();
+}
+
+}  // namespace
+
+void ProofWaiter::add_stream(std::unique_ptr<Stream> stream, std::vector<Read> reads) {
+  poll_entry(entries_.insert(entries_.end(), {std::move(stream), std::move(reads),
+                                              runtime_.create_timer(), kMinPollDelay}),
+             /*is_first_poll=*/true);
+}
+
+bool ProofWaiter::update_states(Entry& entry) {
+  if (std::ranges::all_of(entry.reads, has_proof)) return false;
+  if (std::ranges::any_of(entry.reads, [](const Read& read) { return read.state.is_revocable; })) {
+    if (!entry.stream->revoke_payload()) return true;
+    for (Read& read : entry.reads) read.state.is_revoked = true;
+    return false;
+  }
+  std::array<std::byte, 16384> discarded_input;  // NOLINT(*-member-init): it is only written.
+  const MutableBytes buffer = discarded_input;
+  const IoResult result = entry.stream->read_some({&buffer, 1});
+  for (Read& read : entry.reads) read.state.is_closed_by_consumer |= result.is_peer_close();
+  return !result.error;
+}
+
+void ProofWaiter::poll_entry(std::list<Entry>::iterator entry, bool is_first_poll) {
+  const bool is_waiting = update_states(*entry);
+  // No write may follow a release, and a stream such as UCX's can have writes in progress.
+  if (!is_waiting) entry->stream.reset();
+  for (const Read& read : entry->reads) {
+    if (is_first_poll || has_proof(read)) read.on_state(read.state);
+  }
+  std::erase_if(entry->reads, has_proof);
+  if (!is_waiting) {
+    entries_.erase(entry);
+    return;
+  }
+  if (is_first_poll) {
+    entry->stream->wait_readable([] {});
+    entry->stream->wait_writable([] {});
+  }
+  entry->poll_timer->start(entry->poll_delay,
+                           [this, entry] { poll_entry(entry, /*is_first_poll=*/false); });
+  entry->poll_delay = std::min(2 * entry->poll_delay, kMaxPollDelay);
+}
+
+}  // namespace kvhandoff::transfer

@@ -1,0 +1,174 @@
+// When the memory of an offer is released, with the real kernel's references to its pages.
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include "os/file_descriptor.h"
+#include "unit/transport/private_network.h"
+#include "unit/transport/socket_handoff.h"
+
+namespace kvhandoff::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kTotalBytes = kHandoffLayout.total_bytes;
+const SourceOptions kRemoteSource{.listen_address = {.host = kRemoteHost}};
+
+class MemoryRelease : public testing::Test {
+ protected:
+  BlockList wrap_memory(char value) {
+    BlockList blocks(memory_, kHandoffLayout.block_bytes);
+    fill_blocks(blocks, value);
+    return blocks;
+  }
+
+  /// Gives the memory to another request, and only then lets the consumer read its socket.
+  void expect_safe_reuse(SocketHandoff& handoff) {
+    std::ranges::fill(memory_, std::byte{'N'});
+    handoff.resume_consumer();
+    EXPECT_NE(handoff.wait_for_load(), FallbackReason::kChecksumMismatch);
+    EXPECT_EQ(handoff.count_received_bytes('N'), 0);
+  }
+
+  std::vector<std::byte> memory_{kTotalBytes};
+  BlockPoolOptions pool_options_{.block_bytes = kHandoffLayout.block_bytes,
+                                 .capacity_bytes = kTotalBytes,
+                                 .prefault_bytes = kTotalBytes};
+};
+
+TEST_F(MemoryRelease, CallerMemoryIsRevokedFromAPausedLocalConsumer) {
+  SocketHandoff handoff;
+  ASSERT_TRUE(handoff.transfer_blocks(wrap_memory('A')));
+  handoff.send_to_paused_consumer(wrap_memory('B'));
+  ASSERT_TRUE(handoff.wait_for_release());
+  EXPECT_EQ(handoff.events.count_events("release revoked"), 1);
+  expect_safe_reuse(handoff);
+}
+
+TEST_F(MemoryRelease, CallerMemoryIsCopiedUntilTheConsumerPermitsRevocation) {
+  SocketHandoff handoff;
+  handoff.send_to_paused_consumer(wrap_memory('A'));
+  ASSERT_TRUE(handoff.wait_for_release());
+  EXPECT_EQ(handoff.events.count_events("release copied"), 1);
+  expect_safe_reuse(handoff);
+}
+
+TEST_F(MemoryRelease, DestroyedSourceRevokesItsMemory) {
+  SocketHandoff handoff;
+  ASSERT_TRUE(handoff.transfer_blocks(wrap_memory('A')));
+  handoff.send_to_paused_consumer(wrap_memory('B'));
+  handoff.source.reset();
+  ASSERT_TRUE(handoff.wait_for_release(0s));
+  expect_safe_reuse(handoff);
+}
+
+TEST_F(MemoryRelease, CallerMemoryIsRevokedFromAPausedConsumerInAnotherNetwork) {
+  run_in_private_network([this] {
+    SocketHandoff handoff(kRemoteSource);
+    handoff.send_to_paused_consumer(wrap_memory('A'));
+    ASSERT_TRUE(handoff.wait_for_release());
+    EXPECT_EQ(handoff.events.count_events("release revoked"), 1);
+    expect_safe_reuse(handoff);
+  });
+}
+
+TEST_F(MemoryRelease, RevocationWaitsForPacketsInTheQueueOfADevice) {
+  run_in_private_network([this] {
+    SocketHandoff handoff(kRemoteSource);
+    handoff.start_load(wrap_memory('A'));
+    run_command("tc qdisc add dev lo root netem delay 1500ms");
+    handoff.publish_offer();
+    EXPECT_FALSE(handoff.wait_for_release(1200ms));
+    EXPECT_TRUE(handoff.wait_for_release());
+    EXPECT_EQ(handoff.events.count_events("release revoked"), 1);
+  });
+}
+
+TEST_F(MemoryRelease, RouteOnWhichTheKernelCopiesIsReportedAndAvoided) {
+  run_in_private_network([this] {
+    EventRecorder loop_events;
+    SocketHandoff handoff(kRemoteSource, {.on_event = loop_events.create_sink()});
+    ASSERT_TRUE(handoff.transfer_blocks(wrap_memory('A')));
+    EXPECT_EQ(handoff.count_received_bytes('A'), kTotalBytes);
+    EXPECT_EQ(loop_events.count_events("fast_path_degraded kernel_copied"), 1);
+    handoff.send_to_paused_consumer(wrap_memory('B'));
+    ASSERT_TRUE(handoff.wait_for_release());
+    EXPECT_EQ(handoff.events.count_events("release copied"), 1);
+  });
+}
+
+TEST_F(MemoryRelease, DefaultPoolKeepsThePagesThatADeviceHasPinned) {
+  BlockPool pool(pool_options_);
+  SocketHandoff handoff;
+  ASSERT_TRUE(handoff.transfer_blocks(*pool.allocate(kTotalBytes)));
+  // Like a device, a pipe references the pages themselves and not their addresses.
+  std::array<int, 2> pipe_ends{};
+  ASSERT_EQ(::pipe(pipe_ends.data()), 0);
+  const os::FileDescriptor read_end(pipe_ends[0]);
+  const os::FileDescriptor write_end(pipe_ends[1]);
+  const iovec pinned_byte{pool.allocate(kTotalBytes)->get_block(0).data(), 1};
+  ASSERT_EQ(::vmsplice(write_end.get(), &pinned_byte, 1, 0), 1);
+
+  handoff.send_to_paused_consumer(*pool.allocate(kTotalBytes));
+  ASSERT_TRUE(handoff.wait_for_release());
+  fill_blocks(*pool.allocate(kTotalBytes), 'N');
+  char pinned_value = 0;
+  ASSERT_EQ(::read(read_end.get(), &pinned_value, 1), 1);
+  EXPECT_EQ(pinned_value, 'N');
+  expect_safe_reuse(handoff);
+}
+
+TEST_F(MemoryRelease, FailedDetachHoldsBlocksBackAndIsNotTriedAgain) {
+  pool_options_.capacity_bytes = pool_options_.prefault_bytes = 2 * kTotalBytes;
+  pool_options_.is_unpinned = true;
+  BlockPool pool(pool_options_);
+  // The sanitizers turn the mlock function into a no-op.
+  if (::syscall(SYS_mlock, pool.allocate(1)->get_block(0).data(), 2 * kTotalBytes) != 0) {
+    GTEST_SKIP() << "RLIMIT_MEMLOCK is too low";
+  }
+  SocketHandoff handoff;
+  handoff.send_to_paused_consumer(*pool.allocate(kTotalBytes));
+  EXPECT_FALSE(handoff.wait_for_release(3 * kConsumerTimeout));
+  EXPECT_EQ(pool.get_free_block_count(), pool.get_block_count() / 2);
+
+  SocketHandoff next_handoff;
+  next_handoff.send_to_paused_consumer(*pool.allocate(kTotalBytes));
+  EXPECT_TRUE(next_handoff.wait_for_release());
+}
+
+TEST_F(MemoryRelease, LocalTimeoutIsNoProofForBorrowedMemory) {
+  run_in_private_network([this] {
+    run_command("echo 1 > /proc/sys/net/ipv4/tcp_retries2");
+    SocketHandoff handoff({.borrow_caller_memory = true});
+    handoff.send_to_paused_consumer(wrap_memory('A'));
+    std::this_thread::sleep_for(50ms);
+    drop_packets("meta l4proto tcp");
+    const std::string list_source_socket =
+        "ss -Htn state established sport = :" + std::to_string(handoff.source->get_address().port);
+    for (int poll_count = 0; !run_command(list_source_socket).empty(); ++poll_count) {
+      ASSERT_LT(poll_count, 200) << "the source's connection did not time out";
+      std::this_thread::sleep_for(100ms);
+    }
+    EXPECT_FALSE(handoff.wait_for_release(200ms));
+  });
+}
+
+TEST_F(MemoryRelease, UcxConnectThatGetsNoAnswerDoesNotBlockTheLoop) {
+  run_in_private_network([this] {
+    ::setenv("UCX_TLS", "tcp", 1);
+    SocketHandoff handoff({}, {.transport = Transport::kUcx});
+    handoff.start_load(wrap_memory('A'));
+    // A blocking connect would last 3 s with this setting.
+    run_command("echo 1 > /proc/sys/net/ipv4/tcp_syn_retries");
+    drop_packets("tcp flags syn");
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    handoff.publish_offer();
+    EXPECT_TRUE(handoff.wait_for_load());
+    EXPECT_LT(std::chrono::steady_clock::now() - start_time, 2s);
+  });
+}
+
+}  // namespace
+}  // namespace kvhandoff::transport

@@ -98,6 +98,8 @@ class BlockPool {
   [[nodiscard]] std::optional<BlockList> reserve(std::size_t total_bytes);
   [[nodiscard]] std::size_t get_block_count() const;
   [[nodiscard]] std::size_t get_free_block_count() const;
+  /// How many blocks, from the lowest address on, can be used without page faults.
+  [[nodiscard]] std::size_t get_touched_block_count() const;
 
  private:
   std::shared_ptr<PoolStorage> storage_;

@@ -66,6 +66,7 @@ PoolStorage::PoolStorage(const BlockPoolOptions& options)
   const std::size_t prefault_bytes = std::min(options.prefault_bytes, pool_bytes);
   const std::size_t page_bytes = get_page_bytes();
   for (std::size_t offset = 0; offset < prefault_bytes; offset += page_bytes) base_[offset] = {};
+  used_block_count_ = prefault_bytes / stride_bytes_;
 }
 
 PoolStorage::~PoolStorage() {
@@ -91,7 +92,11 @@ std::byte* PoolStorage::assign_address() {
         continue;
       }
       first_free_word_.compare_exchange_strong(first_word_index, word_index);
-      return base_ + (word_index * kWordBits + bit_index) * stride_bytes_;
+      const std::size_t block_index = word_index * kWordBits + bit_index;
+      for (std::size_t used_count = used_block_count_; used_count <= block_index;) {
+        if (used_block_count_.compare_exchange_weak(used_count, block_index + 1)) break;
+      }
+      return base_ + block_index * stride_bytes_;
     }
   }
 }
@@ -110,6 +115,11 @@ void PoolStorage::free_blocks(std::span<std::byte* const> addresses) {
     if (first_free_word_.compare_exchange_weak(word_index, lowest_word_index)) break;
   }
   free_block_count_ += addresses.size();
+}
+
+std::size_t PoolStorage::get_touched_block_count() const {
+  return std::min<std::size_t>(used_block_count_,
+                               is_detachable_ ? resident_bytes_ / stride_bytes_ : SIZE_MAX);
 }
 
 bool PoolStorage::detach_blocks(std::span<std::byte* const> addresses) {
@@ -159,6 +169,10 @@ std::optional<BlockList> BlockPool::reserve(std::size_t total_bytes) {
 
 std::size_t BlockPool::get_block_count() const {
   return storage_->get_block_count();
+}
+
+std::size_t BlockPool::get_touched_block_count() const {
+  return storage_->get_touched_block_count();
 }
 
 std::size_t BlockPool::get_free_block_count() const {

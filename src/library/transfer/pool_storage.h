@@ -30,6 +30,7 @@ class PoolStorage {
   [[nodiscard]] std::size_t get_block_bytes() const { return block_bytes_; }
   [[nodiscard]] std::size_t get_block_count() const { return block_count_; }
   [[nodiscard]] std::size_t get_free_block_count() const { return free_block_count_; }
+  [[nodiscard]] std::size_t get_touched_block_count() const;
 
  private:
   /// Unmaps the pages of the blocks at `min_offset` and beyond. Returns false and sets errno if the
@@ -53,6 +54,8 @@ class PoolStorage {
   std::vector<std::atomic<std::uint64_t>> assignment_words_;
   /// Where the search starts. The words below it are full, unless a search raced with a free.
   std::atomic<std::size_t> first_free_word_ = 0;
+  /// One beyond the highest block that was ever prefaulted or assigned.
+  std::atomic<std::size_t> used_block_count_ = 0;
   /// Not reserved. It never exceeds the number of unassigned addresses that no reservation needs.
   std::atomic<std::size_t> free_block_count_;
 };

@@ -153,6 +153,19 @@ TEST(BlockPoolTest, DefaultPoolNeverReplacesItsPages) {
   EXPECT_EQ(sample_blocks(*pool.allocate(3 * kBlockBytes)), "aaa");
 }
 
+TEST(BlockPoolTest, CountsTouchedBlocksUpToTheResidentLimit) {
+  BlockPool pool({.block_bytes = 1 << 16,
+                  .capacity_bytes = 10 << 16,
+                  .prefault_bytes = 2 << 16,
+                  .resident_bytes = 5 << 16,
+                  .is_unpinned = true});
+  EXPECT_EQ(pool.get_touched_block_count(), 2);
+  std::ignore = pool.allocate(3 << 16);
+  EXPECT_EQ(pool.get_touched_block_count(), 3);
+  std::ignore = pool.allocate(8 << 16);
+  EXPECT_EQ(pool.get_touched_block_count(), 5);
+}
+
 TEST(BlockPoolTest, NeverGivesOneBlockToTwoThreads) {
   BlockPool pool = create_pool(8);
   {

@@ -78,9 +78,10 @@ TEST_F(MemoryRelease, RevocationWaitsForPacketsInTheQueueOfADevice) {
   run_in_private_network([this] {
     SocketHandoff handoff(kRemoteSource);
     handoff.start_load(wrap_memory('A'));
-    run_command("tc qdisc add dev lo root netem delay 1500ms");
+    run_command("tc qdisc add dev lo root tbf rate 8kbit burst 70k limit 4m");
     handoff.publish_offer();
-    EXPECT_FALSE(handoff.wait_for_release(1200ms));
+    EXPECT_FALSE(handoff.wait_for_release(4 * kConsumerTimeout));
+    run_command("tc qdisc delete dev lo root");
     EXPECT_TRUE(handoff.wait_for_release());
     EXPECT_EQ(handoff.events.count_events("release revoked"), 1);
   });

@@ -26,9 +26,9 @@ struct Event {
   /// The other node involved, such as "decode/3".
   std::string peer{};
   std::optional<std::uint64_t> byte_count{};
-  /// When payload last arrived, or when the stall clock started if none has.
+  /// When payload last arrived. If none has, when the source last showed a working engine.
   std::optional<TimePoint> last_progress{};
-  /// The longest interval without payload since the stall clock started.
+  /// The longest interval without such progress.
   std::optional<Duration> longest_stall{};
   std::optional<TimePoint> deadline{};
 };

@@ -33,6 +33,8 @@ struct RankStatus {
   /// Routers only. A majority of the trackers has had no heartbeat for half of their
   /// `heartbeat_timeout`. It is an early signal and no verdict: a short pause also causes it.
   bool is_overdue = false;
+  /// Random for each process. Unlike the incarnation, it changes only with a restart.
+  std::uint64_t process_id = 0;
 
   bool operator==(const RankStatus&) const = default;
 };

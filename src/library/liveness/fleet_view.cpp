@@ -78,7 +78,8 @@ std::vector<RankStatus> combine_ranks(const PodReport& current, const Reports& r
                      .service_address = rank.service_address(),
                      .connected = rank.connected(),
                      .is_stalled = has_majority(&PodReport::Rank::is_stalled),
-                     .is_overdue = has_majority(&PodReport::Rank::is_overdue)});
+                     .is_overdue = has_majority(&PodReport::Rank::is_overdue),
+                     .process_id = rank.process_id()});
   }
   return ranks;
 }

@@ -65,6 +65,7 @@ proto::PodReport PodRecord::create_report(bool includes_signals) const {
     entry.set_data_address(rank.data_address.to_string());
     entry.set_service_address(rank.service_address);
     entry.set_connected(rank.session_id != 0 || rank.is_alive());
+    entry.set_process_id(rank.process_id.value_or(0));
     entry.set_is_stalled(includes_signals && rank.is_stalled);
     entry.set_is_overdue(includes_signals && rank.is_overdue);
   }

@@ -48,3 +48,12 @@ about the median size, because a short prompt passes on a slow link, and a long 
 
 Scoring hosts as well as pods would find a slow link four times sooner, but one failed pod then
 counts against three healthy ones, which is a false verdict. Pods are scored alone.
+
+## A wrong guess: a new incarnation is not a new pod
+
+The first version forgot its evidence with each incarnation. On 8 real prefill hosts, one link was
+cut to a tenth for 12 s. Heartbeats queued behind payload, so the trackers voted against the pod five
+times, and each time its ranks took a new incarnation in place and passed a probe on the link that
+had just drained. The pod was never degraded, and kept 19% of its fair share against a target of 10%.
+The evidence now belongs to the ranks' processes, and a second verdict within 3 s of a readmission
+degrades the pod by itself.

@@ -20,6 +20,9 @@ constexpr double kTrialShare = 1.0 / 20;
 /// Where requests are rare, a degraded pod gets a trial after this time, whatever its share.
 constexpr Duration kMaxTrialInterval = std::chrono::seconds(8);
 
+/// A pod that fails again this soon after a readmission passes probes, but not real work.
+constexpr Duration kRelapseTime = std::chrono::seconds(3);
+
 /// One rank's backlog, from its reports and from the assignments that they do not show yet.
 struct RankQueue {
   TimePoint reported_end;
@@ -41,6 +44,8 @@ struct Pod {
   bool is_degraded = false;
   /// Handoffs that started earlier say nothing of the pod's present state.
   TimePoint evidence_start_time;
+  /// When the same processes last returned from a verdict.
+  std::optional<TimePoint> readmission_time;
   std::uint64_t last_selection_index = 0;
   TimePoint last_selection_time;
 
@@ -69,6 +74,10 @@ struct OpenHandoff {
   [[nodiscard]] Duration get_predicted_time() const { return queue_wait + get_stripe_time(); }
 };
 
+bool is_failure(Verdict verdict) {
+  return verdict == Verdict::kDead || verdict == Verdict::kQuarantined;
+}
+
 bool is_responsive(const RankStatus& rank) {
   return rank.connected && !rank.is_stalled && !rank.is_overdue;
 }
@@ -96,13 +105,12 @@ class RankSelector::Impl {
     if (pod == pods_.end() || pod->status.domain.pod != status.domain.pod) {
       pod = pods_.insert(pod, Pod{.status = status});
     }
-    const bool is_gone = status.ranks.empty() || status.incarnation != pod->status.incarnation;
-    if (is_gone && pod->is_degraded) restore_pod(now, *pod, "new_incarnation");
-    if (is_gone || status.verdict != pod->status.verdict) {
-      // The verdict explains the handoffs that the pod has lost.
-      pod->detector = {};
-      pod->evidence_start_time = now;
-      if (!pod->is_degraded) pod->share = 1;
+    if (!std::ranges::equal(status.ranks, pod->status.ranks, {}, &RankStatus::process_id,
+                            &RankStatus::process_id)) {
+      if (pod->is_degraded) restore_pod(now, *pod, "restarted");
+      *pod = Pod{.status = status, .evidence_start_time = now};
+    } else if (status.verdict != pod->status.verdict) {
+      handle_verdict(now, *pod, status.verdict);
     }
     if (status.verdict == Verdict::kDead) pod->queues.clear();
     pod->status = status;
@@ -223,9 +231,7 @@ class RankSelector::Impl {
         pods_, [](const Pod& pod) { return pod.is_healthy() && pod.share < 1; });
     rank_counts_ = {};
     for (const Pod& pod : pods_) {
-      const Verdict verdict = pod.status.verdict;
-      if (!pod.is_healthy() && verdict != Verdict::kDead && verdict != Verdict::kQuarantined)
-        continue;
+      if (!pod.is_healthy() && !is_failure(pod.status.verdict)) continue;
       const std::size_t usable_count = pod.is_healthy() && pod.share == 1
                                            ? std::ranges::count_if(pod.status.ranks, is_responsive)
                                            : 0;
@@ -290,13 +296,33 @@ class RankSelector::Impl {
       baseline_.add_sample(handoff.prefill_time, handoff.get_predicted_time(), elapsed_time);
     }
     if (result == OutlierDetector::Result::kInconclusive) return set_share(pod, 1);
-    if (pod.share == 1 && 2 * (limited_pod_count_ + 1) > healthy_pod_count_) return;
+    if (!can_limit_pod(pod)) return;
     if (result == OutlierDetector::Result::kSignificant) return set_share(pod, 0.25);
+    degrade_pod(now, pod, is_delivered ? "late" : "abandoned");
+  }
+
+  /// `pod.status` still has the previous verdict.
+  void handle_verdict(TimePoint now, Pod& pod, Verdict verdict) {
+    const bool has_relapsed = pod.is_healthy() && is_failure(verdict) && pod.readmission_time &&
+                              now - *pod.readmission_time < kRelapseTime;
+    if (has_relapsed && !pod.is_degraded && can_limit_pod(pod)) degrade_pod(now, pod, "relapsed");
+    if (is_failure(pod.status.verdict)) pod.readmission_time = now;
+    // The verdict explains the handoffs that the pod has lost.
+    pod.detector = {};
+    pod.evidence_start_time = now;
+    pod.share = pod.is_degraded ? kTrialShare : 1;
+  }
+
+  [[nodiscard]] bool can_limit_pod(const Pod& pod) const {
+    return pod.share < 1 || 2 * (limited_pod_count_ + 1) <= healthy_pod_count_;
+  }
+
+  void degrade_pod(TimePoint now, Pod& pod, std::string_view reason) {
     set_share(pod, kTrialShare);
     pod.is_degraded = true;
     pod.detector = {};
     pod.evidence_start_time = now;
-    emit_event("pod_degraded", now, pod, is_delivered ? "late" : "abandoned");
+    emit_event("pod_degraded", now, pod, reason);
   }
 
   void set_share(Pod& pod, double share) {

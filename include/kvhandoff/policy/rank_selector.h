@@ -62,7 +62,8 @@ class RankSelector {
   explicit RankSelector(std::uint64_t seed, EventSink on_event = ignore_event);
   ~RankSelector();
 
-  /// Takes each `FleetCallbacks::on_pod`. A new incarnation starts without evidence against it.
+  /// Takes each `FleetCallbacks::on_pod`. A restarted pod starts without evidence against it. A pod
+  /// whose processes fail again soon after a readmission returns degraded.
   void update_pod(TimePoint now, const PodStatus& status);
   /// Takes each `FleetCallbacks::on_backlogs`. Without reports, a rank's backlog is the work that
   /// this selector has given it.

@@ -15,12 +15,13 @@ using testing::SizeIs;
 
 constexpr TimePoint kStart = TimePoint(1h);
 
-PodStatus create_pod(std::size_t index, std::size_t rank_count, Incarnation incarnation = 1,
+PodStatus create_pod(std::size_t index, std::size_t rank_count, std::uint64_t process_id = 1,
                      Verdict verdict = Verdict::kHealthy) {
-  return {.domain = {"host/" + std::to_string(index), "pod/" + std::to_string(index)},
-          .verdict = verdict,
-          .incarnation = incarnation,
-          .ranks = std::vector<RankStatus>(rank_count, {.connected = true})};
+  return {
+      .domain = {"host/" + std::to_string(index), "pod/" + std::to_string(index)},
+      .verdict = verdict,
+      .incarnation = process_id,
+      .ranks = std::vector<RankStatus>(rank_count, {.connected = true, .process_id = process_id})};
 }
 
 TEST(RankSelector, SelectsTheRankWithTheShortestBacklogOfAHealthyPod) {
@@ -189,12 +190,35 @@ TEST_P(DegradedPod, CountIsAtMostHalfOfThePods) {
   EXPECT_THAT(selector_.get_degraded_domains(), SizeIs(GetParam().pod_count / 2));
 }
 
-TEST_P(DegradedPod, LeavesNoEvidenceAgainstItsNextIncarnation) {
+TEST_P(DegradedPod, LeavesNoEvidenceAgainstItsNextProcesses) {
   slowdowns_["pod/0"] = 1000;
   run_for(3s);
   slowdowns_["pod/0"] = 1;
   selector_.update_pod(now_, create_pod(0, 8, 2));
   EXPECT_GT(run_for(20s), 0.8);
+  EXPECT_THAT(events_, testing::ElementsAre("pod_degraded", "pod_restored"));
+}
+
+TEST_P(DegradedPod, IsOneThatFailsAgainSoonAfterItsReadmission) {
+  PodStatus pod = create_pod(0, 8);
+  const auto fail_and_readmit = [&] {
+    pod.verdict = Verdict::kDead;
+    selector_.update_pod(now_, pod);
+    run_for(1s);
+    pod.verdict = Verdict::kHealthy;
+    ++pod.incarnation;
+    selector_.update_pod(now_, pod);
+  };
+  fail_and_readmit();
+  run_for(4s);
+  fail_and_readmit();
+  EXPECT_THAT(events_, IsEmpty());
+  slowdowns_["pod/0"] = 1000;
+  run_for(500ms);
+  for (int count = 0; count < 3; ++count) fail_and_readmit();
+  EXPECT_LT(run_for(30s), 0.1);
+  slowdowns_["pod/0"] = 1;
+  run_for(10s);
   EXPECT_THAT(events_, testing::ElementsAre("pod_degraded", "pod_restored"));
 }
 

@@ -64,8 +64,7 @@ void bind_rank_selector(py::module_& module) {
 
 void bind_admission(py::module_& module) {
   py::class_<Forecast>(module, "Forecast", "What a router predicts for one request.")
-      .def(py::init<Duration, Duration>(), py::kw_only(), arg("queue_wait"),
-           arg("service_time"))
+      .def(py::init<Duration, Duration>(), py::kw_only(), arg("queue_wait"), arg("service_time"))
       .def_readonly("queue_wait", &Forecast::queue_wait)
       .def_readonly("service_time", &Forecast::service_time);
   py::enum_<AdmissionController::Decision>(module, "Decision")

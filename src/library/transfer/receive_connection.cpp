@@ -160,6 +160,7 @@ void ReceiveConnection::handle_pong(const proto::SourceMessage::Pong& pong) {
       entry->second.is_ready = entry->second.requires_payload = true;
     }
   }
+  for (const ReadId read_id : pong.started_read_ids()) require_payload(read_id);
   // The pong may have queued behind payload, so it is only as recent as its ping.
   const TimePoint ping_time =
       std::min(open_time_ + net::from_microseconds(pong.ping_time_us()), get_runtime().get_time());
@@ -310,28 +311,28 @@ void ReceiveConnection::check_progress(Duration input_silence) {
 }
 
 void ReceiveConnection::sample_read(Read& read, const LinkMonitor::Assessment& link,
-                                    const Backlog& backlog) {
+                                    const Backlog& backlog) const {
   const std::size_t begin = read.request.destination.get_begin_offset();
   const std::size_t offset = read.checksummer.get_offset();
   const std::size_t remaining_bytes = read.get_remaining_bytes();
   const double gained_share =
       static_cast<double>(offset - std::exchange(read.checked_offset, offset)) /
       static_cast<double>(offset + remaining_bytes - begin);
-  if (read.requires_payload) {
-    // The source interleaves its reads, so each other one sends at most as much as this one.
-    const std::size_t shared_bytes =
-        std::min(backlog.remaining_bytes, remaining_bytes * backlog.read_count);
-    read.slow_detector.add_sample(
-        link, {.has_backlog = read.has_backlog(),
-               .gained_time = std::chrono::duration_cast<Duration>(
-                   gained_share * read.request.recompute_time.value_or(Duration::zero())),
-               .remaining_bytes = std::max(remaining_bytes, shared_bytes)});
-  }
+  // The source interleaves its reads, so each other one sends at most as much as this one.
+  const std::size_t shared_bytes =
+      std::min(backlog.remaining_bytes, remaining_bytes * backlog.read_count);
+  read.slow_detector.add_sample(
+      link, {.awaits_link = read.has_backlog() || !is_open(),
+             .gained_time = std::chrono::duration_cast<Duration>(
+                 gained_share * read.request.recompute_time.value_or(Duration::zero())),
+             .remaining_bytes = std::max(remaining_bytes, shared_bytes)});
   if (!read.request.progress) return;
   read.request.progress->set_value({.received_bytes = offset - begin,
                                     .published_bytes = read.published_bytes - begin,
                                     .silence = link.silence,
-                                    .remaining_time = read.slow_detector.get_remaining_time()});
+                                    .remaining_time = read.requires_payload
+                                                          ? read.slow_detector.get_remaining_time()
+                                                          : std::nullopt});
 }
 
 std::optional<FallbackReason> ReceiveConnection::assess_read(const Read& read, TimePoint now,
@@ -341,7 +342,7 @@ std::optional<FallbackReason> ReceiveConnection::assess_read(const Read& read, T
   if (read.request.is_probe && now - read.start_time >= kMaxProbeTime) {
     return FallbackReason::kTimeout;
   }
-  if (read.request.recompute_time &&
+  if (read.requires_payload && read.request.recompute_time &&
       read.slow_detector.is_slower(*read.request.recompute_time, silence,
                                    options_.silence_timeout)) {
     return FallbackReason::kSlow;

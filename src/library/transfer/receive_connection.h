@@ -140,7 +140,7 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   void send_acknowledge(bool requests_pong);
   void start_idle_timer();
   void check_progress(Duration input_silence);
-  static void sample_read(Read& read, const LinkMonitor::Assessment& link, const Backlog& backlog);
+  void sample_read(Read& read, const LinkMonitor::Assessment& link, const Backlog& backlog) const;
   [[nodiscard]] std::optional<FallbackReason> assess_read(const Read& read, TimePoint now,
                                                           Duration silence) const;
   [[nodiscard]] bool is_stalled(const Read& read, TimePoint now) const;

@@ -147,8 +147,10 @@ void SendConnection::send_pong(std::uint64_t ping_time_us) {
   pong.set_ping_time_us(ping_time_us);
   pong.set_last_read_id(last_read_id_);
   for (const auto& [read_id, send] : sends_) {
-    if (send.state.sent_bytes < send.blocks->get_published_bytes())
+    if (send.state.sent_bytes < send.blocks->get_published_bytes()) {
       pong.add_ready_read_ids(read_id);
+    }
+    if (send.state.acknowledged_bytes < send.state.sent_bytes) pong.add_started_read_ids(read_id);
   }
   pong.set_is_engine_stalled(progress_.is_work_overdue());
   send(message);

@@ -1,6 +1,7 @@
 #include "library/transfer/stall_detector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "library/transfer/validation.h"
@@ -19,6 +20,9 @@ constexpr std::size_t kBackloggedReadBytes = std::size_t{256} << 10;
 constexpr Duration kSlowMargin = milliseconds(100);
 constexpr Duration kMinRateWindow = milliseconds(75);
 constexpr Duration kMaxRateWindow = milliseconds(600);
+/// Between the halves of the recent intervals. Less is noise, and more does not last.
+constexpr double kMinGrowthFactor = 1.2;
+constexpr double kMaxGrowthFactor = 2;
 
 double compute_rate(std::size_t byte_count, Duration time) {
   return time > Duration::zero() ? static_cast<double>(byte_count) / Seconds(time).count() : 0;
@@ -66,19 +70,30 @@ LinkMonitor::Assessment LinkMonitor::assess(TimePoint now, Duration input_silenc
       now - last_ping_time_ >= kPingInterval && (awaits_engine || input_silence >= kPingInterval);
   if (link.needs_ping) last_ping_time_ = now;
 
-  std::shift_right(recent_intervals_.begin(), recent_intervals_.end(), 1);
-  recent_intervals_.front() = {link.elapsed_time, link.payload_bytes};
-  Interval sum;
-  for (const Interval& interval : recent_intervals_) {
-    sum.elapsed_time += interval.elapsed_time;
-    sum.payload_bytes += interval.payload_bytes;
-  }
-  link.recent_bytes_per_second = compute_rate(sum.payload_bytes, sum.elapsed_time);
+  measure_rate(link);
   return link;
 }
 
+void LinkMonitor::measure_rate(Assessment& link) {
+  std::shift_right(recent_intervals_.begin(), recent_intervals_.end(), 1);
+  recent_intervals_.front() = {link.elapsed_time, link.payload_bytes};
+  std::array<Interval, 2> halves{};
+  for (std::size_t index = 0; index < recent_intervals_.size(); ++index) {
+    Interval& half = halves[2 * index / recent_intervals_.size()];
+    half.elapsed_time += recent_intervals_[index].elapsed_time;
+    half.payload_bytes += recent_intervals_[index].payload_bytes;
+  }
+  const double rate = compute_rate(halves[0].payload_bytes, halves[0].elapsed_time);
+  const double previous_rate = compute_rate(halves[1].payload_bytes, halves[1].elapsed_time);
+  link.recent_bytes_per_second = rate;
+  // A connection that has only just begun to deliver has no trend yet, so its growth is the most.
+  if (rate <= previous_rate * kMinGrowthFactor) return;
+  const double factor = rate / std::max(previous_rate, rate / kMaxGrowthFactor);
+  link.growth_exponent = std::log(factor) / Seconds(halves[0].elapsed_time).count();
+}
+
 void SlowReadDetector::add_sample(const LinkMonitor::Assessment& link, const Sample& sample) {
-  Duration blocked_time = sample.has_backlog ? link.elapsed_time : link.unresponsive_time;
+  Duration blocked_time = sample.awaits_link ? link.elapsed_time : link.unresponsive_time;
   if (link.is_consumer_bottleneck) blocked_time = {};
   if (blocked_time > Duration::zero()) {
     lost_time_ += blocked_time - sample.gained_time;
@@ -99,12 +114,17 @@ void SlowReadDetector::add_sample(const LinkMonitor::Assessment& link, const Sam
   }
   remaining_time_.reset();
   if (blocked_time == Duration::zero() || window_time_ < kMinRateWindow) return;
-  // A link that is speeding up gets its recent rate. The floor keeps the result finite.
+  // The floor keeps the result finite.
   const auto remaining_bytes = static_cast<double>(sample.remaining_bytes);
   const double rate =
       std::max({compute_rate(window_bytes_, window_time_), link.recent_bytes_per_second,
                 (remaining_bytes + 1) / Seconds(kMaxDuration).count()});
-  remaining_time_ = std::chrono::duration_cast<Duration>(Seconds(remaining_bytes / rate));
+  Seconds time(remaining_bytes / rate);
+  // In TCP's slow start, the present rate says little. Assume that it continues to grow.
+  if (link.growth_exponent > 0) {
+    time = Seconds(std::log1p(time.count() * link.growth_exponent) / link.growth_exponent);
+  }
+  remaining_time_ = std::chrono::duration_cast<Duration>(time);
 }
 
 bool SlowReadDetector::is_slower(Duration recompute_time, Duration silence,

@@ -43,6 +43,8 @@ class LinkMonitor {
     std::size_t payload_bytes = 0;
     /// Over the last few assessments.
     double recent_bytes_per_second = 0;
+    /// The natural logarithm of the factor by which that rate has lately grown in a second, or 0.
+    double growth_exponent = 0;
     /// Payload waited in the socket. Page faults or a busy thread on this side would slow local
     /// prefill just as much as they slow the transfer.
     bool is_consumer_bottleneck = false;
@@ -65,6 +67,8 @@ class LinkMonitor {
     std::size_t payload_bytes = 0;
   };
 
+  void measure_rate(Assessment& link);
+
   Duration silence_timeout_;
   TimePoint last_assessment_time_;
   TimePoint last_ping_time_;
@@ -74,7 +78,7 @@ class LinkMonitor {
   std::size_t payload_bytes_ = 0;
   std::size_t backlogged_bytes_ = 0;
   /// The newest first.
-  std::array<Interval, 4> recent_intervals_{};
+  std::array<Interval, 8> recent_intervals_{};
 };
 
 /// Decides whether one read is slower than recomputing its state.
@@ -86,8 +90,8 @@ class LinkMonitor {
 class SlowReadDetector {
  public:
   struct Sample {
-    /// Published bytes of this read have not arrived.
-    bool has_backlog = false;
+    /// The connection is being opened, or published bytes of this read have not arrived.
+    bool awaits_link = false;
     /// What recomputing the bytes that arrived for this read in the interval would take.
     Duration gained_time{};
     /// What the link has to carry before this read ends, its share of other reads included.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <functional>
 
 namespace kvhandoff::transfer {
@@ -52,7 +53,7 @@ Outcome run_read(const std::function<Interval(Duration)>& get_interval,
     monitor.record_payload(byte_count, awaited_bytes);
     const bool has_backlog = received_bytes < announced_bytes;
     const auto link = monitor.assess(TimePoint(time), silence, has_backlog, !has_backlog);
-    detector.add_sample(link, {.has_backlog = has_backlog,
+    detector.add_sample(link, {.awaits_link = has_backlog,
                                .gained_time = kRecomputeTime * byte_count / kTotalBytes,
                                .remaining_bytes = kTotalBytes - received_bytes});
     if (detector.is_slower(kRecomputeTime, link.silence, kSilenceTimeout)) return {true, time};
@@ -96,6 +97,16 @@ TEST(SlowRead, SlowStartIsNotASlowLink) {
     return Interval{std::min(2.0, 0.0007 * (1 << std::min<int>(time / 20ms, 20)))};
   };
   EXPECT_FALSE(run_read(get_interval).is_slow);
+}
+
+TEST(SlowRead, RateThatKeepsGrowingIsGivenTimeBeyondTheThreshold) {
+  const auto get_interval = [](Duration time) {
+    return Interval{
+        std::min(4.0, 0.06 * std::exp2(10 * std::chrono::duration<double>(time).count()))};
+  };
+  const Outcome outcome = run_read(get_interval);
+  EXPECT_FALSE(outcome.is_slow);
+  EXPECT_LT(outcome.end_time, 300ms + kRecomputeTime);
 }
 
 TEST(SlowRead, EngineThatPublishesInBurstsIsNotASlowLink) {

@@ -6,9 +6,9 @@
 
 namespace kvhandoff::serving {
 
-Router::Router(Runtime& runtime, const DispatcherOptions& options, std::function<bool()> has_quorum)
-    : runtime(runtime),
-      options(options),
+Router::Router(Runtime& router_runtime, const DispatcherOptions& router_options, std::function<bool()> has_quorum)
+    : runtime(router_runtime),
+      options(router_options),
       model(options.fleet.model),
       admission(options.admission),
       rank_selector(net::generate_random<std::uint64_t>(runtime), options.fleet.on_event),
@@ -32,14 +32,15 @@ std::optional<Route> Router::select_route(const BlockLayout& layout, Duration pr
   }
   if (route.placement) {
     route.forecast = {route.placement->queue_wait,
-                      prefill_time / std::ssize(route.placement->ranks)};
+                      prefill_time / std::ssize(route.placement->ranks), route.placement->domain.host};
   }
 
   // The workers' spare compute is the reserve for failures. So while a rank is usable, they take
   // only short requests, and up to twice the share of the requests that the lost ranks would take.
   const bool can_replace_ranks =
       replacement_count * (usable_count + lost_count) < 2 * lost_count * (routed_count + 1);
-  const Duration min_gain = options.admission.lateness_tolerance;
+  // Local prefill competes with running streams, so it must gain at least one of their steps.
+  const Duration min_gain = model.decode_step_interval;
   if (!route.placement || (route.forecast.queue_wait > min_gain &&
                            (can_replace_ranks || admission.is_short(prefill_time)))) {
     auto choice = worker_selector.select_worker(now, route.demand);

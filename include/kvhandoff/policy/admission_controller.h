@@ -4,8 +4,10 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
+#include <string>
 #include <unordered_map>
 #include <utility>
 
@@ -18,7 +20,7 @@ struct AdmissionOptions {
   /// wait three times as long.
   Duration max_queue_wait = std::chrono::seconds(1);
   /// The target for the time to first token is twice the service time plus `lateness_tolerance`.
-  Duration lateness_tolerance = std::chrono::milliseconds(50);
+  Duration lateness_tolerance = std::chrono::milliseconds(10);
   /// How many requests may run at once before any has been measured.
   std::size_t initial_concurrency = 16;
 };
@@ -29,6 +31,8 @@ struct Forecast {
   Duration queue_wait{};
   /// The time from then until the first token, if nothing else ran on the fleet.
   Duration service_time{};
+  /// The failure domain of those devices, or empty for local prefill.
+  std::string host{};
 };
 
 /// Keeps a fleet at the load at which it delivers most, whatever its bottleneck is.
@@ -90,7 +94,17 @@ class AdmissionController {
   [[nodiscard]] std::size_t get_held_count() const;
 
  private:
-  enum class State { kHeld, kScheduled, kRunning };
+  enum class State {
+    kHeld,
+    /// It has started, and is predicted to wait for a device.
+    kScheduled,
+    /// It counts against the limit.
+    kRunning,
+    /// It is past its target, and still counts.
+    kOverdue,
+    /// It is overdue because of its host, so it neither counts nor is measured.
+    kOutlier,
+  };
 
   struct Request {
     State state = State::kHeld;
@@ -99,6 +113,9 @@ class AdmissionController {
     TimePoint first_token_deadline;
     /// When its devices were predicted to start. It is `kScheduled` until then.
     TimePoint start_time;
+    /// When it leaves `kScheduled` or `kRunning`, unless it has finished.
+    TimePoint transition_time;
+    std::string host;
     /// The running requests of its lane at `start_time`, with itself.
     std::size_t concurrency = 0;
   };
@@ -114,21 +131,35 @@ class AdmissionController {
     std::size_t running_count = 0;
   };
 
-  /// Moving averages over about one round of first tokens. The times are in seconds.
+  struct LateHost {
+    std::set<RequestId> overdue_ids;
+    /// Its overdue requests and its outliers.
+    std::size_t open_count = 0;
+    /// How many of its requests have become overdue since the last one that was on time.
+    double consecutive_count = 0;
+  };
+
+  /// Means over first tokens. The times are in seconds.
   struct Averages {
     double sample_count = 0;
     double concurrency = 0;
     double service_time = 0;
     double measured_time = 0;
+
+    void add_sample(const Averages& sample, double max_sample_count);
+    /// The service time that the fleet delivers in each second, or 1 before the first sample.
+    [[nodiscard]] double get_throughput() const;
   };
 
   [[nodiscard]] Request& get_request(RequestId request_id);
-  void start_scheduled_requests(TimePoint now);
-  void add_sample(const Request& request, Duration measured_time);
+  void advance_requests(TimePoint now);
+  void record_punctual_host(const std::string& host);
+  void add_sample(TimePoint now, const Request& request);
+  void end_period(TimePoint now);
   [[nodiscard]] double get_base_target(double service_time) const;
   [[nodiscard]] double get_target(double service_time) const;
-  [[nodiscard]] double get_throughput() const;
-  [[nodiscard]] Duration predict_hold_time(const Lane& lane) const;
+  [[nodiscard]] bool is_saturated() const;
+  [[nodiscard]] Duration predict_hold_time(const Lane& lane, double min_throughput) const;
 
   AdmissionOptions options_;
   std::size_t device_count_ = 1;
@@ -136,10 +167,19 @@ class AdmissionController {
   RequestId last_request_id_ = 0;
   /// Indexed by `Request::is_short`.
   std::array<Lane, 2> lanes_;
-  std::set<std::pair<TimePoint, RequestId>> scheduled_requests_;
+  /// The requests that are scheduled or running, by `Request::transition_time`.
+  std::set<std::pair<TimePoint, RequestId>> transitions_;
+  /// The hosts that have an overdue request or an outlier.
+  std::map<std::string, LateHost> late_hosts_;
+  /// Over about one round: the time in which each running request is replaced.
   Averages averages_;
+  Averages period_averages_;
+  TimePoint period_end_ = TimePoint::min();
   /// Multiplies the target, where requests are slow even when few of them run.
   double target_scale_ = 1;
+  /// The highest throughput of a period, since just before the limit began to hold requests.
+  double peak_throughput_ = 0;
+  bool has_met_target_ = false;
   double limit_;
   /// Until when predicted waits may exceed `max_queue_wait`. Empty while they do not.
   std::optional<TimePoint> burst_end_;

@@ -12,27 +12,38 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-/// The lowest limit. So few requests are taken not to slow each other down.
+/// The lowest limit, so that a router always measures more than one request at a time.
 constexpr double kMinConcurrency = 4;
+/// Each moving average covers at least this many requests.
+constexpr double kMinSampleCount = 16;
 /// A burst may wait this multiple of `max_queue_wait`.
 constexpr int kBurstWaitFactor = 3;
 /// A short request is at least this many times shorter than the mean of the other open requests.
 constexpr int kShortRatio = 8;
-/// The target is reconsidered this often, if enough requests have been measured.
-constexpr Duration kTargetPeriod = std::chrono::seconds(1);
 
 double to_seconds(Duration duration) {
   return Seconds(duration).count();
 }
 
-Duration to_duration(double seconds) {
-  return std::chrono::duration_cast<Duration>(Seconds(seconds));
-}
-
 }  // namespace
 
+void AdmissionController::Averages::add_sample(const Averages& sample, double max_sample_count) {
+  sample_count = std::min(sample_count + 1, max_sample_count);
+  concurrency += (sample.concurrency - concurrency) / sample_count;
+  service_time += (sample.service_time - service_time) / sample_count;
+  measured_time += (sample.measured_time - measured_time) / sample_count;
+}
+
+double AdmissionController::Averages::get_rate() const {
+  return measured_time > 0 ? concurrency / measured_time : 0;
+}
+
+double AdmissionController::Averages::get_throughput() const {
+  return service_time > 0 ? get_rate() * service_time : 1;
+}
+
 AdmissionController::AdmissionController(const AdmissionOptions& options)
-    : options_(options), limit_(static_cast<double>(options.initial_concurrency)) {
+    : options_(options), tight_limit_(static_cast<double>(options.initial_concurrency)) {
   if (options.max_queue_wait < Duration::zero() || options.lateness_tolerance <= Duration::zero() ||
       options.initial_concurrency == 0) {
     throw std::invalid_argument(
@@ -43,20 +54,52 @@ AdmissionController::AdmissionController(const AdmissionOptions& options)
 
 std::optional<Duration> AdmissionController::check_arrival(TimePoint now, const Forecast& forecast,
                                                            TimePoint first_token_deadline) {
+  record_arrival(now);
+  return check_wait(now, forecast, first_token_deadline);
+}
+
+std::optional<Duration> AdmissionController::check_overload(TimePoint now,
+                                                            Duration min_service_time) {
+  if (now >= overload_end_ || is_short(min_service_time)) return std::nullopt;
+  const std::optional<Duration> wait = check_wait(
+      now, {std::max(device_free_time_ - now, Duration{}), min_service_time}, TimePoint::max());
+  if (wait) record_arrival(now);
+  return wait;
+}
+
+void AdmissionController::record_arrival(TimePoint now) {
+  if (!last_arrival_time_) period_start_ = now;
+  double gap = to_seconds(now - last_arrival_time_.value_or(now));
+  // After one long gap, the mean must still notice the next burst in time.
+  if (sustained_rate_) gap = std::min(gap, 4 / *sustained_rate_);
+  arrival_count_ = std::min(arrival_count_ + 1, 4 * kMinSampleCount);
+  mean_arrival_gap_ += (gap - mean_arrival_gap_) / arrival_count_;
+  // Releasing the held requests at the end of a burst would be another burst.
+  is_load_rising_ = are_arrivals_high() || (is_load_rising_ && get_held_count() > 0);
+  last_arrival_time_ = now;
+}
+
+std::optional<Duration> AdmissionController::check_wait(TimePoint now, const Forecast& forecast,
+                                                        TimePoint first_token_deadline) {
   const bool is_short_request = is_short(forecast.service_time);
   // A burst may count on all devices while the limit still grows. Otherwise the hold time follows
   // from a noisy throughput, and weighs more than the wait for a device.
-  const bool is_limit_growing = !is_saturated() && now >= overload_end_;
-  const Duration hold_time = predict_hold_time(
-      lanes_[is_short_request], is_limit_growing ? static_cast<double>(device_count_) : 0);
-  const Duration wait = (is_limit_growing ? 1 : kBurstWaitFactor) * hold_time + forecast.queue_wait;
+  const double target = is_target_tight() ? target_scale_ * get_base_target(averages_.service_time)
+                                          : get_loose_target(averages_.service_time);
+  const bool is_limit_growing = !is_near_target(target) && now >= overload_end_;
+  const double throughput = std::max(averages_.get_throughput(),
+                                     is_limit_growing ? static_cast<double>(device_count_) : 0);
+  const auto hold_time =
+      std::chrono::duration_cast<Duration>(lanes_[is_short_request].held_time / throughput);
+  const Duration wait = (is_limit_growing ? 1 : 2) * hold_time + forecast.queue_wait;
   // The wait for a device is left out, because the decode worker may prefill the request itself.
   if (hold_time > Duration::zero() &&
-      now + hold_time + forecast.service_time > first_token_deadline) {
+      hold_time + forecast.service_time > first_token_deadline - now) {
     return wait;
   }
   if (!is_short_request) device_free_time_ = now + forecast.queue_wait;
-  if (wait <= options_.max_queue_wait) {
+  // Under overload a shorter queue keeps the devices just as busy.
+  if (wait <= options_.max_queue_wait / (now < overload_end_ ? 2 : 1)) {
     if (!is_short_request && now >= overload_end_) burst_end_.reset();
     return std::nullopt;
   }
@@ -65,13 +108,6 @@ std::optional<Duration> AdmissionController::check_arrival(TimePoint now, const 
   burst_end_ = now;
   overload_end_ = now + options_.max_queue_wait;
   return wait;
-}
-
-std::optional<Duration> AdmissionController::check_overload(TimePoint now,
-                                                            Duration min_service_time) {
-  if (now >= overload_end_ || is_short(min_service_time)) return std::nullopt;
-  return check_arrival(now, {std::max(device_free_time_ - now, Duration{}), min_service_time},
-                       TimePoint::max());
 }
 
 AdmissionController::RequestId AdmissionController::add_request(Duration service_time,
@@ -88,11 +124,10 @@ AdmissionController::RequestId AdmissionController::add_request(Duration service
 
 std::optional<AdmissionController::RequestId> AdmissionController::find_next_request(
     TimePoint now, RequestId skipped_id) {
-  advance_requests(now);
+  start_scheduled_requests(now);
   for (const bool is_short_lane : {true, false}) {
     const Lane& lane = lanes_[is_short_lane];
-    if (!lane.held_ids.empty() && *lane.held_ids.begin() != skipped_id &&
-        static_cast<double>(lane.running_count) < limit_) {
+    if (!lane.held_ids.empty() && *lane.held_ids.begin() != skipped_id && has_room(lane)) {
       return *lane.held_ids.begin();
     }
   }
@@ -105,24 +140,22 @@ AdmissionController::Decision AdmissionController::try_start(TimePoint now, Requ
   if (request.state != State::kHeld) {
     throw std::invalid_argument(fmt::format("request_id {} has started already", request_id));
   }
-  advance_requests(now);
+  start_scheduled_requests(now);
   Lane& lane = lanes_[request.is_short];
-  if (*lane.held_ids.begin() != request_id || static_cast<double>(lane.running_count) >= limit_) {
-    return Decision::kHold;
-  }
+  if (*lane.held_ids.begin() != request_id || !has_room(lane)) return Decision::kHold;
   // A request that would be alone always starts, so the measurements never stay out of date.
   if (lane.started_count > 0) {
     const double half_timeout = to_seconds(request.first_token_deadline - now) / 2;
-    const double lateness = averages_.measured_time / get_base_target(averages_.service_time);
-    if ((lateness > 1 || is_saturated()) &&
-        lateness * get_base_target(to_seconds(forecast.service_time)) > half_timeout) {
-      return Decision::kRefuse;
-    }
+    const double base_target = get_base_target(averages_.service_time);
+    const double expected_time =
+        get_base_target(to_seconds(forecast.service_time)) * averages_.measured_time / base_target;
+    if (is_near_target(base_target) && expected_time > half_timeout) return Decision::kRefuse;
     // A predicted wait assumes that all devices can run at once. Until the measured throughput
     // confirms that, the request waits in the router, where it can still be refused.
     if (forecast.queue_wait > Duration::zero() &&
         to_seconds(forecast.queue_wait + forecast.service_time) <= half_timeout &&
-        to_seconds(lane.started_time + forecast.service_time) > averages_.get_throughput() * half_timeout) {
+        to_seconds(lane.started_time + forecast.service_time) >
+            averages_.get_throughput() * half_timeout) {
       return Decision::kHold;
     }
   }
@@ -130,38 +163,31 @@ AdmissionController::Decision AdmissionController::try_start(TimePoint now, Requ
   lane.held_time -= request.service_time;
   request.state = State::kScheduled;
   request.service_time = forecast.service_time;
-  request.host = forecast.host;
-  request.start_time = request.transition_time = now + forecast.queue_wait;
+  request.start_time = now + forecast.queue_wait;
   ++lane.started_count;
   lane.started_time += request.service_time;
-  transitions_.emplace(request.start_time, request_id);
+  scheduled_requests_.emplace(request.start_time, request_id);
   return Decision::kStart;
 }
 
 void AdmissionController::finish_request(TimePoint now, RequestId request_id,
                                          bool has_first_token) {
   Request& request = get_request(request_id);
-  advance_requests(now);
+  start_scheduled_requests(now);
   Lane& lane = lanes_[request.is_short];
   if (request.state == State::kHeld) {
     lane.held_ids.erase(request_id);
     lane.held_time -= request.service_time;
   } else {
-    transitions_.erase({request.transition_time, request_id});
-    if (request.state == State::kScheduled) request.concurrency = lane.running_count + 1;
-    if (request.state == State::kRunning || request.state == State::kOverdue) --lane.running_count;
+    if (request.state == State::kScheduled) {
+      scheduled_requests_.erase({request.start_time, request_id});
+      request.concurrency = lane.running_count + 1;
+    } else {
+      --lane.running_count;
+    }
     --lane.started_count;
     lane.started_time -= request.service_time;
-    if (request.state == State::kOverdue || request.state == State::kOutlier) {
-      LateHost& late = late_hosts_.at(request.host);
-      late.overdue_ids.erase(request_id);
-      if (--late.open_count == 0) late_hosts_.erase(request.host);
-    } else if (has_first_token) {
-      record_punctual_host(request.host);
-    }
-    if (has_first_token && request.state != State::kOutlier) {
-      add_sample(now, request);
-    }
+    if (has_first_token) add_sample(now, request);
   }
   requests_.erase(request_id);
   KVHANDOFF_ASSERT(lane.running_count <= lane.started_count);
@@ -172,9 +198,14 @@ void AdmissionController::finish_request(TimePoint now, RequestId request_id,
 bool AdmissionController::is_short(Duration service_time) const {
   const Lane& lane = lanes_[false];
   const auto open_count = static_cast<Duration::rep>(lane.held_ids.size() + lane.started_count);
-  // Behind requests that take less than the tolerance, a queue of its own would gain nothing.
-  return open_count > 0 && std::max(kShortRatio * service_time, options_.lateness_tolerance) <=
+  // Below the tolerance, a request's fixed costs exceed its service time.
+  return open_count > 0 && kShortRatio * std::max(service_time, options_.lateness_tolerance) <=
                                (lane.held_time + lane.started_time) / open_count;
+}
+
+double AdmissionController::get_concurrency_limit() const {
+  if (is_target_tight()) return tight_limit_;
+  return std::max(tight_limit_, averages_.get_rate() * get_loose_target(averages_.service_time));
 }
 
 std::size_t AdmissionController::get_held_count() const {
@@ -189,126 +220,94 @@ AdmissionController::Request& AdmissionController::get_request(RequestId request
   return entry->second;
 }
 
-void AdmissionController::advance_requests(TimePoint now) {
-  while (!transitions_.empty() && transitions_.begin()->first <= now) {
-    const RequestId request_id = transitions_.extract(transitions_.begin()).value().second;
-    Request& request = requests_.at(request_id);
-    if (request.state == State::kRunning) {
-      request.state = State::kOverdue;
-      LateHost& late = late_hosts_[request.host];
-      late.overdue_ids.insert(request_id);
-      ++late.open_count;
-      // Local prefill is never excused, because it is where the work of faulty hosts ends up.
-      if (!request.host.empty()) ++late.consecutive_count;
-      continue;
-    }
-    KVHANDOFF_ASSERT(request.state == State::kScheduled);
+void AdmissionController::start_scheduled_requests(TimePoint now) {
+  while (!scheduled_requests_.empty() && scheduled_requests_.begin()->first <= now) {
+    Request& request = requests_.at(scheduled_requests_.begin()->second);
+    scheduled_requests_.erase(scheduled_requests_.begin());
     request.state = State::kRunning;
     request.concurrency = ++lanes_[request.is_short].running_count;
-    request.transition_time += to_duration(get_target(to_seconds(request.service_time)));
-    transitions_.emplace(request.transition_time, request_id);
   }
-}
-
-// Load delays the requests of all hosts alike. So a host that is late many times in a row, while
-// another delivers on time, has a fault of its own, which a lower limit would not cure. Each first
-// token on time excuses only one request, so lateness of the majority always reaches the limit.
-void AdmissionController::record_punctual_host(const std::string& host) {
-  if (const auto entry = late_hosts_.find(host); entry != late_hosts_.end()) {
-    entry->second.consecutive_count = 0;
-  }
-  for (auto& [late_host, late] : late_hosts_) {
-    if (late.consecutive_count < kMinConcurrency || late.overdue_ids.empty()) continue;
-    Request& request = requests_.at(late.overdue_ids.extract(late.overdue_ids.begin()).value());
-    request.state = State::kOutlier;
-    --lanes_[request.is_short].running_count;
-    return;
-  }
-}
-
-void AdmissionController::Averages::add_sample(const Averages& sample, double max_sample_count) {
-  sample_count = std::min(sample_count + 1, max_sample_count);
-  concurrency += (sample.concurrency - concurrency) / sample_count;
-  service_time += (sample.service_time - service_time) / sample_count;
-  measured_time += (sample.measured_time - measured_time) / sample_count;
-}
-
-double AdmissionController::Averages::get_throughput() const {
-  return service_time > 0 ? concurrency * service_time / measured_time : 1;
 }
 
 void AdmissionController::add_sample(TimePoint now, const Request& request) {
   const double service_time = to_seconds(request.service_time);
-  const double target = get_target(service_time);
   const std::size_t running_count = lanes_[request.is_short].running_count + 1;
-  // The upper bound keeps a few requests that waited for a failed pod from deciding the limit.
+  // The upper bound keeps a few requests that waited for a failed pod from deciding the mean.
   const Averages sample{
       .concurrency = static_cast<double>(request.concurrency + running_count) / 2,
       .service_time = service_time,
-      .measured_time = std::clamp(to_seconds(now - request.start_time), service_time, 4 * target)};
-  averages_.add_sample(sample, std::max(averages_.concurrency, 4 * kMinConcurrency));
+      .measured_time = std::clamp(to_seconds(now - request.start_time), service_time,
+                                  2 * get_loose_target(service_time))};
+  averages_.add_sample(sample, std::max(averages_.concurrency, kMinSampleCount));
   period_averages_.add_sample(sample, period_averages_.sample_count + 1);
 
-  const double mean_target = get_target(averages_.service_time);
-  if (is_saturated()) {
+  if (!is_congested_ && is_near_target(get_loose_target(averages_.service_time))) {
+    // Load may have risen too slowly to be noticed, so the time measured before is no baseline.
+    is_congested_ = true;
+    target_scale_ = 1;
+    if (!sustained_rate_) sustained_rate_ = averages_.get_rate();
+  }
+
+  const double mean_target = target_scale_ * get_base_target(averages_.service_time);
+  if (is_near_target(mean_target)) {
     // In each round the limit corrects half of its error and gains 1. The equal gain makes the
     // limits of routers that share a fleet converge to equal values.
-    limit_ += (target - sample.measured_time) / (2 * mean_target) + 1 / limit_;
-    limit_ = std::clamp(limit_, kMinConcurrency, 2 * (averages_.concurrency + kMinConcurrency));
+    const double target = target_scale_ * get_base_target(service_time);
+    const double error = std::max(target - sample.measured_time, -3 * target) / mean_target;
+    tight_limit_ = std::clamp(tight_limit_ + error / 2 + 1 / tight_limit_, kMinConcurrency,
+                              2 * (averages_.concurrency + kMinConcurrency));
   } else {
     // It at most doubles in each round, up to the measured throughput times the target.
-    if (limit_ * averages_.measured_time < averages_.concurrency * mean_target) ++limit_;
+    if (tight_limit_ < averages_.get_rate() * mean_target) ++tight_limit_;
     if (get_held_count() == 0) {
-      limit_ = std::max(limit_, static_cast<double>(options_.initial_concurrency));
+      tight_limit_ = std::max(tight_limit_, static_cast<double>(options_.initial_concurrency));
     }
   }
-  if (now >= period_end_ && period_averages_.sample_count >= 2 * kMinConcurrency) end_period(now);
+  if (now - period_start_ >= std::chrono::seconds(1) &&
+      period_averages_.sample_count >= kMinConcurrency) {
+    end_period(now);
+  }
 }
 
-// First tokens can be late without load, as on slow pods or a long link, and a low limit then only
-// wastes the fleet. Two observations show that case: requests are late although few run and none is
-// held, or the limit has cost half of the throughput. The target then becomes twice the measured time.
 void AdmissionController::end_period(TimePoint now) {
   const Averages period = std::exchange(period_averages_, {});
-  const double base_target = get_base_target(period.service_time);
-  const double scale = std::max(2 * period.measured_time / base_target, 1.0);
-  if (get_held_count() == 0 || !is_saturated()) {
-    target_scale_ =
-        period.concurrency <= kMinConcurrency ? scale : std::min(target_scale_, 1.5 * scale);
-    // The first period ends too early to say that the target can be met.
-    has_met_target_ = has_met_target_ || (peak_throughput_ > 0 && !is_saturated());
-    peak_throughput_ = 0;
-  } else if (period.get_throughput() < peak_throughput_ / 2) {
-    // Another router may have taken that throughput, and two that kept outbidding each other would
-    // overload the fleet. So once the target has been met, it rises only as far as devices slow down.
-    const double max_scale = 1 + 8 * period.service_time / base_target;
-    target_scale_ = has_met_target_ ? std::min(scale, std::max(max_scale, target_scale_)) : scale;
-    peak_throughput_ = 0;
-  } else {
-    target_scale_ = std::max(0.75 * target_scale_, 1.0);
+  const double rate = period.sample_count / to_seconds(now - std::exchange(period_start_, now));
+  if (static_cast<double>(get_held_count()) < kMinConcurrency && now >= overload_end_) {
+    sustained_rate_ = rate;
+    target_scale_ = std::max(2 * period.measured_time / get_base_target(period.service_time), 1.0);
+    is_congested_ = false;
   }
-  peak_throughput_ = std::max(peak_throughput_, period.get_throughput());
-  period_end_ = now + kTargetPeriod;
+  // A limit that cures an overload does not halve the throughput, so the fleet itself has changed.
+  // While arrivals are high, another router may have taken that throughput for a while.
+  slow_period_count_ = sustained_rate_ && rate < *sustained_rate_ / 2 ? slow_period_count_ + 1 : 0;
+  if (slow_period_count_ >= (are_arrivals_high() ? 5 : 1)) {
+    sustained_rate_.reset();
+    is_congested_ = is_load_rising_ = false;
+  }
+}
+
+bool AdmissionController::are_arrivals_high() const {
+  return sustained_rate_ && 1.5 * *sustained_rate_ * mean_arrival_gap_ < 1;
+}
+
+bool AdmissionController::has_room(const Lane& lane) const {
+  return static_cast<double>(lane.running_count) < get_concurrency_limit();
+}
+
+bool AdmissionController::is_target_tight() const {
+  return is_congested_ || is_load_rising_;
+}
+
+bool AdmissionController::is_near_target(double target) const {
+  return averages_.measured_time > 0.75 * target;
 }
 
 double AdmissionController::get_base_target(double service_time) const {
   return 2 * service_time + to_seconds(options_.lateness_tolerance);
 }
 
-double AdmissionController::get_target(double service_time) const {
-  const double base_target = get_base_target(service_time);
-  return std::min(target_scale_ * base_target,
-                  base_target + 2 * to_seconds(options_.max_queue_wait));
-}
-
-/// While first tokens are well ahead of their target, the limit and the throughput still grow.
-bool AdmissionController::is_saturated() const {
-  return averages_.measured_time > 0.75 * get_target(averages_.service_time);
-}
-
-Duration AdmissionController::predict_hold_time(const Lane& lane, double min_throughput) const {
-  return to_duration(to_seconds(lane.held_time) /
-                     std::max(averages_.get_throughput(), min_throughput));
+double AdmissionController::get_loose_target(double service_time) const {
+  return 4 * get_base_target(service_time) + to_seconds(options_.max_queue_wait) / 2;
 }
 
 }  // namespace kvhandoff::policy

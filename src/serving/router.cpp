@@ -6,7 +6,8 @@
 
 namespace kvhandoff::serving {
 
-Router::Router(Runtime& router_runtime, const DispatcherOptions& router_options, std::function<bool()> has_quorum)
+Router::Router(Runtime& router_runtime, const DispatcherOptions& router_options,
+               std::function<bool()> has_quorum)
     : runtime(router_runtime),
       options(router_options),
       model(options.fleet.model),
@@ -32,7 +33,7 @@ std::optional<Route> Router::select_route(const BlockLayout& layout, Duration pr
   }
   if (route.placement) {
     route.forecast = {route.placement->queue_wait,
-                      prefill_time / std::ssize(route.placement->ranks), route.placement->domain.host};
+                      prefill_time / std::ssize(route.placement->ranks)};
   }
 
   // The workers' spare compute is the reserve for failures. So while a rank is usable, they take
@@ -41,8 +42,9 @@ std::optional<Route> Router::select_route(const BlockLayout& layout, Duration pr
       replacement_count * (usable_count + lost_count) < 2 * lost_count * (routed_count + 1);
   // Local prefill competes with running streams, so it must gain at least one of their steps.
   const Duration min_gain = model.decode_step_interval;
-  if (!route.placement || (route.forecast.queue_wait > min_gain &&
-                           (can_replace_ranks || admission.is_short(prefill_time)))) {
+  const Duration queue_wait = route.forecast.queue_wait;
+  if (!route.placement || (can_replace_ranks && queue_wait > min_gain) ||
+      (queue_wait > options.admission.max_queue_wait / 2 && admission.is_short(prefill_time))) {
     auto choice = worker_selector.select_worker(now, route.demand);
     if (!choice) return std::nullopt;
     const policy::Forecast& local = choice->local_prefill;

@@ -29,7 +29,8 @@ struct Route {
 class Router {
  public:
   /// `has_quorum` says whether a majority of the trackers answers.
-  Router(Runtime& router_runtime, const DispatcherOptions& router_options, std::function<bool()> has_quorum);
+  Router(Runtime& router_runtime, const DispatcherOptions& router_options,
+         std::function<bool()> has_quorum);
 
   /// Returns nothing if no worker could hold the state. It reserves nothing.
   [[nodiscard]] std::optional<Route> select_route(const BlockLayout& layout, Duration prefill_time,

@@ -4,10 +4,8 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <set>
-#include <string>
 #include <unordered_map>
 #include <utility>
 
@@ -17,9 +15,9 @@ namespace kvhandoff::policy {
 
 struct AdmissionOptions {
   /// The longest predicted wait at which a request is admitted under sustained load. A burst may
-  /// wait three times as long.
+  /// wait three times as long. While requests are being refused, the limit is half as long.
   Duration max_queue_wait = std::chrono::seconds(1);
-  /// The target for the time to first token is twice the service time plus `lateness_tolerance`.
+  /// What the tight target adds to twice the service time.
   Duration lateness_tolerance = std::chrono::milliseconds(10);
   /// How many requests may run at once before any has been measured.
   std::size_t initial_concurrency = 16;
@@ -31,18 +29,23 @@ struct Forecast {
   Duration queue_wait{};
   /// The time from then until the first token, if nothing else ran on the fleet.
   Duration service_time{};
-  /// The failure domain of those devices, or empty for local prefill.
-  std::string host{};
 };
 
 /// Keeps a fleet at the load at which it delivers most, whatever its bottleneck is.
 ///
 /// Its signal is the measured against the predicted time to first token. By Little's law, the
 /// requests that run at once are the throughput times that time. So the controller limits them to
-/// the measured throughput times the target time: the limit grows while requests are early, and
-/// shrinks while they are late. A request does not count while it is predicted to wait for a
-/// device. Requests above the limit are *held* in the router, and a new request is refused if its
-/// predicted wait, in the router and for a device, is too long.
+/// the measured throughput times a target time. A request does not count while it is predicted to
+/// wait for a device. Requests above the limit are *held* in the router, and a new request is
+/// refused if its predicted wait, in the router and for a device, is too long.
+///
+/// The target depends on whether load can be the cause of lateness:
+/// - While requests arrive about as fast as the fleet has just served them, it cannot. A failed
+///   host or a slower network is the likely cause, and holding requests would not help. The target
+///   is then *loose*: about eight times the service time, plus half of `max_queue_wait`.
+/// - When arrivals rise by half, or even the loose target is missed, the target is *tight*: twice
+///   the service time plus `lateness_tolerance`, or twice the time measured before, if that is
+///   more.
 ///
 /// A request that is far shorter than the open ones is *short*. Short requests have a queue and a
 /// count of their own, so long work never locks them out.
@@ -90,20 +93,16 @@ class AdmissionController {
 
   /// Whether a request of `service_time` would be short now.
   [[nodiscard]] bool is_short(Duration service_time) const;
-  [[nodiscard]] double get_concurrency_limit() const { return limit_; }
+  [[nodiscard]] double get_concurrency_limit() const;
   [[nodiscard]] std::size_t get_held_count() const;
 
  private:
   enum class State {
     kHeld,
-    /// It has started, and is predicted to wait for a device.
+    /// It has started, and is predicted to wait for a device until `Request::start_time`.
     kScheduled,
     /// It counts against the limit.
     kRunning,
-    /// It is past its target, and still counts.
-    kOverdue,
-    /// It is overdue because of its host, so it neither counts nor is measured.
-    kOutlier,
   };
 
   struct Request {
@@ -111,11 +110,7 @@ class AdmissionController {
     bool is_short = false;
     Duration service_time{};
     TimePoint first_token_deadline;
-    /// When its devices were predicted to start. It is `kScheduled` until then.
     TimePoint start_time;
-    /// When it leaves `kScheduled` or `kRunning`, unless it has finished.
-    TimePoint transition_time;
-    std::string host;
     /// The running requests of its lane at `start_time`, with itself.
     std::size_t concurrency = 0;
   };
@@ -131,15 +126,7 @@ class AdmissionController {
     std::size_t running_count = 0;
   };
 
-  struct LateHost {
-    std::set<RequestId> overdue_ids;
-    /// Its overdue requests and its outliers.
-    std::size_t open_count = 0;
-    /// How many of its requests have become overdue since the last one that was on time.
-    double consecutive_count = 0;
-  };
-
-  /// Means over first tokens. The times are in seconds.
+  /// Means over first tokens. Here and in the functions below, times are in seconds.
   struct Averages {
     double sample_count = 0;
     double concurrency = 0;
@@ -147,19 +134,25 @@ class AdmissionController {
     double measured_time = 0;
 
     void add_sample(const Averages& sample, double max_sample_count);
+    /// First tokens per second.
+    [[nodiscard]] double get_rate() const;
     /// The service time that the fleet delivers in each second, or 1 before the first sample.
     [[nodiscard]] double get_throughput() const;
   };
 
   [[nodiscard]] Request& get_request(RequestId request_id);
-  void advance_requests(TimePoint now);
-  void record_punctual_host(const std::string& host);
+  void record_arrival(TimePoint now);
+  [[nodiscard]] std::optional<Duration> check_wait(TimePoint now, const Forecast& forecast,
+                                                   TimePoint first_token_deadline);
+  void start_scheduled_requests(TimePoint now);
   void add_sample(TimePoint now, const Request& request);
   void end_period(TimePoint now);
+  [[nodiscard]] bool has_room(const Lane& lane) const;
+  [[nodiscard]] bool are_arrivals_high() const;
+  [[nodiscard]] bool is_target_tight() const;
+  [[nodiscard]] bool is_near_target(double target) const;
   [[nodiscard]] double get_base_target(double service_time) const;
-  [[nodiscard]] double get_target(double service_time) const;
-  [[nodiscard]] bool is_saturated() const;
-  [[nodiscard]] Duration predict_hold_time(const Lane& lane, double min_throughput) const;
+  [[nodiscard]] double get_loose_target(double service_time) const;
 
   AdmissionOptions options_;
   std::size_t device_count_ = 1;
@@ -167,20 +160,32 @@ class AdmissionController {
   RequestId last_request_id_ = 0;
   /// Indexed by `Request::is_short`.
   std::array<Lane, 2> lanes_;
-  /// The requests that are scheduled or running, by `Request::transition_time`.
-  std::set<std::pair<TimePoint, RequestId>> transitions_;
-  /// The hosts that have an overdue request or an outlier.
-  std::map<std::string, LateHost> late_hosts_;
+  /// By `Request::start_time`.
+  std::set<std::pair<TimePoint, RequestId>> scheduled_requests_;
+
   /// Over about one round: the time in which each running request is replaced.
   Averages averages_;
+  /// The limit for the tight target. It is kept up to date under the loose one too.
+  double tight_limit_;
+  std::optional<TimePoint> last_arrival_time_;
+  /// A moving average, in seconds, and the number of arrivals that it covers.
+  double mean_arrival_gap_ = 0;
+  double arrival_count_ = 0;
+  /// Arrivals exceed `sustained_rate_` by half, or did so since requests began to be held.
+  bool is_load_rising_ = false;
+  /// The loose target was missed, and the fleet has not kept up for a period since.
+  bool is_congested_ = false;
+
+  /// A period lasts about a second. The fleet *keeps up* in it if nothing is held or refused.
+  TimePoint period_start_;
   Averages period_averages_;
-  TimePoint period_end_ = TimePoint::min();
-  /// Multiplies the target, where requests are slow even when few of them run.
+  /// First tokens per second, in the last period in which the fleet kept up. Empty if unknown.
+  std::optional<double> sustained_rate_;
+  /// The tight target over the base target, from the time to first token in that period.
   double target_scale_ = 1;
-  /// The highest throughput of a period, since just before the limit began to hold requests.
-  double peak_throughput_ = 0;
-  bool has_met_target_ = false;
-  double limit_;
+  /// Consecutive periods with less than half of `sustained_rate_`.
+  int slow_period_count_ = 0;
+
   /// Until when predicted waits may exceed `max_queue_wait`. Empty while they do not.
   std::optional<TimePoint> burst_end_;
   /// No new burst starts before this time, because a request was refused recently.

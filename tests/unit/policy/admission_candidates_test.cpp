@@ -73,7 +73,7 @@ class AdaptiveLimit : public ImmediateController {
   }
   void finish_request(TimePoint now, RequestId id, bool /*has_first_token*/) {
     const auto [start_time, forecast] = requests_.extract(id).mapped();
-    if (now - start_time > forecast.queue_wait + 2 * forecast.service_time + 20ms) {
+    if (now - start_time > forecast.queue_wait + 2 * forecast.service_time + 10ms) {
       limit_ = std::max(limit_ - 0.5, 4.0);
     } else if (static_cast<double>(4 * requests_.size()) >= limit_) {
       limit_ += 0.5 + 1 / limit_;
@@ -127,7 +127,24 @@ TEST(AdmissionCandidates, DISABLED_PrintComparison) {
       {"cpus 3", cpus, step(3)},
       {"cpus 10", cpus, step(10)},
       {"cpus burst", cpus, step(3, 0.5)},
-      {"faulty hosts", {.rank_count = 512, .cpu_count = 8, .router_count = 4, .mean_service_time = 0.004, .faulty_host_delay = 0.3}, step(0.8)},
+      {"faulty hosts",
+       {.rank_count = 512,
+        .cpu_count = 8,
+        .router_count = 4,
+        .mean_service_time = 0.004,
+        .faulty_host_count = 2,
+        .fault_delay = 0.3},
+       {{5, 0.8, false}, {20, 0.8}}},
+      {"latency step",
+       {.rank_count = 512,
+        .cpu_count = 8,
+        .router_count = 4,
+        .mean_service_time = 0.004,
+        .faulty_host_count = 8,
+        .fault_delay = 0.15},
+       {{5, 0.7, false}, {20, 0.7}}},
+      {"cpus ramp", cpus, {{3, 0.5, false}, {3, 0.7, false}, {3, 0.9, false}, {20, 1.2}}},
+      {"cpus cold", cpus, {{20, 1.5}}},
       {"few cpus cold", few_cpus, {{0.05, 1000}}},
       {"few cpus 3", few_cpus, step(3)},
       {"slow 0.8", slow, step(0.8, 60)},

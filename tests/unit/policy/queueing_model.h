@@ -25,8 +25,9 @@ struct FleetShape {
   double slowdown = 1;
   /// Added to each time to first token, whatever the load.
   double network_delay = 0;
-  /// Added for the first two of the eight hosts, in the measured phases.
-  double faulty_host_delay = 0;
+  /// In the measured phases, `fault_delay` is added for so many of the eight hosts.
+  std::size_t faulty_host_count = 0;
+  double fault_delay = 0;
   double timeout = 10;
 
   /// In requests per second.
@@ -134,9 +135,8 @@ class QueueingModel {
     return *best;
   }
   Forecast get_forecast(const Request& request) {
-    const Rank& rank = select_rank();
-    return {to_duration(rank.backlog), to_duration(request.service_time),
-            std::to_string(get_host(rank))};
+    return {to_duration(select_rank().backlog * shape_.slowdown),
+            to_duration(request.service_time)};
   }
 
   void add_request(bool is_measured) {
@@ -196,9 +196,9 @@ class QueueingModel {
         work -= done_work;
         rank.backlog -= done_work;
         if ((request.remaining_time -= done_work) > 0) break;
-        const bool is_faulty = request.is_measured && get_host(rank) < 2;
-        deliveries_.emplace(
-            now_ + shape_.network_delay + (is_faulty ? shape_.faulty_host_delay : 0), request);
+        const bool is_faulty = request.is_measured && get_host(rank) < shape_.faulty_host_count;
+        deliveries_.emplace(now_ + shape_.network_delay + (is_faulty ? shape_.fault_delay : 0),
+                            request);
         rank.queue.pop_front();
       }
       if (rank.queue.empty()) rank.backlog = 0;

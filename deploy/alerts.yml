@@ -58,7 +58,8 @@ groups:
           summary: "{{ $labels.instance }} runs, but takes no work. Its log has the cause."
 
       - alert: KvhandoffFastPathDegraded
-        expr: kvhandoff_events_total{event="fast_path_degraded"} > 0
+        # The kernel always copies behind a veth pair or a tunnel, which no operator can change.
+        expr: kvhandoff_events_total{event="fast_path_degraded", reason!="kernel_copied"} > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} copies the blocks that it sends: {{ $labels.reason }}."

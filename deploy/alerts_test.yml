@@ -13,6 +13,8 @@ tests:
         values: 0+5x10
       - {series: 'kvhandoff_events_total{event="verdict", verdict="dead"}', values: 3+0x10}
       - {series: 'kvhandoff_events_total{event="abandon", reason="stalled"}', values: 0+1x10}
+      - series: 'kvhandoff_events_total{event="fast_path_degraded", reason="kernel_copied"}'
+        values: 1+0x10
       - {series: kvhandoff_connected_workers, values: 2+0x10}
       - {series: kvhandoff_pool_blocks, values: 100+0x10}
       - {series: kvhandoff_pool_blocks_used, values: 90+0x10}

@@ -24,8 +24,8 @@ Only the last was built; the others were rejected by reasoning, not by measureme
 
 SIGKILL now loses the events of about the last millisecond. The checker already allowed 250 ms between
 an action and its event, because a process can be killed between the two, so no rule changed. A
-100 s run with 51 fault steps, among them kills, had a complete record before the change, and the
-fault runs after it had too.
+150 s random-fault run with 73 fault steps, 15 of them kills, had a complete record after
+the change. The cost in CPU time was not measured.
 
 The thread sleeps for 1 ms after each batch. Without that, each event would wake it, and cost a
 `futex` call on the I/O thread in place of the `write`.

@@ -13,9 +13,10 @@
 namespace kvhandoff::telemetry {
 namespace {
 
-constexpr std::array<std::string_view, 8> kWarningEvents{
+constexpr std::array<std::string_view, 11> kWarningEvents{
     "verdict",       "worker_lost",        "connection_rejected", "connect_failed",
-    "lookup_failed", "fast_path_degraded", "pod_degraded",        "pod_restored"};
+    "lookup_failed", "fast_path_degraded", "pod_degraded",        "pod_restored",
+    "mismatch",      "engine_stall",       "engine_stall_end"};
 
 spdlog::level::level_enum parse_level(const std::string& name) {
   const spdlog::level::level_enum level = spdlog::level::from_str(name);

@@ -19,7 +19,7 @@ enum class FallbackReason {
   kPodDead,           ///< A majority of the trackers voted against the ticket's incarnation.
   kPodQuarantined,    ///< A majority of the trackers' data probes failed.
   kPodSuspected,      ///< This loader saw the pod fail, and no probe has passed since.
-  kNoLease,           ///< No majority of the trackers vouched for the pod recently.
+  kNoLease,           ///< No majority of the trackers granted a lease on the pod recently.
   kConnectionFailed,  ///< The data connection was refused, reset or spoke another protocol.
   kSilent,            ///< The data connection delivered nothing for `silence_timeout`.
   kStalled,           ///< No payload came for `stall_timeout`, or the source's engine is stalled.

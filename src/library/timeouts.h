@@ -64,7 +64,11 @@ inline constexpr Duration kMaxGracePeriod = seconds(2);
 inline constexpr Duration kMaxRefusalAge = milliseconds(150);
 /// Bounds the probes that a storm of failure reports can cause.
 inline constexpr Duration kMinProbeInterval = milliseconds(100);
-/// Between the probes of a pod that is out of service.
+/// The same for large probes, after one that refuted a report.
+inline constexpr Duration kMinLargeProbeInterval = milliseconds(500);
+/// Passed probes postpone a rank's heartbeat timeout until at most this long after its heartbeat.
+inline constexpr Duration kMaxHeartbeatSilence = milliseconds(1500);
+/// Between the probes of an overdue rank, or of a pod that is out of service.
 inline constexpr Duration kProbeRetryDelay = milliseconds(200);
 /// A failure this soon after a readmission is a flap.
 inline constexpr Duration kFlapWindow = seconds(5);
@@ -83,6 +87,7 @@ static_assert(kMinTrackerPause + kHeartbeatReplyInterval < kTrackerSilenceTimeou
 static_assert(kMinTrackerPause + kConsumerRenewInterval < kLeaseDuration);
 static_assert(kMaxGracePeriod > kTrackerSilenceTimeout);
 static_assert(kDrainedPodRetention > kLeaseDuration, "every lease ends before the vote is removed");
+static_assert(kMaxHeartbeatSilence < kPromisedBound);
 static_assert(kMaxHostExclusion > kPromisedBound);
 
 }  // namespace kvhandoff::timeouts

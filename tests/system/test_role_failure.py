@@ -137,7 +137,7 @@ def test_loss_of_the_tracker_majority_degrades_to_local_prefill(start_cluster, l
     cluster.assert_promises()
 
 
-def test_trackers_that_restart_empty_never_vouch_for_a_dead_incarnation(start_cluster):
+def test_trackers_that_restart_empty_never_lease_a_dead_incarnation(start_cluster):
     cluster = start_cluster()
     cluster.wait_for_transfer("pod/0")
     old_start = cluster.events.wait_for("transfer_start", pod="pod/0")

@@ -257,8 +257,9 @@ void PodHealthTable::record_failure_report(TimePoint now, const std::string& pod
       continue;
     for (RankRecord& rank : pod.ranks) {
       rank.is_under_suspicion = true;
-      rank.next_probe_time =
-          std::min(rank.next_probe_time, rank.last_probe_time + timeouts::kMinProbeInterval);
+      rank.next_probe_time = std::min(
+          rank.next_probe_time,
+          std::max(rank.last_probe_time + timeouts::kMinProbeInterval, rank.min_report_probe_time));
     }
     start_due_probes(now, pod);
   }
@@ -288,6 +289,11 @@ void PodHealthTable::record_probe(TimePoint now, const TrackerActions::Probe& pr
       !result.is_inconclusive && !(result.is_connection_broken && may_be_own_fault);
   rank->has_passed_probe = has_passed && pod.is_complete();
   if (has_passed) {
+    if (was_under_suspicion && probe.is_large) {
+      rank->min_report_probe_time = now + timeouts::kMinLargeProbeInterval;
+      rank->next_probe_time = std::max(rank->next_probe_time, rank->min_report_probe_time);
+    }
+    postpone_heartbeat_deadline(*rank);
     if (!rank->has_passed_probe) rank->next_probe_time = now;
     return admit_if_ready(now, pod);
   }
@@ -354,7 +360,21 @@ void PodHealthTable::check_heartbeats(TimePoint now, PodRecord& pod) {
       rank.is_overdue = true;
       actions_.signalled_pods.insert(pod.domain.pod);
     }
+    if (rank.is_overdue) {
+      rank.next_probe_time =
+          std::min(rank.next_probe_time, rank.last_probe_time + timeouts::kProbeRetryDelay);
+    }
   }
+}
+
+// On a congested or lossy link, one connection can be silent while others work. A rank that served
+// a probe was running when the probe started, so slowness alone causes no vote.
+void PodHealthTable::postpone_heartbeat_deadline(RankRecord& rank) const {
+  if (!rank.heartbeat_deadline || !rank.is_overdue) return;
+  rank.heartbeat_deadline =
+      std::max(*rank.heartbeat_deadline,
+               std::min(rank.last_probe_time + options_.heartbeat_timeout,
+                        rank.last_heartbeat_time + timeouts::kMaxHeartbeatSilence));
 }
 
 void PodHealthTable::remove_if_obsolete(TimePoint now, PodRecord& pod) {
@@ -434,8 +454,8 @@ void PodHealthTable::start_due_probes(TimePoint now, PodRecord& pod) {
     rank.probe_id = ++last_probe_id_;
     rank.last_probe_time = now;
     rank.next_probe_time = now + add_jitter(options_.idle_probe_interval);
-    actions_.probes.push_back(
-        {rank.probe_id, get_process(pod, rank_index), pod.state == PodReport::HEALTHY});
+    actions_.probes.push_back({rank.probe_id, get_process(pod, rank_index),
+                               pod.state == PodReport::HEALTHY, rank_index == 0});
   }
 }
 

@@ -27,6 +27,9 @@ struct TrackerActions {
     RankProcess target;
     /// The pod is healthy, so a failure could quarantine it.
     bool can_cause_vote;
+    /// Only a large probe finds an MTU black hole, but on a slow link it delays the heartbeats.
+    /// The ranks of a pod share their link, so only the first one gets large probes.
+    bool is_large;
   };
 
   std::vector<std::pair<SessionId, proto::TrackerMessage::Instruction>> instructions;
@@ -114,6 +117,7 @@ class PodHealthTable {
   void remove_if_obsolete(TimePoint now, PodRecord& pod);
   void extend_grace_period(TimePoint end_time);
   void check_heartbeats(TimePoint now, PodRecord& pod);
+  void postpone_heartbeat_deadline(RankRecord& rank) const;
   void check_closed_ports(TimePoint now);
   void mark_rank_left(TimePoint now, PodRecord& pod, RankRecord& rank);
   void mark_rank_failed(TimePoint now, PodRecord& pod, std::size_t rank_index,

@@ -44,6 +44,8 @@ struct RankRecord {
   ProbeId probe_id = 0;
   TimePoint last_probe_time;
   TimePoint next_probe_time;
+  /// No failure report causes a probe before this time.
+  TimePoint min_report_probe_time;
   /// A report or a failed probe points at this rank, so one failed probe is enough to quarantine.
   bool is_under_suspicion = false;
   /// The connection of the last probe was reset or refused.

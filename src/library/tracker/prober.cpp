@@ -19,12 +19,15 @@ Prober::Prober(Runtime& runtime, const TrackerOptions& options)
       receiver_(runtime, receive_options_) {}
 
 void Prober::start_probe(TimePoint now, const TrackerActions::Probe& probe, ResultHandler on_done) {
+  const std::size_t byte_count =
+      probe.is_large ? transfer::kLargeProbeBytes : transfer::kSmallProbeBytes;
   if (probe.can_cause_vote) {
     hedged_probes_[probe.probe_id] = {.address = probe.target.data_address,
+                                      .byte_count = byte_count,
                                       .next_hedge_time = now + hedge_interval_};
   }
   receiver_.start_probe(
-      probe.probe_id, probe.target.data_address,
+      probe.probe_id, probe.target.data_address, byte_count,
       [this, probe_id = probe.probe_id, on_done = std::move(on_done)](
           const transfer::ReadOutcome& outcome) { on_done(finish_probe(probe_id, outcome)); });
 }
@@ -39,7 +42,7 @@ void Prober::start_due_hedges(TimePoint now) {
     probe.next_hedge_time += hedge_interval_;
     ++open_hedge_count_;
     probe.hedges.emplace_back(runtime_, receive_options_)
-        .start_probe(probe_id, probe.address,
+        .start_probe(probe_id, probe.address, probe.byte_count,
                      [&has_passed = probe.has_passed_hedge](const transfer::ReadOutcome& outcome) {
                        if (!outcome.failure) has_passed = true;
                      });

@@ -26,6 +26,7 @@ class Prober {
  private:
   struct HedgedProbe {
     Address address;
+    std::size_t byte_count = 0;
     TimePoint next_hedge_time;
     /// One connection each, which closes when the probe ends.
     std::list<transfer::Receiver> hedges{};

@@ -20,9 +20,10 @@ struct OfferIdentity {
   return {ticket.request_id, ticket.attempt, ticket.stripes[stripe_index].capability};
 }
 
-/// The block that every source serves to probes. It is larger than any IP packet, so a path that
-/// drops full-sized packets fails the probe.
-inline constexpr std::size_t kProbeBytes = std::size_t{64} << 10;
+/// The two blocks that every source serves to probes. The large one exceeds any IP packet, so a
+/// path that drops full-sized packets fails it. The small one adds little load to a slow link.
+inline constexpr std::size_t kSmallProbeBytes = 1024;
+inline constexpr std::size_t kLargeProbeBytes = std::size_t{64} << 10;
 
 [[nodiscard]] inline OfferIdentity get_probe_identity() {
   return {.request_id = "probe"};

@@ -128,7 +128,8 @@ void LoadTable::report_failure(const FailureDomain& domain, const Address& data_
   if (options_.failure_scope == FailureScope::kConnection) return;
   if (FleetWatcher* watcher = options_.fleet_watcher) {
     const std::optional<PodStatus> status = watcher->find_pod(domain.pod);
-    if (status && !is_evidence_current(*status, data_address)) return;
+    // A pod that the trackers no longer list has left, so no later status would end a suspicion.
+    if (status ? !is_evidence_current(*status, data_address) : watcher->has_quorum()) return;
     watcher->report_pod(domain.pod);
   }
   suspicions_.suspect_domain(domain, data_address, rank, reason, detail);

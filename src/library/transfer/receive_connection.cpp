@@ -28,6 +28,8 @@ proto::ConsumerMessage create_read_message(ReadId read_id, const ReadRequest& re
   proto::ConsumerMessage message;
   if (request.is_probe) {
     message.mutable_probe()->set_read_id(read_id);
+    message.mutable_probe()->set_is_large(request.destination.get_layout().total_bytes ==
+                                          kLargeProbeBytes);
     message.mutable_probe()->set_requires_progress(options.probes_require_progress);
     return message;
   }

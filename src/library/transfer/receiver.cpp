@@ -16,9 +16,9 @@ ReceiveConnection* Receiver::find_connection(const Address& address) {
   return entry == connections_.end() ? nullptr : entry->second.get();
 }
 
-void Receiver::start_probe(ReadId read_id, const Address& address,
+void Receiver::start_probe(ReadId read_id, const Address& address, std::size_t byte_count,
                            std::function<void(const ReadOutcome&)> on_done) {
-  const auto memory = std::make_shared<std::array<std::byte, kProbeBytes>>();
+  const auto memory = std::make_shared<std::vector<std::byte>>(byte_count);
   const auto blocks = std::make_shared<BlockList>(*memory, memory->size(), memory);
   get_connection(address).start_read(
       read_id, {.identity = get_probe_identity(),

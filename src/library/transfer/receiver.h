@@ -18,9 +18,9 @@ class Receiver {
   [[nodiscard]] ReceiveConnection& get_connection(const Address& address);
   /// Returns null if there is none.
   [[nodiscard]] ReceiveConnection* find_connection(const Address& address);
-  /// Reads and verifies the probe block of `address`. `on_done` is posted, so it may call the
-  /// receiver, and it does not run after the receiver is destroyed.
-  void start_probe(ReadId read_id, const Address& address,
+  /// Reads and verifies the probe block of `address` that has `byte_count` bytes. `on_done` is
+  /// posted, so it may call the receiver, and it does not run after the receiver is destroyed.
+  void start_probe(ReadId read_id, const Address& address, std::size_t byte_count,
                    std::function<void(const ReadOutcome&)> on_done);
 
  private:

@@ -28,14 +28,13 @@ constexpr Duration kIdleTimeout = std::chrono::seconds(60);
 
 SendConnection::SendConnection(Runtime& runtime, std::unique_ptr<Stream> stream,
                                const SourceOptions& options, const ProgressMonitor& progress,
-                               ProofWaiter& proof_waiter,
-                               std::shared_ptr<const PublishedBlocks> probe_block,
+                               ProofWaiter& proof_waiter, ProbeBlocks probe_blocks,
                                Callbacks callbacks)
     : MessageChannel(runtime, std::move(stream), net::Side::kServer, options.secret),
       options_(options),
       progress_(progress),
       proof_waiter_(proof_waiter),
-      probe_block_(std::move(probe_block)),
+      probe_blocks_(std::move(probe_blocks)),
       callbacks_(std::move(callbacks)),
       max_chunk_bytes_(kInitialChunkBytes),
       clock_(kCheckInterval),
@@ -67,7 +66,8 @@ void SendConnection::handle_message(const proto::ConsumerMessage& message) {
   if (message.probe().requires_progress() && progress_.is_stalled()) {
     return send_unavailable(read_id, proto::SourceMessage::Unavailable::ENGINE_STALLED);
   }
-  start_send(read_id, probe_block_, [](const SendState& /*state*/) {});
+  start_send(read_id, message.probe().is_large() ? probe_blocks_.large : probe_blocks_.small,
+             [](const SendState& /*state*/) {});
 }
 
 void SendConnection::handle_acknowledge(const proto::ConsumerMessage::Acknowledge& acknowledge) {
@@ -224,7 +224,9 @@ void SendConnection::send_chunk(std::uint64_t read_id, Send& send) {
 }
 
 WriteMode SendConnection::select_write_mode(Send& send) {
-  if (send.blocks == probe_block_) return WriteMode::kCopyPayload;
+  if (send.blocks == probe_blocks_.small || send.blocks == probe_blocks_.large) {
+    return WriteMode::kCopyPayload;
+  }
   SendState& state = send.state;
   const BlockList& blocks = send.blocks->get_blocks();
   // A pool can stop being detachable in the middle of a read, which then stays borrowed.

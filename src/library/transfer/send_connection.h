@@ -16,6 +16,11 @@
 
 namespace kvhandoff::transfer {
 
+struct ProbeBlocks {
+  std::shared_ptr<const PublishedBlocks> small;
+  std::shared_ptr<const PublishedBlocks> large;
+};
+
 /// The source's end of a data connection. It interleaves the published bytes of its reads within
 /// one window, and tracks which of them the consumer has acknowledged.
 class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> {
@@ -33,7 +38,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
 
   SendConnection(Runtime& runtime, std::unique_ptr<Stream> stream, const SourceOptions& options,
                  const ProgressMonitor& progress, ProofWaiter& proof_waiter,
-                 std::shared_ptr<const PublishedBlocks> probe_block, Callbacks callbacks);
+                 ProbeBlocks probe_blocks, Callbacks callbacks);
 
   /// The bytes before `begin_offset` count as sent and acknowledged.
   void start_send(
@@ -94,7 +99,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   const SourceOptions& options_;
   const ProgressMonitor& progress_;
   ProofWaiter& proof_waiter_;
-  std::shared_ptr<const PublishedBlocks> probe_block_;
+  ProbeBlocks probe_blocks_;
   Callbacks callbacks_;
   std::map<std::uint64_t, Send> sends_;
   /// The reads that may have unsent bytes, the longest-waiting first.

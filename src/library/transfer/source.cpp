@@ -48,8 +48,9 @@ SourceOptions validate_options(SourceOptions options) {
   return options;
 }
 
-std::shared_ptr<const PublishedBlocks> create_probe_block(Runtime& runtime) {
-  const auto memory = std::make_shared<std::array<std::byte, transfer::kProbeBytes>>();
+std::shared_ptr<const PublishedBlocks> create_probe_block(Runtime& runtime,
+                                                          std::size_t byte_count) {
+  const auto memory = std::make_shared<std::vector<std::byte>>(byte_count);
   runtime.fill_random(*memory);
   BlockList blocks(*memory, memory->size(), memory);
   auto probe_block =
@@ -66,7 +67,8 @@ class Source::Impl {
   Impl(Runtime& runtime, SourceOptions options)
       : runtime_(runtime),
         options_(validate_options(std::move(options))),
-        probe_block_(create_probe_block(runtime)),
+        probe_blocks_{create_probe_block(runtime, transfer::kSmallProbeBytes),
+                      create_probe_block(runtime, transfer::kLargeProbeBytes)},
         progress_(runtime, options_.progress_timeout,
                   std::bind_front(&Impl::handle_stall_change, this)),
         offers_(std::make_shared<OfferTable>(runtime, options_, progress_)),
@@ -154,12 +156,12 @@ class Source::Impl {
           server_.remove_connection(connection_id);
         }};
     return std::make_unique<SendConnection>(runtime_, std::move(stream), options_, progress_,
-                                            proof_waiter_, probe_block_, std::move(callbacks));
+                                            proof_waiter_, probe_blocks_, std::move(callbacks));
   }
 
   Runtime& runtime_;
   SourceOptions options_;
-  std::shared_ptr<const PublishedBlocks> probe_block_;
+  transfer::ProbeBlocks probe_blocks_;
   transfer::ProgressMonitor progress_;
   std::shared_ptr<OfferTable> offers_;
   transfer::ProofWaiter proof_waiter_{runtime_};

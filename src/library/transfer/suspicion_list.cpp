@@ -91,7 +91,7 @@ void SuspicionList::schedule_probe(Suspicion& suspicion) {
   suspicion.probe_timer->start(suspicion.probe_delay, [this, &suspicion] {
     suspicion.probe_id = ++last_probe_id_;
     prober_.start_probe(
-        suspicion.probe_id, suspicion.data_address,
+        suspicion.probe_id, suspicion.data_address, kLargeProbeBytes,
         std::bind_front(&SuspicionList::handle_probe, this, suspicion.domain, suspicion.probe_id));
   });
 }

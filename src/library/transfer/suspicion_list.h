@@ -30,7 +30,7 @@ class SuspicionList {
   void observe_ticket(const Ticket& ticket);
   /// Probes `address` once, whether or not its domain is suspected.
   void probe_address(const Address& address, std::function<void(const ReadOutcome&)> on_done) {
-    prober_.start_probe(++last_probe_id_, address, std::move(on_done));
+    prober_.start_probe(++last_probe_id_, address, kSmallProbeBytes, std::move(on_done));
   }
 
  private:

@@ -173,6 +173,9 @@ void Fleet::move_member(Member& member, RestartMode mode) {
 
 void Fleet::restore_abandoned_nodes() {
   for (Node* node : abandoned_nodes_) world_.get_network().set_power(*node, true);
+  for (const Member& member : members_) {
+    if (member.is_removed) world_.get_network().set_power(member.process->get_node(), true);
+  }
 }
 
 void Fleet::kill_member(Member& member, bool cuts_power) {

@@ -166,12 +166,13 @@ void Simulation::check_pods_serve() {
 
 void Simulation::check_recovery() {
   wait_until_healthy(kRecoveryTimeout);
+  // Only a reset proves that a one-sided consumer has exited, and no timeout may free its blocks.
+  // The simulated pools are smaller than one window, so those blocks can be all that a rank has.
+  if (world_.get_network().get_options().is_one_sided) fleet_.restore_abandoned_nodes();
   check_pods_serve();
   require_within(kRecoveryTimeout, [this] {
     return std::ranges::all_of(clients_, &Client::has_ended) ? "" : "a request never ends";
   });
-  // Only a reset proves that a one-sided consumer has exited, and no timeout may free its blocks.
-  if (world_.get_network().get_options().is_one_sided) fleet_.restore_abandoned_nodes();
   const Members members = fleet_.find_members("");
   require_within(kRecoveryTimeout, [&]() -> std::string {
     for (const Member* member : members) {

@@ -121,7 +121,7 @@ class VerdictCheck final : public Check {
     const bool is_host_scope = context_.fleet.get_topology().failure_scope == FailureScope::kHost;
     const Severity severity = event.verdict == "dead" ? Severity::kDead : Severity::kQuarantined;
     const auto is_in_unit = [&](const FailureDomain& domain) {
-      return is_host_scope ? domain.host == event.domain.host : domain.pod == event.domain.pod;
+      return domain.pod == event.domain.pod || (is_host_scope && domain.host == event.domain.host);
     };
     // A pod that exits while it cannot reach the trackers is rightly declared dead.
     const bool has_exited =

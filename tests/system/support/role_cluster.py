@@ -43,12 +43,16 @@ class RoleCluster(Cluster):
         """Starts the trackers, one decode worker and one gateway."""
         for index, (_, port) in enumerate(self.tracker_addresses):
             self._start_node("tracker", f"tracker/{index}", self.host, port)
-        self._start_node("decode", "decode/0", self.host, self._allocate_ports(1))
+        self.start_decode_worker(0)
         gateway_port = self._allocate_ports(1)
         # On any other address, the gateway would require an API key.
         gateway_host = get_loopback_host(0)
         self._start_node("gateway", "gateway/0", gateway_host, gateway_port)
         self.gateways = [f"http://{gateway_host}:{gateway_port}"]
+
+    def start_decode_worker(self, worker_index: int, **options: Any) -> None:
+        port = self._allocate_ports(1)
+        self._start_node("decode", f"decode/{worker_index}", self.host, port, **options)
 
     def start_pod(
         self, pod_index: int, rank_count: int = 1, prefix: Sequence[str] = (), **options: Any
@@ -103,12 +107,11 @@ class RoleCluster(Cluster):
         directory = self.run_directory / "events" if suffix == ".jsonl" else self.run_directory
         return directory / (target.replace("/", "-") + suffix)
 
-    def _start_node(self, role: str, target: str, host: str, port: int) -> None:
+    def _start_node(self, role: str, target: str, host: str, port: int, **options: Any) -> None:
         admin_port = self._allocate_ports(1)
         self._admin_urls[target] = f"http://{host}:{admin_port}"
-        self._start_process(
-            role, target, (), name=target, listen_host=host, port=port, admin_port=admin_port
-        )
+        options |= {"name": target, "listen_host": host, "port": port, "admin_port": admin_port}
+        self._start_process(role, target, (), **options)
 
     def _start_process(self, role: str, target: str, prefix: Sequence[str], **options: Any) -> None:
         flags = {

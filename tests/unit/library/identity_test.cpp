@@ -208,6 +208,14 @@ TEST_F(HostIdentity, PodThatNeverReturnsExcludesItsHostForFiveSeconds) {
   EXPECT_FALSE(wait_for_verdict(*consumer_, "pod/1", Verdict::kDead, 2s));
 }
 
+TEST_F(HostIdentity, LateEvidenceAgainstAPodThatHasLeftSparesItsHost) {
+  const Address address = pod_[0]->source->get_address();
+  drain_pod();
+  world_.run_for(10ms);
+  consumer_->loader->report_failure({"host/0", "pod/0"}, address, FallbackReason::kSilent);
+  EXPECT_EQ(transfer_request(*sibling_, *consumer_), std::nullopt);
+}
+
 TEST_F(HostIdentity, LateVerdictOnAPodSparesItsReplacement) {
   for (Rank* rank : pod_) rank->process.cut_power();
   world_.run_for(10ms);

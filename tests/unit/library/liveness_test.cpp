@@ -257,6 +257,16 @@ TEST_F(Liveness, IdleProbesFindACorruptingRank) {
   EXPECT_TRUE(wait_for_pod(Verdict::kQuarantined, TrackerOptions{}.idle_probe_interval + 1s));
 }
 
+TEST_F(Liveness, ProbesFindABlackHoleForJumboFrames) {
+  for (const Rank* rank : pod_) {
+    world_.get_network().set_link_conditions(rank->process.get_node(), {.max_write_bytes = 9000});
+  }
+  consumer_->watcher->report_pod("pod/0");
+  EXPECT_TRUE(wait_for_pod(Verdict::kQuarantined, 500ms));
+  EXPECT_FALSE(wait_for_pod(Verdict::kHealthy, 10s));
+  EXPECT_EQ(events_.count_events("vote", "dead"), 0);
+}
+
 TEST_F(Liveness, ReportsAloneEvictNobody) {
   Consumer& cut_off = start_consumer();
   world_.run_for(1s);
@@ -392,7 +402,12 @@ TEST_F(OverloadedTracker, ReadsItsSocketsBeforeItJudgesSilence) {
     world_.run_for(200ms);
   }
   world_.run_for(10s);
-  EXPECT_GT(events_.count_events("readmit"), 10);
+  // Its own lease lapses under this load, so it logs the admission of a pod more than once.
+  std::set<std::string> admitted_pods;
+  for (const LoggedEvent& logged : events_.find_events("readmit")) {
+    admitted_pods.insert(logged.event.domain.pod);
+  }
+  EXPECT_EQ(admitted_pods.size(), 120);
   EXPECT_EQ(events_.count_events("vote"), 0);
 }
 

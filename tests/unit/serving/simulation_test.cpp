@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
 #include <sstream>
 
 namespace kvhandoff::simulation {
@@ -24,15 +25,32 @@ TEST(Simulation, SeedReplaysTheSameRun) {
 }
 
 TEST(Simulation, SeedsReachTheFailurePaths) {
-  EventCounts counts;
-  for (std::uint64_t seed = 0; seed < 150; ++seed) counts.merge(run_seed(seed).event_counts);
-  for (const char* name :
-       {"abandon checksum_mismatch", "abandon connection_failed", "abandon pod_dead",
-        "abandon pod_quarantined", "abandon silent", "fallback no_lease", "fallback pod_suspected",
-        "finish failed", "finish refused", "late_bytes", "release consumer_closed",
-        "release detached", "view draining", "worker_lost"}) {
-    EXPECT_TRUE(counts.contains(name)) << name;
+  std::set<std::string> missing_names{"abandon checksum_mismatch",
+                                      "abandon connection_failed",
+                                      "abandon pod_dead",
+                                      "abandon pod_quarantined",
+                                      "abandon silent",
+                                      "abandon slow",
+                                      "abandon stalled",
+                                      "fallback no_lease",
+                                      "fallback pod_suspected",
+                                      "finish failed",
+                                      "finish refused",
+                                      "late_bytes",
+                                      "registration_error fingerprint",
+                                      "release consumer_closed",
+                                      "release detached",
+                                      "second_attempt",
+                                      "view draining",
+                                      "worker_lost"};
+  for (std::size_t kind = 0; kind < kFaultKindCount; ++kind) {
+    missing_names.insert("fault " + std::string(to_string(static_cast<FaultKind>(kind))));
   }
+  // The build runs this many seeds, so they have to reach every path.
+  for (std::uint64_t seed = 1; seed <= 1000 && !missing_names.empty(); ++seed) {
+    for (const auto& [name, count] : run_seed(seed).event_counts) missing_names.erase(name);
+  }
+  EXPECT_EQ(missing_names, std::set<std::string>{});
 }
 
 }  // namespace

@@ -96,6 +96,22 @@ TEST_F(Evidence, WithoutTrackersATicketOfTheMovedRankEndsALateSuspicion) {
   EXPECT_EQ(transfer_request(moved, *consumer_), std::nullopt);
 }
 
+TEST_F(Evidence, ConfirmedQuarantineEndsOnlyTheLoadsWithoutPayload) {
+  start_trackers();
+  start_fleet();
+  TestOffer& running = pod_[1]->create_offer({kBlockBytes, 20 * kBlockBytes});
+  const TestLoad& running_load = consumer_->start_load(running.ticket);
+  const TestLoad& queued_load = consumer_->start_load(pod_[1]->create_offer().ticket);
+  set_data_conditions(*pod_[0], {.is_frozen = true});
+  consumer_->watcher->report_pod("pod/0");
+  for (std::size_t block_count = 1; block_count <= 20; ++block_count) {
+    running.offer->publish(block_count * kBlockBytes);
+    world_.run_for(100ms);
+  }
+  EXPECT_EQ(queued_load.fallback_reason, FallbackReason::kPodQuarantined);
+  EXPECT_TRUE(running_load.has_succeeded());
+}
+
 TEST_F(Evidence, VerdictCancelsNeitherALoadThatProgressesNorOneQueuedBehindIt) {
   start_trackers();
   start_fleet();

@@ -7,15 +7,17 @@
  *   - No byte is written to the destination after the load was abandoned.
  *   - The buffer is not released while its producer still writes to it.
  *   - Once nothing can happen any more, the buffer is released. The one exception is memory that is
- *     neither copied nor detachable, while its consumer is paused for ever.
+ *     neither copied, revocable nor detachable, while its consumer is paused for ever or unreachable.
  *
- * One offer of CHUNK_COUNT chunks and one consumer, in each of the three send modes. A borrowed
+ * One offer of CHUNK_COUNT chunks and one consumer, in each of the four send modes. A borrowed
  * chunk is a reference to the source's page until the consumer reads it, as with a zero-copy send or
  * a one-sided read. Timeouts, cancellations and the consumer's pause may come at any time.
  *
  * Each macro removes one safeguard:
  *   RELEASE_ON_TIMEOUT       a silent consumer's timeout counts as proof
  *   NO_DETACH                the release says `detached`, but keeps the pages
+ *   NO_REVOKE                the release of revocable memory does not wait for the revocation
+ *   LOCAL_ERROR_IS_PROOF     a connection that fails at the source counts as closed by the consumer
  *   DETACH_ONE_SIDED         pages are detached although the reader goes by address
  *   ACKNOWLEDGE_BEFORE_READ  the consumer acknowledges a chunk when it sees its header
  *   CANCEL_IS_PROOF          the consumer's Cancel message counts as proof
@@ -26,7 +28,7 @@
 
 #define CHUNK_COUNT 3
 
-mtype:mode = { COPY, BORROW_POOLED, ONE_SIDED };
+mtype:mode = { COPY, REVOCABLE, BORROW_POOLED, ONE_SIDED };
 mtype:message = { READ, ACKNOWLEDGE, CANCEL, CLOSE };
 
 mtype:mode send_mode;
@@ -40,6 +42,7 @@ bool is_stopped;
 bool has_send_state;
 bool is_connection_closed;
 bool is_closed_by_consumer;
+bool is_revoked;
 bool has_false_proof;
 byte published_count;
 byte sent_count;
@@ -54,14 +57,23 @@ bool is_detached;
 byte read_count;
 bool is_paused_for_ever;
 
+/* A connection that has failed at the source can deliver no proof any more. */
+bool has_connection_failed;
+
 #ifdef DETACH_ONE_SIDED
-#define IS_DETACHABLE (send_mode != COPY)
+#define IS_DETACHABLE (send_mode == BORROW_POOLED || send_mode == ONE_SIDED)
 #else
 #define IS_DETACHABLE (send_mode == BORROW_POOLED)
 #endif
 
 #define IS_ACKNOWLEDGED (acknowledged_count == sent_count)
-#define IS_PROVEN_BY_CLOSE (send_mode == COPY || IS_DETACHABLE || is_closed_by_consumer)
+#ifdef NO_REVOKE
+#define IS_REVOKED true
+#else
+#define IS_REVOKED is_revoked
+#endif
+#define IS_PROVEN_BY_CLOSE \
+  (send_mode == REVOCABLE -> IS_REVOKED : send_mode == COPY || IS_DETACHABLE || is_closed_by_consumer)
 /* find_release_proof */
 #define HAS_PROOF \
   (IS_ACKNOWLEDGED || (is_connection_closed && IS_PROVEN_BY_CLOSE) || has_false_proof)
@@ -142,9 +154,13 @@ end:
        !is_cancelled -> cancel_offer()
      }
   :: atomic { /* check_consumer: it closes only if that yields a proof, and else just withdraws */
-       is_claimed && !is_connection_closed && (IS_ACKNOWLEDGED || IS_PROVEN_BY_CLOSE) ->
+       is_claimed && !is_connection_closed &&
+       (IS_ACKNOWLEDGED || IS_PROVEN_BY_CLOSE || send_mode == REVOCABLE) ->
        is_connection_closed = true;
        stop_send()
+     }
+  :: atomic { /* ProofWaiter: Stream::revoke_payload returns true */
+       is_connection_closed && send_mode == REVOCABLE && !is_revoked -> is_revoked = true
      }
 #ifdef RELEASE_ON_TIMEOUT
   :: atomic { is_claimed && !has_false_proof -> has_false_proof = true; stop_send() }
@@ -160,19 +176,37 @@ end:
   od
 }
 
+proctype run_network() {
+  if
+  :: atomic { /* handle_close, after a retransmission timeout */
+       if
+       :: is_claimed && !is_connection_closed ->
+          has_connection_failed = true;
+          is_connection_closed = true;
+#ifdef LOCAL_ERROR_IS_PROOF
+          is_closed_by_consumer = true;
+#endif
+          stop_send()
+       :: else
+       fi
+     }
+  :: skip
+  fi
+}
+
 proctype run_consumer() {
   bool is_abandoned;
   to_source ! READ;
 end:
   do
   :: /* Closing the source's end does not recall what it has sent. */
-     read_count < sent_count ->
+     read_count < sent_count && !is_revoked ->
 #ifdef ACKNOWLEDGE_BEFORE_READ
      to_source ! ACKNOWLEDGE;
 #endif
      d_step {
        /* Detaching keeps the old pages for the kernel's references, but not for an address. */
-       assert(send_mode == COPY || !is_reused || (is_detached && send_mode == BORROW_POOLED));
+       assert(send_mode == COPY || is_revoked || !is_reused || (is_detached && send_mode == BORROW_POOLED));
        read_count++;
        if
 #ifndef NO_READ_ID_CHECK
@@ -194,16 +228,19 @@ init {
   atomic {
     if
     :: send_mode = COPY
+    :: send_mode = REVOCABLE
     :: send_mode = BORROW_POOLED
     :: send_mode = ONE_SIDED
     fi;
     run run_producer();
     run run_source();
+    run run_network();
     run run_consumer()
   }
   timeout ->
 #ifdef SHOW_PROGRESS
   assert(read_count < CHUNK_COUNT);
 #endif
-  assert(is_released || (send_mode == ONE_SIDED && is_paused_for_ever && !IS_ACKNOWLEDGED))
+  assert(is_released ||
+         (send_mode == ONE_SIDED && (is_paused_for_ever || has_connection_failed) && !IS_ACKNOWLEDGED))
 }

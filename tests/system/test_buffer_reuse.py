@@ -5,10 +5,13 @@ from pathlib import Path
 import pytest
 
 from support.promises import PROMISE_MS, assert_no_verdict
+from support.socket_queues import peek_largest_receive_queue
 from support.waiting import get_time_ms, sleep_until, wait_until
 
 LEASE_MS = 1500
 CONSUMER_TIMEOUT_MS = 2000
+# Smaller writes are copied into the socket, so they would show nothing.
+MIN_UNREAD_BYTES = 64 << 10
 POOL_BYTES = 12 << 20
 SMALL_POOLS = {"pods": 1, "ranks_per_pod": 1, "pool_bytes": POOL_BYTES}
 
@@ -21,6 +24,13 @@ def count_transferred_bytes(cluster, after_ms):
 
 def get_loading_workers(cluster):
     return {start["node"] for start in cluster.events.find("transfer_start")}
+
+
+def connect_workers(cluster):
+    """A request goes to the second worker only while the first one is busy."""
+    for warm_up in [cluster.start_completion(token_count=2000) for _ in range(2)]:
+        cluster.assert_succeeded(warm_up)
+    return len(get_loading_workers(cluster))
 
 
 @pytest.mark.parametrize("phase", ["before_the_read", "during_the_read"])
@@ -36,13 +46,7 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     cluster = start_cluster(**SMALL_POOLS, gateways=2, transport=transport)
     # With its data connection already open, a worker claims an offer as soon as it has the ticket.
     if connection == "open":
-        # A request goes to the second worker only while the first one is busy.
-        for warm_up in [
-            cluster.start_long_transfer(token_count=4000)[0],
-            cluster.start_completion(),
-        ]:
-            assert warm_up.wait_for_end().path == "transfer"
-        assert len(get_loading_workers(cluster)) == 2
+        wait_until(lambda: connect_workers(cluster) == 2, "a transfer to each worker")
     # Queueing behind another prefill delays the read, so a new connection has time to open first.
     if phase == "before_the_read" or connection == "new":
         cluster.start_long_transfer(token_count=5000)
@@ -56,6 +60,10 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     assert not cluster.events.find("transfer_end", request_id=completion.request_id)
     assert (worker in connected_workers) == (connection == "open")
 
+    # The rank gives up only after CONSUMER_TIMEOUT_MS, so these are the request's own bytes.
+    sleep_until(pause_ms + CONSUMER_TIMEOUT_MS - 500)
+    worker_pid = cluster.get_processes()[worker]["pid"]
+    unread_bytes = peek_largest_receive_queue(worker_pid) if transport == "tcp" else b""
     sleep_until(pause_ms + max(LEASE_MS, CONSUMER_TIMEOUT_MS) + 500)
     reuse_ms = get_time_ms()
     while count_transferred_bytes(cluster, reuse_ms) < POOL_BYTES:
@@ -65,6 +73,11 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
         releases = cluster.events.find("release", request_id=completion.request_id)
         expected_proofs = ["detached"] if transport == "tcp" else []
         assert [release["reason"] for release in releases] == expected_proofs
+    if phase == "during_the_read" and transport == "tcp":
+        # A resumed worker may abandon the load before a checksum would show a reused block.
+        assert len(unread_bytes) >= MIN_UNREAD_BYTES
+        is_intact = peek_largest_receive_queue(worker_pid).startswith(unread_bytes)
+        assert is_intact, "the bytes in the paused worker's socket changed"
     cluster.send_signal("SIGCONT", worker, "gateway/0")
 
     cluster.assert_all_succeeded()
@@ -75,19 +88,20 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
 
 def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_cluster, transport):
     """https://github.com/sgl-project/sglang/issues/24527: a late write hit another request."""
-    cluster = start_cluster(
-        ranks_per_pod=1, decode_workers=1, decode_pool_bytes=POOL_BYTES, transport=transport
-    )
+    cluster = start_cluster(**SMALL_POOLS, decode_workers=1, transport=transport)
+    # Unlike a frozen link, a slow one keeps the connection open, with the rest of a chunk on it.
     abandoned, prefill = cluster.start_long_transfer()
-    cluster.inject_fault("freeze_data", prefill["pod"])
+    cluster.inject_fault("throttle_data", prefill["pod"], bytes_per_second=4000)
+    abandon = cluster.events.wait_for("abandon", request_id=abandoned.request_id)
     cluster.assert_succeeded(abandoned)
-    assert cluster.events.find("abandon", request_id=abandoned.request_id)
 
-    # The pool is too small for both requests, so this one receives into the same blocks.
-    successor, _ = cluster.start_long_transfer()
+    # The pool is too small for both requests, so this one uses the same blocks.
+    successor = cluster.start_completion(token_count=8000, timeout_ms=60_000)
+    cluster.events.wait_for("admit", request_id=successor.request_id)
     cluster.inject_fault("heal", prefill["pod"])
     cluster.assert_succeeded(successor)
-    assert successor.path == "transfer"
+    late_bytes = cluster.events.wait_for("late_bytes", after_ms=abandon["time_ms"])
+    assert late_bytes["bytes"] > 0
     cluster.wait_for_transfer(prefill["pod"])
     cluster.assert_promises()
 

@@ -7,6 +7,15 @@
 namespace kvhandoff::transfer {
 namespace {
 
+constexpr std::size_t kPrefetchBytes = 1024;
+constexpr std::size_t kCacheLineBytes = 64;
+
+void prefetch_bytes(ConstBytes bytes) {
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) {
+    __builtin_prefetch(bytes.data() + offset);
+  }
+}
+
 std::uint32_t extend_checksum(std::uint32_t checksum, ConstBytes bytes) {
   // ISA-L takes a mutable pointer but only reads.
   auto* data = const_cast<unsigned char*>(reinterpret_cast<const unsigned char*>(bytes.data()));
@@ -33,7 +42,7 @@ BlockChecksummer::BlockChecksummer(const OfferIdentity& identity, BlockStripe st
 
 void BlockChecksummer::advance_to(std::size_t end, std::vector<std::uint32_t>& checksums) {
   const BlockLayout& layout = stripe_.get_layout();
-  stripe_.visit_range(offset_, end, [&](ConstBytes bytes) {
+  const auto add_bytes = [&](ConstBytes bytes) {
     if (offset_ % layout.block_bytes == 0) {
       block_checksum_ = extend_checksum(identity_checksum_, offset_ / layout.block_bytes);
     }
@@ -42,7 +51,17 @@ void BlockChecksummer::advance_to(std::size_t end, std::vector<std::uint32_t>& c
     if (offset_ % layout.block_bytes == 0 || offset_ == layout.total_bytes) {
       checksums.push_back(block_checksum_);
     }
+  };
+  // The hardware cannot predict where the next block is, so its start is fetched one block ahead.
+  ConstBytes pending_bytes;
+  stripe_.visit_range(offset_, end, [&](ConstBytes bytes) {
+    if (!pending_bytes.empty()) {
+      prefetch_bytes(bytes.first(std::min(bytes.size(), kPrefetchBytes)));
+      add_bytes(pending_bytes);
+    }
+    pending_bytes = bytes;
   });
+  if (!pending_bytes.empty()) add_bytes(pending_bytes);
 }
 
 }  // namespace kvhandoff::transfer

@@ -51,7 +51,8 @@ class BlockStripe {
 
   /// Shortens [begin, end) so that one system call can carry its blocks.
   [[nodiscard]] std::size_t limit_range_end(std::size_t begin, std::size_t end) const {
-    constexpr std::size_t kMaxBlocksPerCall = 60;
+    // A full chunk of 4 KiB pages, which is well below IOV_MAX.
+    constexpr std::size_t kMaxBlocksPerCall = 256;
     return std::min(end, (begin / layout_.block_bytes + kMaxBlocksPerCall) * layout_.block_bytes);
   }
 

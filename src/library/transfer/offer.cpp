@@ -44,9 +44,10 @@ const BlockList& Offer::get_blocks() const {
 }
 
 void Offer::publish(std::size_t byte_count) {
-  state_->blocks->publish(byte_count);
-  ++*state_->progress_counter;
-  if (state_->blocks->take_wakeup_request()) post_to_table(state_, &OfferTable::resume_offer);
+  state_->blocks->publish(byte_count, [this] {
+    ++*state_->progress_counter;
+    if (state_->blocks->take_wakeup_request()) post_to_table(state_, &OfferTable::resume_offer);
+  });
   if (byte_count == state_->ticket.layout.total_bytes) {
     post_to_table(state_, &OfferTable::finish_publishing);
   }

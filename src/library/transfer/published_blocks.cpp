@@ -22,21 +22,31 @@ void PublishedBlocks::attach(BlockList blocks) {
   checksummer_.emplace(identity_, BlockStripe(blocks_));
 }
 
-void PublishedBlocks::compute_checksums(std::size_t byte_count) {
+void PublishedBlocks::check_byte_count(std::size_t byte_count) const {
   if (!checksummer_) throw std::invalid_argument("the offer has no blocks attached");
   const std::size_t previous_count = checksummer_->get_offset();
   if (byte_count < previous_count || byte_count > layout_.total_bytes) {
     throw std::invalid_argument(fmt::format("byte_count is {}, expected {} to {}", byte_count,
                                             previous_count, layout_.total_bytes));
   }
+}
+
+void PublishedBlocks::compute_checksums(std::size_t byte_count) {
+  check_byte_count(byte_count);
+  const std::size_t previous_count = checksummer_->get_offset();
   new_checksums_.clear();
   checksummer_->advance_to(byte_count, new_checksums_);
   std::ranges::copy(new_checksums_, checksums_.data() + previous_count / layout_.block_bytes);
 }
 
-void PublishedBlocks::publish(std::size_t byte_count) {
-  compute_checksums(byte_count);
-  published_bytes_ = byte_count;
+void PublishedBlocks::publish(std::size_t byte_count, const Task& on_step) {
+  constexpr std::size_t kStepBytes = std::size_t{4} << 20;
+  check_byte_count(byte_count);
+  do {
+    compute_checksums(std::min(byte_count, checksummer_->get_offset() + kStepBytes));
+    published_bytes_ = checksummer_->get_offset();
+    on_step();
+  } while (published_bytes_ < byte_count);
 }
 
 bool PublishedBlocks::poll_bytes_beyond(std::size_t offset) const {

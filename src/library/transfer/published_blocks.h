@@ -19,7 +19,9 @@ class PublishedBlocks {
   /// These three throw std::invalid_argument as `Offer` describes.
   void attach(BlockList blocks);
   void compute_checksums(std::size_t byte_count);
-  void publish(std::size_t byte_count);
+  /// Publishes in steps and runs `on_step` after each, so that sending overlaps the checksum pass.
+  void publish(
+      std::size_t byte_count, const Task& on_step = [] {});
   /// Whether the sender has run out of bytes since the last call, and so has to be woken.
   [[nodiscard]] bool take_wakeup_request() { return is_wakeup_requested_.exchange(false); }
   /// Returns whether bytes beyond `offset` are published. If not, it requests a wake-up.
@@ -38,6 +40,8 @@ class PublishedBlocks {
   }
 
  private:
+  void check_byte_count(std::size_t byte_count) const;
+
   OfferIdentity identity_;
   BlockLayout layout_;
   BlockList blocks_;

@@ -27,10 +27,17 @@ class IoVectors {
  public:
   template <typename Bytes>
   explicit IoVectors(std::span<const Bytes> buffers) {
+    const std::byte* previous_end = nullptr;
     for (const Bytes& buffer : buffers) {
       if (end_ == vectors_.size()) break;
       if (buffer.empty()) continue;
-      vectors_[end_++] = {const_cast<std::byte*>(buffer.data()), buffer.size()};
+      // The kernel pins the pages of each vector in a separate pass, so adjacent ones are merged.
+      if (buffer.data() == previous_end) {
+        vectors_[end_ - 1].iov_len += buffer.size();
+      } else {
+        vectors_[end_++] = {const_cast<std::byte*>(buffer.data()), buffer.size()};
+      }
+      previous_end = buffer.data() + buffer.size();
       byte_count_ += buffer.size();
     }
   }

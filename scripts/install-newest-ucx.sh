@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# Usage: install-newest-ucx.sh DIRECTORY
+# Installs conda-forge's newest UCX in DIRECTORY, and links only UCX's own libraries into
+# DIRECTORY/ucx-lib, so that LD_LIBRARY_PATH replaces no other library of the tests.
+set -euo pipefail
+
+directory=$(realpath -m "$1")
+
+if ! command -v micromamba >/dev/null; then
+  echo "install-newest-ucx.sh needs micromamba: https://mamba.readthedocs.io" >&2
+  exit 1
+fi
+rm -rf "$directory"
+micromamba create --quiet --yes --prefix "$directory" --channel conda-forge ucx
+mkdir "$directory/ucx-lib"
+ln -s "$directory"/lib/libuc[mpst].so* "$directory/lib/ucx" "$directory/ucx-lib"
+"$directory/bin/ucx_info" -v | sed -n 1p

@@ -1,0 +1,170 @@
+"""Moves pages between two processes through kvhandoff, Mooncake or NIXL, for compare_peers.py.
+
+Each driver is one end of a pair. It uses the public Python API of its system, over TCP.
+"""
+
+import logging
+import os
+import time
+from abc import ABC, abstractmethod
+from multiprocessing.connection import Connection
+
+import numpy as np
+from numpy.typing import NDArray
+
+Pages = NDArray[np.uint64]
+PageIndices = NDArray[np.int64]
+
+
+class Driver(ABC):
+    """`pages` has one row for each page. Each row of `handoffs` lists one handoff's pages."""
+
+    def __init__(self, pages: Pages, handoffs: PageIndices, peer: Connection) -> None:
+        self.pages = pages
+        self.page_bytes = pages[0].nbytes
+        self.handoffs = handoffs
+        self.peer = peer
+
+    @abstractmethod
+    def connect(self, is_source: bool) -> None:
+        """Does all that an engine does once. It is not timed."""
+
+    @abstractmethod
+    def send_handoffs(self) -> None:
+        """Returns when the source may reuse the pages."""
+
+    @abstractmethod
+    def receive_handoffs(self) -> None: ...
+
+
+class KvhandoffDriver(Driver):
+    def connect(self, is_source: bool) -> None:
+        import kvhandoff
+
+        self.cache = kvhandoff.PagedCache([self.pages], page_axis=0)
+        self.node = kvhandoff.Source(pod="pod/0") if is_source else kvhandoff.Loader()
+
+    def send_handoffs(self) -> None:
+        offers = [
+            self.node.create_offer(str(index), self.cache.select_pages(handoff.tolist()))
+            for index, handoff in enumerate(self.handoffs)
+        ]
+        self.peer.send([offer.ticket for offer in offers])
+        for offer in offers:
+            offer.publish()
+        for offer in offers:
+            offer.wait()
+
+    def receive_handoffs(self) -> None:
+        loads = [
+            self.node.start_load(ticket, self.cache.select_pages(handoff.tolist()))
+            for ticket, handoff in zip(self.peer.recv(), self.handoffs, strict=True)
+        ]
+        for load in loads:
+            load.wait()
+
+
+class ReadingDriver(Driver):
+    """The consumer reads batches of addresses, and the source only waits."""
+
+    BATCH_PAGE_COUNT = 128
+
+    def get_addresses(self) -> PageIndices:
+        return self.pages.ctypes.data + self.handoffs.ravel() * self.page_bytes
+
+    def send_handoffs(self) -> None:
+        self.peer.send(self.get_addresses())
+        self.peer.recv()
+
+    def receive_handoffs(self) -> None:
+        remote_addresses, local_addresses = self.peer.recv(), self.get_addresses()
+        pending_batches = []
+        for begin in range(0, len(local_addresses), self.BATCH_PAGE_COUNT):
+            batch = slice(begin, begin + self.BATCH_PAGE_COUNT)
+            pending_batches.append(
+                self.start_batch(local_addresses[batch], remote_addresses[batch])
+            )
+            if len(pending_batches) == 2:
+                self.wait_for_batch(pending_batches.pop(0))
+        for pending_batch in pending_batches:
+            self.wait_for_batch(pending_batch)
+        self.peer.send(None)
+
+    def wait_for_batch(self, batch: object) -> None:
+        poll_interval_s = int(os.environ["POLL_INTERVAL_US"]) / 1e6
+        while not self.poll_batch(batch):
+            if poll_interval_s > 0:
+                time.sleep(poll_interval_s)
+
+    @abstractmethod
+    def start_batch(
+        self, local_addresses: PageIndices, remote_addresses: PageIndices
+    ) -> object: ...
+
+    @abstractmethod
+    def poll_batch(self, batch: object) -> bool:
+        """Returns whether `batch` is complete, and frees it if so."""
+
+
+class MooncakeDriver(ReadingDriver):
+    def connect(self, is_source: bool) -> None:
+        os.environ.update(MC_FORCE_TCP="1", MC_TCP_BIND_ADDRESS="127.0.0.1", MC_LOG_LEVEL="ERROR")
+        from mooncake.engine import TransferEngine
+
+        self.engine = TransferEngine()
+        if self.engine.initialize("127.0.0.1", "P2PHANDSHAKE", "tcp", "") != 0:
+            raise RuntimeError("Mooncake did not initialize")
+        self.engine.register_memory(self.pages.ctypes.data, self.pages.nbytes)
+        self.peer.send(f"127.0.0.1:{self.engine.get_rpc_port()}")
+        self.peer_name = self.peer.recv()
+
+    def start_batch(self, local_addresses: PageIndices, remote_addresses: PageIndices) -> object:
+        return self.engine.batch_transfer_async_read(
+            self.peer_name,
+            local_addresses.tolist(),
+            remote_addresses.tolist(),
+            [self.page_bytes] * len(local_addresses),
+        )
+
+    def poll_batch(self, batch: object) -> bool:
+        status = self.engine.transfer_check_status(batch)
+        if status < 0:
+            raise RuntimeError(f"a Mooncake batch ended with status {status}")
+        return status == 1
+
+
+class NixlDriver(ReadingDriver):
+    def connect(self, is_source: bool) -> None:
+        os.environ.update(UCX_TLS="tcp", UCX_NET_DEVICES="lo", UCX_TCP_RCVBUF="2M")
+        logging.disable(logging.INFO)
+        from nixl_cu12._api import nixl_agent, nixl_agent_config
+
+        # The consumer's polls drive its transfers. The source's thread sleeps until an event.
+        config = nixl_agent_config(enable_prog_thread=is_source, prog_thread_delay_us=100_000)
+        self.agent = nixl_agent(str(os.getpid()), config)
+        self.agent.register_memory([(self.pages.ctypes.data, self.pages.nbytes, 0, "")], "DRAM")
+        self.peer.send(self.agent.get_agent_metadata())
+        self.peer_name = self.agent.add_remote_agent(self.peer.recv())
+
+    def start_batch(self, local_addresses: PageIndices, remote_addresses: PageIndices) -> object:
+        def create_descriptors(addresses: PageIndices) -> object:
+            rows = np.zeros((len(addresses), 3), np.uint64)
+            rows[:, 0], rows[:, 1] = addresses, self.page_bytes
+            return self.agent.get_xfer_descs(rows, "DRAM")
+
+        batch = self.agent.initialize_xfer(
+            "READ",
+            create_descriptors(local_addresses),
+            create_descriptors(remote_addresses),
+            self.peer_name,
+        )
+        self.agent.transfer(batch)
+        return batch
+
+    def poll_batch(self, batch: object) -> bool:
+        state = self.agent.check_xfer_state(batch)
+        if state == "ERR":
+            raise RuntimeError("a NIXL batch failed")
+        if state == "DONE":
+            self.agent.release_xfer_handle(batch)
+        return state == "DONE"

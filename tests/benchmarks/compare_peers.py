@@ -20,6 +20,7 @@ from multiprocessing.queues import SimpleQueue
 from multiprocessing.synchronize import Barrier
 
 import numpy as np
+
 from transfer_drivers import Driver, KvhandoffDriver, MooncakeDriver, NixlDriver, PageIndices, Pages
 
 BARRIER_TIMEOUT_S = 60

@@ -28,6 +28,9 @@ if(KVHANDOFF_BUILD_CLUSTER)
   target_compile_definitions(bench_test PRIVATE
                              KVHANDOFF_SCENARIO_DIRECTORY="${PROJECT_SOURCE_DIR}/scenarios")
 
+  add_executable(simulate_rescue EXCLUDE_FROM_ALL benchmarks/rescue_simulation.cpp)
+  target_link_libraries(simulate_rescue PRIVATE kvhandoff_simulation)
+
   find_package(benchmark REQUIRED)
   add_executable(microbenchmarks EXCLUDE_FROM_ALL benchmarks/model_benchmark.cpp
                  benchmarks/streaming_benchmark.cpp)

@@ -10,6 +10,7 @@
 #include "kvhandoff/source.h"
 #include "serving/engine.h"
 #include "serving/roles.h"
+#include "serving/timeouts.h"
 
 namespace kvhandoff::serving {
 
@@ -33,6 +34,8 @@ struct DecodeWorkerOptions {
   Duration silence_timeout = LoaderOptions{}.silence_timeout;
   /// Whether a request whose pod has failed may use another pod instead of local prefill.
   bool allows_second_attempts = true;
+  /// What the first write to each byte of the pool costs on this machine.
+  std::chrono::duration<double> first_touch_time_per_byte = kMaxFirstTouchTimePerByte;
   std::size_t max_stream_count = 4096;
   /// Passed to `LoaderOptions`.
   std::vector<Runtime*> receive_runtimes;

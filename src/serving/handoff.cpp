@@ -5,6 +5,7 @@
 
 #include "library/assertion.h"
 #include "library/net/units.h"
+#include "serving/timeouts.h"
 
 namespace kvhandoff::serving {
 
@@ -33,6 +34,8 @@ Handoff::Handoff(Services services, HandoffPlan plan, std::span<const Token> pro
       plan_(std::move(plan)),
       observer_(observer),
       start_time_(services.runtime.get_time()),
+      clock_(kHandoffCheckInterval),
+      clock_start_(clock_.advance(start_time_)),
       stripes_(plan_.ranks.size()),
       stripe_tickets_(plan_.ranks.size()) {
   const Task handle_late_reply = [this] {
@@ -62,12 +65,22 @@ Handoff::~Handoff() {
 }
 
 void Handoff::handle_reply(std::size_t stripe_index, const proto::PrefillReply& reply) {
-  stripes_[stripe_index].expected_end =
-      services_.runtime.get_time() + net::from_microseconds(reply.remaining_us());
+  const TimePoint now = services_.runtime.get_time();
+  const Duration remaining_time = net::from_microseconds(reply.remaining_us());
+  stripes_[stripe_index].expected_end = now + remaining_time;
+  // A slow answer to the request itself counts as lateness.
+  const Duration age = observe_age();
+  due_age_ = std::max(due_age_, (reply.has_delay() ? age : Duration{}) + 2 * remaining_time);
+  compute_time_ = std::min<std::chrono::duration<double>>(
+      plan_.nominal_time / stripes_.size() * std::max(1.0, double{reply.slowdown()}), due_age_ / 2);
+  services_.peer_baseline.record_slowdown(plan_.domain.pod, std::max(reply.slowdown(), 1.0F));
   if (reply.has_delay()) {
+    if (!services_.peer_baseline.is_outlier(plan_.domain.pod, reply.slowdown())) return;
     return observer_.handle_delay(*this, net::from_microseconds(reply.delay().lateness_us()));
   }
   if (has_tickets()) return;
+  ticket_delay_ = age;
+  has_slow_rank_ = has_slow_rank_ || reply.slowdown() > kToleratedSlowdown;
   if (!reply.has_ticket() || !add_ticket(stripe_index, reply.ticket())) {
     return finish(SkipReason::kPrefillRefused, std::nullopt);
   }
@@ -118,6 +131,24 @@ void Handoff::set_recompute_time(Duration recompute_time) {
   services_.loader.set_recompute_time(*load_id_, recompute_time);
 }
 
+Handoff::Progress Handoff::check_progress() {
+  const LoadProgress load =
+      (load_id_ ? services_.loader.get_progress(*load_id_) : std::nullopt).value_or(LoadProgress{});
+  const double received_share =
+      static_cast<double>(load.received_bytes) / static_cast<double>(plan_.layout.total_bytes);
+  // The next byte is due before the last one by the time that the ranks need for those in between.
+  const auto due_age = due_age_ + 2 * (received_share * plan_.first_touch_time -
+                                       (has_tickets() ? 1 - received_share : 0) * compute_time_);
+  const Duration lateness = std::max(std::chrono::duration_cast<Duration>(observe_age() - due_age),
+                                     ticket_delay_ + load.silence);
+  max_lateness_ = std::max(max_lateness_, lateness);
+  return {lateness, load.remaining_time};
+}
+
+Duration Handoff::observe_age() {
+  return clock_.advance(services_.runtime.get_time()) - clock_start_;
+}
+
 TimePoint Handoff::get_expected_end() const {
   return std::ranges::max(stripes_, {}, &Stripe::expected_end).expected_end;
 }
@@ -125,6 +156,10 @@ TimePoint Handoff::get_expected_end() const {
 void Handoff::finish(std::optional<FallbackCause> cause, std::optional<BlockList> blocks) {
   end_jobs(cause.has_value());
   load_id_.reset();
+  if (!cause) {
+    services_.peer_baseline.record_lateness(plan_.domain.host,
+                                            std::max(max_lateness_, observe_age() - due_age_));
+  }
   observer_.handle_end(*this, cause, std::move(blocks));
 }
 

@@ -8,7 +8,9 @@
 
 #include "kvhandoff/loader.h"
 #include "library/net/lifetime.h"
+#include "library/net/observed_clock.h"
 #include "serving/model_profile.h"
+#include "serving/peer_baseline.h"
 #include "serving/prefill_client.h"
 
 namespace kvhandoff::serving {
@@ -43,6 +45,10 @@ struct HandoffPlan {
   /// One for each stripe, in the order of their ranks.
   std::vector<Rank> ranks;
   BlockLayout layout;
+  /// The prefill time on one idle rank.
+  Duration nominal_time{};
+  /// The time of the page faults in the destination.
+  Duration first_touch_time{};
   /// The time until the first token is due.
   Duration timeout{};
   bool is_urgent = false;
@@ -58,6 +64,15 @@ class Handoff {
     PrefillClient& prefill_client;
     Loader& loader;
     FleetWatcher& fleet_watcher;
+    PeerBaseline& peer_baseline;
+  };
+
+  struct Progress {
+    /// The time that it has lost: the wait for its tickets plus its present silence, or how far
+    /// its bytes are behind half the pace that the ranks have stated, whichever is longer.
+    Duration lateness;
+    /// The time until the load ends at its recent rate, if the link limits it.
+    std::optional<Duration> remaining_link_time;
   };
 
   /// No call is made inline by a member of the handoff, and any call may destroy the handoff.
@@ -68,7 +83,8 @@ class Handoff {
     virtual void handle_tickets(Handoff& handoff) = 0;
     /// A rank has been silent for half of the silence timeout.
     virtual void handle_silence(Handoff& handoff) = 0;
-    /// A rank reports that it is too slow, and that the handoff will end `lateness` too late.
+    /// A rank is much slower than those of other pods, and the handoff will end `lateness` too
+    /// late.
     virtual void handle_delay(Handoff& handoff, Duration lateness) = 0;
     /// The last call. Without `cause`, `blocks` hold the verified state. `blocks` is empty if no
     /// load had started.
@@ -92,6 +108,10 @@ class Handoff {
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   /// When the slowest rank will have computed its stripe, as last reported.
   [[nodiscard]] TimePoint get_expected_end() const;
+  /// Whether a rank stated a slowdown above kToleratedSlowdown with its ticket.
+  [[nodiscard]] bool has_slow_rank() const { return has_slow_rank_; }
+  /// Call it every kHandoffCheckInterval.
+  [[nodiscard]] Progress check_progress();
 
  private:
   struct Stripe {
@@ -104,12 +124,23 @@ class Handoff {
   [[nodiscard]] bool add_ticket(std::size_t stripe_index, std::string_view bytes);
   void handle_rpc_failure(std::size_t stripe_index, FallbackReason reason);
   void finish(std::optional<FallbackCause> cause, std::optional<BlockList> blocks);
+  [[nodiscard]] Duration observe_age();
   void end_jobs(bool cancels_work);
 
   Services services_;
   HandoffPlan plan_;
   Observer& observer_;
   TimePoint start_time_;
+  /// Lateness is measured on it, so that a pause of this worker does not count against the pod.
+  net::ObservedClock clock_;
+  TimePoint clock_start_;
+  /// The age at which the last byte is due: twice what the ranks have stated.
+  Duration due_age_{};
+  /// The part of the stated time in which the ranks compute this job.
+  std::chrono::duration<double> compute_time_{};
+  Duration ticket_delay_{};
+  Duration max_lateness_{};
+  bool has_slow_rank_ = false;
   std::vector<Stripe> stripes_;
   std::vector<Ticket> stripe_tickets_;
   std::optional<Ticket> ticket_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "serving/peer_baseline.h"
 #include "serving/timeouts.h"
 
 namespace kvhandoff::serving {
@@ -11,8 +12,6 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr std::size_t kMaxPendingChunkCount = 4;
-/// Pods whose speeds differ by a factor of 2 are healthy, so only a larger slowdown is evidence.
-constexpr double kToleratedSlowdown = 2.5;
 /// The excess time at which a device is impaired. A hung device reaches it in this time, and one
 /// that is 5 times too slow in twice this time, which leaves half of the budget for the rescue.
 constexpr Duration kImpairedExcessTime = kAddedDelayBudget / 4;
@@ -86,6 +85,7 @@ void MeteredEngine::start_chunk(Duration nominal_time) {
   pending_time_ += nominal_time;
   if (pending_chunk_count_++ > 0) return;
   chunk_start_ = runtime_.get_time();
+  was_last_chunk_slow_ = false;
   // An idle device gives no evidence, so its record fades.
   excess_time_ -= std::min(excess_time_, (chunk_start_ - last_chunk_end_) / 4);
 }
@@ -93,6 +93,7 @@ void MeteredEngine::start_chunk(Duration nominal_time) {
 void MeteredEngine::finish_chunk(Duration nominal_time) {
   const TimePoint now = runtime_.get_time();
   const Duration time = get_running_time();
+  was_last_chunk_slow_ = time > kToleratedSlowdown * nominal_time;
   excess_time_ = std::min(get_excess_time(time, nominal_time), 2 * kImpairedExcessTime);
   recent_cost_.add_sample(now, Seconds(nominal_time).count(), time);
   // The limit keeps one pause of the process from looking like a slow device for seconds.
@@ -143,7 +144,8 @@ bool MeteredEngine::is_impaired() const {
   if (!is_prefilling()) return false;
   const Duration excess_time =
       get_excess_time(get_running_time(), pending_time_ / pending_chunk_count_);
-  return std::max(excess_time, excess_time_) >= kImpairedExcessTime;
+  return (was_last_chunk_slow_ || excess_time > excess_time_) &&
+         std::max(excess_time, excess_time_) >= kImpairedExcessTime;
 }
 
 }  // namespace kvhandoff::serving

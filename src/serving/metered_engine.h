@@ -44,7 +44,7 @@ class MeteredEngine {
   [[nodiscard]] double get_max_slowdown() const;
   /// Over the last chunks, including the one that is running.
   [[nodiscard]] double get_recent_slowdown() const;
-  /// Whether the device has lately been so slow for so long that noise does not explain it.
+  /// Whether the device is too slow now, and has been for so long that noise does not explain it.
   [[nodiscard]] bool is_impaired() const;
 
  private:
@@ -70,6 +70,8 @@ class MeteredEngine {
   policy::CostEstimator recent_cost_;
   /// A cumulative sum (CUSUM) of the time by which chunks exceeded the tolerated slowdown.
   Duration excess_time_{};
+  /// The last chunk added to `excess_time_`, and the device has not been idle since.
+  bool was_last_chunk_slow_ = false;
   std::unique_ptr<Engine> engine_;
 };
 

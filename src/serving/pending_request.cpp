@@ -51,6 +51,8 @@ void PendingRequest::start() {
   std::optional<BlockList> blocks = coordinator_.pool_.reserve(plan_.layout.total_bytes);
   if (!blocks) return refuse(RefusalReason::kMemory);
   blocks_ = std::make_shared<BlockList>(std::move(*blocks));
+  plan_.first_touch_time = coordinator_.estimate_first_touch_time(plan_.layout.get_block_count());
+  reserved_time_ = std::max(nominal_time_, plan_.first_touch_time);
   coordinator_.schedule_.set_slowdown(coordinator_.get_max_slowdown());
   if (plan_.ranks.empty()) return admit_locally(SkipReason::kNoPod);
   if (const auto reason = coordinator_.loader_.check_domain(plan_.domain)) {
@@ -71,7 +73,7 @@ void PendingRequest::start() {
 policy::Reservation PendingRequest::create_reservation(TimePoint expected_end) const {
   const TimePoint now = get_time();
   // The ranks' estimate is a mean, and leaves out the transfer of the last chunk.
-  return {.prefill_time = nominal_time_,
+  return {.prefill_time = reserved_time_,
           .deadline = first_token_deadline_,
           .host = plan_.domain.host,
           .expected_end = now + (expected_end - now) * 5 / 4};
@@ -93,7 +95,7 @@ bool PendingRequest::try_admit(const policy::Reservation& reservation) {
 void PendingRequest::admit_locally(const FallbackCause& cause) {
   const TimePoint expected_end =
       get_time() + std::chrono::ceil<Duration>(nominal_time_ * coordinator_.get_max_slowdown());
-  if (try_admit({nominal_time_, first_token_deadline_, {}, expected_end})) {
+  if (try_admit({reserved_time_, first_token_deadline_, {}, expected_end})) {
     start_local_prefill(cause);
   }
 }
@@ -107,7 +109,13 @@ void PendingRequest::refuse(RefusalReason reason) {
 
 void PendingRequest::handle_tickets(Handoff& handoff) {
   if (&handoff == second_attempt_.get()) return compare_second_attempt();
-  if (try_admit(create_reservation(handoff.get_expected_end()))) start_load();
+  const policy::Reservation reservation = create_reservation(handoff.get_expected_end());
+  // A long queue is overload, and the device stays in reserve. A slow rank is what it is kept for.
+  if (handoff.has_slow_rank() && !coordinator_.schedule_.has_time_for_handoff(reservation)) {
+    handoff_.reset();
+    return admit_locally(FallbackReason::kSlow);
+  }
+  if (try_admit(reservation)) start_load();
 }
 
 void PendingRequest::start_load() {
@@ -131,13 +139,18 @@ void PendingRequest::handle_delay(Handoff& handoff, Duration lateness) {
       lateness < coordinator_.options_.silence_timeout) {
     return;
   }
-  const TimePoint now = get_time();
-  const Duration remaining_time = handoff.get_expected_end() - now;
+  rescue_slow_load(handoff.get_expected_end() - get_time());
+}
+
+void PendingRequest::rescue_slow_load(Duration remaining_time) {
   const bool is_second_attempt_faster = second_attempt_ && second_attempt_->has_tickets() &&
                                         estimate_second_attempt_time() < remaining_time;
-  if ((is_second_attempt_faster || estimate_local_time() < remaining_time) &&
-      coordinator_.schedule_.has_spare_time(now, request_index_)) {
-    return handoff.abandon_load(FallbackReason::kSlow);
+  // The question is repeated, so a long queue moves as fast as the device takes it.
+  const bool is_local_prefill_faster = estimate_local_time() < remaining_time &&
+                                       coordinator_.estimate_local_time({}) <= kAddedDelayBudget;
+  if ((is_second_attempt_faster || is_local_prefill_faster) &&
+      coordinator_.schedule_.has_spare_time(get_time(), request_index_)) {
+    return handoff_->abandon_load(FallbackReason::kSlow);
   }
   consider_second_attempt();
 }
@@ -168,8 +181,10 @@ void PendingRequest::start_local_prefill(const FallbackCause& cause) {
   coordinator_.schedule_.start_local_prefill(get_time(), request_index_);
   emit_event(create_event("fallback", to_string(cause)));
   if (!plan_.is_urgent) coordinator_.callbacks_.on_fallback(request_index_, cause);
-  // The reserved time of a late handoff has begun, so it cannot wait for another one.
-  if (!is_pod_at_fault(cause) || cause == FallbackCause(FallbackReason::kDeadline)) {
+  // A rank refuses a prompt that exceeds its pool, which a stripe may fit. The reserved time of a
+  // late handoff has begun, so it cannot wait for another one.
+  if (cause != FallbackCause(SkipReason::kPrefillRefused) &&
+      (!is_pod_at_fault(cause) || cause == FallbackCause(FallbackReason::kDeadline))) {
     allows_second_attempt_ = false;
   }
   compare_second_attempt();
@@ -180,13 +195,13 @@ void PendingRequest::start_local_prefill(const FallbackCause& cause) {
 void PendingRequest::submit_chunk() {
   KVHANDOFF_ASSERT(state_ == State::kPrefilling);
   MeteredEngine& engine = coordinator_.engine_;
-  const std::size_t begin = submitted_bytes_;
   ++pending_chunk_count_;
-  submitted_bytes_ = engine.submit_chunk(*prefill_, begin, plan_.layout.total_bytes,
+  submitted_bytes_ = engine.submit_chunk(*prefill_, submitted_bytes_, plan_.layout.total_bytes,
                                          lifetime_.guard([this] { finish_chunk(); }));
-  const ModelProfile& model = engine.get_profile();
+  const double remaining_share = static_cast<double>(plan_.layout.total_bytes - submitted_bytes_) /
+                                 static_cast<double>(plan_.layout.total_bytes);
   coordinator_.schedule_.set_prefill_time(
-      request_index_, model.get_nominal_prefill_time(plan_.layout.total_bytes - submitted_bytes_));
+      request_index_, std::chrono::ceil<Duration>(reserved_time_ * remaining_share));
   if (submitted_bytes_ == plan_.layout.total_bytes) read_state(false);
 }
 
@@ -213,21 +228,51 @@ void PendingRequest::read_state(bool used_transfer) {
 }
 
 void PendingRequest::check_handoffs() {
-  if (state_ == State::kLoading) handoff_->set_recompute_time(estimate_local_time());
-  if (second_attempt_) {
-    const Duration age = get_time() - second_attempt_->get_start_time();
-    if (!second_attempt_->has_tickets() && age >= 2 * kHandoffCheckInterval) {
-      // Its host may have failed together with the assigned one.
-      drop_second_attempt();
-      return consider_second_attempt();
-    }
-    if (state_ != State::kPrefilling && age > coordinator_.options_.silence_timeout) {
-      // The first handoff has recovered, or is the faster one.
-      second_attempt_.reset();
-      second_attempt_token_.reset();
-    }
+  if (second_attempt_) check_second_attempt();
+  if (state_ == State::kPrefilling) return consider_second_attempt();
+  if (state_ == State::kAwaitingTickets && is_overdue(handoff_->check_progress().lateness)) {
+    handoff_.reset();
+    return admit_locally(FallbackReason::kSlow);
   }
-  if (state_ == State::kPrefilling) consider_second_attempt();
+  if (state_ == State::kLoading) check_load();
+}
+
+void PendingRequest::check_second_attempt() {
+  const Duration age = get_time() - second_attempt_->get_start_time();
+  if (!second_attempt_->has_tickets() && age >= 2 * kHandoffCheckInterval) {
+    // Its host may have failed together with the assigned one.
+    drop_second_attempt();
+    consider_second_attempt();
+  } else if (state_ != State::kPrefilling && age > kAddedDelayBudget) {
+    // The first handoff has recovered, or is the faster one.
+    second_attempt_.reset();
+    second_attempt_token_.reset();
+  }
+}
+
+void PendingRequest::check_load() {
+  const auto [lateness, link_time] = handoff_->check_progress();
+  // Without a rate, a handoff is expected to lose as much time again.
+  if (is_overdue(lateness)) {
+    const Duration compute_time = handoff_->get_expected_end() - get_time();
+    return rescue_slow_load(link_time.value_or(std::max(compute_time, Duration{}) + lateness));
+  }
+  // The loader decides when a slow link has lost enough time, and the head start begins before
+  // that.
+  Duration fallback_time = estimate_local_time();
+  if (link_time > std::max(nominal_time_, kAddedDelayBudget / 2) || is_overdue(3 * lateness / 2)) {
+    consider_second_attempt();
+  }
+  if (second_attempt_ && second_attempt_->has_tickets()) {
+    fallback_time = std::min(fallback_time, estimate_second_attempt_time());
+  }
+  handoff_->set_recompute_time(fallback_time);
+}
+
+// The RPC and the load each have a timeout of their own, which a slow link can use up in turn.
+bool PendingRequest::is_overdue(Duration lateness) const {
+  return lateness > coordinator_.options_.silence_timeout + kHandoffCheckInterval / 2 &&
+         lateness > coordinator_.peer_baseline_.get_tolerated_lateness(plan_.domain.host);
 }
 
 Duration PendingRequest::estimate_local_time() const {
@@ -279,7 +324,7 @@ void PendingRequest::compare_second_attempt() {
   prefill_.reset();
   // It keeps the reservation with which it was admitted, in case this attempt fails too.
   coordinator_.schedule_.start_handoff(request_index_, reservation.host, reservation.expected_end);
-  coordinator_.schedule_.set_prefill_time(request_index_, nominal_time_);
+  coordinator_.schedule_.set_prefill_time(request_index_, reserved_time_);
   handoff_ = std::move(second_attempt_);
   plan_ = handoff_->get_plan();
   emit_event(create_event("second_attempt"));
@@ -293,11 +338,13 @@ void PendingRequest::drop_second_attempt() {
 }
 
 std::unique_ptr<Handoff> PendingRequest::create_handoff(HandoffPlan plan) {
+  plan.nominal_time = nominal_time_;
+  plan.first_touch_time = plan_.first_touch_time;
   plan.timeout = first_token_deadline_ - get_time();
   Handoff::Observer& observer = *this;
   return std::make_unique<Handoff>(
       Handoff::Services{coordinator_.runtime_, coordinator_.prefill_client_, coordinator_.loader_,
-                        coordinator_.fleet_watcher_},
+                        coordinator_.fleet_watcher_, coordinator_.peer_baseline_},
       std::move(plan), prompt_, observer);
 }
 

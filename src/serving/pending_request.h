@@ -26,7 +26,7 @@ class PendingRequest final : private Handoff::Observer {
   /// Requires local prefill with chunks left.
   void submit_chunk();
   void abandon_late_handoff();
-  /// Call it every kHandoffCheckInterval.
+  /// Call it every kHandoffCheckInterval. It may refuse the request.
   void check_handoffs();
 
  private:
@@ -61,6 +61,11 @@ class PendingRequest final : private Handoff::Observer {
   void finish_chunk();
   void read_state(bool used_transfer);
 
+  void check_second_attempt();
+  void check_load();
+  [[nodiscard]] bool is_overdue(Duration lateness) const;
+  /// Abandons the load if a fallback would take less than `remaining_time`.
+  void rescue_slow_load(Duration remaining_time);
   /// The expected time until local prefill would be, or will be, complete.
   [[nodiscard]] Duration estimate_local_time() const;
   /// Starts one if local prefill would add too much time, and a pod is available.
@@ -84,6 +89,8 @@ class PendingRequest final : private Handoff::Observer {
   const Duration nominal_time_;
   const TimePoint first_token_deadline_;
   const TimePoint deadline_;
+  /// `nominal_time_`, or the time of the page faults in its blocks if that is longer.
+  Duration reserved_time_{};
 
   State state_ = State::kAwaitingTickets;
   /// Empty while the loader has them. The engine's chunks share them.

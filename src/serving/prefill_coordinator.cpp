@@ -92,7 +92,8 @@ void PrefillCoordinator::check_handoffs() {
   for (const RequestIndex request_index : scheduler_.select_late_handoffs(runtime_.get_time())) {
     requests_.at(request_index)->abandon_late_handoff();
   }
-  for (const auto& [request_index, request] : requests_) request->check_handoffs();
+  for (auto entry = requests_.begin(); entry != requests_.end();)
+    (entry++)->second->check_handoffs();
 }
 
 double PrefillCoordinator::get_prefill_share() const {
@@ -104,6 +105,15 @@ Duration PrefillCoordinator::estimate_local_time(Duration nominal_time) const {
   return std::chrono::duration_cast<Duration>(
       (schedule_.get_local_backlog() + engine_.get_pending_time() + nominal_time) *
       engine_.get_mean_slowdown() / get_prefill_share());
+}
+
+Duration PrefillCoordinator::estimate_first_touch_time(std::size_t block_count) const {
+  const std::size_t used_count = pool_.get_block_count() - pool_.get_free_block_count();
+  const std::size_t untouched_count =
+      used_count - std::min(used_count, pool_.get_touched_block_count());
+  const std::size_t byte_count =
+      std::min(untouched_count, block_count) * engine_.get_profile().block_bytes;
+  return std::chrono::ceil<Duration>(options_.first_touch_time_per_byte * byte_count);
 }
 
 double PrefillCoordinator::get_max_slowdown() const {

@@ -64,6 +64,8 @@ class PrefillCoordinator {
   friend class PendingRequest;
 
   [[nodiscard]] bool is_baseline() const;
+  /// The time of the page faults in the last `block_count` blocks that were reserved.
+  [[nodiscard]] Duration estimate_first_touch_time(std::size_t block_count) const;
   /// A healthy pod on none of `excluded_hosts`, if another second attempt may start.
   [[nodiscard]] std::optional<PodStatus> select_backup_pod(
       const std::vector<std::string>& excluded_hosts);
@@ -78,6 +80,7 @@ class PrefillCoordinator {
   Callbacks callbacks_;
   PrefillClient prefill_client_;
   Loader loader_;
+  PeerBaseline peer_baseline_;
   policy::ReservationSchedule schedule_;
   policy::FallbackScheduler scheduler_;
   std::minstd_rand random_;

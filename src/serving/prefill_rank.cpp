@@ -76,6 +76,8 @@ class PrefillRank final : public Role {
     std::unique_ptr<Prefill> prefill{};
     std::size_t submitted_bytes = 0;
     TimePoint last_submit_time{};
+    /// Its `nominal_end` at the last reply.
+    TimePoint reported_end{};
 
     [[nodiscard]] std::size_t get_total_bytes() const {
       return offer->get_ticket().layout.total_bytes;
@@ -158,9 +160,12 @@ class PrefillRank final : public Role {
       return connection.send(reply);
     }
     const TimePoint now = runtime_.get_time();
-    const Queue::Entry& entry = *add_job(now, connection, request, *layout);
+    Queue::Entry& entry = *add_job(now, connection, request, *layout);
+    entry.job.reported_end = entry.nominal_end;
     reply.set_ticket(entry.job.offer->get_ticket().to_bytes());
     reply.set_remaining_us(net::to_microseconds(estimate_time(entry.nominal_end - now)));
+    reply.set_slowdown(
+        static_cast<float>(std::max(engine_.get_mean_slowdown(), engine_.get_recent_slowdown())));
     connection.send(reply);
     run_jobs();
   }
@@ -293,27 +298,36 @@ class PrefillRank final : public Role {
   }
 
   void check_speed() {
-    if (was_impaired_ && engine_.is_impaired()) report_delays();
+    was_impaired_ = engine_.is_impaired();
+    report_delays();
     run_jobs();
   }
 
-  /// Each decode worker decides, because only it knows what a fallback would cost.
+  /// Tells the workers of all jobs if the device is impaired, and otherwise those of the jobs that
+  /// were overtaken. Each worker decides, because only it knows what a fallback would cost.
   void report_delays() {
     const TimePoint now = runtime_.get_time();
-    const double slowdown = engine_.get_recent_slowdown();
+    const double slowdown =
+        was_impaired_ ? engine_.get_recent_slowdown() : engine_.get_mean_slowdown();
     Duration nominal_time = engine_.get_pending_time();
+    std::vector<Connection*> connections;
     proto::PrefillReply reply;
-    for (const Queue::Entry& entry : queue_) {
+    reply.set_slowdown(static_cast<float>(slowdown));
+    for (Queue::Entry& entry : queue_) {
       nominal_time += entry.remaining_time;
+      if (!was_impaired_ && entry.nominal_end - entry.job.reported_end < kHandoffCheckInterval)
+        continue;
+      entry.job.reported_end = entry.nominal_end;
       const Duration remaining_time =
           std::max(multiply_duration(nominal_time, slowdown), engine_.get_running_time());
       reply.set_job_id(entry.job.request.job_id());
       reply.set_remaining_us(net::to_microseconds(remaining_time));
       reply.mutable_delay()->set_lateness_us(
-          net::to_microseconds(now + remaining_time - entry.nominal_end));
+          was_impaired_ ? net::to_microseconds(now + remaining_time - entry.nominal_end) : 0);
       entry.job.connection->queue(reply);
+      connections.push_back(entry.job.connection);
     }
-    for (const Queue::Entry& entry : queue_) entry.job.connection->flush();
+    for (Connection* connection : connections) connection->flush();
   }
 
   void emit_event(std::string_view name, const Job& job) const {

@@ -48,10 +48,12 @@ RoutedRequest::RoutedRequest(Router& router, GenerationRequest request,
   if (request_.timeout) {
     deadline_ = event.time + *request_.timeout;
   } else {
-    // The default leaves time for a handoff that fails at its end, and then for local prefill.
+    // The default leaves time for a handoff that fails at its end, and then for local prefill into
+    // untouched memory beside decode steps.
     const auto choice = router_.worker_selector.select_worker(
         event.time, {.prefill_time = prefill_time_, .state_bytes = layout_.total_bytes});
     deadline_ = event.time + kDefaultFirstTokenTimeout + 2 * prefill_time_ +
+                std::chrono::ceil<Duration>(2 * kMaxFirstTouchTimePerByte * layout_.total_bytes) +
                 (choice ? choice->local_prefill.service_time : prefill_time_) +
                 get_remaining_decode_time();
   }

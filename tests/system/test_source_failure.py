@@ -119,7 +119,7 @@ def test_requests_behind_hung_compute_fall_back_and_later_ones_avoid_the_rank(st
     running, prefill = cluster.start_long_transfer()
     with stop_thread(cluster.get_processes()[prefill["node"]]["pid"], "compute"):
         fault_ms = get_time_ms()
-        queued = cluster.start_completion()
+        queued = cluster.start_completion(token_count=3000)
         for completion in (running, queued):
             assert assert_fell_back(cluster, completion, fault_ms)["reason"] == "slow"
         sleep_until(fault_ms + PROMISE_MS)

@@ -105,13 +105,7 @@ class FakeEngine final : public serving::Engine {
       state->read_blocks(0, block_count);
       return runtime_.post(lifetime_.guard(finish_read));
     }
-    const std::size_t batch_size = std::max<std::size_t>(kMaxReadBytes / layout.block_bytes, 1);
-    for (std::size_t begin = 0; begin < block_count; begin += batch_size) {
-      const std::size_t end = std::min(begin + batch_size, block_count);
-      device_->submit(
-          {}, [state, begin, end] { state->read_blocks(begin, end); },
-          count_progress(end == block_count ? finish_read : [] {}));
-    }
+    submit_reads(state, 0, finish_read);
   }
 
   void submit_decode_step(Task on_done) override {
@@ -144,6 +138,22 @@ class FakeEngine final : public serving::Engine {
     FakeEngine& engine_;
     std::shared_ptr<const PrefillState> state_;
   };
+
+  /// Submits a few kernels at a time, so that a short state does not wait for all of a long one.
+  void submit_reads(const std::shared_ptr<ReadState>& state, std::size_t begin,
+                    const Task& on_done) {
+    const std::size_t batch_size = std::max<std::size_t>(kMaxReadBytes / options_.block_bytes, 1);
+    const std::size_t round_end = std::min(begin + 8 * batch_size, state->digests.size());
+    const Task on_round_done = count_progress([this, state, round_end, on_done] {
+      round_end == state->digests.size() ? on_done() : submit_reads(state, round_end, on_done);
+    });
+    for (; begin < round_end; begin += batch_size) {
+      const std::size_t end = std::min(begin + batch_size, round_end);
+      device_->submit(
+          {}, [state, begin, end] { state->read_blocks(begin, end); },
+          end == round_end ? on_round_done : Task{});
+    }
+  }
 
   [[nodiscard]] Task count_progress(Task on_done) {
     return [this, on_done = std::move(on_done)] {

@@ -168,7 +168,16 @@ void run_decode_worker(NodeOptions options) {
       get_receive_thread_count(get_local_topology(node_options), get_machine_resources()));
   for (Runtime*& runtime : worker.receive_runtimes) runtime = &node.start_runtime();
 
+  const TimePoint prefault_start = std::chrono::steady_clock::now();
   BlockPool pool = create_pool(node_options, PoolOwner::kDecodeWorker);
+  // Prefaulting measures the first touches of this machine's memory, unless it is too short to
+  // time.
+  const std::size_t touched_bytes = pool.get_touched_block_count() * settings.block_bytes;
+  if (touched_bytes * worker.first_touch_time_per_byte > std::chrono::milliseconds(100)) {
+    worker.first_touch_time_per_byte = std::min<std::chrono::duration<double>>(
+        worker.first_touch_time_per_byte,
+        (std::chrono::steady_clock::now() - prefault_start) / static_cast<double>(touched_bytes));
+  }
   node.run_service([&](Runtime& runtime) {
     return std::make_unique<WorkerService>(serving::create_decode_worker(
         runtime, node.start_engine(runtime, model::ComputePriority::kDecodeWorker), pool, worker));

@@ -1,0 +1,96 @@
+"""A decode worker's device: hung, shared with other programs, or busy with local prefill."""
+
+import os
+import subprocess
+import sys
+
+from support.client import fetch_text
+from support.promises import PROMISE_MS
+from support.thread_stop import stop_thread
+from support.waiting import get_time_ms, sleep_until, wait_until
+
+
+def assert_in_time_or_refused(cluster, completion, timeout_ms):
+    """Returns whether the request was accepted."""
+    completion.wait_for_end()
+    assert completion.end_ms - completion.sent_ms <= timeout_ms, completion
+    if completion.status == 429:
+        assert not cluster.events.find("admit", request_id=completion.request_id), completion
+        return False
+    cluster.assert_succeeded(completion)
+    return True
+
+
+def test_requests_leave_a_worker_whose_compute_hangs_and_its_probes_fail(start_cluster):
+    cluster = start_cluster(pods=1, ranks_per_pod=1, decode_workers=2)
+    completion, _ = cluster.start_long_transfer(timeout_ms=8000)
+    worker = cluster.get_decode_worker(completion)
+    process = cluster.get_processes()[worker]
+
+    def get_probe_statuses():
+        return [fetch_text(process["admin_url"] + path)[0] for path in ("/healthz", "/readyz")]
+
+    with stop_thread(process["pid"], "compute"):
+        assert assert_in_time_or_refused(cluster, completion, 8000)
+        assert cluster.events.wait_for("first_token")["node"] != worker
+        assert get_probe_statuses() == [503, 503]
+        assert cluster.get_decode_worker(cluster.complete()) != worker
+
+    wait_until(lambda: get_probe_statuses() == [200, 200], "the worker to recover")
+    cluster.assert_promises()
+
+
+def test_no_accepted_request_is_late_while_other_programs_take_every_cpu(start_cluster, exit_stack):
+    cluster = start_cluster(decode_step_us=20_000)
+    for cpu in os.sched_getaffinity(0):
+        busy_loop = subprocess.Popen([sys.executable, "-c", "while True: pass"])
+        exit_stack.callback(busy_loop.wait)
+        exit_stack.callback(busy_loop.kill)
+        os.sched_setaffinity(busy_loop.pid, {cpu})
+    # An idle worker measures its device once a second.
+    start_ms = get_time_ms() + PROMISE_MS
+    completions = []
+    for index in range(60):
+        sleep_until(start_ms + 100 * index)
+        completions.append(cluster.start_completion(1000, max_tokens=20, timeout_ms=8000))
+
+    accepted = [c for c in completions if assert_in_time_or_refused(cluster, c, 8000)]
+    assert len(accepted) >= 3
+    cluster.assert_promises()
+
+
+def test_long_prompt_on_untouched_memory_is_in_time_or_refused_at_once(start_cluster):
+    cluster = start_cluster(
+        pods=1,
+        ranks_per_pod=1,
+        decode_workers=1,
+        kv_bytes_per_token=16_384,
+        block_bytes=None,
+        prefill_us_per_token=0,
+        prefault_bytes=0,
+    )
+    # Writing these 2 GiB takes 0.5 s at the nominal rate, and the first touches take longer.
+    body = {"token_count": 131_072, "max_tokens": 1}
+    tight = cluster.start_completion(timeout_ms=900, **body).wait_for_end()
+    assert tight.status == 429, tight
+    assert not cluster.events.find("admit")
+    assert cluster.start_completion(**body).wait_for_end().is_complete
+
+
+def test_local_prefill_uses_only_the_time_between_decode_steps(start_cluster):
+    cluster = start_cluster(pods=1, ranks_per_pod=1, decode_workers=1, decode_step_us=20_000)
+    cluster.inject_fault("kill", "pod/0")
+    cluster.events.wait_for("view", node="decode/0", verdict="dead")
+    stream = cluster.start_completion(max_tokens=70)
+    stream.wait_for_tokens(2)
+    # 1.5 s of prefill, on a device of which decode steps take 40%.
+    long_prompt = cluster.start_completion(15_000, max_tokens=1)
+    cluster.events.wait_for("fallback", request_id=long_prompt.request_id)
+    metrics = cluster.get_metrics("decode/0")
+    cluster.assert_all_succeeded()
+
+    assert metrics["kvhandoff_local_prefill_budget_ratio"] == 0.6
+    assert metrics["kvhandoff_local_prefill_queue_seconds"] > 1.5
+    assert long_prompt.end_ms - long_prompt.sent_ms > 2300
+    assert stream.get_max_token_gap_ms() <= 100
+    cluster.assert_promises()

@@ -315,7 +315,8 @@ Duration PendingRequest::estimate_second_attempt_time() const {
 void PendingRequest::compare_second_attempt() {
   if (state_ != State::kPrefilling || !second_attempt_ || !second_attempt_->has_tickets()) return;
   const policy::Reservation reservation = create_reservation(second_attempt_->get_expected_end());
-  if (!allows_second_attempt_ || estimate_second_attempt_time() >= estimate_local_time() ||
+  if (!allows_second_attempt_ || second_attempt_->has_slow_rank() ||
+      estimate_second_attempt_time() >= estimate_local_time() ||
       !coordinator_.schedule_.has_time_for_handoff(reservation)) {
     return drop_second_attempt();
   }

@@ -70,7 +70,7 @@ class ComputeThread final : public ComputeDevice {
   void submit_step(Duration time, Task on_done) override {
     KVHANDOFF_ASSERT(!on_step_done_);
     on_step_done_ = std::move(on_done);
-    step_time_ = std::max(time, Duration(1));
+    step_end_ = std::chrono::steady_clock::now() + time;
     wake_thread();
   }
 
@@ -117,12 +117,12 @@ class ComputeThread final : public ComputeDevice {
     if (job.on_done) runtime_.post(finish_jobs_);
   }
 
-  /// A step occupies the device for wall time, because the host's other threads do not slow down a
-  /// GPU. See journal/decode-step.md.
+  /// A step occupies the device for wall time from its submission on, because the host's other
+  /// threads do not delay a GPU. See journal/decode-step.md.
   void run_pending_step() {
-    if (step_time_.load(std::memory_order_relaxed) == Duration::zero()) return;
+    if (step_end_.load(std::memory_order_relaxed) == TimePoint()) return;
     run_uncharged([this] {
-      const TimePoint end = std::chrono::steady_clock::now() + step_time_.exchange({});
+      const TimePoint end = step_end_.exchange({});
       while (std::chrono::steady_clock::now() < end) burn_cpu();
     });
     runtime_.post(finish_step_);
@@ -149,8 +149,8 @@ class ComputeThread final : public ComputeDevice {
   /// Owned by the runtime's thread. The last entry is empty, and the next job fills it.
   std::deque<Job> jobs_;
   Task on_step_done_;
-  /// Positive while a step waits for the thread.
-  std::atomic<Duration> step_time_{};
+  /// Set while a step waits for the thread.
+  std::atomic<TimePoint> step_end_{};
   /// The thread's CPU time at which all kernels so far are paid for. A kernel that overruns its
   /// cost shortens the next ones, so a whole prefill costs its sum.
   Duration busy_until_{};

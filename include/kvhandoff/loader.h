@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "kvhandoff/blocks.h"
+#include "kvhandoff/default_timeouts.h"
 #include "kvhandoff/event.h"
 #include "kvhandoff/fleet_watcher.h"
 #include "kvhandoff/runtime.h"
@@ -50,13 +51,13 @@ struct LoaderOptions {
   /// `kConnection` also turns off stall detection, which leaves only each load's `timeout`.
   FailureScope failure_scope = FailureScope::kPod;
   /// From kMinSilenceTimeout to `stall_timeout`.
-  Duration silence_timeout = std::chrono::milliseconds(300);
+  Duration silence_timeout = defaults::kSilenceTimeout;
   /// The longest time without payload for one load. Before the load's first byte is published, the
   /// time does not count while the source answers that its engine makes progress. The default is
   /// below 2 s by enough that a late timer still keeps that bound. At most kMaxStallTimeout.
-  Duration stall_timeout = std::chrono::milliseconds(1700);
+  Duration stall_timeout = defaults::kStallTimeout;
   /// A connection without loads is closed after this time.
-  Duration idle_timeout = std::chrono::seconds(5);
+  Duration idle_timeout = defaults::kIdleTimeout;
   /// If not empty, connections are spread over these runtimes, so that several cores receive.
   std::vector<Runtime*> receive_runtimes;
   EventSink on_event = ignore_event;
@@ -64,7 +65,7 @@ struct LoaderOptions {
 
 struct LoadOptions {
   /// Bounds the whole load, including the wait for prefill to start.
-  Duration timeout = std::chrono::seconds(30);
+  Duration timeout = defaults::kLoadTimeout;
   /// How long the caller would take to compute the state. If set, a slower transfer is abandoned.
   std::optional<Duration> recompute_time;
   /// The caller already has the blocks before this one, for example from its prefix cache. The

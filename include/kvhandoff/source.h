@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "kvhandoff/blocks.h"
+#include "kvhandoff/default_timeouts.h"
 #include "kvhandoff/event.h"
 #include "kvhandoff/runtime.h"
 #include "kvhandoff/ticket.h"
@@ -33,16 +34,16 @@ struct SourceOptions {
   /// Identifies whatever defines the state, such as the model and its KV layout. Only nodes with
   /// equal fingerprints work together.
   std::string fingerprint{};
-  Duration heartbeat_interval = std::chrono::milliseconds(150);
+  Duration heartbeat_interval = defaults::kHeartbeatInterval;
   /// The engine is stalled when it has pending work and reports no progress for this long. Loads
   /// that wait for it then fall back, and routers see `RankStatus::is_stalled`. The default keeps
   /// both within 2 s. See `Source::report_progress`.
-  Duration progress_timeout = std::chrono::milliseconds(1700);
+  Duration progress_timeout = defaults::kProgressTimeout;
   /// An offer is cancelled if no consumer claims or holds it within this time after it was fully
   /// published, or within this time after its creation if the engine is then stalled.
-  Duration claim_timeout = std::chrono::seconds(30);
+  Duration claim_timeout = defaults::kClaimTimeout;
   /// The offers that a consumer reads or holds are cancelled when it is silent for this long.
-  Duration consumer_timeout = std::chrono::seconds(2);
+  Duration consumer_timeout = defaults::kConsumerTimeout;
   /// The most payload that one connection sends ahead of the consumer's acknowledgement. It bounds
   /// what a small load waits behind, and throughput is at most this much for each round trip.
   std::size_t window_bytes = std::size_t{8} << 20;

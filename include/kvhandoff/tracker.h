@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "kvhandoff/default_timeouts.h"
 #include "kvhandoff/event.h"
 #include "kvhandoff/fleet_watcher.h"
 #include "kvhandoff/runtime.h"
@@ -21,12 +22,12 @@ struct TrackerOptions {
   /// `kConnection` makes the tracker a plain directory that neither votes nor quarantines.
   FailureScope failure_scope = FailureScope::kPod;
   /// A rank that is silent for this long causes a vote against its pod. At least 200 ms.
-  Duration heartbeat_timeout = std::chrono::milliseconds(550);
+  Duration heartbeat_timeout = defaults::kHeartbeatTimeout;
   /// A probe fails when its connection is silent for this long. That causes no vote if the rank
   /// served a probe on a new connection meanwhile. At least 200 ms.
-  Duration probe_timeout = std::chrono::milliseconds(350);
+  Duration probe_timeout = defaults::kProbeTimeout;
   /// How often each rank of a healthy pod is probed without a report.
-  Duration idle_probe_interval = std::chrono::seconds(3);
+  Duration idle_probe_interval = defaults::kIdleProbeInterval;
   EventSink on_event = ignore_event;
 };
 

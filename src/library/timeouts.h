@@ -1,9 +1,10 @@
-// The timeouts and intervals of the library, and the relations between them. The defaults of the
-// public options stand in the public headers.
+// The timeouts and intervals of the library, and the relations between them. The relations
+// include the defaults of the public options, whose values are in kvhandoff/default_timeouts.h.
 #pragma once
 
 #include <chrono>
 
+#include "kvhandoff/default_timeouts.h"
 #include "kvhandoff/types.h"
 
 namespace kvhandoff::timeouts {
@@ -13,6 +14,98 @@ using std::chrono::seconds;
 
 /// A dead pod is excluded, and a load without progress is abandoned, within this time.
 inline constexpr Duration kPromisedBound = seconds(2);
+
+/// The shortest time after which Linux repeats a lost packet by default.
+inline constexpr Duration kRetransmissionTimeout = milliseconds(200);
+
+// Connections.
+
+inline constexpr Duration kHandshakeTimeout = seconds(5);
+/// The kernel repeats a lost SYN only after `kKernelSynTimeout`, long past the silence timeout. So
+/// a connect starts over after this delay, which doubles until the kernel is the faster one.
+inline constexpr Duration kFirstConnectRestartDelay = milliseconds(80);
+inline constexpr Duration kKernelSynTimeout = seconds(1);
+/// The delay between the first attempts on two addresses of a name.
+inline constexpr Duration kNextAddressDelay = milliseconds(20);
+/// A name that has moved costs no failed connection if its lookup takes less than this.
+inline constexpr Duration kMaxLookupWait = milliseconds(50);
+/// Bounds the queries that a storm of reconnects sends for one name.
+inline constexpr Duration kMinLookupInterval = milliseconds(100);
+/// The shortest time between two `lookup_failed` events for one name.
+inline constexpr Duration kMinLookupErrorInterval = seconds(10);
+/// A full cache of names drops those that were not used for this long.
+inline constexpr Duration kUnusedNameLifetime = std::chrono::minutes(10);
+
+static_assert(3 * kFirstConnectRestartDelay < defaults::kSilenceTimeout,
+              "a load outlasts two lost SYNs");
+static_assert(kMaxLookupWait + kNextAddressDelay < defaults::kSilenceTimeout / 2);
+
+// Loads.
+
+/// How often a connection with reads checks them for silence and stalls.
+inline constexpr Duration kReadCheckInterval = milliseconds(25);
+/// Pings repeat while unanswered, so that TCP repairs a lost one without a retransmission timeout.
+inline constexpr Duration kPingInterval = milliseconds(50);
+/// Shows the source that its consumer is alive, even while a chunk trickles in.
+inline constexpr Duration kMaxAcknowledgeInterval = milliseconds(200);
+/// How often a consumer renews its hold on an offer that it has not claimed yet.
+inline constexpr Duration kHoldInterval = milliseconds(250);
+/// A fallback costs the decode worker compute, so a transfer that loses less than this continues.
+inline constexpr Duration kSlowMargin = milliseconds(100);
+/// The limits of the interval over which a load measures its rate.
+inline constexpr Duration kMinRateWindow = milliseconds(75);
+inline constexpr Duration kMaxRateWindow = milliseconds(600);
+/// A probe fails after this time even if its bytes still arrive.
+inline constexpr Duration kMaxProbeTime = seconds(2);
+/// The shortest time between two reports of one pod's silence to the trackers.
+inline constexpr Duration kMinFailureReportInterval = milliseconds(10);
+/// The delay between a consumer's probes of a suspected pod doubles between these two.
+inline constexpr Duration kMinSuspicionProbeDelay = milliseconds(25);
+inline constexpr Duration kMaxSuspicionProbeDelay = milliseconds(400);
+/// A suspected domain that nobody asks about for this long has probably left the fleet.
+inline constexpr Duration kUnusedSuspicionTimeout = seconds(60);
+/// Without trackers, only a ticket tells a consumer that a pod has a new address, and a caller asks
+/// a suspected pod for none. So evidence expires when its address refuses connections or stays
+/// silent for this long. If the pod is still broken, the next load renews the evidence.
+inline constexpr Duration kRefusedAddressTimeout = seconds(1);
+inline constexpr Duration kSilentAddressTimeout = seconds(10);
+
+static_assert(defaults::kStallTimeout + 4 * kReadCheckInterval < kPromisedBound);
+static_assert(defaults::kSilenceTimeout < defaults::kStallTimeout);
+static_assert(kPingInterval + kReadCheckInterval + kRetransmissionTimeout <
+                  defaults::kSilenceTimeout,
+              "a load outlasts one lost packet");
+static_assert(kMinRateWindow >= 3 * kReadCheckInterval && kMaxRateWindow < defaults::kStallTimeout);
+static_assert(kMaxSuspicionProbeDelay + defaults::kSilenceTimeout < kPromisedBound,
+              "a consumer uses a pod again within 2 s of its recovery");
+
+// Offers.
+
+/// How often a source with pending work checks its engine's progress.
+inline constexpr Duration kProgressCheckInterval = milliseconds(25);
+/// How often a source checks the reads that have arrived before their offers.
+inline constexpr Duration kEarlyReadCheckInterval = milliseconds(50);
+/// How often a source checks a consumer with reads for silence.
+inline constexpr Duration kConsumerCheckInterval = milliseconds(100);
+/// A source closes a connection without reads after this time, in case its consumer has vanished.
+inline constexpr Duration kSourceIdleTimeout = seconds(60);
+/// How long one read may occupy a slow link while the others wait.
+inline constexpr Duration kTargetChunkTime = milliseconds(10);
+/// The read with the fewest bytes left goes first, until another has waited this long.
+inline constexpr Duration kMaxPreemptionTime = milliseconds(20);
+/// The delay between the checks for a proof of release doubles between these two.
+inline constexpr Duration kMinProofPollDelay = milliseconds(1);
+inline constexpr Duration kMaxProofPollDelay = milliseconds(100);
+
+static_assert(defaults::kProgressTimeout + kProgressCheckInterval + kPingInterval +
+                      kReadCheckInterval <
+                  kPromisedBound,
+              "a load that waits for a hung engine ends in time");
+static_assert(4 * kMaxAcknowledgeInterval < defaults::kConsumerTimeout &&
+              4 * kHoldInterval < defaults::kConsumerTimeout);
+static_assert(defaults::kIdleTimeout < kSourceIdleTimeout &&
+                  2 * defaults::kIdleProbeInterval < kSourceIdleTimeout,
+              "clients close their idle connections before the source does");
 
 // Leases.
 
@@ -87,7 +180,18 @@ static_assert(kMinTrackerPause + kHeartbeatReplyInterval < kTrackerSilenceTimeou
 static_assert(kMinTrackerPause + kConsumerRenewInterval < kLeaseDuration);
 static_assert(kMaxGracePeriod > kTrackerSilenceTimeout);
 static_assert(kDrainedPodRetention > kLeaseDuration, "every lease ends before the vote is removed");
-static_assert(kMaxHeartbeatSilence < kPromisedBound);
+static_assert(2 * defaults::kHeartbeatInterval + kRetransmissionTimeout <
+                  defaults::kHeartbeatTimeout,
+              "a rank outlasts one lost heartbeat");
+static_assert(defaults::kHeartbeatInterval + kMinOverdueDelay < defaults::kHeartbeatTimeout / 2);
+static_assert(kReconnectInterval + kRetransmissionTimeout < defaults::kHeartbeatTimeout,
+              "a rank replaces a connection that was reset before it is lost");
+static_assert(defaults::kHeartbeatTimeout < kMaxHeartbeatSilence &&
+              kMaxHeartbeatSilence + kTrackerTickInterval < kPromisedBound);
+static_assert(kRetransmissionTimeout < defaults::kProbeTimeout);
+static_assert(defaults::kSilenceTimeout + kMinLargeProbeInterval + 2 * defaults::kProbeTimeout <
+                  kPromisedBound,
+              "a frozen data path that a load has met is quarantined in time");
 static_assert(kMaxHostExclusion > kPromisedBound);
 
 }  // namespace kvhandoff::timeouts

@@ -6,6 +6,8 @@
 #include <boost/endian/buffers.hpp>
 #include <cstring>
 
+#include "library/timeouts.h"
+
 namespace kvhandoff::net {
 namespace {
 
@@ -53,7 +55,8 @@ Channel::Channel(Runtime& runtime, std::unique_ptr<Stream> stream, Side side, st
     runtime.post(lifetime_.guard([this] { flush(); }));
   } else {
     handshake_timer_ = runtime.create_timer();
-    handshake_timer_->start(kHandshakeTimeout, [this] { reject("the handshake timed out"); });
+    handshake_timer_->start(timeouts::kHandshakeTimeout,
+                            [this] { reject("the handshake timed out"); });
   }
   wait_for_input(/*is_drained=*/true);
 }

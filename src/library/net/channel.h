@@ -20,7 +20,6 @@ namespace kvhandoff::net {
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 20;
 /// A peer that leaves this much output unread is disconnected.
 inline constexpr std::size_t kMaxOutputBytes = std::size_t{64} << 20;
-inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 
 enum class CloseCause {
   /// The peer closed or reset the connection.

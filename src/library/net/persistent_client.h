@@ -6,8 +6,8 @@
 
 #include "kvhandoff/event.h"
 #include "library/net/channel.h"
-#include "library/net/observed_clock.h"
 #include "library/net/server.h"
+#include "library/net/silence_timer.h"
 #include "library/timeouts.h"
 
 namespace kvhandoff::net {
@@ -34,8 +34,8 @@ class PersistentClient {
 
   /// Drops the connection if nothing arrived for `silence_timeout`, and reconnects when due.
   void poll(Duration silence_timeout) {
-    const TimePoint observed_time = clock_.advance(runtime_.get_time());
-    if (connection_ && observed_time - last_input_time_ >= silence_timeout) {
+    const Duration silence = clock_.measure_silence(runtime_.get_time());
+    if (connection_ && silence >= silence_timeout) {
       handle_close({CloseCause::kStreamEnd, "the connection went silent"});
     }
     if (!connection_ && runtime_.get_time() >= next_connect_time_) connect();
@@ -55,7 +55,7 @@ class PersistentClient {
   virtual void handle_disconnect(const std::string& description) = 0;
 
   /// Counts silence from now on.
-  void reset_silence() { last_input_time_ = clock_.advance(runtime_.get_time()); }
+  void reset_silence() { clock_.record_input(runtime_.get_time()); }
 
   /// Ends the present connection.
   void handle_close(const CloseReason& reason) {
@@ -113,10 +113,9 @@ class PersistentClient {
 
   Runtime& runtime_;
   PersistentClientOptions options_;
-  ObservedClock clock_;
+  SilenceClock clock_;
   std::unique_ptr<Connection> connection_;
   bool has_opened_ = false;
-  TimePoint last_input_time_;
   TimePoint next_connect_time_;
   std::string last_failure_;
   std::unique_ptr<Timer> reconnect_timer_ = runtime_.create_timer();

@@ -10,8 +10,28 @@
 namespace kvhandoff::net {
 
 /// Measures the time since the last input on an `ObservedClock`, so that a pause of this process
-/// does not count as a peer's silence. While started, it passes that time to `on_check` at every
-/// `check_interval`. `on_check` may stop or destroy the timer.
+/// does not count as a peer's silence. The owner calls `measure_silence` at every `check_interval`.
+class SilenceClock {
+ public:
+  explicit SilenceClock(Duration check_interval) : clock_(check_interval) {}
+
+  void record_input(TimePoint now) { last_input_time_ = clock_.advance(now); }
+  [[nodiscard]] Duration measure_silence(TimePoint now) {
+    return clock_.advance(now) - last_input_time_;
+  }
+  /// These two do not count as a check.
+  [[nodiscard]] Duration get_silence(TimePoint now) const {
+    return get_observed_time(now) - last_input_time_;
+  }
+  [[nodiscard]] TimePoint get_observed_time(TimePoint now) const { return clock_.get_time(now); }
+
+ private:
+  ObservedClock clock_;
+  TimePoint last_input_time_;
+};
+
+/// A `SilenceClock` with a timer of its own. While started, it passes the silence to `on_check` at
+/// every `check_interval`. `on_check` may stop or destroy the timer.
 class SilenceTimer {
  public:
   using CheckHandler = std::function<void(Duration silence)>;
@@ -36,26 +56,27 @@ class SilenceTimer {
     if (std::exchange(is_started_, false)) timer_->cancel();
   }
 
-  void record_input() { last_input_time_ = clock_.advance(runtime_.get_time()); }
+  void record_input() { clock_.record_input(runtime_.get_time()); }
 
-  [[nodiscard]] Duration get_silence() const { return get_observed_time() - last_input_time_; }
-  [[nodiscard]] TimePoint get_observed_time() const { return clock_.get_time(runtime_.get_time()); }
+  [[nodiscard]] Duration get_silence() const { return clock_.get_silence(runtime_.get_time()); }
+  [[nodiscard]] TimePoint get_observed_time() const {
+    return clock_.get_observed_time(runtime_.get_time());
+  }
 
  private:
   void schedule_check() {
     timer_->start(check_interval_, [this] {
       schedule_check();
       const CheckHandler on_check = on_check_;
-      on_check(clock_.advance(runtime_.get_time()) - last_input_time_);
+      on_check(clock_.measure_silence(runtime_.get_time()));
     });
   }
 
   Runtime& runtime_;
   Duration check_interval_;
   CheckHandler on_check_;
-  ObservedClock clock_;
+  SilenceClock clock_;
   std::unique_ptr<Timer> timer_;
-  TimePoint last_input_time_;
   bool is_started_ = false;
 };
 

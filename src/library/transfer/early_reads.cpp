@@ -1,9 +1,10 @@
 #include "library/transfer/early_reads.h"
 
+#include "library/timeouts.h"
+
 namespace kvhandoff::transfer {
 namespace {
 
-constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
 constexpr std::size_t kMaxReadCount = 8192;
 /// A read of a closed offer that is older than these ends by `progress_timeout` or its own timeout.
 constexpr std::size_t kMaxClosedOfferCount = 16'384;
@@ -16,7 +17,8 @@ bool EarlyReads::add_read(const Capability& capability, Read read) {
     return false;
   }
   auto timer = std::make_unique<net::SilenceTimer>(
-      runtime_, kCheckInterval, std::bind_front(&EarlyReads::check_progress, this, capability));
+      runtime_, timeouts::kEarlyReadCheckInterval,
+      std::bind_front(&EarlyReads::check_progress, this, capability));
   timer->start();
   reads_.emplace(capability, Entry{std::move(read), progress_counter_, std::move(timer)});
   return true;

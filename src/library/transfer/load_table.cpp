@@ -6,12 +6,11 @@
 #include <stdexcept>
 
 #include "library/assertion.h"
+#include "library/timeouts.h"
 #include "library/transfer/validation.h"
 
 namespace kvhandoff::transfer {
 namespace {
-
-constexpr Duration kMinReportInterval = std::chrono::milliseconds(10);
 
 /// A verdict is final for its incarnation, even after the pod has returned as a later one.
 bool is_declared_dead(const PodStatus& status, Incarnation incarnation) {
@@ -264,7 +263,8 @@ void LoadTable::handle_silence(LoadId load_id) {
   const std::string& pod = entry->second.ticket.domain.pod;
   const TimePoint now = runtime_.get_time();
   if (options_.fleet_watcher != nullptr &&
-      (last_report_.first != pod || now - last_report_.second >= kMinReportInterval)) {
+      (last_report_.first != pod ||
+       now - last_report_.second >= timeouts::kMinFailureReportInterval)) {
     last_report_ = {pod, now};
     options_.fleet_watcher->report_pod(pod);
   }

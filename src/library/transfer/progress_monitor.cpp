@@ -1,19 +1,16 @@
 #include "library/transfer/progress_monitor.h"
 
 #include "library/assertion.h"
+#include "library/timeouts.h"
 
 namespace kvhandoff::transfer {
-namespace {
-
-constexpr Duration kCheckInterval = std::chrono::milliseconds(25);
-
-}  // namespace
 
 ProgressMonitor::ProgressMonitor(Runtime& runtime, Duration timeout,
                                  std::function<void(bool)> on_change)
     : timeout_(timeout),
       on_change_(std::move(on_change)),
-      timer_(runtime, kCheckInterval, std::bind_front(&ProgressMonitor::check_progress, this)) {}
+      timer_(runtime, timeouts::kProgressCheckInterval,
+             std::bind_front(&ProgressMonitor::check_progress, this)) {}
 
 void ProgressMonitor::add_work() {
   if (++work_count_ == 1) restart_timeout();

@@ -3,11 +3,10 @@
 #include <algorithm>
 #include <array>
 
+#include "library/timeouts.h"
+
 namespace kvhandoff::transfer {
 namespace {
-
-constexpr Duration kMinPollDelay = std::chrono::milliseconds(1);
-constexpr Duration kMaxPollDelay = std::chrono::milliseconds(100);
 
 bool has_proof(const ProofWaiter::Read& read) {
   return find_release_proof(read.state).has_value();
@@ -16,9 +15,10 @@ bool has_proof(const ProofWaiter::Read& read) {
 }  // namespace
 
 void ProofWaiter::add_stream(std::unique_ptr<Stream> stream, std::vector<Read> reads) {
-  poll_entry(entries_.insert(entries_.end(), {std::move(stream), std::move(reads),
-                                              runtime_.create_timer(), kMinPollDelay}),
-             /*is_first_poll=*/true);
+  poll_entry(
+      entries_.insert(entries_.end(), {std::move(stream), std::move(reads), runtime_.create_timer(),
+                                       timeouts::kMinProofPollDelay}),
+      /*is_first_poll=*/true);
 }
 
 bool ProofWaiter::update_states(Entry& entry) {
@@ -53,7 +53,7 @@ void ProofWaiter::poll_entry(std::list<Entry>::iterator entry, bool is_first_pol
   }
   entry->poll_timer->start(entry->poll_delay,
                            [this, entry] { poll_entry(entry, /*is_first_poll=*/false); });
-  entry->poll_delay = std::min(2 * entry->poll_delay, kMaxPollDelay);
+  entry->poll_delay = std::min(2 * entry->poll_delay, timeouts::kMaxProofPollDelay);
 }
 
 }  // namespace kvhandoff::transfer

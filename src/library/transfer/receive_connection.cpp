@@ -6,16 +6,11 @@
 
 #include "library/assertion.h"
 #include "library/net/units.h"
+#include "library/timeouts.h"
 
 namespace kvhandoff::transfer {
 namespace {
 
-using std::chrono::milliseconds;
-
-constexpr Duration kCheckInterval = milliseconds(25);
-/// Renews the consumer's lease at the source even while a chunk trickles in.
-constexpr Duration kMaxAcknowledgeInterval = milliseconds(200);
-constexpr Duration kMaxProbeTime = std::chrono::seconds(2);
 constexpr std::string_view kEngineStalled = "the source's engine has work and reports no progress";
 constexpr std::size_t kDiscardBufferBytes = std::size_t{64} << 10;
 /// With room for a whole window, the source's thread transmits the packets. Otherwise this thread
@@ -59,7 +54,7 @@ ReceiveConnection::ReceiveConnection(Runtime& runtime, const Address& address,
       open_time_(runtime.get_time()),
       last_resume_time_(TimePoint::min()),
       monitor_(options.silence_timeout),
-      silence_timer_(runtime, kCheckInterval,
+      silence_timer_(runtime, timeouts::kReadCheckInterval,
                      std::bind_front(&ReceiveConnection::check_progress, this)),
       idle_timer_(runtime.create_timer()) {}
 
@@ -289,7 +284,7 @@ void ReceiveConnection::check_progress(Duration input_silence) {
   const LinkMonitor::Assessment link =
       monitor_.assess(silence_timer_.get_observed_time(), input_silence, has_backlog,
                       backlog.read_count < reads_.size());
-  if (link.needs_ping || now - last_acknowledge_time_ >= kMaxAcknowledgeInterval) {
+  if (link.needs_ping || now - last_acknowledge_time_ >= timeouts::kMaxAcknowledgeInterval) {
     send_acknowledge(link.needs_ping);
   }
   for (auto& [read_id, read] : reads_) sample_read(read, link, backlog);
@@ -341,7 +336,7 @@ std::optional<FallbackReason> ReceiveConnection::assess_read(const Read& read, T
                                                              Duration silence) const {
   if (is_stalled(read, now)) return FallbackReason::kStalled;
   if (read.verdict && silence >= options_.silence_timeout / 3) return read.verdict;
-  if (read.request.is_probe && now - read.start_time >= kMaxProbeTime) {
+  if (read.request.is_probe && now - read.start_time >= timeouts::kMaxProbeTime) {
     return FallbackReason::kTimeout;
   }
   if (read.requires_payload && read.request.recompute_time &&

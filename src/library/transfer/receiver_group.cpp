@@ -1,16 +1,12 @@
 #include "library/transfer/receiver_group.h"
 
+#include "library/timeouts.h"
+
 namespace kvhandoff::transfer {
-namespace {
-
-/// An eighth of the default `SourceOptions::consumer_timeout`.
-constexpr Duration kHoldInterval = std::chrono::milliseconds(250);
-
-}  // namespace
 
 ReceiverGroup::ReceiverGroup(Runtime& runtime, const std::vector<Runtime*>& receive_runtimes,
                              const ReceiveOptions& options)
-    : hold_timer_(runtime, kHoldInterval, [this] { renew_holds(); }) {
+    : hold_timer_(runtime, timeouts::kHoldInterval, [this] { renew_holds(); }) {
   for (Runtime* shard_runtime :
        receive_runtimes.empty() ? std::vector{&runtime} : receive_runtimes) {
     shards_.push_back({shard_runtime, std::make_shared<Receiver>(*shard_runtime, options)});

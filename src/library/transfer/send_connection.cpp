@@ -4,25 +4,17 @@
 
 #include <algorithm>
 
+#include "library/timeouts.h"
 #include "library/transfer/pool_storage.h"
 
 namespace kvhandoff::transfer {
 namespace {
 
-using std::chrono::milliseconds;
-
 constexpr std::size_t kMinChunkBytes = std::size_t{4} << 10;
 constexpr std::size_t kInitialChunkBytes = std::size_t{64} << 10;
 constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20;
-/// How long one read may occupy a slow link while the others wait.
-constexpr Duration kTargetChunkTime = milliseconds(10);
-/// The read with the fewest bytes left goes first, until another has waited this long.
-constexpr Duration kMaxPreemptionTime = milliseconds(20);
 constexpr std::ptrdiff_t kMaxCandidateCount = 64;
 constexpr std::size_t kMaxReadCount = 16'384;
-constexpr Duration kCheckInterval = milliseconds(100);
-/// Consumers close their idle connections sooner, so this only removes those that vanished.
-constexpr Duration kIdleTimeout = std::chrono::seconds(60);
 
 }  // namespace
 
@@ -37,15 +29,16 @@ SendConnection::SendConnection(Runtime& runtime, std::unique_ptr<Stream> stream,
       probe_blocks_(std::move(probe_blocks)),
       callbacks_(std::move(callbacks)),
       max_chunk_bytes_(kInitialChunkBytes),
-      clock_(kCheckInterval),
-      check_timer_(runtime.create_timer()) {}
+      silence_timer_(runtime, timeouts::kConsumerCheckInterval,
+                     std::bind_front(&SendConnection::check_consumer, this)),
+      idle_timer_(runtime.create_timer()) {}
 
 void SendConnection::handle_open() {
   schedule_check();
 }
 
 void SendConnection::handle_input() {
-  last_input_time_ = clock_.advance(get_runtime().get_time());
+  silence_timer_.record_input();
 }
 
 void SendConnection::handle_message(const proto::ConsumerMessage& message) {
@@ -183,7 +176,7 @@ std::uint64_t SendConnection::dequeue_next_read() {
     return entry->second.blocks->get_layout().total_bytes - entry->second.state.sent_bytes;
   };
   auto next = send_queue_.begin();
-  if (get_runtime().get_time() - next->queue_time < kMaxPreemptionTime) {
+  if (get_runtime().get_time() - next->queue_time < timeouts::kMaxPreemptionTime) {
     const auto end = next + std::min(std::ssize(send_queue_), kMaxCandidateCount);
     next = std::ranges::min_element(next, end, {}, count_unsent_bytes);
   }
@@ -254,24 +247,25 @@ void SendConnection::handle_payload_written() {
 
 void SendConnection::adapt_chunk_size() {
   const Duration write_time = get_runtime().get_time() - last_chunk_time_;
-  const std::size_t chunk_bytes = write_time > kTargetChunkTime
-                                      ? last_chunk_bytes_ * kTargetChunkTime / write_time
+  const std::size_t chunk_bytes = write_time > timeouts::kTargetChunkTime
+                                      ? last_chunk_bytes_ * timeouts::kTargetChunkTime / write_time
                                       : std::max(max_chunk_bytes_, 2 * last_chunk_bytes_);
   max_chunk_bytes_ = std::clamp(chunk_bytes, kMinChunkBytes, kMaxChunkBytes);
 }
 
 void SendConnection::schedule_check() {
   if (sends_.empty()) {
-    check_timer_->start(kIdleTimeout, [this] { shut_down(); });
+    silence_timer_.stop();
+    idle_timer_->start(timeouts::kSourceIdleTimeout, [this] { shut_down(); });
   } else {
-    check_timer_->start(kCheckInterval, [this] { check_consumer(); });
+    idle_timer_->cancel();
+    silence_timer_.start();
   }
 }
 
-void SendConnection::check_consumer() {
-  const Duration silence = clock_.advance(get_runtime().get_time()) - last_input_time_;
-  schedule_check();
-  if (sends_.empty() || silence < options_.consumer_timeout) return;
+void SendConnection::check_consumer(Duration silence) {
+  if (sends_.empty()) return schedule_check();
+  if (silence < options_.consumer_timeout) return;
 
   // The timeout cancels the reads but frees nothing. Closing is right only if that yields a proof
   // for every read; otherwise the connection stays open to receive an acknowledgement or a close.
@@ -287,7 +281,7 @@ void SendConnection::check_consumer() {
   for (const std::uint64_t read_id : read_ids) withdraw_send(read_id);
   // A host that lost power and restarted resets the connection only when it receives something.
   send_pong();
-  last_input_time_ += silence;
+  silence_timer_.record_input();
 }
 
 void SendConnection::shut_down() {

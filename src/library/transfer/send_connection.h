@@ -8,7 +8,7 @@
 #include "kvhandoff/source.h"
 #include "kvhandoff/transfer.pb.h"
 #include "library/net/channel.h"
-#include "library/net/observed_clock.h"
+#include "library/net/silence_timer.h"
 #include "library/transfer/offer_lifecycle.h"
 #include "library/transfer/progress_monitor.h"
 #include "library/transfer/proof_waiter.h"
@@ -94,7 +94,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   void adapt_chunk_size();
   void stop_send(std::uint64_t read_id);
   void schedule_check();
-  void check_consumer();
+  void check_consumer(Duration silence);
 
   const SourceOptions& options_;
   const ProgressMonitor& progress_;
@@ -113,9 +113,8 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   std::size_t max_chunk_bytes_;
   std::size_t last_chunk_bytes_ = 0;
   TimePoint last_chunk_time_;
-  net::ObservedClock clock_;
-  TimePoint last_input_time_;
-  std::unique_ptr<Timer> check_timer_;
+  net::SilenceTimer silence_timer_;
+  std::unique_ptr<Timer> idle_timer_;
   bool is_revocation_prepared_ = false;
   /// Set only while the channel closes.
   std::unique_ptr<Stream> released_stream_;

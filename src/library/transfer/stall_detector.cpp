@@ -4,22 +4,16 @@
 #include <cmath>
 #include <utility>
 
+#include "library/timeouts.h"
 #include "library/transfer/validation.h"
 
 namespace kvhandoff::transfer {
 namespace {
 
-using std::chrono::milliseconds;
 using Seconds = std::chrono::duration<double>;
 
-/// Pings repeat while unanswered, so that TCP repairs a lost one without a retransmission timeout.
-constexpr Duration kPingInterval = milliseconds(50);
 /// A read this large found its bytes waiting in the socket, so the consumer was the slower side.
 constexpr std::size_t kBackloggedReadBytes = std::size_t{256} << 10;
-/// A fallback costs the decode worker compute, so a near tie goes to the transfer.
-constexpr Duration kSlowMargin = milliseconds(100);
-constexpr Duration kMinRateWindow = milliseconds(75);
-constexpr Duration kMaxRateWindow = milliseconds(600);
 /// Between the halves of the recent intervals. Less is noise, and more does not last.
 constexpr double kMinGrowthFactor = 1.2;
 constexpr double kMaxGrowthFactor = 2;
@@ -66,8 +60,8 @@ LinkMonitor::Assessment LinkMonitor::assess(TimePoint now, Duration input_silenc
   }
 
   // Only a pong tells whether the engine makes progress, so other input does not replace it.
-  link.needs_ping =
-      now - last_ping_time_ >= kPingInterval && (awaits_engine || input_silence >= kPingInterval);
+  link.needs_ping = now - last_ping_time_ >= timeouts::kPingInterval &&
+                    (awaits_engine || input_silence >= timeouts::kPingInterval);
   if (link.needs_ping) last_ping_time_ = now;
 
   measure_rate(link);
@@ -108,12 +102,12 @@ void SlowReadDetector::add_sample(const LinkMonitor::Assessment& link, const Sam
   blocked_time_ += blocked_time;
   window_time_ += window_time_ == Duration::zero() ? blocked_time : link.elapsed_time;
   window_bytes_ += link.payload_bytes;
-  if (window_time_ > kMaxRateWindow) {
+  if (window_time_ > timeouts::kMaxRateWindow) {
     window_time_ /= 2;
     window_bytes_ /= 2;
   }
   remaining_time_.reset();
-  if (blocked_time == Duration::zero() || window_time_ < kMinRateWindow) return;
+  if (blocked_time == Duration::zero() || window_time_ < timeouts::kMinRateWindow) return;
   // The floor keeps the result finite.
   const auto remaining_bytes = static_cast<double>(sample.remaining_bytes);
   const double rate =
@@ -131,7 +125,7 @@ bool SlowReadDetector::is_slower(Duration recompute_time, Duration silence,
                                  Duration silence_timeout) const {
   const bool has_lasted = lost_time_ >= silence_timeout || blocked_time_ >= silence_timeout * 4 / 3;
   return has_lasted && blocked_time_ - silence >= silence_timeout / 3 && remaining_time_ &&
-         *remaining_time_ - kSlowMargin > recompute_time;
+         *remaining_time_ - timeouts::kSlowMargin > recompute_time;
 }
 
 }  // namespace kvhandoff::transfer

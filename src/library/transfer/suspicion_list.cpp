@@ -3,21 +3,9 @@
 #include <algorithm>
 
 #include "library/net/units.h"
+#include "library/timeouts.h"
 
 namespace kvhandoff::transfer {
-namespace {
-
-constexpr Duration kMinProbeDelay = std::chrono::milliseconds(25);
-constexpr Duration kMaxProbeDelay = std::chrono::milliseconds(400);
-/// A domain that nobody asks about for this long has probably left the fleet.
-constexpr Duration kForgetTimeout = std::chrono::seconds(60);
-// Without trackers, only a ticket tells a consumer that a pod has a new address, and a caller asks
-// a suspected pod for none. So evidence expires when its address refuses connections or stays
-// silent for this long. If the pod is still broken, the next load renews the evidence.
-constexpr Duration kRefusedAddressTimeout = std::chrono::seconds(1);
-constexpr Duration kSilentAddressTimeout = std::chrono::seconds(10);
-
-}  // namespace
 
 bool is_evidence_current(const PodStatus& status, const Address& data_address) {
   return status.verdict != Verdict::kDead &&
@@ -87,7 +75,8 @@ void SuspicionList::observe_ticket(const Ticket& ticket) {
 }
 
 void SuspicionList::schedule_probe(Suspicion& suspicion) {
-  suspicion.probe_delay = std::clamp(2 * suspicion.probe_delay, kMinProbeDelay, kMaxProbeDelay);
+  suspicion.probe_delay = std::clamp(2 * suspicion.probe_delay, timeouts::kMinSuspicionProbeDelay,
+                                     timeouts::kMaxSuspicionProbeDelay);
   suspicion.probe_timer->start(suspicion.probe_delay, [this, &suspicion] {
     suspicion.probe_id = ++last_probe_id_;
     prober_.start_probe(
@@ -115,9 +104,9 @@ void SuspicionList::handle_probe(const FailureDomain& domain, ReadId probe_id,
 bool SuspicionList::has_expired(const Suspicion& suspicion, FallbackReason probe_failure) const {
   const TimePoint now = runtime_.get_time();
   const Duration address_timeout = probe_failure == FallbackReason::kConnectionFailed
-                                       ? kRefusedAddressTimeout
-                                       : kSilentAddressTimeout;
-  return now - suspicion.last_query_time >= kForgetTimeout ||
+                                       ? timeouts::kRefusedAddressTimeout
+                                       : timeouts::kSilentAddressTimeout;
+  return now - suspicion.last_query_time >= timeouts::kUnusedSuspicionTimeout ||
          (options_.fleet_watcher == nullptr && now - suspicion.last_answer_time >= address_timeout);
 }
 

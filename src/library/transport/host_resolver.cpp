@@ -9,15 +9,13 @@
 #include <mutex>
 #include <thread>
 
+#include "library/timeouts.h"
+
 namespace kvhandoff::transport {
 namespace {
 
-/// Bounds the queries that a storm of reconnects sends for one name.
-constexpr Duration kMinLookupInterval = std::chrono::milliseconds(100);
-constexpr Duration kMinReportInterval = std::chrono::seconds(10);
-/// Beyond this many names, those that were not used for `kUnusedEntryLifetime` are removed.
+/// Beyond this many names, those that have not been used recently are removed.
 constexpr std::size_t kMaxRetainedEntryCount = 4096;
-constexpr Duration kUnusedEntryLifetime = std::chrono::minutes(10);
 
 void move_to_front(std::vector<IpAddress>& addresses, const IpAddress& address) {
   const auto position = std::find(addresses.begin(), addresses.end(), address);
@@ -52,7 +50,7 @@ bool HostResolver::refresh_addresses(const std::string& host, std::weak_ptr<Task
   if (entries_.size() >= kMaxRetainedEntryCount && !entries_.contains(host)) {
     std::erase_if(entries_, [now](const auto& entry) {
       return !entry.second.is_lookup_pending &&
-             now - entry.second.next_lookup_time > kUnusedEntryLifetime;
+             now - entry.second.next_lookup_time > timeouts::kUnusedNameLifetime;
     });
   }
   Entry& entry = entries_[host];
@@ -106,12 +104,12 @@ void HostResolver::finish_lookup(const std::string& host, LookupResult result) {
   const TimePoint now = runtime_.get_time();
   Entry& entry = entries_.at(host);
   entry.is_lookup_pending = false;
-  entry.next_lookup_time = now + kMinLookupInterval;
+  entry.next_lookup_time = now + timeouts::kMinLookupInterval;
   if (result.error.empty()) {
     if (!entry.addresses.empty()) move_to_front(result.addresses, entry.addresses.front());
     entry.addresses = std::move(result.addresses);
   } else if (now >= entry.next_report_time) {
-    entry.next_report_time = now + kMinReportInterval;
+    entry.next_report_time = now + timeouts::kMinLookupErrorInterval;
     on_event_({.name = "lookup_failed",
                .time = now,
                .reason = entry.addresses.empty() ? "no_address" : "using_cached_address",

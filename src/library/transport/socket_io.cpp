@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/pkt_sched.h>
 #include <netinet/in.h>
+#include <netinet/ip.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
@@ -87,6 +89,14 @@ FileDescriptor open_tcp_socket(int family) {
   ::setsockopt(socket.get(), IPPROTO_TCP, kMinRetransmitTimeoutOption,
                &kMinRetransmitTimeoutMicroseconds, sizeof(kMinRetransmitTimeoutMicroseconds));
   return socket;
+}
+
+void request_low_delay(int socket) {
+  const int type_of_service = IPTOS_LOWDELAY;
+  ::setsockopt(socket, IPPROTO_IP, IP_TOS, &type_of_service, sizeof(type_of_service));
+  ::setsockopt(socket, IPPROTO_IPV6, IPV6_TCLASS, &type_of_service, sizeof(type_of_service));
+  const int priority = TC_PRIO_INTERACTIVE;
+  ::setsockopt(socket, SOL_SOCKET, SO_PRIORITY, &priority, sizeof(priority));
 }
 
 void set_congestion_control(int socket, std::string_view algorithm) {

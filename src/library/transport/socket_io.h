@@ -20,6 +20,10 @@ inline constexpr std::size_t kMinZeroCopyBytes = std::size_t{32} << 10;
 /// Opens a non-blocking TCP socket, or returns a closed descriptor and sets errno.
 [[nodiscard]] FileDescriptor open_tcp_socket(int family);
 
+/// Lets the socket's packets pass payload in queues that have priorities, such as the default one
+/// of many Linux hosts, so that a saturated link delays heartbeats less. Failures are ignored.
+void request_low_delay(int socket);
+
 /// The socket keeps its algorithm if `algorithm` is empty or refused.
 void set_congestion_control(int socket, std::string_view algorithm);
 

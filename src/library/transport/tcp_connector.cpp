@@ -5,21 +5,13 @@
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
 
+#include "library/timeouts.h"
 #include "library/transport/socket_buffers.h"
 
 namespace kvhandoff::transport {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-/// The kernel repeats a lost SYN only after 1 s, long past the silence timeout. So a connect starts
-/// over after this delay, which doubles each time until the kernel is the faster one.
-constexpr Duration kFirstRestartDelay = std::chrono::milliseconds(80);
-constexpr Duration kKernelSynTimeout = std::chrono::seconds(1);
-/// The delay between the first attempts on two addresses of a name.
-constexpr Duration kNextAddressDelay = std::chrono::milliseconds(20);
-/// A name that has moved costs no failed connection if its lookup takes less than this.
-constexpr Duration kMaxRefreshWait = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -43,7 +35,7 @@ TcpConnector::TcpConnector(TcpContext& context, Address address, ResultHandler o
     for (const IpAddress& known : context.resolver.get_addresses(address_.host)) {
       add_candidate(known);
     }
-    if (!candidates_.empty()) lookup_deadline_ = Clock::now() + kMaxRefreshWait;
+    if (!candidates_.empty()) lookup_deadline_ = Clock::now() + timeouts::kMaxLookupWait;
     on_lookup_ = std::make_shared<Task>([this] { handle_lookup(); });
     if (!context.resolver.refresh_addresses(address_.host, on_lookup_)) on_lookup_.reset();
   }
@@ -54,12 +46,12 @@ void TcpConnector::add_candidate(const IpAddress& ip_address) {
   TimePoint start_time = Clock::now();
   for (const Candidate& candidate : candidates_) {
     if (candidate.endpoint.address() == ip_address) return;
-    if (!candidate.has_failed) start_time += kNextAddressDelay;
+    if (!candidate.has_failed) start_time += timeouts::kNextAddressDelay;
   }
   candidates_.push_back({.endpoint = {ip_address, address_.port},
                          .socket = Descriptor(context_.io_context),
                          .start_time = start_time,
-                         .restart_delay = kFirstRestartDelay});
+                         .restart_delay = timeouts::kFirstConnectRestartDelay});
 }
 
 void TcpConnector::handle_lookup() {
@@ -97,8 +89,9 @@ void TcpConnector::start_attempts() {
 }
 
 void TcpConnector::start_attempt(Candidate& candidate, TimePoint now) {
-  candidate.start_time = candidate.restart_delay < kKernelSynTimeout ? now + candidate.restart_delay
-                                                                     : TimePoint::max();
+  candidate.start_time = candidate.restart_delay < timeouts::kKernelSynTimeout
+                             ? now + candidate.restart_delay
+                             : TimePoint::max();
   candidate.restart_delay *= 2;
   boost::system::error_code ignored;
   candidate.socket.close(ignored);
@@ -107,6 +100,7 @@ void TcpConnector::start_attempt(Candidate& candidate, TimePoint now) {
   if (!socket.is_open()) return fail_candidate(candidate, get_last_error());
   const bool is_loopback = endpoint.address().is_loopback();
   set_congestion_control(socket.get(), context_.get_congestion_control(is_loopback));
+  if (!context_.carries_payload) request_low_delay(socket.get());
   if (context_.carries_payload && is_loopback) pin_receive_buffer(socket.get());
   if (::connect(socket.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
     return fail_candidate(candidate, get_last_error());

@@ -192,6 +192,7 @@ class TcpListener final : public Listener {
     // Accepted sockets inherit the options of this one.
     is_loopback_ = endpoint.address().is_loopback();
     set_congestion_control(socket.get(), context_.get_congestion_control(is_loopback_));
+    if (!context_.carries_payload) request_low_delay(socket.get());
     if (::bind(socket.get(), endpoint.data(), endpoint_size) != 0 ||
         ::listen(socket.get(), kListenBacklog) != 0 ||
         ::getsockname(socket.get(), endpoint.data(), &endpoint_size) != 0) {

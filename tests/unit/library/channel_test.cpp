@@ -1,6 +1,7 @@
 // Authentication and the limits of a connection.
 #include "kvhandoff/liveness.pb.h"
 #include "kvhandoff/transfer.pb.h"
+#include "library/timeouts.h"
 #include "unit/library/scripted_peer.h"
 #include "unit/library/testbed.h"
 
@@ -70,7 +71,7 @@ TEST_F(Channel, AddressBeyondLoopbackRequiresASecret) {
 
 TEST_F(Channel, PeerThatSendsNoHandshakeIsDisconnected) {
   const auto stream = client_.connect(start_rank().options.listen_address, Traffic::kData);
-  world_.run_for(net::kHandshakeTimeout - 200ms);
+  world_.run_for(timeouts::kHandshakeTimeout - 200ms);
   EXPECT_EQ(get_last_rejection(), "");
   world_.run_for(200ms);
   EXPECT_THAT(get_last_rejection(), HasSubstr("timed out"));

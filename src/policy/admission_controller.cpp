@@ -150,6 +150,11 @@ AdmissionController::Decision AdmissionController::try_start(TimePoint now, Requ
     const double expected_time =
         get_base_target(to_seconds(forecast.service_time)) * averages_.measured_time / base_target;
     if (is_near_target(base_target) && expected_time > half_timeout) return Decision::kRefuse;
+    // The loose target must not use up the request's timeout.
+    if (static_cast<double>(lane.running_count) >=
+        std::max(tight_limit_, averages_.get_rate() * half_timeout / 2)) {
+      return Decision::kHold;
+    }
     // A predicted wait assumes that all devices can run at once. Until the measured throughput
     // confirms that, the request waits in the router, where it can still be refused.
     if (forecast.queue_wait > Duration::zero() &&
@@ -241,10 +246,13 @@ void AdmissionController::add_sample(TimePoint now, const Request& request) {
   averages_.add_sample(sample, std::max(averages_.concurrency, kMinSampleCount));
   period_averages_.add_sample(sample, period_averages_.sample_count + 1);
 
+  if (averages_.sample_count >= kMinConcurrency) {
+    min_target_scale_ = std::min(min_target_scale_, get_target_scale(averages_));
+  }
   if (!is_congested_ && is_near_target(get_loose_target(averages_.service_time))) {
-    // Load may have risen too slowly to be noticed, so the time measured before is no baseline.
+    // Load may have risen too slowly to be noticed, so only the lowest time is a baseline.
     is_congested_ = true;
-    target_scale_ = 1;
+    target_scale_ = std::min(min_target_scale_, get_target_scale(averages_));
     if (!sustained_rate_) sustained_rate_ = averages_.get_rate();
   }
 
@@ -274,15 +282,18 @@ void AdmissionController::end_period(TimePoint now) {
   const double rate = period.sample_count / to_seconds(now - std::exchange(period_start_, now));
   if (static_cast<double>(get_held_count()) < kMinConcurrency && now >= overload_end_) {
     sustained_rate_ = rate;
-    target_scale_ = std::max(2 * period.measured_time / get_base_target(period.service_time), 1.0);
+    target_scale_ = get_target_scale(period);
     is_congested_ = false;
   }
-  // A limit that cures an overload does not halve the throughput, so the fleet itself has changed.
-  // While arrivals are high, another router may have taken that throughput for a while.
-  slow_period_count_ = sustained_rate_ && rate < *sustained_rate_ / 2 ? slow_period_count_ + 1 : 0;
+  // The lowest limit that cures an overload does not halve the throughput, so the fleet itself has
+  // changed. While arrivals are high, another router may have taken that throughput for a while.
+  const bool is_slow = sustained_rate_ && rate < *sustained_rate_ / 2 &&
+                       period.concurrency <= 2 * kMinConcurrency &&
+                       !is_near_target(get_loose_target(averages_.service_time));
+  slow_period_count_ = is_slow ? slow_period_count_ + 1 : 0;
   if (slow_period_count_ >= (are_arrivals_high() ? 5 : 1)) {
-    sustained_rate_.reset();
-    is_congested_ = is_load_rising_ = false;
+    sustained_rate_ = rate;
+    target_scale_ = min_target_scale_ = get_target_scale(period);
   }
 }
 
@@ -304,6 +315,14 @@ bool AdmissionController::is_near_target(double target) const {
 
 double AdmissionController::get_base_target(double service_time) const {
   return 2 * service_time + to_seconds(options_.lateness_tolerance);
+}
+
+/// Makes the tight target twice the measured time, between the base target and the loose one.
+double AdmissionController::get_target_scale(const Averages& averages) const {
+  const double base_target = get_base_target(averages.service_time);
+  return std::clamp(2 * averages.measured_time, base_target,
+                    get_loose_target(averages.service_time)) /
+         base_target;
 }
 
 double AdmissionController::get_loose_target(double service_time) const {

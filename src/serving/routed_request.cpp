@@ -119,6 +119,8 @@ void RoutedRequest::try_start(Route route) {
   switch (router_.admission.try_start(now, *admission_id_, route.forecast)) {
     case Decision::kStart:
       router_.held_requests.erase(*admission_id_);
+      // The comparison baseline keeps sending requests to a dead pod, however many wait there.
+      if (router_.is_baseline()) end_admission(false);
       return start_round(std::move(route));
     case Decision::kHold:
       timer_->start(get_first_token_deadline() - route.forecast.service_time - now, refuse);

@@ -38,8 +38,8 @@ std::optional<Route> Router::select_route(const BlockLayout& layout, Duration pr
 
   // The workers' spare compute is the reserve for failures. So while a rank is usable, they take
   // only short requests, and up to twice the share of the requests that the lost ranks would take.
-  const bool can_replace_ranks =
-      replacement_count * (usable_count + lost_count) < 2 * lost_count * (routed_count + 1);
+  const bool can_replace_ranks = !is_baseline() && replacement_count * (usable_count + lost_count) <
+                                                       2 * lost_count * (routed_count + 1);
   // Local prefill competes with running streams, so it must gain at least one of their steps.
   const Duration min_gain = model.decode_step_interval;
   const Duration queue_wait = route.forecast.queue_wait;

@@ -35,6 +35,9 @@ class Router {
   /// Returns nothing if no worker could hold the state. It reserves nothing.
   [[nodiscard]] std::optional<Route> select_route(const BlockLayout& layout, Duration prefill_time,
                                                   bool is_local_only);
+  [[nodiscard]] bool is_baseline() const {
+    return options.fleet.failure_scope == FailureScope::kConnection;
+  }
   /// Tries the held requests within `delay`, and from then on until none is left.
   void schedule_held_requests(Duration delay);
 

@@ -29,6 +29,9 @@ def kill_rank_zero_under_load(cluster):
     """
     # The pod finishes 100 prefills a second on any machine, so that the requests accumulate.
     token_count = 500 * min(RANK_COUNT, len(os.sched_getaffinity(0)))
+    # A gateway queues deeply on the ranks only after it has seen them work in parallel.
+    for completion in [cluster.start_completion(token_count) for _ in range(4 * RANK_COUNT)]:
+        completion.wait_for_end()
     # They arrive at once, because a busy test process sends barely faster than that.
     burst = [
         cluster.start_completion(token_count, timeout_ms=120_000, withholds_last_byte=True)

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <set>
 #include <unordered_map>
@@ -152,6 +153,7 @@ class AdmissionController {
   [[nodiscard]] bool is_target_tight() const;
   [[nodiscard]] bool is_near_target(double target) const;
   [[nodiscard]] double get_base_target(double service_time) const;
+  [[nodiscard]] double get_target_scale(const Averages& averages) const;
   [[nodiscard]] double get_loose_target(double service_time) const;
 
   AdmissionOptions options_;
@@ -183,6 +185,8 @@ class AdmissionController {
   std::optional<double> sustained_rate_;
   /// The tight target over the base target, from the time to first token in that period.
   double target_scale_ = 1;
+  /// The lowest such scale, since the fleet last became slower.
+  double min_target_scale_ = std::numeric_limits<double>::infinity();
   /// Consecutive periods with less than half of `sustained_rate_`.
   int slow_period_count_ = 0;
 

@@ -1,0 +1,48 @@
+"""Admission while other programs take the CPUs."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from support.waiting import get_time_ms, sleep_until
+
+TIMEOUT_MS = 5000
+
+
+@pytest.fixture
+def take_every_cpu():
+    """Returns a function that starts a busy loop on each CPU of this process."""
+    processes = []
+
+    def start_busy_loops():
+        for cpu in os.sched_getaffinity(0):
+            processes.append(subprocess.Popen([sys.executable, "-c", "while True: pass"]))
+            os.sched_setaffinity(processes[-1].pid, {cpu})
+
+    yield start_busy_loops
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+@pytest.mark.heavy
+def test_busy_loops_on_every_cpu_cause_refusals_and_no_failure(start_cluster, take_every_cpu):
+    cluster = start_cluster(
+        pods=2, ranks_per_pod=2, decode_workers=2, kv_bytes_per_token=4096, prefill_us_per_token=50
+    )
+    cluster.complete()
+    take_every_cpu()
+    start_ms = get_time_ms()
+    completions = []
+    for index in range(160):
+        sleep_until(start_ms + 50 * index)
+        completions.append(cluster.start_completion(1000, max_tokens=5, timeout_ms=TIMEOUT_MS))
+
+    for completion in completions:
+        completion.wait_for_end()
+        assert completion.is_complete or completion.status == 429, completion
+        assert completion.end_ms - completion.sent_ms <= TIMEOUT_MS, completion
+    assert sum(completion.is_complete for completion in completions[80:]) >= 4
+    assert not cluster.events.find("finish", reason="failed")

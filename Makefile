@@ -5,6 +5,8 @@ PREFIX ?= /usr/local
 PYTHON ?= /usr/bin/python3
 FUZZ_SECONDS ?= 30
 VLLM_VERSION ?= 0.33.0
+# The environment that has a CPU build of vLLM; by default that of the `vllm` on PATH.
+VLLM_ENV ?= $(patsubst %/bin/vllm,%,$(shell command -v vllm))
 CORE_COUNT := $(shell nproc)
 # One compiler for each core, as far as each gets 2 GiB.
 JOBS ?= $(shell awk -v cores=$(CORE_COUNT) '/MemAvailable/ { jobs = int($$2 / 2^21); \
@@ -24,10 +26,12 @@ run_system_tests = PYTHONPATH=$(CURDIR)/$(PYTHON_TOOLS)/lib/python3.11/site-pack
   $(PYTHON) -m pytest --numprocesses $(SYSTEM_TEST_JOBS) tests/system \
   --kvhandoff-binary $(CURDIR)/$(1)/bin/kvhandoff $(PYTEST_FLAGS)
 
+RUN_WITH_VLLM = PYTHONPATH=$(CURDIR)/build/vllm-packages $(VLLM_ENV)/bin/python
+
 .NOTPARALLEL:
 .PHONY: build demo install package wheel test build-tests test-unit test-system test-python \
   test-package test-connector test-wheels asan tsan mutation-test fuzz lint lint-cpp lint-python format python-tools clean \
-  help
+  demo-vllm test-vllm vllm-packages help
 
 build: ## Build the program at build/bin/kvhandoff
 	@$(INSTALL_PACKAGES) build
@@ -36,6 +40,9 @@ build: ## Build the program at build/bin/kvhandoff
 
 demo: build ## Pause a pod under load and show what its users waited
 	build/bin/kvhandoff demo
+
+demo-vllm: vllm-packages ## Pause a vLLM prefill instance under load; see docs/vllm.md
+	$(RUN_WITH_VLLM) tests/vllm_fleet/demo.py
 
 install: build ## Install the program and the library under PREFIX
 	cmake --install build --prefix "$(PREFIX)"
@@ -68,6 +75,19 @@ test-connector: build-tests ## Tests of the vLLM connector against vLLM's schedu
 	scripts/install-vllm-scheduler.sh .cache/vllm-$(VLLM_VERSION) $(VLLM_VERSION)
 	PYTHONPATH=$(CURDIR)/build/python .cache/vllm-$(VLLM_VERSION)/bin/python -m pytest \
 	  tests/connector $(PYTEST_FLAGS)
+
+test-vllm: vllm-packages ## Tests of the gateway and the connector with real vLLM instances
+	$(RUN_WITH_VLLM) -m pytest tests/vllm_fleet $(PYTEST_FLAGS)
+
+# Installs this checkout's wheel for the Python of VLLM_ENV, and leaves that environment unchanged.
+vllm-packages:
+	@test -n "$(VLLM_ENV)" -a -x "$(VLLM_ENV)/bin/vllm" || { echo "No vLLM was found. Set VLLM_ENV" \
+	  "to an environment with a CPU build of it; docs/vllm.md says how to install one."; exit 1; }
+	$(MAKE) build
+	@$(INSTALL_PACKAGES) python
+	rm -rf build/vllm-packages
+	$(VLLM_ENV)/bin/python -m pip install --quiet --target build/vllm-packages \
+	  --config-settings build-dir=build/vllm-wheel . pytest
 
 test-wheels: ## Install the wheel next to PyTorch for each supported Python; needs micromamba
 	@$(INSTALL_PACKAGES) build python test

@@ -1,0 +1,180 @@
+"""Runs vLLM behind the gateway under random faults and client aborts. It needs root.
+
+It exits with 1 if an engine crashed, or if `kvhandoff check` finds a violation in the run's record,
+such as a wrong response or a leaked block.
+"""
+
+import argparse
+import collections
+import contextlib
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from harness.client import (
+    Completion,
+    check_texts,
+    create_prompt,
+    generate_arrivals,
+    get_percentile,
+)
+from harness.engine import Engine, download_model
+from harness.faults import (
+    FAULTS,
+    LINK_MEGABITS,
+    apply_fault,
+    list_fallback_delays_ms,
+    wait_for_request,
+    wait_for_transfer,
+)
+from harness.fleet import DEFAULT_BINARY, Fleet, FleetOptions
+from harness.network import Network
+from harness.processes import get_time_ms, sleep_until
+from harness.record import describe_fault, write_record
+
+RATE_PER_S = 0.8
+ABORT_PROBABILITY = 0.2
+DECODE_FAULT_PROBABILITY = 0.15
+DRAIN_TIME_S = 10
+
+
+def send_requests(url: str, seed: int, duration_s: float) -> list[Completion]:
+    generator = random.Random(seed)
+    start_ms = get_time_ms()
+    completions = []
+    for arrival in generate_arrivals(seed, RATE_PER_S, duration_s, median_token_count=400):
+        sleep_until(start_ms + arrival.time_ms)
+        prompt = create_prompt(arrival.token_count, generator.choice([4, 8, 24]))
+        completions.append(Completion(url, prompt, timeout_s=120))
+        if generator.random() < ABORT_PROBABILITY:
+            threading.Timer(generator.uniform(0, 1.5), completions[-1].cancel).start()
+    return [completion.wait_for_end() for completion in completions]
+
+
+class FaultInjector:
+    """Applies one fault at a time. A killed engine restarts while the next faults go on."""
+
+    def __init__(self, fleet: Fleet, seed: int, executor: ThreadPoolExecutor) -> None:
+        self.records: list[dict[str, Any]] = []
+        self._fleet = fleet
+        self._generator = random.Random(seed)
+        self._executor = executor
+        self._restart: Future[None] = executor.submit(lambda: None)
+
+    def inject_fault(self) -> None:
+        fault = self._generator.choice(
+            [each for each in FAULTS if each != "kill" or self._restart.done()]
+        )
+        engine = self._select_engine()
+        if engine in self._fleet.decode_engines and fault != "kill":
+            fault = "pause"
+        start_ms = get_time_ms()
+        with apply_fault(self._fleet, engine, fault) as applied_ms:
+            time.sleep(self._generator.uniform(0.2, 5))
+        record = describe_fault(
+            fault, engine.name, start_ms=start_ms, applied_ms=applied_ms, end_ms=get_time_ms()
+        )
+        self.records.append(record | {"fault": fault})
+        if fault == "kill":
+            self._restart = self._executor.submit(self._wait_for_restart, self.records[-1])
+        for other in self._fleet.engines:
+            if other.has_crashed():
+                raise RuntimeError(f"{other.name} crashed; see {other.group.log_path}")
+
+    def wait_for_recovery(self) -> None:
+        self._restart.result()
+
+    def _select_engine(self) -> Engine:
+        """Prefers the moment of a prefill or of a transfer."""
+        prefill_engines, decode_engines = (
+            [engine for engine in engines if not engine.is_starting()]
+            for engines in (self._fleet.prefill_engines, self._fleet.decode_engines)
+        )
+        engine = self._generator.choice(prefill_engines)
+        wait = self._generator.choice([wait_for_request, wait_for_transfer])
+        with contextlib.suppress(TimeoutError):
+            engine = wait(prefill_engines, timeout_s=5)
+        if decode_engines and self._generator.random() < DECODE_FAULT_PROBABILITY:
+            return max(decode_engines, key=Engine.count_open_requests)
+        return engine
+
+    def _wait_for_restart(self, record: dict[str, Any]) -> None:
+        self._fleet.wait_until_ready()
+        record["end_ms"] = get_time_ms()
+
+
+def print_figures(
+    fleet: Fleet, completions: list[Completion], faults: list[dict[str, Any]]
+) -> None:
+    print("requests:", dict(collections.Counter(each.outcome for each in completions)))
+    print(
+        "faults:", dict(collections.Counter((each["fault"], each["target"][:3]) for each in faults))
+    )
+    events = fleet.read_events()
+    for name in FAULTS:
+        delays_ms = [
+            delays
+            for fault in faults
+            if fault["fault"] == name and fault["pods"]
+            for delays in list_fallback_delays_ms(
+                events, fault["pods"][0], fault["start_ms"], fault["end_ms"]
+            )
+        ]
+        figures = [
+            " / ".join(
+                f"{get_percentile([each[index] for each in delays_ms], p):.0f}" for p in (50, 99)
+            )
+            for index in (0, 1)
+        ]
+        print(
+            f"{name}: {len(delays_ms)} fallbacks, p50 / p99 {figures[0]} ms from the fault, "
+            f"{figures[1]} ms from the end of prefill"
+        )
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--output-dir", type=Path, required=True, help="must not exist yet")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    parser.add_argument("--minutes", type=float, default=30)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--decode-instances", type=int, default=2)
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    download_model()
+    fleet_options = FleetOptions(
+        options.output_dir.resolve(),
+        decode_count=options.decode_instances,
+        binary=options.binary.resolve(),
+        network=Network(),
+    )
+    with contextlib.ExitStack() as stack:
+        executor = stack.enter_context(ThreadPoolExecutor(2))
+        fleet = Fleet(fleet_options, stack)
+        fleet.wait_until_ready()
+        for engine in fleet.prefill_engines:
+            assert engine.link
+            engine.link.set_rate(LINK_MEGABITS)
+        url = stack.enter_context(fleet.run_gateway())
+        traffic = executor.submit(send_requests, url, options.seed, options.minutes * 60)
+        injector = FaultInjector(fleet, options.seed, executor)
+        while not traffic.done():
+            injector.inject_fault()
+            time.sleep(3)
+        injector.wait_for_recovery()
+        completions = traffic.result()
+        print("texts that needed a reference:", check_texts(completions, fleet.engines[-1].url))
+        time.sleep(DRAIN_TIME_S)
+        write_record(fleet, url, completions, injector.records)
+        print_figures(fleet, completions, injector.records)
+    return subprocess.run([options.binary, "check", fleet.directory]).returncode
+
+
+if __name__ == "__main__":
+    sys.exit(main())

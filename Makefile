@@ -77,6 +77,8 @@ test-connector: build-tests ## Tests of the vLLM connector against vLLM's schedu
 	  tests/connector $(PYTEST_FLAGS)
 
 test-vllm: vllm-packages ## Tests of the gateway and the connector with real vLLM instances
+	@$(RUN_WITH_VLLM) -c 'import pytest' 2>/dev/null || \
+	  $(VLLM_ENV)/bin/python -m pip install --quiet --target build/vllm-packages pytest
 	$(RUN_WITH_VLLM) -m pytest tests/vllm_fleet $(PYTEST_FLAGS)
 
 # Installs this checkout's wheel for the Python of VLLM_ENV, and leaves that environment unchanged.
@@ -87,7 +89,7 @@ vllm-packages:
 	@$(INSTALL_PACKAGES) python
 	rm -rf build/vllm-packages
 	$(VLLM_ENV)/bin/python -m pip install --quiet --target build/vllm-packages \
-	  --config-settings build-dir=build/vllm-wheel . pytest
+	  --config-settings build-dir=build/vllm-wheel .
 
 test-wheels: ## Install the wheel next to PyTorch for each supported Python; needs micromamba
 	@$(INSTALL_PACKAGES) build python test

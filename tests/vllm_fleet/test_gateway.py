@@ -15,6 +15,9 @@ STORY = "A miller lived by a river, and each spring the water rose a little high
 QUESTION = "Write a story about this. Use the words café, naïve and 世界."
 TOKEN_COUNT = 32
 
+# The client deprecates the route /v1/completions.
+pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
+
 
 @pytest.fixture
 def client(gateway_url):
@@ -107,15 +110,15 @@ def test_request_falls_back_and_the_instance_serves_again(fleet, gateway_url, fa
     assert completion.text == completion.prompt.expected_text
 
 
-@pytest.mark.parametrize("is_chat", [False, True])
-def test_stream_continues_when_its_decode_instance_is_paused(fleet, client, is_chat):
+@pytest.mark.parametrize(("is_chat", "fault"), [(False, "pause"), (True, "pause_core")])
+def test_stream_continues_when_its_decode_instance_is_paused(fleet, client, is_chat, fault):
     arguments = create_arguments(is_chat)
     start_ms = get_time_ms()
     stream = get_api(client, arguments).create(
         **arguments, stream=True, stream_options={"include_usage": True}
     )
     chunks = [next(stream).to_dict() for _ in range(5)]
-    with apply_fault(fleet, wait_for_request(fleet.decode_engines), "pause"):
+    with apply_fault(fleet, wait_for_request(fleet.decode_engines), fault):
         chunks += [chunk.to_dict() for chunk in stream]
     reference = fetch_reference(fleet, arguments)
 

@@ -18,6 +18,8 @@ constexpr Duration kMoveSilence = std::chrono::milliseconds(500);
 /// A request that cannot move waits this long for the instance to return.
 constexpr Duration kMaxUnavailableSilence = std::chrono::seconds(30);
 constexpr Duration kDecodeCheckInterval = std::chrono::milliseconds(100);
+/// How much of an engine's error response the client's error quotes.
+constexpr std::size_t kMaxQuotedBytes = 500;
 
 double get_number(const json::value& document, std::string_view pointer) {
   json::error_code error;
@@ -169,7 +171,8 @@ void Attempt::relay_response() {
     if (status.state != State::kComplete) return fail_attempt(status.detail);
     record_first_token(/*is_observed=*/false);
   } else if (!is_client_error(response.status) || context_.filter.has_output()) {
-    return fail_attempt(fmt::format("it answered with status {}", response.status));
+    return fail_attempt(fmt::format("it answered with status {}: {:?}", response.status,
+                                    std::string_view(response.body).substr(0, kMaxQuotedBytes)));
   }
   context_.observer.on_response(std::move(response));
 }

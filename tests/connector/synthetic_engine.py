@@ -3,6 +3,7 @@ around a model that writes a known function of each prefix, and checks every byt
 
 import collections
 import functools
+import inspect
 import json
 import pickle
 import time
@@ -19,10 +20,11 @@ from vllm.distributed.kv_transfer.kv_connector.utils import KVOutputAggregator
 from vllm.distributed.kv_transfer.kv_connector.v1 import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
 from vllm.utils.hashing import sha256
+from vllm.v1 import kv_cache_interface
 from vllm.v1.core import kv_cache_planning, kv_cache_utils
 from vllm.v1.core.sched.async_scheduler import AsyncScheduler
 from vllm.v1.core.sched.scheduler import Scheduler
-from vllm.v1.kv_cache_interface import FullAttentionSpec
+from vllm.v1.core.single_type_kv_cache_manager import FullAttentionManager, SlidingWindowManager
 from vllm.v1.outputs import ModelRunnerOutput
 from vllm.v1.request import Request, RequestStatus
 from vllm.v1.structured_output import StructuredOutputManager
@@ -49,9 +51,12 @@ MODEL_CONFIG = {
     "num_hidden_layers": len(LAYER_NAMES),
     "vocab_size": VOCABULARY_SIZE,
 }
-ATTENTION_SPEC = FullAttentionSpec(
-    block_size=BLOCK_SIZE, num_kv_heads=HEAD_COUNT, head_size=HEAD_SIZE, dtype=torch.bfloat16
-)
+SPEC_FIELDS = {
+    "block_size": BLOCK_SIZE,
+    "num_kv_heads": HEAD_COUNT,
+    "head_size": HEAD_SIZE,
+    "dtype": torch.bfloat16,
+}
 
 
 def write_model(directory, weights=b"weights", **config):
@@ -79,6 +84,9 @@ def compute_state(prefix_hashes, rank, layer_index):
     return torch.from_numpy(values).view(-1, HEAD_COUNT, 2 * HEAD_SIZE)
 
 
+# The CPU platform would demand its Triton compiler, although no kernel runs.
+@mock.patch("vllm.triton_utils.HAS_TRITON", True)
+@mock.patch("vllm.config.vllm.HAS_TRITON", True)
 def create_config(model, role, extra_config=None, policy="recompute", **arguments):
     transfer_config = KVTransferConfig(
         kv_connector="KvHandoffConnector",
@@ -98,13 +106,31 @@ def create_config(model, role, extra_config=None, policy="recompute", **argument
     ).create_engine_config()
 
 
-def create_cache_config(config, block_count=64, layout="LBHNC", spec=ATTENTION_SPEC):
+def call_with_known_arguments(function, **arguments):
+    """vLLM's internal functions gain and lose parameters between releases."""
+    names = inspect.signature(function).parameters
+    return function(**{name: value for name, value in arguments.items() if name in names})
+
+
+def describe_layer(**window):
+    if hasattr(kv_cache_interface, "KVCacheLayerConfig"):
+        manager = SlidingWindowManager if window else FullAttentionManager
+        return manager.layer_config(kv_cache_interface.AttentionSpec(**SPEC_FIELDS), **window)
+    spec = kv_cache_interface.SlidingWindowSpec if window else kv_cache_interface.FullAttentionSpec
+    return spec(**SPEC_FIELDS, **window)
+
+
+def create_cache_config(config, block_count=64, layout="LBHNC", **window):
     config.cache_config.kv_cache_layout = layout
     config.cache_config.num_gpu_blocks = block_count
-    specs = dict.fromkeys(LAYER_NAMES, spec)
-    groups = kv_cache_planning.get_kv_cache_groups(config, specs)
-    cache_bytes = block_count * PAGE_BYTES
-    return kv_cache_planning.get_kv_cache_config_from_groups(config, groups, cache_bytes)
+    layers = dict.fromkeys(LAYER_NAMES, describe_layer(**window))
+    return call_with_known_arguments(
+        kv_cache_planning.get_kv_cache_config_from_groups,
+        vllm_config=config,
+        kv_cache_groups=kv_cache_planning.get_kv_cache_groups(config, layers),
+        available_memory=block_count * PAGE_BYTES,
+        num_blocks=block_count,
+    )
 
 
 class Response:
@@ -147,12 +173,13 @@ class Engine:
         rank_count = config.parallel_config.tensor_parallel_size
         self.ranks = [self._create_rank(rank, staging_page_count) for rank in range(rank_count)]
         kv_cache_utils.init_none_hash(sha256)
+        statistics = {"log_stats", "collect_stats"} & inspect.signature(Scheduler).parameters.keys()
         self.scheduler = (AsyncScheduler if is_asynchronous else Scheduler)(
             vllm_config=config,
             kv_cache_config=kv_cache_utils.generate_scheduler_kv_cache_config([self._cache_config]),
             structured_output_manager=StructuredOutputManager(config),
             block_size=BLOCK_SIZE,
-            log_stats=True,
+            **dict.fromkeys(statistics, True),
         )
         handshake = {
             (0, rank): hooks.kv_connector.get_handshake_metadata()
@@ -222,13 +249,20 @@ class Engine:
             self.config, KVConnectorRole.WORKER, self._cache_config
         )
         if staging_page_count is not None:
-            connector._create_pages = lambda view: StagedPages(view, staging_page_count)
+            connector._create_pages = lambda layers: StagedPages(layers, staging_page_count)
         with (
             set_current_vllm_config(self.config),
             mock.patch.object(kv_transfer_state, "_KV_CONNECTOR_AGENT", connector),
             mock.patch.object(_connector, "get_tensor_model_parallel_rank", return_value=rank),
         ):
-            return ActiveKVConnector(self.config, caches), caches
+            hooks = call_with_known_arguments(
+                ActiveKVConnector,
+                vllm_config=self.config,
+                kv_cache_config=self._cache_config,
+                kv_caches_dict=caches,
+                output_copy_stream=None,
+            )
+        return hooks, caches
 
     def _execute_model(self, rank, output):
         hooks, caches = self.ranks[rank]

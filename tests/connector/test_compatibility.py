@@ -1,12 +1,10 @@
 """State of another model, layout or prompt is never loaded, and bad input harms no engine."""
 
-import dataclasses
 import json
 
 import pytest
 import torch
 from vllm.distributed.kv_transfer.kv_connector.v1 import KVConnectorRole
-from vllm.v1.kv_cache_interface import SlidingWindowSpec
 
 from handoffs import (
     assert_computed_locally,
@@ -19,7 +17,7 @@ from handoffs import (
 )
 from kvhandoff.vllm import KvHandoffConnector
 from kvhandoff.vllm._pages import view_pages
-from synthetic_engine import ATTENTION_SPEC, create_cache_config, create_config, write_model
+from synthetic_engine import create_cache_config, create_config, write_model
 
 PROMPT = create_prompt(200)
 
@@ -132,10 +130,8 @@ def test_unsupported_configuration_is_refused(model, arguments, message):
 
 def test_sliding_window_cache_is_refused(model):
     config = create_config(model, "kv_producer")
-    names = ("block_size", "num_kv_heads", "head_size", "dtype")
-    fields = {name: dataclasses.asdict(ATTENTION_SPEC)[name] for name in names}
-    cache_config = create_cache_config(config, spec=SlidingWindowSpec(**fields, sliding_window=64))
-    with pytest.raises(ValueError, match="SlidingWindowSpec"):
+    cache_config = create_cache_config(config, sliding_window=64)
+    with pytest.raises(ValueError, match="SlidingWindow"):
         KvHandoffConnector(config, KVConnectorRole.WORKER, cache_config)
 
 
@@ -151,5 +147,5 @@ def test_remote_address_requires_a_secret(start_engine):
 
 
 def test_page_of_several_kernel_blocks():
-    cache = torch.arange(2 * 8 * 6, dtype=torch.uint8).view(2, 8, 2, 3)
-    assert torch.equal(view_pages(cache.unbind(0), 4), cache.view(2, 4, 12).transpose(0, 1))
+    layer = torch.arange(8 * 6, dtype=torch.int16).view(8, 2, 3)
+    assert torch.equal(view_pages(layer.transpose(1, 2), 4), layer.view(4, 12).view(torch.uint8))

@@ -141,6 +141,16 @@ def test_hung_engine_core_shows_within_2_seconds(watched_prefill):
     run_until(lambda: not has_stalled(statuses[-1:]), timeout=1)
 
 
+def test_hung_decode_instance_leaves_the_routers_view(start_engine, monkeypatch):
+    calls = []
+    monkeypatch.setattr(kvhandoff.Loader, "set_advertised", lambda _, value: calls.append(value))
+    engine = start_engine("kv_consumer")
+    engine.submit_request(PROMPT, 1)
+    engine.run_step()
+    run_until(lambda: calls == [False], timeout=2)
+    run_until(lambda: calls == [False, True], engine, timeout=1)
+
+
 def test_long_step_and_idle_time_are_no_stall(watched_prefill):
     engine, statuses = watched_prefill
     engine.layer_seconds = 0.8

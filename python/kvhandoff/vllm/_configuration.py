@@ -2,15 +2,23 @@
 
 import dataclasses
 import socket
+from typing import Any
 
 from pydantic import TypeAdapter
 from vllm.config import VllmConfig
-from vllm.v1.kv_cache_interface import FullAttentionSpec, KVCacheConfig, MLAAttentionSpec
+from vllm.v1.kv_cache_interface import KVCacheConfig, KVCacheSpec
 
 from kvhandoff.vllm._options import Options
 
 # These methods of speculative decoding keep no KV cache of their own.
 STATELESS_SPECULATION_METHODS = ("ngram", "ngram_gpu", "suffix")
+# vLLM's classes for a cache that keeps every token's state. Their names differ between releases.
+FULL_ATTENTION_KINDS = {
+    "AttentionSpec",
+    "FullAttentionManager",
+    "FullAttentionSpec",
+    "MLAAttentionSpec",
+}
 
 
 def create_options(config: VllmConfig) -> Options:
@@ -55,13 +63,23 @@ def list_engine_problems(config: VllmConfig) -> list[str]:
     return problems
 
 
+def get_layer_specs(group: Any) -> dict[str, KVCacheSpec]:
+    """Returns each layer's spec. Later releases of vLLM keep them in the group itself."""
+    if hasattr(group, "kv_cache_specs"):
+        return group.kv_cache_specs
+    spec = group.kv_cache_spec
+    return getattr(spec, "kv_cache_specs", None) or dict.fromkeys(group.layer_names, spec)
+
+
 def list_cache_problems(cache_config: KVCacheConfig) -> list[str]:
-    specs = [group.kv_cache_spec for group in cache_config.kv_cache_groups]
-    if len(specs) == 1 and type(specs[0]) in (FullAttentionSpec, MLAAttentionSpec):
+    groups = cache_config.kv_cache_groups
+    kinds = {type(spec).__name__ for group in groups for spec in get_layer_specs(group).values()}
+    kinds |= {group.manager_cls.__name__ for group in groups if hasattr(group, "manager_config")}
+    if len(groups) == 1 and kinds <= FULL_ATTENTION_KINDS:
         return []
     return [
-        "the cache must be one group of full attention or MLA layers of equal size, but its groups "
-        f"are {[type(spec).__name__ for spec in specs]}"
+        f"the cache must be one group of full attention or MLA layers, but it has {len(groups)} "
+        f"groups of {sorted(kinds)}"
     ]
 
 

@@ -23,10 +23,10 @@ from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
 from kvhandoff import Source
-from kvhandoff.vllm._configuration import check_configuration, create_options
+from kvhandoff.vllm._configuration import check_configuration, create_options, get_layer_specs
 from kvhandoff.vllm._decode_scheduler import DecodeScheduler
 from kvhandoff.vllm._identity import compute_fingerprint
-from kvhandoff.vllm._messages import DecodeStep, PrefillStep, WorkerInfo
+from kvhandoff.vllm._messages import Step, WorkerInfo
 from kvhandoff.vllm._metrics import PrometheusMetrics, Statistics
 from kvhandoff.vllm._pages import HostPages, Pages, StagedPages, view_pages
 from kvhandoff.vllm._parameters import parse_parameters
@@ -45,8 +45,7 @@ class HandshakeMetadata(KVConnectorHandshakeMetadata):
 
 @dataclass
 class StepMetadata(KVConnectorMetadata):
-    prefill: PrefillStep | None
-    decode: DecodeStep | None
+    step: Step
 
 
 class KvHandoffConnector(KVConnectorBase_V1):
@@ -61,7 +60,9 @@ class KvHandoffConnector(KVConnectorBase_V1):
         check_configuration(vllm_config, kv_cache_config)
         self._options = create_options(vllm_config)
         self._rank_count: int = vllm_config.parallel_config.tensor_parallel_size
-        self._block_size: int = kv_cache_config.kv_cache_groups[0].kv_cache_spec.block_size
+        self._layer_specs = get_layer_specs(kv_cache_config.kv_cache_groups[0])
+        self._block_size: int = next(iter(self._layer_specs.values())).block_size
+        self._unfinished_request_ids: set[str] = set()
         self._resources = contextlib.ExitStack()
         self._telemetry: Telemetry | None = None
         self._worker: Worker | None = None
@@ -101,6 +102,8 @@ class KvHandoffConnector(KVConnectorBase_V1):
             self._resources.callback(source.start_drain)
 
     def on_new_request(self, request: Request) -> None:
+        if not request.resumable:  # A session may wait for its client, without steps.
+            self._unfinished_request_ids.add(request.request_id)
         parameters = parse_parameters(request)
         if self._prefill_scheduler:
             self._prefill_scheduler.add_request(request, parameters)
@@ -124,10 +127,12 @@ class KvHandoffConnector(KVConnectorBase_V1):
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> StepMetadata:
         prefill, decode = self._prefill_scheduler, self._decode_scheduler
-        return StepMetadata(
+        step = Step(
             prefill.build_step(scheduler_output) if prefill else None,
             decode.build_step(scheduler_output) if decode else None,
+            has_pending_work=bool(self._unfinished_request_ids),
         )
+        return StepMetadata(step)
 
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
         if self._prefill_scheduler and connector_output.finished_sending:
@@ -140,6 +145,7 @@ class KvHandoffConnector(KVConnectorBase_V1):
     def request_finished(
         self, request: Request, block_ids: list[int]
     ) -> tuple[bool, dict[str, Any] | None]:
+        self._unfinished_request_ids.discard(request.request_id)
         prefill, decode = self._prefill_scheduler, self._decode_scheduler
         if prefill and (parameters := prefill.finish_request(request, block_ids)):
             return True, parameters
@@ -148,21 +154,21 @@ class KvHandoffConnector(KVConnectorBase_V1):
     # The workers' methods.
 
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
-        [group] = self._kv_cache_config.kv_cache_groups
-        # A layer that reads another layer's cache has the same address.
-        layers = {kv_caches[name].data_ptr(): kv_caches[name] for name in group.layer_names}
-        first_layer = next(iter(layers.values()))
-        view = view_pages(list(layers.values()), self._kv_cache_config.num_blocks)
-        if view.shape[2] != group.kv_cache_spec.page_size_bytes:
-            raise ValueError(
-                f"a layer's page has {group.kv_cache_spec.page_size_bytes} bytes, but its tensor "
-                f"covers {view.shape[2]}"
-            )
-        page_layout = f"{len(layers)} x {list(first_layer.shape[1:])}, {first_layer.stride()[1:]}"
+        caches = {name: kv_caches[name] for name in self._layer_specs}
+        views = {}
+        for name, cache in caches.items():
+            view = view_pages(cache, self._kv_cache_config.num_blocks)
+            if view.shape[1] != self._layer_specs[name].page_size_bytes:
+                raise ValueError(
+                    f"a page of {name} has {self._layer_specs[name].page_size_bytes} bytes, but "
+                    f"its tensor covers {view.shape[1]}"
+                )
+            # A layer that reads another layer's cache has the same address.
+            views[view.data_ptr()] = view
         self._worker = Worker(
             self._options,
-            self._create_pages(view),
-            compute_fingerprint(self._vllm_config, self._kv_cache_config, page_layout),
+            self._create_pages(list(views.values())),
+            compute_fingerprint(self._vllm_config, caches, self._block_size),
             rank=get_tensor_model_parallel_rank(),
             rank_count=self._rank_count,
             is_producer=self._kv_transfer_config.is_kv_producer,
@@ -176,11 +182,7 @@ class KvHandoffConnector(KVConnectorBase_V1):
 
     def bind_connector_metadata(self, connector_metadata: StepMetadata) -> None:
         super().bind_connector_metadata(connector_metadata)
-        worker = self._get_worker()
-        if worker.prefill and connector_metadata.prefill:
-            worker.prefill.start_step(connector_metadata.prefill)
-        if worker.decode and connector_metadata.decode:
-            worker.decode.start_step(connector_metadata.decode)
+        self._get_worker().start_step(connector_metadata.step)
 
     def start_load_kv(self, forward_context: object, **kwargs: object) -> None:
         """Does nothing: vLLM calls it after the forward pass, and the loads start before that."""
@@ -189,15 +191,10 @@ class KvHandoffConnector(KVConnectorBase_V1):
         """Does nothing: a request is scheduled only after its whole load was verified."""
 
     def save_kv_layer(self, *arguments: object, **kwargs: object) -> None:
-        if prefill := self._get_worker().prefill:
-            prefill.finish_layer()
+        self._get_worker().finish_layer()
 
     def wait_for_save(self) -> None:
-        worker = self._get_worker()
-        if worker.prefill:
-            worker.prefill.finish_step()
-        if worker.decode:
-            worker.decode.finish_step()
+        self._get_worker().finish_step()
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> KVConnectorTransferResults:
         worker = self._get_worker()
@@ -232,10 +229,10 @@ class KvHandoffConnector(KVConnectorBase_V1):
         assert self._worker is not None, "register_kv_caches was not called"
         return self._worker
 
-    def _create_pages(self, view: torch.Tensor) -> Pages:
-        if view.device.type == "cpu":
-            return HostPages(view)
-        page_bytes = view[0].numel()
+    def _create_pages(self, layers: list[torch.Tensor]) -> Pages:
+        if layers[0].device.type == "cpu":
+            return HostPages(layers)
+        page_bytes = sum(layer.shape[1] for layer in layers)
         longest_prompt_bytes = page_bytes * math.ceil(
             self._vllm_config.model_config.max_model_len / self._block_size
         )
@@ -244,4 +241,4 @@ class KvHandoffConnector(KVConnectorBase_V1):
         )
         if staging_bytes < page_bytes:
             raise ValueError(f"staging_bytes is {staging_bytes}, but one page has {page_bytes}")
-        return StagedPages(view, min(len(view), staging_bytes // page_bytes))
+        return StagedPages(layers, min(len(layers[0]), staging_bytes // page_bytes))

@@ -38,7 +38,6 @@ class DecodeWorker:
         self._loads: dict[str, ActiveLoad] = {}
 
     def start_step(self, step: DecodeStep) -> None:
-        """Call it before the forward pass, so that the loads overlap with it."""
         self._step = step
         for request_id, tickets in step.held_tickets.items():
             self._holds[request_id] = self._loader.hold_offer(Ticket.from_json(tickets[self._rank]))

@@ -1,16 +1,17 @@
 """Digests of everything that determines a request's KV bytes, which both sides compare."""
 
 import array
+import collections
 import hashlib
 import json
 import logging
 from pathlib import Path
 
 import huggingface_hub
+import torch
 import vllm
 from vllm.config import VllmConfig
 from vllm.v1.core.kv_cache_utils import generate_block_hash_extra_keys
-from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
 logger = logging.getLogger("vllm.kvhandoff")
@@ -72,10 +73,11 @@ def remove_origin(value: object) -> object:
     return {str(key): remove_origin(item) for key, item in value.items() if key not in ORIGIN_KEYS}
 
 
-def compute_fingerprint(config: VllmConfig, cache_config: KVCacheConfig, page_layout: str) -> str:
+def compute_fingerprint(
+    config: VllmConfig, caches: dict[str, torch.Tensor], block_size: int
+) -> str:
     """Call it in a worker, after the model is loaded. It logs its inputs, for comparison."""
     model = config.model_config
-    [group] = cache_config.kv_cache_groups
     layers = config.compilation_config.static_forward_context
     factors = {
         "vllm_version": vllm.__version__.partition("+")[0],
@@ -87,14 +89,17 @@ def compute_fingerprint(config: VllmConfig, cache_config: KVCacheConfig, page_la
         # LongRoPE chooses its factors by max_model_len.
         "long_rope_length": model.max_model_len if "longrope" in str(model.hf_config) else None,
         "cache_dtype": config.cache_config.cache_dtype,
-        "block_size": group.kv_cache_spec.block_size,
+        "block_size": block_size,
         "tensor_parallel_size": config.parallel_config.tensor_parallel_size,
-        "page_layout": page_layout,
+        "page_layouts": collections.Counter(
+            f"shape {tuple(cache.shape[1:])}, strides {cache.stride()[1:]}"
+            for cache in caches.values()
+        ),
         # The CPU backend packs a page differently for each instruction set.
         "attention": sorted(
             {
                 f"{layers[name].get_attn_backend().get_name()} {getattr(layers[name], 'isa', '')}"
-                for name in group.layer_names
+                for name in caches
                 if name in layers
             }
         ),

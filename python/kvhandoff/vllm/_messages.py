@@ -15,8 +15,7 @@ class WorkerInfo:
     """Each worker's report at start-up."""
 
     fingerprint: str
-    # None on an instance that does not prefill for others.
-    endpoint: SourceEndpoint | None
+    endpoint: SourceEndpoint
     block_bytes: int
     page_bytes: int
     # None if the cache is in host memory, which needs no staging.
@@ -55,8 +54,6 @@ class PrefillStep:
     withdrawn_request_ids: list[str] = field(default_factory=list)
     # The requests whose prompt ends in this step.
     offers: dict[str, Transfer] = field(default_factory=dict)
-    # Whether the scheduler has unfinished requests, so that another step has to follow.
-    has_pending_work: bool = False
 
 
 @dataclass
@@ -71,3 +68,12 @@ class DecodeStep:
     # Each of these has the `reason` of its event.
     fallbacks: list[tuple[AttemptId, str]] = field(default_factory=list)
     first_tokens: list[tuple[AttemptId, str]] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class Step:
+    # Each is None if the instance lacks that role.
+    prefill: PrefillStep | None
+    decode: DecodeStep | None
+    # Whether the scheduler has unfinished requests, so that another step has to follow.
+    has_pending_work: bool

@@ -13,51 +13,30 @@ from kvhandoff import Blocks, PagedCache
 from kvhandoff.vllm._messages import Transfer
 
 # A larger chunk needs fewer kernel launches, but delays the first byte and takes device memory.
-STAGING_CHUNK_BYTES = 32 << 20
+STAGING_CHUNK_BYTES = 64 << 20
 
 # Blocks until the device has run the work that was queued before the function was created.
 DeviceWait = Callable[[], None]
 
 
-def view_pages(layers: Sequence[torch.Tensor], page_count: int) -> torch.Tensor:
-    """Returns the bytes of `layers` as one view with the shape [page, layer, byte].
+def view_pages(layer: torch.Tensor, page_count: int) -> torch.Tensor:
+    """Returns the bytes of `layer` as a view with the shape [page, byte].
 
-    The first axis of each layer is the page, or an equal part of a page if the attention kernel
-    has a smaller block size. Raises ValueError unless a layer's page is one contiguous range and
-    the layers are evenly spaced in one allocation.
+    The first axis of `layer` is the page, or an equal part of a page if the attention kernel has a
+    smaller block size. Raises ValueError unless each page is one contiguous range.
     """
-    first = layers[0]
-    part_count, remainder = divmod(first.shape[0], page_count)
-    part = first[0]
-    part_extent = 1 + sum(
-        (size - 1) * stride for size, stride in zip(part.shape, part.stride(), strict=True)
-    )
-    if (
-        remainder
-        or part_extent != part.numel()
-        or (part_count > 1 and first.stride(0) != part_extent)
-    ):
+    parts_per_page, remainder = divmod(len(layer), page_count)
+    part = layer[0]
+    axes = zip(part.shape, part.stride(), strict=True)
+    is_part_contiguous = 1 + sum((size - 1) * stride for size, stride in axes) == part.numel()
+    are_parts_adjacent = parts_per_page == 1 or layer.stride(0) == part.numel()
+    if remainder or not is_part_contiguous or not are_parts_adjacent:
         raise ValueError(
-            f"a layer with shape {tuple(first.shape)} and strides {first.stride()} is not "
+            f"a layer with shape {tuple(layer.shape)} and strides {layer.stride()} is not "
             f"{page_count} contiguous pages; set VLLM_KV_CACHE_LAYOUT to LBHNC or LBNHC"
         )
-    layer_stride = layers[1].data_ptr() - first.data_ptr() if len(layers) > 1 else 1
-    for index, layer in enumerate(layers):
-        if (
-            layer_stride <= 0
-            or (layer.shape, layer.stride(), layer.dtype)
-            != (first.shape, first.stride(), first.dtype)
-            or layer.untyped_storage().data_ptr() != first.untyped_storage().data_ptr()
-            or layer.data_ptr() != first.data_ptr() + index * layer_stride
-        ):
-            raise ValueError(f"layer {index} is not laid out like layer 0 in the same allocation")
-    element_bytes = first.element_size()
-    return torch.empty(0, dtype=torch.uint8, device=first.device).set_(
-        first.untyped_storage(),
-        first.storage_offset() * element_bytes,
-        (page_count, len(layers), part_count * part_extent * element_bytes),
-        (part_count * first.stride(0) * element_bytes, layer_stride, 1),
-    )
+    shape = page_count, parts_per_page * part.numel()
+    return layer.as_strided(shape, (parts_per_page * layer.stride(0), 1)).view(torch.uint8)
 
 
 class Pages(Protocol):
@@ -81,8 +60,8 @@ class HostPages:
 
     staging_page_count: int | None = None
 
-    def __init__(self, pages: torch.Tensor) -> None:
-        self.host_cache = PagedCache(pages.unbind(1), page_axis=0)
+    def __init__(self, layers: Sequence[torch.Tensor]) -> None:
+        self.host_cache = PagedCache(layers, page_axis=0)
 
     def select_blocks(self, transfer: Transfer) -> Blocks:
         return self.host_cache.select_pages(transfer.page_indices)
@@ -100,23 +79,24 @@ class HostPages:
 class StagedPages:
     """A cache in device memory. The copies run on a stream of their own, one thread at a time."""
 
-    def __init__(self, pages: torch.Tensor, staging_page_count: int) -> None:
+    def __init__(self, layers: Sequence[torch.Tensor], staging_page_count: int) -> None:
         self.staging_page_count: int | None = staging_page_count
-        self._device = torch.get_device_module(pages.device)
+        device = layers[0].device
+        self._device = torch.get_device_module(device)
         self._stream = self._device.Stream()
         # Indexing kernels move one element for each thread, so wide elements are faster.
-        self._pages = pages.view(torch.int64)
-        page_shape = self._pages.shape[1:]
-        staging = torch.empty(
-            (staging_page_count, *page_shape),
+        self._layers = [layer.view(torch.int64) for layer in layers]
+        self._layer_widths = [layer.shape[1] for layer in self._layers]
+        page_width = sum(self._layer_widths)
+        self._staging = torch.empty(
+            (staging_page_count, page_width),
             dtype=torch.int64,
             device="cpu",
-            pin_memory=pages.device.type != "cpu",
+            pin_memory=device.type != "cpu",
         )
-        self._staging = staging
-        self.host_cache = PagedCache([staging.view(torch.uint8).flatten(1)], page_axis=0)
+        self.host_cache = PagedCache([self._staging], page_axis=0)
         chunk_page_count = max(1, STAGING_CHUNK_BYTES // self.host_cache.page_bytes)
-        self._chunk = self._pages.new_empty((chunk_page_count, *page_shape))
+        self._chunk = self._layers[0].new_empty((chunk_page_count, page_width))
 
     def select_blocks(self, transfer: Transfer) -> Blocks:
         return self.host_cache.select_pages(transfer.staging_indices)
@@ -130,8 +110,9 @@ class StagedPages:
         copied_bytes = 0
         for page_indices, staging_indices in self._split_into_chunks(transfer):
             with self._device.stream(self._stream), torch.inference_mode():
-                indices = self._pages.new_tensor(page_indices)
-                torch.index_select(self._pages, 0, indices, out=self._chunk[: len(indices)])
+                indices = self._chunk.new_tensor(page_indices)
+                for layer, chunk_columns in self._pair_layers(len(page_indices)):
+                    torch.index_select(layer, 0, indices, out=chunk_columns)
                 for chunk_run, staging_run in self._pair_runs(staging_indices):
                     staging_run.copy_(chunk_run, non_blocking=True)
                 self.record_device_work()()
@@ -141,16 +122,21 @@ class StagedPages:
     def copy_to_device(self, transfer: Transfer) -> None:
         with self._device.stream(self._stream), torch.inference_mode():
             for page_indices, staging_indices in self._split_into_chunks(transfer):
-                indices = self._pages.new_tensor(page_indices)
+                indices = self._chunk.new_tensor(page_indices)
                 for chunk_run, staging_run in self._pair_runs(staging_indices):
                     chunk_run.copy_(staging_run, non_blocking=True)
-                self._pages.index_copy_(0, indices, self._chunk[: len(indices)])
+                for layer, chunk_columns in self._pair_layers(len(page_indices)):
+                    layer.index_copy_(0, indices, chunk_columns)
             self.record_device_work()()
 
     def _split_into_chunks(self, transfer: Transfer) -> Iterator[tuple[list[int], list[int]]]:
         for begin in range(0, len(transfer.page_indices), len(self._chunk)):
             end = begin + len(self._chunk)
             yield transfer.page_indices[begin:end], transfer.staging_indices[begin:end]
+
+    def _pair_layers(self, page_count: int) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
+        """Yields each layer, and its columns of the first `page_count` pages of the chunk."""
+        return zip(self._layers, self._chunk[:page_count].split(self._layer_widths, 1), strict=True)
 
     def _pair_runs(self, staging_indices: list[int]) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
         """Yields each run of consecutive staging pages, after its range of the chunk buffer."""

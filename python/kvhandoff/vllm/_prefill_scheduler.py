@@ -51,14 +51,11 @@ class PrefillScheduler:
         self._cache_manager = cache_manager
         self._staging = staging
         self._telemetry = telemetry
-        self._unfinished_request_ids: set[str] = set()
         self._prefills: dict[str, Prefill] = {}
         self._held_block_counts: dict[str, int] = {}
         self._next_step = PrefillStep()
 
     def add_request(self, request: Request, parameters: TransferParameters | None) -> None:
-        if not request.resumable:  # A session may wait for its client, without steps.
-            self._unfinished_request_ids.add(request.request_id)
         if parameters is None or not parameters.do_remote_decode:
             return
         if request.max_tokens != 1 or request.resumable:
@@ -82,12 +79,10 @@ class PrefillScheduler:
             if 0 < request.num_prompt_tokens - request.num_computed_tokens <= token_count:
                 self._create_offer(prefill)
         step, self._next_step = self._next_step, PrefillStep()
-        step.has_pending_work = bool(self._unfinished_request_ids)
         return step
 
     def finish_request(self, request: Request, block_ids: list[int]) -> dict[str, Any] | None:
         """Returns the decode instance's parameters if the blocks have to stay allocated."""
-        self._unfinished_request_ids.discard(request.request_id)
         prefill = self._prefills.pop(request.request_id, None)
         if prefill is None or prefill.offer is None or prefill.start_time is None:
             return None
@@ -127,7 +122,6 @@ class PrefillScheduler:
         digests = compute_content_digests(request, len(self._workers))
         tickets = []
         for worker, digest in zip(self._workers, digests, strict=True):
-            assert worker.endpoint is not None
             ticket = Ticket.create(
                 worker.endpoint,
                 prefill.attempt_id.request_id,

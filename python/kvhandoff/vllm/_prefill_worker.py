@@ -25,27 +25,15 @@ class PrefillWorker:
         self._finished_request_ids: set[str] = set()
 
     def start_step(self, step: PrefillStep) -> None:
-        """Call it before the forward pass."""
         self._step = step
-        self._source.report_progress()
-        # It stays set between steps, so that an engine core that hangs counts as a stall too.
-        self._source.set_pending_work(step.has_pending_work)
         for request_id in step.withdrawn_request_ids:
             offer, _ = self._offers.pop(request_id)
             offer.cancel()
         for attempt_id in step.started_attempts:
             self._telemetry.record_event("prefill_start", attempt_id)
 
-    def finish_layer(self) -> None:
-        """Reports progress when the device has computed the layer, not when it was queued."""
-        if self._pages.staging_page_count is None:
-            self._source.report_progress()
-        else:
-            self._executor.submit(self._report_progress, self._pages.record_device_work())
-
     def finish_step(self) -> None:
-        """Call it after the forward pass. Copies and checksums overlap with the next step."""
-        self._source.report_progress()
+        """The copies and checksums run on `executor`, so they overlap with the next step."""
         for request_id, transfer in self._step.offers.items():
             ticket = Ticket.from_json(transfer.tickets[self._rank])
             offer = self._source.create_offer(ticket, self._pages.select_blocks(transfer))
@@ -66,10 +54,6 @@ class PrefillWorker:
                 del self._offers[request_id]
         self._finished_request_ids -= released_request_ids
         return released_request_ids
-
-    def _report_progress(self, wait_for_device: DeviceWait) -> None:
-        wait_for_device()
-        self._source.report_progress()
 
     def _publish_offer(self, offer: Offer, transfer: Transfer, wait_for_device: DeviceWait) -> None:
         with offer:

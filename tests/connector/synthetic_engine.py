@@ -86,7 +86,6 @@ def compute_state(prefix_hashes, rank, layer_index):
 
 # The CPU platform would demand its Triton compiler, although no kernel runs.
 @mock.patch("vllm.triton_utils.HAS_TRITON", True)
-@mock.patch("vllm.config.vllm.HAS_TRITON", True)
 def create_config(model, role, extra_config=None, policy="recompute", **arguments):
     transfer_config = KVTransferConfig(
         kv_connector="KvHandoffConnector",
@@ -176,7 +175,7 @@ class Engine:
         statistics = {"log_stats", "collect_stats"} & inspect.signature(Scheduler).parameters.keys()
         self.scheduler = (AsyncScheduler if is_asynchronous else Scheduler)(
             vllm_config=config,
-            kv_cache_config=kv_cache_utils.generate_scheduler_kv_cache_config([self._cache_config]),
+            kv_cache_config=self._cache_config,
             structured_output_manager=StructuredOutputManager(config),
             block_size=BLOCK_SIZE,
             **dict.fromkeys(statistics, True),
@@ -214,7 +213,6 @@ class Engine:
         while self.scheduler.running:
             request = self.scheduler.running.pop()
             self.scheduler._preempt_request(request, time.monotonic(), drop_stale_output=True)
-        self.scheduler.prev_step_scheduled_req_ids.clear()
 
     def run_step(self):
         """Like vLLM's engine core, it does nothing while the scheduler has no requests."""
@@ -281,7 +279,8 @@ class Engine:
             end = response.request.num_computed_tokens
             is_sampled = end >= response.request.num_tokens
             sampled_token_ids.append([response.get_sequence()[0][end]] if is_sampled else [])
-        return ModelRunnerOutput(
+        return call_with_known_arguments(
+            ModelRunnerOutput,
             req_ids=list(output.num_scheduled_tokens),
             req_id_to_index={key: index for index, key in enumerate(output.num_scheduled_tokens)},
             sampled_token_ids=sampled_token_ids,

@@ -1,6 +1,6 @@
 """The workers' staging of a cache in GPU memory. It needs PyTorch and a GPU, but not vLLM:
 
-    pytest --noconftest tests/connector/test_gpu_staging.py
+pytest --noconftest tests/connector/test_gpu_staging.py
 """
 
 import contextlib
@@ -57,7 +57,11 @@ def run_handoff(prefill, decode, source_pages, destination_pages, staging_pages,
     info = prefill.info
     total_bytes = len(source_pages) * info.page_bytes
     ticket = Ticket.create(
-        info.endpoint, "id", block_bytes=info.block_bytes, total_bytes=total_bytes, content_digest="x"
+        info.endpoint,
+        "id",
+        block_bytes=info.block_bytes,
+        total_bytes=total_bytes,
+        content_digest="x",
     )
     names = [ticket.to_json()], [b"x"]
     offer = Transfer(*names, source_pages, staging_pages, AttemptId("id", 0))
@@ -84,7 +88,10 @@ def test_pages_arrive_after_the_queued_forward_pass(layout, page_count, skipped_
         for layer in source_layers:
             layer.normal_()
 
-    with run_worker(source_layers, True) as prefill, run_worker(destination_layers, False) as decode:
+    with (
+        run_worker(source_layers, True) as prefill,
+        run_worker(destination_layers, False) as decode,
+    ):
         for _ in range(2):
             source_pages = generator.sample(range(PAGE_COUNT), page_count)
             destination_pages = generator.sample(range(PAGE_COUNT), page_count - skipped_count)

@@ -123,8 +123,6 @@ void SendConnection::stop_send(std::uint64_t read_id) {
   const SendState state = entry->second.state;
   const SendStateHandler on_state = entry->second.on_state;
   if (find_release_proof(state)) sends_.erase(entry);
-  // This replaces the pending check, which would wake the thread for nothing.
-  if (sends_.empty()) schedule_check();
   on_state(state);
 }
 

@@ -51,6 +51,17 @@ TEST_F(PublishedBlocksTest, ChecksumsComputedInPartsEqualThoseOfOnePublish) {
   }
 }
 
+TEST_F(PublishedBlocksTest, LargePublishBecomesVisibleInSteps) {
+  std::vector<std::byte> memory(9 << 20);
+  PublishedBlocks blocks({.request_id = "request"}, {4096, memory.size()});
+  blocks.attach(BlockList(memory, 4096));
+  std::vector<std::size_t> steps;
+  const Task record_step = [&] { steps.push_back(blocks.get_published_bytes()); };
+  EXPECT_THROW(blocks.publish(memory.size() + 1, record_step), std::invalid_argument);
+  blocks.publish(memory.size(), record_step);
+  EXPECT_EQ(steps, (std::vector<std::size_t>{4 << 20, 8 << 20, 9 << 20}));
+}
+
 TEST_F(PublishedBlocksTest, SenderThatRacesAPublishSeesTheBytesOrIsWoken) {
   std::barrier barrier(2);
   std::vector<bool> is_woken;

@@ -30,7 +30,8 @@ RUN_WITH_VLLM = PYTHONPATH=$(CURDIR)/build/vllm-packages $(VLLM_ENV)/bin/python
 
 .NOTPARALLEL:
 .PHONY: build demo install package wheel test build-tests test-unit test-system test-python \
-  test-package test-connector test-wheels asan tsan mutation-test fuzz lint lint-cpp lint-python format python-tools clean \
+  test-package test-connector test-wheels test-newest-ucx bench-peers \
+  asan tsan mutation-test fuzz lint lint-cpp lint-python format python-tools clean \
   demo-vllm test-vllm vllm-packages help
 
 build: ## Build the program at build/bin/kvhandoff
@@ -94,6 +95,16 @@ vllm-packages:
 test-wheels: ## Install the wheel next to PyTorch for each supported Python; needs micromamba
 	@$(INSTALL_PACKAGES) build python test
 	$(PYTHON) -m pytest tests/package/wheel_matrix.py $(PYTEST_FLAGS)
+
+test-newest-ucx: build-tests ## The UCX tests with conda-forge's newest UCX; needs micromamba
+	scripts/install-newest-ucx.sh .cache/newest-ucx
+	LD_LIBRARY_PATH=$(CURDIR)/.cache/newest-ucx/ucx-lib ctest --preset release -R 'ucx_|Ucx'
+
+bench-peers: build-tests ## Compare the transfer with Mooncake and NIXL, from their PyPI wheels
+	$(PYTHON) -m pip install --quiet --no-deps --upgrade --target .cache/peers \
+	  mooncake-transfer-engine-non-cuda==0.3.15 nixl-cu12==1.6.0
+	for page_bytes in 2097152 65536; do PYTHONPATH=build/python:.cache/peers $(PYTHON) \
+	  tests/benchmarks/compare_peers.py --page-bytes $$page_bytes $(BENCH_FLAGS) || exit; done
 
 build-tests:
 	@$(INSTALL_PACKAGES) build python package test

@@ -108,7 +108,7 @@ class ReadingDriver(Driver):
 
 class MooncakeDriver(ReadingDriver):
     def connect(self, is_source: bool) -> None:
-        os.environ.update(MC_FORCE_TCP="1", MC_TCP_BIND_ADDRESS="127.0.0.1", MC_LOG_LEVEL="ERROR")
+        os.environ.update(MC_FORCE_TCP="1", MC_TCP_BIND_ADDRESS="127.0.0.1", GLOG_minloglevel="3")
         from mooncake.engine import TransferEngine
 
         self.engine = TransferEngine()

@@ -25,6 +25,10 @@ class FleetView {
   /// The connection ended, which revokes no lease. The tracker's reports count until the lease
   /// expires, or until the snapshot of the next connection has replaced them.
   void record_disconnect(std::size_t tracker_index);
+  /// After `record_disconnect`, makes the tracker's reports stop counting at once.
+  void revoke_lease(std::size_t tracker_index) {
+    trackers_[tracker_index].lease_request_time.reset();
+  }
 
   /// Brings the statuses up to `now`, and returns those that changed.
   [[nodiscard]] std::vector<PodStatus> update_statuses(TimePoint now);

@@ -2,18 +2,17 @@
 
 #include <algorithm>
 
-#include "library/net/persistent_client.h"
+#include "library/liveness/tracker_client.h"
 #include "library/net/random.h"
 #include "library/net/units.h"
 #include "library/timeouts.h"
 
 namespace kvhandoff::liveness {
 
-class Heartbeater::TrackerClient final : public net::PersistentClient<proto::TrackerMessage> {
+class Heartbeater::Client final : public TrackerClient {
  public:
-  TrackerClient(Heartbeater& owner, std::size_t tracker_index,
-                const net::PersistentClientOptions& options)
-      : PersistentClient(owner.runtime_, options),
+  Client(Heartbeater& owner, std::size_t tracker_index, const net::PersistentClientOptions& options)
+      : TrackerClient(owner.runtime_, options),
         owner_(owner),
         tracker_index_(tracker_index),
         is_tracker_remote_(!options.address.is_loopback()) {}
@@ -32,12 +31,18 @@ class Heartbeater::TrackerClient final : public net::PersistentClient<proto::Tra
   }
 
   void handle_message(const proto::TrackerMessage& message) override {
+    if (message.has_tracker_id()) record_tracker_id(message.tracker_id(), owner_.clients_);
     if (!message.has_instruction()) return;
     is_registered_ = message.instruction().is_reachable() && !message.instruction().has_error();
     owner_.handle_instruction(tracker_index_, message.instruction());
   }
 
   void handle_disconnect(const std::string& /*description*/) override { is_registered_ = false; }
+
+  void discard_answers() override {
+    owner_.voted_through_[tracker_index_] = 0;
+    owner_.errors_.set_error(tracker_index_, {});
+  }
 
   Heartbeater& owner_;
   std::size_t tracker_index_;
@@ -68,7 +73,7 @@ Heartbeater::Heartbeater(Runtime& runtime, const SourceOptions& options,
   registration_.set_is_tracker_remote(true);
   validate_registration_size(registration_);
   for (const Address& address : options.trackers) {
-    clients_.push_back(std::make_unique<TrackerClient>(
+    clients_.push_back(std::make_unique<Client>(
         *this, clients_.size(),
         net::PersistentClientOptions{address, options.secret, options.heartbeat_interval,
                                      options.on_event}));
@@ -84,7 +89,7 @@ Heartbeater::~Heartbeater() {
 }
 
 bool Heartbeater::is_registered() const {
-  const std::size_t count = std::ranges::count_if(clients_, &TrackerClient::is_registered);
+  const std::size_t count = std::ranges::count_if(clients_, &Client::is_registered);
   return clients_.empty() || count >= get_majority(clients_.size());
 }
 

@@ -34,7 +34,7 @@ class Heartbeater {
   void start_drain();
 
  private:
-  class TrackerClient;
+  class Client;
 
   void poll_trackers();
   void send_heartbeats(bool requests_reply);
@@ -48,7 +48,7 @@ class Heartbeater {
   proto::Registration registration_;
   /// Never decreases.
   Incarnation incarnation_;
-  std::vector<std::unique_ptr<TrackerClient>> clients_;
+  std::vector<std::unique_ptr<Client>> clients_;
   /// For each tracker, the highest incarnation that it has voted against.
   std::vector<Incarnation> voted_through_;
   RegistrationErrors errors_;

@@ -5,7 +5,7 @@
 #include <stdexcept>
 
 #include "library/assertion.h"
-#include "library/net/persistent_client.h"
+#include "library/liveness/tracker_client.h"
 #include "library/net/units.h"
 #include "library/timeouts.h"
 
@@ -38,10 +38,10 @@ ConsumerInfo decode_consumer(const proto::Consumer& consumer) {
 
 }  // namespace
 
-class ViewClient::TrackerClient final : public net::PersistentClient<proto::TrackerMessage> {
+class ViewClient::Client final : public TrackerClient {
  public:
-  TrackerClient(ViewClient& owner, std::size_t tracker_index, net::PersistentClientOptions options)
-      : PersistentClient(owner.runtime_, std::move(options)),
+  Client(ViewClient& owner, std::size_t tracker_index, net::PersistentClientOptions options)
+      : TrackerClient(owner.runtime_, std::move(options)),
         owner_(owner),
         tracker_index_(tracker_index) {}
 
@@ -68,7 +68,9 @@ class ViewClient::TrackerClient final : public net::PersistentClient<proto::Trac
   }
 
   void handle_message(const proto::TrackerMessage& message) override {
-    if (message.has_pod_report()) {
+    if (message.has_tracker_id()) {
+      record_tracker_id(message.tracker_id(), owner_.clients_);
+    } else if (message.has_pod_report()) {
       try {
         owner_.view_.apply_report(tracker_index_, message.pod_report());
       } catch (const std::invalid_argument& error) {
@@ -109,6 +111,11 @@ class ViewClient::TrackerClient final : public net::PersistentClient<proto::Trac
     }
   }
 
+  void discard_answers() override {
+    owner_.view_.revoke_lease(tracker_index_);
+    owner_.errors_.set_error(tracker_index_, {});
+  }
+
   ViewClient& owner_;
   std::size_t tracker_index_;
   TimePoint connect_time_;
@@ -132,7 +139,7 @@ ViewClient::ViewClient(Runtime& runtime, FleetWatcherOptions options, Owner owne
   validate_trackers(options_.trackers);
   net::validate_secret(options_.secret);
   for (const Address& address : options_.trackers) {
-    clients_.push_back(std::make_unique<TrackerClient>(
+    clients_.push_back(std::make_unique<Client>(
         *this, clients_.size(),
         net::PersistentClientOptions{address, options_.secret, get_renew_interval(watch_),
                                      options_.on_event}));
@@ -180,7 +187,7 @@ void ViewClient::poll_trackers() {
     client->poll(timeouts::kLeaseDuration);
     client->request_lease();
   }
-  if (std::ranges::any_of(clients_, &TrackerClient::has_complete_list)) {
+  if (std::ranges::any_of(clients_, &Client::has_complete_list)) {
     for (const ConsumerInfo& consumer : std::exchange(unconfirmed_consumers_, {})) {
       update_listing(consumer, false);
     }

@@ -33,7 +33,7 @@ class ViewClient {
   [[nodiscard]] std::vector<PodStatus> get_pods() const;
 
  private:
-  class TrackerClient;
+  class Client;
   struct Subscriber {
     FleetCallbacks callbacks;
     /// Changes only on the runtime's thread, so no callback runs once it is false.
@@ -62,7 +62,7 @@ class ViewClient {
   /// consumer, so they stay until some tracker's list is complete.
   std::vector<ConsumerInfo> unconfirmed_consumers_;
   std::vector<std::shared_ptr<Subscriber>> subscribers_;
-  std::vector<std::unique_ptr<TrackerClient>> clients_;
+  std::vector<std::unique_ptr<Client>> clients_;
   net::PeriodicTimer renew_timer_;
 };
 

@@ -273,8 +273,10 @@ void PodHealthTable::record_probe(TimePoint now, const TrackerActions::Probe& pr
   const bool has_passed = result.failure.empty();
   if (!rank->is_reachable) {
     rank->is_reachable = has_passed;
-    rank->probe_failure = result.failure;
-    if (!has_passed) ++rank->failed_probe_count;
+    const TimePoint first_failure_time = rank->first_failure_time.value_or(now);
+    if (!has_passed) rank->first_failure_time = first_failure_time;
+    if (now - first_failure_time >= timeouts::kProbeRetryDelay)
+      rank->probe_failure = result.failure;
     instruct_rank(pod, *rank);
   }
   if (rank->probe_id != probe.probe_id) return;

@@ -8,12 +8,6 @@
 #include "library/timeouts.h"
 
 namespace kvhandoff::tracker {
-namespace {
-
-/// A single probe can fail because of lost packets, or on a connection to an earlier process.
-constexpr unsigned kMinFailedProbeCount = 2;
-
-}  // namespace
 
 bool PodRecord::is_complete() const {
   return std::ranges::all_of(ranks, [&](const RankRecord& rank) {
@@ -77,7 +71,7 @@ proto::TrackerMessage::Instruction PodRecord::create_instruction(const RankRecor
   instruction.set_min_incarnation(std::max(incarnation, min_leased_incarnation));
   instruction.set_voted_through(voted_through);
   instruction.set_is_reachable(rank.is_reachable);
-  if (!rank.is_reachable && rank.failed_probe_count >= kMinFailedProbeCount) {
+  if (!rank.is_reachable && !rank.probe_failure.empty()) {
     instruction.mutable_error()->set_cause(proto::RegistrationError::ADDRESS);
     instruction.mutable_error()->set_description(
         fmt::format("trackers cannot read from the advertised address {}: {}",

@@ -54,8 +54,10 @@ struct RankRecord {
   bool has_passed_probe = false;
   /// The process has ever passed a probe, so its advertised address works.
   bool is_reachable = false;
-  /// These two describe the failed probes before the first one that passed.
-  unsigned failed_probe_count = 0;
+  /// When the first probe of the process failed, if none has passed.
+  std::optional<TimePoint> first_failure_time;
+  /// Why its probes fail, once a retry has failed too. A single probe can fail because of lost
+  /// packets, or on a connection to an earlier process.
   std::string probe_failure;
 
   [[nodiscard]] bool is_alive() const { return heartbeat_deadline.has_value(); }

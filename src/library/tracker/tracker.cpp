@@ -122,6 +122,9 @@ class Tracker::Impl {
     }
 
     void handle_first_message(TimePoint now, const proto::ClientMessage& message) {
+      proto::TrackerMessage greeting;
+      greeting.set_tracker_id(tracker_.tracker_id_);
+      send(greeting);
       if (message.has_registration()) {
         liveness::validate_registration_size(message.registration());
         tracker_.table_.register_rank(now, connection_id_, message.registration());
@@ -298,6 +301,7 @@ class Tracker::Impl {
   Runtime& runtime_;
   TrackerOptions options_;
   TimePoint start_time_ = runtime_.get_time();
+  std::uint64_t tracker_id_ = net::generate_random<std::uint64_t>(runtime_);
   net::ObservedClock clock_{timeouts::kTrackerTickInterval};
   tracker::PodHealthTable table_;
   tracker::FingerprintRegistry fingerprints_;

@@ -45,6 +45,13 @@ class VerdictCheck final : public Check {
   /// With working trackers, a pod that is down for 2 s is healthy in no gateway's view.
   void check_timeouts() override {
     if (context_.fault_extent == FaultExtent::kAnyNode) return;
+    // After their own fault, trackers first give the ranks 2 s to reconnect.
+    const std::size_t faulty_tracker_count = std::ranges::count_if(
+        context_.fleet.get_members(RoleKind::kTracker), [&](const Member* tracker) {
+          return has_fault_since(*tracker, context_.world.get_time() - 2 * kPromisedBound);
+        });
+    if (context_.fault_extent == FaultExtent::kTrackers && faulty_tracker_count >= get_majority())
+      return;
     for (const Member* rank : context_.fleet.get_members(RoleKind::kRank)) {
       if (rank->process->get_executor().get_downtime() > kPromisedBound) check_detection(*rank);
     }

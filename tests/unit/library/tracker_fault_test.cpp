@@ -67,6 +67,17 @@ TEST_F(TrackerFault, MajorityThatIsCutOffTogetherCastsNoVote) {
   EXPECT_EQ(transfer_request(ranks_[0], *consumer_), std::nullopt);
 }
 
+TEST_F(TrackerFault, TrackerBehindTwoNamesCountsOnce) {
+  Network& network = world_.get_network();
+  network.set_dns_record("first", "127.0.0.1");
+  network.set_dns_record("second", "127.0.0.1");
+  const std::uint16_t port = tracker_options_.trackers[0].port;
+  const FleetWatcher watcher(world_.start_process("watcher"),
+                             {.trackers = {{"first", port}, {"second", port}, {"third", port}}});
+  EXPECT_FALSE(
+      world_.run_until([&] { return watcher.has_quorum() || watcher.has_lease("pod/0"); }, 5s));
+}
+
 TEST_F(TrackerFault, ConsumersStayListedWhileNoTrackerAnswers) {
   const auto& trackers = tracker_options_.trackers;
   FleetWatcher router(world_.start_process("router"), {.trackers = trackers, .is_router = true});

@@ -35,7 +35,8 @@ void AdmissionController::Averages::add_sample(const Averages& sample, double ma
 }
 
 double AdmissionController::Averages::get_rate() const {
-  return measured_time > 0 ? concurrency / measured_time : 0;
+  // The first samples are the fastest ones, and say nothing of the requests that are still open.
+  return measured_time > 0 ? std::min(concurrency, sample_count) / measured_time : 0;
 }
 
 double AdmissionController::Averages::get_throughput() const {

@@ -18,7 +18,11 @@ class FleetDispatcher final : public Dispatcher {
                                  .on_event = options_.fleet.on_event}),
         subscription_(fleet_watcher_.subscribe(
             {.on_pod =
-                 [this](const PodStatus& status) {
+                 [this](PodStatus status) {
+                   // The comparison baseline knows only whether a rank's connection is open.
+                   for (RankStatus& rank : status.ranks) {
+                     if (router_.is_baseline()) rank.is_stalled = rank.is_overdue = false;
+                   }
                    router_.rank_selector.update_pod(router_.runtime.get_time(), status);
                  },
              .on_backlogs =

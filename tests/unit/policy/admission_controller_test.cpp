@@ -96,11 +96,14 @@ TEST(AdmissionController, RefusesNothingAtPeakLoadEvenIfLatencyIsHighOrRises) {
   FleetShape slower_network = kCpuBound;
   slower_network.faulty_host_count = 8;
   slower_network.fault_delay = 0.15;
-  FleetShape distant = kCpuBound;
-  distant.network_delay = 0.15;
+  const FleetShape distant{.rank_count = 64,
+                           .cpu_count = 64,
+                           .router_count = 2,
+                           .mean_service_time = 0.02,
+                           .network_delay = 0.15};
   for (const FleetShape& shape :
        {kRankBound, kCpuBound, two_faulty_hosts, slower_network, distant}) {
-    const ModelResult result = run_model(shape, {{5, 0.8, false}, {10, 0.8}});
+    const ModelResult result = run_model(shape, {{3, 0.8, false}, {10, 0.8}});
     EXPECT_EQ(result.refused_count, 0) << shape.fault_delay << " " << shape.network_delay;
     EXPECT_LT(result.delay_p99, 0.5) << shape.fault_delay << " " << shape.network_delay;
   }

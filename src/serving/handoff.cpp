@@ -5,7 +5,6 @@
 
 #include "library/assertion.h"
 #include "library/net/units.h"
-#include "serving/design_switch.h"
 #include "serving/timeouts.h"
 
 namespace kvhandoff::serving {
@@ -51,7 +50,7 @@ Handoff::Handoff(Services services, HandoffPlan plan, std::span<const Token> pro
     start.set_stripe_index(stripe_index);
     start.set_stripe_count(stripes_.size());
     start.set_timeout_us(net::to_microseconds(plan_.timeout));
-    start.set_is_urgent(plan_.is_urgent && !has_design("no-priority"));
+    start.set_is_urgent(plan_.is_urgent);
     stripes_[stripe_index].job_id = services_.prefill_client.start_job(
         plan_.ranks[stripe_index].service_address, std::move(start),
         {.on_reply = std::bind_front(&Handoff::handle_reply, this, stripe_index),

@@ -5,7 +5,6 @@
 
 #include "library/assertion.h"
 #include "library/net/units.h"
-#include "serving/design_switch.h"
 #include "serving/timeouts.h"
 
 namespace kvhandoff::serving {
@@ -132,14 +131,10 @@ void PendingRequest::start_load() {
 // A lost packet causes such a silence too, so the handoff continues. If it is abandoned, the second
 // attempt has a head start.
 void PendingRequest::handle_silence(Handoff& handoff) {
-  if (&handoff == handoff_.get() && has_design("early-local") && state_ == State::kLoading) {
-    return handoff.abandon_load(FallbackReason::kSilent);
-  }
   if (&handoff == handoff_.get()) consider_second_attempt();
 }
 
 void PendingRequest::handle_delay(Handoff& handoff, Duration lateness) {
-  if (has_design("no-projection")) return;
   if (&handoff != handoff_.get() || state_ != State::kLoading || coordinator_.is_baseline() ||
       lateness < coordinator_.options_.silence_timeout) {
     return;
@@ -276,7 +271,6 @@ void PendingRequest::check_load() {
 
 // The RPC and the load each have a timeout of their own, which a slow link can use up in turn.
 bool PendingRequest::is_overdue(Duration lateness) const {
-  if (has_design("no-projection")) return false;
   return lateness > coordinator_.options_.silence_timeout + kHandoffCheckInterval / 2 &&
          lateness > coordinator_.peer_baseline_.get_tolerated_lateness(plan_.domain.host);
 }
@@ -287,8 +281,6 @@ Duration PendingRequest::estimate_local_time() const {
 }
 
 void PendingRequest::consider_second_attempt() {
-  if (has_design("local-only")) return;
-  if (has_design("no-head-start") && state_ != State::kPrefilling) return;
   // What remains of the budget after the silence timeout, with half as a margin for noise.
   const Duration max_added_time = (kAddedDelayBudget - LoaderOptions{}.silence_timeout) / 2;
   if (!allows_second_attempt_ || second_attempt_ || excluded_hosts_.size() > kMaxBackupHostCount ||
@@ -304,7 +296,6 @@ void PendingRequest::consider_second_attempt() {
                    .is_urgent = true};
   try {
     for (const RankStatus& rank : pod->ranks) {
-      if (has_design("one-rank") && !plan.ranks.empty()) break;
       if (plan.ranks.size() == plan.layout.get_block_count()) break;
       plan.ranks.push_back({Address::parse(rank.service_address), rank.data_address});
     }

@@ -70,9 +70,12 @@ void Handoff::handle_reply(std::size_t stripe_index, const proto::PrefillReply& 
   stripes_[stripe_index].expected_end = now + remaining_time;
   // A slow answer to the request itself counts as lateness.
   const Duration age = observe_age();
-  due_age_ = std::max(due_age_, (reply.has_delay() ? age : Duration{}) + 2 * remaining_time);
   compute_time_ = std::min<std::chrono::duration<double>>(
-      plan_.nominal_time / stripes_.size() * std::max(1.0, double{reply.slowdown()}), due_age_ / 2);
+      plan_.nominal_time / stripes_.size() * std::max(1.0, double{reply.slowdown()}),
+      remaining_time);
+  const auto margin =
+      std::chrono::duration_cast<Duration>(remaining_time / 4 + compute_time_ * 0.75);
+  due_age_ = std::max(due_age_, (reply.has_delay() ? age : Duration{}) + remaining_time + margin);
   services_.peer_baseline.record_slowdown(plan_.domain.pod, std::max(reply.slowdown(), 1.0F));
   if (reply.has_delay()) {
     if (!services_.peer_baseline.is_outlier(plan_.domain.pod, reply.slowdown())) return;

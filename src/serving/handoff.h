@@ -134,7 +134,8 @@ class Handoff {
   /// Lateness is measured on it, so that a pause of this worker does not count against the pod.
   net::ObservedClock clock_;
   TimePoint clock_start_;
-  /// The age at which the last byte is due: twice what the ranks have stated.
+  /// The age at which the last byte is due: the stated wait plus a quarter, and twice the stated
+  /// compute time.
   Duration due_age_{};
   /// The part of the stated time in which the ranks compute this job.
   std::chrono::duration<double> compute_time_{};

@@ -28,11 +28,13 @@ class JobQueue {
     /// How much longer any later job, and an urgent one, may delay it.
     Duration max_delay{};
     Duration max_urgent_delay = kAddedDelayBudget;
+    std::uint64_t arrival_index = 0;
   };
   using Iterator = typename std::list<Entry>::iterator;
 
   /// `start_time` is when the device will have finished the work that has left the queue.
   Iterator add_job(TimePoint start_time, Entry entry) {
+    entry.arrival_index = ++last_arrival_index_;
     backlog_ += entry.remaining_time;
     entry.nominal_end = start_time + backlog_;
     auto position = entries_.end();
@@ -48,7 +50,16 @@ class JobQueue {
     entry->remaining_time = remaining_time;
   }
 
+  /// An urgent job that is cancelled returns its remaining time to the jobs that it has overtaken.
   void remove_job(Iterator entry) {
+    const Duration time = entry->is_urgent ? entry->remaining_time : Duration{};
+    for (auto other = std::next(entry); time > Duration::zero() && other != entries_.end();
+         ++other) {
+      other->nominal_end -= time;
+      if (other->arrival_index > entry->arrival_index) continue;
+      other->max_delay += time;
+      other->max_urgent_delay = std::min(other->max_urgent_delay + time, kAddedDelayBudget);
+    }
     set_remaining_time(entry, {});
     entries_.erase(entry);
   }
@@ -73,6 +84,7 @@ class JobQueue {
 
   std::list<Entry> entries_;
   Duration backlog_{};
+  std::uint64_t last_arrival_index_ = 0;
 };
 
 }  // namespace kvhandoff::serving

@@ -12,8 +12,6 @@ namespace {
 
 /// Each second attempt adds this to the attempt number, which keeps it apart from the gateway's.
 constexpr std::uint32_t kSecondAttemptOffset = 10'000;
-/// A request tries at most this many hosts besides the assigned one.
-constexpr std::size_t kMaxBackupHostCount = 3;
 
 HandoffPlan create_plan(const proto::Dispatch& dispatch, const ModelProfile& model) {
   HandoffPlan plan{.request_id = dispatch.request_id(),
@@ -123,7 +121,7 @@ void PendingRequest::start_load() {
   state_ = State::kLoading;
   handoff_->start_load(
       std::move(*std::exchange(blocks_, nullptr)),
-      {.timeout = coordinator_.is_baseline() ? kBaselineTimeout
+      {.timeout = coordinator_.is_baseline() ? LoadOptions{}.timeout
                                              : std::max(deadline_ - get_time(), Duration(1)),
        .recompute_time = estimate_local_time()});
 }
@@ -283,7 +281,8 @@ Duration PendingRequest::estimate_local_time() const {
 void PendingRequest::consider_second_attempt() {
   // What remains of the budget after the silence timeout, with half as a margin for noise.
   const Duration max_added_time = (kAddedDelayBudget - LoaderOptions{}.silence_timeout) / 2;
-  if (!allows_second_attempt_ || second_attempt_ || excluded_hosts_.size() > kMaxBackupHostCount ||
+  if (!allows_second_attempt_ || second_attempt_ ||
+      std::ssize(excluded_hosts_) > kMaxSecondAttemptCount ||
       estimate_local_time() - nominal_time_ <= max_added_time) {
     return;
   }

@@ -8,12 +8,6 @@
 #include "serving/timeouts.h"
 
 namespace kvhandoff::serving {
-namespace {
-
-/// Bounds the work of one event, and what a storm of fallbacks adds to the healthy ranks' queues.
-constexpr long kMaxSecondAttemptCount = 4;
-
-}  // namespace
 
 std::string_view to_string(RefusalReason reason) {
   switch (reason) {
@@ -41,7 +35,7 @@ PrefillCoordinator::PrefillCoordinator(Runtime& runtime, MeteredEngine& engine, 
       options_(options),
       callbacks_(std::move(callbacks)),
       prefill_client_(runtime, options.fleet.secret,
-                      is_baseline() ? kBaselineTimeout : options.silence_timeout),
+                      is_baseline() ? LoadOptions{}.timeout : options.silence_timeout),
       loader_(runtime, {.fleet_watcher = &fleet_watcher,
                         .secret = options.fleet.secret,
                         .fingerprint = engine.get_profile().fingerprint,

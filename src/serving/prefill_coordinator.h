@@ -19,6 +19,10 @@ enum class RefusalReason { kDraining, kStreams, kDevice, kMemory, kDeadline };
 /// The `reason` of a `refuse` event.
 [[nodiscard]] std::string_view to_string(RefusalReason reason);
 
+/// How many second attempts a worker has open at once, and how many hosts one request tries. It
+/// bounds the work of one event, and what a storm of fallbacks adds to the healthy ranks' queues.
+inline constexpr long kMaxSecondAttemptCount = 4;
+
 class PendingRequest;
 
 /// The part of a decode worker that owns requests until their first token. It holds what they

@@ -146,7 +146,8 @@ class PrefillRank final : public Role {
         .recycle_delivered_blocks = true,
         .on_event = options_.fleet.on_event};
     if (options_.fleet.failure_scope == FailureScope::kConnection) {
-      source_options.claim_timeout = source_options.consumer_timeout = kBaselineTimeout;
+      source_options.claim_timeout = source_options.consumer_timeout =
+          SourceOptions{}.claim_timeout;
     }
     return source_options;
   }

@@ -37,8 +37,6 @@ inline constexpr Duration kHandoffCheckInterval = std::chrono::milliseconds(50);
 inline constexpr Duration kDeviceTimeout = std::chrono::seconds(1);
 /// A decode worker closes an idle connection to a rank after this time, and claims a ticket sooner.
 inline constexpr Duration kPrefillIdleTimeout = std::chrono::seconds(5);
-/// The only timeout of a handoff in the comparison baseline, `FailureScope::kConnection`.
-inline constexpr Duration kBaselineTimeout = std::chrono::seconds(30);
 /// The first write to a page of memory is a page fault, and in a virtual machine possibly one of
 /// the host too. This slowest rate is assumed where none was measured, and by the default timeout.
 inline constexpr std::chrono::duration<double> kMaxFirstTouchTimePerByte{3.0 / (1 << 30)};

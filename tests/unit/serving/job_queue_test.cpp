@@ -50,5 +50,13 @@ TEST_F(JobQueueTest, UrgentJobsDelayABystanderByAtMostTheBudget) {
   EXPECT_EQ(get_order(), "bcad");
 }
 
+TEST_F(JobQueueTest, CancelledUrgentJobReturnsItsPartOfTheBudget) {
+  add_job('a', 1s, 10s);
+  add_job('b', 400ms, 10s, true);
+  queue_.remove_job(queue_.begin());
+  EXPECT_EQ(queue_.begin()->nominal_end, kNow + 1s);
+  EXPECT_EQ(add_job('c', 400ms, 10s, true), 400ms);
+}
+
 }  // namespace
 }  // namespace kvhandoff::serving

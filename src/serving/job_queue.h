@@ -10,14 +10,17 @@
 namespace kvhandoff::serving {
 
 /// Jobs run in arrival order, with two exceptions. An urgent job overtakes the others, but delays
-/// none of them by more than kAddedDelayBudget in all. Any job overtakes those whose deadline is
-/// much later, so that long work does not lock out short work. Neither exception takes more than
-/// half of the slack that the overtaken job had when it arrived.
+/// none of them by more than kMaxReorderTime in all. Any job overtakes those whose deadline is more
+/// than kMaxReorderTime later, so that long work does not lock out short work. Neither exception
+/// takes more than half of the slack that the overtaken job had when it arrived.
 ///
 /// All times are nominal. `add_job` takes time linear in the number of jobs that it overtakes.
 template <typename Job>
 class JobQueue {
  public:
+  /// Few jobs are overtaken for this long, so the bystanders' p99 stays within the budget.
+  static constexpr Duration kMaxReorderTime = 2 * kAddedDelayBudget;
+
   struct Entry {
     Job job;
     Duration remaining_time;
@@ -27,7 +30,7 @@ class JobQueue {
     TimePoint nominal_end{};
     /// How much longer any later job, and an urgent one, may delay it.
     Duration max_delay{};
-    Duration max_urgent_delay = kAddedDelayBudget;
+    Duration max_urgent_delay = kMaxReorderTime;
     std::uint64_t arrival_index = 0;
   };
   using Iterator = typename std::list<Entry>::iterator;
@@ -58,7 +61,7 @@ class JobQueue {
       other->nominal_end -= time;
       if (other->arrival_index > entry->arrival_index) continue;
       other->max_delay += time;
-      other->max_urgent_delay = std::min(other->max_urgent_delay + time, kAddedDelayBudget);
+      other->max_urgent_delay = std::min(other->max_urgent_delay + time, kMaxReorderTime);
     }
     set_remaining_time(entry, {});
     entries_.erase(entry);
@@ -73,7 +76,7 @@ class JobQueue {
  private:
   static bool try_overtake(const Entry& entry, Entry& other) {
     if (other.is_urgent || entry.remaining_time > other.max_delay) return false;
-    if (other.deadline - entry.deadline <= 2 * kAddedDelayBudget) {
+    if (other.deadline - entry.deadline <= kMaxReorderTime) {
       if (!entry.is_urgent || entry.remaining_time > other.max_urgent_delay) return false;
       other.max_urgent_delay -= entry.remaining_time;
     }

@@ -24,7 +24,9 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMaxQueuedFileBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxQueuedDescriptorBytes = std::size_t{1} << 20;
 constexpr auto kExitTimeout = std::chrono::milliseconds(500);
-/// Lines that arrive within this time after a write share the next one, and wake no thread.
+/// After a write of this size, lines that arrive within kBatchInterval share the next write, and
+/// wake no thread.
+constexpr std::size_t kMinDenseBatchBytes = 1024;
 constexpr auto kBatchInterval = std::chrono::milliseconds(1);
 /// With O_NONBLOCK, opening a FIFO that has no reader fails instead of blocking.
 constexpr int kOpenFlags = O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK | O_CLOEXEC;
@@ -123,7 +125,9 @@ struct LineWriter::Queue {
         is_last_batch = is_closed;
       }
       if (const std::uint64_t count = output.write_lines(batch)) record_loss(count, errno);
-      if (!is_last_batch) std::this_thread::sleep_for(kBatchInterval);
+      // For sparse lines, the end of the sleep would only be a second wake-up.
+      if (!is_last_batch && batch.size() >= kMinDenseBatchBytes)
+        std::this_thread::sleep_for(kBatchInterval);
     }
     const std::lock_guard lock(mutex);
     is_finished = true;

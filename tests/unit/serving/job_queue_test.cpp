@@ -42,20 +42,20 @@ TEST_F(JobQueueTest, MuchEarlierDeadlineOvertakesWithinHalfOfTheOthersSlack) {
   EXPECT_EQ(get_order(), "bcad");
 }
 
-TEST_F(JobQueueTest, UrgentJobsDelayABystanderByAtMostTheBudget) {
+TEST_F(JobQueueTest, UrgentJobsDelayABystanderByAtMostASecond) {
   add_job('a', 1s, 10s);
-  EXPECT_EQ(add_job('b', 300ms, 10s, true), 300ms);
-  EXPECT_EQ(add_job('c', 200ms, 10s, true), 500ms);
-  EXPECT_EQ(add_job('d', 1ms, 10s, true), 1501ms);
+  EXPECT_EQ(add_job('b', 800ms, 10s, true), 800ms);
+  EXPECT_EQ(add_job('c', 200ms, 10s, true), 1s);
+  EXPECT_EQ(add_job('d', 1ms, 10s, true), 2001ms);
   EXPECT_EQ(get_order(), "bcad");
 }
 
 TEST_F(JobQueueTest, CancelledUrgentJobReturnsItsPartOfTheBudget) {
   add_job('a', 1s, 10s);
-  add_job('b', 400ms, 10s, true);
+  add_job('b', 800ms, 10s, true);
   queue_.remove_job(queue_.begin());
   EXPECT_EQ(queue_.begin()->nominal_end, kNow + 1s);
-  EXPECT_EQ(add_job('c', 400ms, 10s, true), 400ms);
+  EXPECT_EQ(add_job('c', 800ms, 10s, true), 800ms);
 }
 
 }  // namespace

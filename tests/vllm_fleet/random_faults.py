@@ -72,7 +72,7 @@ class FaultInjector:
             [each for each in FAULTS if each != "kill" or self._restart.done()]
         )
         engine = self._select_engine()
-        if engine in self._fleet.decode_engines and fault != "kill":
+        if engine in self._fleet.decode_engines and fault in ("drop_data", "slow_link"):
             fault = "pause"
         start_ms = get_time_ms()
         with apply_fault(self._fleet, engine, fault) as applied_ms:

@@ -106,6 +106,9 @@ const OutputStatus& StreamFilter::filter_events(std::string& input, std::string&
     offset = end + kEventEnd.size();
     if (event.starts_with(kDataPrefix)) {
       filter_data(event.substr(kDataPrefix.size()), output);
+    } else if (!event.starts_with(':') || event.find('\n') != std::string_view::npos) {
+      status_ = {State::kEngineFailed,
+                 "its stream has an event that is neither data nor a comment"};
     } else if (has_output_) {
       // A keep-alive comment. Before the first token it would commit the response to status 200.
       output.append(event).append(kEventEnd);

@@ -50,6 +50,13 @@ TEST(StreamFilter, WithholdsAnErrorAndTheDoneEventAfterIt) {
   }
 }
 
+TEST(StreamFilter, PassesNoDataThatItHasNotInspected) {
+  std::string input = format_event(R"("text":"a")") + ": comment\ndata: [DONE]\n\n";
+  std::string output;
+  EXPECT_EQ(StreamFilter(false).filter_events(input, output).state, State::kEngineFailed);
+  EXPECT_EQ(output, format_event(R"("text":"a")"));
+}
+
 TEST(StreamFilter, ResumesBeforeTheTokensOfAnIncompleteCharacter) {
   StreamFilter filter(/*tracks_tokens=*/true);
   std::string input = format_event(R"("text":"a","prompt_token_ids":[1,2],"token_ids":[3])") +

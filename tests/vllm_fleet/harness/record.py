@@ -13,7 +13,7 @@ from harness.processes import fetch_json, fetch_metric, get_time_ms
 DEADLINE_MS = 60_000
 # The model's process, and the engine core.
 RANKS_PER_POD = 2
-# The nearest action of `kvhandoff fault`, and the suffix of its target.
+# The nearest action of `kvhandoff fault`, and the suffix of a pod's target.
 ACTIONS = {
     "kill": ("kill", ""),
     "pause": ("pause", ""),
@@ -26,7 +26,8 @@ ACTIONS = {
 def describe_fault(fault: str, engine_name: str, **times_ms: float) -> dict[str, Any]:
     action, suffix = ACTIONS[fault]
     pods = [engine_name] if engine_name.startswith("pod/") else []
-    return {"action": action, "target": engine_name + suffix, "pods": pods, **times_ms}
+    target = engine_name + suffix if pods else engine_name
+    return {"action": action, "target": target, "pods": pods, **times_ms}
 
 
 def describe_request(completion: Completion, paths: Mapping[str, str]) -> dict[str, Any]:

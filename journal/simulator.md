@@ -122,3 +122,30 @@ After these fixes, seeds 1 to 100,000 (at 037ad3c) and 460,001 to 600,000 (at f8
 A batch of seeds 460,001 to 540,000 had once timed out without output. No seed there hangs: at 525f6e3
 each chunk of 1,000 passed in 10 to 37 s on a busy machine. The simulator prints nothing until a seed
 fails or the batch ends.
+
+## A world as unkind as Kubernetes
+Every restart used to keep its name and address, which hid every defect that needs a change. Each node now has an IP address
+of its own, all nodes of a role share their ports, and half of the moves take an address that another node
+has left. Fault kinds grew from 13 to 24, and a seed takes about 25 ms of CPU time.
+
+The stall check measured payload for each pair of worker and rank, so one load's bytes hid another's stall.
+It now decodes the data connections. Its exemption for any worker that had ever been paused is gone: time
+runs on a clock that stops during that worker's pauses. Resets, and the isolation of the trackers, no
+longer justify a `dead` verdict.
+
+| First seen in | Symptom | Cause |
+|---|---|---|
+| 1 of 3,000 seeds | wrong text | A fix made `Ticket::merge` sort by rank, while a striped placement could wrap around. It now rejects that order. |
+| 8 of 3,000 | a drain ended in a `dead` verdict | The last message was lost when the connection closed. A draining rank whose connection has closed now counts as having left. |
+| 4 of 3,000 | false verdicts 600 ms after a tracker's partition | A buffered heartbeat and a close ended the grace period before the new connection came. |
+| 1 of 15,000 | a host stayed suspected for good | A consumer met a failure of a pod just after it had left the view, so no later status ended the suspicion. |
+| 1 of 60,000 | one vote made a verdict | Two cached tracker names led to one tracker after an address was reused. Trackers now identify themselves. |
+| 1 of 60,000 | an idle gateway refused everything for 20 s | Its early refusal reused one inflated forecast, and each refusal extended the overload. |
+
+Two exemptions remain, and both follow the documented promises.
+
+- A request may fail or end late if the network lost a packet between its gateway and its decode worker
+  during its life. The exemption used to cover every late request in a lossy world. It cannot go, because
+  a worker cannot know how late a dispatch is.
+- On a one-sided transport, a consumer whose host vanishes never proves that it has stopped reading, so its
+  window of blocks stays held. Before the recovery check, such addresses start to answer with resets.

@@ -20,26 +20,6 @@ constexpr unsigned kMaxFlapCount = 7;
 /// Far above any wall time in microseconds, and far below an overflow.
 constexpr Incarnation kMaxIncarnation = Incarnation{1} << 62;
 
-RankProcess get_process(const PodRecord& pod, std::size_t rank_index) {
-  const RankRecord& rank = pod.ranks[rank_index];
-  return {pod.domain.pod, rank_index, rank.process_id.value_or(0), rank.data_address};
-}
-
-/// Whether the failure of `member` keeps the other pods of `unit` out of service.
-bool excludes_unit(TimePoint now, const PodRecord& member, const std::vector<PodRecord*>& unit) {
-  if (!member.has_failed() || member.has_passed_probes()) return false;
-  if (std::ranges::all_of(member.ranks, [](const RankRecord& rank) {
-        return rank.is_alive() && rank.is_reachable && !rank.is_draining;
-      })) {
-    return true;
-  }
-  // The name of a pod that lost a process may never return. The host works if it has started a
-  // process since then, or if its other pods have kept working.
-  return now - member.loss_time < timeouts::kMaxHostExclusion &&
-         std::ranges::none_of(
-             unit, [&](const PodRecord* other) { return other->start_time > member.loss_time; });
-}
-
 }  // namespace
 
 void PodHealthTable::register_rank(TimePoint now, SessionId session_id,
@@ -212,7 +192,7 @@ void PodHealthTable::record_disconnect(TimePoint now, SessionId session_id) {
     unbind_session(now, rank);
     if (rank.heartbeat_deadline) {
       rank.heartbeat_deadline = std::max(grace_period_end_, now + options_.heartbeat_timeout);
-      actions_.port_checks.push_back(get_process(*pod, rank_index));
+      actions_.port_checks.push_back(pod->get_process(rank_index));
     } else if (pod->is_leased()) {
       actions_.changed_pods.insert(pod->domain.pod);
     }
@@ -247,72 +227,6 @@ void PodHealthTable::check_closed_ports(TimePoint now) {
 void PodHealthTable::record_watcher_input(TimePoint now) {
   isolation_.record_watcher_input(now);
   check_closed_ports(now);
-}
-
-void PodHealthTable::record_failure_report(TimePoint now, const std::string& pod_name) {
-  const auto reported = pods_.find(pod_name);
-  if (reported == pods_.end()) return;
-  for (auto& [name, pod] : pods_) {
-    if (pod.domain.host != reported->second.domain.host || pod.state != PodReport::HEALTHY)
-      continue;
-    for (RankRecord& rank : pod.ranks) {
-      rank.is_under_suspicion = true;
-      rank.next_probe_time = std::min(
-          rank.next_probe_time,
-          std::max(rank.last_probe_time + timeouts::kMinProbeInterval, rank.min_report_probe_time));
-    }
-    start_due_probes(now, pod);
-  }
-}
-
-void PodHealthTable::record_probe(TimePoint now, const TrackerActions::Probe& probe,
-                                  const ProbeResult& result) {
-  RankRecord* const rank = find_rank(probe.target);
-  if (rank == nullptr) return;
-  PodRecord& pod = pods_.at(probe.target.pod);
-  const bool has_passed = result.failure.empty();
-  if (!rank->is_reachable) {
-    rank->is_reachable = has_passed;
-    const TimePoint first_failure_time = rank->first_failure_time.value_or(now);
-    if (!has_passed) rank->first_failure_time = first_failure_time;
-    if (now - first_failure_time >= timeouts::kProbeRetryDelay)
-      rank->probe_failure = result.failure;
-    instruct_rank(pod, *rank);
-  }
-  if (rank->probe_id != probe.probe_id) return;
-  rank->probe_id = 0;
-  const bool was_under_suspicion = std::exchange(rank->is_under_suspicion, !has_passed);
-  // A fault that resets this tracker's connections also resets the heartbeat connection. So a
-  // broken connection counts only the second time, and only if the heartbeat connection lasted.
-  const bool is_first_break = !std::exchange(rank->has_broken_probe, result.is_connection_broken);
-  const bool may_be_own_fault = is_first_break || rank->session_id == 0 ||
-                                now - rank->connect_time < options_.heartbeat_timeout;
-  const bool is_conclusive =
-      !result.is_inconclusive && !(result.is_connection_broken && may_be_own_fault);
-  rank->has_passed_probe = has_passed && pod.is_complete();
-  if (has_passed) {
-    if (was_under_suspicion && probe.is_large) {
-      rank->min_report_probe_time = now + timeouts::kMinLargeProbeInterval;
-      rank->next_probe_time = std::max(rank->next_probe_time, rank->min_report_probe_time);
-    }
-    postpone_heartbeat_deadline(*rank);
-    if (!rank->has_passed_probe) rank->next_probe_time = now;
-    return admit_if_ready(now, pod);
-  }
-
-  const std::string evidence = fmt::format("data probe of {} rank {} failed: {}", probe.target.pod,
-                                           probe.target.rank, result.failure);
-  if (!pod.is_leased()) {
-    pod.restart_probes(now + timeouts::kProbeRetryDelay);
-    if (pod.state == PodReport::JOINING) set_state(pod, pod.state, evidence);
-  } else if (pod.state == PodReport::HEALTHY && was_under_suspicion && is_conclusive &&
-             !is_in_grace_period(now)) {
-    for (PodRecord* member : get_verdict_unit(pod)) {
-      if (member->is_leased()) vote_against(now, *member, PodReport::QUARANTINED, evidence);
-    }
-  } else {
-    rank->next_probe_time = rank->last_probe_time + timeouts::kMinProbeInterval;
-  }
 }
 
 void PodHealthTable::record_own_pause(TimePoint now) {
@@ -367,16 +281,6 @@ void PodHealthTable::check_heartbeats(TimePoint now, PodRecord& pod) {
           std::min(rank.next_probe_time, rank.last_probe_time + timeouts::kProbeRetryDelay);
     }
   }
-}
-
-// On a congested or lossy link, one connection can be silent while others work. A rank that served
-// a probe was running when the probe started, so slowness alone causes no vote.
-void PodHealthTable::postpone_heartbeat_deadline(RankRecord& rank) const {
-  if (!rank.heartbeat_deadline || !rank.is_overdue) return;
-  rank.heartbeat_deadline =
-      std::max(*rank.heartbeat_deadline,
-               std::min(rank.last_probe_time + options_.heartbeat_timeout,
-                        rank.last_heartbeat_time + timeouts::kMaxHeartbeatSilence));
 }
 
 void PodHealthTable::remove_if_obsolete(TimePoint now, PodRecord& pod) {
@@ -444,38 +348,6 @@ void PodHealthTable::update_drain_state(TimePoint now, PodRecord& pod) {
   } else if (pod.state == PodReport::DRAINING && !is_draining) {
     pod.restart_probes(now);
     set_state(pod, PodReport::JOINING, "some ranks left after a drain");
-  }
-}
-
-void PodHealthTable::start_due_probes(TimePoint now, PodRecord& pod) {
-  for (std::size_t rank_index = 0; rank_index < pod.ranks.size(); ++rank_index) {
-    RankRecord& rank = pod.ranks[rank_index];
-    if (rank.probe_id != 0 || now < rank.next_probe_time || !rank.is_alive()) continue;
-    // A new process learns whether its address works without waiting for the rest of its pod.
-    if (rank.is_reachable && !pod.is_complete()) continue;
-    rank.probe_id = ++last_probe_id_;
-    rank.last_probe_time = now;
-    rank.next_probe_time = now + add_jitter(options_.idle_probe_interval);
-    actions_.probes.push_back({rank.probe_id, get_process(pod, rank_index),
-                               pod.state == PodReport::HEALTHY, rank_index == 0});
-  }
-}
-
-void PodHealthTable::admit_if_ready(TimePoint now, PodRecord& pod) {
-  if (pod.is_leased() || !pod.has_passed_probes()) return;
-  if (pod.readmit_delay > Duration::zero()) {
-    pod.restart_probes(now + std::exchange(pod.readmit_delay, {}));
-    return;
-  }
-  const std::vector<PodRecord*> unit = get_verdict_unit(pod);
-  if (std::ranges::any_of(
-          unit, [&](const PodRecord* member) { return excludes_unit(now, *member, unit); })) {
-    return;
-  }
-  for (PodRecord* member : unit) {
-    if (member->is_leased() || !member->has_passed_probes()) continue;
-    if (member->has_failed()) member->readmit_time = now;
-    set_state(*member, PodReport::HEALTHY, "");
   }
 }
 

@@ -12,14 +12,6 @@
 
 namespace kvhandoff::tracker {
 
-/// Names one process of a rank, so that a late result never applies to its successor.
-struct RankProcess {
-  std::string pod;
-  std::size_t rank;
-  std::uint64_t process_id;
-  Address data_address;
-};
-
 /// What the owner of a `PodHealthTable` has to do.
 struct TrackerActions {
   struct Probe {

@@ -15,6 +15,14 @@ using SessionId = std::uint64_t;
 /// Zero is none.
 using ProbeId = std::uint64_t;
 
+/// Names one process of a rank, so that a late result never applies to its successor.
+struct RankProcess {
+  std::string pod;
+  std::size_t rank;
+  std::uint64_t process_id;
+  Address data_address;
+};
+
 /// Describes one process. A new process for the same rank starts with a new record.
 struct RankRecord {
   /// Empty until some process registers as this rank.
@@ -105,6 +113,10 @@ struct PodRecord {
   /// Whether every rank serves an incarnation on which this tracker could grant a lease.
   [[nodiscard]] bool is_complete() const;
   [[nodiscard]] bool has_passed_probes() const;
+  [[nodiscard]] RankProcess get_process(std::size_t rank_index) const {
+    const RankRecord& rank = ranks[rank_index];
+    return {domain.pod, rank_index, rank.process_id.value_or(0), rank.data_address};
+  }
   /// Whether the tracker has no further use for the record.
   [[nodiscard]] bool is_obsolete(TimePoint now) const;
   /// Discards the probe results so far, and those that are still to come.

@@ -1,5 +1,6 @@
 #include "simulation/cluster/simulation.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -22,6 +23,29 @@ TEST(Simulation, SeedReplaysTheSameRun) {
     EXPECT_TRUE(record_trace(seed) == traces[seed]) << "seed " << seed;
   }
   EXPECT_NE(traces[0], traces[1]);
+}
+
+// The baseline detects no stall, so the check has to. The first load keeps receiving payload from
+// the same rank, which must not hide the second one's stall.
+TEST(Simulation, StallCheckFollowsEachLoad) {
+  using namespace std::chrono_literals;
+  Simulation simulation(
+      1, {.pod_count = 1, .ranks_per_pod = 1, .failure_scope = FailureScope::kConnection}, {},
+      FaultExtent::kAnyNode);
+  simulation.wait_until_healthy(2s);
+  simulation.start_fault(
+      {.kind = FaultKind::kThrottleData, .target = "pod/0", .bytes_per_second = 300});
+  const auto start_request = [&](const std::string& request_id) {
+    simulation.start_request(
+        {.request_id = request_id, .prompt = std::vector<model::Token>(400, 1), .max_tokens = 1});
+  };
+  start_request("trickling");
+  simulation.run_for(3s);
+  ASSERT_EQ(simulation.get_violation(), "");
+  simulation.start_fault({.kind = FaultKind::kHangCompute, .target = "pod/0"});
+  start_request("stalled");
+  simulation.run_for(2500ms);
+  EXPECT_THAT(simulation.get_violation(), ::testing::ContainsRegex("^stall: .* request stalled,"));
 }
 
 TEST(Simulation, SeedsReachTheFailurePaths) {

@@ -69,3 +69,12 @@ Fewer acknowledgements and smaller segments [gained nothing](data-path-socket-bu
   which narrows that window but cannot close it.
 - A source whose data path is frozen cannot see its consumer close, so it keeps those blocks until the
   freeze ends. Over TCP it detaches them. That is the price of one-sided reads.
+
+## Newer versions
+
+From UCX 1.17 on, `ucp_config_modify` passes a setting to a transport only if it has that transport's
+prefix, and earlier versions only if it has none. Four of ours were silently ignored, so a connect
+blocked the I/O thread for 3 s in the test, and 1.20.1 began to reject them. The library now chooses the
+spelling by version. The transport's unit tests pass on 1.13.1, 1.14.1, 1.15.0, 1.16.0, 1.17.0 and 1.22.0.
+On 1.20.0, UCX's TCP transport reports "no route" to an address that is not ours, before and after this
+change, so its loopback tests fail. We did not refuse that version, because the failure is a clean fallback.

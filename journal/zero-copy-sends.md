@@ -52,3 +52,5 @@ pages. The checksum would catch the first case, but the promise is that the buff
 Only the pool's pages can be detached. Caller-owned memory is therefore copied by default, at 1.66 GB
 per CPU-second against 2.96. `borrow_caller_memory` takes the faster path, and then a paused consumer
 holds the offer's memory for as long as it stays paused.
+
+That changed later: see [revocable sends](revocable-sends.md).

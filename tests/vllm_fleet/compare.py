@@ -19,19 +19,26 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
-from harness.client import Completion, Traffic, check_texts, create_prompt, generate_arrivals
-from harness.engine import download_model
+from harness.client import (
+    Completion,
+    Traffic,
+    check_texts,
+    create_body,
+    create_prompt,
+    generate_arrivals,
+)
+from harness.engine import Engine, download_model
 from harness.faults import (
     FAULTS,
     LINK_MEGABITS,
     apply_fault,
-    list_fallback_delays_ms,
+    list_fallback_delays,
     wait_for_request,
     wait_for_transfer,
 )
 from harness.fleet import DEFAULT_BINARY, Connector, Fleet, FleetOptions
 from harness.network import Network
-from harness.processes import get_time_ms, wait_until
+from harness.processes import fetch_json, get_time_ms, wait_until
 from harness.summary import print_summary
 
 MEDIAN_TOKEN_COUNT = 400
@@ -87,7 +94,7 @@ def measure_fault(fleet: Fleet, url: str, trial: Trial) -> tuple[list[Completion
     events = fleet.read_events(traffic.start_ms)
     return completions, {
         "fault_ms": fault_ms - traffic.start_ms,
-        "fallback_delays_ms": list_fallback_delays_ms(events, engine.name, fault_ms, math.inf),
+        "fallback_delays_ms": list_fallback_delays(events, engine.name, fault_ms, math.inf),
     }
 
 
@@ -133,6 +140,32 @@ def warm_up(url: str) -> None:
             completion.wait_for_end()
 
 
+def can_transfer(fleet: Fleet, engine: Engine) -> bool:
+    """Hands requests from `engine` straight to the decode instance until one transfers."""
+    transfer_count = fleet.count_transfers()
+    for _ in range(5):
+        body = create_body(create_prompt(150, output_token_count=1))
+        with contextlib.suppress(OSError):
+            parameters = {"do_remote_decode": True, "do_remote_prefill": False}
+            for url in (engine.url, fleet.decode_engines[0].url):
+                reply = fetch_json(
+                    url + "/v1/completions", {**body, "kv_transfer_params": parameters}
+                )
+                parameters = reply.get("kv_transfer_params")
+            wait_until(lambda: fleet.count_transfers() > transfer_count, "a transfer", timeout_s=1)
+            return True
+    return False
+
+
+def restart_unusable_engines(fleet: Fleet) -> int:
+    """Keeps one trial's fault out of the next, if a connector never reconnects after an error."""
+    engines = [engine for engine in fleet.prefill_engines if not can_transfer(fleet, engine)]
+    for engine in engines:
+        engine.restart()
+    fleet.wait_until_ready()
+    return len(engines)
+
+
 def run_trial(fleet: Fleet, trial: Trial) -> dict[str, Any]:
     has_full_rate = trial.kind in ("latency", "throughput")
     for engine in fleet.prefill_engines:
@@ -142,6 +175,7 @@ def run_trial(fleet: Fleet, trial: Trial) -> dict[str, Any]:
         # A gateway shows when the trackers have readmitted the engines after their pause.
         with fleet.run_gateway():
             pass
+    restart_count = restart_unusable_engines(fleet)
     flags = SETUPS[trial.setup].router_flags
     with fleet.run_gateway() if flags is None else fleet.run_router(flags.split()) as url:
         warm_up(url)
@@ -161,6 +195,7 @@ def run_trial(fleet: Fleet, trial: Trial) -> dict[str, Any]:
         engine.restart()
     return figures | {
         **asdict(trial),
+        "restart_count": restart_count,
         "crashed_engines": [engine.name for engine in crashed_engines],
         "ttft_ms": [completion.get_ttft_ms() for completion in completions],
         "errors": [repr(each) for each in completions if each.outcome != "completed"],

@@ -22,14 +22,14 @@ from harness.client import (
     check_texts,
     create_prompt,
     generate_arrivals,
-    get_percentile,
 )
 from harness.engine import Engine, download_model
 from harness.faults import (
     FAULTS,
     LINK_MEGABITS,
+    FallbackDelays,
     apply_fault,
-    list_fallback_delays_ms,
+    list_fallback_delays,
     wait_for_request,
     wait_for_transfer,
 )
@@ -37,6 +37,7 @@ from harness.fleet import DEFAULT_BINARY, Fleet, FleetOptions
 from harness.network import Network
 from harness.processes import get_time_ms, sleep_until
 from harness.record import describe_fault, write_record
+from harness.summary import print_fallback_delays
 
 RATE_PER_S = 0.8
 ABORT_PROBABILITY = 0.2
@@ -117,25 +118,11 @@ def print_figures(
         "faults:", dict(collections.Counter((each["fault"], each["target"][:3]) for each in faults))
     )
     events = fleet.read_events()
-    for name in FAULTS:
-        delays_ms = [
-            delays
-            for fault in faults
-            if fault["fault"] == name and fault["pods"]
-            for delays in list_fallback_delays_ms(
-                events, fault["pods"][0], fault["start_ms"], fault["end_ms"]
-            )
-        ]
-        figures = [
-            " / ".join(
-                f"{get_percentile([each[index] for each in delays_ms], p):.0f}" for p in (50, 99)
-            )
-            for index in (0, 1)
-        ]
-        print(
-            f"{name}: {len(delays_ms)} fallbacks, p50 / p99 {figures[0]} ms from the fault, "
-            f"{figures[1]} ms from the end of prefill"
-        )
+    delays: dict[str, list[FallbackDelays]] = {name: [] for name in FAULTS}
+    for fault in (fault for fault in faults if fault["pods"]):
+        interval_ms = fault["start_ms"], fault["end_ms"]
+        delays[fault["fault"]] += list_fallback_delays(events, fault["pods"][0], *interval_ms)
+    print_fallback_delays(delays)
 
 
 def main() -> int:

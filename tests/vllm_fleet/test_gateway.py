@@ -8,7 +8,7 @@ import pytest
 
 from harness.client import Completion, create_prompt
 from harness.engine import MODEL
-from harness.faults import apply_fault, list_fallback_delays_ms, wait_for_request
+from harness.faults import apply_fault, list_fallback_delays, wait_for_request
 from harness.processes import fetch_json, get_time_ms, wait_until
 
 STORY = "A miller lived by a river, and each spring the water rose a little higher than before. "
@@ -102,8 +102,8 @@ def test_request_falls_back_and_the_instance_serves_again(fleet, gateway_url, fa
 
     assert (completion.outcome, completion.text) == ("completed", completion.prompt.expected_text)
     assert completion.headers["X-KV-Path"] == "local_prefill"
-    [(delay_ms, _)] = list_fallback_delays_ms(events, engine.name, fault_ms, get_time_ms())
-    assert delay_ms < 2000
+    [delays] = list_fallback_delays(events, engine.name, fault_ms, get_time_ms())
+    assert delays.from_fault_ms < 2000
     fleet.wait_for_full_service(gateway_url)
     completion = Completion(gateway_url, create_prompt(300), timeout_s=120).wait_for_end()
     assert completion.headers["X-KV-Path"] == "transfer"

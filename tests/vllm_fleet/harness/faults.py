@@ -1,9 +1,10 @@
 """Faults that are made from outside an engine, and the moments at which they begin."""
 
 import contextlib
+import math
 import signal
 from collections.abc import Iterator, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 from harness.engine import Engine
 from harness.fleet import Fleet
@@ -66,15 +67,20 @@ def wait_for_transfer(engines: Sequence[Engine], timeout_s: float = 60) -> Engin
     return wait_until(find_sender, "a transfer", timeout_s, interval_s=0.002)
 
 
-def list_fallback_delays_ms(
-    events: Sequence[dict[str, Any]], pod: str, fault_ms: float, end_ms: float
-) -> list[tuple[float, float]]:
-    """Returns two delays for each request that `pod` had at `fault_ms` and that fell back.
+class FallbackDelays(NamedTuple):
+    """Until the decode instance has a request and no longer waits for its state."""
 
-    Both end with the `fallback` event. The first starts with the fault. The second starts with the
-    request's transfer instead if that is later, because a fault of the data path harms nothing
-    until then.
-    """
+    from_fault_ms: float
+    # From the end of prefill if that is later, because a fault of the data path harms no prefill.
+    from_exposure_ms: float
+    # From the same moment, until vLLM's scheduler learns of a failed load at the end of its step.
+    until_step_end_ms: float
+
+
+def list_fallback_delays(
+    events: Sequence[dict[str, Any]], pod: str, fault_ms: float, end_ms: float
+) -> list[FallbackDelays]:
+    """Returns one entry for each request that `pod` had at `fault_ms` and that then fell back."""
     times: dict[tuple[str, int], dict[str, float]] = {}
     for event in events:
         key = event.get("request_id", ""), event.get("attempt", 0)
@@ -83,8 +89,16 @@ def list_fallback_delays_ms(
                 times[key] = {}
         elif key in times:
             times[key].setdefault(event["event"], event["time_ms"])
-    return [
-        (end - fault_ms, end - max(fault_ms, min(request.get("prefill_end", 0), end)))
-        for request in times.values()
-        if fault_ms <= (end := request.get("fallback", -1)) <= end_ms
-    ]
+    delays = []
+    for request in (request for request in times.values() if "fallback" in request):
+        fallback_ms = request["fallback"]
+        abandon_ms = request.get("abandon", fallback_ms)
+        prefill_end_ms = request.get("prefill_end", math.inf)
+        exposure_ms = prefill_end_ms if fault_ms < prefill_end_ms < abandon_ms else fault_ms
+        if fault_ms <= abandon_ms <= end_ms:
+            delays.append(
+                FallbackDelays(
+                    abandon_ms - fault_ms, abandon_ms - exposure_ms, fallback_ms - exposure_ms
+                )
+            )
+    return delays

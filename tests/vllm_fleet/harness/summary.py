@@ -2,12 +2,12 @@
 
 import json
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from harness.client import get_percentile
-from harness.faults import FAULTS
+from harness.faults import FAULTS, FallbackDelays
 
 Results = list[dict[str, Any]]
 
@@ -22,9 +22,12 @@ def format_ms(time_ms: float) -> str:
     return "never" if math.isinf(time_ms) else f"{time_ms:,.0f} ms"
 
 
-def format_ttft(results: Results) -> str:
-    times_ms = [time_ms for result in results for time_ms in result["ttft_ms"]]
+def format_percentiles(times_ms: Sequence[float]) -> str:
     return " / ".join(format_ms(get_percentile(times_ms, percent)) for percent in (50, 99))
+
+
+def format_ttft(results: Results) -> str:
+    return format_percentiles([time_ms for result in results for time_ms in result["ttft_ms"]])
 
 
 def format_throughput(results: Results) -> str:
@@ -53,9 +56,14 @@ def format_fault(results: Results, baselines: Results) -> str:
     return f"{text}; {failed_count} of {len(added_times_ms)} failed"
 
 
-def format_fallback_delays(results: Results, index: int) -> str:
-    delays_ms = [delays[index] for result in results for delays in result["fallback_delays_ms"]]
-    return f"{format_ms(get_percentile(delays_ms, 99))} ({len(delays_ms)})"
+def print_fallback_delays(delays_by_fault: Mapping[str, Sequence[Sequence[float]]]) -> None:
+    """Each entry of a fault is a `FallbackDelays`."""
+    print("\nTime until local prefill, p50 / p99:\n")
+    print("| Fault | Requests | From the fault | From exposure | Until the end of the step |")
+    print("|---|---|---|---|---|")
+    for fault, delays in delays_by_fault.items():
+        columns = ([each[index] for each in delays] for index in range(len(FallbackDelays._fields)))
+        print(f"| {fault} | {len(delays)} | {' | '.join(map(format_percentiles, columns))} |")
 
 
 def print_summary(paths: Sequence[Path]) -> None:
@@ -78,6 +86,10 @@ def print_summary(paths: Sequence[Path]) -> None:
         title = "Added TTFT p99: {kind} during {phase}".format(**fault)
         print_row(title, lambda selected: format_fault(selected, baselines), **fault)
     print_row("Wrong responses", lambda selected: sum(each["wrong_count"] for each in selected))
+    print_row(
+        "Prefill instances that never transferred again",
+        lambda selected: sum(each["restart_count"] for each in selected),
+    )
     print_row("Crashes", lambda selected: sum(len(each["crashed_engines"]) for each in selected))
     print_row(
         "Blocks held after the loss of the decode instance, maximum",
@@ -85,9 +97,13 @@ def print_summary(paths: Sequence[Path]) -> None:
         kind="decode_loss",
     )
 
-    print("\n| Until local prefill, p99 (requests) | From the fault | From the end of prefill |")
-    print("|---|---|---|")
-    for fault in faults:
-        selected = select_results(results, setup="connector_gateway", **fault)
-        cells = " | ".join(format_fallback_delays(selected, index) for index in (0, 1))
-        print("| {kind} during {phase} | {cells} |".format(**fault, cells=cells))
+    print_fallback_delays(
+        {
+            "{kind} during {phase}".format(**fault): [
+                delays
+                for result in select_results(results, setup="connector_gateway", **fault)
+                for delays in result["fallback_delays_ms"]
+            ]
+            for fault in faults
+        }
+    )

@@ -70,9 +70,22 @@ double get_blocked_ms(const Evidence& evidence, const Load& load) {
   return max_blocked_ms;
 }
 
+/// The events of the attempt under which the worker admitted the request of `load`. A second
+/// attempt has a number of its own, but its `admit` and `decode_end` have the gateway's.
+const EventList& get_admitted_attempt(const Evidence& evidence, const Load& load) {
+  if (load.events.find_event("second_attempt") == nullptr) return load.events;
+  const EventRecord* last_admit = nullptr;
+  for (const EventRecord* admit : evidence.index.get_history(load.start.request_id)
+                                      .events.select_events("admit", load.start.node)) {
+    if (admit->time_ms <= load.start.time_ms) last_admit = admit;
+  }
+  return last_admit != nullptr ? evidence.index.get_attempt(*last_admit) : load.events;
+}
+
 void check_open_load(const Evidence& evidence, const Load& load, Findings& findings) {
-  const EventRecord* decode_end = load.events.find_event("decode_end", load.start.node);
-  const EventRecord* admit = load.events.find_event("admit", load.start.node);
+  const EventList& admitted_attempt = get_admitted_attempt(evidence, load);
+  const EventRecord* decode_end = admitted_attempt.find_event("decode_end", load.start.node);
+  const EventRecord* admit = admitted_attempt.find_event("admit", load.start.node);
   // A load may wait for prefill, but not beyond its request's end or deadline.
   double due_ms = admit != nullptr ? admit->deadline_ms.value_or(kForever) : kForever;
   if (decode_end != nullptr) due_ms = std::min(due_ms, decode_end->time_ms);
@@ -86,7 +99,9 @@ void check_open_load(const Evidence& evidence, const Load& load, Findings& findi
 void check_fallback(const Evidence& evidence, const Load& load, Findings& findings) {
   if (load.end->event != "abandon") return;
   const EventRecord* next = load.events.find_event("fallback", load.start.node);
-  if (next == nullptr) next = load.events.find_event("decode_end", load.start.node);
+  if (next == nullptr) {
+    next = get_admitted_attempt(evidence, load).find_event("decode_end", load.start.node);
+  }
   const bool is_late = next == nullptr
                            ? evidence.has_outlived(*load.end, kFallbackMs)
                            : evidence.get_running_ms(*load.end, next->time_ms) > kFallbackMs;

@@ -51,12 +51,16 @@ class LifecycleCheck final : public Check {
     for (const Transition& transition : kTransitions) {
       if (transition.event != event.name) continue;
       // A second attempt has a number of its own, and continues the admission of the first.
-      const bool continues_admission =
-          !transition.ends_predecessor && history.seen_events.contains("second_attempt");
+      const bool continues_admission = !transition.ends_predecessor &&
+                                       history.seen_events.contains("second_attempt") &&
+                                       has_open_admission(member, event.request_id);
       if (!history.open_events.contains(transition.predecessor) && !continues_admission) {
         report("has no open predecessor");
       }
       if (transition.ends_predecessor) history.open_events.erase(transition.predecessor);
+    }
+    if (event.name == "second_attempt" && !has_open_admission(member, event.request_id)) {
+      report("has no open predecessor");
     }
     if (event.name == "first_token") {
       const bool used_transfer = event.reason == "transfer";
@@ -82,6 +86,13 @@ class LifecycleCheck final : public Check {
     std::set<std::string_view> seen_events;
     std::set<std::string_view> open_events;
   };
+
+  [[nodiscard]] bool has_open_admission(const Member& worker, const std::string& request_id) const {
+    return std::any_of(
+        histories_.lower_bound({worker.process, request_id, 0}),
+        histories_.upper_bound({worker.process, request_id, UINT32_MAX}),
+        [](const auto& entry) { return entry.second.open_events.contains("admit"); });
+  }
 
   const CheckContext context_;
   std::map<std::tuple<const Process*, std::string, std::uint32_t>, History> histories_;

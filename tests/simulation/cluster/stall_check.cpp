@@ -31,7 +31,11 @@ class StallCheck final : public Check {
   void observe_event(const Member& member, const Event& event) override {
     if (!event.attempt) return;
     const Key key(event.request_id, *event.attempt);
-    if (event.name == "offer") {
+    if (event.longest_stall) check_reported_stall(member, event, *event.longest_stall);
+    // `admit` is written when the ranks have answered, and has the time at which they were asked.
+    if (event.name == "admit") {
+      check_reported_stall(member, event, member.process->get_time() - event.time);
+    } else if (event.name == "offer") {
       handoffs_[key].stripes[&member.process->get_node()].rank = member.process;
     } else if (event.name == "prefill_start") {
       handoffs_[key].stripes[&member.process->get_node()].has_started = true;
@@ -120,6 +124,15 @@ class StallCheck final : public Check {
     context_.on_violation(fmt::format("stall: no payload for {} ms: request {}, attempt {}, on {}",
                                       stall / 1ms, key.first, key.second,
                                       handoff.worker->get_node().name));
+  }
+
+  /// Covers what the network cannot show: the wait for tickets, and the figures that `check` reads.
+  void check_reported_stall(const Member& worker, const Event& event, Duration stall) const {
+    if (stall <= kPromisedBound) return;
+    // A paused worker cannot act, and its timers fire when it resumes.
+    if (context_.faults.get_resume_time(worker) != TimePoint()) return;
+    context_.on_violation(fmt::format("stall: {} reports {} ms without progress: request {}",
+                                      worker.name, stall / 1ms, event.request_id));
   }
 
   const CheckContext context_;

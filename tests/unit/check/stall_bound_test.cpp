@@ -99,5 +99,39 @@ TEST_F(StallBoundTest, AcceptsCancellationInsteadOfFallback) {
   EXPECT_THAT(list_violations(), Contains("stall_bound: missing_fallback"));
 }
 
+/// After a fallback, the worker loads from pod/2 under attempt 10001, and the client cancels.
+class SecondAttemptTest : public RecordFixture {
+ protected:
+  SecondAttemptTest() {
+    add_fallback(1000, 1500);
+    remove_events("first_token");
+    get_request().status = 0;
+    get_request().outcome = "cancelled";
+    get_event("decode_end").time_ms = 1601;
+    const std::vector<EventRecord> events = {
+        {.time_ms = 1510, .node = "pod/2/rank/0", .event = "offer"},
+        {.time_ms = 1511, .node = "decode/0", .event = "second_attempt"},
+        {.time_ms = 1512, .node = "decode/0", .event = "transfer_start", .incarnation = 7},
+        {.time_ms = 1600, .node = "decode/0", .event = "abandon", .reason = "cancelled"}};
+    for (EventRecord event : events) {
+      event.request_id = "request";
+      event.attempt = 10'001;
+      event.pod = "pod/2";
+      add_event(event);
+    }
+  }
+};
+
+TEST_F(SecondAttemptTest, AcceptsCancellationInsteadOfFallback) {
+  EXPECT_THAT(list_violations(), IsEmpty());
+  get_event("decode_end").time_ms = 2101;
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: missing_fallback"));
+}
+
+TEST_F(SecondAttemptTest, RejectsLoadThatOutlivesItsRequest) {
+  get_event("abandon").event = "late_bytes";
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: load_never_ended"));
+}
+
 }  // namespace
 }  // namespace kvhandoff::check

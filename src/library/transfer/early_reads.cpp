@@ -31,10 +31,17 @@ std::optional<EarlyReads::Read> EarlyReads::take_read(const Capability& capabili
 
 void EarlyReads::remove_reads(const SendConnection& connection,
                               std::optional<std::uint64_t> read_id) {
-  std::erase_if(reads_, [&](const auto& entry) {
-    const Read& read = entry.second.read;
-    return read.connection == &connection && (!read_id || read.message.read_id() == *read_id);
-  });
+  for (auto entry = reads_.begin(); entry != reads_.end();) {
+    const Capability capability = entry->first;
+    const Read& read = (entry++)->second.read;
+    if (read.connection == &connection && (!read_id || read.message.read_id() == *read_id)) {
+      end_read(capability);
+    }
+  }
+}
+
+void EarlyReads::end_read(const Capability& capability) {
+  mark_closed(reads_.extract(capability).key(), /*is_declined=*/true);
 }
 
 void EarlyReads::mark_closed(const Capability& capability, bool is_declined) {
@@ -58,7 +65,7 @@ void EarlyReads::check_progress(const Capability& capability, Duration idle_time
   if (std::exchange(entry.progress_count, count) != count) return entry.timer->record_input();
   if (idle_time < progress_timeout_) return;
   entry.read.connection->send_unavailable(entry.read.message.read_id());
-  reads_.erase(capability);
+  end_read(capability);
 }
 
 }  // namespace kvhandoff::transfer

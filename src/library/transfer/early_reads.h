@@ -28,7 +28,7 @@ class EarlyReads {
   /// reads wait.
   [[nodiscard]] bool add_read(const Capability& capability, Read read);
   [[nodiscard]] std::optional<Read> take_read(const Capability& capability);
-  /// Drops the read `read_id` of `connection`, or all of its reads.
+  /// Drops the read `read_id` of `connection`, or all of its reads, and declines their offers.
   void remove_reads(const SendConnection& connection, std::optional<std::uint64_t> read_id);
 
   /// The offer was released, or declined before it existed. Only the first call counts.
@@ -43,6 +43,8 @@ class EarlyReads {
     std::unique_ptr<net::SilenceTimer> timer;
   };
 
+  /// A ticket is read once, so the end of its read declines the offer that is still to come.
+  void end_read(const Capability& capability);
   void check_progress(const Capability& capability, Duration idle_time);
 
   Runtime& runtime_;

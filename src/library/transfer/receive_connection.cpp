@@ -272,8 +272,7 @@ void ReceiveConnection::start_idle_timer() {
 void ReceiveConnection::check_progress(Duration input_silence) {
   if (reads_.empty()) return start_idle_timer();
   const TimePoint now = get_runtime().get_time();
-  if (now - std::exchange(last_check_time_, now) >= options_.silence_timeout)
-    last_resume_time_ = now;
+  const bool was_running = !check_own_pause(now);
   Backlog backlog;
   for (const auto& [read_id, read] : reads_) {
     if (!read.has_backlog()) continue;
@@ -294,7 +293,6 @@ void ReceiveConnection::check_progress(Duration input_silence) {
     return close({.description = fmt::format("nothing arrived for {} ms",
                                              net::to_milliseconds(options_.silence_timeout))});
   }
-  const bool was_running = last_resume_time_ < now - options_.stall_timeout;
   for (auto entry = reads_.begin(); entry != reads_.end();) {
     const auto& [read_id, read] = *entry++;
     if (link.has_become_late) read.request.on_late();
@@ -305,6 +303,13 @@ void ReceiveConnection::check_progress(Duration input_silence) {
                          .is_evidence = was_running && (is_path_failure || read.request.is_probe)});
     }
   }
+}
+
+bool ReceiveConnection::check_own_pause(TimePoint now) {
+  if (now - std::exchange(last_check_time_, now) >= options_.silence_timeout) {
+    last_resume_time_ = now;
+  }
+  return last_resume_time_ >= now - options_.stall_timeout;
 }
 
 void ReceiveConnection::sample_read(Read& read, const LinkMonitor::Assessment& link,
@@ -353,9 +358,13 @@ bool ReceiveConnection::is_stalled(const Read& read, TimePoint now) const {
 }
 
 void ReceiveConnection::handle_close(const net::CloseReason& reason) {
+  // A healthy source disconnects a paused consumer. If the source has failed, the next load shows
+  // that on a new connection.
+  const bool is_evidence =
+      close_failure_ == FallbackReason::kSilent || !check_own_pause(get_runtime().get_time());
   while (!reads_.empty()) {
     end_read(reads_.begin()->first,
-             {.failure = close_failure_, .is_evidence = true, .detail = reason.description});
+             {.failure = close_failure_, .is_evidence = is_evidence, .detail = reason.description});
   }
   const Task on_close = on_close_;
   on_close();

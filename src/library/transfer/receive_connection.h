@@ -140,6 +140,8 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   void send_acknowledge(bool requests_pong);
   void start_idle_timer();
   void check_progress(Duration input_silence);
+  /// Returns whether this thread has resumed from a pause within the last `stall_timeout`.
+  bool check_own_pause(TimePoint now);
   void sample_read(Read& read, const LinkMonitor::Assessment& link, const Backlog& backlog) const;
   [[nodiscard]] std::optional<FallbackReason> assess_read(const Read& read, TimePoint now,
                                                           Duration silence) const;

@@ -1,15 +1,16 @@
 #!/bin/bash
-# Measures a scenario's fault-free capacity on this machine, then offers half of that for 5 s, three
-# times that for 20 s, and half again for 10 s.
-# Usage: scripts/measure-overload.sh SCENARIO OUTPUT_DIRECTORY [SEED]. Needs jq.
+# Offers half of a scenario's fault-free capacity for 5 s, FACTOR times the capacity for 20 s, and half
+# again for 10 s. Without CAPACITY, in turns per second, it first measures that on this machine.
+# Usage: scripts/measure-overload.sh SCENARIO OUTPUT_DIRECTORY [SEED [FACTOR [CAPACITY]]]. Needs jq.
 set -euo pipefail
-scenario=$1 output_directory=$2 seed=${3:-1}
+scenario=$1 output_directory=$2 seed=${3:-1} factor=${4:-3}
 kvhandoff=$(dirname "$0")/../build/bin/kvhandoff
+mkdir -p "$output_directory"
 
-capacity=$("$(dirname "$0")/measure-capacity.sh" "$scenario" "$output_directory" "$seed")
-jq --argjson capacity "$capacity" '
-  del(.faults, .traffic.requests_per_second) | .traffic.phases = [
-    ([5000, 0.5], [20000, 3], [10000, 0.5]) | {duration_ms: .[0], requests_per_second: (.[1] * $capacity)}]' \
+capacity=${5:-$("$(dirname "$0")/measure-capacity.sh" "$scenario" "$output_directory" "$seed")}
+jq --argjson capacity "$capacity" --argjson factor "$factor" '
+  del(.faults, .traffic.requests_per_second, .traffic.duration_ms) | .traffic.phases = [
+    ([5000, 0.5], [20000, $factor], [10000, 0.5]) | {duration_ms: .[0], requests_per_second: (.[1] * $capacity)}]' \
   "$scenario" >"$output_directory/overload.json"
 "$kvhandoff" bench --scenario "$output_directory/overload.json" --seed "$seed" \
   --output-dir "$output_directory/overload" >&2

@@ -98,13 +98,21 @@ std::optional<Duration> AdmissionController::check_wait(TimePoint now, const For
       hold_time + forecast.service_time > first_token_deadline - now) {
     return wait;
   }
-  if (!is_short_request) device_free_time_ = now + forecast.queue_wait;
-  // Under overload a shorter queue keeps the devices just as busy.
-  if (wait <= options_.max_queue_wait / (now < overload_end_ ? 2 : 1)) {
+  // The bound makes `check_overload` pass a request soon, whose forecast is a fresh one.
+  if (!is_short_request) {
+    device_free_time_ = now + std::min(forecast.queue_wait, options_.max_queue_wait);
+  }
+  // Without more arrivals than usual, a long queue is the passing effect of a fault. With them, it
+  // is overload, under which a shorter queue keeps the devices just as busy.
+  const bool is_usual_load = sustained_rate_ && !are_arrivals_high();
+  if (wait <= options_.max_queue_wait / (now < overload_end_ && !is_usual_load ? 2 : 1)) {
     if (!is_short_request && now >= overload_end_) burst_end_.reset();
     return std::nullopt;
   }
-  if (!burst_end_) burst_end_ = now + options_.max_queue_wait / 2;
+  if (!burst_end_) {
+    burst_end_ = now + (is_usual_load ? kBurstWaitFactor * options_.max_queue_wait
+                                      : options_.max_queue_wait / 2);
+  }
   if (now < *burst_end_ && wait <= kBurstWaitFactor * options_.max_queue_wait) return std::nullopt;
   burst_end_ = now;
   overload_end_ = now + options_.max_queue_wait;
@@ -128,7 +136,7 @@ std::optional<AdmissionController::RequestId> AdmissionController::find_next_req
   start_scheduled_requests(now);
   for (const bool is_short_lane : {true, false}) {
     const Lane& lane = lanes_[is_short_lane];
-    if (!lane.held_ids.empty() && *lane.held_ids.begin() != skipped_id && has_room(lane)) {
+    if (!lane.held_ids.empty() && *lane.held_ids.begin() != skipped_id) {
       return *lane.held_ids.begin();
     }
   }
@@ -143,27 +151,15 @@ AdmissionController::Decision AdmissionController::try_start(TimePoint now, Requ
   }
   start_scheduled_requests(now);
   Lane& lane = lanes_[request.is_short];
-  if (*lane.held_ids.begin() != request_id || !has_room(lane)) return Decision::kHold;
+  if (*lane.held_ids.begin() != request_id) return Decision::kHold;
   // A request that would be alone always starts, so the measurements never stay out of date.
   if (lane.started_count > 0) {
     const double half_timeout = to_seconds(request.first_token_deadline - now) / 2;
+    if (!has_room(lane, forecast, half_timeout)) return Decision::kHold;
     const double base_target = get_base_target(averages_.service_time);
     const double expected_time =
         get_base_target(to_seconds(forecast.service_time)) * averages_.measured_time / base_target;
     if (is_near_target(base_target) && expected_time > half_timeout) return Decision::kRefuse;
-    // The loose target must not use up the request's timeout.
-    if (static_cast<double>(lane.running_count) >=
-        std::max(tight_limit_, averages_.get_rate() * half_timeout / 2)) {
-      return Decision::kHold;
-    }
-    // A predicted wait assumes that all devices can run at once. Until the measured throughput
-    // confirms that, the request waits in the router, where it can still be refused.
-    if (forecast.queue_wait > Duration::zero() &&
-        to_seconds(forecast.queue_wait + forecast.service_time) <= half_timeout &&
-        to_seconds(lane.started_time + forecast.service_time) >
-            averages_.get_throughput() * half_timeout) {
-      return Decision::kHold;
-    }
   }
   lane.held_ids.erase(lane.held_ids.begin());
   lane.held_time -= request.service_time;
@@ -282,7 +278,8 @@ void AdmissionController::end_period(TimePoint now) {
   const Averages period = std::exchange(period_averages_, {});
   const double rate = period.sample_count / to_seconds(now - std::exchange(period_start_, now));
   if (static_cast<double>(get_held_count()) < kMinConcurrency && now >= overload_end_) {
-    sustained_rate_ = rate;
+    // A fault that delays first tokens for a period does not make the usual arrivals high.
+    sustained_rate_ = std::max(rate, 0.8 * sustained_rate_.value_or(0));
     target_scale_ = get_target_scale(period);
     is_congested_ = false;
   }
@@ -302,8 +299,21 @@ bool AdmissionController::are_arrivals_high() const {
   return sustained_rate_ && 1.5 * *sustained_rate_ * mean_arrival_gap_ < 1;
 }
 
-bool AdmissionController::has_room(const Lane& lane) const {
-  return static_cast<double>(lane.running_count) < get_concurrency_limit();
+bool AdmissionController::has_room(const Lane& lane, const Forecast& forecast,
+                                   double half_timeout) const {
+  // A request that waits for a device adds no concurrency, but its predicted wait assumes that all
+  // devices can run at once. Until the measured throughput confirms that, it waits in the router,
+  // where it can still be refused.
+  if (forecast.queue_wait > Duration::zero() &&
+      to_seconds(forecast.queue_wait + forecast.service_time) <= half_timeout) {
+    const double started_time = to_seconds(lane.started_time + forecast.service_time);
+    if (started_time > averages_.get_throughput() * half_timeout) return false;
+    // Only a burst may queue beyond the limit, because a fleet may need fewer busy devices.
+    if (is_load_rising_ && !is_congested_) return true;
+  }
+  // The loose target must not use up the request's timeout.
+  const double max_limit = std::max(tight_limit_, averages_.get_rate() * half_timeout / 2);
+  return static_cast<double>(lane.running_count) < std::min(get_concurrency_limit(), max_limit);
 }
 
 bool AdmissionController::is_target_tight() const {

@@ -48,8 +48,11 @@ std::optional<Route> Router::select_route(const BlockLayout& layout, Duration pr
     auto choice = worker_selector.select_worker(now, route.demand);
     if (!choice) return std::nullopt;
     const policy::Forecast& local = choice->local_prefill;
-    if (!route.placement || local.queue_wait + local.service_time + min_gain <
-                                route.forecast.queue_wait + route.forecast.service_time) {
+    const bool is_faster =
+        local.queue_wait + local.service_time + min_gain < queue_wait + route.forecast.service_time;
+    // A worker's queue holds fallbacks, whose users have waited already.
+    const bool delays_fallbacks = local.queue_wait > min_gain && !admission.is_short(prefill_time);
+    if (!route.placement || (is_faster && !delays_fallbacks)) {
       return Route{.demand = route.demand,
                    .worker_address = std::move(choice->worker),
                    .forecast = local,

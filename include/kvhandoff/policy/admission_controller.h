@@ -16,7 +16,7 @@ namespace kvhandoff::policy {
 
 struct AdmissionOptions {
   /// The longest predicted wait at which a request is admitted under sustained load. A burst may
-  /// wait three times as long. While requests are being refused, the limit is half as long.
+  /// wait three times as long. While a rise of the load is being refused, the limit is half.
   Duration max_queue_wait = std::chrono::seconds(1);
   /// What the tight target adds to twice the service time.
   Duration lateness_tolerance = std::chrono::milliseconds(10);
@@ -82,7 +82,7 @@ class AdmissionController {
   [[nodiscard]] std::optional<Duration> check_overload(TimePoint now, Duration min_service_time);
   /// Appends a request to the held ones.
   [[nodiscard]] RequestId add_request(Duration service_time, TimePoint first_token_deadline);
-  /// A held request that is first in its queue and has room under the limit. Try it next. If that
+  /// A held request that is first in its queue. Try it next. If that
   /// returns `kHold`, pass its id as `skipped_id` to get the first one of the other queue.
   [[nodiscard]] std::optional<RequestId> find_next_request(TimePoint now, RequestId skipped_id = 0);
   /// Decides on a held request, with a fresh `forecast`. Throws std::invalid_argument if
@@ -148,7 +148,8 @@ class AdmissionController {
   void start_scheduled_requests(TimePoint now);
   void add_sample(TimePoint now, const Request& request);
   void end_period(TimePoint now);
-  [[nodiscard]] bool has_room(const Lane& lane) const;
+  [[nodiscard]] bool has_room(const Lane& lane, const Forecast& forecast,
+                              double half_timeout) const;
   [[nodiscard]] bool are_arrivals_high() const;
   [[nodiscard]] bool is_target_tight() const;
   [[nodiscard]] bool is_near_target(double target) const;

@@ -31,7 +31,7 @@ TEST(AdmissionController, HoldsRequestsAboveTheLimitInArrivalOrder) {
     EXPECT_EQ(controller.try_start(kStart, ids.back(), forecast), expected);
   }
   const auto last_id = controller.add_request(100ms, kStart + 10s);
-  EXPECT_FALSE(controller.find_next_request(kStart));
+  EXPECT_EQ(controller.try_start(kStart, ids[2], forecast), Decision::kHold);
   controller.finish_request(kStart, ids[0], false);
   EXPECT_EQ(controller.try_start(kStart, last_id, forecast), Decision::kHold);
   EXPECT_EQ(controller.find_next_request(kStart), ids[2]);
@@ -64,6 +64,14 @@ TEST(AdmissionController, AdmitsADeepQueueOnlyForABurst) {
   EXPECT_FALSE(is_refused(1600ms, 900ms));
   EXPECT_FALSE(is_refused(1700ms, 2900ms));
   EXPECT_TRUE(is_refused(1700ms, 3100ms));
+}
+
+TEST(AdmissionController, OneHugeForecastDoesNotKeepRefusingUnparsedRequests) {
+  AdmissionController controller;
+  ASSERT_TRUE(controller.check_arrival(kStart, {1h, 100ms}, kStart + 10s));
+  TimePoint now = kStart;
+  while (controller.check_overload(now, 100ms)) now += 10ms;
+  EXPECT_LE(now - kStart, 1s);
 }
 
 TEST(AdmissionController, RejectsInvalidOptionsAndIds) {

@@ -48,6 +48,17 @@ TEST_F(Release, UnclaimedOfferIsReleasedAtItsClaimTimeout) {
   EXPECT_EQ(events_.count_events("release", "unread"), 1);
 }
 
+TEST_F(Release, ClaimTimeoutDoesNotEndARunningLoad) {
+  set_data_conditions(rank_, {.bytes_per_second = 100'000});
+  std::vector<std::byte> memory(1000 * kBlockBytes);
+  const TestOffer& offer =
+      rank_.publish_offer({kBlockBytes, memory.size()}, BlockList(memory, kBlockBytes));
+  const TestLoad& load = consumer_.start_load(offer.ticket, {.timeout = 1h});
+  world_.run_for(kDefaults.claim_timeout + 1s);
+  EXPECT_FALSE(load.end_time);
+  EXPECT_EQ(offer.cancel_count, 0);
+}
+
 TEST_F(Release, ClaimedOfferDoesNotHideNewerExpiredOnes) {
   rank_.report_progress_for(1min);
   TestOffer& oldest = rank_.create_offer();

@@ -80,8 +80,9 @@ void PodHealthTable::record_probe(TimePoint now, const TrackerActions::Probe& pr
   const bool is_first_break = !std::exchange(rank->has_broken_probe, result.is_connection_broken);
   const bool may_be_own_fault = is_first_break || rank->session_id == 0 ||
                                 now - rank->connect_time < options_.heartbeat_timeout;
-  const bool is_conclusive =
-      !result.is_inconclusive && !(result.is_connection_broken && may_be_own_fault);
+  // A partition of this tracker can also fail a probe before the tracker counts as isolated.
+  const bool is_conclusive = !result.is_inconclusive && !isolation_.needs_watcher_input(now) &&
+                             !(result.is_connection_broken && may_be_own_fault);
   rank->has_passed_probe = has_passed && pod.is_complete();
   if (has_passed) {
     if (was_under_suspicion && probe.is_large) {

@@ -44,9 +44,9 @@ Fleet::~Fleet() {
   for (Member& member : members_) kill_member(member);
 }
 
-Member& Fleet::add_member(std::string name, RoleKind kind) {
+Member& Fleet::add_member(const std::string& name, RoleKind kind) {
   Member& member =
-      members_.emplace_back(Member{.name = name, .kind = kind, .advertised_name = std::move(name)});
+      members_.emplace_back(Member{.name = name, .kind = kind, .advertised_name = name});
   assign_address(member);
   return member;
 }

@@ -126,7 +126,7 @@ class Fleet {
   void exit_member(Member& member);
 
  private:
-  Member& add_member(std::string name, RoleKind kind);
+  Member& add_member(const std::string& name, RoleKind kind);
   void assign_address(Member& member);
   void move_member(Member& member, RestartMode mode);
   void create_role(Member& member);

@@ -169,6 +169,15 @@ TEST_F(PodHealthTableTest, OneFailedProbeQuarantinesOnlyAfterAReport) {
   EXPECT_EQ(get_pod().voted_through, 0);
 }
 
+TEST_F(PodHealthTableTest, ProbeThatFailsWhileNothingReachesTheTrackerCausesNoVote) {
+  advance_time(200ms, true);
+  table_.record_watcher_input(now_);
+  table_.record_failure_report(now_, "pod");
+  now_ += 250ms;
+  finish_probes({.failure = "silent"});
+  EXPECT_EQ(get_pod().state, PodReport::HEALTHY);
+}
+
 TEST_F(PodHealthTableTest, StormOfReportsCausesTwoLargeProbesASecond) {
   std::array<int, 2> probe_counts{};
   for (int tick = 0; tick < 400; ++tick) {

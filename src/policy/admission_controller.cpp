@@ -104,17 +104,18 @@ std::optional<Duration> AdmissionController::check_wait(TimePoint now, const For
   }
   // Without more arrivals than usual, a long queue is the passing effect of a fault. With them, it
   // is overload, under which a shorter queue keeps the devices just as busy.
-  const bool is_usual_load = sustained_rate_ && !are_arrivals_high();
+  const bool is_usual_load = sustained_rate_ && !is_target_tight();
   if (wait <= options_.max_queue_wait / (now < overload_end_ && !is_usual_load ? 2 : 1)) {
-    if (!is_short_request && now >= overload_end_) burst_end_.reset();
+    if (!is_short_request && now >= overload_end_) burst_start_.reset();
     return std::nullopt;
   }
-  if (!burst_end_) {
-    burst_end_ = now + (is_usual_load ? kBurstWaitFactor * options_.max_queue_wait
-                                      : options_.max_queue_wait / 2);
+  if (!burst_start_) burst_start_ = now;
+  const Duration burst_time =
+      is_usual_load ? kBurstWaitFactor * options_.max_queue_wait : options_.max_queue_wait / 2;
+  if (now >= overload_end_ && now - *burst_start_ < burst_time &&
+      wait <= kBurstWaitFactor * options_.max_queue_wait) {
+    return std::nullopt;
   }
-  if (now < *burst_end_ && wait <= kBurstWaitFactor * options_.max_queue_wait) return std::nullopt;
-  burst_end_ = now;
   overload_end_ = now + options_.max_queue_wait;
   return wait;
 }

@@ -191,8 +191,8 @@ class AdmissionController {
   /// Consecutive periods with less than half of `sustained_rate_`.
   int slow_period_count_ = 0;
 
-  /// Until when predicted waits may exceed `max_queue_wait`. Empty while they do not.
-  std::optional<TimePoint> burst_end_;
+  /// Since when predicted waits have exceeded `max_queue_wait`. Empty while they do not.
+  std::optional<TimePoint> burst_start_;
   /// No new burst starts before this time, because a request was refused recently.
   TimePoint overload_end_ = TimePoint::min();
   /// When a device is free for a request that is not short, by the latest forecast.

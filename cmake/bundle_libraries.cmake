@@ -40,7 +40,9 @@ function(kvhandoff_bundle_libraries)
   set(symbol_map ${arg_BUILT_MODULE}.symbols)
   list(REMOVE_DUPLICATES symbol_lines)
   file(WRITE ${symbol_map} ${symbol_lines})
-  foreach(arguments "${needed_arguments}" "--set-rpath;$ORIGIN:$ORIGIN/lib"
+  # With DT_RUNPATH in place of DT_RPATH, conda's Python would get the system's older libstdc++,
+  # and a later `import torch` would fail.
+  foreach(arguments "${needed_arguments}" "--force-rpath;--set-rpath;$ORIGIN:$ORIGIN/lib"
                     "--rename-dynamic-symbols;${symbol_map}")
     execute_process(COMMAND ${arg_PATCHELF} ${arguments} ${installed_files}
                     COMMAND_ERROR_IS_FATAL ANY)

@@ -75,7 +75,7 @@ void ReceiveConnection::start_read(ReadId read_id, ReadRequest request) {
     silence_timer_.start();
     silence_timer_.record_input();
     monitor_.start_waiting(silence_timer_.get_observed_time());
-    last_acknowledge_time_ = last_check_time_ = now;
+    last_acknowledge_time_ = last_activity_time_ = now;
   }
 }
 
@@ -127,6 +127,8 @@ void ReceiveConnection::end_read(ReadId read_id, ReadOutcome outcome) {
 
 void ReceiveConnection::handle_input() {
   silence_timer_.record_input();
+  // The input may end every read before the overdue timer runs.
+  if (!reads_.empty()) record_activity(get_runtime().get_time());
 }
 
 void ReceiveConnection::handle_message(const proto::SourceMessage& message) {
@@ -272,7 +274,7 @@ void ReceiveConnection::start_idle_timer() {
 void ReceiveConnection::check_progress(Duration input_silence) {
   if (reads_.empty()) return start_idle_timer();
   const TimePoint now = get_runtime().get_time();
-  const bool was_running = !check_own_pause(now);
+  record_activity(now);
   Backlog backlog;
   for (const auto& [read_id, read] : reads_) {
     if (!read.has_backlog()) continue;
@@ -293,6 +295,7 @@ void ReceiveConnection::check_progress(Duration input_silence) {
     return close({.description = fmt::format("nothing arrived for {} ms",
                                              net::to_milliseconds(options_.silence_timeout))});
   }
+  const bool was_running = !was_recently_paused(now);
   for (auto entry = reads_.begin(); entry != reads_.end();) {
     const auto& [read_id, read] = *entry++;
     if (link.has_become_late) read.request.on_late();
@@ -305,10 +308,13 @@ void ReceiveConnection::check_progress(Duration input_silence) {
   }
 }
 
-bool ReceiveConnection::check_own_pause(TimePoint now) {
-  if (now - std::exchange(last_check_time_, now) >= options_.silence_timeout) {
+void ReceiveConnection::record_activity(TimePoint now) {
+  if (now - std::exchange(last_activity_time_, now) >= options_.silence_timeout) {
     last_resume_time_ = now;
   }
+}
+
+bool ReceiveConnection::was_recently_paused(TimePoint now) const {
   return last_resume_time_ >= now - options_.stall_timeout;
 }
 
@@ -358,10 +364,11 @@ bool ReceiveConnection::is_stalled(const Read& read, TimePoint now) const {
 }
 
 void ReceiveConnection::handle_close(const net::CloseReason& reason) {
+  const TimePoint now = get_runtime().get_time();
+  record_activity(now);
   // A healthy source disconnects a paused consumer. If the source has failed, the next load shows
   // that on a new connection.
-  const bool is_evidence =
-      close_failure_ == FallbackReason::kSilent || !check_own_pause(get_runtime().get_time());
+  const bool is_evidence = close_failure_ == FallbackReason::kSilent || !was_recently_paused(now);
   while (!reads_.empty()) {
     end_read(reads_.begin()->first,
              {.failure = close_failure_, .is_evidence = is_evidence, .detail = reason.description});

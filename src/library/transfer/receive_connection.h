@@ -140,8 +140,10 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   void send_acknowledge(bool requests_pong);
   void start_idle_timer();
   void check_progress(Duration input_silence);
-  /// Returns whether this thread has resumed from a pause within the last `stall_timeout`.
-  bool check_own_pause(TimePoint now);
+  /// While there are reads, a gap of `silence_timeout` between two calls is a pause of this thread.
+  void record_activity(TimePoint now);
+  /// Whether such a pause ended within the last `stall_timeout`.
+  [[nodiscard]] bool was_recently_paused(TimePoint now) const;
   void sample_read(Read& read, const LinkMonitor::Assessment& link, const Backlog& backlog) const;
   [[nodiscard]] std::optional<FallbackReason> assess_read(const Read& read, TimePoint now,
                                                           Duration silence) const;
@@ -165,7 +167,7 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
 
   std::uint64_t received_payload_bytes_ = 0;
   TimePoint last_acknowledge_time_;
-  TimePoint last_check_time_;
+  TimePoint last_activity_time_;
   /// When this thread last resumed after a long pause, which is no evidence against the source.
   TimePoint last_resume_time_;
   LinkMonitor monitor_;

@@ -69,6 +69,27 @@ TEST_F(EndedLoad, ConsumerThatWasDisconnectedDuringItsPauseSuspectsNoPod) {
   EXPECT_EQ(events_.count_events("suspect"), 0);
 }
 
+TEST_F(EndedLoad, LoadThatStartsOnAConnectionClosedDuringThePauseSuspectsNoPod) {
+  const Ticket next_ticket = rank_.publish_offer().ticket;
+  // The consumer reads this much payload in several turns before it reaches the connection's end.
+  const BlockLayout layout{kBlockBytes, 500 * kBlockBytes};
+  TestOffer& offer = rank_.create_offer(layout);
+  std::optional<LoadResult> result;
+  consumer_.loader->start_load(offer.ticket, consumer_.pool.allocate(layout.total_bytes).value(),
+                               {}, [&](LoadResult first_result) {
+                                 result = std::move(first_result);
+                                 consumer_.start_load(next_ticket);
+                               });
+  world_.run_for(10ms);
+  consumer_.process.pause();
+  offer.offer->publish(layout.total_bytes);
+  world_.run_for(3s);
+  consumer_.process.resume();
+  world_.run_for(1s);
+  EXPECT_NE(result.value().fallback_reason, std::nullopt);
+  EXPECT_EQ(events_.count_events("suspect"), 0);
+}
+
 TEST_F(EndedLoad, RankThatDiedDuringTheConsumersPauseIsSuspectedByTheNextLoad) {
   const Ticket next_ticket = rank_.publish_offer().ticket;
   const TestLoad& load = consumer_.start_load(rank_.create_offer().ticket);

@@ -82,6 +82,12 @@ queue under the socket's lock, and needs nothing from the paused process. The de
 The default pool takes the same path as caller-owned memory. Holding its window back instead would have
 leaked that window for every host that loses power, now that a timeout is no proof.
 
+**What we missed at first:** revocation needs a live source. An independent check killed a source whose
+blocks were in `/dev/shm`, let its successor reuse them, and resumed the consumer, which read 128 KiB of the
+next request before the checksum stopped it. Private pages die with their process, but shared ones do not.
+So each read now looks up its blocks' mappings once, and shared memory is copied. `PROCMAP_QUERY` takes one
+call for each mapping. Before Linux 6.11 it has to read `/proc/self/maps`, whose cost we did not measure.
+
 ## Other instances of the same defects
 
 - `resident_bytes` also replaced pages, on every free. It now needs `is_unpinned` too.

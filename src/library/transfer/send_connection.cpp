@@ -6,6 +6,7 @@
 
 #include "library/timeouts.h"
 #include "library/transfer/pool_storage.h"
+#include "library/transfer/shared_memory.h"
 
 namespace kvhandoff::transfer {
 namespace {
@@ -234,6 +235,8 @@ WriteMode SendConnection::select_write_mode(Send& send) {
     if (!message.revocation_token().empty()) queue(message);
   }
   if (!get_stream().can_revoke_payload()) return WriteMode::kCopyPayload;
+  if (!send.is_process_private) send.is_process_private = is_process_private(blocks);
+  if (!*send.is_process_private) return WriteMode::kCopyPayload;
   state.is_revocable = true;
   return WriteMode::kRevocablePayload;
 }

@@ -60,6 +60,8 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
     SendStateHandler on_state;
     ProgressHandler on_progress;
     SendState state;
+    /// Determined when the first revocable write is possible.
+    std::optional<bool> is_process_private;
     bool is_queued = false;
     bool is_stopped = false;
   };

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include "library/transfer/shared_memory.h"
 #include "os/file_descriptor.h"
 #include "unit/transport/private_network.h"
 #include "unit/transport/socket_handoff.h"
@@ -53,6 +54,30 @@ TEST_F(MemoryRelease, CallerMemoryIsCopiedUntilTheConsumerPermitsRevocation) {
   ASSERT_TRUE(handoff.wait_for_release());
   EXPECT_EQ(handoff.events.count_events("release copied"), 1);
   expect_safe_reuse(handoff);
+}
+
+TEST_F(MemoryRelease, SharedMemoryIsCopiedBecauseAKilledSourceCouldNotRevokeIt) {
+  // Only the last page of the last block is shared.
+  const auto page_bytes = static_cast<std::size_t>(::sysconf(_SC_PAGESIZE));
+  const auto map_memory = [](void* address, std::size_t byte_count, int flags) {
+    return static_cast<std::byte*>(
+        ::mmap(address, byte_count, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | flags, -1, 0));
+  };
+  const MutableBytes memory(map_memory(nullptr, kTotalBytes, MAP_PRIVATE), kTotalBytes);
+  map_memory(memory.last(page_bytes).data(), page_bytes, MAP_SHARED | MAP_FIXED);
+  const BlockList private_blocks(memory.first(kTotalBytes - page_bytes), page_bytes);
+  for (const auto lookup : {transfer::MappingLookup::kQuery, transfer::MappingLookup::kList}) {
+    EXPECT_TRUE(transfer::is_process_private(private_blocks, lookup));
+    EXPECT_FALSE(transfer::is_process_private({memory, kHandoffLayout.block_bytes}, lookup));
+  }
+  {
+    SocketHandoff handoff;
+    ASSERT_TRUE(handoff.transfer_blocks(wrap_memory('A')));
+    handoff.send_to_paused_consumer({memory, kHandoffLayout.block_bytes});
+    ASSERT_TRUE(handoff.wait_for_release());
+    EXPECT_EQ(handoff.events.count_events("release copied"), 1);
+  }
+  ::munmap(memory.data(), memory.size());
 }
 
 TEST_F(MemoryRelease, DestroyedSourceRevokesItsMemory) {

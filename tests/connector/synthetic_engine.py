@@ -111,7 +111,8 @@ def call_with_known_arguments(function, **arguments):
     return function(**{name: value for name, value in arguments.items() if name in names})
 
 
-def describe_layer(**window):
+def describe_layer(sliding_window):
+    window = {"sliding_window": sliding_window} if sliding_window else {}
     if hasattr(kv_cache_interface, "KVCacheLayerConfig"):
         manager = SlidingWindowManager if window else FullAttentionManager
         return manager.layer_config(kv_cache_interface.AttentionSpec(**SPEC_FIELDS), **window)
@@ -119,10 +120,11 @@ def describe_layer(**window):
     return spec(**SPEC_FIELDS, **window)
 
 
-def create_cache_config(config, block_count=64, layout="LBHNC", **window):
+def create_cache_config(config, block_count=64, layout="LBHNC", sliding_windows=None):
     config.cache_config.kv_cache_layout = layout
     config.cache_config.num_gpu_blocks = block_count
-    layers = dict.fromkeys(LAYER_NAMES, describe_layer(**window))
+    windows = sliding_windows or [None] * len(LAYER_NAMES)
+    layers = dict(zip(LAYER_NAMES, map(describe_layer, windows), strict=True))
     return call_with_known_arguments(
         kv_cache_planning.get_kv_cache_config_from_groups,
         vllm_config=config,
@@ -161,6 +163,7 @@ class Engine:
         layout="LBHNC",
         is_asynchronous=False,
         staging_page_count=None,
+        sliding_windows=None,
     ):
         self.config = config
         config.scheduler_config.async_scheduling = is_asynchronous
@@ -168,7 +171,7 @@ class Engine:
         self.samples = []
         self._responses = {}
         self._steps_in_flight = collections.deque()
-        self._cache_config = create_cache_config(config, block_count, layout)
+        self._cache_config = create_cache_config(config, block_count, layout, sliding_windows)
         rank_count = config.parallel_config.tensor_parallel_size
         self.ranks = [self._create_rank(rank, staging_page_count) for rank in range(rank_count)]
         kv_cache_utils.init_none_hash(sha256)

@@ -101,13 +101,19 @@ def test_invalid_parameters_are_served_locally(start_engine):
         run_until_empty(engine)
 
 
-def test_long_request_id_is_shortened(prefill, decode):
-    response = prefill.submit_request(
-        PROMPT, 1, {"do_remote_decode": True, "request_id": "é" * 999}
-    )
+@pytest.mark.parametrize("request_id", ["é" * 999, '\0\n"'], ids=["long", "control characters"])
+def test_unusual_request_id(prefill, decode, request_id):
+    parameters = {"do_remote_decode": True, "request_id": request_id}
+    response = prefill.submit_request(PROMPT, 1, parameters)
     run_until(lambda: response.is_finished, prefill)
-    assert json.loads(response.parameters["tickets"][0])["request_id"] == "é" * 128
+    assert json.loads(response.parameters["tickets"][0])["request_id"] == request_id[:128]
     assert_transferred(run_decode(decode, PROMPT, response.parameters))
+
+
+def test_model_with_some_sliding_window_layers(start_engine):
+    options = {"sliding_windows": [None, 64, 64]}
+    prefill, decode = start_engine("kv_producer", **options), start_engine("kv_consumer", **options)
+    assert_transferred(run_decode(decode, PROMPT, run_prefill(prefill, PROMPT)))
 
 
 @pytest.mark.parametrize(
@@ -130,7 +136,7 @@ def test_unsupported_configuration_is_refused(model, arguments, message):
 
 def test_sliding_window_cache_is_refused(model):
     config = create_config(model, "kv_producer")
-    cache_config = create_cache_config(config, sliding_window=64)
+    cache_config = create_cache_config(config, sliding_windows=[64] * 3)
     with pytest.raises(ValueError, match="SlidingWindow"):
         KvHandoffConnector(config, KVConnectorRole.WORKER, cache_config)
 

@@ -125,6 +125,18 @@ def test_parallel_samples_read_the_ticket_once(prefill, decode):
     assert all(response.has_expected_tokens() for response in responses)
     assert decode.sum_samples("events", "transfer_start", "") == 1
     assert_transferred(responses[0])
+    assert all(response.computed_token_count < BLOCK_SIZE for response in responses)
+
+
+def test_parallel_sample_continues_when_the_first_is_aborted(prefill, decode, relay):
+    relay.byte_limit = 0
+    prompt = create_prompt(200)
+    parameters = relay.redirect_ticket(run_prefill(prefill, prompt))
+    first, second = (decode.submit_request(prompt, 1, parameters) for _ in range(2))
+    decode.run_step()
+    decode.abort_request(first)
+    run_until_empty(decode)
+    assert second.has_expected_tokens()
 
 
 def test_loads_wait_for_staging_pages(start_engine):

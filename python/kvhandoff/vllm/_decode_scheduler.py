@@ -45,8 +45,10 @@ class DecodeScheduler:
         self._staging = staging
         self._telemetry = telemetry
         self._handoffs: dict[str, Handoff] = {}
-        # The tickets of the unfinished requests.
-        self._used_tickets: dict[str, str] = {}
+        # With n > 1, each sample is a request with the same tickets, which can be read only once.
+        # The first request owns them. The others wait for it, and then hit the prefix cache.
+        self._owners_by_ticket: dict[str, Handoff] = {}
+        self._owners_by_sibling: dict[str, Handoff] = {}
         self._next_step = DecodeStep()
 
     def add_request(self, request: Request, parameters: TransferParameters | None) -> None:
@@ -65,10 +67,10 @@ class DecodeScheduler:
             logger.warning("%r has do_remote_prefill, but no valid tickets", request.request_id)
             self._next_step.fallbacks.append((handoff.attempt_id, "invalid_ticket"))
             return
-        # With n > 1, each sample is a request with the same tickets, which can be read only once.
-        owner = self._used_tickets.setdefault(parameters.tickets[0], request.request_id)
-        if owner != request.request_id:
+        owner = self._owners_by_ticket.setdefault(parameters.tickets[0], handoff)
+        if owner is not handoff:
             del self._handoffs[request.request_id]
+            self._owners_by_sibling[request.request_id] = owner
         elif len(parameters.tickets) != self._rank_count:
             logger.error(
                 "The prefill instance's tensor_parallel_size is %d, but this one's is %d",
@@ -81,7 +83,9 @@ class DecodeScheduler:
             self._next_step.held_tickets[request.request_id] = parameters.tickets
 
     def count_loadable_tokens(self, request: Request, cached_token_count: int) -> int | None:
-        """Returns None while the request has to wait for staging pages."""
+        """Returns None while the request has to wait for a sibling's load or for staging pages."""
+        if owner := self._owners_by_sibling.get(request.request_id):
+            return None if owner.state in (State.WAITING_FOR_BLOCKS, State.LOADING) else 0
         handoff = self._handoffs.get(request.request_id)
         if handoff is None or handoff.state != State.WAITING_FOR_BLOCKS:
             return 0
@@ -140,16 +144,17 @@ class DecodeScheduler:
 
     def finish_request(self, request: Request) -> dict[str, Any] | None:
         """Returns the parameters of the response. vLLM keeps a running load's blocks by itself."""
+        self._owners_by_sibling.pop(request.request_id, None)
         handoff = self._handoffs.pop(request.request_id, None)
         if handoff is None:
             return None
         if handoff.parameters.tickets:
-            self._used_tickets.pop(handoff.parameters.tickets[0], None)
+            self._owners_by_ticket.pop(handoff.parameters.tickets[0], None)
         if handoff.state == State.WAITING_FOR_BLOCKS:
             self._decline_tickets(handoff, None)
         elif handoff.state == State.LOADING:
+            handoff.state = State.LOCAL
             self._next_step.cancelled_request_ids.append(request.request_id)
-            return None
         return {"kv_path": handoff.state.value}
 
     def _decline_tickets(self, handoff: Handoff, fallback_reason: str | None) -> None:

@@ -31,13 +31,14 @@ def find_weight_files(model: str, revision: str | None, download_dir: str | None
         return [location]
     if not location.is_dir():
         try:
-            location = Path(
-                huggingface_hub.snapshot_download(
-                    model, revision=revision, cache_dir=download_dir, local_files_only=True
-                )
+            config_path = huggingface_hub.try_to_load_from_cache(
+                model, "config.json", cache_dir=download_dir, revision=revision
             )
-        except (OSError, ValueError):
+        except ValueError:  # `model` is a URL.
             return []
+        if not isinstance(config_path, str):
+            return []
+        location = Path(config_path).parent
     return next(filter(None, (sorted(location.glob(name)) for name in WEIGHT_FILE_PATTERNS)), [])
 
 

@@ -110,7 +110,13 @@ class VerdictCheck final : public Check {
   void check_justification(const Member& observer, const Event& event) {
     const bool was_admitted = admitted_pods_.erase({&observer, event.domain.pod}) > 0;
     const TimePoint window_start = context_.world.get_time() - kPromisedBound;
-    const bool is_fresh = was_admitted && context_.fault_extent <= FaultExtent::kOneHost &&
+    // The fault of a pod that never returns does not end.
+    const bool is_gone =
+        std::ranges::none_of(context_.fleet.get_members(RoleKind::kRank), [&](const Member* rank) {
+          return rank->domain.pod == event.domain.pod && rank->is_alive();
+        });
+    const bool is_fresh = was_admitted && !is_gone &&
+                          context_.fault_extent <= FaultExtent::kOneHost &&
                           !has_fault_since(observer, window_start);
     if (is_justified(event, is_fresh ? window_start : TimePoint())) return;
     context_.on_violation(fmt::format("false verdict: {} sees {} as {}: {}", observer.name,

@@ -15,15 +15,16 @@ constexpr std::size_t kMaxDeferredEventBytes = std::size_t{64} << 10;
 
 RequestError to_request_error(const serving::GenerationError& error, const char* prompt_field) {
   using Kind = serving::GenerationError::Kind;
+  const auto retry_delay = std::chrono::ceil<std::chrono::milliseconds>(error.retry_delay);
   switch (error.kind) {
     case Kind::kPromptTooLarge:
       return {413, "prompt_too_large", prompt_field, error.message};
     case Kind::kTimeoutTooShort:
       return {400, "timeout_too_short", kTimeoutHeader, error.message};
     case Kind::kOverloaded:
-      return {429, "overloaded", "", error.message};
+      return {429, "overloaded", "", error.message, retry_delay};
     case Kind::kNoDecodeWorker:
-      return {503, "no_decode_worker", "", error.message};
+      return {503, "no_decode_worker", "", error.message, retry_delay};
     case Kind::kFailed:
       break;
   }

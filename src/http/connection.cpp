@@ -190,7 +190,11 @@ void Connection::begin_response(const Response& response, Framing framing) {
                         .keeps_alive = keeps_alive_,
                         .wall_time = context_.runtime.get_wall_time()};
   if (response.is_retryable) {
-    options.retry_delay = context_.retry_delay.record_refusal(context_.runtime.get_time());
+    const std::chrono::milliseconds extra_delay =
+        std::max(response.min_retry_delay, RetryDelay::kMinDelay) - RetryDelay::kMinDelay;
+    options.retry_delay =
+        std::min(context_.retry_delay.record_refusal(context_.runtime.get_time()) + extra_delay,
+                 RetryDelay::kMaxDelay);
   }
   append_response_header(response, options, output_);
   append_body(response.body);

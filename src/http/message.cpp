@@ -23,11 +23,12 @@ std::optional<std::string_view> Request::find_header(std::string_view name) cons
 }
 
 RequestError::RequestError(unsigned status, std::string code, std::string parameter,
-                           const std::string& message)
+                           const std::string& message, std::chrono::milliseconds min_retry_delay)
     : std::runtime_error(message),
       status_(status),
       code_(std::move(code)),
-      parameter_(std::move(parameter)) {}
+      parameter_(std::move(parameter)),
+      min_retry_delay_(min_retry_delay) {}
 
 Response RequestError::to_response() const {
   boost::json::object error{
@@ -35,7 +36,8 @@ Response RequestError::to_response() const {
   if (!parameter_.empty()) error["param"] = parameter_;
   return {.status = status_,
           .body = boost::json::serialize(boost::json::object{{"error", error}}),
-          .is_retryable = status_ == 429 || status_ == 503};
+          .is_retryable = status_ == 429 || status_ == 503,
+          .min_retry_delay = min_retry_delay_};
 }
 
 void mark_event_stream(Response& response) {

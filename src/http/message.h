@@ -1,6 +1,7 @@
 // Requests, responses and errors, as route handlers see them.
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -32,6 +33,8 @@ struct Response {
   std::string body{};
   /// Makes the server add Retry-After, with a delay that spreads the recently refused clients.
   bool is_retryable = false;
+  /// How long the cause of a retryable error is expected to last. The delay is at least as long.
+  std::chrono::milliseconds min_retry_delay{};
 };
 
 /// Sets the content type of server-sent events, and the headers that stop proxies from buffering.
@@ -49,8 +52,8 @@ constexpr bool is_printable_ascii(char character) {
 class RequestError : public std::runtime_error {
  public:
   /// `parameter` names the offending body field or header, and may be empty.
-  RequestError(unsigned status, std::string code, std::string parameter,
-               const std::string& message);
+  RequestError(unsigned status, std::string code, std::string parameter, const std::string& message,
+               std::chrono::milliseconds min_retry_delay = {});
 
   /// A response with an OpenAI error body, which is retryable if the status is 429 or 503.
   [[nodiscard]] Response to_response() const;
@@ -59,6 +62,7 @@ class RequestError : public std::runtime_error {
   unsigned status_;
   std::string code_;
   std::string parameter_;
+  std::chrono::milliseconds min_retry_delay_;
 };
 
 }  // namespace kvhandoff::http

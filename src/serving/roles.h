@@ -30,6 +30,8 @@ struct DispatcherOptions {
   /// Spread each handoff over all ranks of a pod instead of using one rank.
   bool is_striped = false;
   policy::AdmissionOptions admission;
+  /// As `LoaderOptions::silence_timeout`. A higher value also gives silent decode workers longer.
+  Duration silence_timeout{};
 };
 
 /// The gateway without its HTTP side: placement, admission retries and exactly-once delivery.

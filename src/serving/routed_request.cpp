@@ -285,7 +285,7 @@ void RoutedRequest::end_admission(bool has_first_token) {
 void RoutedRequest::refuse_without_worker() {
   const std::size_t pool_bytes = router_.worker_selector.get_max_capacity_bytes();
   if (pool_bytes == 0) {
-    return fail({Kind::kNoDecodeWorker, "no decode worker is available", kWorkerPingTimeout});
+    return fail({Kind::kNoDecodeWorker, "no decode worker is available", kIdlePingInterval});
   }
   fail({Kind::kPromptTooLarge,
         fmt::format("the prompt's {} tokens need {} bytes of KV state, but the largest pool has {}",

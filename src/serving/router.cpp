@@ -14,8 +14,7 @@ Router::Router(Runtime& router_runtime, const DispatcherOptions& router_options,
       admission(options.admission),
       rank_selector(net::generate_random<std::uint64_t>(runtime), options.fleet.on_event),
       worker_selector(net::generate_random<std::uint64_t>(runtime)),
-      workers(runtime, options.fleet, model.fingerprint,
-              model.get_nominal_prefill_time(model.get_layout(1).total_bytes), worker_selector,
+      workers(runtime, options, worker_selector,
               {.on_message = std::bind_front(&Router::handle_message, this),
                .on_lost = std::bind_front(&Router::handle_worker_loss, this),
                .has_quorum = std::move(has_quorum)}),
@@ -47,11 +46,13 @@ std::optional<Route> Router::select_route(const BlockLayout& layout, Duration pr
       (queue_wait > options.admission.max_queue_wait / 2 && admission.is_short(prefill_time))) {
     auto choice = worker_selector.select_worker(now, route.demand);
     if (!choice) return std::nullopt;
-    const policy::Forecast& local = choice->local_prefill;
+    policy::Forecast& local = choice->local_prefill;
+    // A worker prefills the request first that would finish first, so a short one waits one step.
+    if (admission.is_short(prefill_time)) local.queue_wait = std::min(local.queue_wait, min_gain);
     const bool is_faster =
         local.queue_wait + local.service_time + min_gain < queue_wait + route.forecast.service_time;
     // A worker's queue holds fallbacks, whose users have waited already.
-    const bool delays_fallbacks = local.queue_wait > min_gain && !admission.is_short(prefill_time);
+    const bool delays_fallbacks = local.queue_wait > min_gain;
     if (!route.placement || (is_faster && !delays_fallbacks)) {
       return Route{.demand = route.demand,
                    .worker_address = std::move(choice->worker),

@@ -1,6 +1,7 @@
 // The timeouts of the serving roles, and the relations between them.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 
 #include "kvhandoff/types.h"
@@ -15,18 +16,22 @@ inline constexpr Duration kGatewayPollInterval = std::chrono::milliseconds(50);
 /// A gateway pings a worker that has left a dispatch unanswered, or its streams without a token,
 /// for this long.
 inline constexpr Duration kBusyPingDelay = std::chrono::milliseconds(100);
-/// A gateway gives up on a worker that has its streams and has sent nothing for this long.
-inline constexpr Duration kWorkerSilenceTimeout = std::chrono::milliseconds(500);
-/// A gateway pings an idle worker this often. It gives up on any worker that leaves a ping
-/// unanswered for as long, even if tokens still arrive.
-inline constexpr Duration kWorkerPingTimeout = std::chrono::seconds(1);
+/// A gateway pings an idle worker this often.
+inline constexpr Duration kIdlePingInterval = std::chrono::seconds(1);
+
+/// A gateway gives up on a worker that has its streams and has sent nothing for this long. It gives
+/// up on any worker that leaves a ping unanswered for twice as long, even if tokens still arrive.
+/// `silence_timeout` is the setting that operators raise for a slow or lossy network.
+constexpr Duration get_worker_timeout(Duration silence_timeout) {
+  return 2 * kBusyPingDelay + std::max(silence_timeout, Duration(std::chrono::milliseconds(300)));
+}
 
 // A ping goes out up to one poll late, and must survive one TCP retransmission, which takes 200 ms.
 static_assert(kBusyPingDelay + kGatewayPollInterval + std::chrono::milliseconds(200) <
-              kWorkerSilenceTimeout);
-static_assert(kWorkerSilenceTimeout < kWorkerPingTimeout);
-// A request has time to move to another worker, even if the first one never receives it.
-static_assert(2 * (kBusyPingDelay + kWorkerPingTimeout) < kDefaultFirstTokenTimeout);
+              get_worker_timeout({}));
+// At the highest `silence_timeout`, a request that a worker never receives can still move twice.
+static_assert(2 * (kBusyPingDelay + 2 * get_worker_timeout(std::chrono::seconds(2))) <
+              kDefaultFirstTokenTimeout);
 
 /// What a fault may add to a request's time to first token, and a rescue to that of a bystander.
 inline constexpr Duration kAddedDelayBudget = std::chrono::milliseconds(500);

@@ -58,16 +58,17 @@ void WorkerClient::handle_message(const proto::WorkerMessage& message) {
     pool_.callbacks_.on_message(message);
   }
   if (message.has_load()) {
+    const std::chrono::duration<double, std::nano> token_time(
+        static_cast<double>(message.load().prefill_ns_per_token()));
     pool_.selector_.update_load(pool_.runtime_.get_time(), address_,
                                 net::from_microseconds(message.load().prefill_queue_us()),
-                                static_cast<double>(message.load().prefill_ns_per_token()) /
-                                    static_cast<double>(pool_.token_prefill_time_.count()));
+                                token_time / pool_.options_.model.prefill_time_per_token);
   }
 }
 
 void WorkerClient::handle_status(const proto::WorkerMessage::Status& status) {
   // The trackers list only compatible workers, but another one may have taken over the address.
-  if (status.fingerprint() != pool_.fingerprint_) return;
+  if (status.fingerprint() != pool_.options_.model.fingerprint) return;
   status_ = status;
   update_selector();
   if (status.is_stalled() && !stream_ids_.empty()) {
@@ -95,13 +96,14 @@ void WorkerClient::send_ping(std::size_t padding_bytes) {
 }
 
 void WorkerClient::check_connection() {
-  const Duration ping_delay = stream_ids_.empty() ? kWorkerPingTimeout : kBusyPingDelay;
-  poll(stream_ids_.empty() ? ping_delay + kWorkerSilenceTimeout : kWorkerSilenceTimeout);
+  const Duration ping_delay = stream_ids_.empty() ? kIdlePingInterval : kBusyPingDelay;
+  const Duration timeout = get_worker_timeout(pool_.silence_timeout_);
+  poll(stream_ids_.empty() ? ping_delay + timeout : timeout);
   if (!is_connected()) return;
   silent_time_ += kGatewayPollInterval;
   unconfirmed_time_ += kGatewayPollInterval;
   if (ping_time_) {
-    if ((*ping_time_ += kGatewayPollInterval) > kWorkerPingTimeout) {
+    if ((*ping_time_ += kGatewayPollInterval) > 2 * timeout) {
       handle_close({net::CloseCause::kLocal, "it does not receive this gateway's messages"});
     }
   } else if (silent_time_ > ping_delay ||
@@ -116,13 +118,11 @@ void WorkerClient::update_selector() {
   pool_.selector_.update_worker(address_, is_usable ? status_->pool_bytes() : 0);
 }
 
-WorkerPool::WorkerPool(Runtime& runtime, const FleetOptions& options, std::string fingerprint,
-                       Duration token_prefill_time, policy::WorkerSelector& selector,
-                       Callbacks callbacks)
+WorkerPool::WorkerPool(Runtime& runtime, const DispatcherOptions& options,
+                       policy::WorkerSelector& selector, Callbacks callbacks)
     : runtime_(runtime),
-      options_(options),
-      fingerprint_(std::move(fingerprint)),
-      token_prefill_time_(std::max(token_prefill_time, Duration(1))),
+      options_(options.fleet),
+      silence_timeout_(options.silence_timeout),
       selector_(selector),
       callbacks_(std::move(callbacks)),
       poll_timer_(runtime, kGatewayPollInterval, [this] { poll_workers(); }) {

@@ -77,10 +77,9 @@ class WorkerPool {
     std::function<bool()> has_quorum;
   };
 
-  /// It keeps `selector` up to date. `fingerprint` is what each worker must report, and
-  /// `token_prefill_time` is the prefill time of one token on an idle device.
-  WorkerPool(Runtime& runtime, const FleetOptions& options, std::string fingerprint,
-             Duration token_prefill_time, policy::WorkerSelector& selector, Callbacks callbacks);
+  /// It keeps `selector` up to date.
+  WorkerPool(Runtime& runtime, const DispatcherOptions& options, policy::WorkerSelector& selector,
+             Callbacks callbacks);
 
   void update_listing(const ConsumerInfo& info, bool is_listed);
   /// `address` is a worker that the selector has just chosen.
@@ -93,8 +92,7 @@ class WorkerPool {
 
   Runtime& runtime_;
   const FleetOptions& options_;
-  const std::string fingerprint_;
-  const Duration token_prefill_time_;
+  const Duration silence_timeout_;
   policy::WorkerSelector& selector_;
   Callbacks callbacks_;
   /// By address.

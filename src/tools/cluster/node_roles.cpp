@@ -190,6 +190,7 @@ void run_gateway(NodeOptions options) {
   serving::DispatcherOptions dispatcher{.fleet = node.get_fleet_options(),
                                         .is_striped = settings.sharding == Sharding::kStriped};
   override_duration(dispatcher.admission.max_queue_wait, settings.max_queue_wait_ms);
+  override_duration(dispatcher.silence_timeout, settings.silence_timeout_ms);
   node.run_service([&](Runtime& runtime) {
     return std::make_unique<GatewayService<serving::Dispatcher>>(
         runtime, node, serving::create_dispatcher(runtime, dispatcher));

@@ -53,6 +53,18 @@ TEST_F(Overload, LongPromptsOnEveryRankDoNotLockOutShortOnes) {
   EXPECT_LT(result.max_ttft, 600ms);
 }
 
+TEST_F(Overload, LongLocalPrefillsDoNotLockOutShortOnes) {
+  start_cluster(
+      {.pod_count = 1, .worker_count = 2, .rank_pool_blocks = 1, .worker_pool_blocks = 4096});
+  start_fault({.kind = FaultKind::kKill, .target = "pod/0", .duration = 8s});
+  simulation_->run_for(100ms);
+  for (int index = 0; index < 2; ++index) start_request(5500, 1, 60s);
+  simulation_->run_for(10ms);
+  const TrafficResult result = wait_for_requests(send_requests(4s, 50ms, 5));
+  EXPECT_EQ(result.error_count, 0);
+  EXPECT_LT(result.max_ttft, 600ms);
+}
+
 TEST_F(Overload, BatchWithLongTimeoutsDoesNotLockOutOtherRequests) {
   start_cluster({.worker_count = 2, .worker_pool_blocks = 4096});
   for (int index = 0; index < 600; ++index) start_request(260, 1, 10min);

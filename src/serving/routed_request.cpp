@@ -91,12 +91,15 @@ void RoutedRequest::check_arrival() {
   }
   std::optional<Route> route = select_route();
   if (!route) return refuse_without_worker();
-  if (const auto wait = router_.admission.check_arrival(router_.runtime.get_time(), route->forecast,
+  // A worker's slowdown must not make a short request count as a long one.
+  const policy::Forecast forecast{route->forecast.queue_wait,
+                                  std::min(route->forecast.service_time, prefill_time_)};
+  if (const auto wait = router_.admission.check_arrival(router_.runtime.get_time(), forecast,
                                                         get_first_token_deadline())) {
     return fail({Kind::kOverloaded, "the queue for prefill is too long", *wait});
   }
   admission_id_ =
-      router_.admission.add_request(route->forecast.service_time, get_first_token_deadline());
+      router_.admission.add_request(forecast.service_time, get_first_token_deadline());
   router_.held_requests.emplace(*admission_id_, this);
   enter_state(State::kHeld);
   try_start(std::move(*route));

@@ -90,9 +90,15 @@ std::optional<Duration> AdmissionController::check_wait(TimePoint now, const For
   const bool is_limit_growing = !is_near_target(target) && now >= overload_end_;
   const double throughput = std::max(averages_.get_throughput(),
                                      is_limit_growing ? static_cast<double>(device_count_) : 0);
-  const auto hold_time =
-      std::chrono::duration_cast<Duration>(lanes_[is_short_request].held_time / throughput);
-  const Duration wait = (is_limit_growing ? 1 : 2) * hold_time + forecast.queue_wait;
+  const Lane& lane = lanes_[is_short_request];
+  const auto hold_time = std::chrono::duration_cast<Duration>(lane.held_time / throughput);
+  // Only other short requests are a reason to refuse a short one.
+  const Duration device_wait =
+      is_short_request
+          ? std::min(forecast.queue_wait,
+                     std::chrono::duration_cast<Duration>(lane.started_time / throughput))
+          : forecast.queue_wait;
+  const Duration wait = (is_limit_growing ? 1 : 2) * hold_time + device_wait;
   // The wait for a device is left out, because the decode worker may prefill the request itself.
   if (hold_time > Duration::zero() &&
       hold_time + forecast.service_time > first_token_deadline - now) {

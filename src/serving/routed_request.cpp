@@ -98,8 +98,7 @@ void RoutedRequest::check_arrival() {
                                                         get_first_token_deadline())) {
     return fail({Kind::kOverloaded, "the queue for prefill is too long", *wait});
   }
-  admission_id_ =
-      router_.admission.add_request(forecast.service_time, get_first_token_deadline());
+  admission_id_ = router_.admission.add_request(forecast.service_time, get_first_token_deadline());
   router_.held_requests.emplace(*admission_id_, this);
   enter_state(State::kHeld);
   try_start(std::move(*route));

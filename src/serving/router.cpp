@@ -46,13 +46,11 @@ std::optional<Route> Router::select_route(const BlockLayout& layout, Duration pr
       (queue_wait > options.admission.max_queue_wait / 2 && admission.is_short(prefill_time))) {
     auto choice = worker_selector.select_worker(now, route.demand);
     if (!choice) return std::nullopt;
-    policy::Forecast& local = choice->local_prefill;
-    // A worker prefills the request first that would finish first, so a short one waits one step.
-    if (admission.is_short(prefill_time)) local.queue_wait = std::min(local.queue_wait, min_gain);
+    const policy::Forecast& local = choice->local_prefill;
     const bool is_faster =
         local.queue_wait + local.service_time + min_gain < queue_wait + route.forecast.service_time;
     // A worker's queue holds fallbacks, whose users have waited already.
-    const bool delays_fallbacks = local.queue_wait > min_gain;
+    const bool delays_fallbacks = local.queue_wait > min_gain && !admission.is_short(prefill_time);
     if (!route.placement || (is_faster && !delays_fallbacks)) {
       return Route{.demand = route.demand,
                    .worker_address = std::move(choice->worker),

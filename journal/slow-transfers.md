@@ -42,7 +42,8 @@ The middle column is from an earlier series, in which 554d556 had 0 of 12, 11 of
 Much of the gain in the second table must come from the congestion control; we did not separate the two.
 With the rule turned off, none of 140 such 10 MB loads added more than 444 ms, so the remaining fallbacks
 were probably needless. They added at most 449 ms. At 1.6% they miss the target of 0.1% for handoffs this
-large. We suspect BBR's periodic 200 ms at a minimal window, and did not confirm it.
+large. We suspect BBR's periodic 200 ms at a minimal window, and did not confirm it. [A later check](independent-check-library.md#the-slow-rule-at-1-loss)
+found another cause, with which most of these fallbacks save time.
 
 ## What the second version changed
 - Under 15% loss the handshake alone took much of the budget, and nothing was counted before the first

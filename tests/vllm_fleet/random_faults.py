@@ -160,7 +160,7 @@ def main() -> int:
         time.sleep(DRAIN_TIME_S)
         write_record(fleet, url, completions, injector.records)
         print_figures(fleet, completions, injector.records)
-    return subprocess.run([options.binary, "check", fleet.directory]).returncode
+    return subprocess.run([fleet_options.binary, "check", fleet.directory]).returncode
 
 
 if __name__ == "__main__":

@@ -78,7 +78,12 @@ void Handoff::handle_reply(std::size_t stripe_index, const proto::PrefillReply& 
   due_age_ = std::max(due_age_, (reply.has_delay() ? age : Duration{}) + remaining_time + margin);
   services_.peer_baseline.record_slowdown(plan_.domain.pod, std::max(reply.slowdown(), 1.0F));
   if (reply.has_delay()) {
-    if (!services_.peer_baseline.is_outlier(plan_.domain.pod, reply.slowdown())) return;
+    // When all pods slow down at once, the others report it within a check of this one.
+    if (reply.delay().lateness_us() == 0) return;
+    if (!first_delay_time_) first_delay_time_ = now;
+    if (now - *first_delay_time_ < kHandoffCheckInterval / 2 ||
+        !services_.peer_baseline.is_outlier(plan_.domain.pod, reply.slowdown()))
+      return;
     return observer_.handle_delay(*this, net::from_microseconds(reply.delay().lateness_us()));
   }
   if (has_tickets()) return;

@@ -142,6 +142,7 @@ class Handoff {
   Duration ticket_delay_{};
   Duration max_lateness_{};
   bool has_slow_rank_ = false;
+  std::optional<TimePoint> first_delay_time_;
   std::vector<Stripe> stripes_;
   std::vector<Ticket> stripe_tickets_;
   std::optional<Ticket> ticket_;

@@ -23,14 +23,17 @@ class PeerBaseline {
     slowdowns_.emplace_back(pod, slowdown);
   }
 
-  /// Whether `slowdown` exceeds the median of the other pods by more than kToleratedSlowdown. One
-  /// above 10 is never put down to load, and that is the threshold if no other pod is known.
+  /// Whether `slowdown` exceeds the median of the other pods by more than kToleratedSlowdown.
+  /// If no other pod is known, it must exceed 10.
   [[nodiscard]] bool is_outlier(const std::string& pod, double slowdown) const {
-    int majority = 0;
+    std::size_t peer_count = 0;
+    std::size_t faster_count = 0;
     for (const auto& [other_pod, other_slowdown] : slowdowns_) {
-      if (other_pod != pod) majority += slowdown > kToleratedSlowdown * other_slowdown ? 1 : -1;
+      if (other_pod == pod) continue;
+      ++peer_count;
+      if (slowdown > kToleratedSlowdown * other_slowdown) ++faster_count;
     }
-    return majority > 0 || slowdown > 4 * kToleratedSlowdown;
+    return peer_count > 0 ? 2 * faster_count > peer_count : slowdown > 4 * kToleratedSlowdown;
   }
 
   /// Records how late a handoff from `host` was delivered.

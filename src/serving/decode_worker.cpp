@@ -314,7 +314,7 @@ class DecodeWorker final : public Role {
 
   /// Heartbeats and pings pass while the device hangs, so only the worker itself can tell.
   void check_device() {
-    const bool has_queued_work = engine_.is_prefilling() || engine_.is_reading();
+    const bool has_queued_work = engine_.is_prefilling();
     const bool has_progress =
         std::exchange(last_progress_count_, engine_.get_progress_count()) != last_progress_count_;
     const bool is_waiting =

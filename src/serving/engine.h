@@ -51,7 +51,7 @@ class Engine {
   [[nodiscard]] virtual const ModelProfile& get_profile() const = 0;
   /// A chunk of this size takes a few milliseconds, so urgent work never waits long for the device.
   [[nodiscard]] virtual std::size_t get_max_chunk_bytes() const = 0;
-  /// Grows whenever the device has finished any part of its work.
+  /// Grows whenever the device has finished a chunk, a probe or a step.
   [[nodiscard]] virtual std::uint64_t get_progress_count() const = 0;
 
   /// The result does not outlive the engine.
@@ -59,7 +59,8 @@ class Engine {
                                                                 PrefillOutput output) = 0;
   /// Queues work without output that costs as much as `nominal_time` of prefill.
   virtual void submit_probe(Duration nominal_time, Task on_done) = 0;
-  /// Queues the read of a complete state, and releases `state` before `on_done` runs.
+  /// Reads a complete state, whose last chunk must have run, and releases `state` before `on_done`
+  /// runs.
   virtual void start_sequence(std::shared_ptr<const BlockList> state, SequenceCallback on_done) = 0;
   /// Runs one decode step for all sequences, ahead of the queued work. One runs at a time.
   virtual void submit_decode_step(Task on_done) = 0;

@@ -66,12 +66,7 @@ void MeteredEngine::submit_probe() {
 
 void MeteredEngine::start_sequence(std::shared_ptr<const BlockList> state,
                                    Engine::SequenceCallback on_done) {
-  ++pending_read_count_;
-  engine_->start_sequence(std::move(state), [this, on_done = std::move(on_done)](
-                                                std::shared_ptr<const Sequence> result) {
-    --pending_read_count_;
-    on_done(std::move(result));
-  });
+  engine_->start_sequence(std::move(state), std::move(on_done));
 }
 
 void MeteredEngine::submit_decode_step(Task on_done) {

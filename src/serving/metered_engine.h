@@ -32,7 +32,6 @@ class MeteredEngine {
   [[nodiscard]] bool has_capacity() const;
   /// Whether a chunk or a probe is unfinished.
   [[nodiscard]] bool is_prefilling() const { return pending_chunk_count_ > 0; }
-  [[nodiscard]] bool is_reading() const { return pending_read_count_ > 0; }
   /// The nominal time of the unfinished chunks.
   [[nodiscard]] Duration get_pending_time() const { return pending_time_; }
   /// How long the oldest unfinished chunk has had the device.
@@ -56,7 +55,6 @@ class MeteredEngine {
   Task on_chunk_done_;
   std::size_t max_chunk_bytes_;
   std::size_t pending_chunk_count_ = 0;
-  std::size_t pending_read_count_ = 0;
   Duration pending_time_{};
   /// When the oldest unfinished chunk got the device, plus the decode steps since then.
   TimePoint chunk_start_;

@@ -123,7 +123,7 @@ void PendingRequest::start_load() {
       std::move(*std::exchange(blocks_, nullptr)),
       {.timeout = coordinator_.is_baseline() ? LoadOptions{}.timeout
                                              : std::max(deadline_ - get_time(), Duration(1)),
-       .recompute_time = estimate_local_time()});
+       .recompute_time = estimate_local_time() + get_network_allowance()});
 }
 
 // A lost packet causes such a silence too, so the handoff continues. If it is abandoned, the second
@@ -166,7 +166,7 @@ void PendingRequest::handle_end(Handoff& handoff, std::optional<FallbackCause> c
   if (!cause) return read_state(true);
   if (plan_.is_urgent) {
     // Two pods have failed this request, so the cause may be this worker's own network.
-    coordinator_.next_second_attempt_time_ = get_time() + kPrefillIdleTimeout;
+    coordinator_.next_second_attempt_time_ = get_time() + kDeviceTimeout;
     second_attempt_token_.reset();
   }
   state_ == State::kAwaitingTickets ? admit_locally(*cause) : start_local_prefill(*cause);
@@ -200,19 +200,25 @@ void PendingRequest::submit_chunk() {
                                  static_cast<double>(plan_.layout.total_bytes);
   coordinator_.schedule_.set_prefill_time(
       request_index_, std::chrono::ceil<Duration>(reserved_time_ * remaining_share));
-  if (submitted_bytes_ == plan_.layout.total_bytes) read_state(false);
+  if (submitted_bytes_ == plan_.layout.total_bytes) stop_acquiring();
 }
 
 void PendingRequest::finish_chunk() {
-  if (--pending_chunk_count_ == 0 && state_ == State::kSwitching) start_load();
+  if (--pending_chunk_count_ > 0) return;
+  if (state_ == State::kSwitching) start_load();
+  if (state_ == State::kReading) read_state(false);
 }
 
-void PendingRequest::read_state(bool used_transfer) {
+void PendingRequest::stop_acquiring() {
   state_ = State::kReading;
   prefill_.reset();
   second_attempt_.reset();
   second_attempt_token_.reset();
   coordinator_.schedule_.release(request_index_);
+}
+
+void PendingRequest::read_state(bool used_transfer) {
+  stop_acquiring();
   coordinator_.engine_.start_sequence(
       std::exchange(blocks_, nullptr), [this, observer = lifetime_.observe(),
                                         used_transfer](std::shared_ptr<const Sequence> result) {
@@ -264,7 +270,13 @@ void PendingRequest::check_load() {
   if (second_attempt_ && second_attempt_->has_tickets()) {
     fallback_time = std::min(fallback_time, estimate_second_attempt_time());
   }
-  handoff_->set_recompute_time(fallback_time);
+  handoff_->set_recompute_time(fallback_time + get_network_allowance());
+}
+
+// A link that is as slow as those to other hosts is no fault, and the device stays in reserve.
+Duration PendingRequest::get_network_allowance() const {
+  const Duration tolerance = coordinator_.peer_baseline_.get_tolerated_lateness(plan_.domain.host);
+  return 2 * std::max(tolerance - coordinator_.options_.silence_timeout, Duration{});
 }
 
 // The RPC and the load each have a timeout of their own, which a slow link can use up in turn.

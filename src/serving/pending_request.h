@@ -59,10 +59,13 @@ class PendingRequest final : private Handoff::Observer {
   void start_load();
   void start_local_prefill(const FallbackCause& cause);
   void finish_chunk();
+  /// Enters kReading.
+  void stop_acquiring();
   void read_state(bool used_transfer);
 
   void check_second_attempt();
   void check_load();
+  [[nodiscard]] Duration get_network_allowance() const;
   [[nodiscard]] bool is_overdue(Duration lateness) const;
   /// Abandons the load if a fallback would take less than `remaining_time`.
   void rescue_slow_load(Duration remaining_time);

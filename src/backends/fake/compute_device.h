@@ -26,7 +26,7 @@ enum class ComputePriority { kDecodeWorker = 10, kRank = 19 };
 
 /// A thread at a low scheduling priority that burns CPU time. Use and destroy it on the thread of
 /// `runtime`, and start it before opening any socket whose close signals a failure.
-[[nodiscard]] std::unique_ptr<ComputeDevice> start_compute_thread(Runtime& runtime,
-                                                                  ComputePriority priority);
+[[nodiscard]] std::unique_ptr<ComputeDevice> start_compute_thread(
+    Runtime& runtime, ComputePriority priority, const char* thread_name = "compute");
 
 }  // namespace kvhandoff::model

@@ -32,7 +32,7 @@ void burn_cpu() {
 /// The thread can be starved for seconds at any instruction, so it shares no lock with the loop.
 class ComputeThread final : public ComputeDevice {
  public:
-  ComputeThread(Runtime& runtime, ComputePriority priority)
+  ComputeThread(Runtime& runtime, ComputePriority priority, const char* thread_name)
       : runtime_(runtime),
         finish_jobs_(lifetime_.guard([this] { finish_jobs(); })),
         finish_step_(lifetime_.guard([this] { std::exchange(on_step_done_, {})(); })),
@@ -49,7 +49,7 @@ class ComputeThread final : public ComputeDevice {
               run_jobs(stop_token, first_job);
             }) {
     started_.wait();
-    pthread_setname_np(thread_.native_handle(), "compute");
+    pthread_setname_np(thread_.native_handle(), thread_name);
   }
 
   ~ComputeThread() override {
@@ -161,8 +161,9 @@ class ComputeThread final : public ComputeDevice {
 
 }  // namespace
 
-std::unique_ptr<ComputeDevice> start_compute_thread(Runtime& runtime, ComputePriority priority) {
-  return std::make_unique<ComputeThread>(runtime, priority);
+std::unique_ptr<ComputeDevice> start_compute_thread(Runtime& runtime, ComputePriority priority,
+                                                    const char* thread_name) {
+  return std::make_unique<ComputeThread>(runtime, priority, thread_name);
 }
 
 }  // namespace kvhandoff::model

@@ -15,7 +15,7 @@ constexpr std::size_t kMaxChunkBytes = std::size_t{4} << 20;
 constexpr std::chrono::duration<double, std::milli> kMaxChunkTime{5};
 /// `on_written` finds this much in the L1 cache, and runs while the next bytes are prefetched.
 constexpr std::size_t kMaxWriteBytes = std::size_t{16} << 10;
-/// A decode step waits for the kernel that is reading, for about 3 ms at this size.
+/// A decode step or a shorter state waits for the kernel that is reading, for about 5 ms.
 constexpr std::size_t kMaxReadBytes = std::size_t{32} << 20;
 /// Reading a state of this size costs the I/O thread less than a millisecond, and saves the two
 /// wake-ups of a kernel.
@@ -56,6 +56,9 @@ struct PrefillState {
 struct ReadState {
   std::shared_ptr<const BlockList> blocks;
   std::vector<Digest> digests;
+  Task on_done{};
+  std::size_t submitted_count = 0;
+  std::size_t read_count = 0;
 
   void read_blocks(std::size_t begin, std::size_t end) {
     for (std::size_t block_index = begin; block_index < end; ++block_index) {
@@ -66,11 +69,13 @@ struct ReadState {
 
 class FakeEngine final : public serving::Engine {
  public:
-  FakeEngine(Runtime& runtime, std::unique_ptr<ComputeDevice> device, const ModelOptions& options)
+  FakeEngine(Runtime& runtime, std::unique_ptr<ComputeDevice> device, const ModelOptions& options,
+             std::vector<std::unique_ptr<ComputeDevice>> readers)
       : runtime_(runtime),
         options_(options),
         profile_(options.get_profile()),
-        device_(std::move(device)) {}
+        device_(std::move(device)),
+        readers_(std::move(readers)) {}
 
   [[nodiscard]] const serving::ModelProfile& get_profile() const override { return profile_; }
 
@@ -97,15 +102,16 @@ class FakeEngine final : public serving::Engine {
     const std::size_t block_count = layout.get_block_count();
     const auto state =
         std::make_shared<ReadState>(ReadState{std::move(blocks), std::vector<Digest>(block_count)});
-    const Task finish_read = [state, on_done = std::move(on_done)] {
-      state->blocks.reset();
-      on_done(std::make_shared<FakeSequence>(state->digests));
+    state->on_done = [&state = *state, on_done = std::move(on_done)] {
+      state.blocks.reset();
+      on_done(std::make_shared<FakeSequence>(state.digests));
     };
-    if (layout.total_bytes <= kMaxInlineReadBytes && pending_chunk_count_ == 0) {
+    if (layout.total_bytes <= kMaxInlineReadBytes) {
       state->read_blocks(0, block_count);
-      return runtime_.post(lifetime_.guard(finish_read));
+      return runtime_.post(lifetime_.guard([state] { state->on_done(); }));
     }
-    submit_reads(state, 0, finish_read);
+    if (readers_.empty()) submit_read(*device_, state);
+    for (const auto& reader : readers_) submit_read(*reader, state);
   }
 
   void submit_decode_step(Task on_done) override {
@@ -123,15 +129,11 @@ class FakeEngine final : public serving::Engine {
 
     // The chunk is reported as computed only when its cost has been paid.
     void submit_chunk(std::size_t begin, std::size_t end, Task on_done) override {
-      ++engine_.pending_chunk_count_;
       engine_.device_->submit(engine_.options_.get_prefill_time(end - begin),
                               [state = state_, begin, end] { state->write_range(begin, end); }, {});
       engine_.device_->submit(
           {}, [state = state_, end] { state->output.on_computed(end); },
-          engine_.count_progress([&engine = engine_, on_done = std::move(on_done)] {
-            --engine.pending_chunk_count_;
-            on_done();
-          }));
+          engine_.count_progress(std::move(on_done)));
     }
 
    private:
@@ -139,20 +141,21 @@ class FakeEngine final : public serving::Engine {
     std::shared_ptr<const PrefillState> state_;
   };
 
-  /// Submits a few kernels at a time, so that a short state does not wait for all of a long one.
-  void submit_reads(const std::shared_ptr<ReadState>& state, std::size_t begin,
-                    const Task& on_done) {
+  /// Each state has one kernel at a time on each reader, so a short one does not wait for all of a
+  /// long one.
+  void submit_read(ComputeDevice& reader, const std::shared_ptr<ReadState>& state) {
+    const std::size_t begin = state->submitted_count;
     const std::size_t batch_size = std::max<std::size_t>(kMaxReadBytes / options_.block_bytes, 1);
-    const std::size_t round_end = std::min(begin + 8 * batch_size, state->digests.size());
-    const Task on_round_done = count_progress([this, state, round_end, on_done] {
-      round_end == state->digests.size() ? on_done() : submit_reads(state, round_end, on_done);
-    });
-    for (; begin < round_end; begin += batch_size) {
-      const std::size_t end = std::min(begin + batch_size, round_end);
-      device_->submit(
-          {}, [state, begin, end] { state->read_blocks(begin, end); },
-          end == round_end ? on_round_done : Task{});
-    }
+    const std::size_t end = std::min(begin + batch_size, state->digests.size());
+    if (begin == end) return;
+    state->submitted_count = end;
+    reader.submit(
+        {}, [state, begin, end] { state->read_blocks(begin, end); },
+        [this, &reader, state, block_count = end - begin] {
+          state->read_count += block_count;
+          state->read_count == state->digests.size() ? state->on_done()
+                                                     : submit_read(reader, state);
+        });
   }
 
   [[nodiscard]] Task count_progress(Task on_done) {
@@ -166,18 +169,17 @@ class FakeEngine final : public serving::Engine {
   ModelOptions options_;
   serving::ModelProfile profile_;
   std::uint64_t progress_count_ = 0;
-  /// A state may be read only after the chunks that write it.
-  std::size_t pending_chunk_count_ = 0;
   net::Lifetime lifetime_;
   std::unique_ptr<ComputeDevice> device_;
+  std::vector<std::unique_ptr<ComputeDevice>> readers_;
 };
 
 }  // namespace
 
-std::unique_ptr<serving::Engine> create_fake_engine(Runtime& runtime,
-                                                    std::unique_ptr<ComputeDevice> device,
-                                                    const ModelOptions& options) {
-  return std::make_unique<FakeEngine>(runtime, std::move(device), options);
+std::unique_ptr<serving::Engine> create_fake_engine(
+    Runtime& runtime, std::unique_ptr<ComputeDevice> device, const ModelOptions& options,
+    std::vector<std::unique_ptr<ComputeDevice>> readers) {
+  return std::make_unique<FakeEngine>(runtime, std::move(device), options, std::move(readers));
 }
 
 }  // namespace kvhandoff::model

@@ -15,6 +15,7 @@
 #include "tools/cluster/node_faults.h"
 #include "tools/cluster/node_status.h"
 #include "tools/cluster/notification.h"
+#include "tools/cluster/resources.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -98,8 +99,13 @@ std::unique_ptr<serving::Engine> Node::start_engine(Runtime& runtime,
   if (fault_table_ && options_.enable_fault_injection) {
     device = create_throttled_device(std::move(device), *fault_table_, get_node_index());
   }
+  std::vector<std::unique_ptr<model::ComputeDevice>> readers(
+      priority == model::ComputePriority::kDecodeWorker
+          ? get_bulk_thread_count(options_.settings, get_machine_resources())
+          : 0);
+  for (auto& reader : readers) reader = model::start_compute_thread(runtime, priority, "reader");
   return model::create_fake_engine(runtime, std::move(device),
-                                   options_.settings.get_model_options());
+                                   options_.settings.get_model_options(), std::move(readers));
 }
 
 std::uint32_t Node::get_node_index() const {

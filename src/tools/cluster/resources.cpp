@@ -161,8 +161,17 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
   return options;
 }
 
+std::uint32_t get_bulk_thread_count(const Settings& settings, const MachineResources& machine) {
+  if (get_allocation_size(settings, kTypicalPromptTokens) < kLargeHandoffBytes) return 0;
+  return std::clamp<std::uint32_t>(machine.cpu_count / 2, 1, kMaxReceiveThreadCount);
+}
+
 std::uint32_t get_receive_thread_count(const Settings& settings, const MachineResources& machine) {
   if (settings.receive_threads) return *settings.receive_threads;
+  // A second attempt sends a large state from all ranks of a pod at once, which one thread receives
+  // no faster than the worker could compute it.
+  if (const std::uint32_t count = get_bulk_thread_count(settings, machine); count >= 2)
+    return count;
   // One stream for each stripe, or else for each two of the ranks that a worker serves on average.
   const std::uint64_t useful_count =
       settings.sharding == Sharding::kStriped

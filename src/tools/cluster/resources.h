@@ -30,4 +30,8 @@ enum class PoolOwner { kRank, kDecodeWorker };
 [[nodiscard]] std::uint32_t get_receive_thread_count(const Settings& settings,
                                                      const MachineResources& machine);
 
+/// How many threads of a decode worker share a pass over one state. 0 if handoffs are small.
+[[nodiscard]] std::uint32_t get_bulk_thread_count(const Settings& settings,
+                                                  const MachineResources& machine);
+
 }  // namespace kvhandoff::cluster

@@ -99,9 +99,13 @@ bool ReservationSchedule::survives_loss(TimePoint now, const Reservation& candid
   for (; entry != entries_.end() && entry->second.deadline <= candidate.deadline; ++entry) {
     meets_deadline(entry->second);
   }
-  return meets_deadline(candidate) &&
-         std::all_of(entry, entries_.end(),
-                     [&](const auto& later_entry) { return meets_deadline(later_entry.second); });
+  if (!meets_deadline(candidate)) return false;
+  // A delay of 1% is far within the margin of a measured cost. Without this exception, one long
+  // request whose estimate has risen would lock out all short ones.
+  const Duration delay = pass.get_end(nullptr) - now;
+  return std::all_of(entry, entries_.end(), [&](const auto& later_entry) {
+    return meets_deadline(later_entry.second) || delay <= (later_entry.second.deadline - now) / 100;
+  });
 }
 
 bool ReservationSchedule::has_time_for_handoff(const Reservation& candidate) const {

@@ -40,13 +40,15 @@ Handoff::Handoff(Services services, HandoffPlan plan, std::span<const Token> pro
       stripe_tickets_(plan_.ranks.size()) {
   const Task handle_late_reply = [this] {
     services_.fleet_watcher.report_pod(plan_.domain.pod);
-    observer_.handle_silence(*this);
+    report_silence();
   };
   for (std::size_t stripe_index = 0; stripe_index < stripes_.size(); ++stripe_index) {
     proto::PrefillRequest::Start start;
     start.set_request_id(plan_.request_id);
     start.set_attempt(plan_.attempt);
     start.mutable_prompt()->Add(prompt.begin(), prompt.end());
+    start.set_pod(plan_.domain.pod);
+    start.set_rank(plan_.ranks[stripe_index].rank);
     start.set_stripe_index(stripe_index);
     start.set_stripe_count(stripes_.size());
     start.set_timeout_us(net::to_microseconds(plan_.timeout));
@@ -120,13 +122,18 @@ void Handoff::handle_rpc_failure(std::size_t stripe_index, FallbackReason reason
 
 void Handoff::start_load(BlockList destination, LoadOptions options) {
   KVHANDOFF_ASSERT(ticket_ && !load_id_);
-  options.on_silence = lifetime_.guard([this] { observer_.handle_silence(*this); });
+  options.on_silence = lifetime_.guard([this] { report_silence(); });
   load_id_ =
       services_.loader.start_load(*ticket_, std::move(destination), options,
                                   [this, observer = lifetime_.observe()](LoadResult result) {
                                     if (!observer.expired())
                                       finish(result.fallback_reason, std::move(result.blocks));
                                   });
+}
+
+void Handoff::report_silence() {
+  if (!first_delay_time_) first_delay_time_ = services_.runtime.get_time();
+  observer_.handle_silence(*this);
 }
 
 void Handoff::abandon_load(FallbackReason reason) {

@@ -35,6 +35,7 @@ using FallbackCause = std::variant<FallbackReason, SkipReason>;
 /// What one handoff asks of which ranks.
 struct HandoffPlan {
   struct Rank {
+    std::uint32_t rank = 0;
     Address service_address;
     Address data_address;
   };
@@ -122,6 +123,7 @@ class Handoff {
   void handle_reply(std::size_t stripe_index, const proto::PrefillReply& reply);
   /// Returns false unless the tickets so far describe exactly this attempt.
   [[nodiscard]] bool add_ticket(std::size_t stripe_index, std::string_view bytes);
+  void report_silence();
   void handle_rpc_failure(std::size_t stripe_index, FallbackReason reason);
   void finish(std::optional<FallbackCause> cause, std::optional<BlockList> blocks);
   [[nodiscard]] Duration observe_age();
@@ -142,6 +144,7 @@ class Handoff {
   Duration ticket_delay_{};
   Duration max_lateness_{};
   bool has_slow_rank_ = false;
+  /// When a rank was first silent or reported that it is too slow.
   std::optional<TimePoint> first_delay_time_;
   std::vector<Stripe> stripes_;
   std::vector<Ticket> stripe_tickets_;

@@ -87,8 +87,14 @@ void MeteredEngine::start_chunk(Duration nominal_time) {
 
 void MeteredEngine::finish_chunk(Duration nominal_time) {
   const TimePoint now = runtime_.get_time();
-  const Duration time = get_running_time();
+  Duration time = get_running_time();
   was_last_chunk_slow_ = time > kToleratedSlowdown * nominal_time;
+  // The workers have given up on the jobs that so long a pause delayed, and it is over for the
+  // rest.
+  if (time > kToleratedSlowdown * nominal_time + kAddedDelayBudget) {
+    excess_time_ = {};
+    time = nominal_time;
+  }
   excess_time_ = std::min(get_excess_time(time, nominal_time), 2 * kImpairedExcessTime);
   recent_cost_.add_sample(now, Seconds(nominal_time).count(), time);
   // The limit keeps one pause of the process from looking like a slow device for seconds.

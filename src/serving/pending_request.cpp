@@ -20,7 +20,7 @@ HandoffPlan create_plan(const proto::Dispatch& dispatch, const ModelProfile& mod
                    .layout = model.get_layout(dispatch.prompt_size())};
   for (const proto::Dispatch::Rank& rank : dispatch.assignment().ranks()) {
     plan.ranks.push_back(
-        {Address::parse(rank.service_address()), Address::parse(rank.data_address())});
+        {rank.rank(), Address::parse(rank.service_address()), Address::parse(rank.data_address())});
   }
   return plan;
 }
@@ -308,7 +308,8 @@ void PendingRequest::consider_second_attempt() {
   try {
     for (const RankStatus& rank : pod->ranks) {
       if (plan.ranks.size() == plan.layout.get_block_count()) break;
-      plan.ranks.push_back({Address::parse(rank.service_address), rank.data_address});
+      plan.ranks.push_back({static_cast<std::uint32_t>(plan.ranks.size()),
+                            Address::parse(rank.service_address), rank.data_address});
     }
   } catch (const std::invalid_argument&) {
     plan.ranks.clear();
@@ -326,8 +327,7 @@ Duration PendingRequest::estimate_second_attempt_time() const {
 void PendingRequest::compare_second_attempt() {
   if (state_ != State::kPrefilling || !second_attempt_ || !second_attempt_->has_tickets()) return;
   const policy::Reservation reservation = create_reservation(second_attempt_->get_expected_end());
-  if (!allows_second_attempt_ || second_attempt_->has_slow_rank() ||
-      estimate_second_attempt_time() >= estimate_local_time() ||
+  if (!allows_second_attempt_ || estimate_second_attempt_time() >= estimate_local_time() ||
       !coordinator_.schedule_.has_time_for_handoff(reservation)) {
     return drop_second_attempt();
   }

@@ -171,12 +171,13 @@ class PrefillRank final : public Role {
     run_jobs();
   }
 
-  /// Returns nothing if the job is invalid or could never fit the pool.
+  /// Returns nothing if the job is invalid, is meant for another rank or could never fit the pool.
   [[nodiscard]] std::optional<BlockLayout> find_layout(
       const proto::PrefillRequest::Start& start) const {
     const std::size_t token_count = start.prompt_size();
     const BlockLayout whole_layout = engine_.get_profile().get_layout(token_count);
-    if (token_count > engine_.get_profile().max_prompt_tokens ||
+    if (start.pod() != options_.domain.pod || start.rank() != options_.rank ||
+        token_count > engine_.get_profile().max_prompt_tokens ||
         start.request_id().size() > kMaxRequestIdBytes ||
         start.stripe_index() >= start.stripe_count() ||
         start.stripe_count() > whole_layout.get_block_count()) {

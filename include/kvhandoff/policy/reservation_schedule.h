@@ -67,7 +67,9 @@ class ReservationSchedule {
   /// Records that a handoff was delivered, or was abandoned because of its pod.
   void record_handoff(TimePoint now, bool is_delivered);
 
-  /// Whether `candidate` would meet its deadline, and every request that it would delay too.
+  /// Whether `candidate` would meet its deadline, and every request that it would delay too. A
+  /// request does not count if `candidate` and the work before it take at most 1% of that request's
+  /// time.
   [[nodiscard]] bool can_reserve(TimePoint now, const Reservation& candidate) const;
   /// Whether the deadline of `candidate` leaves time for its handoff and then a fallback, on an
   /// otherwise idle device. If it does not, reserve local prefill instead.

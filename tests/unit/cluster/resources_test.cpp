@@ -83,8 +83,13 @@ TEST(ResourcesTest, ReceiveThreadsRequireConcurrentTransfersAndSpareCores) {
   const Settings striped{.ranks_per_pod = 8, .sharding = Sharding::kStriped};
   EXPECT_EQ(get_receive_thread_count(striped, large_machine), 4);
   EXPECT_EQ(get_receive_thread_count(striped, kSmallMachine), 0);
-  EXPECT_EQ(get_receive_thread_count({.pods = 1, .ranks_per_pod = 8}, large_machine), 3);
-  EXPECT_EQ(get_receive_thread_count({.pods = 1, .ranks_per_pod = 2}, large_machine), 0);
+  EXPECT_EQ(get_receive_thread_count({.pods = 1, .ranks_per_pod = 8, .kv_bytes_per_token = 1024},
+                                     large_machine),
+            3);
+  EXPECT_EQ(get_receive_thread_count({.pods = 1, .ranks_per_pod = 2, .kv_bytes_per_token = 1024},
+                                     large_machine),
+            0);
+  EXPECT_EQ(get_receive_thread_count({.decode_workers = 20}, large_machine), 4) << "large handoffs";
 }
 
 TEST(ResourcesTest, UnreachableFileLimitIsExplained) {

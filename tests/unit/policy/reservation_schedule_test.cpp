@@ -92,6 +92,13 @@ TEST_F(ScheduleTest, LongWorkWithDistantDeadlinesDoesNotBlockShortWork) {
   EXPECT_TRUE(can_reserve("a", 2s));
 }
 
+TEST_F(ScheduleTest, LongRequestWhoseEstimateHasRisenRefusesOnlyWorkThatMatters) {
+  add_reservation({40s, kNow + 30s, kLocal});
+  EXPECT_TRUE(schedule_.try_reserve(kNow, 2, {200ms, kNow + 10s, kLocal}));
+  EXPECT_TRUE(schedule_.can_reserve(kNow, {100ms, kNow + 10s, "a"}));
+  EXPECT_FALSE(schedule_.can_reserve(kNow, {101ms, kNow + 10s, "a"}));
+}
+
 TEST_F(ScheduleTest, ReleaseReturnsTheTimeInEveryState) {
   ASSERT_TRUE(schedule_.try_reserve(kNow, 1, create_reservation("a", 3s)));
   ASSERT_TRUE(schedule_.try_reserve(kNow, 2, create_reservation("a", 3s)));

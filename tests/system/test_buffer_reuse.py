@@ -102,6 +102,9 @@ def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_clu
     cluster.assert_succeeded(successor)
     late_bytes = cluster.events.wait_for("late_bytes", after_ms=abandon["time_ms"])
     assert late_bytes["bytes"] > 0
+    assert successor.path == "transfer"
+    successor_end = cluster.events.wait_for("transfer_end", request_id=successor.request_id)
+    assert late_bytes["time_ms"] < successor_end["time_ms"]
     cluster.wait_for_transfer(prefill["pod"])
     cluster.assert_promises()
 

@@ -88,7 +88,8 @@ TEST_F(Dispatch, OverloadIsRefusedAtOnceAndTheRestMeetTheirDeadlines) {
   simulation_->run_for(20ms);
   EXPECT_GT(events_->count_events("finish", "refused"), 100);
   // The requests that the gateway held are decided when the first prefills have been measured.
-  simulation_->run_for(500ms);
+  // Those take 200 ms, and one poll of the gateway follows.
+  simulation_->run_for(250ms);
   const std::size_t refused_count = events_->count_events("finish", "refused");
   EXPECT_LT(refused_count, 190);
   simulation_->run_for(3s);

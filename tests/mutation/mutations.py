@@ -61,7 +61,13 @@ MUTATIONS = [
                 "src/library/transfer/receive_connection.cpp",
                 "if (!options_.detects_stalls) return;",
                 "return;",
-            )
+            ),
+            # Otherwise the decode worker would abandon the load as slow.
+            Replacement(
+                "src/serving/pending_request.cpp",
+                "return handoff_->abandon_load(FallbackReason::kSlow);",
+                "return;",
+            ),
         ],
         "stall_bound: stall_too_long",
         LONG_PREFILL,

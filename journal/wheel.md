@@ -26,6 +26,12 @@ The build always uses the system's compiler and libraries. It removes conda's di
 and conda's flags from the environment, before CMake looks for anything. Conda's Python also names its
 own linker in `sysconfig`, so that case needs no activation to go wrong.
 
+## What we got wrong
+The first wheel worked after `import torch` and broke it when imported before. `patchelf` writes
+`DT_RUNPATH` by default, which makes the linker ignore the search path of conda's Python. The module then
+loaded the system's libstdc++, which is too old for conda's PyTorch. `DT_RPATH` fixes that. The matrix in
+`make test-wheels` found it on all four Python versions, because it imports in both orders.
+
 ## Costs
 The build now needs a package index, for scikit-build-core, pybind11 and patchelf. Debian's pybind11 2.10
 predates Python 3.13, so the last two could not come from the system anyway. The wheel has the platform

@@ -73,10 +73,11 @@ def test_one_instance_in_both_roles(start_engine):
 
 
 @pytest.mark.parametrize("step_count", [1, 2])
-def test_preemption_on_prefill(start_engine, decode, step_count):
+def test_preemption_on_prefill(start_engine, step_count):
     """After two steps the offer exists, but the scheduler has not seen the step's output yet."""
-    prefill = start_engine("kv_producer", is_asynchronous=True)
-    prompt = create_prompt(200)
+    prefill = start_engine("kv_producer", is_asynchronous=True, staging_page_count=7)
+    decode = start_engine("kv_consumer", staging_page_count=7)
+    prompt = create_prompt(200)  # It needs all the staging pages.
     response = prefill.submit_request(prompt, 1, {"do_remote_decode": True})
     for _ in range(step_count):
         prefill.run_step()

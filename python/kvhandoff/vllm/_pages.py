@@ -46,6 +46,9 @@ class Pages(Protocol):
 
     def select_blocks(self, transfer: Transfer) -> Blocks: ...
 
+    def prepare_thread(self) -> None:
+        """Call it first on the thread that copies and waits."""
+
     def record_device_work(self) -> DeviceWait:
         """Call it on the model's thread."""
 
@@ -65,6 +68,9 @@ class HostPages:
 
     def select_blocks(self, transfer: Transfer) -> Blocks:
         return self.host_cache.select_pages(transfer.page_indices)
+
+    def prepare_thread(self) -> None:
+        pass
 
     def record_device_work(self) -> DeviceWait:
         return lambda: None
@@ -94,15 +100,20 @@ class StagedPages:
             device="cpu",
             pin_memory=device.type != "cpu",
         )
-        self.host_cache = PagedCache([self._staging], page_axis=0)
+        self.host_cache = PagedCache([self._staging.numpy()], page_axis=0)
         chunk_page_count = max(1, STAGING_CHUNK_BYTES // self.host_cache.page_bytes)
         self._chunk = self._layers[0].new_empty((chunk_page_count, page_width))
 
     def select_blocks(self, transfer: Transfer) -> Blocks:
         return self.host_cache.select_pages(transfer.staging_indices)
 
+    def prepare_thread(self) -> None:
+        # A new thread would use device 0, and create a context on another rank's GPU.
+        self._device.set_device(self._chunk.device)
+
     def record_device_work(self) -> DeviceWait:
-        event = self._device.Event()
+        # Without `blocking`, the wait would spin on a core for as long as the device computes.
+        event = self._device.Event(blocking=True) if self._chunk.is_cuda else self._device.Event()
         event.record()
         return event.synchronize
 

@@ -14,12 +14,11 @@ from kvhandoff.vllm._prefill_worker import PrefillWorker
 from kvhandoff.vllm._telemetry import Telemetry
 
 
-def get_transfer_cores() -> set[int]:
-    """On CPUs, OpenMP pins the model's thread to one core, which new threads would inherit."""
-    is_pinned = any(
-        name in os.environ for name in ("KMP_AFFINITY", "OMP_PLACES", "GOMP_CPU_AFFINITY")
-    )
-    return os.sched_getaffinity(os.getppid() if is_pinned else 0)
+def prepare_copy_thread(pages: Pages) -> None:
+    pages.prepare_thread()
+    # On CPUs, OpenMP pins the model's thread to one core, which this thread has inherited.
+    if os.environ.keys() & {"GOMP_CPU_AFFINITY", "KMP_AFFINITY", "OMP_PLACES"}:
+        os.sched_setaffinity(0, os.sched_getaffinity(os.getppid()))
 
 
 class Worker:
@@ -43,7 +42,7 @@ class Worker:
         self.telemetry = Telemetry(node, options.event_file)
         self._resources.callback(self.telemetry.close)
         self._executor = executor = ThreadPoolExecutor(
-            1, "kvhandoff-copy", os.sched_setaffinity, (0, get_transfer_cores())
+            1, "kvhandoff-copy", prepare_copy_thread, (pages,)
         )
         if is_consumer:
             advertisement = None

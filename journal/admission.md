@@ -98,4 +98,5 @@ The check caused about one extra dispatch for each request in these runs.
 
 Both stay for now, because their case is 32 hosts and 200 workers, where a worker should hold at most
 one handoff of a host. That does not fit 8 cores with real compute, so it is unmeasured. If it shows no
-gain either, delete the check first.
+gain either, delete the check first. The check went with the [admission controller](admission-controller.md),
+without a new measurement. The cost stays, in `WorkerSelector`.

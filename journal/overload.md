@@ -1,5 +1,8 @@
 # Refusing work when the bottleneck is not prefill
 
+The mechanisms in this entry were replaced by the [admission controller](admission-controller.md). The
+collapses that they met, and the priorities of the processes, still apply.
+
 ## Problem
 Gateways refuse when every rank's estimated backlog is long. The estimate counts prefill time, so it
 misses any other bottleneck. With scaled bytes the cost of a request is mostly I/O. The fleet served

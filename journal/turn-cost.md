@@ -90,3 +90,28 @@ With these and the [pinned receive buffer](data-path-socket-buffers.md):
 | Guest 4 | 11 | 159 (154-174) | 162 (152-175) | 150 (133-156) | 128 (110-144) | 85% |
 | Guest 5 | 11 | 180 (145-199) | 193 (178-206) | 177 (142-187) | 148 (124-156) | 84% |
 | `zero_prefill.json` on 16 CPUs | 4 | 161 (158-167) | | 159 (153-165) | 138 (130-150) | 86% |
+
+## The roofline, and why a turn is not cheaper
+After the policy layer, with `decode_step_us` at 0: a quarter of the fleet at 700 turns/s on 8 vCPUs, one
+run of each version. A turn has 2,400 prompt tokens, 2.4 MB of state and 10 output tokens.
+
+| CPU time of a turn, ms | Release 554d556 | Now | Lower bound |
+|---|---|---|---|
+| Prefill | 2.2 | 2.2 | 2.1, by definition |
+| Rank, I/O | 1.1 | 1.1 | 0.3 to splice the state |
+| Decode worker | 1.9 | 1.9 | 0.55 to copy, checksum and read it |
+| Gateway | 0.9 | 1.0 | 0.35 to parse the prompt and write 11 chunks |
+| Load generator | 0.55 | 0.55 | not ours |
+| Trackers | 0.1 | 0.1 | |
+| Good turns for each CPU-second | 152 | 154 | about 250 |
+
+The bounds are the profile's samples in those operations alone, so the target of 1.5 times would need 90%
+of the roofline. We did not get nearer. Apart from prefill, the copy of the state and wake-ups, no function
+takes 3% of the time. A turn makes about 60 context switches and 230 system calls: 30 `epoll_wait`, 29 `sendmsg`,
+24 `epoll_ctl`, 18 `recvmsg`, 16 `futex`, 14 `timerfd_settime`, and 46 reads of the thread's CPU clock, most of
+which are part of the fake prefill. The threads that write events take 5%.
+
+Dropping empty steps and the spreading rounds saved messages, and the event writers and the workers' speed
+measurements added wake-ups. What remains untried: edge-triggered waits without `epoll_ctl`, one timer
+for each loop, the prefill RPC on the data connection, and gateways that each prefer a part of the
+workers, so that one step message carries many tokens. We expect none to gain more than 5% alone.

@@ -92,8 +92,6 @@ class Listener {
   virtual ~Listener() = default;
   /// The bound address, with the port that was chosen if 0 was requested.
   [[nodiscard]] virtual Address get_address() const = 0;
-  /// Whether connections were still waiting after the last batch that it accepted.
-  [[nodiscard]] virtual bool has_backlog() const { return false; }
 };
 
 /// Selects the transport and socket settings of a connection.

@@ -10,6 +10,8 @@
 namespace kvhandoff::policy {
 namespace {
 
+// journal/admission-controller.md has the measurements behind the numbers in this file.
+
 using Seconds = std::chrono::duration<double>;
 
 /// The lowest limit, so that a router always measures more than one request at a time.

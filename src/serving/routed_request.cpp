@@ -294,7 +294,7 @@ void RoutedRequest::refuse_without_worker() {
                     request_.prompt.size(), layout_.total_bytes, pool_bytes)});
 }
 
-void RoutedRequest::fail(GenerationError error) {
+void RoutedRequest::fail(const GenerationError& error) {
   finish(get_finish_reason(error.kind));
   observer_.on_error(error, std::string(first_pod_));
 }

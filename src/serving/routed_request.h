@@ -82,7 +82,7 @@ class RoutedRequest final : public Generation {
   void end_attempt(bool cancels_work);
   void end_admission(bool has_first_token);
   void refuse_without_worker();
-  void fail(GenerationError error);
+  void fail(const GenerationError& error);
   void finish(std::string_view reason);
 
   [[nodiscard]] std::optional<Route> select_route() const;

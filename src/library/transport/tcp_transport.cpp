@@ -1,6 +1,5 @@
 #include "library/transport/tcp_transport.h"
 
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <boost/asio/io_context.hpp>
@@ -176,7 +175,6 @@ class TcpListener final : public Listener {
   ~TcpListener() override { shut_down_socket(socket_); }
 
   [[nodiscard]] Address get_address() const override { return address_; }
-  [[nodiscard]] bool has_backlog() const override { return has_backlog_; }
 
  private:
   std::error_code bind_socket() {
@@ -208,8 +206,7 @@ class TcpListener final : public Listener {
   }
 
   void accept_connections() {
-    int accept_count = 0;
-    for (; accept_count < kMaxAcceptsPerTurn; ++accept_count) {
+    for (int accept_count = 0; accept_count < kMaxAcceptsPerTurn; ++accept_count) {
       Endpoint peer;
       auto peer_size = static_cast<socklen_t>(peer.capacity());
       FileDescriptor socket(::accept4(socket_.native_handle(), peer.data(), &peer_size,
@@ -229,8 +226,6 @@ class TcpListener final : public Listener {
       (*on_accept)(std::make_unique<TcpStream>(context_, std::move(socket)));
       if (on_accept.use_count() == 1) return;  // The handler destroyed this listener.
     }
-    pollfd queue{.fd = socket_.native_handle(), .events = POLLIN};
-    has_backlog_ = accept_count == kMaxAcceptsPerTurn && ::poll(&queue, 1, /*timeout=*/0) == 1;
     wait_for_connections();
   }
 
@@ -241,7 +236,6 @@ class TcpListener final : public Listener {
   std::shared_ptr<AcceptHandler> on_accept_;
   TaskSlot on_ready_;
   bool is_loopback_ = false;
-  bool has_backlog_ = false;
 };
 
 }  // namespace

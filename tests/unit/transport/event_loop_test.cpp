@@ -131,17 +131,15 @@ TEST_F(EventLoopTest, ListenThrowsIfTheAddressIsInUse) {
   EXPECT_THROW(runtime_->run_and_wait(listen_twice), std::system_error);
 }
 
-TEST_F(EventLoopTest, ListenerHasABacklogOnlyWhileConnectionsWaitBehindAFullBatch) {
+TEST_F(EventLoopTest, ListenerAcceptsMoreConnectionsThanOneBatch) {
   // 128 are two full batches, so that no failed accept reveals the end of the queue.
   for (const int connection_count : {100, 128}) {
     const Signal accepted_all;
     std::unique_ptr<Listener> listener;
     std::vector<std::unique_ptr<Stream>> clients;
     int accepted_count = 0;
-    bool had_backlog = false;
     runtime_->run_and_wait([&] {
       listener = runtime_->listen({}, Traffic::kControl, [&](auto) {
-        had_backlog = had_backlog || listener->has_backlog();
         if (++accepted_count == connection_count) accepted_all.make_task()();
       });
       for (int index = 0; index < connection_count; ++index) {
@@ -150,8 +148,6 @@ TEST_F(EventLoopTest, ListenerHasABacklogOnlyWhileConnectionsWaitBehindAFullBatc
     });
     EXPECT_TRUE(accepted_all.wait_for());
     runtime_->run_and_wait([&] {
-      EXPECT_TRUE(had_backlog) << connection_count;
-      EXPECT_FALSE(listener->has_backlog()) << connection_count;
       clients.clear();
       listener.reset();
     });

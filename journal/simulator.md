@@ -141,6 +141,9 @@ longer justify a `dead` verdict.
 | 1 of 15,000 | a host stayed suspected for good | A consumer met a failure of a pod just after it had left the view, so no later status ended the suspicion. |
 | 1 of 60,000 | one vote made a verdict | Two cached tracker names led to one tracker after an address was reused. Trackers now identify themselves. |
 | 1 of 60,000 | an idle gateway refused everything for 20 s | Its early refusal reused one inflated forecast, and each refusal extended the overload. |
+| 3 of 70,000 | a rank computed a job that was meant for another | A stale view led to a reused address. The ticket was rejected, but the work was wasted. A job now names its pod and rank. |
+| 1 of 70,000 | a false quarantine by a single tracker | A probe failed during a partition that was too young to count as isolation. A vote now needs recent input. |
+| seed 18,059 | two resets 18 ms apart made a `dead` verdict | The second one hit the TCP handshake with the data port, which looks like a refusal. Two refusals in a row are now needed. |
 
 Two exemptions remain, and both follow the documented promises.
 

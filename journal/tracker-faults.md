@@ -15,7 +15,7 @@ one-way delay of 0.1 ms.
 | Always wait for the heartbeat timeout | Safe, but the verdict on a killed pod takes 550 ms instead of under 1 ms, and its paused siblings get new requests meanwhile. |
 | Ignore closes when many come at once | The first closes of a burst look like a kill, and a lost rack looks like a reset. |
 | Run a data probe after the close | The same reset breaks the probe's connection. |
-| Connect to the rank's data port, and vote if it refuses (chosen) | Only a host whose process has exited refuses. A killed pod is still dead within 5 ms. |
+| Connect to the rank's data port, and vote if it refuses twice (chosen) | Only a host whose process has exited refuses. A killed pod is still dead within 5 ms. |
 
 A firewall in front of the tracker can produce refusals as well. So a refusal counts only once a rank
 or a watcher has reached the tracker after it. Heartbeats come in bursts 150 ms apart, so the tracker

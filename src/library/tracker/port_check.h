@@ -8,8 +8,9 @@
 namespace kvhandoff::tracker {
 
 /// Finds out whether a process has closed its listening port. It holds a connection to the port
-/// and sends nothing. A process that is exiting can still accept a connection and then reset it, so
-/// every error but a refusal leads to another attempt.
+/// and sends nothing. A process that is exiting can still accept a connection and then reset it,
+/// and a reset during the TCP handshake looks like a refusal. So only two refusals in a row count,
+/// and every other error leads to another attempt.
 class PortCheck {
  public:
   /// `on_refused` runs at most once, and must not destroy the check.
@@ -36,7 +37,9 @@ class PortCheck {
     const std::error_code error = stream_->read_some({&buffer, 1}).error;
     if (!error) return stream_->wait_readable([this] { read_input(); });
     stream_.reset();
-    if (error == std::errc::connection_refused) return on_refused_();
+    refusal_count_ = error == std::errc::connection_refused ? refusal_count_ + 1 : 0;
+    if (refusal_count_ == 1) return connect();
+    if (refusal_count_ == 2) return on_refused_();
     retry_timer_->start(retry_delay_, [this] { connect(); });
     retry_delay_ *= 2;
   }
@@ -46,6 +49,7 @@ class PortCheck {
   Task on_refused_;
   std::unique_ptr<Stream> stream_;
   std::unique_ptr<Timer> retry_timer_;
+  int refusal_count_ = 0;
   Duration retry_delay_ = std::chrono::milliseconds(1);
 };
 

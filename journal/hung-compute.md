@@ -46,3 +46,8 @@ Most remaining failures were accepted just before the loops started, when every 
 The 16 a second did not last. Since stalled requests count towards `HandoffLimit` (overload.md), a
 10-minute run completes about 1.3 a second, and two such runs failed 5 and 7 of about 770 accepted requests. We infer that the limit
 stays at 4, because its target cannot rise above 600 ms and each request takes about 2.8 s. Not fixed.
+
+## Superseded
+The watchdog and the backlog of a year are gone. A rank now reports its measured slowdown
+([second-attempts.md](second-attempts.md)), and the library bounds a hang
+([engine-progress.md](engine-progress.md)).

@@ -1,6 +1,7 @@
 #include "kvhandoff/policy/fallback_scheduler.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 
 namespace kvhandoff::policy {
 
@@ -37,28 +38,28 @@ std::vector<ReservationId> FallbackScheduler::select_late_handoffs(TimePoint now
   std::vector<Candidate> candidates;
   std::vector<bool> is_group_urgent(slots.size() + 1);
   Duration min_local_laxity = Duration::max();
-  for (auto slot = slots.rbegin(); slot != slots.rend(); ++slot) {
+  for (const Slot& slot : boost::adaptors::reverse(slots)) {
     const Duration local_laxity =
-        slot->reservation.deadline - (now + slot->local_time_ahead + slot->prefill_time);
-    if (slot->laxity < reaction_time_) is_group_urgent[slot->group_index] = true;
-    if (slot->group_index == 0) {
-      if (slot->prefill_time == Duration::zero()) continue;
+        slot.reservation.deadline - (now + slot.local_time_ahead + slot.prefill_time);
+    if (slot.laxity < reaction_time_) is_group_urgent[slot.group_index] = true;
+    if (slot.group_index == 0) {
+      if (slot.prefill_time == Duration::zero()) continue;
       min_local_laxity = std::min(min_local_laxity, local_laxity);
-    } else if (is_group_urgent[slot->group_index] &&
-               now > slot->reservation.expected_end + reaction_time_) {
-      candidates.push_back({&*slot, std::min(local_laxity, min_local_laxity - slot->prefill_time)});
+    } else if (is_group_urgent[slot.group_index] &&
+               now > slot.reservation.expected_end + reaction_time_) {
+      candidates.push_back({&slot, std::min(local_laxity, min_local_laxity - slot.prefill_time)});
     }
   }
 
   std::vector<ReservationId> late_handoffs;
   Duration added_time{};
-  for (auto candidate = candidates.rbegin(); candidate != candidates.rend(); ++candidate) {
+  for (const Candidate& candidate : boost::adaptors::reverse(candidates)) {
     // While the device works on earlier deadlines, a fallback would only queue and its laxity does
     // not shrink. The handoff may finish meanwhile, which matters most in a fallback storm.
-    if (candidate->slot->local_time_ahead + added_time > reaction_time_) break;
-    if (candidate->local_laxity < added_time) continue;
-    added_time += candidate->slot->prefill_time;
-    late_handoffs.push_back(candidate->slot->id);
+    if (candidate.slot->local_time_ahead + added_time > reaction_time_) break;
+    if (candidate.local_laxity < added_time) continue;
+    added_time += candidate.slot->prefill_time;
+    late_handoffs.push_back(candidate.slot->id);
   }
   return late_handoffs;
 }

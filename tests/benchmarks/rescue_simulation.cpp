@@ -186,11 +186,7 @@ std::vector<FaultCase> create_cases() {
           {"repeated pauses", {FaultKind::kRepeatedPause, "pod/"}}};
 }
 
-}  // namespace
-}  // namespace kvhandoff::simulation
-
-int main(int argument_count, char** arguments) {
-  using namespace kvhandoff::simulation;
+int run_cases(int argument_count, char** arguments) {
   if (argument_count < 4) {
     fmt::print(stderr, "usage: simulate_rescue PODS PODS_PER_HOST FAULT_COUNT [CASE_INDEX...]\n");
     return 2;
@@ -214,4 +210,12 @@ int main(int argument_count, char** arguments) {
       run_case(cases[case_index], topology, std::stoul(arguments[3]));
     }
   }
+  return 0;
+}
+
+}  // namespace
+}  // namespace kvhandoff::simulation
+
+int main(int argument_count, char** arguments) {
+  return kvhandoff::simulation::run_cases(argument_count, arguments);
 }

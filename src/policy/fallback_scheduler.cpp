@@ -10,19 +10,27 @@ using Slot = ReservationSchedule::Slot;
 std::optional<ReservationId> FallbackScheduler::select_local_prefill(TimePoint now) const {
   if (schedule_.get_local_backlog() == Duration::zero()) return std::nullopt;
   std::optional<ReservationId> earliest_deadline_id;
-  std::optional<ReservationId> earliest_end_id;
-  TimePoint earliest_end = TimePoint::max();
+  using Choice = std::pair<ReservationId, const Reservation*>;
+  std::optional<Choice> earliest_end;
+  std::optional<Choice> shortest;
   bool is_urgent = false;
   schedule_.visit_reservations(now, [&](const Slot& slot) {
+    const Reservation& reservation = slot.reservation;
     is_urgent = is_urgent || slot.laxity < reaction_time_;
-    if (slot.group_index != 0 || slot.reservation.prefill_time == Duration::zero()) return;
+    if (slot.group_index != 0 || reservation.prefill_time == Duration::zero()) return;
     if (!earliest_deadline_id) earliest_deadline_id = slot.id;
-    if (!earliest_end_id || slot.reservation.expected_end < earliest_end) {
-      earliest_end = slot.reservation.expected_end;
-      earliest_end_id = slot.id;
+    if (!earliest_end || reservation.expected_end < earliest_end->second->expected_end) {
+      earliest_end = {slot.id, &reservation};
+    }
+    if (!shortest || reservation.prefill_time < shortest->second->prefill_time) {
+      shortest = {slot.id, &reservation};
     }
   });
-  return is_urgent ? earliest_deadline_id : earliest_end_id;
+  if (is_urgent || !earliest_end || !shortest) return earliest_deadline_id;
+  // A backlog of old requests must not hold up one that would hardly delay them.
+  const bool is_much_shorter =
+      8 * shortest->second->prefill_time <= earliest_end->second->prefill_time;
+  return (is_much_shorter ? shortest : earliest_end)->first;
 }
 
 std::vector<ReservationId> FallbackScheduler::select_late_handoffs(TimePoint now) const {

@@ -41,7 +41,8 @@ class JobQueue {
     backlog_ += entry.remaining_time;
     entry.nominal_end = start_time + backlog_;
     auto position = entries_.end();
-    for (; position != entries_.begin() && try_overtake(entry, *std::prev(position)); --position) {
+    for (; position != entries_.begin() && try_overtake(start_time, entry, *std::prev(position));
+         --position) {
       entry.nominal_end -= std::prev(position)->remaining_time;
     }
     entry.max_delay = (entry.deadline - entry.nominal_end) / 2;
@@ -74,10 +75,15 @@ class JobQueue {
   [[nodiscard]] Iterator end() { return entries_.end(); }
 
  private:
-  static bool try_overtake(const Entry& entry, Entry& other) {
-    if (other.is_urgent || entry.remaining_time > other.max_delay) return false;
+  static bool try_overtake(TimePoint now, const Entry& entry, Entry& other) {
+    // Urgency does not count against a job whose client allows a small fraction of the time.
+    const auto has_priority = [now](const Entry& job, const Entry& rival) {
+      return job.is_urgent && (job.deadline - now) / 4 <= rival.deadline - now;
+    };
+    if (has_priority(other, entry) || entry.remaining_time > other.max_delay) return false;
     if (other.deadline - entry.deadline <= kMaxReorderTime) {
-      if (!entry.is_urgent || entry.remaining_time > other.max_urgent_delay) return false;
+      if (!has_priority(entry, other) || entry.remaining_time > other.max_urgent_delay)
+        return false;
       other.max_urgent_delay -= entry.remaining_time;
     }
     other.max_delay -= entry.remaining_time;

@@ -165,8 +165,7 @@ class PrefillRank final : public Role {
     entry.job.reported_end = entry.nominal_end;
     reply.set_ticket(entry.job.offer->get_ticket().to_bytes());
     reply.set_remaining_us(net::to_microseconds(estimate_time(entry.nominal_end - now)));
-    reply.set_slowdown(
-        static_cast<float>(std::max(engine_.get_mean_slowdown(), engine_.get_recent_slowdown())));
+    reply.set_slowdown(static_cast<float>(engine_.get_mean_slowdown()));
     connection.send(reply);
     run_jobs();
   }

@@ -20,8 +20,9 @@ class FallbackScheduler {
       : schedule_(schedule), reaction_time_(reaction_time) {}
 
   /// The local prefill to work on next, among those with time left. It is the one that would finish
-  /// first, so that few requests wait long. While any laxity is below `reaction_time`, it is the
-  /// one with the earliest deadline. Ask again after each chunk.
+  /// first, so that few requests wait long, or one that is 8 times shorter than that. While any
+  /// laxity is below `reaction_time`, it is the one with the earliest deadline. Ask again after
+  /// each chunk.
   [[nodiscard]] std::optional<ReservationId> select_local_prefill(TimePoint now) const;
 
   /// The handoffs to abandon now. Each is `reaction_time` past its `expected_end`, and its reserved

@@ -131,6 +131,14 @@ TEST_F(ScheduleTest, EarliestEndIsPrefilledFirstUnlessADeadlineIsClose) {
   EXPECT_EQ(scheduler_.select_local_prefill(kNow + 4900ms), 2);
 }
 
+TEST_F(ScheduleTest, MuchShorterPrefillPassesAnOlderOne) {
+  add_reservation(create_reservation(kLocal, 10min, -5s));
+  add_reservation({200ms, kNow + 10s, kLocal, kNow + 200ms});
+  EXPECT_EQ(scheduler_.select_local_prefill(kNow), 1);
+  add_reservation({5ms, kNow + 10s, kLocal, kNow + 5ms});
+  EXPECT_EQ(scheduler_.select_local_prefill(kNow), 3);
+}
+
 TEST_F(ScheduleTest, OverdueHandoffFallsBackWhenItsReservedTimeBegins) {
   const auto select_for = [&](Duration timeout, Duration expected_time) {
     schedule_.release(last_id_);

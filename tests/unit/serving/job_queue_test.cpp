@@ -50,6 +50,13 @@ TEST_F(JobQueueTest, UrgentJobsDelayABystanderByAtMostASecond) {
   EXPECT_EQ(get_order(), "bcad");
 }
 
+TEST_F(JobQueueTest, UrgentJobWithADistantDeadlineYieldsToOthers) {
+  add_job('a', 100ms, 10s);
+  add_job('b', 100ms, 10min, true);
+  add_job('c', 100ms, 10s);
+  EXPECT_EQ(get_order(), "acb");
+}
+
 TEST_F(JobQueueTest, CancelledUrgentJobReturnsItsPartOfTheBudget) {
   add_job('a', 1s, 10s);
   add_job('b', 800ms, 10s, true);

@@ -31,7 +31,8 @@ Outcome run_handoff(std::string_view edits, const std::string& secret) {
 
   const Tracker tracker(tracker_runtime, {.secret = secret});
   const std::vector trackers = {tracker.get_address()};
-  Source source(source_runtime, {.trackers = trackers, .secret = secret});
+  Source source(source_runtime,
+                {.domain = {"host", "pod"}, .trackers = trackers, .secret = secret});
   FleetWatcher watcher(loader_runtime, {.trackers = trackers,
                                         .secret = secret,
                                         .advertisement = ConsumerInfo{"decode/0", "service"},

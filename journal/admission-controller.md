@@ -96,6 +96,18 @@ At full size with the default decode step, 3 and 10 times the capacity gave 86% 
 that the cluster completes. No accepted request failed in any run of the new code, and refusals ended within
 0.3 s of the overload. We did not find why full size lost 5%.
 
+The whole fleet on 32 vCPUs, in the same way, with 10 s of overload:
+
+| | Release 554d556 | Now |
+|---|---|---|
+| Turns/s at 7,000 offered, taken as the capacity | 4,783 to 5,049 | 4,472 to 4,686 |
+| Good turns for each CPU-second in that run | 149 to 166 | 164 to 171 |
+| Good turns/s at 3 times the capacity | 3,686 to 3,840, or 74 to 79% | 4,344 to 4,416, or 94 to 97% |
+| Refusal p99 | 509 to 629 ms | 26 to 29 ms |
+
+The capacity is 7% lower although a turn costs less, so the tight target probably leaves CPUs idle at a mild
+overload. A larger tolerance would trade that against the refusals' time, which still misses 20 ms.
+
 ## What remains
 - An overload that creeps up, or is there from the start, runs on the loose target until that is missed. Where
   CPUs are the bottleneck, that costs a few seconds of slow responses.

@@ -24,7 +24,7 @@ class PeerBaseline {
   }
 
   /// Whether `slowdown` exceeds the median of the other pods by more than kToleratedSlowdown.
-  /// If no other pod is known, it must exceed 10.
+  /// One above 20 is never put down to load, nor one above 10 if no other pod is known.
   [[nodiscard]] bool is_outlier(const std::string& pod, double slowdown) const {
     std::size_t peer_count = 0;
     std::size_t faster_count = 0;
@@ -33,7 +33,8 @@ class PeerBaseline {
       ++peer_count;
       if (slowdown > kToleratedSlowdown * other_slowdown) ++faster_count;
     }
-    return peer_count > 0 ? 2 * faster_count > peer_count : slowdown > 4 * kToleratedSlowdown;
+    return 2 * faster_count > peer_count ||
+           slowdown > (peer_count > 0 ? 8 : 4) * kToleratedSlowdown;
   }
 
   /// Records how late a handoff from `host` was delivered.

@@ -114,6 +114,20 @@ TEST_F(Rescue, PodsThatAreAllSlowKeepTheirHandoffs) {
   EXPECT_EQ(events_->count_events("fallback", "slow"), onset_count);
 }
 
+TEST_F(Rescue, IdleDeviceTakesOverWhenAllPodsAlmostStop) {
+  start_busy_cluster(2, FaultExtent::kAnyNode);
+  for (const char* pod : {"pod/0", "pod/1"}) {
+    start_fault({.kind = FaultKind::kThrottleCompute,
+                 .target = pod,
+                 .duration = 10s,
+                 .compute_slowdown = 60});
+  }
+  std::vector<const Client*> clients(4);
+  for (const Client*& client : clients) client = &start_request(50);
+  simulation_->run_for(1500ms);
+  for (const Client* client : clients) EXPECT_EQ(client->get_state(), Client::State::kCompleted);
+}
+
 TEST_F(Rescue, StormKeepsRunningStreamsWithin100Milliseconds) {
   start_cluster(
       {.ranks_per_pod = 8, .worker_count = 8, .model = kBusyModel, .worker_pool_blocks = 512});

@@ -3,13 +3,16 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/stat.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <climits>
 #include <condition_variable>
+#include <cstdio>
 #include <mutex>
+#include <tuple>
 #include <utility>
 
 #include "os/files.h"
@@ -24,10 +27,11 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMaxQueuedFileBytes = std::size_t{16} << 20;
 constexpr std::size_t kMaxQueuedDescriptorBytes = std::size_t{1} << 20;
 constexpr auto kExitTimeout = std::chrono::milliseconds(500);
-/// After a write of this size, lines that arrive within kBatchInterval share the next write, and
-/// wake no thread.
-constexpr std::size_t kMinDenseBatchBytes = 1024;
-constexpr auto kBatchInterval = std::chrono::milliseconds(1);
+/// A line is written after this delay, with those that have followed it. A timer wakes the writer
+/// thread, so that it neither preempts the producer nor wakes for each line of a burst.
+constexpr std::chrono::nanoseconds kBatchDelay = std::chrono::milliseconds(1);
+/// A delay of 0 would disarm the timer.
+constexpr std::chrono::nanoseconds kMinDelay{1};
 /// With O_NONBLOCK, opening a FIFO that has no reader fails instead of blocking.
 constexpr int kOpenFlags = O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK | O_CLOEXEC;
 constexpr unsigned kFileMode = 0644;
@@ -38,6 +42,12 @@ std::string_view get_first_chunk(std::string_view text) {
   const std::size_t last_newline = text.rfind('\n', PIPE_BUF - 1);
   return text.substr(0,
                      (last_newline == std::string_view::npos ? text.find('\n') : last_newline) + 1);
+}
+
+/// Returns 0 on failure.
+ino_t get_inode(const os::FileDescriptor& file) {
+  struct stat status {};
+  return ::fstat(file.get(), &status) == 0 ? status.st_ino : 0;
 }
 
 }  // namespace
@@ -86,20 +96,21 @@ class LineWriter::Output {
   }
 
   void follow_rotation() {
-    struct stat open_file {};
     struct stat named_file {};
-    if (path_.empty() || ::fstat(file_.get(), &open_file) != 0) return;
-    if (::stat(path_.c_str(), &named_file) != 0 || named_file.st_ino != open_file.st_ino) {
+    if (path_.empty()) return;
+    if (::stat(path_.c_str(), &named_file) != 0 || named_file.st_ino != inode_) {
       os::FileDescriptor successor(::open(path_.c_str(), kOpenFlags, kFileMode));
       if (!successor.is_open()) return;
       file_ = std::move(successor);
+      inode_ = get_inode(file_);
       pending_text_ = header_line_;
-    } else if (open_file.st_size == 0) {
+    } else if (named_file.st_size == 0) {
       pending_text_ = header_line_;
     }
   }
 
   os::FileDescriptor file_;
+  ino_t inode_ = get_inode(file_);
   /// Empty unless `file_` is a regular file.
   fs::path path_;
   std::string header_line_;
@@ -114,20 +125,24 @@ struct LineWriter::Queue {
     lost_line_count += line_count;
   }
 
+  void schedule_write(std::chrono::nanoseconds delay) const {
+    const itimerspec setting{.it_value = {.tv_nsec = delay.count()}};
+    ::timerfd_settime(timer.get(), 0, &setting, nullptr);
+  }
+
   void write_until_closed(Output& output) {
     std::string batch;
     for (bool is_last_batch = false; !is_last_batch; batch.clear()) {
       {
-        std::unique_lock lock(mutex);
-        condition.wait(lock, [this] { return has_work; });
+        const std::lock_guard lock(mutex);
         batch.swap(lines);
-        has_work = false;
+        is_write_scheduled = false;
         is_last_batch = is_closed;
       }
       if (const std::uint64_t count = output.write_lines(batch)) record_loss(count, errno);
-      // For sparse lines, the end of the sleep would only be a second wake-up.
-      if (!is_last_batch && batch.size() >= kMinDenseBatchBytes)
-        std::this_thread::sleep_for(kBatchInterval);
+      // After an interrupted read, the next batch is merely early or empty.
+      std::uint64_t expiry_count = 0;
+      if (!is_last_batch) std::ignore = ::read(timer.get(), &expiry_count, sizeof(expiry_count));
     }
     const std::lock_guard lock(mutex);
     is_finished = true;
@@ -135,12 +150,12 @@ struct LineWriter::Queue {
   }
 
   std::size_t max_bytes = 0;
+  os::FileDescriptor timer;
   /// Never held during I/O. It guards `lines` and the three flags.
   std::mutex mutex;
   std::condition_variable condition;
   std::string lines;
-  /// True at first, so that the header is written at once.
-  bool has_work = true;
+  bool is_write_scheduled = false;
   bool is_closed = false;
   bool is_finished = false;
   std::atomic<std::uint64_t> lost_line_count = 0;
@@ -160,6 +175,9 @@ LineWriter::LineWriter(int descriptor) {
 void LineWriter::start_thread(Output output, std::size_t max_queued_bytes) {
   queue_ = std::make_shared<Queue>();
   queue_->max_bytes = max_queued_bytes;
+  const int timer = ::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC);
+  os::check_system_call(timer, "timerfd_create");
+  queue_->timer = os::FileDescriptor(timer);
   // The thread inherits this mask. So it never takes a signal that the main thread waits for, and
   // neither a closed pipe nor a file size limit ends the process.
   const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
@@ -170,8 +188,8 @@ void LineWriter::start_thread(Output output, std::size_t max_queued_bytes) {
 
 LineWriter::~LineWriter() {
   std::unique_lock lock(queue_->mutex);
-  queue_->is_closed = queue_->has_work = true;
-  queue_->condition.notify_all();
+  queue_->is_closed = true;
+  queue_->schedule_write(kMinDelay);
   const bool is_finished =
       queue_->condition.wait_for(lock, kExitTimeout, [this] { return queue_->is_finished; });
   lock.unlock();
@@ -183,17 +201,14 @@ LineWriter::~LineWriter() {
 }
 
 void LineWriter::append_line(std::string_view line) {
-  {
-    const std::lock_guard lock(queue_->mutex);
-    if (queue_->lines.size() + line.size() > queue_->max_bytes) {
-      queue_->record_loss(1, ENOBUFS);
-      return;
-    }
-    queue_->lines += line;
-    if (!line.ends_with('\n')) queue_->lines += '\n';
-    if (std::exchange(queue_->has_work, true)) return;
+  const std::lock_guard lock(queue_->mutex);
+  if (queue_->lines.size() + line.size() > queue_->max_bytes) {
+    queue_->record_loss(1, ENOBUFS);
+    return;
   }
-  queue_->condition.notify_all();
+  queue_->lines += line;
+  if (!line.ends_with('\n')) queue_->lines += '\n';
+  if (!std::exchange(queue_->is_write_scheduled, true)) queue_->schedule_write(kBatchDelay);
 }
 
 std::uint64_t LineWriter::get_lost_line_count() const {
@@ -205,7 +220,12 @@ std::error_code LineWriter::get_last_error() const {
 }
 
 void print_error_line(const std::string& message) {
-  LineWriter(STDERR_FILENO).append_line(message);
+  try {
+    LineWriter(STDERR_FILENO).append_line(message);
+  } catch (const std::system_error&) {
+    // The process has no descriptor or thread to spare, which `message` may be about.
+    std::fprintf(stderr, "%s\n", message.c_str());
+  }
 }
 
 }  // namespace kvhandoff::telemetry

@@ -19,7 +19,7 @@ class LineWriter {
   /// Creates `path` if it does not exist, and starts it and each of its successors with
   /// `header_line`. Throws std::system_error.
   LineWriter(const std::filesystem::path& path, std::string header_line);
-  /// Writes to a duplicate of `descriptor`, such as STDERR_FILENO.
+  /// Writes to a duplicate of `descriptor`, such as STDERR_FILENO. Throws std::system_error.
   explicit LineWriter(int descriptor);
   /// Waits for the queued lines, but for at most 500 ms.
   ~LineWriter();

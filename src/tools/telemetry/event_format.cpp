@@ -3,14 +3,28 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/json/serialize.hpp>
-#include <iterator>
+#include <cstdlib>
 
 namespace kvhandoff::telemetry {
 namespace {
 
-double to_milliseconds(Duration duration) {
-  return std::chrono::duration<double, std::milli>(duration).count();
+/// Most lines fit, so they need one allocation.
+constexpr std::size_t kReservedLineBytes = 384;
+
+bool is_json_literal(char character) {
+  return character >= ' ' && character <= '~' && character != '"' && character != '\\';
+}
+
+/// Appends `duration` in milliseconds, with three decimals.
+void append_milliseconds(Duration duration, std::string& text) {
+  const auto microseconds = std::chrono::round<std::chrono::microseconds>(duration).count();
+  if (microseconds < 0) text += '-';
+  const auto magnitude = std::abs(microseconds);
+  text += fmt::format_int(magnitude / 1000).c_str();
+  text += '.';
+  for (const int divisor : {100, 10, 1}) text += static_cast<char>('0' + magnitude / divisor % 10);
 }
 
 /// Appends fields that have a value. Numbers are formatted here because Boost.JSON writes every
@@ -22,7 +36,12 @@ class FieldWriter {
       : text_(std::move(text)), key_prefix_(key_prefix), key_suffix_(key_suffix) {}
 
   void add_string(std::string_view key, std::string_view value) {
-    if (!value.empty()) start_field(key) += boost::json::serialize(boost::json::string_view(value));
+    if (value.empty()) return;
+    if (std::ranges::all_of(value, is_json_literal)) {
+      (start_field(key) += '"').append(value) += '"';
+    } else {
+      start_field(key) += boost::json::serialize(boost::json::string_view(value));
+    }
   }
 
   void add_integer(std::string_view key, std::optional<std::uint64_t> value) {
@@ -30,8 +49,7 @@ class FieldWriter {
   }
 
   void add_duration(std::string_view key, std::optional<Duration> value) {
-    if (!value) return;
-    fmt::format_to(std::back_inserter(start_field(key)), "{:.3f}", to_milliseconds(*value));
+    if (value) append_milliseconds(*value, start_field(key));
   }
 
   void add_time(std::string_view key, std::optional<TimePoint> value, TimePoint origin = {}) {
@@ -51,8 +69,10 @@ class FieldWriter {
 };
 
 FieldWriter start_json_line(TimePoint time, std::string_view node_name, std::string_view name) {
-  FieldWriter writer(fmt::format(R"({{"time_ms":{:.3f})", to_milliseconds(time.time_since_epoch())),
-                     ",\"", "\":");
+  std::string text;
+  text.reserve(kReservedLineBytes);
+  append_milliseconds(time.time_since_epoch(), text.append(R"({"time_ms":)"));
+  FieldWriter writer(std::move(text), ",\"", "\":");
   writer.add_string("node", node_name);
   writer.add_string("event", name);
   return writer;

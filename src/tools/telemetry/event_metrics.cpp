@@ -37,42 +37,50 @@ EventMetrics::EventMetrics()
   // Prometheus does not see the first increment of a series that did not exist before, so the
   // series of deploy/alerts.yml start at 0.
   for (const char* verdict : {"dead", "quarantined"}) {
-    get_event_counter({.name = "verdict", .verdict = verdict});
+    get_series({.name = "verdict", .verdict = verdict});
   }
   for (const char* reason : {"completed", "refused", "failed"}) {
-    get_event_counter({.name = "finish", .reason = reason});
+    get_series({.name = "finish", .reason = reason});
   }
   for (const char* reason : {"transfer", "local_prefill"}) {
-    get_event_counter({.name = "first_token", .reason = reason});
+    get_series({.name = "first_token", .reason = reason});
   }
-  get_event_counter({.name = "abandon", .reason = "checksum_mismatch"});
+  get_series({.name = "abandon", .reason = "checksum_mismatch"});
 }
 
 void EventMetrics::record_event(const Event& event) {
-  get_event_counter(event).Increment();
+  const std::lock_guard lock(mutex_);
+  Series& series = get_series(event);
+  series.event_counter->Increment();
   if (event.byte_count) {
-    byte_counters_.Add({{"event", std::string(event.name)}})
-        .Increment(static_cast<double>(*event.byte_count));
+    if (series.byte_counter == nullptr)
+      series.byte_counter = &byte_counters_.Add({{"event", series.name}});
+    series.byte_counter->Increment(static_cast<double>(*event.byte_count));
   }
-  const std::lock_guard lock(intervals_mutex_);
-  for (Interval& interval : intervals_) interval.record_event(event);
+  for (Interval& interval : intervals_) interval.record_event(event, series);
 }
 
 std::vector<prometheus::MetricFamily> EventMetrics::collect_families() const {
   return registry_.Collect();
 }
 
-prometheus::Counter& EventMetrics::get_event_counter(const Event& event) {
+EventMetrics::Series& EventMetrics::get_series(const Event& event) {
+  for (Series& series : series_) {
+    if (series.name == event.name && series.verdict == event.verdict &&
+        series.reason == event.reason)
+      return series;
+  }
   prometheus::Labels labels{{"event", std::string(event.name)}};
   if (!event.verdict.empty()) {
     labels.emplace("verdict", event.verdict);
   } else if (!event.reason.empty()) {
     labels.emplace("reason", event.reason);
   }
-  return event_counters_.Add(labels);
+  return series_.emplace_back(Series{std::string(event.name), std::string(event.verdict),
+                                     std::string(event.reason), &event_counters_.Add(labels)});
 }
 
-void EventMetrics::Interval::record_event(const Event& event) {
+void EventMetrics::Interval::record_event(const Event& event, Series& series) {
   if (event.name != start_event && event.name != end_event && event.name != cancel_event) return;
   // Only a load belongs to one attempt. A request ends with its last one.
   std::pair key(event.request_id, start_event == "transfer_start" ? event.attempt.value_or(0) : 0);
@@ -83,10 +91,12 @@ void EventMetrics::Interval::record_event(const Event& event) {
   const auto start = start_times.find(key);
   if (start == start_times.end()) return;
   if (event.name == end_event) {
-    prometheus::Labels labels;
-    if (!reason_label.empty()) labels.emplace(reason_label, event.reason);
-    histograms.Add(labels, get_bucket_seconds())
-        .Observe(std::chrono::duration<double>(event.time - start->second).count());
+    if (series.histogram == nullptr) {
+      prometheus::Labels labels;
+      if (!reason_label.empty()) labels.emplace(reason_label, event.reason);
+      series.histogram = &histograms.Add(labels, get_bucket_seconds());
+    }
+    series.histogram->Observe(std::chrono::duration<double>(event.time - start->second).count());
   }
   start_times.erase(start);
 }

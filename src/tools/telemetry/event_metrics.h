@@ -23,9 +23,21 @@ class EventMetrics {
   [[nodiscard]] std::vector<prometheus::MetricFamily> collect_families() const;
 
  private:
+  /// The metrics that one kind of event updates. A lookup by labels would allocate for each event.
+  struct Series {
+    std::string name;
+    std::string verdict;
+    std::string reason;
+    prometheus::Counter* event_counter;
+    /// These two are null until their first use.
+    prometheus::Counter* byte_counter = nullptr;
+    prometheus::Histogram* histogram = nullptr;
+  };
+
   /// A histogram of the time between two events of the same request and attempt.
   struct Interval {
     std::string_view start_event;
+    /// No other interval has the same one.
     std::string_view end_event;
     /// Ends an interval that never reached `end_event`. Empty if there is no such case.
     std::string_view cancel_event;
@@ -35,15 +47,18 @@ class EventMetrics {
     /// A multimap, because clients choose request ids and may reuse them.
     std::multimap<std::pair<std::string, std::uint32_t>, TimePoint> start_times{};
 
-    void record_event(const Event& event);
+    void record_event(const Event& event, Series& series);
   };
 
-  prometheus::Counter& get_event_counter(const Event& event);
+  Series& get_series(const Event& event);
 
   prometheus::Registry registry_;
   prometheus::Family<prometheus::Counter>& event_counters_;
   prometheus::Family<prometheus::Counter>& byte_counters_;
-  std::mutex intervals_mutex_;
+  /// Guards the members below.
+  std::mutex mutex_;
+  /// A node has a few dozen at most.
+  std::vector<Series> series_;
   std::vector<Interval> intervals_;
 };
 

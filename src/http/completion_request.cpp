@@ -103,6 +103,11 @@ Tokens read_token_ids(const TextModel& model, const json::array& ids, const std:
   Tokens tokens;
   tokens.reserve(ids.size());
   for (const json::value& id : ids) {
+    // `to_integer` also accepts forms such as 1.0, at several times the cost.
+    if (id.is_int64() && id.get_int64() >= 0 && id.get_int64() <= max_token) {
+      tokens.push_back(static_cast<Token>(id.get_int64()));
+      continue;
+    }
     const auto token = to_integer(id, 0, max_token);
     if (!token) {
       reject_field(fmt::format("{}[{}]", field, tokens.size()),

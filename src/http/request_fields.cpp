@@ -52,7 +52,10 @@ std::optional<std::uint32_t> read_integer_header(const Request& request, const c
 json::object parse_json_object(std::string_view body, json::storage_ptr storage) {
   json::parse_options options;
   options.max_depth = kMaxJsonDepth;
-  json::parser parser({}, options);
+  // The parser collects an array's elements here. Only a prompt of more than 5,000 token ids makes
+  // it allocate, and copy them as they grow.
+  alignas(json::value) std::array<unsigned char, std::size_t{128} << 10> stack_buffer;
+  json::parser parser({}, options, stack_buffer.data(), stack_buffer.size());
   parser.reset(std::move(storage));
   json::error_code error;
   const std::size_t parsed_bytes = parser.write(body, error);

@@ -125,7 +125,11 @@ void TcpConnector::check_attempts() {
                   candidate.endpoint.size()) == 0 ||
         errno == EISCONN) {
       context_.resolver.prefer_address(address_.host, candidate.endpoint.address());
-      return report_result(std::move(candidate.socket), {});
+      // Asio never withdraws its interest in writability, so each later wait for input would also
+      // report the socket as writable. A new registration starts without it.
+      const std::error_code error =
+          register_socket(candidate.socket, FileDescriptor(candidate.socket.release()));
+      return report_result(std::move(candidate.socket), error);
     }
     if (errno != EALREADY) fail_candidate(candidate, get_last_error());
   }

@@ -93,6 +93,26 @@ TEST(EventFormat, WritesEveryFieldAndEscapesText) {
             "{\"time_ms\":0.000,\"node\":\"n\",\"event\":\"x\"}\n");
 }
 
+TEST(EventFormat, RoundsDurationsToMicrosecondsAndKeepsTheirSign) {
+  const auto format_deadline = [](Duration offset) {
+    return format_log_message(
+        {.name = "x", .time = TimePoint(9s), .deadline = TimePoint(9s + offset)});
+  };
+  EXPECT_EQ(format_deadline(1007us), "x until_deadline_ms=1.007");
+  EXPECT_EQ(format_deadline(1999600ns), "x until_deadline_ms=2.000");
+  EXPECT_EQ(format_deadline(-30us), "x until_deadline_ms=-0.030");
+  EXPECT_EQ(format_deadline(-2500us), "x until_deadline_ms=-2.500");
+}
+
+TEST(EventFormat, WritesEachAsciiCharacterAsValidJson) {
+  for (int code = 0; code < 128; ++code) {
+    const std::string request_id{'a', static_cast<char>(code), 'b'};
+    const json::value line =
+        json::parse(format_event_line({.name = "x", .request_id = request_id}, "n"));
+    EXPECT_EQ(std::string_view(line.at("request_id").as_string()), request_id);
+  }
+}
+
 TEST(Telemetry, EventsOfAKilledProcessSurviveAndARestartAppends) {
   const TelemetryOptions options{
       .node_name = "decode/0",

@@ -152,3 +152,12 @@ Two exemptions remain, and both follow the documented promises.
   a worker cannot know how late a dispatch is.
 - On a one-sided transport, a consumer whose host vanishes never proves that it has stopped reading, so its
   window of blocks stays held. Before the recovery check, such addresses start to answer with resets.
+
+After these fixes, seeds 1 to 100,000 passed, in 287 s on 8 cores. Seeds 200,001 to 300,000 then had four
+failures. A seed replays only on the commit "Require two refusals of a data port before a vote".
+
+| Seed | Symptom | State |
+|---|---|---|
+| 290755 | A load waited 2,025 ms for a hung engine whose process also paused repeatedly. | Fixed. The source's clock left out its pauses, while its pongs kept the load alive. Short pauses now count. |
+| 262384 | A single tracker declared a pod dead after a partition of 262 ms. | Open, and stated in the guarantees. Isolation starts at 275 ms, and a lower limit is too close to the heartbeat interval. |
+| 222939, 225540 | A request ended 95 ms late, and one failed, after second attempts on ranks that did not start them. | Open when this was written. The ranks' pools appear to have been full. |

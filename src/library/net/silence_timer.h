@@ -36,11 +36,13 @@ class SilenceTimer {
  public:
   using CheckHandler = std::function<void(Duration silence)>;
 
-  SilenceTimer(Runtime& runtime, Duration check_interval, CheckHandler on_check)
+  /// Up to `counted_pause` of each pause of this process does count as silence.
+  SilenceTimer(Runtime& runtime, Duration check_interval, CheckHandler on_check,
+               Duration counted_pause = {})
       : runtime_(runtime),
         check_interval_(check_interval),
         on_check_(std::move(on_check)),
-        clock_(check_interval),
+        clock_(check_interval + counted_pause / 2),
         timer_(runtime.create_timer()) {}
   SilenceTimer(const SilenceTimer&) = delete;
   SilenceTimer& operator=(const SilenceTimer&) = delete;

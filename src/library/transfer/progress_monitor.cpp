@@ -9,8 +9,9 @@ ProgressMonitor::ProgressMonitor(Runtime& runtime, Duration timeout,
                                  std::function<void(bool)> on_change)
     : timeout_(timeout),
       on_change_(std::move(on_change)),
+      // Loads outlast a pause below their silence timeout, so it must count towards their stall.
       timer_(runtime, timeouts::kProgressCheckInterval,
-             std::bind_front(&ProgressMonitor::check_progress, this)) {}
+             std::bind_front(&ProgressMonitor::check_progress, this), defaults::kSilenceTimeout) {}
 
 void ProgressMonitor::add_work() {
   if (++work_count_ == 1) restart_timeout();

@@ -94,6 +94,18 @@ TEST_F(EngineProgress, OnlyPendingWorkCanStallAndProgressEndsTheStall) {
   EXPECT_EQ(events_.count_events("engine_stall_end"), 1);
 }
 
+TEST_F(EngineProgress, ShortPausesDoNotDelayTheStallOfAHungEngine) {
+  rank_.source->set_pending_work(true);
+  world_.run_for(1ms);
+  for (int pause = 0; pause < 8; ++pause) {
+    rank_.process.pause();
+    world_.run_for(200ms);
+    rank_.process.resume();
+    world_.run_for(30ms);
+  }
+  EXPECT_EQ(events_.count_events("engine_stall"), 1);
+}
+
 TEST_F(EngineProgress, PauseOfTheWholeProcessIsNoStallOfItsEngine) {
   rank_.source->set_pending_work(true);
   world_.run_for(100ms);

@@ -98,12 +98,20 @@ class PrefillRank final : public Role {
 
     /// The unfinished jobs of this decode worker, by job id.
     std::map<std::uint64_t, JobIndex> job_indexes;
+    /// The tickets of its finished jobs whose offers are not released, by job id.
+    std::map<std::uint64_t, Ticket> finished_tickets;
+
+    [[nodiscard]] net::ConnectionId get_id() const { return connection_id_; }
 
    private:
     void handle_message(const proto::PrefillRequest& request) override {
       has_recent_message_ = true;
       const auto entry = job_indexes.find(request.job_id());
       if (request.has_cancel() && entry != job_indexes.end()) rank_.cancel_job(entry->second);
+      // An offer that nobody will load must not hold its blocks until the claim timeout.
+      if (request.has_cancel() && finished_tickets.contains(request.job_id())) {
+        rank_.source_.cancel_offer(finished_tickets.extract(request.job_id()).mapped());
+      }
       if (request.has_start() && entry == job_indexes.end()) rank_.handle_start(*this, request);
     }
 
@@ -192,9 +200,15 @@ class PrefillRank final : public Role {
     const proto::PrefillRequest::Start& start = request.start();
     const JobIndex job_index = ++last_job_index_;
     // The source runs callbacks while it is destroyed, after the members below it are gone.
+    const Task handle_release =
+        lifetime_.guard([this, connection_id = connection.get_id(), job_id = request.job_id()] {
+          if (Connection* owner = server_.find_connection(connection_id))
+            owner->finished_tickets.erase(job_id);
+          run_jobs();
+        });
     OfferCallbacks callbacks{
         .on_cancelled = lifetime_.guard([this, job_index] { cancel_job(job_index); }),
-        .on_released = [resume = lifetime_.guard([this] { run_jobs(); })](bool) { resume(); }};
+        .on_released = [handle_release](bool) { handle_release(); }};
     auto offer = std::make_shared<Offer>(
         source_.create_offer(start.request_id(), start.attempt(), layout, std::move(callbacks)));
     connection.job_indexes[request.job_id()] = job_index;
@@ -287,7 +301,10 @@ class PrefillRank final : public Role {
   void finish_job(JobIndex job_index) {
     const auto entry = jobs_.find(job_index);
     if (entry == jobs_.end()) return;
-    emit_event("prefill_end", entry->second->job);
+    const Job& job = entry->second->job;
+    emit_event("prefill_end", job);
+    job.connection->finished_tickets.insert_or_assign(job.request.job_id(),
+                                                      job.offer->get_ticket());
     remove_job(job_index);
   }
 

@@ -71,6 +71,15 @@ TEST_F(Rescue, HiccupCausesNoFallbackAndItsSecondAttemptIsCancelled) {
   EXPECT_EQ(events_->count_events("fallback"), 0);
 }
 
+TEST_F(Rescue, UnusedSecondAttemptReturnsItsBlocksAlthoughItsJobsHaveFinished) {
+  start_busy_cluster(2);
+  start_handoff(800);
+  start_fault({.kind = FaultKind::kFreezeData, .target = pod_, .duration = 220ms});
+  simulation_->run_for(900ms);
+  EXPECT_EQ(events_->count_events("release", "unread"), 4);
+  EXPECT_EQ(events_->count_events("prefill_end"), events_->count_events("offer"));
+}
+
 TEST_F(Rescue, SecondAttemptThatFailsEndsInLocalPrefill) {
   start_busy_cluster(2, FaultExtent::kAnyNode);
   const Client& client = start_handoff(2000);

@@ -160,4 +160,4 @@ failures. A seed replays only on the commit "Require two refusals of a data port
 |---|---|---|
 | 290755 | A load waited 2,025 ms for a hung engine whose process also paused repeatedly. | Fixed. The source's clock left out its pauses, while its pongs kept the load alive. Short pauses now count. |
 | 262384 | A single tracker declared a pod dead after a partition of 262 ms. | Open, and stated in the guarantees. Isolation starts at 275 ms, and a lower limit is too close to the heartbeat interval. |
-| 222939, 225540 | A request ended 95 ms late, and one failed, after second attempts on ranks that did not start them. | Open when this was written. The ranks' pools appear to have been full. |
+| 222939, 225540 | A request ended 95 ms late, and one failed, after second attempts on ranks that did not start them. | A rank ignored the cancellation of a finished job, so dropped second attempts held its pool. |

@@ -44,6 +44,7 @@ second. **Wrong guess:** we had checked the cost of the larger probe only for an
 | Change | Effect by itself |
 |---|---|
 | Only a pod's first rank gets the large probe, at most twice a second after reports | A storm of reports costs an 8-rank pod 0.6 MB/s instead of 15.7 MB/s, by calculation. |
+| Probes without a report are small | Large ones from three trackers, each with two hedges, had starved a load on a 320 kB/s link for over a second. A black hole is now found only once a load has met it. |
 | An overdue rank is probed, and a probe that passes postpones its timeout, up to 1.5 s | A delay of the heartbeat connection alone no longer causes a vote within that time. A paused rank answers no probe, so its verdict is no later. |
 | Control sockets ask for low delay | It helps only in queues with priorities. We did not measure it. |
 

@@ -53,8 +53,9 @@ void PodHealthTable::start_due_probes(TimePoint now, PodRecord& pod) {
     rank.probe_id = ++last_probe_id_;
     rank.last_probe_time = now;
     rank.next_probe_time = now + add_jitter(options_.idle_probe_interval);
-    actions_.probes.push_back({rank.probe_id, pod.get_process(rank_index),
-                               pod.state == PodReport::HEALTHY, rank_index == 0});
+    const bool is_large = rank_index == 0 && (rank.is_under_suspicion || !pod.is_leased());
+    actions_.probes.push_back(
+        {rank.probe_id, pod.get_process(rank_index), pod.state == PodReport::HEALTHY, is_large});
   }
 }
 
@@ -74,7 +75,10 @@ void PodHealthTable::record_probe(TimePoint now, const TrackerActions::Probe& pr
   }
   if (rank->probe_id != probe.probe_id) return;
   rank->probe_id = 0;
-  const bool was_under_suspicion = std::exchange(rank->is_under_suspicion, !has_passed);
+  const bool was_under_suspicion = rank->is_under_suspicion;
+  // A report can arrive during a small probe, which does not refute it for a pod's first rank.
+  const bool needs_large_probe = was_under_suspicion && probe.target.rank == 0 && !probe.is_large;
+  rank->is_under_suspicion = !has_passed || needs_large_probe;
   // A fault that resets this tracker's connections also resets the heartbeat connection. So a
   // broken connection counts only the second time, and only if the heartbeat connection lasted.
   const bool is_first_break = !std::exchange(rank->has_broken_probe, result.is_connection_broken);

@@ -20,7 +20,8 @@ struct TrackerActions {
     /// The pod is healthy, so a failure could quarantine it.
     bool can_cause_vote;
     /// Only a large probe finds an MTU black hole, but on a slow link it delays the heartbeats.
-    /// The ranks of a pod share their link, so only the first one gets large probes.
+    /// The ranks of a pod share their link, so only the first one gets large probes, and only for
+    /// its admission or under suspicion.
     bool is_large;
   };
 

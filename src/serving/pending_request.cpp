@@ -257,7 +257,7 @@ void PendingRequest::check_second_attempt() {
 void PendingRequest::check_load() {
   const auto [lateness, link_time] = handoff_->check_progress();
   // Without a rate, a handoff is expected to lose as much time again.
-  if (is_overdue(lateness) || is_using_up_slack(lateness)) {
+  if (is_overdue(lateness)) {
     const Duration compute_time = handoff_->get_expected_end() - get_time();
     return rescue_slow_load(link_time.value_or(std::max(compute_time, Duration{}) + lateness));
   }
@@ -283,16 +283,6 @@ Duration PendingRequest::get_network_allowance() const {
 bool PendingRequest::is_overdue(Duration lateness) const {
   return lateness > coordinator_.options_.silence_timeout + kHandoffCheckInterval / 2 &&
          lateness > coordinator_.peer_baseline_.get_tolerated_lateness(plan_.domain.host);
-}
-
-// A cause that delays all pods may slow this device too, and only work on the device shows by how
-// much. So it must not idle until the reserved time begins, which could then be too short.
-bool PendingRequest::is_using_up_slack(Duration lateness) const {
-  const TimePoint admitted_end =
-      coordinator_.schedule_.get_reservation(request_index_).expected_end;
-  const Duration delay =
-      std::max(handoff_->get_expected_end() + lateness, get_time()) - admitted_end;
-  return delay > std::max(kAddedDelayBudget, (first_token_deadline_ - admitted_end) / 4);
 }
 
 Duration PendingRequest::estimate_local_time() const {

@@ -67,8 +67,6 @@ class PendingRequest final : private Handoff::Observer {
   void check_load();
   [[nodiscard]] Duration get_network_allowance() const;
   [[nodiscard]] bool is_overdue(Duration lateness) const;
-  /// Whether the handoff has lost a quarter of the slack that it had at its admission.
-  [[nodiscard]] bool is_using_up_slack(Duration lateness) const;
   /// Abandons the load if a fallback would take less than `remaining_time`.
   void rescue_slow_load(Duration remaining_time);
   /// The expected time until local prefill would be, or will be, complete.

@@ -137,23 +137,6 @@ TEST_F(Rescue, IdleDeviceTakesOverWhenAllPodsAlmostStop) {
   for (const Client* client : clients) EXPECT_EQ(client->get_state(), Client::State::kCompleted);
 }
 
-TEST_F(Rescue, IdleWorkerTakesHandoffsThatAllPodsDelayBySeconds) {
-  start_busy_cluster(3, FaultExtent::kAnyNode);
-  std::vector<const Client*> clients(48);
-  for (const Client*& client : clients) client = &start_request(100);
-  for (const char* pod : {"pod/0", "pod/1", "pod/2"}) {
-    start_fault({.kind = FaultKind::kThrottleCompute,
-                 .target = pod,
-                 .duration = 20s,
-                 .compute_slowdown = 18});
-  }
-  const TimePoint start_time = get_time();
-  for (const Client* client : clients) wait_for_end(*client);
-  // The ranks alone would take 7.2 s.
-  EXPECT_LT(get_time() - start_time, 5500ms);
-  EXPECT_EQ(events_->count_events("finish", "failed"), 0);
-}
-
 TEST_F(Rescue, StormKeepsRunningStreamsWithin100Milliseconds) {
   start_cluster(
       {.ranks_per_pod = 8, .worker_count = 8, .model = kBusyModel, .worker_pool_blocks = 512});

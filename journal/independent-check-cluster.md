@@ -30,13 +30,13 @@ or both directions, 2% and 15% loss, MTU black holes, blocked data or RPC ports,
 moves, new names, scale-downs, slow DNS, the loss of all trackers or all workers, another model,
 striping, UCX, busy loops, bursts, 4 and 15 times the capacity, and prompts of 131,072 tokens.
 
-To show that the harness can fail, 17 of them also ran on the first release. It failed 13, one with
+To show that the harness can fail, 19 of them also ran on the first release. It failed 15, one with
 38 wrong texts. It passed the two for starved CPUs, the overload after a drain and the stalled
 handoffs, so those four are weak evidence.
 
 ## Counts
 
-The main runs were 336 scenarios on four builds and three machines: 430,337 requests, of which
+The main runs were 336 scenarios on five builds and three machines: 430,337 requests, of which
 156,345 completed. Nearly all others were refused in the overload scenarios, or cancelled. There was
 no wrong byte, late transfer, missed stall, leak or crash. Every finding concerns overload.
 
@@ -88,6 +88,9 @@ traced, the worker's device had become 9 or more times slower after the admissio
 nodes on its CPUs were busy or touched new memory. At 6,000 requests a second, 3 streams in 1 of 6
 runs ended up to 442 ms late. `guarantees.md` counts a sudden slowdown as a fault of the worker, so
 the promise is narrower than the brief's.
+
+On a machine that other programs also loaded, one run refused 5 of 96 requests beside 100,000-token
+prompts and a paused pod, and one abandoned 4 healthy handoffs of a burst of 20 as `slow`.
 
 ## Wrong guesses of the harness
 

@@ -92,6 +92,12 @@ the promise is narrower than the brief's.
 On a machine that other programs also loaded, one run refused 5 of 96 requests beside 100,000-token
 prompts and a paused pod, and one abandoned 4 healthy handoffs of a burst of 20 as `slow`.
 
+## The last run
+
+After these fixes, 47 scenarios ran once more on the loaded machine: 63,618 requests, of which 20,219
+completed. 44 passed. Both scenarios of long work still refused short requests, 15 of 131 and 15 of
+119, and 3 accepted requests with 1.2 s timeouts failed during faults of one host.
+
 ## Wrong guesses of the harness
 
 - A quarantine keeps the incarnation, so later transfers from it are no violation.

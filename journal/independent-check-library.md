@@ -61,7 +61,8 @@ and `close` retained the memory. That is the safe side, and the manual now says 
 
 One limit remains. If the offer of a created ticket never comes, because the request was lost or the source restarted at
 the same address, the load waits for its whole `timeout` while the engine makes progress on other work. The source cannot
-tell that from a queued request. An id of the source's process in the ticket would cover the restart.
+tell that from a queued request. An id of the source's process in the ticket would cover the restart. [A later change](missing-offers.md) removed
+this limit.
 
 ## Results
 

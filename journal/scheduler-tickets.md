@@ -14,8 +14,8 @@ a list of strided tensors. These choices were made by reasoning; only the last s
 
 The capability is random, or derived from a key if two processes need the same ticket. The ticket has
 no incarnation, because that changes in place; the loader takes the current one, whose lease it checks
-anyway. A read that precedes its offer waits while the engine reports progress, so it needs no timeout
-of its own. The source remembers the last 16,384 closed capabilities, so a late read fails at once and
+anyway. A read that precedes its offer waits while the engine reports progress, and we wrongly gave it no timeout
+of its own ([the fix](missing-offers.md)). The source remembers the last 16,384 closed capabilities, so a late read fails at once and
 an early release is not lost.
 
 ## Freeing the blocks of a lost consumer

@@ -10,6 +10,7 @@ namespace kvhandoff::defaults {
 // `SourceOptions`.
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(150);
 inline constexpr Duration kProgressTimeout = std::chrono::milliseconds(1700);
+inline constexpr Duration kOfferTimeout = std::chrono::milliseconds(1700);
 inline constexpr Duration kClaimTimeout = std::chrono::seconds(30);
 inline constexpr Duration kConsumerTimeout = std::chrono::seconds(2);
 

@@ -20,7 +20,7 @@ struct SourceOptions {
   Address listen_address;
   /// The host that tickets and trackers name. Empty means the host of `listen_address`.
   std::string advertised_host;
-  /// Required.
+  /// Required. Each label is 1 to 253 visible ASCII characters.
   FailureDomain domain{};
   /// Required unless `rank_count` is 1.
   std::uint32_t rank = kUnsetRank;
@@ -39,6 +39,11 @@ struct SourceOptions {
   /// that wait for it then fall back, and routers see `RankStatus::is_stalled`. The default keeps
   /// both within 2 s. See `Source::report_progress`.
   Duration progress_timeout = defaults::kProgressTimeout;
+  /// A load of a ticket from `Ticket::create` waits at most this long for `create_offer`, and only
+  /// while the engine is making progress. The source cannot tell a queued request from a lost one,
+  /// so a larger value delays the fallback of a lost one. Prefer to create the offer of a queued
+  /// request at once: it needs no memory until `Offer::attach`.
+  Duration offer_timeout = defaults::kOfferTimeout;
   /// An offer is cancelled if no consumer claims or holds it within this time after it was fully
   /// published, or within this time after its creation if the engine is then stalled.
   Duration claim_timeout = defaults::kClaimTimeout;
@@ -123,7 +128,8 @@ class Source {
                                    BlockLayout layout, OfferCallbacks callbacks = {},
                                    std::string content_digest = {});
   /// Creates the offer that `ticket` names. Throws std::invalid_argument unless `ticket` comes from
-  /// `Ticket::create` with this source's endpoint, and no open offer has its capability.
+  /// `Ticket::create` with this source's endpoint, and no open offer has its capability. If the
+  /// endpoint is that of the same pod and rank before a restart, the offer is cancelled at once.
   [[nodiscard]] Offer create_offer(const Ticket& ticket, OfferCallbacks callbacks = {});
   /// Like `Offer::cancel`, for an offer whose handle may be gone. Ignores a released offer.
   void cancel_offer(const Ticket& ticket);
@@ -143,7 +149,7 @@ class Source {
 
   /// The address that tickets name: the advertised host and the bound port.
   [[nodiscard]] Address get_address() const;
-  /// For `Ticket::create`. It never changes.
+  /// For `Ticket::create`. It never changes, and differs from that of every other `Source`.
   [[nodiscard]] SourceEndpoint get_endpoint() const;
   /// Whether `progress_timeout` passed without progress. The next progress ends a stall, and so
   /// does a further `progress_timeout` without pending work.

@@ -23,6 +23,9 @@ struct SourceEndpoint {
   Address address;
   std::uint32_t rank = 0;
   std::string fingerprint{};
+  /// A random value that each `Source` draws when it is constructed. Any other source at `address`
+  /// refuses the tickets at once. 0 matches every source.
+  std::uint64_t instance_id = 0;
 
   bool operator==(const SourceEndpoint&) const = default;
 };
@@ -34,6 +37,8 @@ struct TicketStripe {
   /// 0 in a ticket from `Ticket::create`. The loader then uses the pod's current incarnation.
   Incarnation incarnation = 0;
   Capability capability{};
+  /// `SourceEndpoint::instance_id` in a ticket from `Ticket::create`, and 0 in any other.
+  std::uint64_t instance_id = 0;
 
   bool operator==(const TicketStripe&) const = default;
 };
@@ -52,11 +57,12 @@ struct Ticket {
   std::string content_digest{};
 
   /// Creates a ticket outside the source, for example in an engine's scheduler process.
-  /// `Source::create_offer(ticket)` then creates its offer, before or after a load starts.
+  /// `Source::create_offer(ticket)` then creates its offer, before a load starts or within
+  /// `SourceOptions::offer_timeout` after that.
   ///
   /// If `key` is empty, the capability is random. Otherwise it is derived from `key`, `request_id`,
-  /// `attempt`, the pod and the rank, so that two processes can create equal tickets. Keep `key`
-  /// secret, and never use such a combination for two different requests.
+  /// `attempt`, the pod, the rank and `instance_id`, so that two processes can create equal
+  /// tickets. Keep `key` secret, and never use such a combination for two different requests.
   static Ticket create(const SourceEndpoint& endpoint, std::string request_id,
                        std::uint32_t attempt, BlockLayout layout, std::string content_digest = {},
                        std::string_view key = {});

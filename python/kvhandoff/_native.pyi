@@ -47,7 +47,14 @@ class PagedCache:
 
 class SourceEndpoint:
     def __init__(
-        self, *, host: str, pod: str, address: str, rank: int = 0, fingerprint: str = ""
+        self,
+        *,
+        host: str,
+        pod: str,
+        address: str,
+        rank: int = 0,
+        fingerprint: str = "",
+        instance_id: int = 0,
     ) -> None: ...
     @property
     def host(self) -> str: ...
@@ -59,6 +66,8 @@ class SourceEndpoint:
     def rank(self) -> int: ...
     @property
     def fingerprint(self) -> str: ...
+    @property
+    def instance_id(self) -> int: ...
 
 class Ticket:
     @staticmethod

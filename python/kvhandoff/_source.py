@@ -97,6 +97,7 @@ class Source(Node[_native.Source]):
         advertised_host: str | None = None,
         service_address: str | None = None,
         progress_timeout: float | None = None,
+        offer_timeout: float | None = None,
         claim_timeout: float | None = None,
         consumer_timeout: float | None = None,
         window_bytes: int | None = None,
@@ -119,6 +120,7 @@ class Source(Node[_native.Source]):
             fingerprint=fingerprint,
             event_queue=events.queue,
             progress_timeout=progress_timeout,
+            offer_timeout=offer_timeout,
             claim_timeout=claim_timeout,
             consumer_timeout=consumer_timeout,
             window_bytes=window_bytes,
@@ -141,7 +143,8 @@ class Source(Node[_native.Source]):
         """Offers `blocks`. Their contents may be computed later: send the ticket at once.
 
         In place of `request_id`, it takes a ticket that any process made with `Ticket.create` from
-        this source's `endpoint`. That ticket then supplies `attempt` and `content_digest`.
+        this source's `endpoint`. That ticket then supplies `attempt` and `content_digest`. A load
+        of it waits at most `offer_timeout` for this call.
         """
         if isinstance(request_id, _native.Ticket) and (attempt or content_digest):
             raise ValueError("a ticket already has its attempt and content_digest")

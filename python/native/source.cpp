@@ -58,6 +58,7 @@ void bind_source(py::module_& module) {
       .def_readwrite("trackers", &SourceOptions::trackers)
       .def_readwrite("fingerprint", &SourceOptions::fingerprint)
       .def_readwrite("progress_timeout", &SourceOptions::progress_timeout)
+      .def_readwrite("offer_timeout", &SourceOptions::offer_timeout)
       .def_readwrite("claim_timeout", &SourceOptions::claim_timeout)
       .def_readwrite("consumer_timeout", &SourceOptions::consumer_timeout)
       .def_readwrite("window_bytes", &SourceOptions::window_bytes)

@@ -35,26 +35,35 @@ Ticket create_ticket(const SourceEndpoint& endpoint, std::string request_id,
 }
 
 SourceEndpoint create_endpoint(std::string host, std::string pod, Address address,
-                               std::uint32_t rank, std::string fingerprint) {
-  return {{std::move(host), std::move(pod)}, std::move(address), rank, std::move(fingerprint)};
+                               std::uint32_t rank, std::string fingerprint,
+                               std::uint64_t instance_id) {
+  return {{std::move(host), std::move(pod)},
+          std::move(address),
+          rank,
+          std::move(fingerprint),
+          instance_id};
 }
 
-using EndpointState = std::tuple<std::string, std::string, Address, std::uint32_t, std::string>;
+using EndpointState =
+    std::tuple<std::string, std::string, Address, std::uint32_t, std::string, std::uint64_t>;
 
 EndpointState get_endpoint_state(const SourceEndpoint& self) {
-  return {self.domain.host, self.domain.pod, self.address, self.rank, self.fingerprint};
+  return {self.domain.host, self.domain.pod,  self.address,
+          self.rank,        self.fingerprint, self.instance_id};
 }
 
 void bind_endpoint(py::module_& module) {
   py::class_<SourceEndpoint>(module, "SourceEndpoint",
                              "What another process needs to create tickets for a Source.")
       .def(py::init(&create_endpoint), py::kw_only(), py::arg("host"), py::arg("pod"),
-           py::arg("address"), py::arg("rank") = 0, py::arg("fingerprint") = "")
+           py::arg("address"), py::arg("rank") = 0, py::arg("fingerprint") = "",
+           py::arg("instance_id") = 0)
       .def_property_readonly("host", [](const SourceEndpoint& self) { return self.domain.host; })
       .def_property_readonly("pod", [](const SourceEndpoint& self) { return self.domain.pod; })
       .def_readonly("address", &SourceEndpoint::address)
       .def_readonly("rank", &SourceEndpoint::rank)
       .def_readonly("fingerprint", &SourceEndpoint::fingerprint)
+      .def_readonly("instance_id", &SourceEndpoint::instance_id)
       .def(
           py::pickle(&get_endpoint_state,
                      [](const EndpointState& state) { return std::apply(create_endpoint, state); }))

@@ -6,7 +6,7 @@ namespace kvhandoff::transfer {
 namespace {
 
 constexpr std::size_t kMaxReadCount = 8192;
-/// A read of a closed offer that is older than these ends by `progress_timeout` or its own timeout.
+/// A read of a closed offer that is older than these ends by `offer_timeout`.
 constexpr std::size_t kMaxClosedOfferCount = 16'384;
 
 }  // namespace
@@ -18,9 +18,10 @@ bool EarlyReads::add_read(const Capability& capability, Read read) {
   }
   auto timer = std::make_unique<net::SilenceTimer>(
       runtime_, timeouts::kEarlyReadCheckInterval,
-      std::bind_front(&EarlyReads::check_progress, this, capability));
+      std::bind_front(&EarlyReads::check_timeouts, this, capability));
   timer->start();
-  reads_.emplace(capability, Entry{std::move(read), progress_counter_, std::move(timer)});
+  const TimePoint deadline = timer->get_observed_time() + options_.offer_timeout;
+  reads_.emplace(capability, Entry{std::move(read), progress_counter_, deadline, std::move(timer)});
   return true;
 }
 
@@ -59,11 +60,13 @@ bool EarlyReads::mark_open(const Capability& capability) {
   return entry && entry.mapped();
 }
 
-void EarlyReads::check_progress(const Capability& capability, Duration idle_time) {
+void EarlyReads::check_timeouts(const Capability& capability, Duration idle_time) {
   Entry& entry = reads_.at(capability);
   const std::uint64_t count = progress_counter_;
-  if (std::exchange(entry.progress_count, count) != count) return entry.timer->record_input();
-  if (idle_time < progress_timeout_) return;
+  const bool has_progress = std::exchange(entry.progress_count, count) != count;
+  if (has_progress) entry.timer->record_input();
+  const bool is_engine_idle = !has_progress && idle_time >= options_.progress_timeout;
+  if (!is_engine_idle && entry.timer->get_observed_time() < entry.deadline) return;
   entry.read.connection->send_unavailable(entry.read.message.read_id());
   end_read(capability);
 }

@@ -18,11 +18,11 @@ class EarlyReads {
     proto::ConsumerMessage::Read message;
   };
 
-  /// A read waits until `progress_counter` has been constant for `progress_timeout`.
-  EarlyReads(Runtime& runtime, const ProgressCounter& progress_counter, Duration progress_timeout)
-      : runtime_(runtime),
-        progress_counter_(progress_counter),
-        progress_timeout_(progress_timeout) {}
+  /// A read waits for `options.offer_timeout`, or until `progress_counter` has been constant for
+  /// `options.progress_timeout`.
+  EarlyReads(Runtime& runtime, const ProgressCounter& progress_counter,
+             const SourceOptions& options)
+      : runtime_(runtime), progress_counter_(progress_counter), options_(options) {}
 
   /// Returns false if the read cannot wait: its offer is closed or has another read, or too many
   /// reads wait.
@@ -40,16 +40,18 @@ class EarlyReads {
   struct Entry {
     Read read;
     std::uint64_t progress_count;
+    /// On the observed clock of `timer`, which excludes a pause of this process.
+    TimePoint deadline;
     std::unique_ptr<net::SilenceTimer> timer;
   };
 
   /// A ticket is read once, so the end of its read declines the offer that is still to come.
   void end_read(const Capability& capability);
-  void check_progress(const Capability& capability, Duration idle_time);
+  void check_timeouts(const Capability& capability, Duration idle_time);
 
   Runtime& runtime_;
   const ProgressCounter& progress_counter_;
-  Duration progress_timeout_;
+  const SourceOptions& options_;
   std::map<Capability, Entry> reads_;
   /// The value says whether the offer was declined before it existed.
   std::map<Capability, bool> closed_offers_;

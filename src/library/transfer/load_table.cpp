@@ -208,6 +208,7 @@ void LoadTable::start_read(LoadId load_id, Load& load, std::size_t stripe_index,
       .recompute_time = clamp_recompute_time(options.recompute_time),
       .content_digest = load.ticket.content_digest,
       .may_precede_offer = load.ticket.stripes[stripe_index].incarnation == 0,
+      .instance_id = load.ticket.stripes[stripe_index].instance_id,
       .progress = load.progress.emplace_back(std::make_shared<SharedProgress>()),
       .on_done =
           [this, load_id, stripe_index](const ReadOutcome& outcome) {

@@ -55,7 +55,10 @@ void OfferTable::add_offer(std::shared_ptr<OfferState> state, OfferCallbacks cal
   options_.on_event(event);
   progress_.add_work();
   start_claim_timer(capability);
-  if (early_reads_.mark_open(capability)) cancel_offer(capability);
+  const bool is_declined = early_reads_.mark_open(capability);
+  if (is_declined || !matches_instance(entry.state->ticket.stripes.front().instance_id)) {
+    cancel_offer(capability);
+  }
   if (const auto read = early_reads_.take_read(capability)) {
     claim_offer(*read->connection, read->message);
   }
@@ -107,6 +110,7 @@ void OfferTable::decline_offer(const Capability& capability, bool may_precede_of
 }
 
 void OfferTable::claim_offer(SendConnection& connection, const proto::ConsumerMessage::Read& read) {
+  if (!matches_instance(read.instance_id())) return connection.send_unavailable(read.read_id());
   const Capability capability = parse_capability(read.capability());
   Entry* entry = find_entry(capability);
   if (entry == nullptr) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "kvhandoff/source.h"
+#include "library/net/random.h"
 #include "library/transfer/early_reads.h"
 #include "library/transfer/offer_lifecycle.h"
 #include "library/transfer/progress_monitor.h"
@@ -45,7 +46,14 @@ class OfferTable {
       : runtime_(runtime),
         options_(options),
         progress_(progress),
-        early_reads_(runtime, *progress.get_counter(), options.progress_timeout) {}
+        early_reads_(runtime, *progress.get_counter(), options) {}
+
+  /// Never 0. Thread-safe.
+  [[nodiscard]] std::uint64_t get_instance_id() const { return instance_id_; }
+  /// Whether a ticket with `instance_id` can name an offer of this table.
+  [[nodiscard]] bool matches_instance(std::uint64_t instance_id) const {
+    return instance_id == 0 || instance_id == instance_id_;
+  }
 
   /// `incarnation` is the source's present one. Throws std::invalid_argument if an open offer has
   /// the same capability.
@@ -98,6 +106,7 @@ class OfferTable {
   Runtime& runtime_;
   const SourceOptions& options_;
   ProgressMonitor& progress_;
+  const std::uint64_t instance_id_ = net::generate_random<std::uint64_t>(runtime_) | 1U;
   EarlyReads early_reads_;
   std::map<Capability, Entry> offers_;
   std::deque<Task> queued_callbacks_;

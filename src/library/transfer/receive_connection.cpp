@@ -39,6 +39,7 @@ proto::ConsumerMessage create_read_message(ReadId read_id, const ReadRequest& re
   read.set_content_digest(request.content_digest);
   read.set_first_block_index(request.destination.get_begin_offset() / read.block_bytes());
   read.set_may_precede_offer(request.may_precede_offer);
+  read.set_instance_id(request.instance_id);
   return message;
 }
 

@@ -52,6 +52,7 @@ struct ReadRequest {
   bool is_probe = false;
   std::string content_digest{};
   bool may_precede_offer = false;
+  std::uint64_t instance_id = 0;
   /// May be null.
   std::shared_ptr<SharedProgress> progress{};
   /// These two must not call the connection. `on_done` runs once; no I/O targets the destination

@@ -6,6 +6,7 @@
 
 #include "library/liveness/heartbeater.h"
 #include "library/net/call.h"
+#include "library/net/label.h"
 #include "library/net/random.h"
 #include "library/net/server.h"
 #include "library/transfer/offer_table.h"
@@ -35,12 +36,14 @@ SourceOptions validate_options(SourceOptions options) {
   if (options.domain.host.empty() || options.domain.pod.empty()) {
     throw std::invalid_argument("domain.host and domain.pod are required");
   }
+  net::validate_label("domain.host", options.domain.host);
+  net::validate_label("domain.pod", options.domain.pod);
   if (options.window_bytes == 0 || options.heartbeat_interval <= Duration::zero()) {
     throw std::invalid_argument("window_bytes and heartbeat_interval must be positive");
   }
   transfer::validate_fingerprint(options.fingerprint);
-  for (Duration* timeout :
-       {&options.progress_timeout, &options.claim_timeout, &options.consumer_timeout}) {
+  for (Duration* timeout : {&options.progress_timeout, &options.offer_timeout,
+                            &options.claim_timeout, &options.consumer_timeout}) {
     *timeout = transfer::clamp_duration(*timeout);
   }
   transfer::validate_duration("progress_timeout", options.progress_timeout,
@@ -101,9 +104,7 @@ class Source::Impl {
   }
 
   std::shared_ptr<OfferState> create_offer(const Ticket& ticket, OfferCallbacks callbacks) {
-    if (ticket.stripes.size() != 1 || ticket.stripes.front().incarnation != 0 ||
-        get_endpoint() != SourceEndpoint{ticket.domain, ticket.stripes.front().address,
-                                         ticket.stripes.front().rank, ticket.fingerprint}) {
+    if (!is_ticket_of_rank(ticket)) {
       throw std::invalid_argument(fmt::format(
           "ticket was not created from the endpoint of this source, rank {} of pod {:?} at {}",
           options_.rank, options_.domain.pod, address_.to_string()));
@@ -123,13 +124,28 @@ class Source::Impl {
 
   /// Thread-safe.
   [[nodiscard]] SourceEndpoint get_endpoint() const {
-    return {options_.domain, address_, options_.rank, options_.fingerprint};
+    return {options_.domain, address_, options_.rank, options_.fingerprint,
+            offers_->get_instance_id()};
   }
   [[nodiscard]] const transfer::ProgressMonitor& get_progress() const { return progress_; }
   [[nodiscard]] OfferTable& get_offers() { return *offers_; }
   [[nodiscard]] liveness::Heartbeater& get_heartbeater() { return heartbeater_; }
 
  private:
+  /// Whether `ticket` was created from this source's endpoint, or from that of the same rank before
+  /// a restart, which may have had another host, address or fingerprint.
+  [[nodiscard]] bool is_ticket_of_rank(const Ticket& ticket) const {
+    if (ticket.stripes.size() != 1) return false;
+    const TicketStripe& stripe = ticket.stripes.front();
+    if (stripe.incarnation != 0 || ticket.domain.pod != options_.domain.pod ||
+        stripe.rank != options_.rank) {
+      return false;
+    }
+    return !offers_->matches_instance(stripe.instance_id) ||
+           (ticket.domain == options_.domain && stripe.address == address_ &&
+            ticket.fingerprint == options_.fingerprint);
+  }
+
   std::shared_ptr<OfferState> add_offer(Ticket ticket, OfferCallbacks callbacks) {
     ticket.validate();
     auto state =

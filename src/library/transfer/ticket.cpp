@@ -32,6 +32,7 @@ proto::Ticket encode_ticket(const Ticket& ticket) {
     encoded.set_address(stripe.address.to_string());
     encoded.set_rank(stripe.rank);
     encoded.set_incarnation(stripe.incarnation);
+    encoded.set_instance_id(stripe.instance_id);
     encoded.set_capability(stripe.capability.data(), stripe.capability.size());
   }
   return message;
@@ -48,7 +49,8 @@ Ticket decode_ticket(const proto::Ticket& message) {
   for (const proto::Ticket::Stripe& encoded : message.stripes()) {
     TicketStripe stripe{.address = Address::parse(encoded.address()),
                         .rank = encoded.rank(),
-                        .incarnation = encoded.incarnation()};
+                        .incarnation = encoded.incarnation(),
+                        .instance_id = encoded.instance_id()};
     if (encoded.capability().size() != stripe.capability.size()) {
       throw std::invalid_argument(fmt::format("ticket capability has {} bytes, expected {}",
                                               encoded.capability().size(),
@@ -61,7 +63,8 @@ Ticket decode_ticket(const proto::Ticket& message) {
   return ticket;
 }
 
-Capability create_capability(const Ticket& ticket, std::uint32_t rank, std::string_view key) {
+Capability create_capability(const Ticket& ticket, const SourceEndpoint& endpoint,
+                             std::string_view key) {
   if (sodium_init() < 0) throw std::runtime_error("libsodium failed to initialize");
   Capability capability{};
   if (key.empty()) {
@@ -69,9 +72,10 @@ Capability create_capability(const Ticket& ticket, std::uint32_t rank, std::stri
     return capability;
   }
   // The lengths make the encoding unambiguous. BLAKE2b is a MAC when the key is a prefix.
-  const std::string input = fmt::format(
-      "kvhandoff capability {}:{} {}:{} {} {}:{} {}", key.size(), key, ticket.request_id.size(),
-      ticket.request_id, ticket.attempt, ticket.domain.pod.size(), ticket.domain.pod, rank);
+  const std::string input =
+      fmt::format("kvhandoff capability {}:{} {}:{} {} {}:{} {} {}", key.size(), key,
+                  ticket.request_id.size(), ticket.request_id, ticket.attempt,
+                  ticket.domain.pod.size(), ticket.domain.pod, endpoint.rank, endpoint.instance_id);
   crypto_generichash(reinterpret_cast<unsigned char*>(capability.data()), capability.size(),
                      reinterpret_cast<const unsigned char*>(input.data()), input.size(), nullptr,
                      0);
@@ -116,7 +120,8 @@ Ticket Ticket::create(const SourceEndpoint& endpoint, std::string request_id, st
                 .content_digest = std::move(content_digest)};
   ticket.stripes.push_back({.address = endpoint.address,
                             .rank = endpoint.rank,
-                            .capability = create_capability(ticket, endpoint.rank, key)});
+                            .capability = create_capability(ticket, endpoint, key),
+                            .instance_id = endpoint.instance_id});
   ticket.validate();
   return ticket;
 }

@@ -6,6 +6,7 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <numeric>
 
+#include "library/net/label.h"
 #include "tools/cli/settings_flags.h"
 #include "tools/cluster/node_identity.h"
 #include "tools/cluster/node_roles.h"
@@ -85,7 +86,7 @@ CLI::App& add_single_process_command(CLI::App& app, const std::string& name,
     if (options.name.empty()) {
       options.name = fmt::format("{}/{}/{}", name, boost::asio::ip::host_name(), ::getpid());
     }
-    cluster::validate_label("--name", options.name);
+    net::validate_label("--name", options.name);
     // No node connects to a gateway.
     if (name != "gateway") cluster::validate_reachability(options);
     run_role(std::move(options));
@@ -139,8 +140,8 @@ void add_prefill_command(CLI::App& app) {
   command.callback([flags, pod] {
     pod->node = flags->get_node_options();
     if (pod->domain.host.empty()) pod->domain.host = boost::asio::ip::host_name();
-    cluster::validate_label("--pod", pod->domain.pod);
-    cluster::validate_label("--host", pod->domain.host);
+    net::validate_label("--pod", pod->domain.pod);
+    net::validate_label("--host", pod->domain.host);
     cluster::validate_reachability(pod->node);
     if (pod->ports.empty()) {
       pod->ports = list_ports(flags->port.value_or(0), pod->node.settings.ranks_per_pod);

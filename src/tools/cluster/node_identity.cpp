@@ -12,9 +12,6 @@ namespace {
 
 namespace ip = boost::asio::ip;
 
-/// The longest name of a Kubernetes pod or node.
-constexpr std::size_t kMaxLabelBytes = 253;
-
 /// Empty for a host name. The trackers' probes check what a name resolves to.
 std::optional<ip::address> parse_ip_address(const std::string& host) {
   boost::system::error_code error;
@@ -35,15 +32,6 @@ bool is_remote(const Address& address) {
 }
 
 }  // namespace
-
-void validate_label(std::string_view flag, std::string_view label) {
-  const auto is_visible = [](char character) { return character > ' ' && character <= '~'; };
-  if (!label.empty() && label.size() <= kMaxLabelBytes && std::ranges::all_of(label, is_visible))
-    return;
-  throw std::invalid_argument(
-      fmt::format("{} must be 1 to {} ASCII letters, digits or punctuation marks, not {:?}", flag,
-                  kMaxLabelBytes, label));
-}
 
 void validate_reachability(const NodeOptions& options) {
   const std::string& listen_host = options.settings.listen_host;

@@ -41,11 +41,12 @@ TEST_F(Offers, CapabilityIsRandomUnlessAKeyDerivesIt) {
 }
 
 TEST_F(Offers, LoadWaitsForItsOfferWhileTheEngineMakesProgress) {
-  const Ticket ticket = create_ticket();
+  Rank& rank = start_rank({.domain = {"host/1", "pod/1"}, .offer_timeout = 2min});
+  const Ticket ticket = Ticket::create(rank.source->get_endpoint(), "request", 1, kLayout);
   const TestLoad& load = consumer_.start_load(ticket, {.timeout = 1h});
-  rank_.report_progress_for(90s);
+  rank.report_progress_for(90s);
   world_.run_for(90s);
-  const TestOffer& offer = publish_ticket(rank_, ticket);
+  const TestOffer& offer = publish_ticket(rank, ticket);
   EXPECT_LT(wait_for_load(load), 5ms);
   EXPECT_TRUE(load.has_succeeded() && load.content == offer.content);
 }

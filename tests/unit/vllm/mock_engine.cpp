@@ -151,7 +151,7 @@ MockEngine::MockEngine(simulation::World& world, const std::string& name, std::u
   const std::string api_address = server_->get_address().to_string();
   if (name.starts_with("pod/")) {
     source_ =
-        std::make_unique<Source>(core_process, SourceOptions{.domain = {"host of " + name, name},
+        std::make_unique<Source>(core_process, SourceOptions{.domain = {"host-of-" + name, name},
                                                              .rank = 0,
                                                              .service_address = api_address,
                                                              .trackers = trackers,

@@ -7,6 +7,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/exception/diagnostic_information.hpp>
 #include <exception>
 #include <optional>
@@ -15,8 +16,8 @@
 
 #include "library/transport/cpu_affinity.h"
 #include "library/transport/task_queue.h"
+#include "library/transport/task_slot.h"
 #include "library/transport/tcp_transport.h"
-#include "library/transport/timer_queue.h"
 #include "library/transport/ucx/transport.h"
 #include "os/signal_mask.h"
 
@@ -25,6 +26,32 @@ namespace transport {
 namespace {
 
 namespace asio = boost::asio;
+
+class LoopTimer final : public Timer {
+ public:
+  explicit LoopTimer(asio::io_context& io_context) : io_context_(io_context), timer_(io_context) {}
+
+  void start(Duration delay, Task task) override {
+    on_expiry_.set(std::move(task));
+    if (delay <= Duration::zero()) {
+      // Writes are batched with this, so it must not cost a timerfd_settime call.
+      asio::post(io_context_, on_expiry_.make_handler());
+      return;
+    }
+    timer_.expires_after(delay);
+    timer_.async_wait(on_expiry_.make_handler());
+  }
+
+  void cancel() override {
+    timer_.cancel();
+    on_expiry_.clear();
+  }
+
+ private:
+  asio::io_context& io_context_;
+  asio::steady_timer timer_;
+  TaskSlot on_expiry_;
+};
 
 int open_eventfd() {
   const int descriptor = ::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC);
@@ -99,7 +126,9 @@ class EventLoop final : public Runtime {
     if (completion->exception) std::rethrow_exception(std::exchange(completion->exception, {}));
   }
 
-  [[nodiscard]] std::unique_ptr<Timer> create_timer() override { return timers_.create_timer(); }
+  [[nodiscard]] std::unique_ptr<Timer> create_timer() override {
+    return std::make_unique<LoopTimer>(io_context_);
+  }
 
   [[nodiscard]] std::unique_ptr<Stream> connect(const Address& address, Traffic traffic) override {
     if (traffic == Traffic::kData && ucx_transport_) return ucx_transport_->connect(address);
@@ -172,7 +201,6 @@ class EventLoop final : public Runtime {
 
   asio::io_context io_context_{1};
   const EventSink on_event_;
-  TimerQueue timers_{io_context_, [this] { report_exception(); }};
   std::optional<HostResolver> resolver_{std::in_place, *this, on_event_};
   ZeroCopySender zero_copy_sender_{on_event_};
   TcpContext control_context_{io_context_, *resolver_, zero_copy_sender_};

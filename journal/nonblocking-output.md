@@ -25,10 +25,11 @@ Only the last was built; the others were rejected by reasoning, not by measureme
 SIGKILL now loses the events of about the last millisecond. The checker already allowed 250 ms between
 an action and its event, because a process can be killed between the two, so no rule changed. A
 150 s random-fault run with 73 fault steps, 15 of them kills, had a complete record after
-the change. The cost in CPU time was not measured.
+the change.
 
-The thread sleeps for 1 ms after each batch. Without that, each event would wake it, and cost a
-`futex` call on the I/O thread in place of the `write`.
+The first line of a batch sets a timer that wakes the thread 1 ms later. At first the producer woke it
+with a `futex` call, and it slept only after large batches. A rank's few events then woke it 3 times for
+each turn. [turn-cost.md](turn-cost.md) has the CPU time of both designs.
 
 ## Details that matter
 

@@ -115,3 +115,40 @@ Dropping empty steps and the spreading rounds saved messages, and the event writ
 measurements added wake-ups. What remains untried: edge-triggered waits without `epoll_ctl`, one timer
 for each loop, the prefill RPC on the data connection, and gateways that each prefer a part of the
 workers, so that one step message carries many tokens. We expect none to gain more than 5% alone.
+
+## Trimming wake-ups and cold code
+Repeated runs showed that the code above was 4% behind release 554d556, which its single run had hidden.
+The largest addition was the event writers: 9 of a turn's 36 context switches, and 0.55 ms in their own threads.
+
+The method was the same quarter of the fleet at 700 turns/s for 6 s, with the variants in turn on two guests
+with 8 vCPUs. A figure is the mean of all runs on both. One variant's runs differ by up to 13% on one guest, so
+**a gain below 3% is a hint, not a proof**. Such short runs include the set-up of most connections.
+
+| Change, each against its predecessor in the same series | Runs of each | Good turns for each CPU-second | Kept |
+|---|---|---|---|
+| Release 554d556, and the code above | 8, 6 | 130.0, 124.6 | |
+| A timer wakes the line writer 1 ms after a line, and a batch needs one `stat` instead of two | 6 | 124.6 to 128.0 | yes |
+| Cached metric series, and events formatted without the JSON serializer or doubles | 8 | 131.3 to 134.6 | yes |
+| Fewer copies in parsing a prompt, and no `EPOLLOUT` after a connect | 8 | 132.0 to 131.5; the gateway's 1.12 ms became 1.09 | yes |
+| A connection stops its checks with its last load, instead of waking once more | 8 | 131.5 to 135.0 | yes |
+| The line writer waits 50 ms | 8 | 135.0 to 140.1 | no: SIGKILL would lose the events that explain a failure |
+| One queue for a loop's timers, so that a cancelled one wakes nobody | 10 | 131.9 to 134.5, with no gain on one guest | no |
+| The same, and a withdrawn read watermark cancels its timer | 10 | 134.5 to 134.5 | no |
+| Static protobuf, Boost.JSON and libstdc++ | 6 | 128.0 to 129.6 | no: they would miss Debian's updates |
+| One `malloc` arena on huge pages | 6 | 128.0 to 129.2 | no: it adds memory to each process |
+| **Release 554d556, and all that was kept** | 18 | **136.3, 133.3** | |
+
+The binaries after the first change also have the other commits of those minutes. The timer queue is in the
+commit "Keep an event loop's timers in one queue". It reads the clock after the socket handlers instead of
+at the poll, so after a pause more timers can run before the input does. That needs more than a doubtful 2%.
+
+So the target of 1.5 times is missed: a turn costs about what it did in 554d556. On the slower guest, a worker
+spends 0.74 ms in the kernel's copy, 0.25 in CRC32C and 0.36 in the model's read, all waiting for memory. With
+prefill that is 3.45 ms, before a rank's splice or any message, and the target there is 5.3 ms out of 7.9.
+
+The rest is spread over code that is cold. A rank has 5 turns a second and a worker 14, and each turn's state
+sweeps the caches, so a small `sendmsg` costs about 30 us and a wake-up about as much in the scheduler alone.
+
+**Wrong guesses:** we expected TLB misses in the heap to explain the cold code, but huge pages gained 1%. We also
+expected a queue of timers to be worth as much as the writer. Link-time and profile-guided optimization are untried.
+What could reach the target is a protocol with fewer hops, such as the prefill RPC on the data connection.

@@ -122,6 +122,8 @@ void ReceiveConnection::end_read(ReadId read_id, ReadOutcome outcome) {
         read.checksummer.get_offset() - read.request.destination.get_begin_offset();
     read.request.progress->set_value({.received_bytes = byte_count, .published_bytes = byte_count});
   }
+  // Otherwise the next check would wake this thread only to do the same.
+  if (reads_.empty() && !outcome.failure) start_idle_timer();
   outcome.stall_clock = read.stall_clock;
   read.request.on_done(outcome);
 }

@@ -80,3 +80,7 @@ Anything but data and one-line comments now fails the attempt.
   Each trial now starts by checking a transfer from each instance, and restarts one that fails.
 - The first prompts repeated a list of 24 random words, and the model continued only 2 of 11
   correctly. A repeated sentence with five random words was continued correctly 16 times of 16.
+- The first 30-minute run failed `check` with 16 `missing_fallback` violations. Each was a client's
+  abort during a transfer. The rule looked for `decode_end` on the node of the load, and in front of
+  vLLM the gateway writes it, in these cases 3 to 70 ms before the abandon. The rule now takes it from
+  any node, with the same time limit, and the unchanged record passes.

@@ -82,10 +82,12 @@ const EventList& get_admitted_attempt(const Evidence& evidence, const Load& load
   return last_admit != nullptr ? evidence.index.get_attempt(*last_admit) : load.events;
 }
 
+// In front of vLLM the gateway writes an attempt's `admit` and `decode_end`, so the next two rules
+// take them from any node.
 void check_open_load(const Evidence& evidence, const Load& load, Findings& findings) {
   const EventList& admitted_attempt = get_admitted_attempt(evidence, load);
-  const EventRecord* decode_end = admitted_attempt.find_event("decode_end", load.start.node);
-  const EventRecord* admit = admitted_attempt.find_event("admit", load.start.node);
+  const EventRecord* decode_end = admitted_attempt.find_event("decode_end");
+  const EventRecord* admit = admitted_attempt.find_event("admit");
   // A load may wait for prefill, but not beyond its request's end or deadline.
   double due_ms = admit != nullptr ? admit->deadline_ms.value_or(kForever) : kForever;
   if (decode_end != nullptr) due_ms = std::min(due_ms, decode_end->time_ms);
@@ -100,7 +102,7 @@ void check_fallback(const Evidence& evidence, const Load& load, Findings& findin
   if (load.end->event != "abandon") return;
   const EventRecord* next = load.events.find_event("fallback", load.start.node);
   if (next == nullptr) {
-    next = get_admitted_attempt(evidence, load).find_event("decode_end", load.start.node);
+    next = get_admitted_attempt(evidence, load).find_event("decode_end");
   }
   const bool is_late = next == nullptr
                            ? evidence.has_outlived(*load.end, kFallbackMs)

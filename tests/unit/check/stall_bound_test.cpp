@@ -99,6 +99,18 @@ TEST_F(StallBoundTest, AcceptsCancellationInsteadOfFallback) {
   EXPECT_THAT(list_violations(), Contains("stall_bound: missing_fallback"));
 }
 
+TEST_F(StallBoundTest, TimesACancellationThatTheGatewayRecords) {
+  add_fallback(1000, 1500);
+  remove_events("fallback");
+  get_request().status = 0;
+  get_request().outcome = "cancelled";
+  get_event("admit").node = get_event("decode_end").node = "gateway/0";
+  get_event("decode_end").time_ms = 1490;
+  EXPECT_THAT(list_violations(), IsEmpty());
+  get_event("decode_end").time_ms = 2001;
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: missing_fallback"));
+}
+
 /// After a fallback, the worker loads from pod/2 under attempt 10001, and the client cancels.
 class SecondAttemptTest : public RecordFixture {
  protected:

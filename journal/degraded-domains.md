@@ -57,3 +57,11 @@ times, and each time its ranks took a new incarnation in place and passed a prob
 had just drained. The pod was never degraded, and kept 19% of its fair share against a target of 10%.
 The evidence now belongs to the ranks' processes, and a second verdict within 3 s of a readmission
 degrades the pod by itself.
+
+## A wrong guess: late handoffs are not independent
+
+At three times the capacity, with 3 pods of 2 ranks on 8 CPUs, one of two runs degraded a healthy
+pod. One starved job held up both of its queues, and the workers abandoned nine handoffs within
+100 ms. They had started over 850 ms, which passed for persistence. The deciding handoff must now
+also have started after the first late one ended. That costs nothing for a real fault, whose first
+handoff is abandoned within about 400 ms.

@@ -35,7 +35,8 @@ void FleetLevelCounts::add_handoff(std::size_t level_count) {
   recent.add_handoff(level_count, 1 - 1 / kRecentHandoffCount);
 }
 
-OutlierDetector::Result OutlierDetector::add_handoff(TimePoint start_time, std::size_t level_count,
+OutlierDetector::Result OutlierDetector::add_handoff(TimePoint start_time, TimePoint end_time,
+                                                     std::size_t level_count,
                                                      const FleetLevelCounts& fleet) {
   Result result = Result::kInconclusive;
   for (std::size_t level = 1; level < kLevelCount; ++level) {
@@ -43,7 +44,8 @@ OutlierDetector::Result OutlierDetector::add_handoff(TimePoint start_time, std::
     const bool is_late = level < level_count;
     if (run.evidence == 0) {
       if (!is_late) continue;
-      run = {.start_time = start_time, .excluded = fleet.cumulative};
+      run = {.persistence_time = std::max(start_time + kPersistenceTime, end_time),
+             .excluded = fleet.cumulative};
     }
     // The recent share shows the usual noise, and the concurrent one the onset of a load.
     const double recent_share = (fleet.recent.reached[level - 1] + 1) / (fleet.recent.total + 2);
@@ -56,9 +58,8 @@ OutlierDetector::Result OutlierDetector::add_handoff(TimePoint start_time, std::
     run.evidence = std::clamp(run.evidence + std::log(likelihood_ratio), 0.0, kSignificantEvidence);
     run.excluded.add_handoff(level_count);
     if (run.evidence == kSignificantEvidence) {
-      result =
-          std::max(result, start_time - run.start_time >= kPersistenceTime ? Result::kPersistent
-                                                                           : Result::kSignificant);
+      result = std::max(
+          result, start_time >= run.persistence_time ? Result::kPersistent : Result::kSignificant);
     }
   }
   return result;

@@ -41,19 +41,21 @@ class OutlierDetector {
     kInconclusive,
     /// The pod is later than its peers, but one pause or failure could explain that.
     kSignificant,
-    /// The late handoffs also started over a longer time than any verdict takes.
+    /// The late handoffs also started over a longer time than any verdict takes, and the last
+    /// one started after the first had ended, so they did not all wait in one queue.
     kPersistent,
   };
 
   /// `fleet` does not count this handoff yet.
-  [[nodiscard]] Result add_handoff(TimePoint start_time, std::size_t level_count,
-                                   const FleetLevelCounts& fleet);
+  [[nodiscard]] Result add_handoff(TimePoint start_time, TimePoint end_time,
+                                   std::size_t level_count, const FleetLevelCounts& fleet);
 
  private:
   /// The handoffs since the evidence of one level was last 0.
   struct Run {
     double evidence = 0;
-    TimePoint start_time;
+    /// Handoffs that start from this time on show that the lateness persists.
+    TimePoint persistence_time;
     /// `FleetLevelCounts::cumulative` at the start of the run, plus the pod's handoffs since. The
     /// difference from the present counts is what the peers did during the run.
     LevelCounts excluded;

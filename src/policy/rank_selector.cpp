@@ -289,8 +289,8 @@ class RankSelector::Impl {
       if (pod.share == 1) restore_pod(now, pod, "on_time");
       return;
     }
-    const OutlierDetector::Result result =
-        pod.detector.add_handoff(handoff.start_time, level_count, fleet_counts_);
+    const OutlierDetector::Result result = pod.detector.add_handoff(
+        handoff.start_time, handoff.start_time + elapsed_time, level_count, fleet_counts_);
     fleet_counts_.add_handoff(level_count);
     if (is_delivered) {
       baseline_.add_sample(handoff.prefill_time, handoff.get_predicted_time(), elapsed_time);

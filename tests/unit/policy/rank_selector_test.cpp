@@ -182,6 +182,20 @@ TEST_P(DegradedPod, IsNotOneThatPausedOnce) {
   EXPECT_THAT(events_, IsEmpty());
 }
 
+TEST_P(DegradedPod, IsNotOneWhoseQueueWasAbandonedAtOnce) {
+  std::vector<HandoffId> handoff_ids;
+  for (int count = 0; count < 20; ++count) {
+    const Placement placement{.domain = {"host/0", "pod/0"}, .incarnation = 1, .ranks = {{}}};
+    handoff_ids.push_back(selector_.start_handoff(now_, placement, 1ms));
+    run_for(100ms);
+  }
+  for (const HandoffId handoff_id : handoff_ids) {
+    selector_.finish_handoff(now_, handoff_id, HandoffOutcome::kAbandoned);
+  }
+  run_for(10s);
+  EXPECT_THAT(events_, IsEmpty());
+}
+
 TEST_P(DegradedPod, CountIsAtMostHalfOfThePods) {
   for (std::size_t pod_count = 1; pod_count < GetParam().pod_count; ++pod_count) {
     set_all_slowdowns(1000, pod_count);

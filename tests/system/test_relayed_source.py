@@ -22,9 +22,10 @@ IDLE_GAP_MS = 5500
 
 
 @pytest.fixture
-def relayed(start_role_cluster, exit_stack):
+def relayed(start_role_cluster, exit_stack, request):
     """A cluster with one rank, and the relays in front of its data and RPC ports."""
-    cluster = start_role_cluster(pool_bytes=POOL_BYTES, decode_pool_bytes=POOL_BYTES)
+    settings = getattr(request, "param", {})
+    cluster = start_role_cluster(pool_bytes=POOL_BYTES, decode_pool_bytes=POOL_BYTES, **settings)
     relay_host = get_loopback_host(1)
     (port,) = cluster.start_pod(0, advertised_host=relay_host)
     data_relay = DataRelay((relay_host, port), (cluster.host, port), BLOCK_BYTES)
@@ -92,13 +93,21 @@ def test_source_frozen_within_a_block_is_abandoned(relayed, block_index, withhel
     assert_recovery(cluster, data_relay)
 
 
+# The worker rescues a handoff that is one silence timeout late. With the largest such timeout, the
+# stall bound has to end the load.
+@pytest.mark.parametrize(
+    ("relayed", "reason"),
+    [({}, "slow"), ({"silence_timeout_ms": 1700}, "stalled")],
+    indirect=["relayed"],
+    ids=["rescue", "stall_bound"],
+)
 @pytest.mark.parametrize("delivered_block_count", [0, 3])
-def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, delivered_block_count):
+def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, reason, delivered_block_count):
     """https://github.com/vllm-project/vllm/pull/56836: only the load's own payload counts."""
     cluster, data_relay, _ = relayed
 
     def drop_later_blocks(link, block):
-        # No further block is announced, so only the stall bound can end the load.
+        # No further block is announced, so the connection never counts as silent.
         if block.index < delivered_block_count:
             published_bytes = (block.index + 1) * BLOCK_BYTES
             forward_block(link, dataclasses.replace(block, published_bytes=published_bytes))
@@ -115,7 +124,7 @@ def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, delivered_block_c
 
     data_relay.on_block = drop_later_blocks
     data_relay.on_consumer_message = answer_with_noise
-    assert send_request_and_assert_fallback(cluster)["reason"] == "stalled"
+    assert send_request_and_assert_fallback(cluster)["reason"] == reason
     assert cluster.events.find("late_bytes")
     assert_no_verdict(cluster)
     data_relay.close_links()

@@ -7,7 +7,7 @@ install(TARGETS kvhandoff EXPORT kvhandoff_targets INCLUDES DESTINATION ${CMAKE_
 install(DIRECTORY include/kvhandoff TYPE INCLUDE)
 install(EXPORT kvhandoff_targets NAMESPACE kvhandoff:: FILE kvhandoff-targets.cmake
         DESTINATION ${config_directory})
-write_basic_package_version_file(kvhandoff-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(kvhandoff-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/kvhandoff-config.cmake cmake/library_dependencies.cmake
               ${PROJECT_BINARY_DIR}/kvhandoff-config-version.cmake
         DESTINATION ${config_directory})

@@ -129,3 +129,21 @@ completed. 44 passed. Both scenarios of long work still refused short requests, 
 The review also found that `check` did not follow a second attempt to its admission. It reported
 `missing_fallback` when a client cancelled during one, and missed such a load if it never ended.
 `SecondAttemptTest.*` covers both.
+
+## Repeat on the code of release 0.2.0
+
+The unchanged harness passed 47 of 49 scenarios, on 8 cores while clang-tidy and two vLLM instances
+ran on the others. It sent 63,964 requests, with no wrong output. Both scenarios of long prompts
+beside short ones passed. The two failures break promise 5, and were not rerun or fixed:
+
+| Scenario | Result |
+|---|---|
+| 10 times the capacity, from a cold start, with 4 s timeouts | 2 accepted requests got a 503 at their deadline, beside 668 that completed. |
+| 6,000 requests/s | 22 accepted requests got a 503, one response ended 789 ms late and one error came 272 ms late, beside 2,422 that completed. |
+
+The two requests of the first row were traced. They were admitted 250 ms into the overload, fell back
+from a starved rank at 1.5 s, and then did not finish local prefill in the remaining 2.5 s. The likely
+cause is that refusing the overload takes the CPUs that the fake devices share, so a device is several
+times slower than the speed at which it reserved time. A larger margin would only move that limit.
+A fix needs either devices that do not share the gateway's CPUs, or a reservation that a gateway can
+move to another worker.

@@ -112,3 +112,9 @@ Where the table names a mutation, we applied it to the library and ran the unit 
 | `ClaimedOfferDoesNotHideNewerExpiredOnes` | No. A working engine keeps its unpublished offer even if a claim does not stop the claim timer. `ClaimTimeoutDoesNotEndARunningLoad` restores that half. |
 | `PayloadOfAnotherReadIsNoProgress` | Yes. Counting late bytes as progress fails it. |
 | `test_pongs_and_irrelevant_chunks_are_not_progress` | Yes, by reading. Its forged pongs name no read and now have no effect, but the relay also forwards the real ones. |
+
+## Repeat on the code of release 0.2.0
+
+All 61 scenarios pass, with 13,828 loads compared byte for byte. The harness changed in one place, and
+no rule did. It had sent all its requests from one datagram socket, so a paused pod filled that
+socket's buffer and requests to the healthy pod were dropped too. It now has one socket for each peer.

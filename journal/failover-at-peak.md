@@ -67,3 +67,28 @@ In one earlier fleet run at 80% load, local prefill starved the ranks for 18 s o
 12,934 requests fell back as `prefill_stalled`. None was refused, and fault goodput was 100%. Such requests
 now count towards `HandoffLimit`, so the same episode could cause refusals. Workers' compute at nice 15
 recovered sooner from a burst, but refused twice as many requests in two runs, and was not kept.
+
+## Ten fault kinds and a 500 ms budget
+The first ten-kind run at full size was at 90% load by mistake, and each worker had one receive thread.
+Only 41 to 93% of the affected requests met 500 ms, by kind, and 85 requests were refused. The capacity
+was 53.6 turns/s then. Several receive and reader threads hardly changed it (54.5 turns/s), but they
+shortened the rescue. The load differs too, so the runs below do not show what the threads gain alone.
+
+Two runs at 60e052c, at 80% load with one seed, had no refusal, failure or false verdict in 24,820 requests:
+
+| Fault | Affected | Within 500 ms | Added TTFT p99, ms |
+|---|---|---|---|
+| kill | 67, 70 | 100%, 100% | 220, 127 |
+| silent kill | 75, 71 | 100%, 100% | 209, 327 |
+| pause | 79, 67 | 97.4%, 98.5% | 552, 566 |
+| partition | 76, 87 | 98.6%, 96.5% | 503, 576 |
+| frozen data path | 116, 126 | 99.1%, 99.2% | 383, 416 |
+| large packets dropped | 130, 167 | 98.4%, 97.6% | 513, 567 |
+| host paused | 27, 28 | 96.2%, 96.4% | 515, 513 |
+| slow link | 41, 46 | 90.2%, 89.1% | 1,027, 850 |
+| slow compute | 53, 51 | 96.2%, 98.0% | 599, 565 |
+| repeated pauses | 66, 48 | 92.4%, 97.9% | 675, 541 |
+
+Except on the slow link, no affected request lost more than 675 ms. Their run without faults had 112 `slow`
+fallbacks in 12,410 requests while the hypervisor withheld 270 CPU-seconds; we have no such run on a quiet host.
+The capacity run, at 90 turns/s offered, marked one healthy pod as degraded for its abandoned handoffs.

@@ -161,3 +161,16 @@ failures. A seed replays only on the commit "Require two refusals of a data port
 | 290755 | A load waited 2,025 ms for a hung engine whose process also paused repeatedly. | Fixed. The source's clock left out its pauses, while its pongs kept the load alive. Short pauses now count. |
 | 262384 | A single tracker declared a pod dead after a partition of 262 ms. | Open, and stated in the guarantees. Isolation starts at 275 ms, and a lower limit is too close to the heartbeat interval. |
 | 222939, 225540 | A request ended 95 ms late, and one failed, after second attempts on ranks that did not start them. | A rank ignored the cancellation of a finished job, so dropped second attempts held its pool. |
+
+## Two seeds that still fail in release 0.2.0
+
+Of seeds 1 to 100,000, two end in a false `dead` verdict, and both have a single tracker. In 95848 the
+tracker is cut off for 253 ms, which is below the 275 ms at which it notices its isolation. In 82657
+it restarts at a new address and is cut off before any watcher has reached it. The check is right to
+report them, and was left as it is.
+
+Two fixes for the first were considered and not built. A threshold of 200 ms only narrows the window
+to one tick, and makes a tracker ping its watchers between any two heartbeats of a lone rank. A grace
+period after every gap of 200 ms in all heartbeats would never end for a lone rank whose heartbeat
+interval is configured above that. A better design would have the tracker learn of a cut from its own
+retransmissions, which also needs no watcher and so covers the second seed.

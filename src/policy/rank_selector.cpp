@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <random>
 #include <unordered_map>
 #include <utility>
@@ -116,6 +117,8 @@ class RankSelector::Impl {
     pod->status = status;
     pod->queues.resize(status.ranks.size());
     if (status.ranks.empty()) pods_.erase(pod);
+    search_order_.resize(pods_.size());
+    std::iota(search_order_.begin(), search_order_.end(), 0);
     count_pods();
   }
 
@@ -136,10 +139,11 @@ class RankSelector::Impl {
     ++selection_count_;
     Candidate best;
     Candidate trial;
-    // The search starts at random, so that gateways do not all choose the same idle rank.
-    const std::size_t first_pod = random_();
+    // The first idle pod wins, so the search shuffles as it goes. From a random start in a fixed
+    // order, the pod after several unusable ones would get all of their requests.
     for (std::size_t offset = 0; offset < pods_.size(); ++offset) {
-      const Pod& pod = pods_[(first_pod + offset) % pods_.size()];
+      std::swap(search_order_[offset], search_order_[offset + random_() % (pods_.size() - offset)]);
+      const Pod& pod = pods_[search_order_[offset]];
       if (!pod.is_healthy() || pod.status.domain.host == excluded_host) continue;
       if (pod.share < 1) {
         if (is_trial_due(now, pod, prefill_time))
@@ -346,6 +350,8 @@ class RankSelector::Impl {
   EventSink on_event_;
   /// Sorted by name.
   std::vector<Pod> pods_;
+  /// A permutation of the indexes of `pods_`.
+  std::vector<std::size_t> search_order_;
   std::size_t healthy_pod_count_ = 0;
   /// The healthy pods whose `share` is below 1.
   std::size_t limited_pod_count_ = 0;

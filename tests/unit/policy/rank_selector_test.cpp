@@ -59,6 +59,20 @@ TEST(RankSelector, SkipsAndCountsRanksThatAreOutOfService) {
   EXPECT_EQ(selector.get_rank_counts().lost, 5);
 }
 
+TEST(RankSelector, SpreadsTheRequestsOfAdjacentDeadPodsOverAllOthers) {
+  RankSelector selector(1);
+  for (std::size_t index = 10; index < 74; ++index) {
+    selector.update_pod(kStart,
+                        create_pod(index, 8, 1, index < 26 ? Verdict::kDead : Verdict::kHealthy));
+  }
+  std::map<std::string, int> request_counts;
+  for (int count = 0; count < 48 * 1000; ++count) {
+    ++request_counts[selector.select_ranks(kStart, 1ms, 1)->domain.pod];
+  }
+  EXPECT_THAT(request_counts, SizeIs(48));
+  EXPECT_THAT(request_counts, testing::Each(testing::Pair(testing::_, testing::Lt(1200))));
+}
+
 TEST(RankSelector, AbandonedWorkDoesNotMakeItsRankSeemIdle) {
   RankSelector selector(1);
   selector.update_pod(kStart, create_pod(0, 1));

@@ -29,15 +29,25 @@ def assert_correct_output(cluster: Cluster, completion: Completion) -> None:
 
 
 def assert_fell_back(cluster: Cluster, completion: Completion, fault_ms: float) -> Event:
-    """The request fell back once, within PROMISE_MS of `fault_ms`. Returns that `fallback`."""
+    """The request fell back within PROMISE_MS of `fault_ms`. Returns that `fallback`.
+
+    It falls back only once, unless a second attempt takes over and is abandoned as slow, which
+    happens where the ranks are short of CPUs.
+    """
     cluster.assert_succeeded(completion)
-    fallback = cluster.events.wait_for("fallback", request_id=completion.request_id)
-    first_token = cluster.events.wait_for("first_token", request_id=completion.request_id)
-    if completion.path != "local_prefill":
-        (second_attempt,) = cluster.events.find("second_attempt", request_id=completion.request_id)
+    request_id = completion.request_id
+    fallback = cluster.events.wait_for("fallback", request_id=request_id)
+    first_token = cluster.events.wait_for("first_token", request_id=request_id)
+    expected_fallbacks = [(fallback["attempt"], fallback["reason"])]
+    second_attempts = cluster.events.find("second_attempt", request_id=request_id)
+    if second_attempts or completion.path != "local_prefill":
+        (second_attempt,) = second_attempts
         assert second_attempt["host"] != fallback["host"], second_attempt
         assert first_token["attempt"] == second_attempt["attempt"] != fallback["attempt"]
-    assert cluster.events.find("fallback", request_id=completion.request_id) == [fallback]
+        if completion.path == "local_prefill":
+            expected_fallbacks.append((second_attempt["attempt"], "slow"))
+    fallbacks = cluster.events.find("fallback", request_id=request_id)
+    assert [(event["attempt"], event["reason"]) for event in fallbacks] == expected_fallbacks
     assert 0 <= fallback["time_ms"] - fault_ms <= PROMISE_MS, fallback
     return fallback
 

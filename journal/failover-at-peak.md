@@ -92,3 +92,21 @@ Two runs at 60e052c, at 80% load with one seed, had no refusal, failure or false
 Except on the slow link, no affected request lost more than 675 ms. Their run without faults had 112 `slow`
 fallbacks in 12,410 requests while the hypervisor withheld 270 CPU-seconds; we have no such run on a quiet host.
 The capacity run, at 90 turns/s offered, marked one healthy pod as degraded for its abandoned handoffs.
+
+## The fleet can still fall behind at 80% load
+Five runs of `peak_fleet.json` at 3,650 turns/s, all before "Spread the requests of unusable pods over all others":
+
+| Commit, seed | Faults | CPU-seconds withheld | Refused | `slow` fallbacks | Worst kind within 500 ms |
+|---|---|---|---|---|---|
+| 10b2b8f, 1 | no | 142 | 6,452 | 13,553 | |
+| 10b2b8f, 1 | yes | not recorded | 0 | not recorded | 100% |
+| 2d48dcd, 2 | no | 670 | 0 | 8 | |
+| 2d48dcd, 2 | yes | 396 | 4,130 | 25,782 | 17.3% (slow link); silent kill 97.7% |
+| 2d48dcd, 2 | yes | 270 | 0 | 1,002 | 99.6% (slow link) |
+
+The last three withheld figures include a 28 s run of another scenario. We first blamed the hypervisor
+for the first row, but the run that lost the most CPU time was clean, so the total does not predict an
+episode. Both bad runs have about 2 to 6 `slow` fallbacks for each refusal. Our untested guess is a feedback loop: a short
+stall makes handoffs late everywhere, and their local prefills take the CPU time that the remaining
+handoffs need. The slow hosts kept 76% of their share in that run, which fits peers that were late too.
+The event files were not kept, so the next step is to repeat the run and read the first second of an episode.

@@ -65,3 +65,16 @@ pod. One starved job held up both of its queues, and the workers abandoned nine 
 100 ms. They had started over 850 ms, which passed for persistence. The deciding handoff must now
 also have started after the first late one ended. That costs nothing for a real fault, whose first
 handoff is abandoned within about 400 ms.
+
+## A wrong guess: a random start is a random choice
+
+The search for an idle pod started at a random index and went on in name order, as it had in 554d556.
+So the pod after 16 lost ones got 17 shares. On loopback that cost nothing. On 140 machines with
+half-used links, that pod's link saturated, it was degraded, and the hot spot moved on to the next
+name without end: 605 false verdicts in one run. Shuffling during the search left 3, and cut the
+busiest pod from 172 requests a second to 41.
+
+The new order also failed a test of the vLLM gateway, by 36 ms. That exposed a second defect: each
+prefill that was abandoned as slow entered the fleet's cost estimate, so the slow instance raised the
+threshold by which it was judged, and successive requests waited from 951 ms up to 2,036 ms. Such a
+sample now counts only if no other was taken meanwhile, and the same requests wait 951 to 1,113 ms.

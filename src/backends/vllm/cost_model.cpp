@@ -45,6 +45,13 @@ void CostModel::record_prefill(TimePoint now, std::size_t token_count, double co
   std::optional<policy::CostEstimator>& estimator = estimators_.at(get_class_index(token_count));
   if (!estimator) estimator = prior_;
   estimator->add_sample(now, count_units(token_count, computed_fraction), time);
+  last_sample_times_.at(get_class_index(token_count)) = now;
+}
+
+void CostModel::record_abandoned_prefill(TimePoint now, std::size_t token_count, Duration time) {
+  if (last_sample_times_.at(get_class_index(token_count)) <= now - time) {
+    record_prefill(now, token_count, 1, time);
+  }
 }
 
 void CostModel::record_local_prefill(TimePoint now, std::size_t token_count, Duration time) {

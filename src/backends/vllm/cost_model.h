@@ -27,6 +27,10 @@ class CostModel {
   /// `computed_fraction` is the part of the prompt that was not a prefix hit.
   void record_prefill(TimePoint now, std::size_t token_count, double computed_fraction,
                       Duration time);
+  /// A prefill that was abandoned as slow after `time`. It counts only if no prompt of its size
+  /// class was measured meanwhile: a fleet that has become slower must be measured again, but one
+  /// slow instance must not raise the estimate by which it is judged.
+  void record_abandoned_prefill(TimePoint now, std::size_t token_count, Duration time);
   void record_local_prefill(TimePoint now, std::size_t token_count, Duration time);
 
  private:
@@ -40,6 +44,7 @@ class CostModel {
   policy::CostEstimator prior_{
       {.prior_time_per_unit = std::chrono::microseconds(50), .horizon = kHorizon}};
   std::array<std::optional<policy::CostEstimator>, kClassCount> estimators_;
+  std::array<TimePoint, kClassCount> last_sample_times_{};
   /// Its unit is one second on a prefill instance.
   policy::CostEstimator local_estimator_{{.prior_time_per_unit = std::chrono::seconds(1),
                                           .prior_unit_count = 0.1,

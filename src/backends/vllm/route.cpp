@@ -133,26 +133,24 @@ TimePoint Assignment::get_last_fallback_time() const {
 }
 
 void Assignment::record_prefill(double computed_fraction) {
-  record_prefill_time(computed_fraction);
+  planner_.costs_.record_prefill(runtime_.get_time(), route_.token_count, computed_fraction,
+                                 get_prefill_time());
   route_.prefill_engine->last_reply_time = runtime_.get_time();
   route_.decode_engine->schedule.record_handoff(runtime_.get_time(), /*is_delivered=*/true);
   planner_.fleet_.get_rank_selector().finish_prefill(runtime_.get_time(), handoff_id_.value());
 }
 
 // An engine prefills in arrival order, so a request's own time starts with the previous reply.
-void Assignment::record_prefill_time(double computed_fraction) {
-  const TimePoint now = runtime_.get_time();
-  planner_.costs_.record_prefill(
-      now, route_.token_count, computed_fraction,
-      now - std::max(start_time_, route_.prefill_engine->last_reply_time));
+Duration Assignment::get_prefill_time() const {
+  return runtime_.get_time() - std::max(start_time_, route_.prefill_engine->last_reply_time);
 }
 
 void Assignment::record_fallback(HandoffOutcome outcome, bool is_slow) {
   const TimePoint now = runtime_.get_time();
   local_start_time_ =
       now + estimate_fallback_time() - planner_.costs_.estimate_local_time(now, route_.token_count);
-  // Without this sample, a fleet that has become slower would never be measured again.
-  if (is_slow) record_prefill_time(1);
+  if (is_slow)
+    planner_.costs_.record_abandoned_prefill(now, route_.token_count, get_prefill_time());
   finish_handoff(outcome);
   policy::ReservationSchedule& schedule = route_.decode_engine->schedule;
   if (outcome == HandoffOutcome::kAbandoned) schedule.record_handoff(now, /*is_delivered=*/false);

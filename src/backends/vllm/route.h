@@ -77,7 +77,7 @@ class Assignment {
 
  private:
   void finish_handoff(policy::HandoffOutcome outcome);
-  void record_prefill_time(double computed_fraction);
+  [[nodiscard]] Duration get_prefill_time() const;
 
   Runtime& runtime_;
   RoutePlanner& planner_;

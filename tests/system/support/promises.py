@@ -48,6 +48,8 @@ def assert_fell_back(cluster: Cluster, completion: Completion, fault_ms: float) 
             expected_fallbacks.append((second_attempt["attempt"], "slow"))
     fallbacks = cluster.events.find("fallback", request_id=request_id)
     assert [(event["attempt"], event["reason"]) for event in fallbacks] == expected_fallbacks
+    if len(fallbacks) > 1:
+        assert fallbacks[1]["time_ms"] - second_attempts[0]["time_ms"] <= PROMISE_MS, fallbacks
     assert 0 <= fallback["time_ms"] - fault_ms <= PROMISE_MS, fallback
     return fallback
 

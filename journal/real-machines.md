@@ -91,7 +91,7 @@ Under loss, the client itself sent 1% of its requests over 1 s late, which the T
 
 The slow link misses the target of 99% within 500 ms, and both periods miss the targets of no exclusion and
 at most 0.1% needless fallbacks. Almost all fallbacks without a fault have the reason `slow`. Local prefill
-takes about 2 ms here and a transfer about 30 ms, so they cost little; we did not measure them with real sizes.
+takes only about 2 ms here, which favours abandoning a late transfer; we did not measure this with real sizes.
 
 ## Errors of the measurement
 
@@ -106,12 +106,13 @@ takes about 2 ms here and a transfer about 30 ms, so they cost little; we did no
 
 `scenarios/soak.json` on one 8-vCPU machine, at 140 turns/s. No run had a refusal, a wrong output, a false
 verdict or a violation. Every failed request was a broken connection to a gateway that a fault had killed or
-reset while the request was open. Fault counts include each step of a compound fault.
+reset at that time. Fault counts include each step of a compound fault.
 
 | Commit | Minutes | Fault seed | Faults | Requests | Succeeded | Cancelled by the client | Failed: gateway killed; reset |
 |---|---|---|---|---|---|---|---|
 | 60e052c | 8 | 2 | 147 | 66,792 | 62,376 | 3,158 | 1,118; 140 |
 | ef4f3dd | 20 | 1 | 320 | 167,651 | 156,277 | 8,002 | 2,515; 857 |
+| 1cf8a8e | 15 | 1 | 244 | 125,604 | 116,807 | 6,025 | 2,044; 728 |
 
 ## Simulated seeds
 

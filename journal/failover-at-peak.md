@@ -110,3 +110,10 @@ episode. Both bad runs have about 2 to 6 `slow` fallbacks for each refusal. Our 
 stall makes handoffs late everywhere, and their local prefills take the CPU time that the remaining
 handoffs need. The slow hosts kept 76% of their share in that run, which fits peers that were late too.
 The event files were not kept, so the next step is to repeat the run and read the first second of an episode.
+
+## The fleet on the final code of 0.2.0
+
+The guess that the skew of placement caused the fleet to fall behind was wrong, or at least incomplete.
+Three more runs of `peak_fleet.json` after its correction refused 3,912, 838 and 0 requests, with
+10,764, 2,679 and 827 `slow` fallbacks. The hypervisor withheld 185, 123 and 25 CPU-seconds from them.
+The first fell behind during the slow link, and the second during the kills.

@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(kvhandoff VERSION 0.2.0 LANGUAGES CXX
+project(kvhandoff VERSION 0.3.0 LANGUAGES CXX
         DESCRIPTION "Prefill-to-decode KV cache transfer that gives up quickly on a dead source")
 
 option(KVHANDOFF_BUILD_CLUSTER "Build the kvhandoff program" ${PROJECT_IS_TOP_LEVEL})

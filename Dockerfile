@@ -1,34 +1,34 @@
 # Two images; docs/kubernetes.md uses both.
 #   docker build --tag kvhandoff .                       the program, for every role
-#   docker build --tag kvhandoff-vllm --target vllm .    vLLM with the connector
+#   docker build --tag kvhandoff-vllm --target vllm .    vLLM's official image with the wheel
 ARG BASE_IMAGE=debian:12-slim
+ARG VLLM_IMAGE=vllm/vllm-openai:v0.33.0
+# Debian 12 with the Python version of VLLM_IMAGE.
+ARG WHEEL_BUILD_IMAGE=python:3.12-slim-bookworm
 
-FROM ${BASE_IMAGE} AS source
+FROM ${WHEEL_BUILD_IMAGE} AS wheel
 WORKDIR /source
 COPY scripts/install-packages.sh scripts/debian-packages.txt scripts/
-RUN scripts/install-packages.sh build package python && \
-    apt-get install --yes --no-install-recommends make
+RUN scripts/install-packages.sh build python
 COPY . .
+RUN python -m pip wheel --no-deps --wheel-dir /wheels .
 
-FROM source AS wheel
-RUN make wheel
-
-FROM ${BASE_IMAGE} AS vllm
-ARG VLLM_REQUIREMENT=vllm==0.33.0
-# Triton compiles its launchers at run time, with gcc and Python's headers.
-RUN apt-get update && \
-    apt-get install --yes --no-install-recommends gcc python3-dev python3-venv && \
-    rm -rf /var/lib/apt/lists/* && \
-    useradd --uid 10001 --create-home vllm && \
-    python3 -m venv /opt/vllm && \
-    /opt/vllm/bin/pip install --no-cache-dir "${VLLM_REQUIREMENT}"
-RUN --mount=type=bind,from=wheel,source=/source/build,target=/build \
-    /opt/vllm/bin/pip install --no-cache-dir /build/kvhandoff-*.whl
-ENV PATH=/opt/vllm/bin:${PATH} NVIDIA_DRIVER_CAPABILITIES=compute,utility
-USER 10001
+# That image has nvcc and the other compilers that vLLM calls at run time.
+FROM ${VLLM_IMAGE} AS vllm
+RUN --mount=type=bind,from=wheel,source=/wheels,target=/wheels \
+    python3 -m pip install --no-cache-dir --no-index /wheels/kvhandoff-*.whl && \
+    python3 -c 'import kvhandoff' && \
+    kvhandoff --version
+# The image's `vllm` user. Kubernetes' runAsNonRoot requires a numeric ID.
+USER 2000
+WORKDIR /home/vllm
 ENTRYPOINT ["vllm"]
 
-FROM source AS package
+FROM ${BASE_IMAGE} AS package
+WORKDIR /source
+COPY scripts/install-packages.sh scripts/debian-packages.txt scripts/
+RUN scripts/install-packages.sh build package
+COPY . .
 RUN make package
 
 FROM ${BASE_IMAGE} AS program

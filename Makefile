@@ -31,7 +31,8 @@ RUN_WITH_VLLM = PYTHONPATH=$(CURDIR)/build/vllm-packages $(VLLM_ENV)/bin/python
 .NOTPARALLEL:
 .PHONY: build demo install package wheel test build-tests test-unit test-system test-python \
   test-package test-connector test-wheels test-newest-ucx bench-peers \
-  asan tsan mutation-test fuzz lint lint-cpp lint-python format python-tools clean \
+  build-asan build-tsan build-fuzz asan-unit tsan-unit asan-system tsan-system asan-python \
+  vllm-scheduler asan tsan mutation-test fuzz lint lint-cpp lint-python format python-tools clean \
   demo-vllm test-vllm vllm-packages help
 
 build: ## Build the program at build/bin/kvhandoff
@@ -72,10 +73,13 @@ test-system: build-tests ## Tests on clusters of real processes
 test-package: build-tests ## Tests of the installed library, the Debian package and the wheel
 	$(PYTHON) -m pytest tests/package $(PYTEST_FLAGS)
 
-test-connector: build-tests ## Tests of the vLLM connector against vLLM's scheduler
-	scripts/install-vllm-scheduler.sh .cache/vllm-$(VLLM_VERSION) $(VLLM_VERSION)
+test-connector: build-tests vllm-scheduler ## Tests of the vLLM connector against vLLM's scheduler
 	PYTHONPATH=$(CURDIR)/build/python .cache/vllm-$(VLLM_VERSION)/bin/python -m pytest \
 	  tests/connector $(PYTEST_FLAGS)
+
+vllm-scheduler:
+	@$(INSTALL_PACKAGES) python
+	scripts/install-vllm-scheduler.sh .cache/vllm-$(VLLM_VERSION) $(VLLM_VERSION)
 
 test-vllm: vllm-packages ## Tests of the gateway and the connector with real vLLM instances
 	@$(RUN_WITH_VLLM) -c 'import pytest' 2>/dev/null || \
@@ -83,6 +87,7 @@ test-vllm: vllm-packages ## Tests of the gateway and the connector with real vLL
 	$(RUN_WITH_VLLM) -m pytest tests/vllm_fleet $(PYTEST_FLAGS)
 
 # Installs this checkout's wheel for the Python of VLLM_ENV, and leaves that environment unchanged.
+# The wheel omits the program, which `make build` has compiled already.
 vllm-packages:
 	@test -n "$(VLLM_ENV)" -a -x "$(VLLM_ENV)/bin/vllm" || { echo "No vLLM was found. Set VLLM_ENV" \
 	  "to an environment with a CPU build of it; docs/vllm.md says how to install one."; exit 1; }
@@ -90,6 +95,7 @@ vllm-packages:
 	@$(INSTALL_PACKAGES) python
 	rm -rf build/vllm-packages
 	$(VLLM_ENV)/bin/python -m pip install --quiet --target build/vllm-packages \
+	  --config-settings cmake.define.KVHANDOFF_BUILD_CLUSTER=OFF \
 	  --config-settings build-dir=build/vllm-wheel .
 
 test-wheels: ## Install the wheel next to PyTorch for each supported Python; needs micromamba
@@ -111,26 +117,42 @@ build-tests:
 	cmake --preset test --log-level=WARNING
 	cmake --build build
 
-asan: ## Unit and system tests under AddressSanitizer and UndefinedBehaviorSanitizer
-tsan: ## Unit and system tests under ThreadSanitizer
-asan: export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/leak-suppressions.txt:print_suppressions=0
-asan tsan: CORES_PER_SYSTEM_TEST := 6
-asan tsan: python-tools
-	@$(INSTALL_PACKAGES) build test sanitize
-	cmake --preset $@ --log-level=WARNING
-	cmake --build build-$@
-	ctest --preset $@
-	$(call run_system_tests,build-$@) -m 'not heavy'
+asan: asan-unit asan-python asan-system ## Tests under AddressSanitizer and UBSan
+tsan: tsan-unit tsan-system ## Tests under ThreadSanitizer
+
+asan-%: export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/leak-suppressions.txt:print_suppressions=0
+
+asan-unit tsan-unit: %-unit: build-%
+	ctest --preset $*
+
+asan-system tsan-system: CORES_PER_SYSTEM_TEST := 6
+asan-system tsan-system: %-system: build-% python-tools
+	$(call run_system_tests,build-$*) -m 'not heavy'
+
+# The interpreter is not instrumented, so it preloads the sanitizer's runtime, and libstdc++ for the
+# runtime's __cxa_throw interceptor. CPython does not free its objects at exit, hence detect_leaks=0.
+# With --capture=sys, a report that aborts the process still reaches the terminal.
+asan-python: build-asan
+	LD_PRELOAD="$$(clang++ -print-file-name=libclang_rt.asan-$$(uname -m).so) libstdc++.so.6" \
+	  ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc PYTHONPATH=$(CURDIR)/build-asan/python \
+	  $(PYTHON) -m pytest --capture=sys tests/python $(PYTEST_FLAGS)
+
+build-asan build-tsan: build-%:
+	@$(INSTALL_PACKAGES) build python test sanitize
+	cmake --preset $* --log-level=WARNING
+	cmake --build $@
 
 mutation-test: ## Check that `kvhandoff check` catches deliberately broken builds
 	@$(INSTALL_PACKAGES) build test
 	$(PYTHON) -m pytest tests/mutation $(PYTEST_FLAGS)
 
-fuzz: ## Run each fuzzer for FUZZ_SECONDS
+fuzz: build-fuzz ## Run each fuzzer for FUZZ_SECONDS
+	ctest --preset fuzz
+
+build-fuzz:
 	@$(INSTALL_PACKAGES) build test sanitize
 	cmake --preset fuzz --log-level=WARNING -DKVHANDOFF_FUZZ_SECONDS=$(FUZZ_SECONDS)
 	cmake --build build-fuzz --target fuzzers
-	ctest --preset fuzz
 
 lint: lint-python lint-cpp ## Run ruff, mypy, clang-format and clang-tidy
 
@@ -139,10 +161,13 @@ lint-python: python-tools
 	$(PYTHON_TOOLS)/bin/ruff check
 	$(PYTHON_TOOLS)/bin/mypy
 
-lint-cpp: build-tests
-	@$(INSTALL_PACKAGES) lint
+lint-cpp:
+	@$(INSTALL_PACKAGES) build python test lint
+	cmake --preset lint --log-level=WARNING
+	cmake --build build-lint --target kvhandoff_proto_headers
 	@clang-format --dry-run --Werror $(CPP_FILES)
-	@printf '%s\n' $(filter %.cpp,$(CPP_FILES)) | xargs -P $(JOBS) -n 1 clang-tidy --quiet -p build
+	@printf '%s\n' $(filter %.cpp,$(CPP_FILES)) | \
+	  xargs -P $(JOBS) -n 1 clang-tidy --quiet -p build-lint
 
 format: python-tools ## Format all C++ and Python files
 	@$(INSTALL_PACKAGES) lint
@@ -154,7 +179,7 @@ python-tools:
 	@scripts/install-python-tools.sh $(PYTHON_TOOLS)
 
 clean: ## Remove the build directories
-	rm -rf build build-asan build-tsan build-fuzz
+	rm -rf build build-asan build-tsan build-fuzz build-lint
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-13s %s\n", $$1, $$2 }' Makefile

@@ -1,4 +1,4 @@
-# Makes the installed Python module independent of the system's protobuf, fmt, ISA-L and libsodium.
+# Makes the wheel's module and program independent of the system's shared libraries.
 # See journal/wheel.md for why they are not linked statically.
 
 # Sets OUTPUT to the C++ symbols that LIBRARY defines in the namespaces of protobuf and fmt.
@@ -10,17 +10,19 @@ function(kvhandoff_list_conflicting_symbols OUTPUT NM LIBRARY)
   set(${OUTPUT} ${symbols} PARENT_SCOPE)
 endfunction()
 
-# Copies the shared libraries of BUILT_MODULE to PACKAGE_DIRECTORY/lib, and points the installed
-# module at them. Their file names and C++ symbols get a prefix, so that the dynamic linker never
-# substitutes another version that the process has loaded.
+# Copies the shared libraries of BUILT_MODULE and the optional BUILT_PROGRAM to
+# PACKAGE_DIRECTORY/lib, and points the installed binaries at them. Their file names and C++ symbols
+# get a prefix, so that the dynamic linker never substitutes a version that the process has loaded.
 function(kvhandoff_bundle_libraries)
-  cmake_parse_arguments(PARSE_ARGV 0 arg "" "BUILT_MODULE;PACKAGE_DIRECTORY;PATCHELF;NM" "")
-  file(GET_RUNTIME_DEPENDENCIES MODULES ${arg_BUILT_MODULE} RESOLVED_DEPENDENCIES_VAR libraries
+  cmake_parse_arguments(PARSE_ARGV 0 arg ""
+                        "BUILT_MODULE;BUILT_PROGRAM;PACKAGE_DIRECTORY;PATCHELF;NM" "")
+  file(GET_RUNTIME_DEPENDENCIES MODULES ${arg_BUILT_MODULE} EXECUTABLES ${arg_BUILT_PROGRAM}
+       RESOLVED_DEPENDENCIES_VAR libraries
        # Every manylinux platform has these.
        PRE_EXCLUDE_REGEXES "^ld-" "^lib(c|dl|gcc_s|m|pthread|rt|stdc\\+\\+|z)\\.so")
 
-  cmake_path(GET arg_BUILT_MODULE FILENAME module_name)
-  set(installed_files ${arg_PACKAGE_DIRECTORY}/${module_name})
+  set(installed_files ${arg_BUILT_MODULE} ${arg_BUILT_PROGRAM})
+  list(TRANSFORM installed_files REPLACE "^.*/" "${arg_PACKAGE_DIRECTORY}/")
   set(needed_arguments "")
   set(symbol_lines "")
   file(MAKE_DIRECTORY ${arg_PACKAGE_DIRECTORY}/lib)

@@ -5,6 +5,9 @@ function(kvhandoff_list_sources OUTPUT)
   set(${OUTPUT} ${sources} PARENT_SCOPE)
 endfunction()
 
+# Generates the protobuf headers without compiling anything, for clang-tidy.
+add_custom_target(kvhandoff_proto_headers)
+
 # Compiles proto/kvhandoff/NAME.proto into TARGET for each NAME. Sources include it as
 # "kvhandoff/NAME.pb.h". Protobuf derives global symbols from that path, so the directory keeps them
 # apart from those of an engine that has its own NAME.proto.
@@ -18,6 +21,7 @@ function(kvhandoff_add_protos TARGET)
               ${PROJECT_SOURCE_DIR}/proto/kvhandoff/${name}.proto
       DEPENDS ${PROJECT_SOURCE_DIR}/proto/kvhandoff/${name}.proto)
     target_sources(${TARGET} PRIVATE ${output_directory}/kvhandoff/${name}.pb.cc)
+    target_sources(kvhandoff_proto_headers PRIVATE ${output_directory}/kvhandoff/${name}.pb.h)
   endforeach()
   target_include_directories(${TARGET} SYSTEM PRIVATE ${output_directory})
 endfunction()

@@ -10,10 +10,10 @@ else()
 endif()
 
 kvhandoff_list_sources(library_sources library/net library/transport ${ucx_directory}
-                       library/liveness library/transfer library/tracker policy)
+                       library/liveness library/transfer library/tracker policy agent paged)
 add_library(kvhandoff STATIC ${library_sources})
 add_library(kvhandoff::kvhandoff ALIAS kvhandoff)
-kvhandoff_add_protos(kvhandoff handshake transfer liveness)
+kvhandoff_add_protos(kvhandoff handshake transfer liveness agent paged)
 target_compile_features(kvhandoff PUBLIC cxx_std_20)
 target_include_directories(kvhandoff PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                            PRIVATE ${PROJECT_SOURCE_DIR}/src)

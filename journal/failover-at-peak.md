@@ -117,3 +117,8 @@ The guess that the skew of placement caused the fleet to fall behind was wrong, 
 Three more runs of `peak_fleet.json` after its correction refused 3,912, 838 and 0 requests, with
 10,764, 2,679 and 827 `slow` fallbacks. The hypervisor withheld 185, 123 and 25 CPU-seconds from them.
 The first fell behind during the slow link, and the second during the kills.
+
+## Rank memory does not explain the late second attempts
+We guessed that second attempts with 300 MiB wait for a rank's pool. `simulate_rescue 3 1 25` for silent kills and partitions,
+with prompts of at most 8,192 tokens, gave identical figures for pools of 65,536 and 14,400 tokens. The latter is about the default
+of the real runs. A rank frees each block on delivery, so a running prompt holds little. The cause on real processes remains unknown.

@@ -27,8 +27,11 @@ leading `data: `, and parses the rest as JSON. An `id:` line before or after the
 The first idea was a block of its own, `:\nid: 5\n\n`, which that client skips and which still sets the
 last event id. It was dropped after reading the official Python client: that one dispatches a block
 with an id and no data, and parses the empty string as JSON. It would also let a client resume after a
-token that it never received. No framing suits both, and omitting ids by default would break resuming.
-So the gateway recognizes that one client, and `include_event_ids` overrides the guess.
+token that it never received. No framing suits both.
+
+Version 0.2.0 recognized that client by an aiohttp `User-Agent` with `repetition_penalty` or a request
+id that starts with `bench-`. That was wrong: ordinary aiohttp clients matched, and lost their ids
+without an error. Ids are now opt-in with `include_event_ids`, and nothing depends on the client.
 
 ## Retry-After
 

@@ -174,3 +174,5 @@ to one tick, and makes a tracker ping its watchers between any two heartbeats of
 period after every gap of 200 ms in all heartbeats would never end for a lone rank whose heartbeat
 interval is configured above that. A better design would have the tracker learn of a cut from its own
 retransmissions, which also needs no watcher and so covers the second seed.
+
+Both were [fixed later](silence-and-death.md#the-four-seeds).

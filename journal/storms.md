@@ -56,3 +56,9 @@ changes were not measured separately here. With them the default pools meet the 
 |---|---|---|---|---|
 | 200 (two pairs) | 594, 504 | 54, 53 | 51, 50 | 1.04, 1.05 |
 | 8 | 502, 539, 560 | 63, 50, 51 | 55, 51, 52 | 1.14, 0.99, 0.98 |
+
+## Admission of thousands at once
+`Rescue.ThousandsOfStalledHandoffsDoNotBlockTheWorker` failed under ASan on a slower guest. Its longest step was one message with about 4,096
+assignments, each of which made a pass over all reservations. `can_reserve` now first compares the deadline with the sum of all
+reservations, which no loss can exceed. That step went from 168-203 ms to 79 ms, and under ASan from 560-708 ms to 165 ms, in one run each.
+The decisions are the same: 3,000 seeds take the same number of steps.

@@ -152,3 +152,128 @@ sweeps the caches, so a small `sendmsg` costs about 30 us and a wake-up about as
 **Wrong guesses:** we expected TLB misses in the heap to explain the cold code, but huge pages gained 1%. We also
 expected a queue of timers to be worth as much as the writer. Link-time and profile-guided optimization are untried.
 What could reach the target is a protocol with fewer hops, such as the prefill RPC on the data connection.
+
+## One gateway for all engines
+With one serving path, the whole fleet had 142 good turns for each CPU-second, against 166 for b104c65. The gateway took
+1.49 ms instead of 0.82. A quarter of the fleet on 8 vCPUs showed the same. The I/O threads had these figures for each turn:
+
+| b104c65, then fcbef2d | Gateway | Decode worker | Rank |
+|---|---|---|---|
+| Kernel time, us | 401, 552 | 815, 840 | 649, 735 |
+| User time, us | 430, 791 | 651, 838 | 425, 590 |
+| `sendmsg` and `recvmsg` | 15, 22 | 13, 14 | 9, 12 |
+| Context switches | 3.0, 3.3 | 6.2, 7.1 | 6.7, 7.2 |
+
+The 2,400 token ids were parsed five times instead of once: twice on arrival, by each engine, and again in the first
+chunk, where the engine returns them. The gateway's kernel time is a lower bound for this protocol. It leaves 0.28 ms of
+b104c65's cost for user code that does more than b104c65's did in 0.43 ms.
+
+Successive runs differ by 3%, which hides most changes. So two clusters of 8 pods, 25 workers and a gateway ran **at the same
+time** on the same 8 vCPUs, each at 375 turns/s for 8 s. Most such pairs agree within 0.8%, although two equal programs once
+differed by 1.2%. Each row compares a change with the build before it.
+
+| Change | Gain in turns for each CPU-second, by pair | Gateway, us saved | Kept |
+|---|---|---|---|
+| Asio without locks | 0.3%, -0.2%, 0.7% | 4 | yes |
+| One parse of the body, with token ids in a vector | 2.5%, 1.6%, 1.9% | 60 | yes |
+| The same for the ids in the first chunk | 1.1%, 1.0%, 0.8% | 43 | yes |
+| `std::from_chars` for the ids, instead of a Boost.JSON handler | 0.7%, 1.3%, 0.6%, 0.3% | 20 | yes |
+| Channels read into the stack and free large buffers | 0.0%, -0.1%, 0.1% | 6 | yes, for the memory |
+| A sampled worker is checked only if it could be the best | 0.6%, 0.0%, 0.5% | 12 | yes |
+| Event lines are batched for 10 ms instead of 1 | 2.0%, 1.2%, 1.8% | 34 | yes; SIGKILL loses that much more |
+| A first token counts as a poll | 0.1%, 0.0%, 0.3% | 1 | yes; the whole fleet has 8 times as many polls for each turn |
+| glibc keeps 4 MiB of freed heap | 0.5%, 0.5%, 0.7% | 1 | yes |
+| Fewer copies of the first chunk, and no check of absent step groups | 0.3%, -0.2%, 0.6% | 9 | yes |
+| Fewer buffers for each stream | -0.1%, 0.1%, -0.2% | 5 | yes: 4% of a gateway with 2,400 streams |
+| Digits converted as one word (1abe44c) | 0.3%, 0.1% | 16 | no |
+| The gateway's heap on huge pages (9b46f64) | 0.1%, -0.6% | 12 | no |
+| Link-time optimization and `-fno-plt` | 0.5% | -6 | no |
+| **All that was kept** | **7.7%, 7.7%, 7.9%** | 210 of 995 | |
+| **The same with `--engine-protocol http`** | **7.8%, 7.8%, 7.8%** | 217 of 1,134 | |
+| Against b104c65, before the last change | -7.0%, -6.8% | -215 | |
+
+mimalloc lost 3% in two successive runs. On the whole fleet, after the first seven changes, one run had 152 against 161.
+**The target is still missed.** docs/benchmarks.md has the final runs.
+
+**Wrong guesses:** the profile charged 36 us to locks and 170 us to the gateway's allocator and page faults. Removing the locks
+and replacing the allocator gained almost nothing. We suspect that these samples are the first cache and TLB misses after a wake-up,
+which move to the next function. Successive runs credited link-time optimization with 3%, and a simultaneous pair did not.
+
+Two larger changes are untried. An epoll loop of our own would save 24 `epoll_ctl` and 13 `timerfd_settime` calls for each turn, which
+we estimate at 4%. An assignment inside the decode request would save one message and one wake-up.
+
+### Beside busy programs
+**Wrong guess:** saturated gateways cause the refusals of `busy_cpus`. A gateway that is a fifth cheaper refuses no fewer. The 12 programs
+leave about 20 CPUs, and 3,600 turns/s need about 25 with the load generator. The compute threads have the lowest priority, so the median
+prefill takes 45 ms instead of 3. The gateways then hold requests for about 1 s, and refuse the excess. That is real overload, and
+b104c65 refuses as many on the same guest. A turn would have to cost about 5 ms to fit. In one run, 81,000 accepted requests also
+took 95,500 dispatches, so placing requests again adds work when CPUs are scarce.
+
+## The inter-token p99 of a saturated gateway
+At 30,000 streams the inter-token p99 was 126 to 179 ms, against 68 to 70 ms for b104c65. These measurements had 6 vCPUs
+of a guest whose other CPUs were busy. Successive runs of one program differed by up to 40 ms, so each comparison is a pair
+of clusters that ran at the same time, with one gateway each and 256 bytes for each token.
+
+**The cause is saturation.** A gateway with 2,600 streams cannot write every token by itself. One round of its flush queue then takes
+`stream_count * write_time / (1 - other_share)`, where a write takes about 12 us and `other_share` is the part of the
+thread's time that is not writing. The gap between tokens is that round. Writes cost what they did in b104c65, but
+`other_share` had risen to about 0.4: user time for a stream of 300 tokens was 2.36 ms instead of 1.57. Most of it is cache
+misses on the stream's state, and parsing the JSON is only 5% of the thread. FIFO order then widens the distribution, because
+a connection joins the queue at its next token, up to 50 ms after its last write.
+
+**Wrong guess:** periodic work or long passes of the loop. With 712 instances and restarting pods, all ticks together took under 2%.
+They took 3.4% in a profile with 2,700 streams and few instances.
+
+These pairs had 1,600 streams of 160 tokens, below saturation. A figure is the change in that role's CPU time, against the build before.
+
+| Change | Role | By pair | Kept |
+|---|---|---|---|
+| A tick reads a pooled list entry, and not the request, of a stream with output | gateway | -2.4%, -0.5%, -1.3% | yes |
+| Prefetching the next exchange, the request and the ends of its history | gateway | -4.8%, -7.1%, -5.3% | yes |
+| The same with selected members of the request, on top of the next row | gateway | -5.2%, -4.0%, -3.4% | no |
+| Freeing the input buffer after each chunk | gateway | 3.1%, -1.3%, 1.4% | no |
+| Prefetching the next connection's output buffer and stream | gateway | 1.0%, -1.3%, -3.8% | no |
+| The heap on huge pages (9b46f64), without the other changes | gateway | -3.5%, -2.8%, -3.3% | no: its threads would share one allocator lock |
+| A local buffer for a step's events | decode worker | 1.3%, -1.0%, 0.1% | yes: one buffer fewer to prefetch |
+| Streams in a `flat_map`, and prefetching the next ones | decode worker | -6.0%, -6.1%, -5.1% | yes |
+
+The next pairs had 2,600 streams of 260 tokens, from 200 turns/s for 21 s, on 2 pods and 12 workers. The six CPUs were nearly
+full, so compare only within a row. No request was refused or failed.
+
+| First program, second program | Inter-token p99 of the first, ms | Of the second, ms |
+|---|---|---|
+| b104c65, 67a8733 | 101, 98, 94 | 120, 128, 114 |
+| The changes above with FIFO order, and with the least recently flushed connection first | 96, 89, 84 | 86, 84, 77 |
+| 67a8733, all that was kept | 91, 124, 116 | 78, 108, 98 |
+| **b104c65, all that was kept** | **86, 91, 86, 77** | **84, 81, 89, 83** |
+
+The new order costs no measurable CPU time. In the last row the gateway still takes 3 to 6% more than b104c65's, and a decode
+worker 18 to 22% more. **The run with 30,000 streams was not repeated.** Its two worse runs also lost 51 and 289 CPU-seconds to
+the hypervisor, against 3 and 8 for b104c65.
+
+The first version of that order used an intrusive tree, and gained little: 132, 124 and 123 ms against 136, 138 and 123 in
+successive runs with two gateways, and 103 against 100 with one. We suspect the cache miss of each comparison, so the nodes are now in a pool.
+
+## What else a short turn could save
+Pairs of 6 pods, 19 workers and a gateway ran at 280 turns/s each for 10 s, on the same 6 vCPUs, with `decode_step_us` at 0.
+
+| Change | Gain in turns for each CPU-second, by pair | Kept |
+|---|---|---|
+| Token ids are converted a block at a time: 11 us instead of 25 for 2,400 in a microbenchmark, and 17 with 1abe44c's method | 0.7%, 0.6%, 0.5%, 0.4% | yes |
+| No `stat` before a batch of event lines | 0.7%, 0.6%, 1.2%, 1.0% | no: log rotation needs it |
+| Payload reads of 256 KiB instead of 1 MiB | 0.3%, -0.6%, -0.1% | no |
+| `-O2` with vectorization, `-fno-plt` and `-fno-semantic-interposition` | 0.4%, 0.3%, 0.6% | no |
+| Profile-guided optimization, trained on this scenario | 1.3%, 0.9%, 1.1% | no: it needs a training run in each build |
+| A patched Asio: no `epoll_ctl` after a read that drained its socket | 0.3%, 1.0%, 0.7% | no |
+| A patched Asio: the timeout of `epoll_pwait2` instead of a `timerfd` | 1.4%, -0.2%, 0.1% | no |
+| Both, and no second `accept4` | 1.2%, 2.0%, 1.5% | no |
+| **All that was kept in these two sections, against 67a8733** | **1.0%, 0.8%, 1.3%, 0.7%** | |
+| 67a8733 against b104c65 | -8.7%, -8.8% | |
+| **All that was kept, against b104c65** | **-7.9%, -8.2%, -8.2%, -7.6%** | |
+
+**The target is still missed.** The gateway takes 1.12 to 1.16 ms instead of 0.88 to 0.92, a decode worker 0.13 ms more and a rank 0.16 ms more.
+In the engines, the difference is user time, with no large function. In the gateway, half is the kernel's: a turn has 13.4 `sendmsg` and
+9.7 `recvmsg` calls instead of 11.2 and 4.7, because it talks to two APIs and two agents.
+
+**Wrong guess:** we had estimated that an epoll loop of our own would gain 4%. The patched Asio makes the same savings, and gains 1.6%.
+Every option in the table together would not reach b104c65, so the rest would have to come from fewer messages.

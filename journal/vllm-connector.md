@@ -67,4 +67,5 @@ No GPU could be had, so the streams and events are untested, and the chunk size 
 ## Weights in the fingerprint
 A model's name is not enough: a path can hold a new checkpoint, and two paths the same one. Hashing all
 weights would read them a second time. We hash 512 samples of 4 KiB from each file. A change that is
-confined to less than 0.2% of a file can escape it.
+confined to less than 0.2% of a file can escape it. That gave wrong answers, and
+[state-identity.md](state-identity.md) replaced it.

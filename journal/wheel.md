@@ -36,3 +36,9 @@ loaded the system's libstdc++, which is too old for conda's PyTorch. `DT_RPATH` 
 The build now needs a package index, for scikit-build-core, pybind11 and patchelf. Debian's pybind11 2.10
 predates Python 3.13, so the last two could not come from the system anyway. The wheel has the platform
 tag `linux_x86_64`, and needs C and C++ runtimes as new as the builder's.
+
+## The program in the wheel
+The wheel also contains the `kvhandoff` program, next to the module and with the same bundled libraries.
+It has 5.3 MB. A console script executes the program, at the cost of one Python startup. A binary in the
+wheel's scripts directory would avoid that, but its relative path to the libraries differs between a
+venv, `--user` and `--target`, so no `DT_RPATH` fits all of them.

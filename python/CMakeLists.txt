@@ -12,13 +12,18 @@ set_target_properties(kvhandoff_python PROPERTIES OUTPUT_NAME _native
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/kvhandoff)
 
 if(SKBUILD)
-  target_link_options(kvhandoff_python PRIVATE LINKER:--strip-all)
   find_program(PATCHELF patchelf REQUIRED)
-  install(TARGETS kvhandoff_python DESTINATION kvhandoff COMPONENT python)
+  set(wheel_targets kvhandoff_python)
+  if(KVHANDOFF_BUILD_CLUSTER)
+    list(APPEND wheel_targets kvhandoff_cli)
+    set(program_argument "BUILT_PROGRAM [[$<TARGET_FILE:kvhandoff_cli>]]")
+  endif()
+  set_property(TARGET ${wheel_targets} APPEND PROPERTY LINK_OPTIONS LINKER:--strip-all)
+  install(TARGETS ${wheel_targets} DESTINATION kvhandoff COMPONENT python)
   install(CODE "
     include([[${PROJECT_SOURCE_DIR}/cmake/bundle_libraries.cmake]])
     kvhandoff_bundle_libraries(
-      BUILT_MODULE [[$<TARGET_FILE:kvhandoff_python>]]
+      BUILT_MODULE [[$<TARGET_FILE:kvhandoff_python>]] ${program_argument}
       PACKAGE_DIRECTORY \"\${CMAKE_INSTALL_PREFIX}/kvhandoff\"
       PATCHELF [[${PATCHELF}]] NM [[${CMAKE_NM}]])"
     COMPONENT python)

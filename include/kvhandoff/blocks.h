@@ -51,9 +51,13 @@ class BlockList {
   /// `BlockPool::reserve`, the first call for a block must not race with another for that block.
   [[nodiscard]] MutableBytes get_block(std::size_t block_index) const;
   [[nodiscard]] bool is_pooled() const { return pool_ != nullptr; }
+  /// Whether no block lies in a shared mapping. Only such memory is sent by reference. Pools and
+  /// `PagedCache` know the answer. For other lists, this can take milliseconds before Linux 6.11.
+  [[nodiscard]] bool is_process_private() const;
 
  private:
   friend class BlockPool;
+  friend class PagedCache;
   friend class PooledBlocks;
 
   BlockLayout layout_;
@@ -64,6 +68,7 @@ class BlockList {
   std::atomic<std::size_t> held_end_ = 0;
   std::shared_ptr<void> owner_;
   std::shared_ptr<PoolStorage> pool_;
+  std::optional<bool> is_process_private_;
 };
 
 struct BlockPoolOptions {

@@ -15,7 +15,8 @@ struct EventLoopOptions {
   /// Carries `Traffic::kData`. Both ends of a connection use the same one.
   Transport transport = Transport::kTcp;
   /// The TCP algorithm for data sockets. Empty means the host's default, except that connections
-  /// over loopback use Reno. If the kernel refuses an algorithm, the host's default stays in force.
+  /// over loopback use Reno, and that BBR replaces Reno only after loss or queueing. If
+  /// the kernel refuses an algorithm, the host's default stays in force.
   std::string congestion_control{};
   /// The CPUs on which the I/O thread may run. Empty means those of all the process's threads, so
   /// that the thread does not inherit the one core to which OpenMP has pinned its creator. If the

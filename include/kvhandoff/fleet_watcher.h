@@ -15,7 +15,7 @@ enum class Verdict {
   kUnknown,       ///< No majority agrees: the pod starts, or trackers are lost.
   kHealthy,       ///< A majority grants a lease on the pod.
   kDraining,      ///< Healthy, but it takes no new work.
-  kQuarantined,   ///< Its data path failed. Loads that progress may finish.
+  kQuarantined,   ///< It is silent, or its data path failed. Loads that progress may finish.
   kDead,          ///< A majority voted against its latest incarnation.
   kIncompatible,  ///< Its fingerprint differs from this watcher's, so it has no lease.
 };

@@ -1,6 +1,7 @@
 // The decode side of a handoff.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -60,6 +61,9 @@ struct LoaderOptions {
   Duration idle_timeout = defaults::kIdleTimeout;
   /// If not empty, connections are spread over these runtimes, so that several cores receive.
   std::vector<Runtime*> receive_runtimes;
+  /// The loads from one source are spread over this many of `receive_runtimes`, each with its own
+  /// connection. At least 1.
+  std::size_t connections_per_source = 1;
   EventSink on_event = ignore_event;
 };
 
@@ -84,12 +88,20 @@ struct LoadProgress {
   /// As far as the source has told. The difference to `received_bytes` waits for the link.
   std::size_t published_bytes = 0;
   std::size_t total_bytes = 0;
-  /// The longest time for which one of its connections has now delivered nothing. A healthy one
+  /// The longest time for which one of its connections has now delivered nothing, or no news of
+  /// the load. A healthy one
   /// reaches 75 ms plus a round trip while it waits for the engine.
   Duration silence{};
   /// The time until the load ends at the recent rate. It is set only while the link limits the
   /// load, and not while the load only waits for the engine.
   std::optional<Duration> remaining_time{};
+
+  /// The state of two concurrent loads.
+  [[nodiscard]] LoadProgress operator+(const LoadProgress& other) const {
+    return {received_bytes + other.received_bytes, published_bytes + other.published_bytes,
+            total_bytes + other.total_bytes, std::max(silence, other.silence),
+            std::max(remaining_time, other.remaining_time)};
+  }
 };
 
 struct LoadResult {

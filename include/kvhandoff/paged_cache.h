@@ -24,7 +24,8 @@ struct CacheLayer {
 
 /// Maps page indices to blocks. A page's bytes are its elements in each layer in turn, in row-major
 /// order and without padding. So two caches exchange pages correctly if their layers have equal
-/// types, and equal shapes apart from the page axis, whatever their strides. Thread-safe.
+/// types, and equal shapes apart from the page axis, whatever their strides. The layers' memory
+/// must not be remapped while the cache is in use. Thread-safe.
 class PagedCache {
  public:
   /// Layers may have different sizes. `block_bytes` must divide every contiguous range of a page.
@@ -42,6 +43,10 @@ class PagedCache {
   /// The layout of `select_pages`. Throws std::invalid_argument if `page_indices` is empty, repeats
   /// an index or has one outside the cache.
   [[nodiscard]] BlockLayout get_layout(std::span<const std::int64_t> page_indices) const;
+  /// A cache whose page has one block for each of `offsets`: the `range_bytes` bytes from there on
+  /// in this cache's page. Throws std::invalid_argument unless each range is contiguous memory.
+  [[nodiscard]] PagedCache select_ranges(std::span<const std::size_t> offsets,
+                                         std::size_t range_bytes) const;
 
   [[nodiscard]] std::size_t get_page_count() const { return page_count_; }
   [[nodiscard]] std::size_t get_block_bytes() const { return block_bytes_; }
@@ -55,9 +60,12 @@ class PagedCache {
     std::int64_t page_stride;
   };
 
+  PagedCache() = default;
+
   std::size_t page_count_ = 0;
   std::size_t block_bytes_ = 0;
   std::vector<Block> first_page_blocks_;
+  bool is_process_private_ = false;
 };
 
 }  // namespace kvhandoff

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -50,6 +51,15 @@ enum class WriteMode {
   kRevocablePayload,
 };
 
+/// Totals over the packets with data that a stream has sent. They wrap around.
+struct PacketCounts {
+  std::uint32_t sent_count = 0;
+  /// It decreases when a retransmission turns out to have been needless.
+  std::uint32_t lost_count = 0;
+  /// Whether the peer has acknowledged all of them.
+  bool is_final = true;
+};
+
 /// A reliable, ordered, non-blocking byte stream. Use it on the runtime's thread only. Destroying
 /// it closes it and drops its pending tasks, which is also allowed inside one of those tasks.
 class Stream {
@@ -68,6 +78,8 @@ class Stream {
   /// A hint that the peer should be able to send `byte_count` bytes ahead of the reads. It has no
   /// effect before the connection is established.
   virtual void reserve_receive_buffer(std::size_t /*byte_count*/) {}
+  /// Empty while a retransmission is unacknowledged. A transport without such counts returns zeros.
+  [[nodiscard]] virtual std::optional<PacketCounts> get_packet_counts() { return PacketCounts{}; }
   /// Whether the peer reads borrowed payload by address. Detaching the pages does not protect such
   /// a reader.
   [[nodiscard]] virtual bool is_one_sided() const = 0;
@@ -120,6 +132,9 @@ class Runtime {
   /// Runs `task` on the runtime's thread, inline if that is the caller's, and waits for it.
   /// Rethrows its exception.
   virtual void run_and_wait(const Task& task) = 0;
+  /// Runs `task` inline on the runtime's thread. From another one, it may return before `task`
+  /// runs.
+  virtual void run_or_post(const Task& task) { run_and_wait(task); }
 
   [[nodiscard]] virtual std::unique_ptr<Timer> create_timer() = 0;
   /// Returns at once. Reads and writes would block until the connection is established, and report

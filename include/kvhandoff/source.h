@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -130,7 +131,9 @@ class Source {
   /// Creates the offer that `ticket` names. Throws std::invalid_argument unless `ticket` comes from
   /// `Ticket::create` with this source's endpoint, and no open offer has its capability. If the
   /// endpoint is that of the same pod and rank before a restart, the offer is cancelled at once.
-  [[nodiscard]] Offer create_offer(const Ticket& ticket, OfferCallbacks callbacks = {});
+  /// `claim_timeout` replaces that of the options for this offer.
+  [[nodiscard]] Offer create_offer(const Ticket& ticket, OfferCallbacks callbacks = {},
+                                   std::optional<Duration> claim_timeout = std::nullopt);
   /// Like `Offer::cancel`, for an offer whose handle may be gone. Ignores a released offer.
   void cancel_offer(const Ticket& ticket);
   /// Says that the engine's compute has advanced, on any request. Loads that wait for their first
@@ -141,6 +144,9 @@ class Source {
   /// offer that is neither fully published nor cancelled counts as pending work by itself. It does
   /// not wait for the I/O thread.
   void set_pending_work(bool has_pending_work);
+  /// Replaces `SourceOptions::progress_timeout` and restarts it, for a phase in which the engine
+  /// reports progress less often. Throws std::invalid_argument unless `timeout` is positive.
+  void set_progress_timeout(Duration timeout);
   /// Sets the figure that `FleetWatcher` reports for this rank: how long new work would wait.
   void set_backlog(Duration backlog);
   /// Tells the trackers to stop routing new work to the pod. Transfers continue, and destroying the

@@ -21,7 +21,8 @@ struct TrackerOptions {
   std::string secret;
   /// `kConnection` makes the tracker a plain directory that neither votes nor quarantines.
   FailureScope failure_scope = FailureScope::kPod;
-  /// A rank that is silent for this long causes a vote against its pod. At least 200 ms.
+  /// A rank that is silent for this long quarantines its pod. The pod is dead after this time or
+  /// 1.5 s, whichever is longer. At least 200 ms.
   Duration heartbeat_timeout = defaults::kHeartbeatTimeout;
   /// A probe fails when its connection is silent for this long. That causes no vote if the rank
   /// served a probe on a new connection meanwhile. At least 200 ms.

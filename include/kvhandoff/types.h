@@ -28,6 +28,9 @@ struct Address {
 
   /// Parses "host:port" or "[ipv6]:port". Throws std::invalid_argument on any other text.
   static Address parse(std::string_view text);
+  /// Parses a host without a port. An IPv6 address may have brackets, which the result and the
+  /// member `host` lack. Throws std::invalid_argument on any other text.
+  static std::string parse_host(std::string_view text);
   [[nodiscard]] std::string to_string() const;
   /// Whether `host` is "localhost" or a loopback IP address. It resolves no name.
   [[nodiscard]] bool is_loopback() const;

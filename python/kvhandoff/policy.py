@@ -1,33 +1,30 @@
-"""A router's decisions: placement, admission and cost estimates.
+"""A router's decisions: placement, admission, rescue and cost estimates.
 
-The headers in include/kvhandoff/policy state each contract. Durations are in seconds, and `now` and
-deadlines are values of `time.monotonic()`. `now` must not decrease between the calls on one object.
+The headers in include/kvhandoff/policy state each contract, and docs/policy.md has an example.
+Durations are in seconds. `now` and `start_time` are values of `time.monotonic()`, and `now` must
+not decrease between the calls on one object. Ids and hash keys are unsigned 64-bit integers.
 """
 
 from kvhandoff._native import (
     AdmissionController,
+    Availability,
+    Choice,
     CostEstimator,
-    Decision,
-    Forecast,
-    HandoffOutcome,
-    PlacedRank,
-    Placement,
-    RankSelector,
-    WorkerChoice,
-    WorkerDemand,
-    WorkerSelector,
+    Demand,
+    InstanceRole,
+    InstanceSelector,
+    OutlierChange,
+    RescuePolicy,
 )
 
 __all__ = [
     "AdmissionController",
+    "Availability",
+    "Choice",
     "CostEstimator",
-    "Decision",
-    "Forecast",
-    "HandoffOutcome",
-    "PlacedRank",
-    "Placement",
-    "RankSelector",
-    "WorkerChoice",
-    "WorkerDemand",
-    "WorkerSelector",
+    "Demand",
+    "InstanceRole",
+    "InstanceSelector",
+    "OutlierChange",
+    "RescuePolicy",
 ]

@@ -29,8 +29,8 @@ struct CreatorOnlyDeleter {
 };
 
 /// Binds a class whose destructor needs an I/O thread.
-template <typename T>
-using ThreadedClass = py::class_<T, std::unique_ptr<T, CreatorOnlyDeleter>>;
+template <typename T, typename... Bases>
+using ThreadedClass = py::class_<T, Bases..., std::unique_ptr<T, CreatorOnlyDeleter>>;
 
 /// Text that came from a peer need not be UTF-8.
 inline py::object decode_text(const std::string& text) {
@@ -45,5 +45,7 @@ void bind_liveness(py::module_& module);
 void bind_source(py::module_& module);
 void bind_loader(py::module_& module);
 void bind_policy(py::module_& module);
+void bind_agents(py::module_& module);
+void bind_paged(py::module_& module);
 
 }  // namespace kvhandoff::python

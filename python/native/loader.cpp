@@ -21,6 +21,14 @@ LoadId start_load(Loader& loader, const Ticket& ticket, const ExportedBlocks& de
       });
 }
 
+using ProgressState =
+    std::tuple<std::size_t, std::size_t, std::size_t, Duration, std::optional<Duration>>;
+
+ProgressState get_progress_state(const LoadProgress& self) {
+  return {self.received_bytes, self.published_bytes, self.total_bytes, self.silence,
+          self.remaining_time};
+}
+
 struct HoldHandle {
   OfferHold hold;
 };
@@ -49,6 +57,7 @@ void bind_loader(py::module_& module) {
       .def_readwrite("failure_scope", &LoaderOptions::failure_scope)
       .def_readwrite("silence_timeout", &LoaderOptions::silence_timeout)
       .def_readwrite("stall_timeout", &LoaderOptions::stall_timeout)
+      .def_readwrite("connections_per_source", &LoaderOptions::connections_per_source)
       .def_readwrite("receive_runtimes", &LoaderOptions::receive_runtimes);
 
   py::class_<LoadOptions>(module, "LoadOptions")
@@ -63,7 +72,12 @@ void bind_loader(py::module_& module) {
       .def_readonly("published_bytes", &LoadProgress::published_bytes)
       .def_readonly("total_bytes", &LoadProgress::total_bytes)
       .def_readonly("silence", &LoadProgress::silence)
-      .def_readonly("remaining_time", &LoadProgress::remaining_time);
+      .def_readonly("remaining_time", &LoadProgress::remaining_time)
+      .def("__add__", &LoadProgress::operator+, py::is_operator(),
+           "The state of two concurrent loads.")
+      .def(py::pickle(&get_progress_state, [](const ProgressState& state) {
+        return std::apply([](auto... values) { return LoadProgress{values...}; }, state);
+      }));
 
   py::class_<HoldHandle>(module, "OfferHold", "Keeps an offer until it is closed or destroyed.")
       .def("close", [](HoldHandle& self) { self.hold.reset(); })

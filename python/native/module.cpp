@@ -25,6 +25,8 @@ PYBIND11_MODULE(_native, module) {
   bind_source(module);
   bind_loader(module);
   bind_policy(module);
+  bind_agents(module);
+  bind_paged(module);
 }
 
 }  // namespace kvhandoff::python

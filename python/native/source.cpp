@@ -75,6 +75,7 @@ void bind_source(py::module_& module) {
            ReleaseGil())
       .def("report_progress", &Source::report_progress)
       .def("set_pending_work", &Source::set_pending_work)
+      .def("set_progress_timeout", &Source::set_progress_timeout, ReleaseGil())
       .def("set_backlog", &Source::set_backlog, ReleaseGil())
       .def("is_stalled", &Source::is_stalled, ReleaseGil())
       .def("get_offer_count", &Source::get_offer_count, ReleaseGil())

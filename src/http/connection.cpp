@@ -1,9 +1,9 @@
 #include "http/connection.h"
 
 #include <fmt/chrono.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace kvhandoff::http {
 namespace {
@@ -69,11 +69,8 @@ void Connection::read_input() {
 void Connection::parse_input() {
   try {
     if (!input_.empty()) parse_request();
-  } catch (const RequestError& error) {
-    send_response(error.to_response());
   } catch (const std::exception& error) {
-    spdlog::error("http_handler_failed detail={:?}", std::string_view(error.what()));
-    send_response(RequestError(500, "internal_error", "", "internal server error").to_response());
+    send_response(to_error_response(error));
   }
   if (state_ != State::kReading) release_reader();
 }
@@ -211,7 +208,7 @@ void Connection::append_body(std::string_view data) {
 
 void Connection::end_response() {
   state_ = State::kFlushing;
-  unlink();
+  leave_queue();
   flush_output();
   if (state_ == State::kFlushing && !output_.empty()) close_after(context_.options.idle_timeout);
 }

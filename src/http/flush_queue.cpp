@@ -1,5 +1,9 @@
 #include "http/flush_queue.h"
 
+#include <utility>
+
+#include "http/prefetch.h"
+
 namespace kvhandoff::http {
 namespace {
 
@@ -8,10 +12,14 @@ constexpr int kMaxFlushesPerPass = 128;
 
 }  // namespace
 
+void FlushQueue::Entry::leave_queue() {
+  if (queue_ != nullptr) std::exchange(queue_, nullptr)->entries_.erase(position_);
+}
+
 void FlushQueue::add_entry(Entry& entry) {
-  if (entry.is_linked()) return;
+  if (std::exchange(entry.queue_, this) != nullptr) return;
   if (entries_.empty()) schedule_pass();
-  entries_.push_back(entry);
+  entry.position_ = entries_.emplace(entry.flush_index_, &entry);
 }
 
 void FlushQueue::schedule_pass() {
@@ -20,8 +28,10 @@ void FlushQueue::schedule_pass() {
 
 void FlushQueue::flush_entries() {
   for (int count = 0; count < kMaxFlushesPerPass && !entries_.empty(); ++count) {
-    Entry& entry = entries_.front();
-    entries_.pop_front();
+    Entry& entry = *entries_.begin()->second;
+    entry.leave_queue();
+    entry.flush_index_ = ++flush_count_;
+    if (!entries_.empty()) prefetch_memory(entries_.begin()->second);
     entry.flush_output();
   }
   if (!entries_.empty()) schedule_pass();

@@ -1,7 +1,9 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
+#include <cstdint>
+#include <map>
 #include <memory>
+#include <memory_resource>
 
 #include "kvhandoff/runtime.h"
 
@@ -13,14 +15,34 @@ namespace kvhandoff::http {
 /// written in the next pass. When it does not, a connection collects several events before its
 /// turn, so the work shrinks instead of the lag growing, and first tokens, new requests and
 /// liveness messages do not wait behind thousands of writes. See journal/token-streaming.md.
+///
+/// The least recently flushed entry goes first, so that a lagging loop delays all streams equally.
+/// See journal/turn-cost.md.
 class FlushQueue {
  public:
-  /// Destroying an entry removes it from the queue.
-  class Entry : public boost::intrusive::list_base_hook<
-                    boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  class Entry;
+  /// The key is `Entry::flush_index_`.
+  using Entries = std::pmr::multimap<std::uint64_t, Entry*>;
+
+  /// Its queue must outlive it.
+  class Entry {
    public:
-    virtual ~Entry() = default;
+    Entry() = default;
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    virtual ~Entry() { leave_queue(); }
     virtual void flush_output() = 0;
+    /// Does nothing unless it is queued.
+    void leave_queue();
+
+   private:
+    friend class FlushQueue;
+
+    /// Null unless it is queued.
+    FlushQueue* queue_ = nullptr;
+    Entries::iterator position_;
+    /// The queue's `flush_count_` after the entry's last flush, or 0 before the first.
+    std::uint64_t flush_index_ = 0;
   };
 
   explicit FlushQueue(Runtime& runtime) : timer_(runtime.create_timer()) {}
@@ -32,7 +54,11 @@ class FlushQueue {
   void schedule_pass();
   void flush_entries();
 
-  boost::intrusive::list<Entry, boost::intrusive::constant_time_size<false>> entries_;
+  /// Packs the nodes of `entries_`. With intrusive nodes, each comparison would miss the CPU's
+  /// cache.
+  std::pmr::unsynchronized_pool_resource node_pool_;
+  Entries entries_{&node_pool_};
+  std::uint64_t flush_count_ = 0;
   std::unique_ptr<Timer> timer_;
 };
 

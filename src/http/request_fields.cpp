@@ -52,10 +52,7 @@ std::optional<std::uint32_t> read_integer_header(const Request& request, const c
 json::object parse_json_object(std::string_view body, json::storage_ptr storage) {
   json::parse_options options;
   options.max_depth = kMaxJsonDepth;
-  // The parser collects an array's elements here. Only a prompt of more than 5,000 token ids makes
-  // it allocate, and copy them as they grow.
-  alignas(json::value) std::array<unsigned char, std::size_t{128} << 10> stack_buffer;
-  json::parser parser({}, options, stack_buffer.data(), stack_buffer.size());
+  json::parser parser({}, options);
   parser.reset(std::move(storage));
   json::error_code error;
   const std::size_t parsed_bytes = parser.write(body, error);
@@ -76,6 +73,11 @@ json::object parse_json_object(std::string_view body, json::storage_ptr storage)
 const json::value* find_field(const json::object& object, std::string_view key) {
   const json::value* value = object.if_contains(key);
   return value == nullptr || value->is_null() ? nullptr : value;
+}
+
+std::string_view find_string_field(const json::object* fields, std::string_view key) {
+  const json::value* value = fields == nullptr ? nullptr : fields->if_contains(key);
+  return value != nullptr && value->is_string() ? std::string_view(value->get_string()) : "";
 }
 
 }  // namespace kvhandoff::http

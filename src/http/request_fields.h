@@ -28,5 +28,8 @@ inline constexpr std::size_t kMaxJsonDepth = 64;
 /// Clients send null for a field that is not set, so the result is null for such a field too.
 [[nodiscard]] const boost::json::value* find_field(const boost::json::object& object,
                                                    std::string_view key);
+/// Empty if `fields` is null or has no such string.
+[[nodiscard]] std::string_view find_string_field(const boost::json::object* fields,
+                                                 std::string_view key);
 
 }  // namespace kvhandoff::http

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 #include <sodium.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/beast/core/string.hpp>
+
+#include "http/cluster_keys.h"
 
 namespace kvhandoff::http {
 namespace {
@@ -16,7 +19,16 @@ Response create_error_response(const RequestError& error, Header header) {
 
 }  // namespace
 
-Router::Router(std::string_view api_key) {
+Response to_error_response(const std::exception& error) {
+  if (const auto* request_error = dynamic_cast<const RequestError*>(&error)) {
+    return request_error->to_response();
+  }
+  spdlog::error("http_handler_failed detail={:?}", std::string_view(error.what()));
+  return RequestError(500, "internal_error", "", "internal server error").to_response();
+}
+
+Router::Router(std::string_view api_key, std::string_view secret)
+    : cluster_keys_(derive_cluster_keys(secret)) {
   if (!api_key.empty()) key_digest_ = hash_key(api_key);
 }
 
@@ -27,7 +39,17 @@ void Router::add_route(std::string method, std::string path, Access access, Hand
 }
 
 std::variant<const Handler*, Response> Router::find_handler(const Request& request) const {
-  const auto routes = routes_.find(request.path);
+  if (!cluster_keys_.empty() &&
+      !has_common_key(cluster_keys_, request.find_header(kClusterKeysHeader).value_or(""))) {
+    return RequestError(401, "invalid_secret", kClusterKeysHeader,
+                        "this server requires the cluster secret; send the request to a gateway")
+        .to_response();
+  }
+  const auto routes = std::ranges::find_if(routes_, [&](const auto& entry) {
+    const std::string_view path = entry.first;
+    return path.ends_with('*') ? request.path.starts_with(path.substr(0, path.size() - 1))
+                               : request.path == path;
+  });
   if (routes == routes_.end()) {
     return RequestError(404, "unknown_path", "", fmt::format("unknown path {:?}", request.path))
         .to_response();

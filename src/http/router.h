@@ -10,11 +10,14 @@
 
 namespace kvhandoff::http {
 
-/// Maps a request to its handler, and checks the API key.
+/// The response to an exception of a handler. Any but a `RequestError` is logged and is a 500.
+[[nodiscard]] Response to_error_response(const std::exception& error);
+
+/// Maps a request to its handler, and checks its credentials.
 class Router {
  public:
-  /// An empty `api_key` makes every route public.
-  explicit Router(std::string_view api_key);
+  /// Both are as in `ServerOptions`.
+  explicit Router(std::string_view api_key = {}, std::string_view secret = {});
 
   void add_route(std::string method, std::string path, Access access, Handler handler);
   /// Returns the handler, or else a 401, 404 or 405 response. It does not read the body.
@@ -31,6 +34,7 @@ class Router {
   static KeyDigest hash_key(std::string_view key);
   [[nodiscard]] bool is_authorized(const Request& request) const;
 
+  std::string cluster_keys_;
   std::optional<KeyDigest> key_digest_;
   /// By path, and then by method.
   std::map<std::string, std::map<std::string, Route>> routes_;

@@ -1,9 +1,11 @@
 #include "http/server.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <list>
 #include <unordered_map>
 
 #include "http/connection.h"
@@ -28,8 +30,11 @@ class ListeningServer final : public Server {
   ListeningServer(Runtime& runtime, const ServerOptions& options)
       : context_{.runtime = runtime,
                  .options = options,
-                 .router = Router(options.api_key),
-                 .destroy_connection = [this](Connection& closed) { connections_.erase(&closed); }},
+                 .router = Router(options.api_key, options.secret),
+                 .destroy_connection =
+                     [this](Connection& closed) {
+                       connections_.erase(positions_.extract(&closed).mapped());
+                     }},
         listener_(runtime.listen(
             context_.options.address, Traffic::kControl,
             [this](std::unique_ptr<Stream> stream) { accept_connection(std::move(stream)); })),
@@ -49,7 +54,7 @@ class ListeningServer final : public Server {
     listener_.reset();
     disable_keep_alive();
     context_.is_draining = true;
-    for (const auto& entry : connections_) entry.second->close_if_idle();
+    for (const auto& connection : connections_) connection->close_if_idle();
   }
 
   [[nodiscard]] Address get_address() const override { return address_; }
@@ -65,7 +70,7 @@ class ListeningServer final : public Server {
     if (connections_.size() >= max_count) refuse_connection(*connection);
     if (connections_.size() < max_count + kMaxRefusedConnections) {
       Connection* key = connection.get();
-      connections_.emplace(key, std::move(connection));
+      positions_.emplace(key, connections_.insert(connections_.end(), std::move(connection)));
     }
   }
 
@@ -82,16 +87,31 @@ class ListeningServer final : public Server {
   }
 
   ServerContext context_;
-  std::unordered_map<Connection*, std::unique_ptr<Connection>> connections_;
+  /// In the order of their acceptance, so that a simulation closes them in a repeatable order.
+  std::list<std::unique_ptr<Connection>> connections_;
+  std::unordered_map<const Connection*, decltype(connections_)::iterator> positions_;
   std::unique_ptr<Listener> listener_;
   Address address_;
   TimePoint next_warning_time_;
 };
 
+class DestructionCallback final : public PendingResponse {
+ public:
+  explicit DestructionCallback(Task on_destroy) : on_destroy_(std::move(on_destroy)) {}
+  ~DestructionCallback() override { on_destroy_(); }
+
+ private:
+  Task on_destroy_;
+};
+
 }  // namespace
 
-void Server::add_get_route(std::string path, Access access,
-                           std::function<Response()> get_response) {
+std::unique_ptr<PendingResponse> create_pending_response(Task on_destroy) {
+  return std::make_unique<DestructionCallback>(std::move(on_destroy));
+}
+
+void RequestServer::add_get_route(std::string path, Access access,
+                                  std::function<Response()> get_response) {
   add_route(
       "GET", std::move(path), access,
       [get_response = std::move(get_response)](const Request& /*request*/, Responder& responder) {

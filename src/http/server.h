@@ -14,6 +14,8 @@ struct ServerOptions {
   Address address;
   /// If not empty, every route that is not public requires "Authorization: Bearer API_KEY".
   std::string api_key{};
+  /// If not empty, only a `Client` that has this cluster secret is served.
+  std::string secret{};
   std::size_t max_header_bytes = std::size_t{16} << 10;
   std::size_t max_body_bytes = std::size_t{4} << 20;
   /// For the partly received bodies of all connections together.
@@ -50,6 +52,9 @@ class PendingResponse {
   virtual ~PendingResponse() = default;
 };
 
+/// For a handler whose state lives elsewhere: destroying the result runs `on_destroy`.
+[[nodiscard]] std::unique_ptr<PendingResponse> create_pending_response(Task on_destroy);
+
 /// `responder` is valid for as long as the result lives. The result may be null if the handler has
 /// already responded. A handler that has not started to respond may throw `RequestError`.
 using Handler =
@@ -68,25 +73,35 @@ struct ServerStatistics {
 
 /// Create, use and destroy it on the runtime's thread. Destroying it closes its connections, so
 /// destroy it before anything that its handlers refer to.
-class Server {
+class RequestServer {
  public:
-  virtual ~Server() = default;
-  /// A GET route also answers HEAD.
+  virtual ~RequestServer() = default;
+  /// A GET route also answers HEAD. A final `*` in `path` matches any rest.
   virtual void add_route(std::string method, std::string path, Access access, Handler handler) = 0;
   /// Adds a GET route that responds at once.
   void add_get_route(std::string path, Access access, std::function<Response()> get_response);
+  /// The bound address, with the port that was chosen if 0 was requested.
+  [[nodiscard]] virtual Address get_address() const = 0;
+};
+
+/// Speaks HTTP/1.1.
+class Server : public RequestServer {
+ public:
   /// From now on each connection closes after its next response, which says so. Clients then
   /// connect anew through their load balancer, instead of racing with `stop_accepting`.
   virtual void disable_keep_alive() = 0;
   /// Closes the listener and the idle connections. Every other connection closes after its current
   /// request, so the server is drained when `connection_count` is 0.
   virtual void stop_accepting() = 0;
-  /// The bound address, with the port that was chosen if 0 was requested.
-  [[nodiscard]] virtual Address get_address() const = 0;
   [[nodiscard]] virtual const ServerStatistics& get_statistics() const = 0;
 };
 
 /// Throws std::system_error if the address cannot be bound.
 [[nodiscard]] std::unique_ptr<Server> start_server(Runtime& runtime, const ServerOptions& options);
+/// Serves the clients from `create_multiplexed_client`. Of `options`, only `address`, `secret`,
+/// `max_body_bytes` and `idle_timeout` apply. Throws as `start_server` does, and
+/// std::invalid_argument if the address requires a secret.
+[[nodiscard]] std::unique_ptr<RequestServer> start_multiplexed_server(Runtime& runtime,
+                                                                      const ServerOptions& options);
 
 }  // namespace kvhandoff::http

@@ -150,6 +150,8 @@ inline constexpr Duration kMinTrackerTimeout = milliseconds(200);
 inline constexpr Duration kMinOverdueDelay = milliseconds(100);
 /// A shorter pause of a tracker makes no rank or watcher replace its connection.
 inline constexpr Duration kMinTrackerPause = milliseconds(700);
+/// A tracker without input for this long counts as cut off from the network.
+inline constexpr Duration kMinIsolation = milliseconds(160);
 /// After its own pause or isolation, a tracker gives the ranks up to this long to reconnect.
 inline constexpr Duration kMaxGracePeriod = seconds(2);
 /// A refusal of a rank's data port counts if a rank or watcher reaches the tracker within this
@@ -159,8 +161,15 @@ inline constexpr Duration kMaxRefusalAge = milliseconds(150);
 inline constexpr Duration kMinProbeInterval = milliseconds(100);
 /// The same for large probes, after one that refuted a report.
 inline constexpr Duration kMinLargeProbeInterval = milliseconds(500);
+/// A failure report counts for this long towards a congestion of the whole network.
+inline constexpr Duration kCongestionReportAge = seconds(2);
 /// Passed probes postpone a rank's heartbeat timeout until at most this long after its heartbeat.
 inline constexpr Duration kMaxHeartbeatSilence = milliseconds(1500);
+/// A rank is lost when it has neither sent a heartbeat nor passed a probe for this long, or for
+/// `TrackerOptions::heartbeat_timeout` if that is longer.
+inline constexpr Duration kRankLossTimeout = milliseconds(1500);
+/// How often an overdue rank gets a further liveness probe.
+inline constexpr Duration kLivenessProbeInterval = milliseconds(150);
 /// Between the probes of an overdue rank, or of a pod that is out of service.
 inline constexpr Duration kProbeRetryDelay = milliseconds(200);
 /// A failure this soon after a readmission is a flap.
@@ -188,6 +197,12 @@ static_assert(kReconnectInterval + kRetransmissionTimeout < defaults::kHeartbeat
               "a rank replaces a connection that was reset before it is lost");
 static_assert(defaults::kHeartbeatTimeout < kMaxHeartbeatSilence &&
               kMaxHeartbeatSilence + kTrackerTickInterval < kPromisedBound);
+static_assert(kRankLossTimeout + 2 * (kMinIsolation + kTrackerTickInterval) < kPromisedBound,
+              "a silent pod is dead in time, even after a brief isolation of the tracker");
+static_assert(defaults::kHeartbeatInterval + kMinIsolation + kTrackerTickInterval +
+                      kRetransmissionTimeout <
+                  defaults::kHeartbeatTimeout,
+              "a rank outlasts a partition that is too short for the tracker to notice");
 static_assert(kRetransmissionTimeout < defaults::kProbeTimeout);
 static_assert(defaults::kSilenceTimeout + kMinLargeProbeInterval + 2 * defaults::kProbeTimeout <
                   kPromisedBound,

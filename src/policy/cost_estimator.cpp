@@ -11,6 +11,7 @@ using Seconds = std::chrono::duration<double>;
 
 /// Saturates at one year, so that sums of estimates cannot overflow.
 Duration to_duration(double seconds) {
+  if (!(seconds > 0)) return {};
   return std::chrono::round<Duration>(std::min<Seconds>(Seconds(seconds), std::chrono::years(1)));
 }
 
@@ -25,7 +26,7 @@ CostEstimator::CostEstimator(const CostEstimatorOptions& options) : options_(opt
 }
 
 void CostEstimator::add_sample(TimePoint now, double unit_count, Duration time) {
-  if (!(unit_count > 0)) return;
+  if (!(unit_count > 0) || std::isinf(unit_count)) return;
   const double seconds = Seconds(std::max(time, Duration{})).count();
   sums_ = get_aged_sums(now);
   last_sample_time_ = now;

@@ -29,7 +29,7 @@ std::optional<ReservationId> FallbackScheduler::select_local_prefill(TimePoint n
   if (is_urgent || !earliest_end || !shortest) return earliest_deadline_id;
   // A backlog of old requests must not hold up one that would hardly delay them.
   const bool is_much_shorter =
-      8 * shortest->second->prefill_time <= earliest_end->second->prefill_time;
+      kOvertakingFactor * shortest->second->prefill_time <= earliest_end->second->prefill_time;
   return (is_much_shorter ? shortest : earliest_end)->first;
 }
 
@@ -47,15 +47,18 @@ std::vector<ReservationId> FallbackScheduler::select_late_handoffs(TimePoint now
   std::vector<bool> is_group_urgent(slots.size() + 1);
   Duration min_local_laxity = Duration::max();
   for (const Slot& slot : boost::adaptors::reverse(slots)) {
+    // The margin must not rule out a fallback that would probably be in time.
     const Duration local_laxity =
-        slot.reservation.deadline - (now + slot.local_time_ahead + slot.prefill_time);
+        slot.reservation.deadline - now -
+        schedule_.remove_margin(slot.local_time_ahead + slot.prefill_time);
     if (slot.laxity < reaction_time_) is_group_urgent[slot.group_index] = true;
     if (slot.group_index == 0) {
-      if (slot.prefill_time == Duration::zero()) continue;
       min_local_laxity = std::min(min_local_laxity, local_laxity);
     } else if (is_group_urgent[slot.group_index] &&
                now > slot.reservation.expected_end + reaction_time_) {
-      candidates.push_back({&slot, std::min(local_laxity, min_local_laxity - slot.prefill_time)});
+      candidates.push_back(
+          {&slot,
+           std::min(local_laxity, min_local_laxity - schedule_.remove_margin(slot.prefill_time))});
     }
   }
 
@@ -65,7 +68,7 @@ std::vector<ReservationId> FallbackScheduler::select_late_handoffs(TimePoint now
     // While the device works on earlier deadlines, a fallback would only queue and its laxity does
     // not shrink. The handoff may finish meanwhile, which matters most in a fallback storm.
     if (candidate.slot->local_time_ahead + added_time > reaction_time_) break;
-    if (candidate.local_laxity < added_time) continue;
+    if (candidate.local_laxity < schedule_.remove_margin(added_time)) continue;
     added_time += candidate.slot->prefill_time;
     late_handoffs.push_back(candidate.slot->id);
   }

@@ -42,7 +42,6 @@ class ReservationSchedule::Pass {
     return now_ + local_time_ + (group != nullptr ? group->prefill_time : max_group_time_);
   }
   [[nodiscard]] Duration get_local_time() const { return local_time_; }
-  [[nodiscard]] bool has_handoff() const { return max_group_time_ > Duration::zero(); }
 
  private:
   TimePoint now_;
@@ -69,6 +68,10 @@ Duration ReservationSchedule::apply_slowdown(Duration prefill_time) const {
 }
 
 bool ReservationSchedule::can_reserve(TimePoint now, const Reservation& candidate) const {
+  // No loss ends later than this, so a burst of requests with slack needs no pass for each.
+  const TimePoint max_end = std::max({now, max_handoff_end_, candidate.expected_end}) +
+                            apply_slowdown(total_prefill_time_ + candidate.prefill_time);
+  if (max_end + options_.detection_time < candidate.deadline) return true;
   return survives_loss(now, candidate, /*loses_all_hosts=*/false) &&
          (are_hosts_independent(now) || survives_loss(now, candidate, /*loses_all_hosts=*/true));
 }
@@ -91,7 +94,8 @@ bool ReservationSchedule::survives_loss(TimePoint now, const Reservation& candid
     if (group != nullptr && !loses_all_hosts) {
       end = std::max(end, group->last_handoff_end + group->prefill_time);
     }
-    if (pass.has_handoff()) end += options_.detection_time;
+    // Local prefill goes on while the failure is detected.
+    if (group != nullptr) end += options_.detection_time;
     return end <= reservation.deadline;
   };
   auto entry = entries_.begin();
@@ -122,6 +126,8 @@ bool ReservationSchedule::try_reserve(TimePoint now, ReservationId id,
   if (!can_reserve(now, reservation)) return false;
   entries_by_id_[id] = entries_.emplace(std::pair(reservation.deadline, id), reservation).first;
   if (reservation.host.empty()) local_backlog_ += reservation.prefill_time;
+  total_prefill_time_ += reservation.prefill_time;
+  max_handoff_end_ = std::max(max_handoff_end_, reservation.expected_end);
   return true;
 }
 
@@ -140,11 +146,13 @@ void ReservationSchedule::start_handoff(ReservationId id, std::string host,
   if (reservation.host.empty()) local_backlog_ -= reservation.prefill_time;
   reservation.host = std::move(host);
   reservation.expected_end = expected_end;
+  max_handoff_end_ = std::max(max_handoff_end_, expected_end);
 }
 
 void ReservationSchedule::set_prefill_time(ReservationId id, Duration prefill_time) {
   Reservation& reservation = entries_by_id_.at(id)->second;
   if (reservation.host.empty()) local_backlog_ += prefill_time - reservation.prefill_time;
+  total_prefill_time_ += prefill_time - reservation.prefill_time;
   reservation.prefill_time = prefill_time;
 }
 
@@ -157,12 +165,6 @@ void ReservationSchedule::release(ReservationId id) {
 
 const Reservation& ReservationSchedule::get_reservation(ReservationId id) const {
   return entries_by_id_.at(id)->second;
-}
-
-bool ReservationSchedule::has_spare_time(TimePoint now, ReservationId id) const {
-  const Reservation& reservation = get_reservation(id);
-  const Duration added_time = reservation.host.empty() ? Duration{} : reservation.prefill_time;
-  return now + apply_slowdown(local_backlog_ + added_time) <= entries_.begin()->second.deadline;
 }
 
 void ReservationSchedule::visit_reservations(TimePoint now,

@@ -13,6 +13,9 @@ class DrainState {
   void start(TimePoint now) {
     if (!start_time_) start_time_ = now;
   }
+  void extend_grace_period(TimePoint now) {
+    if (start_time_) start_time_ = now;
+  }
   [[nodiscard]] bool is_started() const { return start_time_.has_value(); }
   [[nodiscard]] bool is_grace_period_over(TimePoint now) const {
     return start_time_ && now - *start_time_ >= std::chrono::milliseconds(500);

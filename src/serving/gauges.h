@@ -30,7 +30,7 @@ inline Gauge create_open_requests_gauge(std::size_t request_count) {
 }
 
 inline Gauge create_slowdown_gauge(double slowdown) {
-  return {"prefill_slowdown", "Recent prefill time over its nominal time, without decode steps.",
+  return {"prefill_slowdown", "Recent prefill time, with decode steps, over its nominal time.",
           slowdown};
 }
 

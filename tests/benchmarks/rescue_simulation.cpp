@@ -31,13 +31,17 @@ struct FaultCase {
   std::string_view target_suffix{};
 };
 
+struct Handoff {
+  std::string pod;
+  TimePoint start_time;
+  TimePoint end_time = TimePoint::max();
+};
+
 struct Request {
   const Client* client;
   TimePoint arrival_time;
   Duration prefill_time;
-  std::string pod{};
-  TimePoint dispatch_time = TimePoint::max();
-  TimePoint handoff_end = TimePoint::max();
+  std::vector<Handoff> handoffs{};
   bool has_fallback = false;
   /// Its events, with their times in ms after its arrival.
   std::string history{};
@@ -64,13 +68,17 @@ void print_result(std::string_view name, const std::unordered_map<std::string, R
     const Request& request = entry.second;
     if (request.client->get_state() != Client::State::kCompleted) {
       ++error_count;
+      fmt::print(stderr, "{}: error, prefill {} ms:{}\n", name, request.prefill_time / 1ms,
+                 request.history);
       continue;
     }
     const TimePoint first_token_time = request.client->get_first_token_time();
     const auto episode = std::ranges::find_if(episodes, [&](const Episode& candidate) {
-      return request.dispatch_time < candidate.start_time + kFaultTime &&
-             request.handoff_end > candidate.start_time &&
-             std::ranges::count(candidate.pods, request.pod) > 0;
+      return std::ranges::any_of(request.handoffs, [&](const Handoff& handoff) {
+        return handoff.start_time < candidate.start_time + kFaultTime &&
+               handoff.end_time > candidate.start_time &&
+               std::ranges::count(candidate.pods, handoff.pod) > 0;
+      });
     });
     if (episode != episodes.end()) {
       added_times.push_back(first_token_time - std::max(episode->start_time, request.arrival_time) -
@@ -82,7 +90,7 @@ void print_result(std::string_view name, const std::unordered_map<std::string, R
       }
       continue;
     }
-    other_fallback_count += request.has_fallback && !request.pod.empty() ? 1 : 0;
+    other_fallback_count += request.has_fallback ? 1 : 0;
     if (episodes.empty() || std::ranges::any_of(episodes, [&](const Episode& candidate) {
           return request.arrival_time >= candidate.start_time &&
                  request.arrival_time < candidate.start_time + kFaultTime;
@@ -112,17 +120,16 @@ void run_case(const FaultCase& fault_case, const Topology& topology, std::size_t
     const auto entry = requests.find(event.request_id);
     if (entry == requests.end()) return;
     Request& request = entry->second;
-    if (event.rank.value_or(0) == 0 || event.attempt == 1) {
-      request.history += fmt::format(" {}:{}@{}", event.name, event.reason,
-                                     (world.get_time() - request.arrival_time) / 1ms);
+    request.history += fmt::format(" {}:{}:{}@{}", event.name, event.domain.pod, event.reason,
+                                   (world.get_time() - request.arrival_time) / 1ms);
+    const bool starts_handoff = event.name == "dispatch" || event.name == "second_attempt";
+    if (starts_handoff || event.name == "transfer_end" || event.name == "fallback") {
+      for (Handoff& handoff : request.handoffs) {
+        handoff.end_time = std::min(handoff.end_time, world.get_time());
+      }
     }
-    if (event.name == "dispatch") {
-      request.pod = event.domain.pod;
-      request.dispatch_time = world.get_time();
-    } else if (event.name == "transfer_end" || event.name == "fallback") {
-      request.handoff_end = std::min(request.handoff_end, world.get_time());
-      request.has_fallback = request.has_fallback || event.name == "fallback";
-    }
+    if (starts_handoff) request.handoffs.push_back({event.domain.pod, world.get_time()});
+    request.has_fallback |= event.name == "fallback" && event.reason != "short_prefill";
   });
   simulation.wait_until_healthy(5s);
   simulation.run_for(1s);
@@ -199,7 +206,8 @@ int run_cases(int argument_count, char** arguments) {
                           .gateway_count = (pod_count + 15) / 16,
                           .model = kModel,
                           .rank_pool_blocks = 4096,
-                          .worker_pool_blocks = 16384};
+                          .worker_pool_blocks = 16384,
+                          .api_protocol = agent::ApiProtocol::kMultiplexed};
   fmt::print(
       "| Fault | Requests | Affected | Within 500 ms | Within 1 s | Added p99, ms | Bystanders' "
       "TTFT p99, ms | Errors | Other fallbacks |\n|---|---|---|---|---|---|---|---|---|\n");

@@ -1,4 +1,4 @@
-// What one gateway thread spends on each token, next to a bare send() of as many bytes. Every
+// What the HTTP server spends on each event, next to a bare send() of as many bytes. Every
 // iteration writes one event to each connection. Clients read between iterations, untimed.
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
@@ -8,9 +8,8 @@
 #include <boost/asio/write.hpp>
 #include <latch>
 
-#include "backends/fake/fake_text_model.h"
-#include "http/completion_request.h"
-#include "http/openai_api.h"
+#include "backends/fake/completion_request.h"
+#include "http/server.h"
 #include "kvhandoff/event_loop.h"
 #include "os/limits.h"
 
@@ -24,17 +23,6 @@ using asio::ip::tcp;
 constexpr std::size_t kConnectionCount = 9'900;
 constexpr std::size_t kChatEventBytes = 222;
 constexpr int kStepCount = 30;
-
-struct ManualGenerator : serving::Generator {
-  std::unique_ptr<serving::Generation> start_generation(
-      serving::GenerationRequest /*request*/, serving::GenerationObserver& observer) override {
-    observers.push_back(&observer);
-    all_started.count_down();
-    return std::make_unique<serving::Generation>();
-  }
-  std::vector<serving::GenerationObserver*> observers;
-  std::latch all_started{kConnectionCount};
-};
 
 /// Returns the mean number of bytes read.
 std::size_t drain_clients(std::vector<tcp::socket>& clients) {
@@ -83,12 +71,19 @@ void send_bare_events(benchmark::State& state) {
 void stream_chat_tokens(benchmark::State& state) {
   os::raise_descriptor_limit();
   const std::unique_ptr<Runtime> runtime = start_event_loop();
-  ManualGenerator generator;
+  std::vector<Responder*> responders;
+  std::latch all_started(kConnectionCount);
   std::unique_ptr<Server> server;
   tcp::endpoint endpoint(asio::ip::address_v4::loopback(), 0);
   runtime->run_and_wait([&] {
     server = start_server(*runtime, ServerOptions());
-    add_openai_routes(*server, *runtime, generator, model::kFakeTextModel);
+    server->add_route("POST", "/v1/chat/completions", Access::kPublic,
+                      [&](const Request&, Responder& responder) {
+                        responder.start_stream({.content_type = "text/event-stream"});
+                        responders.push_back(&responder);
+                        all_started.count_down();
+                        return std::make_unique<PendingResponse>();
+                      });
     endpoint.port(server->get_address().port);
   });
   const std::string body =
@@ -101,16 +96,13 @@ void stream_chat_tokens(benchmark::State& state) {
     clients.emplace_back(io_context).connect(endpoint);
     asio::write(clients.back(), asio::buffer(request));
   }
-  generator.all_started.wait();
-  std::uint32_t token_index = 1;
+  all_started.wait();
+  const std::string event(kChatEventBytes, 'x');
   const Task write_events = [&] {
-    for (int step = 0; step < state.range(0); ++step, ++token_index) {
-      for (auto* observer : generator.observers) observer->on_token(token_index, token_index);
+    for (int step = 0; step < state.range(0); ++step) {
+      for (Responder* responder : responders) responder->write_chunk(event);
     }
   };
-  runtime->run_and_wait([&] {  // The first event carries the response header.
-    for (auto* observer : generator.observers) observer->on_token(0, 0);
-  });
   drain_clients(clients);
   measure_steps(state, *runtime, clients, write_events);
   runtime->run_and_wait([&] { server.reset(); });
@@ -122,8 +114,7 @@ void parse_body_of_2400_token_ids(benchmark::State& state) {
     prompt[index] = index * 7919 % model::kVocabularySize;
   }
   const std::string body = fmt::format(R"({{"prompt":[{}]}})", fmt::join(prompt, ","));
-  while (state.KeepRunning())
-    benchmark::DoNotOptimize(parse_completion_request(model::kFakeTextModel, body));
+  while (state.KeepRunning()) benchmark::DoNotOptimize(model::parse_completion_request(body));
   state.SetItemsProcessed(state.iterations());
 }
 

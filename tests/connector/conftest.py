@@ -8,6 +8,7 @@ import pytest
 import torch
 
 from handoffs import Relay
+from scripted_gateway import ScriptedGateway
 from synthetic_engine import Engine, create_config, write_model
 
 torch.set_num_threads(1)
@@ -42,6 +43,11 @@ def prefill(start_engine):
 @pytest.fixture
 def decode(start_engine):
     return start_engine("kv_consumer")
+
+
+@pytest.fixture
+def gateway(start_engine, resources):
+    return ScriptedGateway(start_engine, resources)
 
 
 @pytest.fixture

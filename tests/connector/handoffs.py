@@ -1,12 +1,12 @@
 """Plays the router between synthetic engines, and injects faults into their data path."""
 
 import contextlib
-import json
 import random
 import socket
 import threading
 import time
 
+from agent_protocol import edit_dispatch
 from synthetic_engine import VOCABULARY_SIZE
 
 OUTPUT_TOKEN_COUNT = 4
@@ -69,18 +69,20 @@ class Relay:
     def __init__(self):
         self.byte_limit = float("inf")
         self.forwarded_bytes = 0
+        self.connection_count = 0
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._sockets = [self._listener]
         self._is_closed = False
 
     def redirect_ticket(self, parameters, rank=0):
-        ticket = json.loads(parameters["tickets"][rank])
-        [stripe] = ticket["stripes"]
-        host, port = stripe["address"].split(":")
-        stripe["address"] = "{}:{}".format(*self._listener.getsockname())
-        parameters["tickets"][rank] = json.dumps(ticket)
-        threading.Thread(target=self._accept, args=[(host, int(port))], daemon=True).start()
+        with edit_dispatch(parameters) as dispatch:
+            self.redirect_endpoint(dispatch.sources.endpoints[rank])
         return parameters
+
+    def redirect_endpoint(self, endpoint):
+        host, port = endpoint.address.split(":")
+        endpoint.address = "{}:{}".format(*self._listener.getsockname())
+        threading.Thread(target=self._accept, args=[(host, int(port))], daemon=True).start()
 
     def close(self):
         self._is_closed = True
@@ -93,6 +95,7 @@ class Relay:
         with contextlib.suppress(OSError):
             while True:
                 consumer, _ = self._listener.accept()
+                self.connection_count += 1
                 source = socket.create_connection(source_address)
                 self._sockets += [consumer, source]
                 for arguments in ((consumer, source, False), (source, consumer, True)):
@@ -100,6 +103,7 @@ class Relay:
 
     def _forward(self, sender, receiver, is_from_source):
         with contextlib.suppress(OSError):
+            receiver.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := sender.recv(4096):
                 while self.forwarded_bytes >= self.byte_limit and not self._is_closed:
                     time.sleep(0.005)

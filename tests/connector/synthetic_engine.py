@@ -2,15 +2,18 @@
 around a model that writes a known function of each prefix, and checks every byte that it reads."""
 
 import collections
+import contextlib
 import functools
 import inspect
 import json
+import math
 import pickle
 import time
 import uuid
 from unittest import mock
 
 import numpy
+import safetensors.torch
 import torch
 from vllm import SamplingParams
 from vllm.config import KVTransferConfig, set_current_vllm_config
@@ -20,11 +23,9 @@ from vllm.distributed.kv_transfer.kv_connector.utils import KVOutputAggregator
 from vllm.distributed.kv_transfer.kv_connector.v1 import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
 from vllm.utils.hashing import sha256
-from vllm.v1 import kv_cache_interface
 from vllm.v1.core import kv_cache_planning, kv_cache_utils
 from vllm.v1.core.sched.async_scheduler import AsyncScheduler
 from vllm.v1.core.sched.scheduler import Scheduler
-from vllm.v1.core.single_type_kv_cache_manager import FullAttentionManager, SlidingWindowManager
 from vllm.v1.outputs import ModelRunnerOutput
 from vllm.v1.request import Request, RequestStatus
 from vllm.v1.structured_output import StructuredOutputManager
@@ -32,12 +33,11 @@ from vllm.v1.worker.gpu.kv_connector import ActiveKVConnector
 from vllm.v1.worker.utils import allocate_kv_cache
 
 from kvhandoff.vllm import _connector
-from kvhandoff.vllm._pages import StagedPages
+from kvhandoff.vllm._cache_groups import get_layer_specs
+from simulated_device import DeviceTensor, SimulatedDevice
+from synthetic_layers import BLOCK_SIZE, HEAD_COUNT, HEAD_SIZE, AttentionLayer
 
-BLOCK_SIZE = 32
 LAYER_NAMES = [f"model.layers.{index}.self_attn.attn" for index in range(3)]
-HEAD_COUNT = 2
-HEAD_SIZE = 32
 VOCABULARY_SIZE = 1000
 PAGE_BYTES = len(LAYER_NAMES) * HEAD_COUNT * BLOCK_SIZE * 2 * HEAD_SIZE * 2
 MODEL_CONFIG = {
@@ -51,18 +51,14 @@ MODEL_CONFIG = {
     "num_hidden_layers": len(LAYER_NAMES),
     "vocab_size": VOCABULARY_SIZE,
 }
-SPEC_FIELDS = {
-    "block_size": BLOCK_SIZE,
-    "num_kv_heads": HEAD_COUNT,
-    "head_size": HEAD_SIZE,
-    "dtype": torch.bfloat16,
-}
+DEFAULT_LAYERS = (AttentionLayer(),) * len(LAYER_NAMES)
 
 
 def write_model(directory, weights=b"weights", **config):
     directory.mkdir()
     (directory / "config.json").write_text(json.dumps(MODEL_CONFIG | config))
-    (directory / "model.safetensors").write_bytes(weights)
+    tensors = {"weight": torch.tensor(list(weights))} if isinstance(weights, bytes) else weights
+    safetensors.torch.save_file(tensors, directory / "model.safetensors")
     return directory
 
 
@@ -75,13 +71,6 @@ def compute_sequence(prompt, salt, length):
             tokens.append(hashes[-1] % VOCABULARY_SIZE)
         hashes.append(hash((hashes[-1], tokens[index])))
     return tokens, numpy.array(hashes[1:])
-
-
-def compute_state(prefix_hashes, rank, layer_index):
-    """Returns the expected cache contents, with the shape [token, head, channel]."""
-    keys = numpy.random.default_rng([rank, layer_index]).integers(2**62, size=HEAD_COUNT * 64) | 1
-    values = (prefix_hashes[:, None] * keys >> 48).astype(numpy.int16)
-    return torch.from_numpy(values).view(-1, HEAD_COUNT, 2 * HEAD_SIZE)
 
 
 # The CPU platform would demand its Triton compiler, although no kernel runs.
@@ -111,32 +100,31 @@ def call_with_known_arguments(function, **arguments):
     return function(**{name: value for name, value in arguments.items() if name in names})
 
 
-def describe_layer(sliding_window):
-    window = {"sliding_window": sliding_window} if sliding_window else {}
-    if hasattr(kv_cache_interface, "KVCacheLayerConfig"):
-        manager = SlidingWindowManager if window else FullAttentionManager
-        return manager.layer_config(kv_cache_interface.AttentionSpec(**SPEC_FIELDS), **window)
-    spec = kv_cache_interface.SlidingWindowSpec if window else kv_cache_interface.FullAttentionSpec
-    return spec(**SPEC_FIELDS, **window)
-
-
-def create_cache_config(config, block_count=64, layout="LBHNC", sliding_windows=None):
+def create_cache_config(config, block_count=64, layout="LBHNC", layers=DEFAULT_LAYERS):
     config.cache_config.kv_cache_layout = layout
-    config.cache_config.num_gpu_blocks = block_count
-    windows = sliding_windows or [None] * len(LAYER_NAMES)
-    layers = dict(zip(LAYER_NAMES, map(describe_layer, windows), strict=True))
+    config.cache_config.num_gpu_blocks = config.cache_config.num_gpu_blocks_override = block_count
+    specs = {
+        name: layer.create_spec(config) for name, layer in zip(LAYER_NAMES, layers, strict=True)
+    }
     return call_with_known_arguments(
         kv_cache_planning.get_kv_cache_config_from_groups,
         vllm_config=config,
-        kv_cache_groups=kv_cache_planning.get_kv_cache_groups(config, layers),
+        kv_cache_groups=kv_cache_planning.get_kv_cache_groups(config, specs),
         available_memory=block_count * PAGE_BYTES,
         num_blocks=block_count,
     )
 
 
+def create_worker_connector(config, cache_config):
+    with set_current_vllm_config(config):
+        return KVConnectorFactory.create_connector(config, KVConnectorRole.WORKER, cache_config)
+
+
 class Response:
     def __init__(self, request):
         self.request = request
+        # As the client sent it. The connector can extend the request's salt.
+        self.cache_salt = request.cache_salt
         self.token_ids = []
         self.parameters = None
         self.is_finished = False
@@ -146,14 +134,14 @@ class Response:
     def get_sequence(self):
         request = self.request
         length = request.num_prompt_tokens + request.max_tokens + 1
-        return compute_sequence(tuple(request.prompt_token_ids), request.cache_salt, length)
+        return compute_sequence(tuple(request.prompt_token_ids), self.cache_salt, length)
 
     def has_expected_tokens(self):
         return self.token_ids == self.get_sequence()[0][self.request.num_prompt_tokens : -1]
 
 
 class Engine:
-    """`staging_page_count` treats the cache as if it were in device memory."""
+    """With `has_device` or `staging_page_count`, the cache is on a simulated device."""
 
     def __init__(
         self,
@@ -162,25 +150,39 @@ class Engine:
         block_count=64,
         layout="LBHNC",
         is_asynchronous=False,
+        has_device=False,
         staging_page_count=None,
-        sliding_windows=None,
+        layers=DEFAULT_LAYERS,
     ):
         self.config = config
         config.scheduler_config.async_scheduling = is_asynchronous
+        self.device = SimulatedDevice() if has_device or staging_page_count else None
+        if staging_page_count:
+            extra_config = config.kv_transfer_config.kv_connector_extra_config
+            extra_config["staging_bytes"] = staging_page_count * PAGE_BYTES
+        self.shutdown_state = "running"
         self.layer_seconds = 0
         self.samples = []
         self._responses = {}
         self._steps_in_flight = collections.deque()
-        self._cache_config = create_cache_config(config, block_count, layout, sliding_windows)
+        self._cache_config = create_cache_config(config, block_count, layout, layers)
+        self._layers = layers
         rank_count = config.parallel_config.tensor_parallel_size
-        self.ranks = [self._create_rank(rank, staging_page_count) for rank in range(rank_count)]
+        self.ranks = [self._create_rank(rank) for rank in range(rank_count)]
         kv_cache_utils.init_none_hash(sha256)
+        merge_configs = getattr(kv_cache_utils, "generate_scheduler_kv_cache_config", list.pop)
         statistics = {"log_stats", "collect_stats"} & inspect.signature(Scheduler).parameters.keys()
         self.scheduler = (AsyncScheduler if is_asynchronous else Scheduler)(
             vllm_config=config,
-            kv_cache_config=self._cache_config,
+            kv_cache_config=merge_configs([self._cache_config]),
             structured_output_manager=StructuredOutputManager(config),
-            block_size=BLOCK_SIZE,
+            block_size=math.lcm(
+                *(
+                    spec.block_size
+                    for group in self._cache_config.kv_cache_groups
+                    for spec in get_layer_specs(group).values()
+                )
+            ),
             **dict.fromkeys(statistics, True),
         )
         handshake = {
@@ -190,7 +192,10 @@ class Engine:
         self.scheduler.connector.set_xfer_handshake_metadata_pp_aware(copy_by_pickle(handshake))
         self._aggregator = KVOutputAggregator.from_connector(self.scheduler.connector, rank_count)
 
-    def submit_request(self, prompt, max_tokens, parameters=None, cache_salt=None, **sampling):
+    def submit_request(
+        self, prompt, max_tokens, parameters=None, cache_salt=None, inputs=None, **sampling
+    ):
+        """`inputs` has further arguments of vLLM's `Request`."""
         parameters = json.loads(json.dumps(parameters))
         request = Request(
             request_id=uuid.uuid4().hex,
@@ -203,10 +208,13 @@ class Engine:
             ),
             pooling_params=None,
             cache_salt=cache_salt,
-            block_hasher=kv_cache_utils.get_request_block_hasher(BLOCK_SIZE, sha256),
+            block_hasher=kv_cache_utils.get_request_block_hasher(
+                BLOCK_SIZE, sha256, self.config.num_hash_lookahead_tokens
+            ),
+            **inputs or {},
         )
-        self.scheduler.add_request(request)
         self._responses[request.request_id] = Response(request)
+        self.scheduler.add_request(request)
         return self._responses[request.request_id]
 
     def abort_request(self, response):
@@ -232,6 +240,9 @@ class Engine:
         pool = self.scheduler.kv_cache_manager.block_pool
         return pool.num_gpu_blocks - 1 - pool.get_num_free_blocks()
 
+    def is_running(self):
+        return self.shutdown_state == "running"
+
     def is_idle(self):
         return not (self.scheduler.has_requests() or self._steps_in_flight)
 
@@ -239,19 +250,20 @@ class Engine:
         return sum(value for *key, value in self.samples if key == [name, list(label_values)])
 
     def close(self):
+        if self.device:
+            self.device.resume()
         for hooks, _ in self.ranks:
             hooks.kv_connector.shutdown()
         self.scheduler.connector.shutdown()
 
-    def _create_rank(self, rank, staging_page_count):
+    def _create_rank(self, rank):
         layout = self.config.cache_config.get_resolved_kv_cache_layout()
         caches = allocate_kv_cache(self._cache_config, torch.device("cpu"), layout)
-        connector = KVConnectorFactory.create_connector(
-            self.config, KVConnectorRole.WORKER, self._cache_config
-        )
-        if staging_page_count is not None:
-            connector._create_pages = lambda layers: StagedPages(layers, staging_page_count)
+        connector = create_worker_connector(self.config, self._cache_config)
+        tensor_class = DeviceTensor if self.device else torch.Tensor
+        registered_caches = {name: caches[name].as_subclass(tensor_class) for name in caches}
         with (
+            self.device.replace_cuda() if self.device else contextlib.nullcontext(),
             set_current_vllm_config(self.config),
             mock.patch.object(kv_transfer_state, "_KV_CONNECTOR_AGENT", connector),
             mock.patch.object(_connector, "get_tensor_model_parallel_rank", return_value=rank),
@@ -260,7 +272,7 @@ class Engine:
                 ActiveKVConnector,
                 vllm_config=self.config,
                 kv_cache_config=self._cache_config,
-                kv_caches_dict=caches,
+                kv_caches_dict=registered_caches,
                 output_copy_stream=None,
             )
         return hooks, caches
@@ -293,19 +305,27 @@ class Engine:
     def _run_attention(self, cache, rank, layer_index, request_id, token_count):
         response = self._responses[request_id]
         end = response.request.num_computed_tokens
-        begin = end - token_count
-        [block_ids] = self.scheduler.kv_cache_manager.get_block_ids(request_id)
-        positions = torch.arange(end)
-        pages, slots = torch.tensor(block_ids)[positions // BLOCK_SIZE], positions % BLOCK_SIZE
-        expected = compute_state(response.get_sequence()[1][:end], rank, layer_index)
-        cache = cache.view(torch.int16)
-        assert torch.equal(cache[pages[:begin], :, slots[:begin]], expected[:begin]), "wrong state"
-        cache[pages[begin:], :, slots[begin:]] = expected[begin:]
+        groups = self._cache_config.kv_cache_groups
+        all_block_ids = self.scheduler.kv_cache_manager.get_block_ids(request_id)
+        [block_ids] = (
+            block_ids
+            for group, block_ids in zip(groups, all_block_ids, strict=True)
+            if LAYER_NAMES[layer_index] in group.layer_names
+        )
+        hashes = self._get_hashes(response, layer_index)[:end]
+        self._layers[layer_index].run_step(
+            cache, block_ids, hashes, end - token_count, layer_index, rank, len(self.ranks)
+        )
+
+    def _get_hashes(self, response, layer_index):
+        return response.get_sequence()[1]
 
     def _process_output(self, scheduler_output, model_output):
         for outputs in self.scheduler.update_from_output(scheduler_output, model_output).values():
             if outputs.scheduler_stats and outputs.scheduler_stats.kv_connector_stats:
-                self.samples += outputs.scheduler_stats.kv_connector_stats["samples"]
+                statistics = outputs.scheduler_stats.kv_connector_stats
+                # MultiConnector has one entry for each child.
+                self.samples += statistics.get("KvHandoffConnector", statistics)["samples"]
             for output in outputs.outputs:
                 response = self._responses[output.request_id]
                 response.token_ids += output.new_token_ids

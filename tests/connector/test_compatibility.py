@@ -1,11 +1,11 @@
 """State of another model, layout or prompt is never loaded, and bad input harms no engine."""
 
-import json
+import dataclasses
 
 import pytest
 import torch
-from vllm.distributed.kv_transfer.kv_connector.v1 import KVConnectorRole
 
+from agent_protocol import edit_dispatch
 from handoffs import (
     assert_computed_locally,
     assert_transferred,
@@ -15,11 +15,18 @@ from handoffs import (
     run_until,
     run_until_empty,
 )
-from kvhandoff.vllm import KvHandoffConnector
 from kvhandoff.vllm._pages import view_pages
-from synthetic_engine import create_cache_config, create_config, write_model
+from synthetic_engine import (
+    create_cache_config,
+    create_config,
+    create_worker_connector,
+    write_model,
+)
+from synthetic_layers import AttentionLayer
 
 PROMPT = create_prompt(200)
+INTERLEAVED_HEADS = {"layout": "LBNHC", "layers": [AttentionLayer(4)] * 3}
+WINDOW_LAYERS = [AttentionLayer(), *[AttentionLayer(sliding_window=64)] * 2]
 
 
 @pytest.mark.parametrize(
@@ -43,8 +50,12 @@ def test_same_model_at_another_path(start_engine, prefill, tmp_path):
     ("prefill_options", "decode_options"),
     [
         ({}, {"layout": "LBNHC"}),
-        ({}, {"arguments": {"tensor_parallel_size": 2}}),
-        ({"arguments": {"tensor_parallel_size": 2}}, {}),
+        (INTERLEAVED_HEADS, INTERLEAVED_HEADS | {"arguments": {"tensor_parallel_size": 2}}),
+        (INTERLEAVED_HEADS | {"arguments": {"tensor_parallel_size": 2}}, INTERLEAVED_HEADS),
+        (
+            {"layers": WINDOW_LAYERS},
+            {"layers": WINDOW_LAYERS, "arguments": {"disable_hybrid_kv_cache_manager": True}},
+        ),
     ],
     ids=str,
 )
@@ -77,7 +88,8 @@ def test_tickets_in_the_wrong_rank_order(start_engine):
     prefill = start_engine("kv_producer", arguments={"tensor_parallel_size": 2})
     decode = start_engine("kv_consumer", arguments={"tensor_parallel_size": 2})
     parameters = run_prefill(prefill, PROMPT)
-    parameters["tickets"].reverse()
+    with edit_dispatch(parameters) as dispatch:
+        dispatch.sources.endpoints.reverse()
     assert_computed_locally(run_decode(decode, PROMPT, parameters))
     run_until_empty(prefill, decode)
 
@@ -88,10 +100,12 @@ def test_invalid_parameters_are_served_locally(start_engine):
         [
             {"do_remote_prefill": True},
             {"do_remote_prefill": True, "remote_block_ids": [1], "remote_engine_id": "other"},
-            {"do_remote_prefill": True, "tickets": "text"},
-            {"do_remote_prefill": True, "tickets": [{}]},
-            {"do_remote_prefill": True, "tickets": ["{}"]},
-            {"do_remote_prefill": True, "tickets": ["\ud800"], "request_id": "\ud800"},
+            {"do_remote_prefill": True, "kvhandoff": "text"},
+            {"do_remote_prefill": True, "kvhandoff": [{}]},
+            {"do_remote_prefill": True, "kvhandoff": "{}"},
+            {"do_remote_prefill": True, "kvhandoff": "MgA"},
+            {"do_remote_prefill": True, "kvhandoff": "\ud800"},
+            {"do_remote_prefill": True, "request_id": "\ud800"},
             {"do_remote_prefill": [], "attempt": -1},
             {"do_remote_decode": True},  # With max_tokens above 1.
         ]
@@ -106,12 +120,13 @@ def test_unusual_request_id(prefill, decode, request_id):
     parameters = {"do_remote_decode": True, "request_id": request_id}
     response = prefill.submit_request(PROMPT, 1, parameters)
     run_until(lambda: response.is_finished, prefill)
-    assert json.loads(response.parameters["tickets"][0])["request_id"] == request_id[:128]
+    with edit_dispatch(response.parameters) as dispatch:
+        assert dispatch.request_id == request_id[:128]
     assert_transferred(run_decode(decode, PROMPT, response.parameters))
 
 
-def test_model_with_some_sliding_window_layers(start_engine):
-    options = {"sliding_windows": [None, 64, 64]}
+def test_sliding_window_layers_in_one_group(start_engine):
+    options = {"layers": WINDOW_LAYERS, "arguments": {"disable_hybrid_kv_cache_manager": True}}
     prefill, decode = start_engine("kv_producer", **options), start_engine("kv_consumer", **options)
     assert_transferred(run_decode(decode, PROMPT, run_prefill(prefill, PROMPT)))
 
@@ -121,7 +136,6 @@ def test_model_with_some_sliding_window_layers(start_engine):
     [
         ({"policy": "fail"}, 'kv_load_failure_policy must be "recompute"'),
         ({"pipeline_parallel_size": 2}, "pipeline_parallel_size must be 1, but is 2"),
-        ({"data_parallel_size": 2}, "data_parallel_size must be 1, but is 2"),
         ({"weight_transfer_config": {"backend": "nccl"}}, "would change the weights"),
         ({"extra_config": {"tracker": []}}, r"unknown keys \['tracker'\]"),
         ({"extra_config": {"port": "high"}}, "port"),
@@ -131,14 +145,24 @@ def test_model_with_some_sliding_window_layers(start_engine):
 def test_unsupported_configuration_is_refused(model, arguments, message):
     config = create_config(model, "kv_consumer", **arguments)
     with pytest.raises(ValueError, match=message):
-        KvHandoffConnector(config, KVConnectorRole.WORKER, create_cache_config(config))
+        create_worker_connector(config, create_cache_config(config))
 
 
-def test_sliding_window_cache_is_refused(model):
+def test_group_that_vllm_does_not_transfer_is_refused(model):
     config = create_config(model, "kv_producer")
-    cache_config = create_cache_config(config, sliding_windows=[64] * 3)
-    with pytest.raises(ValueError, match="SlidingWindow"):
-        KvHandoffConnector(config, KVConnectorRole.WORKER, cache_config)
+    cache_config = create_cache_config(config, layers=WINDOW_LAYERS)
+    groups = cache_config.kv_cache_groups
+    groups[-1] = dataclasses.replace(groups[-1], enable_kv_transfer=False)
+    with pytest.raises(ValueError, match="each cache group must be"):
+        create_worker_connector(config, cache_config)
+
+
+def test_recurrent_state_outside_its_page_is_refused(model):
+    config = create_config(model, "kv_producer")
+    cache_config = create_cache_config(config)
+    config.cache_config.use_replayssm = True
+    with pytest.raises(ValueError, match="use_replayssm"):
+        create_worker_connector(config, cache_config)
 
 
 @pytest.mark.parametrize("layout", ["LHBNC", "BHLNC"])
@@ -154,4 +178,6 @@ def test_remote_address_requires_a_secret(start_engine):
 
 def test_page_of_several_kernel_blocks():
     layer = torch.arange(8 * 6, dtype=torch.int16).view(8, 2, 3)
-    assert torch.equal(view_pages(layer.transpose(1, 2), 4), layer.view(4, 12).view(torch.uint8))
+    assert torch.equal(
+        view_pages(layer.transpose(1, 2), 4, 24), layer.view(4, 12).view(torch.uint8)
+    )

@@ -17,6 +17,7 @@ from handoffs import (
     run_until_empty,
 )
 from synthetic_engine import PAGE_BYTES
+from synthetic_layers import HEAD_COUNT
 
 PROMPT = create_prompt(500)
 
@@ -32,7 +33,7 @@ def test_abort_on_prefill(start_engine, step_count):
     run_until_empty(prefill)
     assert response.parameters is None
     # It needs all the staging pages.
-    assert run_prefill(prefill, create_prompt(500, seed=1))["tickets"]
+    assert run_prefill(prefill, create_prompt(500, seed=1))["kvhandoff"]
 
 
 def test_abort_on_decode_before_the_load_releases_the_offer(prefill, decode):
@@ -56,7 +57,7 @@ def test_abort_on_decode_during_the_load(prefill, decode, relay):
     relay.byte_limit = float("inf")
     run_until_empty(prefill, decode)
     assert other.has_expected_tokens()
-    assert decode.sum_samples("events", "abandon", "cancelled") == 1
+    assert decode.sum_samples("events", "abandon", "cancelled") == HEAD_COUNT
 
 
 def test_request_that_cannot_use_cached_state_releases_the_offer(prefill, decode):
@@ -139,16 +140,6 @@ def test_hung_engine_core_shows_within_2_seconds(watched_prefill):
     run_until(lambda: has_stalled(statuses), timeout=2)
     engine.run_step()
     run_until(lambda: not has_stalled(statuses[-1:]), timeout=1)
-
-
-def test_hung_decode_instance_leaves_the_routers_view(start_engine, monkeypatch):
-    calls = []
-    monkeypatch.setattr(kvhandoff.Loader, "set_advertised", lambda _, value: calls.append(value))
-    engine = start_engine("kv_consumer")
-    engine.submit_request(PROMPT, 1)
-    engine.run_step()
-    run_until(lambda: calls == [False], timeout=2)
-    run_until(lambda: calls == [False, True], engine, timeout=1)
 
 
 def test_long_step_and_idle_time_are_no_stall(watched_prefill):

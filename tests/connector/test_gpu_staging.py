@@ -10,8 +10,15 @@ import time
 import pytest
 import torch
 
-from kvhandoff import Ticket
-from kvhandoff.vllm._messages import AttemptId, DecodeStep, PrefillStep, Step, Transfer
+from kvhandoff import _native
+from kvhandoff.vllm._messages import (
+    OpenLoad,
+    PageMapping,
+    PrefillStep,
+    Publication,
+    StartLoad,
+    Step,
+)
 from kvhandoff.vllm._options import Options
 from kvhandoff.vllm._pages import StagedPages, view_pages
 from kvhandoff.vllm._worker import Worker
@@ -22,26 +29,36 @@ pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a C
 LAYER_COUNT = 32
 PAGE_COUNT = 1024
 PAGE_SHAPE = (8, 16, 256)
+LAYER_BYTES = 64 << 10
 STAGING_PAGE_COUNT = 512
 CYCLES_PER_SECOND = 2_000_000_000
 
 
-def create_layers(layout):
+def create_layers(layout, device="cuda"):
     """Returns layers with the logical shape [page, head, token, channel], as vLLM does."""
     heads, tokens, channels = PAGE_SHAPE
-    options = {"dtype": torch.bfloat16, "device": "cuda"}
+    options = {"dtype": torch.bfloat16, "device": device}
     if layout == "BLHNC":
         return torch.zeros(PAGE_COUNT, LAYER_COUNT, *PAGE_SHAPE, **options).unbind(1)
+    if layout == "LBHNC":
+        return torch.zeros(LAYER_COUNT, PAGE_COUNT, *PAGE_SHAPE, **options).unbind(0)
     shape = PAGE_COUNT, tokens, heads, channels
     return [torch.zeros(shape, **options).transpose(1, 2) for _ in range(LAYER_COUNT)]
 
 
 @contextlib.contextmanager
 def run_worker(layers, is_producer):
-    pages = StagedPages([view_pages(layer, PAGE_COUNT) for layer in layers], STAGING_PAGE_COUNT)
+    pages = StagedPages(
+        [view_pages(layer, PAGE_COUNT, LAYER_BYTES) for layer in layers], STAGING_PAGE_COUNT
+    )
+    segments = [
+        _native.Segment(index * LAYER_BYTES, PAGE_SHAPE[0], LAYER_BYTES // PAGE_SHAPE[0])
+        for index in range(LAYER_COUNT)
+    ]
+    groups = [_native.GroupOptions(PAGE_SHAPE[1], _native.Retention.ALL, 0, segments)]
     roles = {"is_producer": is_producer, "is_consumer": not is_producer}
-    worker = Worker(Options("pod"), pages, "model", rank=0, rank_count=1, **roles)
-    with contextlib.closing(worker):
+    worker = Worker(Options("pod"), pages, "model", groups=groups, rank=0, rank_count=1, **roles)
+    with worker.nodes.resources:
         yield worker
 
 
@@ -53,31 +70,48 @@ def wait_until(get_result):
     return result
 
 
+def create_handoff(prefill):
+    def create_agent(context):
+        options = context.create_agent_options(0, worker_count=1)
+        description = prefill.info.layout.to_description()
+        return _native.PrefillAgent(
+            context.runtime, options, [prefill.info.endpoint], description, False
+        )
+
+    return prefill.nodes.start_node(create_agent).add_request("", "id", 1, 0).handoff
+
+
 def run_handoff(prefill, decode, source_pages, destination_pages, staging_pages, run_model):
-    info = prefill.info
-    total_bytes = len(source_pages) * info.page_bytes
-    ticket = Ticket.create(
-        info.endpoint,
-        "id",
-        block_bytes=info.block_bytes,
-        total_bytes=total_bytes,
-        content_digest="x",
-    )
-    names = [ticket.to_json()], [b"x"]
-    offer = Transfer(*names, source_pages, staging_pages, AttemptId("id", 0))
-    prefill.start_step(Step(PrefillStep(offers={"id": offer}), None, True))
+    token_count = len(source_pages) * PAGE_SHAPE[1]
+    prompt = _native.PagedPrompt(create_handoff(prefill), token_count, b"digest")
+    spans = [
+        slice(part.begin, part.end) for part in prefill.info.layout.split_prompt(token_count, 0)
+    ]
+    publications = [
+        Publication((1, index), PageMapping(source_pages[span], staging_pages[span]), None)
+        for index, span in enumerate(spans)
+    ]
+    prefill.start_step(Step(PrefillStep(offers=[(1, prompt, 10)], publications=publications)))
     run_model()
     prefill.finish_step()
     skipped_count = len(source_pages) - len(destination_pages)
-    staging_pages = staging_pages[skipped_count:]
-    load = Transfer(*names, destination_pages, staging_pages, AttemptId("id", 0), skipped_count)
-    decode.start_step(Step(None, DecodeStep(loads={"id": load}), False))
-    assert wait_until(decode.decode.take_results) == {"id": True}
-    assert wait_until(lambda: prefill.prefill.take_releases({"id"})) == {"id"}
-    prefill.start_step(Step(PrefillStep(), None, False))
+    pages = PageMapping(destination_pages, staging_pages[skipped_count:])
+    decode.start_step(
+        Step(
+            decode=[
+                OpenLoad(1, prompt, []),
+                StartLoad(1, "id", skipped_count * PAGE_SHAPE[1], pages, None),
+            ]
+        )
+    )
+    [load] = wait_until(lambda: [load for load in decode.take_report().loads if load.is_done])
+    assert load.failure is None
+    released_parts = []
+    while len(released_parts) < len(publications):
+        released_parts += wait_until(lambda: prefill.take_report().released_parts)
 
 
-@pytest.mark.parametrize("layout", ["LBNHC", "BLHNC"])
+@pytest.mark.parametrize("layout", ["LBHNC", "LBNHC", "BLHNC"])
 @pytest.mark.parametrize(("page_count", "skipped_count"), [(1, 0), (150, 0), (500, 77)])
 def test_pages_arrive_after_the_queued_forward_pass(layout, page_count, skipped_count):
     source_layers, destination_layers = create_layers(layout), create_layers(layout)
@@ -109,11 +143,11 @@ def test_pages_arrive_after_the_queued_forward_pass(layout, page_count, skipped_
 def test_progress_follows_the_device(layer_seconds, is_stalled):
     """The model's thread queues all layers at once, and then waits for the last one."""
     with run_worker(create_layers("BLHNC"), True) as worker:
-        worker.start_step(Step(PrefillStep(), None, True))
+        worker.start_step(Step(PrefillStep(has_pending_work=True)))
         for seconds in layer_seconds:
             torch.cuda._sleep(int(seconds * CYCLES_PER_SECOND))
             worker.finish_layer()
         worker.finish_step()
         torch.cuda.synchronize()
-        samples = worker.telemetry.take_samples()
+        samples = worker.nodes.telemetry.take_samples()
     assert any("engine_stall" in labels for _, labels, _ in samples) == is_stalled

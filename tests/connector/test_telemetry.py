@@ -45,10 +45,10 @@ def test_event_files(start_engine, tmp_path):
     secret_file = tmp_path / "secret"
     secret_file.write_text("0123456789abcdef\n")
     options = {"event_file": str(tmp_path / "events.jsonl"), "secret_file": str(secret_file)}
-    prefill = start_engine("kv_producer", {"name": "pod/0", **options})
+    prefill = start_engine("kv_producer", {"name": "pod/0", "max_decode_ranks": 1, **options})
     decode = start_engine("kv_consumer", {"name": "decode/0", **options})
-    attempt = {"request_id": "first", "attempt": 2}
-    response = prefill.submit_request(PROMPT, 1, {"do_remote_decode": True, **attempt})
+    attempt = {"request_id": "first", "attempt": 1}
+    response = prefill.submit_request(PROMPT, 1, {"do_remote_decode": True, "request_id": "first"})
     run_until(lambda: response.is_finished, prefill)
     run_decode(decode, PROMPT, response.parameters)
     run_until_empty(prefill, decode)
@@ -60,11 +60,15 @@ def test_event_files(start_engine, tmp_path):
 
     def list_events(node):
         own_events = [event for event in events if event["node"] == node]
-        assert all(attempt.items() <= event.items() for event in own_events[1:])
+        assert all(
+            attempt.items() <= event.items()
+            for event in own_events
+            if event["event"] != "node_start"
+        )
         return " ".join(event["event"] for event in own_events)
 
-    assert list_events("pod/0/rank/0") in (
-        "node_start prefill_start offer prefill_end release",
-        "node_start prefill_start prefill_end offer release",
+    assert list_events("pod/0/rank/0") == "node_start offer prefill_start prefill_end release"
+    assert (
+        list_events("decode/0")
+        == "node_start node_start admit transfer_start transfer_end first_token decode_end"
     )
-    assert list_events("decode/0") == "node_start transfer_start transfer_end first_token"

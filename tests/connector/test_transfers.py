@@ -16,6 +16,7 @@ from handoffs import (
 )
 from kvhandoff.vllm import _pages
 from synthetic_engine import BLOCK_SIZE, PAGE_BYTES
+from synthetic_layers import HEAD_COUNT, AttentionLayer
 
 
 def test_prompts_around_page_and_chunk_boundaries(prefill, decode):
@@ -44,9 +45,11 @@ def test_cache_layouts_with_two_ranks(start_engine, monkeypatch, layout, staging
 def test_prefix_hit_on_prefill(prefill, decode, shared_token_count):
     prompt = create_prompt(320)
     run_decode(prefill, prompt[:shared_token_count], None)
-    parameters = run_prefill(prefill, prompt)
-    assert parameters["cached_token_count"] == (shared_token_count - 1) // BLOCK_SIZE * BLOCK_SIZE
-    assert_transferred(run_decode(decode, prompt, parameters))
+    response = prefill.submit_request(prompt, 1, {"do_remote_decode": True})
+    run_until(lambda: response.is_finished, prefill)
+    cached_token_count = (shared_token_count - 1) // BLOCK_SIZE * BLOCK_SIZE
+    assert response.computed_token_count == len(prompt) - cached_token_count
+    assert_transferred(run_decode(decode, prompt, response.parameters))
     run_until_empty(prefill, decode)
 
 
@@ -86,7 +89,7 @@ def test_preemption_on_prefill(start_engine, step_count):
     assert response.request.num_preemptions == 1
     assert_transferred(run_decode(decode, prompt, response.parameters))
     run_until_empty(prefill, decode)
-    assert prefill.sum_samples("events", "offer", "") == step_count
+    assert prefill.sum_samples("events", "offer", "") == HEAD_COUNT
 
 
 def test_preemption_on_decode_recomputes_without_the_ticket(start_engine, prefill):
@@ -98,7 +101,7 @@ def test_preemption_on_decode_recomputes_without_the_ticket(start_engine, prefil
     run_until(lambda: all(response.is_finished for response in responses), decode)
     assert any(response.request.num_preemptions for response in responses)
     assert all(response.has_expected_tokens() for response in responses)
-    assert decode.sum_samples("events", "transfer_start", "") == 2
+    assert decode.sum_samples("events", "transfer_start", "") == 2 * HEAD_COUNT
     run_until_empty(prefill, decode)
 
 
@@ -124,7 +127,7 @@ def test_parallel_samples_read_the_ticket_once(prefill, decode):
     responses = [decode.submit_request(prompt, OUTPUT_TOKEN_COUNT, parameters) for _ in range(3)]
     run_until_empty(prefill, decode)
     assert all(response.has_expected_tokens() for response in responses)
-    assert decode.sum_samples("events", "transfer_start", "") == 1
+    assert decode.sum_samples("events", "transfer_start", "") == HEAD_COUNT
     assert_transferred(responses[0])
     assert all(response.computed_token_count < BLOCK_SIZE for response in responses)
 
@@ -161,3 +164,14 @@ def test_prompt_larger_than_the_staging_memory_is_computed_locally(start_engine,
     parameters = run_prefill(prefill, prompt) or {"request_id": "without a ticket"}
     assert_computed_locally(run_decode(decode, prompt, parameters))
     run_until_empty(prefill, decode)
+
+
+@pytest.mark.parametrize("has_device", [False, True])
+def test_only_a_staged_load_uses_several_connections(start_engine, relay, has_device):
+    """The 16 offers choose among 4 connections at random."""
+    options = {"layers": [AttentionLayer(8)] * 3, "has_device": has_device}
+    prefill, decode = (start_engine(role, **options) for role in ("kv_producer", "kv_consumer"))
+    prompt = create_prompt(600)
+    parameters = relay.redirect_ticket(run_prefill(prefill, prompt))
+    assert_transferred(run_decode(decode, prompt, parameters))
+    assert relay.connection_count in ((2, 3, 4) if has_device else (1,))

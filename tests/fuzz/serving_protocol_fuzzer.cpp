@@ -1,9 +1,11 @@
-// Edits the frames between a gateway, a decode worker and a prefill rank during one request.
-#include "backends/fake/fake_engine.h"
+// Edits the frames between a gateway, a decode worker and two prefill ranks, on the agents' control
+// connections and the engines' multiplexed ones, during one request and its second attempt.
+#include "backends/fake/roles.h"
 #include "fuzzer.h"
+#include "gateway/gateway.h"
+#include "http/client.h"
 #include "kvhandoff/tracker.h"
 #include "mutating_runtime.h"
-#include "serving/engine_roles.h"
 #include "simulation/world/virtual_device.h"
 #include "simulation/world/world.h"
 
@@ -12,66 +14,72 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr std::uint32_t kMaxTokens = 3;
+struct Node {
+  Node(simulation::World& world, const std::string& name, EditScript& script)
+      : process(world.start_process(name)),
+        runtime(process, script),
+        devices{std::make_unique<simulation::VirtualDevice>(world.get_network(), process, cpus)} {}
 
-class CheckingObserver final : public serving::GenerationObserver {
- public:
-  void on_start(bool used_transfer, const std::string& /*pod*/) override {
-    is_transferred = used_transfer;
-  }
-  void on_token(std::uint32_t token_index, model::Token /*token*/) override {
-    require_invariant(!has_ended() && token_index == token_count, "tokens come once, in order");
-    ++token_count;
-  }
-  void on_error(const serving::GenerationError& /*error*/, const std::string& /*pod*/) override {
-    require_invariant(!has_ended(), "a generation ends once");
-    has_failed = true;
-  }
-  [[nodiscard]] bool has_ended() const { return has_failed || token_count == kMaxTokens; }
-
-  std::uint32_t token_count = 0;
-  bool is_transferred = false;
-  bool has_failed = false;
+  simulation::Process& process;
+  MutatingRuntime runtime;
+  simulation::SharedCpus cpus;
+  model::Devices devices;
+  std::unique_ptr<serving::Role> role;
 };
 
 }  // namespace
 
 void fuzz_input(std::string_view input) {
-  BlockPool rank_pool({.block_bytes = 4096, .capacity_bytes = 64 << 10});
-  BlockPool worker_pool({.block_bytes = 4096, .capacity_bytes = 64 << 10});
+  BlockPool pool({.block_bytes = 4096, .capacity_bytes = 128 << 10});
   simulation::World world;
   EditScript script("");
-  simulation::Process& rank_process = world.start_process("rank");
-  MutatingRuntime rank_runtime(rank_process, script);
-  simulation::Process& worker_process = world.start_process("decode");
-  MutatingRuntime worker_runtime(worker_process, script);
-  MutatingRuntime gateway_runtime(world.start_process("gateway"), script);
-  const model::ModelOptions model{.kv_bytes_per_token = 1024, .block_bytes = 4096};
-  const auto create_engine = [&](simulation::Process& process) {
-    return model::create_fake_engine(
-        process, std::make_unique<simulation::VirtualDevice>(world.get_network(), process), model);
-  };
-
   const Tracker tracker(world.start_process("tracker"), {});
-  const serving::FleetOptions fleet{.model = model.get_profile(),
-                                    .trackers = {tracker.get_address()}};
-  const auto rank = serving::create_prefill_rank(rank_runtime, create_engine(rank_process),
-                                                 rank_pool, {fleet, {"host", "pod"}});
-  const auto worker = serving::create_decode_worker(worker_runtime, create_engine(worker_process),
-                                                    worker_pool, {fleet, "decode/0"});
-  const auto dispatcher = serving::create_dispatcher(gateway_runtime, {fleet});
+  std::vector<std::string> assigned_pods;
+  const model::EngineOptions engine{.model = {.kv_bytes_per_token = 1024,
+                                              .block_bytes = 4096,
+                                              .prefill_us_per_token = 25'000,
+                                              .decode_step_us = model::kMaxDecodeStepUs},
+                                    .trackers = {tracker.get_address()},
+                                    .on_event = [&](const Event& event) {
+                                      if (event.name == "transfer_start")
+                                        assigned_pods.push_back(event.domain.pod);
+                                    }};
+  std::deque<Node> nodes;
+  for (const std::string name : {"pod/0", "pod/1"}) {
+    Node& node = nodes.emplace_back(world, name, script);
+    node.role = model::create_prefill_rank(node.runtime, std::move(node.devices), pool,
+                                           {engine, {"host-of-" + name, name}});
+  }
+  Node& worker = nodes.emplace_back(world, "decode", script);
+  worker.role = model::create_decode_worker(worker.runtime, std::move(worker.devices), pool,
+                                            {engine, "decode/0"});
+  simulation::Process& gateway_process = world.start_process("gateway");
+  MutatingRuntime gateway_runtime(gateway_process, script);
+  const auto gateway = gateway::create_gateway(gateway_runtime, {engine.trackers});
+  const auto server = http::start_server(gateway_process, {});
+  gateway->add_routes(*server);
   world.run_for(milliseconds(500));
 
-  // The library's fuzzer covers the start-up, so the edits begin with the request.
+  // The library's fuzzer covers the start-up. The reset repeats the hello of one agent.
   script = EditScript(input);
-  CheckingObserver observer;
-  const auto generation = dispatcher->start_generation(
-      {.request_id = "request", .prompt = std::vector<model::Token>(9), .max_tokens = kMaxTokens},
-      observer);
-  world.run_until([&] { return observer.has_ended(); }, milliseconds(3000));
-  require_invariant(
-      input.size() > 1 || (observer.is_transferred && observer.token_count == kMaxTokens),
-      "a run without edits succeeds");
+  world.get_network().reset_connections(worker.process.get_node(), Traffic::kControl);
+  world.run_for(milliseconds(300));
+  const auto exchange =
+      http::create_client(world.start_process("client"), server->get_address())
+          ->start_exchange({"POST",
+                            "/v1/completions",
+                            {},
+                            R"({"prompt":[1,2,3,4,5,6,7,8,9],"max_tokens":3,"stream":true})"},
+                           [] {});
+  world.run_for(milliseconds(80));
+  for (const std::string& pod : assigned_pods) {
+    world.get_network().reset_connections(world.get_network().get_node(pod), Traffic::kData);
+  }
+  world.run_until([&] { return exchange->is_complete(); }, milliseconds(3000));
+  require_invariant(exchange->get_error().empty(), "the gateway keeps the client's connection");
+  require_invariant(input.size() > 1 || (assigned_pods.size() == 2 &&
+                                         exchange->get_response().body.ends_with("[DONE]\n\n")),
+                    "a run without edits succeeds");
 }
 
 }  // namespace kvhandoff::fuzz

@@ -21,6 +21,9 @@ class Mutation:
     trace: list[dict]
     faults: list[dict] = field(default_factory=list)
     settings: dict = field(default_factory=dict)
+    # On busy CPUs, the gateway would rescue the request as slow before the fault takes effect.
+    # With this, it tolerates more lost time, and is paused once the load has started.
+    suspends_rescues: bool = False
 
 
 def create_trace(timestamps_ms, input_length, output_length=4, **fields):
@@ -48,6 +51,8 @@ DEFAULT_SETTINGS = {
 }
 # One request whose transfer runs from 0 to about 1,500 ms.
 LONG_PREFILL = create_trace([0], input_length=15_000, timeout_ms=12_000)
+LATE_RESCUE = {"silence_timeout_ms": 1200}
+GATEWAY_PAUSE = {"at_ms": 400, "action": "pause", "target": "gateway/0", "duration_ms": 4500}
 SHORT_PREFILLS = create_trace(range(0, 6000, 50), input_length=100)
 ONE_RANK_PAUSED = [
     {"at_ms": 1000, "action": "pause", "target": "pod/0/rank/0", "duration_ms": 4500}
@@ -62,24 +67,25 @@ MUTATIONS = [
                 "if (!options_.detects_stalls) return;",
                 "return;",
             ),
-            # Otherwise the decode worker would abandon the load as slow.
+            # Otherwise the gateway would abandon the load as slow.
             Replacement(
-                "src/serving/pending_request.cpp",
-                "return handoff_->abandon_load(FallbackReason::kSlow);",
+                "src/gateway/attempt.cpp",
+                "switch_source(FallbackReason::kSlow, choice);",
                 "return;",
             ),
         ],
         "stall_bound: stall_too_long",
         LONG_PREFILL,
         [{"at_ms": 700, "action": "freeze_data", "target": "pod/0/rank/0", "duration_ms": 4000}],
+        suspends_rescues=True,
     ),
     # A pod counts as alive while any of its ranks is.
     Mutation(
         "no_pod_wide_verdict",
         [
             Replacement(
-                "src/library/tracker/pod_health_table.cpp",
-                "if (!pod.is_leased()) pod.restart_probes(now);",
+                "src/library/tracker/pod_health_votes.cpp",
+                "if (!rank.is_silent) pod.loss_time = now;",
                 "if (std::ranges::any_of(pod.ranks, &RankRecord::is_alive)) return;",
             )
         ],
@@ -93,9 +99,9 @@ MUTATIONS = [
         "verdict_ignored",
         [
             Replacement(
-                "src/policy/rank_selector.cpp",
-                "return status.verdict == Verdict::kHealthy;",
-                "return true;",
+                "src/gateway/instance_pool.cpp",
+                "status.verdict == Verdict::kHealthy",
+                "true",
             ),
             Replacement(
                 "src/library/transfer/load_table.cpp",
@@ -122,6 +128,7 @@ MUTATIONS = [
         "buffer_safety: release_without_proof",
         LONG_PREFILL,
         [{"at_ms": 700, "action": "pause", "target": "decode/0", "duration_ms": 4000}],
+        suspends_rescues=True,
     ),
     # The rest of an abandoned load's chunk goes to another load on the same connection.
     Mutation(
@@ -146,24 +153,30 @@ MUTATIONS = [
         "abandoned_attempt_used",
         [
             Replacement(
-                "src/serving/pending_request.cpp",
-                "if (!cause) return read_state(true);",
-                "if (blocks) return read_state(true);",
-            )
+                "src/agent/decode_core.cpp",
+                "if (!failure && try_accept_load(request_id)) return true;",
+                "if (try_accept_load(request_id)) return true;",
+            ),
+            # Otherwise the gateway could cancel the load before it fails.
+            Replacement(
+                "src/gateway/attempt.cpp",
+                "void Attempt::rescue_request(const FallbackCause& cause) {",
+                "void Attempt::rescue_request(const FallbackCause& cause) { return;",
+            ),
         ],
         "exactly_once: wrong_output",
         LONG_PREFILL,
         [{"at_ms": 700, "action": "kill", "target": "pod/0"}],
+        suspends_rescues=True,
     ),
     # After the loss of its decode worker, a stream starts again from its first token.
     Mutation(
         "no_resume_index",
         [
             Replacement(
-                "src/serving/routed_request.cpp",
-                "void RoutedRequest::handle_worker_loss() {",
-                "void RoutedRequest::handle_worker_loss() {"
-                "next_token_index_ = std::min(next_token_index_, 1U);",
+                "src/backends/fake/completion_response.cpp",
+                "begin_index_(request.resumed_tokens.size() + request.skipped_token_count),",
+                "begin_index_(request.skipped_token_count),",
             )
         ],
         "exactly_once: token_sequence",
@@ -181,9 +194,10 @@ MUTATIONS = [
                 "return true;",
             ),
             Replacement(
-                "src/serving/routed_request.cpp",
-                "timer_->start(deadline_ - kGatewayPollInterval -",
-                "timer_->start(deadline_ + std::chrono::hours(1) -",
+                "src/gateway/client_request.cpp",
+                "check_admission(route);",
+                "deadline_ += std::chrono::hours(1); shared_.max_wait = std::chrono::hours(1);"
+                "route ? start_attempt(*route) : check_admission(route);",
             ),
         ],
         "overload_refusal: queued_past_deadline",

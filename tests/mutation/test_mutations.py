@@ -4,6 +4,7 @@ The mutations are applied to a temporary copy of the sources, so no production f
 """
 
 import contextlib
+import dataclasses
 import json
 import re
 import shutil
@@ -12,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from mutations import DEFAULT_SETTINGS, MUTATIONS
+from mutations import DEFAULT_SETTINGS, GATEWAY_PAUSE, LATE_RESCUE, MUTATIONS
 
 REPOSITORY = Path(__file__).parents[2]
 RUN_TIMEOUT_SECONDS = 120
@@ -41,7 +42,8 @@ class SourceCopy:
 
     def __init__(self, directory):
         self._source_directory = directory / "source"
-        self._build_directory = directory / "build"
+        # The relative paths equal those of the checkout's build, so ccache shares its objects.
+        self._build_directory = self._source_directory / "build"
         ignored_names = shutil.ignore_patterns(".*", "build", "build-*")
         shutil.copytree(REPOSITORY, self._source_directory, ignore=ignored_names)
         run_command(
@@ -71,7 +73,10 @@ class SourceCopy:
 
 @pytest.fixture(scope="session")
 def source_copy(tmp_path_factory):
-    return SourceCopy(tmp_path_factory.mktemp("mutation"))
+    directory = tmp_path_factory.mktemp("mutation")
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("CCACHE_BASEDIR", str(directory))
+        yield SourceCopy(directory)
 
 
 def run_scenario(binary, mutation, directory, expected_exit_code):
@@ -79,6 +84,8 @@ def run_scenario(binary, mutation, directory, expected_exit_code):
     directory.mkdir()
     scenario_path, trace_path = directory / "scenario.json", directory / "trace.jsonl"
     scenario = DEFAULT_SETTINGS | mutation.settings | {"faults": mutation.faults}
+    if mutation.suspends_rescues:
+        scenario |= LATE_RESCUE | {"faults": [GATEWAY_PAUSE, *mutation.faults]}
     scenario_path.write_text(json.dumps(scenario))
     trace_path.write_text("".join(json.dumps(line) + "\n" for line in mutation.trace))
     record_directory = directory / "record"
@@ -99,6 +106,9 @@ def test_check_fails_only_the_mutant(mutation, source_copy, tmp_path):
     checker = source_copy.unmodified_binary
     promise = mutation.expected_violation.partition(":")[0]
 
+    if mutation.suspends_rescues:
+        with_rescues = dataclasses.replace(mutation, suspends_rescues=False)
+        run_scenario(checker, with_rescues, tmp_path / "with_rescues", expected_exit_code=0)
     record = run_scenario(checker, mutation, tmp_path / "unmodified", expected_exit_code=0)
     report = run_command(checker, "check", record)
     assert re.search(rf"^{promise} +held", report, re.MULTILINE), report

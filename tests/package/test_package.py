@@ -58,7 +58,10 @@ def wheel_environment(git_url, tmp_path_factory):
     directory = tmp_path_factory.mktemp("wheel")
     run_command(sys.executable, "-m", "venv", "--system-site-packages", directory / "venv")
     pip = [directory / "venv" / "bin" / "python", "-m", "pip"]
-    run_command(*pip, "wheel", f"git+{git_url}", cwd=directory)
+    # The compiler's name and the relative paths equal those of BUILD, so ccache shares its objects.
+    variables = {"CXX": "c++", "TMPDIR": str(directory), "CCACHE_BASEDIR": str(directory)}
+    arguments = ["wheel", "--no-clean", "--config-settings", "build-dir=build", f"git+{git_url}"]
+    run_command(*pip, *arguments, cwd=directory, env=os.environ | variables)
     [wheel] = directory.glob("kvhandoff-*.whl")
     run_command(*pip, "install", "--no-index", wheel)
     return directory / "venv"
@@ -138,20 +141,61 @@ def test_wheel_runs_the_examples(wheel_environment, examples, released_examples)
         assert output.count("correct: True") == 2
 
 
+def test_wheel_program_runs_a_cluster(wheel_environment, tmp_path):
+    (tmp_path / "scenario.json").write_text('{"pods": 1, "ranks_per_pod": 1, "decode_workers": 1}')
+    (tmp_path / "trace.jsonl").write_text(
+        '{"timestamp": 0, "input_length": 500, "output_length": 4, "hash_ids": [0]}\n'
+    )
+    program = wheel_environment / "bin" / "kvhandoff"
+    flags = ["--scenario", "scenario.json", "--trace", "trace.jsonl", "--output-dir", "record"]
+    run_command(program, "bench", *flags, cwd=tmp_path, timeout=120)
+    assert " held" in run_command(program, "check", "record", cwd=tmp_path)
+
+
+def test_wheel_program_reports_a_usage_error(wheel_environment):
+    actual, expected = (
+        subprocess.run([directory / "bin" / "kvhandoff", "--unknown"], capture_output=True)
+        for directory in (wheel_environment, BUILD)
+    )
+    assert actual.returncode == expected.returncode != 0
+    assert actual.stderr == expected.stderr
+
+
 def test_wheel_contents(wheel_environment):
     [package] = wheel_environment.glob("lib/*/site-packages/kvhandoff")
     for name in ("py.typed", "_native.pyi", "vllm/_connector.py"):
         assert (package / name).exists()
     [metadata] = package.parent.glob("kvhandoff-*.dist-info")
+    assert "kvhandoff.vllm:register_connector" in (metadata / "entry_points.txt").read_text()
     version = metadata.stem.removeprefix("kvhandoff-")
     assert version in run_command(BUILD / "bin" / "kvhandoff", "--version")
 
-    [module] = package.glob("_native.*.so")
-    libraries = re.findall(r"=> (\S+)", run_command("ldd", module))
+
+@pytest.mark.parametrize("pattern", ["_native.*.so", "kvhandoff"])
+def test_wheel_bundles_its_libraries(wheel_environment, pattern):
+    [package] = wheel_environment.glob("lib/*/site-packages/kvhandoff")
+    [binary] = package.glob(pattern)
+    libraries = re.findall(r"=> (\S+)", run_command("ldd", binary))
     system_libraries = {
         Path(path).name.partition(".")[0] for path in libraries if not path.startswith(str(package))
     }
     assert system_libraries <= {"libc", "libgcc_s", "libm", "libstdc++", "libz"}
+
+
+@pytest.mark.skipif(not shutil.which("apt-cache"), reason="needs Debian's package database")
+def test_make_build_installs_every_header_of_the_wheel(wheel_environment):
+    """`make build && pip install .` has to work without the packages of the other groups."""
+    [build_directory] = wheel_environment.parent.glob("pip-req-build-*/build")
+    dependencies = run_command("ninja", "-C", build_directory, "-t", "deps")
+    headers = set(re.findall(r"^ +(/usr/include/\S+)$", dependencies, re.MULTILINE))
+    owners = run_command("dpkg-query", "--search", *map(os.path.normpath, headers))
+    used_packages = {line.partition(":")[0] for line in owners.splitlines()}
+    package_list = (ROOT / "scripts" / "debian-packages.txt").read_text()
+    group = re.findall(r"^build (\S+)$", package_list, re.MULTILINE)
+    closure = run_command("apt-cache", "depends", "--recurse", "--important", *group)
+
+    assert "libprotobuf-dev" in used_packages
+    assert used_packages - set(closure.splitlines()) == set()
 
 
 def test_wheel_never_binds_to_another_copy_of_its_libraries(wheel_environment):

@@ -46,10 +46,9 @@ def test_close_ends_pending_operations(source, loader):
 
 
 def test_close_frees_threads_and_descriptors():
-    def count_resources():
-        return [len(os.listdir(f"/proc/self/{name}")) for name in ("task", "fd")]
-
-    expected = count_resources()
+    # A joined thread of the previous test may still be listed, so thread ids are compared.
+    thread_ids = set(os.listdir("/proc/self/task"))
+    descriptor_count = len(os.listdir("/proc/self/fd"))
     with (
         Source(pod="pod/0") as source,
         Loader(trackers=[source.address], receive_thread_count=2) as loader,
@@ -57,7 +56,8 @@ def test_close_frees_threads_and_descriptors():
         offer = source.create_offer("request", create_destination())
         load = loader.start_load(offer.ticket, create_destination())
     assert load.is_done()
-    wait_until(lambda: count_resources() == expected)
+    wait_until(lambda: thread_ids.issuperset(os.listdir("/proc/self/task")))
+    assert len(os.listdir("/proc/self/fd")) == descriptor_count
 
 
 PENDING_OPERATIONS = """

@@ -8,10 +8,11 @@ target_link_options(kvhandoff_world INTERFACE LINKER:--wrap=madvise LINKER:--und
 if(KVHANDOFF_BUILD_CLUSTER)
   file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cpp)
   add_library(kvhandoff_simulation STATIC ${cluster_sources})
-  target_link_libraries(kvhandoff_simulation PUBLIC kvhandoff_world kvhandoff_serving kvhandoff_model)
+  target_link_libraries(kvhandoff_simulation PUBLIC kvhandoff_world kvhandoff_gateway kvhandoff_model)
 
   add_executable(simulate simulate.cpp)
   target_link_libraries(simulate PRIVATE kvhandoff_simulation)
   add_test(NAME simulation_seeds COMMAND simulate --seeds 1000 --jobs 2)
   add_test(NAME simulation_scale COMMAND simulate --scale 0.25)
+  set_tests_properties(simulation_seeds simulation_scale PROPERTIES LABELS serving)
 endif()

@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.network_namespace import enter_test_network
 from support.waiting import wait_until
 
 
@@ -51,7 +52,7 @@ def test_a_pod_with_reset_connections_returns_once_its_lookups_do(start_cluster)
     cluster.inject_fault("delay_lookups", "pod/0")
     cluster.wait_for_transfer("pod/0")
     cluster.inject_fault("reset_connections", "pod/0")
-    cluster.events.wait_for("view", node="gateway/0", pod="pod/0", verdict="dead")
+    cluster.events.wait_for("view", node="gateway/0", pod="pod/0", verdict="quarantined")
     assert cluster.complete().path == "local_prefill"
     cluster.inject_fault("heal", "pod/0")
     cluster.wait_for_transfer("pod/0")
@@ -83,3 +84,11 @@ def test_check_and_report_follow_moved_and_replaced_nodes(binary, tmp_path):
     assert {request["gateway"] for request in late_requests} == {0, 1}
     assert {"pod/0-r1", "pod/1"} <= {request["pod"] for request in late_requests}
     binary.run("check", result.directory)
+
+
+def test_advertised_ipv6_host_may_have_brackets(start_role_cluster, exit_stack):
+    exit_stack.enter_context(enter_test_network())
+    cluster = start_role_cluster()
+    cluster.start_pod(0, listen_host="[::1]", advertised_host="[::1]", admin_host="[::1]")
+    cluster.wait_until_ready("pod/0")
+    assert cluster.complete().path == "transfer"

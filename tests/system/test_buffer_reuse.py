@@ -17,9 +17,7 @@ SMALL_POOLS = {"pods": 1, "ranks_per_pod": 1, "pool_bytes": POOL_BYTES}
 
 
 def count_transferred_bytes(cluster, after_ms):
-    request_ids = {end["request_id"] for end in cluster.events.find("transfer_end", after_ms)}
-    requests = cluster.events.find("request", after_ms)
-    return sum(request["bytes"] for request in requests if request["request_id"] in request_ids)
+    return sum(end["bytes"] for end in cluster.events.find("transfer_end", after_ms))
 
 
 def get_loading_workers(cluster):

@@ -1,5 +1,7 @@
 """Partitions and frozen data paths made by the kernel, so the program takes no part in them."""
 
+import subprocess
+
 import pytest
 
 from support.network_namespace import POD_HOST, SERVING_HOST, enter_test_network
@@ -69,3 +71,19 @@ def test_link_that_drops_only_large_packets_is_quarantined(network):
 
     assert_exclusion_and_recovery(cluster, namespace, completion, fault_ms, "quarantined")
     assert_no_verdict(cluster, verdict="dead")
+
+
+def test_link_with_a_long_queue_makes_no_pod_dead(network):
+    cluster, namespace, _ = network
+    namespace.shape_link("tbf rate 500kbit burst 2k latency 2s")
+    fault_ms = get_time_ms()
+    # The heartbeats wait behind this datagram for 0.8 s.
+    send_datagram = f"dd if=/dev/zero bs=50000 count=1 status=none > /dev/udp/{SERVING_HOST}/9"
+    subprocess.run([*namespace.get_command_prefix(), "bash", "-c", send_datagram], check=True)
+
+    sleep_until(fault_ms + PROMISE_MS)
+    assert_no_verdict(cluster, verdict="dead")
+    verdicts = cluster.events.wait_for_count(1, "verdict", pod="pod/0", verdict="quarantined")
+    assert verdicts[0]["time_ms"] - fault_ms <= PROMISE_MS
+    namespace.shape_link("pfifo")
+    cluster.wait_for_transfer("pod/0")

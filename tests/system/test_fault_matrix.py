@@ -96,7 +96,7 @@ def test_overlapping_faults_on_every_role_give_no_wrong_output(start_cluster):
         for pod_index in range(4):
             cluster.events.wait_for("transfer_end", recovery_ms, pod=f"pod/{pod_index}")
 
-    assert cluster.events.find("fallback")
-    assert cluster.events.find("worker_lost", peer="decode/0")
+    assert cluster.events.wait_for_count(1, "fallback")
+    assert cluster.events.wait_for_count(1, "worker_lost", peer="decode/0")
     cluster.assert_all_succeeded()
     cluster.assert_promises()

@@ -63,7 +63,7 @@ def test_clients_that_stop_sending_or_reading_harm_no_other(shared_cluster):
         cluster.complete(max_tokens=10)
 
     cluster.wait_until_idle()
-    assert len(cluster.events.find("finish", reason="cancelled")) == 20
+    assert len(cluster.events.wait_for_count(20, "finish", reason="cancelled")) == 20
 
 
 def test_api_key_protects_all_but_the_health_routes(start_cluster, secret_file):

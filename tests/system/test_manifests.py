@@ -94,7 +94,7 @@ def test_fake_model_containers_pass_their_probes_and_transfer(binary, tmp_path, 
     def send_request():
         completion = Completion(
             "http://127.0.2.3:8000",
-            {"model": "fake-model", "prompt": "hello", "max_tokens": 2, "stream": True},
+            {"prompt": "hello", "max_tokens": 2, "stream": True, "include_event_ids": True},
             {"X-Request-Id": secrets.token_hex(8), "Authorization": f"Bearer {api_key}"},
         )
         completion.send_last_byte()

@@ -42,6 +42,16 @@ def test_python_client_streams_a_chat(shared_cluster, create_client):
     assert (usage_chunk.usage.prompt_tokens, usage_chunk.usage.completion_tokens) == (164, 4)
 
 
+def test_stream_has_the_token_ids_that_its_client_asks_for(shared_cluster, create_client):
+    client = create_client(shared_cluster)
+    body = {**TEXT_BODY, "prompt": [1, 2, 3], "extra_body": {"return_token_ids": True}}
+    choices = [chunk.choices[0] for chunk in client.completions.create(**body, stream=True)]
+
+    assert choices[0].prompt_token_ids == [1, 2, 3]
+    expected_ids = client.completions.create(**body).choices[0].token_ids
+    assert [token_id for choice in choices for token_id in choice.token_ids] == expected_ids
+
+
 def test_python_client_gets_whole_responses_and_the_model(shared_cluster, create_client):
     client = create_client(shared_cluster)
     chat = client.chat.completions.create(**CHAT_BODY, temperature=0.2, n=1, stop=None)
@@ -131,7 +141,6 @@ def test_request_as_vllm_bench_serve_sends_and_parses_it(shared_cluster, path, f
         "stream": True,
         "stream_options": {"include_usage": True},
         "ignore_eos": True,
-        "include_event_ids": False,
     }
     *events, last_event = post_json(shared_cluster, path, body).strip().split("\n\n")
     *chunks, usage_chunk = [json.loads(event.removeprefix("data: ")) for event in events]

@@ -54,6 +54,8 @@ def test_invalid_label_is_refused(binary, role, options):
         ("decode", {"advertised_host": SERVING_HOST}, "--listen-host is the loopback address"),
         ("decode", {"listen_host": "0.0.0.0", "advertised_host": "localhost"}, "is the loopback"),
         ("decode", {"listen_host": "0.0.0.0", "advertised_host": "0.0.0.0"}, "is a wildcard"),
+        ("decode", {"advertised_host": f"{SERVING_HOST}:7000"}, "without a port"),
+        ("decode", {"listen_host": f"{SERVING_HOST}:7000"}, "without a port"),
     ],
 )
 def test_unreachable_address_is_refused(binary, secret_file, role, options, message):

@@ -25,20 +25,30 @@ def assert_finished_or_refused(cluster, completions, timeout_ms):
     return refused
 
 
+@pytest.mark.parametrize("is_encoded", [False, True], ids=["while_encoding", "encoded"])
 @pytest.mark.parametrize("is_pod_paused", [False, True], ids=["healthy", "pod_paused"])
 def test_overload_gives_retryable_refusals_and_admitted_requests_meet_their_deadline(
-    start_cluster, is_pod_paused
+    start_cluster, is_pod_paused, is_encoded
 ):
     cluster = start_cluster(pods=2, ranks_per_pod=1, decode_workers=1, kv_bytes_per_token=256)
     # 30 s of prefill, offered at once with a 3 s deadline.
-    burst = [cluster.start_completion(token_count=2000, timeout_ms=3000) for _ in range(150)]
+    burst = [
+        cluster.start_completion(token_count=2000, timeout_ms=3000, withholds_last_byte=is_encoded)
+        for _ in range(150)
+    ]
+    for completion in burst if is_encoded else []:
+        completion.send_last_byte()
     if is_pod_paused:
         cluster.inject_fault("pause", "pod/0")
 
     refused = assert_finished_or_refused(cluster, burst, timeout_ms=3000)
     assert 0 < len(refused) < len(burst)
     assert {completion.status for completion in refused} == {429}
-    assert bool(cluster.events.find("fallback", pod="pod/0")) == is_pod_paused
+    reasons = {event["reason"] for event in cluster.events.find("fallback", pod="pod/0")}
+    # Encoding takes 0.5 s of a CPU. Without one beside the 3 devices, that stops a rank.
+    if not is_pod_paused and not is_encoded and len(os.sched_getaffinity(0)) < 4:
+        reasons.discard("slow")
+    assert bool(reasons) == is_pod_paused
     cluster.wait_for_transfer("pod/1")
     cluster.assert_promises()
 
@@ -145,8 +155,8 @@ def test_random_cancellations_during_fallback_storms_leak_nothing(start_cluster,
 
         survivors = [completion for completion in completions if not completion.is_cancelled]
         assert_finished_or_refused(cluster, survivors, timeout_ms=60_000)
-        assert cluster.events.find("fallback", round_start_ms, pod=pod)
-        assert cluster.events.find("decode_end", round_start_ms, reason="cancelled")
+        cluster.events.wait_for_count(1, "fallback", round_start_ms, pod=pod)
+        cluster.events.wait_for_count(1, "decode_end", round_start_ms, reason="cancelled")
         cluster.inject_fault("restart", pod)
         cluster.wait_for_transfer(pod)
 

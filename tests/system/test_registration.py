@@ -61,5 +61,5 @@ def test_resets_at_every_tracker_cause_no_vote_and_no_fallback(start_cluster):
 
     cluster.assert_all_succeeded()
     assert not cluster.events.find("vote")
-    assert cluster.events.find("transfer_end")
+    assert cluster.events.wait_for_count(1, "transfer_end")
     assert not cluster.events.find("fallback")

@@ -10,7 +10,7 @@ from support.client import create_prompt
 from support.cluster import MODEL_SETTINGS
 from support.promises import PROMISE_MS, assert_fell_back, assert_no_verdict
 from support.relay import DataRelay, Relay, forward_block, forward_consumer_message
-from support.role_cluster import get_loopback_host
+from support.role_cluster import FIRST_PORT, get_loopback_host
 from support.waiting import get_time_ms, sleep_until, wait_until
 from support.wire import Frame, FrameSocket
 
@@ -19,21 +19,23 @@ BLOCK_COUNT = 8
 TOKEN_COUNT = BLOCK_COUNT * BLOCK_BYTES // MODEL_SETTINGS["kv_bytes_per_token"]
 POOL_BYTES = 4 * BLOCK_COUNT * BLOCK_BYTES
 IDLE_GAP_MS = 5500
+API_PORT = FIRST_PORT - 1
 
 
 @pytest.fixture
-def relayed(start_role_cluster, exit_stack, request):
-    """A cluster with one rank, and the relays in front of its data and RPC ports."""
-    settings = getattr(request, "param", {})
-    cluster = start_role_cluster(pool_bytes=POOL_BYTES, decode_pool_bytes=POOL_BYTES, **settings)
+def relayed(start_role_cluster, exit_stack):
+    """A cluster with one rank, the relay of its data port, and the relays of all its ports."""
+    cluster = start_role_cluster(pool_bytes=POOL_BYTES, decode_pool_bytes=POOL_BYTES)
     relay_host = get_loopback_host(1)
-    (port,) = cluster.start_pod(0, advertised_host=relay_host)
+    (port,) = cluster.start_pod(0, advertised_host=relay_host, api_ports=API_PORT)
     data_relay = DataRelay((relay_host, port), (cluster.host, port), BLOCK_BYTES)
     exit_stack.callback(data_relay.close)
-    rpc_relay = Relay((relay_host, port + 1), (cluster.host, port + 1))
-    exit_stack.callback(rpc_relay.close)
+    relays = {"data": data_relay}
+    for name, control_port in (("agent", port + 1), ("api", API_PORT)):
+        relays[name] = Relay((relay_host, control_port), (cluster.host, control_port))
+        exit_stack.callback(relays[name].close)
     cluster.wait_until_ready("pod/0")
-    return cluster, data_relay, rpc_relay
+    return cluster, data_relay, relays
 
 
 def send_request_and_assert_fallback(cluster):
@@ -58,17 +60,17 @@ def replace_block(data_relay, block_index, handle_block):
     data_relay.on_block = on_block
 
 
-@pytest.mark.parametrize("port", ["data", "rpc"])
+@pytest.mark.parametrize("port", ["data", "agent", "api"])
 @pytest.mark.parametrize("is_connected", [False, True], ids=["handshake", "request"])
 def test_source_that_accepts_but_never_answers_is_abandoned(relayed, port, is_connected):
     """https://github.com/vllm-project/vllm/issues/56823: no deadline before the transfer began."""
-    cluster, data_relay, rpc_relay = relayed
+    cluster, data_relay, relays = relayed
     if is_connected:
         assert cluster.complete(token_count=TOKEN_COUNT).path == "transfer"
-    (data_relay if port == "data" else rpc_relay).freeze()
+    relays[port].freeze()
 
     send_request_and_assert_fallback(cluster)
-    rpc_relay.resume()
+    relays[port].resume()
     assert_recovery(cluster, data_relay)
 
 
@@ -93,14 +95,8 @@ def test_source_frozen_within_a_block_is_abandoned(relayed, block_index, withhel
     assert_recovery(cluster, data_relay)
 
 
-# The worker rescues a handoff that is one silence timeout late. With the largest such timeout, the
-# stall bound has to end the load.
-@pytest.mark.parametrize(
-    ("relayed", "reason"),
-    [({}, "slow"), ({"silence_timeout_ms": 1700}, "stalled")],
-    indirect=["relayed"],
-    ids=["rescue", "stall_bound"],
-)
+# The gateway rescues a late handoff. While it is paused, the stall bound has to end the load.
+@pytest.mark.parametrize("reason", ["slow", "stalled"], ids=["rescue", "stall_bound"])
 @pytest.mark.parametrize("delivered_block_count", [0, 3])
 def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, reason, delivered_block_count):
     """https://github.com/vllm-project/vllm/pull/56836: only the load's own payload counts."""
@@ -113,6 +109,8 @@ def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, reason, delivered
             forward_block(link, dataclasses.replace(block, published_bytes=published_bytes))
 
     def answer_with_noise(link, message):
+        if message.HasField("read") and reason == "stalled":
+            cluster.send_signal("SIGSTOP", "gateway/0")
         if message.acknowledge.requests_pong:
             link.consumer.send(Frame.create("SourceMessage", pong={}))
             # No read has id 0. An id that is not issued yet would end the connection instead.
@@ -124,8 +122,12 @@ def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, reason, delivered
 
     data_relay.on_block = drop_later_blocks
     data_relay.on_consumer_message = answer_with_noise
-    assert send_request_and_assert_fallback(cluster)["reason"] == reason
-    assert cluster.events.find("late_bytes")
+    completion = cluster.start_completion(TOKEN_COUNT)
+    if reason == "stalled":
+        assert cluster.events.wait_for("abandon")["reason"] == reason
+        cluster.send_signal("SIGCONT", "gateway/0")
+    assert assert_fell_back(cluster, completion, completion.sent_ms)["reason"] == reason
+    assert cluster.events.wait_for_count(1, "late_bytes")
     assert_no_verdict(cluster)
     data_relay.close_links()
     assert_recovery(cluster, data_relay)
@@ -175,7 +177,7 @@ def test_failure_at_any_block_gives_identical_prompts_the_same_output(relayed, m
         twins = [cluster.start_completion(prompt=prompt) for _ in range(2)]
         for completion in twins:
             assert_fell_back(cluster, completion, completion.sent_ms)
-        assert cluster.events.find("abandon", twins[0].sent_ms)
+        assert cluster.events.wait_for_count(1, "abandon", twins[0].sent_ms)
         data_relay.close_links()
         assert_recovery(cluster, data_relay)
 
@@ -257,6 +259,8 @@ def test_late_blocks_of_a_cancelled_load_are_discarded_during_the_next_load(rela
 
     data_relay.on_block = interleave_late_block
     assert cluster.complete(token_count=TOKEN_COUNT).path == "transfer"
+    # The worker writes this event after those of the late bytes.
+    cluster.events.wait_for("transfer_end")
     late_byte_count = sum(event["bytes"] for event in cluster.events.find("late_bytes"))
     assert late_byte_count == BLOCK_COUNT * BLOCK_BYTES
     cluster.assert_promises()
@@ -344,15 +348,17 @@ def test_unread_bytes_in_a_socket_stay_intact_while_the_pool_turns_over(relayed)
     assert_read_is_refused(data_relay, message)
 
 
-def test_offer_is_readable_only_with_its_ticket_and_only_by_one_consumer(relayed):
+def test_offer_is_readable_only_with_its_ticket_and_only_by_one_consumer(relayed, exit_stack):
     """https://github.com/sgl-project/sglang/pull/38961: two consumers shared one handoff."""
     cluster, data_relay, _ = relayed
     completion, message = intercept_read(cluster, data_relay)
     wrong_values = {"capability": bytes(len(message.read.capability)), "attempt": 2}
+    # A read may precede its offer, so the source refuses an unknown one only after a timeout.
+    wrong_replies = []
     for name, value in {**wrong_values, "request_id": b"other", "total_bytes": 2**30}.items():
         wrong_message = type(message).FromString(message.SerializeToString())
         setattr(wrong_message.read, name, value)
-        assert_read_is_refused(data_relay, wrong_message)
+        wrong_replies.append(exit_stack.enter_context(send_read(data_relay, wrong_message)))
 
     with send_read(data_relay, message) as frames:
         assert next(frames).payload
@@ -362,4 +368,6 @@ def test_offer_is_readable_only_with_its_ticket_and_only_by_one_consumer(relayed
         assert not cluster.events.find("release"), "the first consumer can still read"
     close_ms = get_time_ms()
     assert cluster.events.wait_for("release")["time_ms"] - close_ms <= PROMISE_MS
+    for frames in wrong_replies:
+        assert next(frames).parse("SourceMessage").HasField("unavailable")
     cluster.assert_promises()

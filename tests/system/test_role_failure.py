@@ -21,7 +21,8 @@ def test_streams_of_a_lost_decode_worker_resume_without_gap_or_duplicate(start_c
     cluster.inject_fault(action, worker, duration_ms=duration_ms)
 
     cluster.assert_all_succeeded()
-    assert cluster.events.find("admit", request_id=streams[0].request_id)[-1]["attempt"] > 1
+    admissions = cluster.events.wait_for_count(2, "admit", request_id=streams[0].request_id)
+    assert admissions[-1]["attempt"] > 1
     assert max(stream.get_max_token_gap_ms() for stream in streams) <= PROMISE_MS
     if action == "kill":
         cluster.inject_fault("restart", worker)

@@ -148,8 +148,9 @@ def test_bad_frame_closes_only_its_own_connection(shared_cluster, target, addres
 
     cluster.assert_succeeded(completion)
     assert completion.path == "transfer"
-    assert len(cluster.events.find("connection_rejected", completion.sent_ms, node=target)) == len(
-        bad_inputs
+    rejections = cluster.events.wait_for_count(
+        len(bad_inputs), "connection_rejected", completion.sent_ms, node=target
     )
+    assert len(rejections) == len(bad_inputs)
     assert not cluster.events.find("vote")
     assert_no_verdict(cluster)

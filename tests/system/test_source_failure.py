@@ -63,11 +63,10 @@ def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_clust
     cluster.assert_all_succeeded()
     assert verdict["time_ms"] - fault_ms <= PROMISE_MS
     assert not cluster.events.find("dispatch", verdict["time_ms"] + PROMISE_MS, pod="pod/0")
+    ends = cluster.events.find("transfer_end") + cluster.events.find("fallback")
     for start in in_flight:
         # A transfer whose last bytes were already in the socket may still complete.
-        request_id = start["request_id"]
-        ends = cluster.events.find("transfer_end", request_id=request_id)
-        (end,) = ends + cluster.events.find("fallback", request_id=request_id)
+        (end,) = (end for end in ends if end["request_id"] == start["request_id"])
         assert end["time_ms"] - fault_ms <= PROMISE_MS
     cluster.send_signal("SIGKILL", "pod/0/supervisor")
     cluster.assert_promises()
@@ -122,7 +121,10 @@ def test_requests_behind_hung_compute_fall_back_and_later_ones_avoid_the_rank(st
     running, prefill = cluster.start_long_transfer()
     with stop_thread(cluster.get_processes()[prefill["node"]]["pid"], "compute"):
         fault_ms = get_time_ms()
+        short = cluster.start_completion()
         queued = cluster.start_completion(token_count=3000)
+        # The gateway may give so short a prompt to the worker at once, because the rank is busy.
+        assert assert_fell_back(cluster, short, fault_ms)["reason"] in ("slow", "short_prefill")
         for completion in (running, queued):
             assert assert_fell_back(cluster, completion, fault_ms)["reason"] == "slow"
         sleep_until(fault_ms + PROMISE_MS)
@@ -174,8 +176,8 @@ def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(start_cl
     cluster.assert_all_succeeded()
 
     assert verdict["time_ms"] - fault_ms <= PROMISE_MS
-    assert cluster.events.find("fallback", pod="pod/0")
-    assert cluster.events.find("transfer_end", fault_ms, pod="pod/1")
+    assert cluster.events.wait_for_count(1, "fallback", pod="pod/0")
+    assert cluster.events.wait_for_count(1, "transfer_end", fault_ms, pod="pod/1")
     assert stream.get_max_token_gap_ms() < 500
     assert_no_verdict(cluster, pod="pod/1")
 
@@ -189,7 +191,9 @@ def test_restarted_pod_serves_transfers_under_a_new_incarnation(start_cluster, t
 
     assert_fell_back(cluster, completion, fault_ms)
     recovered = cluster.wait_for_transfer("pod/0")
-    (new_start,) = cluster.events.find("transfer_start", request_id=recovered.request_id)
+    (new_start,) = cluster.events.wait_for_count(
+        1, "transfer_start", request_id=recovered.request_id
+    )
     assert new_start["incarnation"] > old_start["incarnation"]
     assert {cluster.complete().path for _ in range(8)} == {"transfer"}
     cluster.assert_promises()
@@ -243,7 +247,8 @@ def test_striped_handoff_falls_back_when_one_of_8_ranks_fails(start_cluster, act
     cluster = start_cluster(pods=1, ranks_per_pod=RANK_COUNT, sharding="striped")
     healthy = cluster.complete(token_count=1000)
     assert healthy.path == "transfer"
-    assert len(cluster.events.find("offer", request_id=healthy.request_id)) == RANK_COUNT
+    offers = cluster.events.wait_for_count(RANK_COUNT, "offer", request_id=healthy.request_id)
+    assert len(offers) == RANK_COUNT
 
     completion, _ = cluster.start_long_transfer(token_count=20_000)
     fault_ms = cluster.inject_fault(action, "pod/0/rank/5")

@@ -1,6 +1,6 @@
 """`gateway --backend vllm` as a process, in front of a mock decode instance.
 
-tests/unit/vllm covers its failure handling, and tests/vllm_fleet runs it with real vLLM.
+tests/unit/gateway covers its failure handling, and tests/vllm_fleet runs it with real vLLM.
 """
 
 import contextlib
@@ -8,6 +8,7 @@ import http.server
 import json
 import signal
 import threading
+from unittest.mock import ANY
 
 import pytest
 
@@ -26,11 +27,9 @@ class MockEngine(http.server.BaseHTTPRequestHandler):
 
     protocol_version = "HTTP/1.1"
 
-    def do_GET(self):
-        self.send_header_for(0)
-
     def do_POST(self):
         self.server.bodies.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+        self.server.run_prefill(self.server.bodies[-1]["kv_transfer_params"]["kvhandoff"])
         self.send_header_for(len(EVENT + DONE_EVENT))
         self.wfile.write(EVENT)
         self.server.may_finish.wait(30)
@@ -53,6 +52,23 @@ def engine(exit_stack):
     return server
 
 
+def start_agent(native, engine):
+    """Returns the agent of `engine`, and sets `engine.run_prefill`."""
+    options = native.AgentOptions()
+    options.api_address = f"127.0.0.1:{engine.server_port}"
+    agent = native.DecodeAgent(native.Runtime("tcp", (), native.EventQueue(False)), options, 2)
+
+    def run_prefill(dispatch):
+        arrival = native.DecodeArrival()
+        arrival.dispatch, arrival.prompt_tokens = dispatch, 1
+        request_id = agent.add_request(arrival)
+        wait_until(agent.take_commands, "the command to prefill")
+        agent.record_first_token(request_id)
+
+    engine.run_prefill = run_prefill
+    return agent
+
+
 def test_gateway_finds_an_instance_and_drains(binary, engine, exit_stack, monkeypatch, tmp_path):
     monkeypatch.syspath_prepend(binary.path.parents[1] / "python")
     kvhandoff = pytest.importorskip("kvhandoff", reason="this build has no Python module")
@@ -70,11 +86,19 @@ def test_gateway_finds_an_instance_and_drains(binary, engine, exit_stack, monkey
         with contextlib.suppress(ConnectionRefusedError):
             return fetch_text(url + path)[0] == status
 
+    def is_listener_closed():
+        try:
+            fetch_text(url + "/health")
+        except ConnectionError as error:
+            # Closing a listener resets the connections in its backlog.
+            return isinstance(error, ConnectionRefusedError)
+        return False
+
     start_role("tracker", port=TRACKER_PORT)
     gateway = start_role("gateway", backend="vllm", port=GATEWAY_PORT, shutdown_delay_ms=500)
     wait_until(lambda: has_status("/health", 200), "/health")
     assert has_status("/readyz", 503)
-    advertisement = "decode/0", f"127.0.0.1:{engine.server_port}"
+    advertisement = "decode/0", start_agent(kvhandoff._native, engine).get_address()
     exit_stack.enter_context(
         kvhandoff.Loader(trackers=[tracker_address], advertisement=advertisement)
     )
@@ -86,13 +110,14 @@ def test_gateway_finds_an_instance_and_drains(binary, engine, exit_stack, monkey
     response = connection.getresponse()
     assert response.read(len(EVENT)) == EVENT
     assert response.headers["X-KV-Path"] == "local_prefill"
-    assert engine.bodies == [{**body, "kv_transfer_params": {"request_id": "first", "attempt": 1}}]
+    added_fields = {"kv_transfer_params": {"kvhandoff": ANY}, "return_token_ids": True}
+    assert engine.bodies == [body | added_fields]
     metrics = fetch_text(url + "/metrics")[1].splitlines()
     assert {"kvhandoff_open_requests 1", "kvhandoff_connected_workers 1"} <= set(metrics)
 
     gateway.terminate()
     wait_until(lambda: has_status("/readyz", 503), "/readyz to fail")
-    wait_until(lambda: has_status("/health", 200) is None, "the listener to close")
+    wait_until(is_listener_closed, "the listener to close")
     engine.may_finish.set()
     assert response.read() == DONE_EVENT
     assert gateway.wait(30) == 0

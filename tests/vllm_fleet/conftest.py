@@ -1,6 +1,7 @@
 """One fleet for all tests, because an engine takes a minute to start."""
 
 import contextlib
+import random
 
 import pytest
 
@@ -11,7 +12,7 @@ from harness.processes import wait_until
 
 @pytest.fixture(scope="session")
 def fleet(tmp_path_factory):
-    """It uses float32, in which greedy text does not depend on where a prompt was computed."""
+    """It uses float32, which harness.oracle requires."""
     download_model()
     options = FleetOptions(
         tmp_path_factory.mktemp("fleet"), prefill_count=1, decode_count=2, dtype="float32"
@@ -23,10 +24,25 @@ def fleet(tmp_path_factory):
 
 
 @pytest.fixture
+def pair(running_pair, request):
+    """The module's `running_pair`. Afterwards, fails the test unless every block is free."""
+    random.seed(request.node.name)
+    yield running_pair
+    running_pair.wait_for_free_blocks(timeout_s=30)
+
+
+@pytest.fixture
 def gateway_url(fleet):
     """Afterwards, fails the test unless every engine runs and holds no block."""
     with fleet.run_gateway() as url:
+        assert not any(engine.count_open_requests() for engine in fleet.engines)
         yield url
     for engine in fleet.engines:
         assert not engine.has_crashed(), engine.name
         wait_until(lambda engine=engine: engine.get_cache_usage() == 0, f"{engine.name}'s blocks")
+
+
+@pytest.fixture
+def seed_prompts(request, gateway_url):
+    """Through `gateway_url`, every test also checks that the engines free their blocks."""
+    random.seed(request.node.name)

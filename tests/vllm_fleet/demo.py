@@ -8,7 +8,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from harness.client import Arrival, Completion, Traffic, check_texts, create_prompt
+from harness.client import Arrival, Completion, Traffic, check_answers, create_prompt
 from harness.engine import MODEL, download_model
 from harness.faults import apply_fault, wait_for_request
 from harness.fleet import Fleet, FleetOptions
@@ -67,7 +67,7 @@ def main() -> int:
             sleep_until(traffic.start_ms + (PAUSE_INDICES[1] - 0.5) * interval_ms)
         pause_ms = pause_start_ms, get_time_ms()
         completions = traffic.wait_for_end()
-        check_texts(completions, fleet.decode_engines[0].url)
+        check_answers(completions, fleet.decode_engines[0].url)
         print_requests(fleet, traffic, engine.name, pause_ms)
     failed_count = sum(math.isinf(completion.get_ttft_ms()) for completion in completions)
     print(f"\n{len(completions) - failed_count} of {len(completions)} responses were right.")

@@ -2,6 +2,9 @@
 
 It exits with 1 if an engine crashed, or if `kvhandoff check` finds a violation in the run's record,
 such as a wrong response or a leaked block.
+
+The gateway cannot move a stream that has log probabilities, and the text alone seldom reveals a
+wrong block. So run it both with and without --check-logprobs.
 """
 
 import argparse
@@ -19,7 +22,7 @@ from typing import Any
 
 from harness.client import (
     Completion,
-    check_texts,
+    check_answers,
     create_prompt,
     generate_arrivals,
 )
@@ -45,13 +48,13 @@ DECODE_FAULT_PROBABILITY = 0.15
 DRAIN_TIME_S = 10
 
 
-def send_requests(url: str, seed: int, duration_s: float) -> list[Completion]:
+def send_requests(url: str, seed: int, duration_s: float, has_logprobs: bool) -> list[Completion]:
     generator = random.Random(seed)
     start_ms = get_time_ms()
     completions = []
     for arrival in generate_arrivals(seed, RATE_PER_S, duration_s, median_token_count=400):
         sleep_until(start_ms + arrival.time_ms)
-        prompt = create_prompt(arrival.token_count, generator.choice([4, 8, 24]))
+        prompt = create_prompt(arrival.token_count, generator.choice([4, 8, 24]), has_logprobs)
         completions.append(Completion(url, prompt, timeout_s=120))
         if generator.random() < ABORT_PROBABILITY:
             threading.Timer(generator.uniform(0, 1.5), completions[-1].cancel).start()
@@ -61,11 +64,14 @@ def send_requests(url: str, seed: int, duration_s: float) -> list[Completion]:
 class FaultInjector:
     """Applies one fault at a time. A killed engine restarts while the next faults go on."""
 
-    def __init__(self, fleet: Fleet, seed: int, executor: ThreadPoolExecutor) -> None:
+    def __init__(
+        self, fleet: Fleet, seed: int, executor: ThreadPoolExecutor, decode_fault_probability: float
+    ) -> None:
         self.records: list[dict[str, Any]] = []
         self._fleet = fleet
         self._generator = random.Random(seed)
         self._executor = executor
+        self._decode_fault_probability = decode_fault_probability
         self._restart: Future[None] = executor.submit(lambda: None)
 
     def inject_fault(self) -> None:
@@ -101,7 +107,7 @@ class FaultInjector:
         wait = self._generator.choice([wait_for_request, wait_for_transfer])
         with contextlib.suppress(TimeoutError):
             engine = wait(prefill_engines, timeout_s=5)
-        if decode_engines and self._generator.random() < DECODE_FAULT_PROBABILITY:
+        if decode_engines and self._generator.random() < self._decode_fault_probability:
             return max(decode_engines, key=Engine.count_open_requests)
         return engine
 
@@ -132,12 +138,18 @@ def main() -> int:
     parser.add_argument("--minutes", type=float, default=30)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--decode-instances", type=int, default=2)
+    parser.add_argument(
+        "--check-logprobs",
+        action="store_true",
+        help="compare log probabilities in float32, with faults of prefill instances only",
+    )
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     download_model()
     fleet_options = FleetOptions(
         options.output_dir.resolve(),
         decode_count=options.decode_instances,
+        dtype="float32" if options.check_logprobs else "bfloat16",
         binary=options.binary.resolve(),
         network=Network(),
     )
@@ -149,14 +161,17 @@ def main() -> int:
             assert engine.link
             engine.link.set_rate(LINK_MEGABITS)
         url = stack.enter_context(fleet.run_gateway())
-        traffic = executor.submit(send_requests, url, options.seed, options.minutes * 60)
-        injector = FaultInjector(fleet, options.seed, executor)
+        traffic = executor.submit(
+            send_requests, url, options.seed, options.minutes * 60, options.check_logprobs
+        )
+        decode_fault_probability = 0 if options.check_logprobs else DECODE_FAULT_PROBABILITY
+        injector = FaultInjector(fleet, options.seed, executor, decode_fault_probability)
         while not traffic.done():
             injector.inject_fault()
             time.sleep(3)
         injector.wait_for_recovery()
         completions = traffic.result()
-        print("texts that needed a reference:", check_texts(completions, fleet.engines[-1].url))
+        print("compared with a reference:", check_answers(completions, fleet.engines[-1].url))
         time.sleep(DRAIN_TIME_S)
         write_record(fleet, url, completions, injector.records)
         print_figures(fleet, completions, injector.records)

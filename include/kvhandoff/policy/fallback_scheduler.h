@@ -14,6 +14,9 @@ namespace kvhandoff::policy {
 /// Not thread-safe. Each call takes time linear in the number of reservations.
 class FallbackScheduler {
  public:
+  /// A request goes ahead of those whose prefill is this many times as long.
+  static constexpr int kOvertakingFactor = 8;
+
   /// `schedule` outlives the scheduler. `reaction_time` covers the interval between two calls and
   /// the work that the device cannot interrupt; it is below the schedule's `detection_time`.
   FallbackScheduler(const ReservationSchedule& schedule, Duration reaction_time)

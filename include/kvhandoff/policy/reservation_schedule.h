@@ -63,7 +63,15 @@ class ReservationSchedule {
   explicit ReservationSchedule(const ReservationScheduleOptions& options = {});
 
   /// Multiplies every `prefill_time`, so that reservations follow the measured speed of the device.
-  void set_slowdown(double slowdown) { slowdown_ = slowdown; }
+  /// If `slowdown` includes a margin, `mean_slowdown` is the figure without it.
+  void set_slowdown(double slowdown, std::optional<double> mean_slowdown = {}) {
+    slowdown_ = slowdown;
+    mean_share_ = mean_slowdown && *mean_slowdown < slowdown ? *mean_slowdown / slowdown : 1;
+  }
+  /// Converts a time of a `Slot` to the expected one.
+  [[nodiscard]] Duration remove_margin(Duration time) const {
+    return std::chrono::duration_cast<Duration>(time * mean_share_);
+  }
   /// Records that a handoff was delivered, or was abandoned because of its pod.
   void record_handoff(TimePoint now, bool is_delivered);
 
@@ -89,9 +97,6 @@ class ReservationSchedule {
   [[nodiscard]] std::size_t get_reservation_count() const { return entries_.size(); }
   /// The sum of `prefill_time` over local prefill, without the slowdown.
   [[nodiscard]] Duration get_local_backlog() const { return local_backlog_; }
-  /// Whether all local prefill, and the fallback of `id`, would end before the earliest deadline.
-  /// It is sufficient for that fallback to be safe, but not necessary.
-  [[nodiscard]] bool has_spare_time(TimePoint now, ReservationId id) const;
   /// Calls `visit` for each reservation in deadline order. `visit` must not change the schedule.
   void visit_reservations(TimePoint now, const std::function<void(const Slot&)>& visit) const;
 
@@ -106,11 +111,15 @@ class ReservationSchedule {
 
   ReservationScheduleOptions options_;
   double slowdown_ = 1;
+  double mean_share_ = 1;
   /// Empty unless the last handoff that ended was delivered.
   std::optional<TimePoint> last_delivery_time_;
   Entries entries_;
   std::unordered_map<ReservationId, Entries::iterator> entries_by_id_;
   Duration local_backlog_{};
+  Duration total_prefill_time_{};
+  /// An upper bound, which includes released reservations.
+  TimePoint max_handoff_end_;
 };
 
 }  // namespace kvhandoff::policy

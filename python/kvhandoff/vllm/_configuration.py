@@ -2,29 +2,27 @@
 
 import dataclasses
 import socket
-from typing import Any
 
 from pydantic import TypeAdapter
-from vllm.config import VllmConfig
-from vllm.v1.kv_cache_interface import KVCacheConfig, KVCacheSpec
+from vllm.config import KVTransferConfig, VllmConfig, get_current_vllm_config
+from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
+from vllm.v1.kv_cache_interface import KVCacheConfig, MambaSpec
 
+from kvhandoff.vllm._cache_groups import get_layer_specs, get_retention
 from kvhandoff.vllm._options import Options
 
-# These methods of speculative decoding keep no KV cache of their own.
 STATELESS_SPECULATION_METHODS = ("ngram", "ngram_gpu", "suffix")
-# vLLM's classes for a cache that keeps every token's state. Their names differ between releases.
-FULL_ATTENTION_KINDS = {
-    "AttentionSpec",
-    "FullAttentionManager",
-    "FullAttentionSpec",
-    "MLAAttentionSpec",
-}
+# All state of these is in further layers of the KV cache.
+DRAFT_MODEL_METHODS = ("eagle", "eagle3", "mtp", "draft_model", "dflash", "dspark")
+SPECULATION_METHODS = STATELESS_SPECULATION_METHODS + DRAFT_MODEL_METHODS
 
 
 def create_options(config: VllmConfig) -> Options:
     """Raises ValueError for an unknown key or a value of the wrong type."""
     values = config.kv_transfer_config.kv_connector_extra_config
     known_keys = [field.name for field in dataclasses.fields(Options)]
+    known_keys.remove("data_parallel_rank")
     if unknown_keys := sorted(values.keys() - known_keys):
         raise ValueError(
             f"kv_connector_extra_config has unknown keys {unknown_keys}; the keys are {known_keys}"
@@ -33,57 +31,100 @@ def create_options(config: VllmConfig) -> Options:
     return TypeAdapter(Options).validate_python({"name": default_name, **values})
 
 
+def list_connector_classes(transfer_config: KVTransferConfig) -> list[type[KVConnectorBase_V1]]:
+    """Replaces each MultiConnector by its children."""
+    if transfer_config.kv_connector != "MultiConnector":
+        return [KVConnectorFactory.get_connector_class(transfer_config)]
+    return [
+        connector_class
+        for child in transfer_config.kv_connector_extra_config["connectors"]
+        for connector_class in list_connector_classes(KVTransferConfig(**child))
+    ]
+
+
+def list_transfer_problems(top_level_config: KVTransferConfig, is_consumer: bool) -> list[str]:
+    """vLLM's scheduler reads `top_level_config`, and ignores a MultiConnector's children."""
+    problems = []
+    if is_consumer and top_level_config.kv_load_failure_policy != "recompute":
+        problems.append(
+            'the top-level kv_load_failure_policy must be "recompute", or an abandoned load fails '
+            "its request"
+        )
+    if is_consumer and not top_level_config.is_kv_consumer:
+        problems.append(
+            'the top-level kv_role must be "kv_consumer" or "kv_both", or a load can get blocks '
+            "that a running step still writes"
+        )
+    names = [
+        connector_class.__name__
+        for connector_class in list_connector_classes(top_level_config)
+        if connector_class.get_handshake_metadata is not KVConnectorBase_V1.get_handshake_metadata
+    ]
+    if len(names) > 1:
+        problems.append(f"MultiConnector delivers the handshake metadata of only one of {names}")
+    return problems
+
+
 def list_engine_problems(config: VllmConfig) -> list[str]:
     problems = []
-    transfer_config = config.kv_transfer_config
-    if transfer_config.is_kv_consumer and transfer_config.kv_load_failure_policy != "recompute":
-        problems.append(
-            'kv_load_failure_policy must be "recompute", or an abandoned load fails its request'
-        )
+    for name in ("enable_elastic_ep", "enable_fault_tolerance"):
+        if getattr(config.parallel_config, name):
+            problems.append(f"{name} would change the ranks of a running pod")
     for name in (
         "pipeline_parallel_size",
-        "data_parallel_size",
         "prefill_context_parallel_size",
         "decode_context_parallel_size",
     ):
         if (size := getattr(config.parallel_config, name)) != 1:
             problems.append(f"{name} must be 1, but is {size}")
     speculation = config.speculative_config
-    if speculation is not None and speculation.method not in STATELESS_SPECULATION_METHODS:
+    if speculation is not None and speculation.method not in SPECULATION_METHODS:
         problems.append(
-            f"the speculative method must be one of {STATELESS_SPECULATION_METHODS}, but is "
+            f"the speculative method must be one of {SPECULATION_METHODS}, but is "
             f"{speculation.method!r}"
         )
+    keeps_last_block = getattr(speculation, "disable_eagle_block_drop", False)  # Not in vLLM 0.36.
+    if config.num_prefill_lookahead_tokens > 1 and keeps_last_block:
+        problems.append("disable_eagle_block_drop needs a draft model with one module")
     if config.model_config.runner_type != "generate":
         problems.append(f"the runner must be 'generate', not {config.model_config.runner_type!r}")
     if config.model_config.enable_sleep_mode:
         problems.append("enable_sleep_mode would move the cache while transfers use it")
     if config.weight_transfer_config is not None:
         problems.append("weight_transfer_config would change the weights after they were compared")
+    media_config = config.model_config.multimodal_config
+    if media_config and media_config.mm_processor_cache_type == "shm":
+        problems.append('mm_processor_cache_type must be "lru", or media cannot be compared')
     return problems
 
 
-def get_layer_specs(group: Any) -> dict[str, KVCacheSpec]:
-    """Returns each layer's spec. Later releases of vLLM keep them in the group itself."""
-    if hasattr(group, "kv_cache_specs"):
-        return group.kv_cache_specs
-    spec = group.kv_cache_spec
-    return getattr(spec, "kv_cache_specs", None) or dict.fromkeys(group.layer_names, spec)
-
-
-def list_cache_problems(cache_config: KVCacheConfig) -> list[str]:
-    groups = cache_config.kv_cache_groups
-    kinds = {type(spec).__name__ for group in groups for spec in get_layer_specs(group).values()}
-    kinds |= {group.manager_cls.__name__ for group in groups if hasattr(group, "manager_config")}
-    if len(groups) == 1 and kinds <= FULL_ATTENTION_KINDS:
-        return []
-    return [
-        f"the cache must be one group of full attention or MLA layers, but it has {len(groups)} "
-        f"groups of {sorted(kinds)}"
-    ]
+def list_cache_problems(config: VllmConfig, cache_config: KVCacheConfig) -> list[str]:
+    problems = {
+        f"{name} keeps a part of the recurrent state outside its page"
+        for name in ("use_kda_recoverssm", "use_replayssm")
+        if getattr(config.cache_config, name, False)
+    }
+    if config.num_prefill_lookahead_tokens > 1 and cache_config.has_mamba_layers:
+        problems.add("MTP with several modules would have to rewind a recurrent state")
+    for group in cache_config.kv_cache_groups:
+        for spec in get_layer_specs(group).values() if config.speculative_config else ():
+            if isinstance(spec, MambaSpec) and (kind := spec.mamba_type.name) != "GDN_ATTN":
+                problems.add(f"speculative_config is not supported with {kind} layers")
+        try:
+            get_retention(group)
+        except ValueError as error:
+            problems.add(str(error))
+    return sorted(problems)
 
 
 def check_configuration(config: VllmConfig, cache_config: KVCacheConfig) -> None:
-    """Raises ValueError with every setting that the connector cannot serve."""
-    if problems := list_engine_problems(config) + list_cache_problems(cache_config):
+    """Raises ValueError with every setting that the connector cannot serve.
+
+    Only a worker may call it, because vLLM exposes the top-level configuration only there. The
+    workers create their connectors before the engine core does.
+    """
+    top_level_config = get_current_vllm_config().kv_transfer_config
+    problems = list_transfer_problems(top_level_config, config.kv_transfer_config.is_kv_consumer)
+    problems += list_engine_problems(config) + list_cache_problems(config, cache_config)
+    if problems:
         raise ValueError(f"KvHandoffConnector cannot serve this instance: {'; '.join(problems)}")

@@ -1,9 +1,9 @@
 """vLLM's connector interface. vLLM creates one object in the engine core and one in each worker."""
 
-import contextlib
-import math
+import logging
+import os
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Self
 
 import torch
 from vllm.config import VllmConfig
@@ -14,28 +14,40 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorMetadata,
     KVConnectorRole,
     KVConnectorTransferResults,
+    KVConnectorWorkerMetadata,
+    SupportsHMA,
 )
-from vllm.v1.core.kv_cache_manager import KVCacheBlocks
+from vllm.utils import cpu_resource_utils
+from vllm.v1.core.kv_cache_manager import KVCacheBlocks, KVCacheManager
 from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
-from kvhandoff import Source
-from kvhandoff.vllm._configuration import check_configuration, create_options, get_layer_specs
+from kvhandoff import _native
+from kvhandoff.vllm._cache_groups import describe_cache
+from kvhandoff.vllm._callers import find_caller, find_draft_slot_mapping
+from kvhandoff.vllm._configuration import check_configuration, create_options
 from kvhandoff.vllm._decode_scheduler import DecodeScheduler
-from kvhandoff.vllm._identity import compute_fingerprint
-from kvhandoff.vllm._messages import Step, WorkerInfo
+from kvhandoff.vllm._identity import RequestIdentifier, compute_fingerprint
+from kvhandoff.vllm._messages import PrefillStep, Step, StepReport, WorkerInfo
 from kvhandoff.vllm._metrics import PrometheusMetrics, Statistics
-from kvhandoff.vllm._pages import HostPages, Pages, StagedPages, view_pages
-from kvhandoff.vllm._parameters import parse_parameters
+from kvhandoff.vllm._nodes import Nodes
+from kvhandoff.vllm._pages import HostPages, Pages, StagedPages
+from kvhandoff.vllm._parameters import TransferParameters, parse_parameters
 from kvhandoff.vllm._prefill_scheduler import PrefillScheduler
+from kvhandoff.vllm._ranks import count_host_workers, is_on_one_host, resolve_options
+from kvhandoff.vllm._scheduler import Instance
+from kvhandoff.vllm._scheduler_control import SchedulerControl
 from kvhandoff.vllm._staging_allocator import StagingAllocator
-from kvhandoff.vllm._telemetry import Telemetry
+from kvhandoff.vllm._staging_memory import compute_staging_page_count
 from kvhandoff.vllm._worker import Worker
 
-MIN_DEFAULT_STAGING_BYTES = 4 << 30
+logger = logging.getLogger("vllm.kvhandoff")
+
+# vLLM's kernels write no state for a token with this cache slot.
+NO_SLOT = -1
 
 
 @dataclass
@@ -48,7 +60,17 @@ class StepMetadata(KVConnectorMetadata):
     step: Step
 
 
-class KvHandoffConnector(KVConnectorBase_V1):
+@dataclass
+class WorkerMetadata(KVConnectorWorkerMetadata):
+    report: StepReport
+
+    def aggregate(self, other: Self) -> Self:
+        self.report.released_parts += other.report.released_parts
+        self.report.loads += other.report.loads
+        return self
+
+
+class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
     """Hands a prompt's KV state from a prefill instance to a decode instance."""
 
     _cache_hit_source = CacheHitSource.P2P
@@ -57,62 +79,77 @@ class KvHandoffConnector(KVConnectorBase_V1):
         self, vllm_config: VllmConfig, role: KVConnectorRole, kv_cache_config: KVCacheConfig
     ) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        check_configuration(vllm_config, kv_cache_config)
+        if role == KVConnectorRole.WORKER:
+            check_configuration(vllm_config, kv_cache_config)
         self._options = create_options(vllm_config)
         self._rank_count: int = vllm_config.parallel_config.tensor_parallel_size
-        self._layer_specs = get_layer_specs(kv_cache_config.kv_cache_groups[0])
-        self._block_size: int = next(iter(self._layer_specs.values())).block_size
-        self._unfinished_request_ids: set[str] = set()
-        self._resources = contextlib.ExitStack()
-        self._telemetry: Telemetry | None = None
+        self._nodes: Nodes | None = None
         self._worker: Worker | None = None
+        self._draft_slot_mapping: torch.Tensor | None = None
         self._prefill_scheduler: PrefillScheduler | None = None
         self._decode_scheduler: DecodeScheduler | None = None
 
+    @classmethod
+    def get_required_kvcache_layout(cls, vllm_config: VllmConfig) -> str | None:
+        """A preference, which VLLM_KV_CACHE_LAYOUT overrides. It makes each head contiguous."""
+        model_config = vllm_config.model_config
+        return "LBHNC" if model_config and not model_config.use_mla else None
+
     def shutdown(self) -> None:
-        self._resources.close()
+        if self._nodes:
+            self._nodes.resources.close()
 
     # The engine core's methods.
+
+    def bind_kv_cache_manager(self, kv_cache_manager: KVCacheManager) -> None:
+        super().bind_kv_cache_manager(kv_cache_manager)
+        self._scheduler = find_caller("finish_requests")
 
     def set_xfer_handshake_metadata(self, metadata: dict[int, HandshakeMetadata]) -> None:
         workers = [metadata[rank].worker for rank in range(self._rank_count)]
         if len({worker.fingerprint for worker in workers}) != 1:
             raise ValueError("the ranks' fingerprints differ; each rank has logged its inputs")
-        self._telemetry = Telemetry(
-            f"{self._options.name}/rank/{self._rank_count}", self._options.event_file
+        options, is_producer = workers[0].options, self._kv_transfer_config.is_kv_producer
+        name = options.get_node_name(self._rank_count, self._rank_count, is_producer)
+        self._nodes = Nodes(options, name, workers[0].fingerprint)
+        self._engine_core = find_caller("shutdown_state")
+        self._identifier = RequestIdentifier(self._vllm_config)
+        instance = Instance(
+            self._vllm_config,
+            SchedulerControl(self._scheduler),
+            self._kv_cache_manager,
+            workers[0].layout,
+            workers[0].page_bytes,
+            StagingAllocator(min(worker.staging_page_count or 0 for worker in workers) or None),
+            self._identifier,
+            self._nodes,
         )
-        self._resources.callback(self._telemetry.close)
-        staging = StagingAllocator(workers[0].staging_page_count)
         if self._kv_transfer_config.is_kv_consumer:
-            self._decode_scheduler = DecodeScheduler(
-                self._rank_count, self._block_size, staging, self._telemetry
-            )
-        if self._kv_transfer_config.is_kv_producer:
-            self._prefill_scheduler = PrefillScheduler(
-                workers, self._block_size, self._kv_cache_manager, staging, self._telemetry
-            )
-            # The workers cannot tell an idle engine core from a stopped one, so this process
-            # sends heartbeats as one more rank of the pod.
-            source = Source(
-                **self._options.get_source_arguments(self._rank_count, self._rank_count),
-                fingerprint=workers[0].fingerprint,
-                on_event=self._telemetry.handle_event,
-            )
-            self._resources.enter_context(source)
-            self._resources.callback(source.start_drain)
+            relay_endpoints = [worker.relay_endpoint for worker in workers if worker.relay_endpoint]
+            self._decode_scheduler = DecodeScheduler(instance, relay_endpoints)
+        if endpoints := [worker.endpoint for worker in workers if worker.endpoint]:
+            self._prefill_scheduler = PrefillScheduler(instance, endpoints)
+        self._nodes.resources.callback(self._start_drain)
 
     def on_new_request(self, request: Request) -> None:
-        if not request.resumable:  # A session may wait for its client, without steps.
-            self._unfinished_request_ids.add(request.request_id)
+        self._identifier.add_request(request)
+        if request.resumable:  # A session's prompt grows, and it may wait for its client.
+            return
         parameters = parse_parameters(request)
-        if self._prefill_scheduler:
-            self._prefill_scheduler.add_request(request, parameters)
-        if self._decode_scheduler:
-            self._decode_scheduler.add_request(request, parameters)
+        prefill, decode = self._prefill_scheduler, self._decode_scheduler
+        role = prefill if prefill and parameters.do_remote_decode else decode or prefill
+        assert role is not None, "set_xfer_handshake_metadata was not called"
+        try:
+            role.add_request(request, parameters)
+        except ValueError as error:
+            logger.warning("Ignoring kv_transfer_params of %r: %s", request.request_id, error)
+            role.add_request(request, TransferParameters())
 
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int
     ) -> tuple[int | None, bool]:
+        if self._prefill_scheduler and self._prefill_scheduler.is_deferred(request):
+            return None, False
         if not self._decode_scheduler:
             return 0, False
         token_count = self._decode_scheduler.count_loadable_tokens(request, num_computed_tokens)
@@ -122,60 +159,68 @@ class KvHandoffConnector(KVConnectorBase_V1):
         self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
     ) -> None:
         if self._decode_scheduler:
-            [block_ids] = blocks.get_block_ids()
-            self._decode_scheduler.handle_allocation(request, block_ids, num_external_tokens)
+            self._decode_scheduler.handle_allocation(request, blocks, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> StepMetadata:
+        # With --shutdown-timeout, the engine rejects new requests while it finishes the others.
+        if self._engine_core and not self._engine_core.is_running():
+            self._start_drain()
         prefill, decode = self._prefill_scheduler, self._decode_scheduler
         step = Step(
-            prefill.build_step(scheduler_output) if prefill else None,
-            decode.build_step(scheduler_output) if decode else None,
-            has_pending_work=bool(self._unfinished_request_ids),
+            prefill.start_step(scheduler_output) if prefill else PrefillStep(),
+            decode.start_step(scheduler_output) if decode else [],
         )
         return StepMetadata(step)
 
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
-        if self._prefill_scheduler and connector_output.finished_sending:
-            self._prefill_scheduler.handle_releases(connector_output.finished_sending)
-        if self._decode_scheduler and connector_output.finished_recving:
-            self._decode_scheduler.handle_load_results(
-                connector_output.finished_recving, connector_output.failed_recving
+        report = connector_output.kv_connector_worker_meta.report
+        if self._prefill_scheduler:
+            if connector_output.invalid_block_ids:
+                self._prefill_scheduler.cancel_invalid_offers(connector_output.invalid_block_ids)
+            self._prefill_scheduler.finish_step(report.released_parts)
+        if self._decode_scheduler:
+            # vLLM reads `finished_recving` after this call.
+            connector_output.finished_recving = self._decode_scheduler.finish_step(
+                report.loads, connector_output.finished_recving or set()
             )
 
-    def request_finished(
-        self, request: Request, block_ids: list[int]
-    ) -> tuple[bool, dict[str, Any] | None]:
-        self._unfinished_request_ids.discard(request.request_id)
+    def has_pending_push_work(self) -> bool:
+        """Keeps the engine stepping although it has no requests."""
         prefill, decode = self._prefill_scheduler, self._decode_scheduler
-        if prefill and (parameters := prefill.finish_request(request, block_ids)):
-            return True, parameters
-        return False, decode.finish_request(request) if decode else None
+        return bool(
+            (prefill and prefill.has_offers()) or (decode and decode.has_unreported_blocks())
+        )
+
+    def request_finished(
+        self, request: Request, block_ids: object
+    ) -> tuple[bool, dict[str, Any] | None]:
+        """vLLM may free the request, because its offers hold references to their blocks."""
+        prefill, decode = self._prefill_scheduler, self._decode_scheduler
+        parameters = prefill.finish_request(request) if prefill else None
+        return False, parameters or (decode.finish_request(request) if decode else None)
+
+    request_finished_all_groups = request_finished
 
     # The workers' methods.
 
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
-        caches = {name: kv_caches[name] for name in self._layer_specs}
-        views = {}
-        for name, cache in caches.items():
-            view = view_pages(cache, self._kv_cache_config.num_blocks)
-            if view.shape[1] != self._layer_specs[name].page_size_bytes:
-                raise ValueError(
-                    f"a page of {name} has {self._layer_specs[name].page_size_bytes} bytes, but "
-                    f"its tensor covers {view.shape[1]}"
-                )
-            # A layer that reads another layer's cache has the same address.
-            views[view.data_ptr()] = view
+        config, parallel_config = self._vllm_config, self._vllm_config.parallel_config
+        tensors, groups = describe_cache(config, self._kv_cache_config, kv_caches)
+        layout = _native.PagedLayout(groups, self._rank_count, self._options.max_decode_ranks)
         self._worker = Worker(
-            self._options,
-            self._create_pages(list(views.values())),
-            compute_fingerprint(self._vllm_config, caches, self._block_size),
+            resolve_options(self._options, parallel_config),
+            self._create_pages(tensors, layout),
+            compute_fingerprint(config, self._kv_cache_config, kv_caches, layout.describe_state()),
+            groups=groups,
             rank=get_tensor_model_parallel_rank(),
             rank_count=self._rank_count,
             is_producer=self._kv_transfer_config.is_kv_producer,
             is_consumer=self._kv_transfer_config.is_kv_consumer,
+            is_on_one_host=is_on_one_host(parallel_config),
         )
-        self._resources.callback(self._worker.close)
-        self._telemetry = self._worker.telemetry
+        self._nodes = self._worker.nodes
+        if parallel_config.data_parallel_size > 1:
+            self._draft_slot_mapping = find_draft_slot_mapping()
 
     def get_handshake_metadata(self) -> HandshakeMetadata:
         return HandshakeMetadata(self._get_worker().info)
@@ -194,25 +239,28 @@ class KvHandoffConnector(KVConnectorBase_V1):
         self._get_worker().finish_layer()
 
     def wait_for_save(self) -> None:
+        # In a dummy step, the draft model would overwrite its last slots. Their page may then be
+        # published, or belong to another request's load.
+        if self._draft_slot_mapping is not None:
+            self._draft_slot_mapping.fill_(NO_SLOT)
         self._get_worker().finish_step()
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> KVConnectorTransferResults:
-        worker = self._get_worker()
-        results = worker.decode.take_results() if worker.decode else {}
+        self._report = self._get_worker().take_report()
+        ended_loads = [load for load in self._report.loads if load.is_done]
         return KVConnectorTransferResults(
-            finished_sending=worker.prefill.take_releases(finished_req_ids)
-            if worker.prefill
-            else set(),
-            finished_recving=set(results),
-            failed_recving={
-                request_id for request_id, is_loaded in results.items() if not is_loaded
-            },
+            finished_recving={load.request_id for load in ended_loads},
+            failed_recving={load.request_id for load in ended_loads if load.failure is not None},
         )
+
+    def build_connector_worker_meta(self) -> WorkerMetadata:
+        """Never None, so that vLLM calls `update_connector_output` once for each step."""
+        return WorkerMetadata(self._report)
 
     # Metrics. The class methods run in the API server.
 
     def get_kv_connector_stats(self) -> Statistics | None:
-        samples = self._telemetry.take_samples() if self._telemetry else None
+        samples = self._nodes.telemetry.take_samples() if self._nodes else None
         return self.build_kv_connector_stats({"samples": samples}) if samples else None
 
     @classmethod
@@ -225,20 +273,27 @@ class KvHandoffConnector(KVConnectorBase_V1):
     def build_prom_metrics(cls, *arguments: Any) -> PrometheusMetrics:
         return PrometheusMetrics(*arguments)
 
+    def _start_drain(self) -> None:
+        for role in (self._prefill_scheduler, self._decode_scheduler):
+            if role is not None:
+                role.start_drain()
+
     def _get_worker(self) -> Worker:
         assert self._worker is not None, "register_kv_caches was not called"
         return self._worker
 
-    def _create_pages(self, layers: list[torch.Tensor]) -> Pages:
+    def _create_pages(self, layers: list[torch.Tensor], layout: _native.PagedLayout) -> Pages:
         if layers[0].device.type == "cpu":
             return HostPages(layers)
-        page_bytes = sum(layer.shape[1] for layer in layers)
-        longest_prompt_bytes = page_bytes * math.ceil(
-            self._vllm_config.model_config.max_model_len / self._block_size
+        config = self._vllm_config
+        memory_limit = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        if cgroup_limit := cpu_resource_utils.get_cgroup_memory_limit():
+            memory_limit = min(memory_limit, cgroup_limit)
+        page_count = compute_staging_page_count(
+            self._options.staging_bytes,
+            page_bytes=sum(layer.shape[1] for layer in layers),
+            cache_page_count=len(layers[0]),
+            max_prompt_page_count=sum(layout.count_peak_pages(config.model_config.max_model_len)),
+            rank_memory_limit=memory_limit // count_host_workers(config.parallel_config),
         )
-        staging_bytes = self._options.staging_bytes or max(
-            MIN_DEFAULT_STAGING_BYTES, longest_prompt_bytes
-        )
-        if staging_bytes < page_bytes:
-            raise ValueError(f"staging_bytes is {staging_bytes}, but one page has {page_bytes}")
-        return StagedPages(layers, min(len(layers[0]), staging_bytes // page_bytes))
+        return StagedPages(layers, page_count)

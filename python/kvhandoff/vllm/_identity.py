@@ -1,123 +1,283 @@
-"""Digests of everything that determines a request's KV bytes, which both sides compare."""
+"""Digests of everything that determines a request's KV state, which both sides compare."""
 
 import array
-import collections
-import hashlib
-import json
+import contextlib
+import inspect
 import logging
+import secrets
+import sys
+import time
+import weakref
+from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-import huggingface_hub
 import torch
 import vllm
-from vllm.config import VllmConfig
-from vllm.v1.core.kv_cache_utils import generate_block_hash_extra_keys
+from blake3 import blake3
+from vllm import envs
+from vllm.config import LoadConfig, ModelConfig, VllmConfig
+from vllm.transformers_utils.repo_utils import get_hf_file_to_dict
+from vllm.utils.jsontree import json_iter_leaves
+from vllm.v1.kv_cache_interface import KVCacheConfig, KVCacheSpec, MambaSpec
 from vllm.v1.request import Request
+
+from kvhandoff.vllm._adapters import AdapterRegistry, AdapterVersion
+from kvhandoff.vllm._cache_groups import get_layer_specs
+from kvhandoff.vllm._callers import find_executor, find_model
+from kvhandoff.vllm._fields import ENVIRONMENT_VARIABLES, get_compared_values
+from kvhandoff.vllm._hashing import hash_value, normalize_value
+from kvhandoff.vllm._weights import hash_weights
 
 logger = logging.getLogger("vllm.kvhandoff")
 
-# In the order in which vLLM prefers them.
-WEIGHT_FILE_PATTERNS = ("*.safetensors", "*.bin", "*.pt", "*.gguf")
-SAMPLES_PER_WEIGHT_FILE = 512
-SAMPLE_BYTES = 4096
 # These keys of the model's configuration say where it was loaded from, not what it computes.
-ORIGIN_KEYS = ("_name_or_path", "_commit_hash", "transformers_version")
+ORIGIN_KEYS = ("_name_or_path", "name_or_path", "_commit_hash", "transformers_version")
+# vLLM raises this value of a draft model to max_model_len, if that changes no rotary frequency.
+DRAFT_LENGTH_KEY = "max_position_embeddings"
+DRAFT_METHODS_WITHOUT_CACHE = ("medusa", "mlp_speculator")
 
 
-def find_weight_files(model: str, revision: str | None, download_dir: str | None) -> list[Path]:
-    """Returns nothing if the weights are not in local files."""
-    location = Path(model)
-    if location.is_file():
-        return [location]
-    if not location.is_dir():
-        try:
-            config_path = huggingface_hub.try_to_load_from_cache(
-                model, "config.json", cache_dir=download_dir, revision=revision
-            )
-        except ValueError:  # `model` is a URL.
-            return []
-        if not isinstance(config_path, str):
-            return []
-        location = Path(config_path).parent
-    return next(filter(None, (sorted(location.glob(name)) for name in WEIGHT_FILE_PATTERNS)), [])
-
-
-def sample_weights(paths: list[Path]) -> str:
-    """Hashes evenly spaced samples, which tell fine-tuned models apart without a second read."""
-    digest = hashlib.sha256()
-    for path in paths:
-        size = path.stat().st_size
-        digest.update(size.to_bytes(8))
-        with path.open("rb", buffering=0) as file:
-            for offset in range(0, size, max(SAMPLE_BYTES, size // SAMPLES_PER_WEIGHT_FILE)):
-                file.seek(offset)
-                digest.update(file.read(SAMPLE_BYTES))
-    return digest.hexdigest()
-
-
-def identify_weights(config: VllmConfig) -> str:
-    model = config.model_config
-    if config.load_config.load_format == "dummy":
-        return f"random, seed {model.seed}"
-    location = model.model_weights or model.model
-    paths = find_weight_files(location, model.revision, config.load_config.download_dir)
-    return sample_weights(paths) if paths else f"{location}@{model.revision}"
-
-
-def hash_json(value: object) -> str:
-    return hashlib.sha256(json.dumps(value, default=str, sort_keys=True).encode()).hexdigest()[:32]
-
-
-def remove_origin(value: object) -> object:
+def remove_keys(value: object, keys: tuple[str, ...]) -> object:
     if not isinstance(value, dict):
         return value
-    return {str(key): remove_origin(item) for key, item in value.items() if key not in ORIGIN_KEYS}
+    return {key: remove_keys(item, keys) for key, item in value.items() if key not in keys}
+
+
+def get_long_rope_mode(model_config: ModelConfig) -> object:
+    """LongRoPE uses other factors at every position if max_model_len exceeds the trained length."""
+    parameters = getattr(model_config.hf_text_config, "rope_parameters", None) or {}
+    if "longrope" not in str(parameters):
+        return None
+    length = model_config.max_model_len
+    trained_length = parameters.get("original_max_position_embeddings")
+    return length > trained_length if trained_length else length
+
+
+def hash_external_code(model: Any) -> str:
+    """Covers remote code, plugins and Transformers' models, which vLLM's version does not."""
+    sources = set()
+    for name in {type(module).__module__ for module in model.modules()}:
+        if name.partition(".")[0] not in ("vllm", "torch"):
+            with contextlib.suppress(KeyError, OSError, TypeError):  # The module has no source.
+                name = inspect.getsource(sys.modules[name])
+            sources.add(name)
+    return hash_value(sources)
+
+
+def describe_model(
+    config: VllmConfig, model_config: ModelConfig, load_config: LoadConfig, model: Any
+) -> dict[str, object]:
+    # vLLM sets instance_id to the time at which it creates the configuration.
+    start_time_ns = int(config.instance_id.partition("_")[0])
+    ignored_keys = ORIGIN_KEYS + (
+        () if model_config is config.model_config else (DRAFT_LENGTH_KEY,)
+    )
+    return get_compared_values(model_config) | {
+        "weights": hash_weights(model_config, load_config, model, start_time_ns),
+        "hf_config": hash_value(
+            remove_keys(normalize_value(model_config.hf_config.to_dict()), ignored_keys)
+        ),
+        "uses_transformers": model_config.using_transformers_backend(),
+        "external_code": None if model is None else hash_external_code(model),
+        "use_mla": model_config.use_mla,
+        "sliding_window": model_config.get_sliding_window(),
+        "long_rope": get_long_rope_mode(model_config),
+    }
+
+
+def describe_draft_model(config: VllmConfig) -> dict[str, object] | None:
+    speculation = config.speculative_config
+    if speculation is None or speculation.method in DRAFT_METHODS_WITHOUT_CACHE:
+        return None
+    draft_config = speculation.draft_model_config
+    if draft_config is None or draft_config is speculation.target_model_config:  # As for n-grams.
+        return None
+    factors = get_compared_values(speculation)
+    factors["lookahead_tokens"] = config.num_prefill_lookahead_tokens
+    if draft_config.model == config.model_config.model and speculation.method == "mtp":
+        return factors | get_compared_values(draft_config)  # Its weights are the target's.
+    load_config = speculation.draft_load_config or config.load_config
+    return factors | describe_model(config, draft_config, load_config, None)
+
+
+def hash_quantization_files(config: VllmConfig) -> str | None:
+    """Some checkpoints keep their quantization settings outside config.json."""
+    model = config.model_config
+    if config.quant_config is None or getattr(model.hf_config, "quantization_config", None):
+        return None
+    names = config.quant_config.get_config_filenames()
+    return hash_value([get_hf_file_to_dict(name, model.model, model.revision) for name in names])
+
+
+def describe_layers(
+    config: VllmConfig, specs: dict[str, KVCacheSpec], caches: dict[str, torch.Tensor]
+) -> dict[str, str]:
+    """Maps each format of one head's page to a digest of the names of the layers that have it."""
+    formats: dict[str, set[str]] = {}
+    for name, spec in specs.items():
+        # The dimensions are block, head, token and channel.
+        description = f"{caches[name].dtype} {tuple(caches[name].shape[2:])}"
+        if isinstance(spec, MambaSpec):  # Its tensor has the bytes of all heads as one channel.
+            # One backend serves all platforms, but the CPU kernel transposes each head's state.
+            description = f"{spec.mamba_type.name} {spec.dtypes} {config.device_config.device_type}"
+        if (layer := config.compilation_config.static_forward_context.get(name)) is not None:
+            description += f" {layer.get_attn_backend().get_name()}"
+            # The CPU backend packs a page differently for each instruction set.
+            description += f" {getattr(layer, 'isa', '')}"
+        formats.setdefault(description, set()).add(name)
+    return {description: hash_value(names)[:16] for description, names in formats.items()}
 
 
 def compute_fingerprint(
-    config: VllmConfig, caches: dict[str, torch.Tensor], block_size: int
+    config: VllmConfig,
+    kv_cache_config: KVCacheConfig,
+    caches: dict[str, torch.Tensor],
+    state_description: str,
 ) -> str:
-    """Call it in a worker, after the model is loaded. It logs its inputs, for comparison."""
-    model = config.model_config
-    layers = config.compilation_config.static_forward_context
+    """Every rank has to call it in `register_kv_caches`. It logs its inputs, for comparison.
+
+    `state_description` is that of the `PagedLayout`.
+    """
+    start_time = time.monotonic()
+    cache_config = config.cache_config
+    layout = cache_config.get_resolved_kv_cache_layout().name
+    is_quantized = cache_config.cache_dtype not in ("auto", "float16", "bfloat16")
     factors = {
         "vllm_version": vllm.__version__.partition("+")[0],
-        "weights": identify_weights(config),
-        "model_config": hash_json(remove_origin(model.hf_config.to_dict())),
-        "dtype": model.dtype,
-        "quantization": model.quantization,
-        "sliding_window": model.get_sliding_window(),
-        # LongRoPE chooses its factors by max_model_len.
-        "long_rope_length": model.max_model_len if "longrope" in str(model.hf_config) else None,
-        "cache_dtype": config.cache_config.cache_dtype,
-        "block_size": block_size,
-        "tensor_parallel_size": config.parallel_config.tensor_parallel_size,
-        "page_layouts": collections.Counter(
-            f"shape {tuple(cache.shape[1:])}, strides {cache.stride()[1:]}"
-            for cache in caches.values()
-        ),
-        # The CPU backend packs a page differently for each instruction set.
-        "attention": sorted(
-            {
-                f"{layers[name].get_attn_backend().get_name()} {getattr(layers[name], 'isa', '')}"
-                for name in caches
-                if name in layers
-            }
-        ),
+        "model": describe_model(config, config.model_config, config.load_config, find_model()),
+        "draft_model": describe_draft_model(config),
+        "quantization_files": hash_quantization_files(config),
+        "attention": get_compared_values(config.attention_config),
+        "diffusion": get_compared_values(config.diffusion_config),
+        "environment": {name: getattr(envs, name, None) for name in ENVIRONMENT_VARIABLES},
+        "cache": get_compared_values(cache_config),
+        "cache_quantization": is_quantized
+        and [cache_config.cache_dtype, sorted(cache_config.kv_cache_dtype_skip_layers)],
+        "cache_groups": state_description,
+        "page_layout": layout.replace("L", "").replace("B", ""),
+        "layers": [
+            describe_layers(config, get_layer_specs(group), caches)
+            for group in kv_cache_config.kv_cache_groups
+        ],
     }
-    fingerprint = hash_json(factors)
-    logger.info("KV handoff fingerprint %s of %s", fingerprint, factors)
+    fingerprint = hash_value(factors)[:32]
+    duration = time.monotonic() - start_time
+    logger.info("KV handoff fingerprint %s (%.2f s) of %s", fingerprint, duration, factors)
     return fingerprint
 
 
-def compute_content_digests(request: Request, rank_count: int) -> list[bytes]:
-    """Returns a digest for each rank's share, so that tickets in the wrong order do not load."""
-    token_count = request.num_prompt_tokens
-    # The LoRA adapter, multimodal inputs, prompt embeddings and cache salt.
-    extra_keys, _ = generate_block_hash_extra_keys(request, 0, token_count, 0)
-    digest = hashlib.sha256(token_count.to_bytes(8))
-    digest.update(array.array("q", request.all_token_ids[:token_count]))
-    digest.update(ascii(extra_keys).encode())
-    return [
-        hashlib.sha256(digest.digest() + rank.to_bytes(8)).digest() for rank in range(rank_count)
-    ]
+def hash_media_settings(model_config: ModelConfig) -> str:
+    media_config = model_config.multimodal_config
+    scale_path = media_config and media_config.mm_encoder_fp8_scale_path
+    factors = get_compared_values(media_config)
+    factors["encoder_scales"] = scale_path and Path(scale_path).read_text()
+    if media_config and media_config.mm_device_do_normalize:
+        # The worker then applies a part of these settings, after the request's tensors are hashed.
+        factors["processor"] = remove_keys(model_config.hf_image_processor_config, ORIGIN_KEYS)
+        factors["processor_overrides"] = media_config.mm_processor_kwargs or None
+    return hash_value(factors)
+
+
+def is_metadata_only(feature: Any) -> bool:
+    """Pixels, audio and embeddings have several values for each token, unlike a grid's size."""
+    return getattr(feature, "is_metadata_only", False) or not any(
+        (leaf.is_floating_point() or leaf.dtype == torch.uint8)
+        and leaf.numel() > feature.mm_position.length
+        for leaf in json_iter_leaves(feature.data.get_data())
+        if isinstance(leaf, torch.Tensor)
+    )
+
+
+def salt_cache_keys(request: Request, salt: str) -> None:
+    """Keeps `request` from hitting blocks and encoder outputs that were cached without `salt`."""
+    request.cache_salt = salt + (request.cache_salt or "")
+    for feature in request.mm_features:
+        if feature.mm_hash not in (None, feature.identifier):  # The encoder uses the adapter.
+            feature.identifier = salt + feature.identifier
+
+
+@dataclass
+class RequestRecord:
+    client_cache_salt: str | None
+    adapter: AdapterVersion | None
+    media_digests: list[str]
+    prompt_digest: bytes | None = None
+
+
+class RequestIdentifier:
+    """Computes requests' content digests. Create it while vLLM's engine core starts."""
+
+    def __init__(self, config: VllmConfig) -> None:
+        self._records = weakref.WeakKeyDictionary[Request, RequestRecord]()
+        self._media_settings = hash_media_settings(config.model_config)
+        # An encoder cache connector finds its entries by vLLM's identifier.
+        self._keeps_media_identifiers = config.ec_transfer_config is not None
+        self._lora_settings = get_compared_values(config.lora_config)
+        self._adapters: AdapterRegistry | None = None
+        if config.lora_config:
+            if (executor := find_executor()) is None:
+                raise ValueError("enable_lora needs a connector that vLLM's engine core creates")
+            self._adapters = AdapterRegistry(executor, config.lora_config.max_cpu_loras)
+            self._lora_settings["target_modules"] = set(config.lora_config.target_modules or ())
+
+    def watch_adapter_names(self, on_names: Callable[[list[str]], None]) -> None:
+        if self._adapters:
+            self._adapters.on_names = on_names
+
+    def add_request(self, request: Request) -> None:
+        """Call it for every request, before vLLM looks it up in the prefix cache."""
+        adapter = None
+        if self._adapters and request.lora_request:
+            adapter = self._adapters.add_request(request)
+        media_digests = [self._hash_media(feature) for feature in request.mm_features]
+        self._records[request] = RequestRecord(request.cache_salt or None, adapter, media_digests)
+        for feature, digest in zip(request.mm_features, media_digests, strict=True):
+            # A reused uuid would hit another input's state, which the digest would then misname.
+            if feature.data and not self._keeps_media_identifiers:
+                feature.identifier = digest + feature.identifier
+                feature.mm_hash = feature.mm_hash and digest + feature.mm_hash
+        if salt := adapter and adapter.cache_salt:
+            salt_cache_keys(request, salt)
+        if salt or media_digests:
+            request.block_hashes.clear()
+            request.update_block_hashes()
+
+    def compute_digest(self, request: Request) -> bytes:
+        """Returns random bytes, which match nothing, once the adapter's weights are uncertain."""
+        record = self._records[request]
+        if record.prompt_digest is None:
+            record.prompt_digest = self._hash_prompt(request, record)
+        if record.adapter is None:
+            return record.prompt_digest
+        adapter_digest = self.compute_adapter_digest(request) or secrets.token_hex()
+        return blake3(record.prompt_digest + adapter_digest.encode()).digest()
+
+    def compute_adapter_digest(self, request: Request) -> str | None:
+        """Returns "" without an adapter, and None if the adapter's weights are uncertain."""
+        adapter = self._records[request].adapter
+        if not (self._adapters and adapter):
+            return ""
+        if (digest := self._adapters.get_digest(adapter)) is None:
+            return None
+        return hash_value([digest, self._lora_settings, request.lora_request.is_3d_lora_weight])
+
+    def _hash_prompt(self, request: Request, record: RequestRecord) -> bytes:
+        factors = {
+            "cache_salt": record.client_cache_salt,
+            "embeddings": request.prompt_embeds,
+            "is_token": request.prompt_is_token_ids,
+            "media": record.media_digests,
+            "media_positions": [feature.mm_position for feature in request.mm_features],
+        }
+        token_ids = array.array("q", request.all_token_ids[: request.num_prompt_tokens])
+        return blake3(hash_value(factors).encode() + token_ids.tobytes()).digest()
+
+    def _hash_media(self, feature: Any) -> str:
+        """Uses the encoder's input tensors. vLLM's identifier can be a client's name or a counter,
+        and otherwise depends on the model's path."""
+        # With a separate encoder instance, the identifier is the key of its output.
+        key = feature.identifier if feature.data and is_metadata_only(feature) else None
+        data = feature.data.get_data() if feature.data else secrets.token_hex()
+        return hash_value([self._media_settings, feature.modality, data, key])

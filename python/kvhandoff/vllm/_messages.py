@@ -1,22 +1,30 @@
 """What the scheduler's connector and the workers' connectors send to each other through vLLM.
 
-`request_id` is vLLM's id of a request in this instance. A page is one of vLLM's blocks, in all
-layers.
+`request_id` is vLLM's id of a request in this instance, and `agent_id` is the agent's. A page is
+one of vLLM's blocks, in a group's layers. kvhandoff/paged/layout.h describes a prompt's parts.
 """
 
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from kvhandoff import SourceEndpoint
+from kvhandoff import _native
+from kvhandoff.vllm._options import Options
+
+# A request's `agent_id`, and the index of one of its parts.
+PartId = tuple[int, int]
 
 
 @dataclass(frozen=True)
 class WorkerInfo:
     """Each worker's report at start-up."""
 
+    options: Options
     fingerprint: str
-    endpoint: SourceEndpoint
-    block_bytes: int
+    layout: _native.PagedLayout
+    # None if the instance does not prefill for others.
+    endpoint: _native.SourceEndpoint | None
+    # None unless the instance decodes, and several of its ranks hold the same state.
+    relay_endpoint: _native.SourceEndpoint | None
     page_bytes: int
     # None if the cache is in host memory, which needs no staging.
     staging_page_count: int | None
@@ -30,50 +38,82 @@ class AttemptId(NamedTuple):
 
 
 @dataclass(frozen=True)
-class Transfer:
-    """An offer or a load, for every rank."""
+class PageMapping:
+    cache_indices: list[int]
+    # The staging page for each of `cache_indices`, or the same list without staging.
+    host_indices: list[int]
 
-    # Both are indexed by rank. The tickets are in JSON.
-    tickets: list[str]
-    content_digests: list[bytes]
-    page_indices: list[int]
-    # The staging page for each of `page_indices`, or empty without staging.
-    staging_indices: list[int]
-    attempt_id: AttemptId
-    # Loads only: the number of leading pages that the local prefix cache has.
-    skipped_page_count: int = 0
-    recompute_time: float | None = None
+
+@dataclass(frozen=True)
+class Publication:
+    part_id: PartId
+    pages: PageMapping
+    # Set for a prompt's last part.
+    ended_attempt: AttemptId | None
 
 
 @dataclass
 class PrefillStep:
-    """The work of one step for a prefill instance's workers."""
+    """The work of one step for a prefill instance's workers, in the order in which they do it."""
 
+    # Whether the scheduler has unfinished requests, so that another step has to follow.
+    has_pending_work: bool = False
+    # Whether it has no tokens, and vLLM runs a dummy forward pass for the step group afterwards.
+    precedes_dummy_step: bool = False
+    # Each has the `agent_id`, the prompt and the claim timeout.
+    offers: list[tuple[int, _native.PagedPrompt, float]] = field(default_factory=list)
+    cancelled_ids: list[int] = field(default_factory=list)
     started_attempts: list[AttemptId] = field(default_factory=list)
-    # Offers whose tickets never left the instance. They are withdrawn before `offers` are made.
-    withdrawn_request_ids: list[str] = field(default_factory=list)
-    # The requests whose prompt ends in this step.
-    offers: dict[str, Transfer] = field(default_factory=dict)
+    # The parts that are complete after this step's forward pass.
+    publications: list[Publication] = field(default_factory=list)
 
 
-@dataclass
-class DecodeStep:
-    """The work of one step for a decode instance's workers, in the order in which they do it."""
+class OpenLoad(NamedTuple):
+    agent_id: int
+    prompt: _native.PagedPrompt
+    relay_endpoints: list[_native.SourceEndpoint]
 
-    # The tickets of requests that wait for cache blocks.
-    held_tickets: dict[str, list[str]] = field(default_factory=dict)
-    loads: dict[str, Transfer] = field(default_factory=dict)
-    declined_tickets: dict[str, list[str]] = field(default_factory=dict)
-    cancelled_request_ids: list[str] = field(default_factory=list)
-    # Each of these has the `reason` of its event.
-    fallbacks: list[tuple[AttemptId, str]] = field(default_factory=list)
-    first_tokens: list[tuple[AttemptId, str]] = field(default_factory=list)
+
+class StartLoad(NamedTuple):
+    agent_id: int
+    request_id: str
+    # The length of the local prefix hit, and the other pages of all parts.
+    cached_token_count: int
+    pages: PageMapping
+    recompute_time: float | None
+
+
+class ReportLoad(NamedTuple):
+    agent_id: int
+    collector_address: str
+    report_id: int
+
+
+class CancelLoad(NamedTuple):
+    agent_id: int
+    reason: _native.FallbackReason
+
+
+LoadCommand = OpenLoad | StartLoad | ReportLoad | CancelLoad
 
 
 @dataclass(frozen=True)
 class Step:
-    # Each is None if the instance lacks that role.
-    prefill: PrefillStep | None
-    decode: DecodeStep | None
-    # Whether the scheduler has unfinished requests, so that another step has to follow.
-    has_pending_work: bool
+    prefill: PrefillStep = field(default_factory=PrefillStep)
+    decode: list[LoadCommand] = field(default_factory=list)
+
+
+class LoadReport(NamedTuple):
+    request_id: str
+    rank: int
+    progress: _native.LoadProgress
+    failure: _native.FallbackReason | None
+    is_done: bool
+
+
+@dataclass
+class StepReport:
+    """What one or more workers report after a step."""
+
+    released_parts: list[PartId]
+    loads: list[LoadReport]

@@ -1,16 +1,16 @@
-"""A worker's KV cache as the library's blocks: in place, or staged through pinned host memory.
-
-The bytes of a transfer are ordered by page, and within a page by layer.
-"""
+"""A worker's KV cache as the library's blocks: in place, or staged through pinned host memory."""
 
 import itertools
+import os
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from typing import Protocol
 
 import torch
 
-from kvhandoff import Blocks, PagedCache
-from kvhandoff.vllm._messages import Transfer
+from kvhandoff import PagedCache
+from kvhandoff.vllm._messages import PageMapping
+from kvhandoff.vllm._staging_memory import allocate_pinned_memory
 
 # A larger chunk needs fewer kernel launches, but delays the first byte and takes device memory.
 STAGING_CHUNK_BYTES = 64 << 20
@@ -19,8 +19,8 @@ STAGING_CHUNK_BYTES = 64 << 20
 DeviceWait = Callable[[], None]
 
 
-def view_pages(layer: torch.Tensor, page_count: int) -> torch.Tensor:
-    """Returns the bytes of `layer` as a view with the shape [page, byte].
+def view_pages(layer: torch.Tensor, page_count: int, page_bytes: int) -> torch.Tensor:
+    """Returns the bytes of `layer` and its padding, as a view with the shape [page, byte].
 
     The first axis of `layer` is the page, or an equal part of a page if the attention kernel has a
     smaller block size. Raises ValueError unless each page is one contiguous range.
@@ -36,7 +36,51 @@ def view_pages(layer: torch.Tensor, page_count: int) -> torch.Tensor:
             f"{page_count} contiguous pages; set VLLM_KV_CACHE_LAYOUT to LBHNC or LBNHC"
         )
     shape = page_count, parts_per_page * part.numel()
-    return layer.as_strided(shape, (parts_per_page * layer.stride(0), 1)).view(torch.uint8)
+    view = layer.as_strided(shape, (parts_per_page * layer.stride(0), 1)).view(torch.uint8)
+    if not view.shape[1] <= page_bytes <= view.stride(0):
+        raise ValueError(f"page_bytes is {page_bytes}, but a layer's page has {view.shape[1]}")
+    return view.as_strided((page_count, page_bytes), view.stride())
+
+
+def merge_pages(views: dict[str, torch.Tensor]) -> tuple[list[torch.Tensor], dict[str, int]]:
+    """Returns disjoint tensors that cover `views`, and each view's offset in the concatenation of
+    their pages. Views overlap because a page can belong to any cache group."""
+    tensors: list[torch.Tensor] = []
+    offsets = {}
+    for name, view in sorted(views.items(), key=lambda item: item[1].data_ptr()):
+        last = tensors[-1] if tensors else view
+        offset = view.data_ptr() - last.data_ptr()
+        if not tensors or offset > last.shape[1] or view.stride() != last.stride():
+            tensors.append(view)
+            offset = 0
+        elif offset + view.shape[1] > last.shape[1]:
+            tensors[-1] = last.as_strided((len(last), offset + view.shape[1]), last.stride())
+        offsets[name] = sum(tensor.shape[1] for tensor in tensors[:-1]) + offset
+    return tensors, offsets
+
+
+def stack_layers(layers: Sequence[torch.Tensor]) -> list[torch.Tensor]:
+    """Returns views with the shape [page, layer, element] that have `layers` in order.
+
+    Equally spaced layers of one allocation share a view, so that one PyTorch call copies them all.
+    Each call releases the GIL, and may wait for milliseconds to get it back.
+    """
+    stacks: list[torch.Tensor] = []
+    for _, run in itertools.groupby(
+        layers, key=lambda layer: (layer.untyped_storage().data_ptr(), layer.shape, layer.stride())
+    ):
+        first_layer, *other_layers = run
+        stacks.append(first_layer.unsqueeze(1))
+        for layer in other_layers:
+            page_count, layer_count, width = stacks[-1].shape
+            offset = layer.storage_offset() - stacks[-1].storage_offset()
+            spacing = offset if layer_count == 1 else stacks[-1].stride(1)
+            if spacing > 0 and offset == layer_count * spacing:
+                shape = page_count, layer_count + 1, width
+                stacks[-1] = stacks[-1].as_strided(shape, (layer.stride(0), spacing, 1))
+            else:
+                stacks.append(layer.unsqueeze(1))
+    return stacks
 
 
 class Pages(Protocol):
@@ -44,18 +88,24 @@ class Pages(Protocol):
     host_cache: PagedCache
     staging_page_count: int | None
 
-    def select_blocks(self, transfer: Transfer) -> Blocks: ...
-
     def prepare_thread(self) -> None:
         """Call it first on the thread that copies and waits."""
 
     def record_device_work(self) -> DeviceWait:
         """Call it on the model's thread."""
 
-    def copy_to_host(self, transfer: Transfer) -> Iterator[int]:
-        """Yields the number of leading bytes that `select_blocks` holds, as that number grows."""
+    def copy_to_host(self, pages: PageMapping) -> None:
+        """Returns when the copy has ended."""
 
-    def copy_to_device(self, transfer: Transfer) -> None: ...
+    def copy_to_device(self, pages: PageMapping) -> None:
+        """Returns when the copy has ended."""
+
+
+def prepare_copy_thread(pages: Pages) -> None:
+    pages.prepare_thread()
+    # On CPUs, OpenMP pins the model's thread to one core, which this thread has inherited.
+    if os.environ.keys() & {"GOMP_CPU_AFFINITY", "KMP_AFFINITY", "OMP_PLACES"}:
+        os.sched_setaffinity(0, os.sched_getaffinity(os.getppid()))
 
 
 class HostPages:
@@ -66,19 +116,16 @@ class HostPages:
     def __init__(self, layers: Sequence[torch.Tensor]) -> None:
         self.host_cache = PagedCache(layers, page_axis=0)
 
-    def select_blocks(self, transfer: Transfer) -> Blocks:
-        return self.host_cache.select_pages(transfer.page_indices)
-
     def prepare_thread(self) -> None:
         pass
 
     def record_device_work(self) -> DeviceWait:
         return lambda: None
 
-    def copy_to_host(self, transfer: Transfer) -> Iterator[int]:
-        yield len(transfer.page_indices) * self.host_cache.page_bytes
+    def copy_to_host(self, pages: PageMapping) -> None:
+        pass
 
-    def copy_to_device(self, transfer: Transfer) -> None:
+    def copy_to_device(self, pages: PageMapping) -> None:
         pass
 
 
@@ -91,21 +138,16 @@ class StagedPages:
         self._device = torch.get_device_module(device)
         self._stream = self._device.Stream()
         # Indexing kernels move one element for each thread, so wide elements are faster.
-        self._layers = [layer.view(torch.int64) for layer in layers]
-        self._layer_widths = [layer.shape[1] for layer in self._layers]
-        page_width = sum(self._layer_widths)
-        self._staging = torch.empty(
-            (staging_page_count, page_width),
-            dtype=torch.int64,
-            device="cpu",
-            pin_memory=device.type != "cpu",
-        )
+        self._stacks = stack_layers([layer.view(torch.int64) for layer in layers])
+        self._stack_widths = [stack[0].numel() for stack in self._stacks]
+        page_width = sum(self._stack_widths)
+        page_bytes = page_width * torch.int64.itemsize
+        self._pinned_memory = allocate_pinned_memory(staging_page_count * page_bytes, device)
+        self._staging = self._pinned_memory.view(torch.int64).view(staging_page_count, page_width)
         self.host_cache = PagedCache([self._staging.numpy()], page_axis=0)
         chunk_page_count = max(1, STAGING_CHUNK_BYTES // self.host_cache.page_bytes)
-        self._chunk = self._layers[0].new_empty((chunk_page_count, page_width))
-
-    def select_blocks(self, transfer: Transfer) -> Blocks:
-        return self.host_cache.select_pages(transfer.staging_indices)
+        self._chunk = self._stacks[0].new_empty((chunk_page_count, page_width))
+        self._chunk_lock = threading.Lock()
 
     def prepare_thread(self) -> None:
         # A new thread would use device 0, and create a context on another rank's GPU.
@@ -117,37 +159,36 @@ class StagedPages:
         event.record()
         return event.synchronize
 
-    def copy_to_host(self, transfer: Transfer) -> Iterator[int]:
-        copied_bytes = 0
-        for page_indices, staging_indices in self._split_into_chunks(transfer):
-            with self._device.stream(self._stream), torch.inference_mode():
+    def copy_to_host(self, pages: PageMapping) -> None:
+        with self._chunk_lock, self._device.stream(self._stream), torch.inference_mode():
+            for page_indices, staging_indices in self._split_into_chunks(pages):
                 indices = self._chunk.new_tensor(page_indices)
-                for layer, chunk_columns in self._pair_layers(len(page_indices)):
-                    torch.index_select(layer, 0, indices, out=chunk_columns)
+                for stack, chunk_columns in self._pair_stacks(len(page_indices)):
+                    torch.index_select(stack, 0, indices, out=chunk_columns)
                 for chunk_run, staging_run in self._pair_runs(staging_indices):
                     staging_run.copy_(chunk_run, non_blocking=True)
-                self.record_device_work()()
-            copied_bytes += len(page_indices) * self.host_cache.page_bytes
-            yield copied_bytes
+            self.record_device_work()()
 
-    def copy_to_device(self, transfer: Transfer) -> None:
-        with self._device.stream(self._stream), torch.inference_mode():
-            for page_indices, staging_indices in self._split_into_chunks(transfer):
+    def copy_to_device(self, pages: PageMapping) -> None:
+        with self._chunk_lock, self._device.stream(self._stream), torch.inference_mode():
+            for page_indices, staging_indices in self._split_into_chunks(pages):
                 indices = self._chunk.new_tensor(page_indices)
                 for chunk_run, staging_run in self._pair_runs(staging_indices):
                     chunk_run.copy_(staging_run, non_blocking=True)
-                for layer, chunk_columns in self._pair_layers(len(page_indices)):
-                    layer.index_copy_(0, indices, chunk_columns)
+                for stack, chunk_columns in self._pair_stacks(len(page_indices)):
+                    stack.index_copy_(0, indices, chunk_columns)
             self.record_device_work()()
 
-    def _split_into_chunks(self, transfer: Transfer) -> Iterator[tuple[list[int], list[int]]]:
-        for begin in range(0, len(transfer.page_indices), len(self._chunk)):
+    def _split_into_chunks(self, pages: PageMapping) -> Iterator[tuple[list[int], list[int]]]:
+        for begin in range(0, len(pages.cache_indices), len(self._chunk)):
             end = begin + len(self._chunk)
-            yield transfer.page_indices[begin:end], transfer.staging_indices[begin:end]
+            yield pages.cache_indices[begin:end], pages.host_indices[begin:end]
 
-    def _pair_layers(self, page_count: int) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
-        """Yields each layer, and its columns of the first `page_count` pages of the chunk."""
-        return zip(self._layers, self._chunk[:page_count].split(self._layer_widths, 1), strict=True)
+    def _pair_stacks(self, page_count: int) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
+        """Yields each stack of layers, and its columns of the chunk's first `page_count` pages."""
+        all_columns = self._chunk[:page_count].split(self._stack_widths, 1)
+        for stack, columns in zip(self._stacks, all_columns, strict=True):
+            yield stack, columns.view(page_count, *stack.shape[1:])
 
     def _pair_runs(self, staging_indices: list[int]) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
         """Yields each run of consecutive staging pages, after its range of the chunk buffer."""

@@ -1,4 +1,4 @@
-"""The `kv_transfer_params` of requests and responses."""
+"""The `kv_transfer_params` of requests."""
 
 import logging
 from typing import Annotated
@@ -6,10 +6,11 @@ from typing import Annotated
 from pydantic import BaseModel, Field, ValidationError
 from vllm.v1.request import Request
 
-from kvhandoff.vllm._messages import AttemptId
-
 logger = logging.getLogger("vllm.kvhandoff")
 
+# kDispatchParameter in kvhandoff/agent/agent.h
+DISPATCH_PARAMETER = "kvhandoff"
+MAX_DISPATCH_LENGTH = 1 << 20
 # kMaxRequestIdBytes in kvhandoff/ticket.h
 MAX_REQUEST_ID_BYTES = 256
 
@@ -20,27 +21,28 @@ class TransferParameters(BaseModel):
     do_remote_decode: bool | None = None
     do_remote_prefill: bool | None = None
     request_id: str | None = None
-    attempt: Annotated[int, Field(ge=0, lt=2**32)] = 1
-    # The JSON of one ticket for each rank.
-    tickets: list[str] = []
-    # How long the decode instance would take to compute the whole prompt.
-    recompute_ms: Annotated[float, Field(ge=0, le=86_400_000)] | None = None
-    # For the router: the prefill instance's prefix hit.
-    cached_token_count: int = 0
+    dispatch: Annotated[str, Field(alias=DISPATCH_PARAMETER, max_length=MAX_DISPATCH_LENGTH)] = ""
+    # The gateway sends this prefill request for another router.
+    is_proxied: bool = False
+    # From the gateway, for the generation report of a stream that it has moved.
+    generated_token_count: Annotated[int, Field(ge=0)] = 0
+    resumed_text: str = ""
 
-    def get_attempt_id(self, request: Request) -> AttemptId:
+    def is_from_gateway(self) -> bool:
+        """Another router has no dispatch but the one that a prefill instance returned."""
+        return bool(self.dispatch) and not self.do_remote_prefill
+
+    def get_event_request_id(self, request: Request) -> str:
         encoded = (self.request_id or request.request_id).encode(errors="replace")
-        return AttemptId(encoded[:MAX_REQUEST_ID_BYTES].decode(errors="ignore"), self.attempt)
+        return encoded[:MAX_REQUEST_ID_BYTES].decode(errors="ignore")
 
 
-def parse_parameters(request: Request) -> TransferParameters | None:
-    """Returns None if `request` has no parameters or invalid ones. It is then served locally."""
-    if not request.kv_transfer_params:
-        return None
+def parse_parameters(request: Request) -> TransferParameters:
+    """Returns the defaults for invalid parameters, so that `request` is served locally."""
     try:
-        return TransferParameters.model_validate(request.kv_transfer_params)
+        return TransferParameters.model_validate(request.kv_transfer_params or {})
     except ValidationError as error:
-        # The values may be tickets, which stay out of logs.
+        # The values may hold a handoff's key, which stays out of logs.
         problems = [(problem["loc"], problem["msg"]) for problem in error.errors()[:3]]
         logger.warning("Ignoring kv_transfer_params of %r: %r", request.request_id, problems)
-        return None
+        return TransferParameters()

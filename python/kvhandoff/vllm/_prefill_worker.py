@@ -1,65 +1,94 @@
 """The prefill instance's side of the connector, in each worker process."""
 
-from concurrent.futures import Executor, Future
+import collections
+from concurrent.futures import Future, ThreadPoolExecutor
 
-from kvhandoff import Offer, Source, Ticket
-from kvhandoff.vllm._messages import PrefillStep, Transfer
-from kvhandoff.vllm._pages import DeviceWait, Pages
-from kvhandoff.vllm._telemetry import Telemetry
+from kvhandoff import _native
+from kvhandoff._node import set_options
+from kvhandoff.vllm._messages import PartId, PrefillStep, Publication
+from kvhandoff.vllm._nodes import NodeContext, Nodes
+from kvhandoff.vllm._pages import DeviceWait, Pages, prepare_copy_thread
+
+# A gateway's load can precede its offers by the steps that the workers have queued.
+OFFER_TIMEOUT = 60.0
+# A dummy step reports no layers, and lasts as long as the longest step of its group. The instance
+# that runs that step detects a hang within `progress_timeout`, so the others allow a multiple.
+DUMMY_STEP_TIMEOUT_FACTOR = 20
 
 
 class PrefillWorker:
-    """`executor` has one thread, so copies into a reused staging page keep their order."""
+    def __init__(self, nodes: Nodes, pages: Pages, cache: _native.RankCache) -> None:
+        def create_sender(context: NodeContext) -> _native.PagedSender:
+            options = context.create_source_options(cache.rank_index, cache.layout.rank_count)
+            set_options(options, offer_timeout=OFFER_TIMEOUT)
+            return _native.PagedSender(context.runtime, options, cache)
 
-    def __init__(
-        self, source: Source, rank: int, pages: Pages, executor: Executor, telemetry: Telemetry
-    ) -> None:
-        self._source = source
-        self._rank = rank
+        self._sender = nodes.start_node(create_sender)
+        self.endpoint = self._sender.get_source().get_endpoint()
         self._pages = pages
-        self._executor = executor
-        self._telemetry = telemetry
-        self._step = PrefillStep()
-        self._offers: dict[str, tuple[Offer, Future[None]]] = {}
-        # vLLM keeps their blocks until `take_releases` returns them.
-        self._finished_request_ids: set[str] = set()
+        self._telemetry = nodes.telemetry
+        self._publications: list[Publication] = []
+        self._progress_timeout = nodes.options.progress_timeout
+        self._runs_dummy_steps = False
+        # Device waits, copies and checksums run in order on one thread, beside the next step.
+        self._executor = ThreadPoolExecutor(1, "kvhandoff-send", prepare_copy_thread, (pages,))
+        self._tasks: collections.deque[Future[None]] = collections.deque()
+        nodes.resources.callback(self._stop)
 
     def start_step(self, step: PrefillStep) -> None:
-        self._step = step
-        for request_id in step.withdrawn_request_ids:
-            offer, _ = self._offers.pop(request_id)
-            offer.cancel()
+        # It stays set between steps, so that an engine core that hangs counts as a stall too.
+        self._sender.get_source().set_pending_work(step.has_pending_work)
+        if step.precedes_dummy_step != self._runs_dummy_steps:
+            self._runs_dummy_steps = step.precedes_dummy_step
+            factor = DUMMY_STEP_TIMEOUT_FACTOR if step.precedes_dummy_step else 1
+            wait = self._pages.record_device_work()
+            self._tasks.append(self._executor.submit(self._scale_progress_timeout, factor, wait))
+        for offer in step.offers:
+            self._sender.create_offers(*offer)
+        for agent_id in step.cancelled_ids:
+            self._sender.cancel_offers(agent_id)
         for attempt_id in step.started_attempts:
             self._telemetry.record_event("prefill_start", attempt_id)
+        self._publications = step.publications
+
+    def finish_layer(self) -> None:
+        """Reports progress when the device has computed the layer, not when it was queued."""
+        if self._pages.staging_page_count is None:
+            self._sender.get_source().report_progress()
+        else:
+            wait = self._pages.record_device_work()
+            self._tasks.append(self._executor.submit(self._report_device_progress, wait))
 
     def finish_step(self) -> None:
-        """The copies and checksums run on `executor`, so they overlap with the next step."""
-        for request_id, transfer in self._step.offers.items():
-            ticket = Ticket.from_json(transfer.tickets[self._rank])
-            offer = self._source.create_offer(ticket, self._pages.select_blocks(transfer))
+        while self._tasks and self._tasks[0].done():
+            self._tasks.popleft().result()  # Raises a device error on the engine's thread.
+        if not self._tasks:  # Empty steps repeat every millisecond, also while the device hangs.
+            self.finish_layer()
+        for publication in self._publications:
+            self._sender.start_part(publication.part_id)
             wait = self._pages.record_device_work()
-            publication = self._executor.submit(self._publish_offer, offer, transfer, wait)
-            self._offers[request_id] = offer, publication
-        self._step = PrefillStep()
+            self._tasks.append(self._executor.submit(self._publish_part, publication, wait))
+        self._publications = []
 
-    def take_releases(self, finished_request_ids: set[str]) -> set[str]:
-        """Returns the finished requests whose pages nothing reads any more, each once."""
-        self._finished_request_ids |= finished_request_ids & self._offers.keys()
-        released_request_ids = set()
-        for request_id in self._finished_request_ids:
-            offer, publication = self._offers[request_id]
-            if offer.is_done() and publication.done():
-                publication.result()  # Raises a device error on the engine's thread.
-                released_request_ids.add(request_id)
-                del self._offers[request_id]
-        self._finished_request_ids -= released_request_ids
-        return released_request_ids
+    def take_released_parts(self) -> list[PartId]:
+        return self._sender.take_released_parts()
 
-    def _publish_offer(self, offer: Offer, transfer: Transfer, wait_for_device: DeviceWait) -> None:
-        with offer:
-            wait_for_device()
-            self._telemetry.record_event("prefill_end", transfer.attempt_id)
-            for byte_count in self._pages.copy_to_host(transfer):
-                offer.publish(byte_count)
-                if offer.is_cancelled():
-                    break
+    def _report_device_progress(self, wait_for_device: DeviceWait) -> None:
+        wait_for_device()
+        self._sender.get_source().report_progress()
+
+    def _scale_progress_timeout(self, factor: int, wait_for_device: DeviceWait) -> None:
+        wait_for_device()
+        self._sender.get_source().set_progress_timeout(factor * self._progress_timeout)
+
+    def _publish_part(self, publication: Publication, wait_for_device: DeviceWait) -> None:
+        self._report_device_progress(wait_for_device)
+        if publication.ended_attempt:
+            self._telemetry.record_event("prefill_end", publication.ended_attempt)
+        if not self._sender.is_cancelled(publication.part_id):
+            self._pages.copy_to_host(publication.pages)
+        self._sender.publish_part(publication.part_id, publication.pages.host_indices)
+
+    def _stop(self) -> None:
+        self._sender.get_source().start_drain()
+        self._executor.shutdown(wait=False, cancel_futures=True)

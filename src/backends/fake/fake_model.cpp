@@ -89,19 +89,16 @@ void write_bytes(std::uint64_t seed, std::size_t offset, MutableBytes output) {
 
 }  // namespace
 
-serving::ModelProfile ModelOptions::get_profile() const {
-  using Microseconds = std::chrono::duration<double, std::micro>;
+std::string ModelOptions::get_fingerprint() const {
+  return fmt::format("fake-model kv_bytes_per_token={} block_bytes={}", kv_bytes_per_token,
+                     block_bytes);
+}
+
+std::chrono::duration<double> ModelOptions::get_token_time() const {
   // Writing the state takes time even where `prefill_us_per_token` is 0.
   constexpr double kWrittenBytesPerMicrosecond = 4000;
   const double write_us = static_cast<double>(kv_bytes_per_token) / kWrittenBytesPerMicrosecond;
-  return {.fingerprint = fmt::format("fake-model kv_bytes_per_token={} block_bytes={}",
-                                     kv_bytes_per_token, block_bytes),
-          .kv_bytes_per_token = kv_bytes_per_token,
-          .block_bytes = block_bytes,
-          .max_prompt_tokens = kMaxPromptTokens,
-          .prefill_time_per_token = Microseconds(std::max(prefill_us_per_token, write_us)),
-          .decode_step_interval = kDecodeStepInterval,
-          .decode_step_time = std::chrono::round<Duration>(Microseconds(decode_step_us))};
+  return std::chrono::duration<double, std::micro>(std::max(prefill_us_per_token, write_us));
 }
 
 BlockLayout ModelOptions::get_layout(std::size_t token_count) const {
@@ -113,6 +110,14 @@ Duration ModelOptions::get_prefill_time(std::size_t byte_count) const {
       static_cast<double>(byte_count) / static_cast<double>(kv_bytes_per_token);
   return std::chrono::round<Duration>(
       std::chrono::duration<double, std::micro>(token_count * prefill_us_per_token));
+}
+
+Duration ModelOptions::get_decode_step_time() const {
+  return std::chrono::round<Duration>(std::chrono::duration<double, std::micro>(decode_step_us));
+}
+
+double ModelOptions::get_prefill_share() const {
+  return 1 - std::chrono::duration<double>(get_decode_step_time()) / kDecodeStepInterval;
 }
 
 KvGenerator::KvGenerator(const ModelOptions& options, std::span<const Token> prompt) {
@@ -144,6 +149,11 @@ void KvGenerator::write_block(std::size_t block_index, std::size_t offset,
 
 Digest compute_block_digest(ConstBytes block) {
   return XXH3_64bits(block.data(), block.size());
+}
+
+std::string compute_content_digest(std::span<const Token> prompt) {
+  const XXH128_hash_t hash = XXH3_128bits(prompt.data(), prompt.size_bytes());
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
 Decoder::Decoder(std::span<const Digest> block_digests)

@@ -8,13 +8,13 @@
 
 #include "kvhandoff/blocks.h"
 #include "kvhandoff/types.h"
-#include "serving/model_profile.h"
 
 namespace kvhandoff::model {
 
-using serving::Token;
+using Token = std::uint32_t;
 using Digest = std::uint64_t;
 
+inline constexpr std::string_view kModelName = "fake-model";
 inline constexpr Token kVocabularySize = 128'000;
 inline constexpr std::size_t kMaxPromptTokens = 131'072;
 inline constexpr Duration kDecodeStepInterval = std::chrono::milliseconds(50);
@@ -31,10 +31,16 @@ struct ModelOptions {
   /// The device time of one decode step.
   double decode_step_us = 0;
 
-  [[nodiscard]] serving::ModelProfile get_profile() const;
+  /// Equal on two nodes only if they compute the same state and the same output.
+  [[nodiscard]] std::string get_fingerprint() const;
+  /// The prefill time of one token on an idle device. It is positive.
+  [[nodiscard]] std::chrono::duration<double> get_token_time() const;
   [[nodiscard]] BlockLayout get_layout(std::size_t token_count) const;
   /// The CPU time that computing `byte_count` bytes of state costs.
   [[nodiscard]] Duration get_prefill_time(std::size_t byte_count) const;
+  [[nodiscard]] Duration get_decode_step_time() const;
+  /// The share of a device that decode steps leave to prefill.
+  [[nodiscard]] double get_prefill_share() const;
 };
 
 /// Computes any part of one prompt's KV state.
@@ -51,6 +57,8 @@ class KvGenerator {
 };
 
 [[nodiscard]] Digest compute_block_digest(ConstBytes block);
+/// The `Ticket::content_digest` of the state of `prompt`.
+[[nodiscard]] std::string compute_content_digest(std::span<const Token> prompt);
 
 /// Produces the output tokens from the digests of all blocks, in order.
 class Decoder {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "library/liveness/tracker_client.h"
-#include "library/net/random.h"
 #include "library/net/units.h"
 #include "library/timeouts.h"
 
@@ -51,7 +50,8 @@ class Heartbeater::Client final : public TrackerClient {
 };
 
 Heartbeater::Heartbeater(Runtime& runtime, const SourceOptions& options,
-                         const Address& data_address, std::function<void(Incarnation)> on_dead)
+                         const Address& data_address, std::uint64_t process_id,
+                         std::function<void(Incarnation)> on_dead)
     : runtime_(runtime),
       on_dead_(std::move(on_dead)),
       on_event_(options.on_event),
@@ -67,7 +67,7 @@ Heartbeater::Heartbeater(Runtime& runtime, const SourceOptions& options,
   registration_.set_rank_count(options.rank_count);
   registration_.set_data_address(data_address.to_string());
   registration_.set_service_address(options.service_address);
-  registration_.set_process_id(net::generate_random<std::uint64_t>(runtime));
+  registration_.set_process_id(process_id);
   registration_.set_fingerprint(options.fingerprint);
   registration_.set_heartbeat_interval_us(net::to_microseconds(options.heartbeat_interval));
   registration_.set_is_tracker_remote(true);

@@ -17,7 +17,7 @@ class Heartbeater {
  public:
   /// `on_dead` runs when a majority has voted against every incarnation up to its argument.
   Heartbeater(Runtime& runtime, const SourceOptions& options, const Address& data_address,
-              std::function<void(Incarnation)> on_dead);
+              std::uint64_t process_id, std::function<void(Incarnation)> on_dead);
   /// After `start_drain`, tells the trackers that this rank leaves in order.
   ~Heartbeater();
 

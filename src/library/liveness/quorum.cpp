@@ -37,6 +37,10 @@ Incarnation get_dead_through(std::vector<Incarnation> voted_through) {
 void validate_trackers(const std::vector<Address>& trackers) {
   std::set<Address> distinct_addresses;
   for (const Address& address : trackers) {
+    if (Address::parse_host(address.host) != address.host) {
+      throw std::invalid_argument(
+          fmt::format("trackers has the host {:?}, expected it without brackets", address.host));
+    }
     if (!distinct_addresses.insert(address).second) {
       throw std::invalid_argument("trackers lists " + address.to_string() + " twice");
     }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/endian/buffers.hpp>
 #include <cstring>
 
@@ -17,7 +18,11 @@ struct FrameHeader {
 };
 
 constexpr std::size_t kMaxHandshakeBytes = 256;
-constexpr std::size_t kMinInputBytes = 4096;
+constexpr std::size_t kMaxMessageReadBytes = std::size_t{64} << 10;
+/// Payload that is read together with its message has to be copied.
+constexpr std::size_t kMaxChunkHeaderReadBytes = 4096;
+/// A larger output buffer is freed, so that the next connection reuses memory that is in cache.
+constexpr std::size_t kMaxRetainedOutputBytes = 4096;
 /// Small enough that the bytes are still in cache when they are checksummed.
 constexpr std::size_t kMaxPayloadReadBytes = std::size_t{1} << 20;
 /// A reader that has caught up with its sender would otherwise wake for every packet.
@@ -30,8 +35,11 @@ void append_frame(const google::protobuf::MessageLite& message, std::size_t payl
   FrameHeader header{};
   header.message_bytes = message.ByteSizeLong();
   header.payload_bytes = payload_bytes;
-  output.append(reinterpret_cast<const char*>(&header), sizeof(header));
-  message.AppendToString(&output);
+  const std::size_t offset = output.size();
+  output.resize(offset + sizeof(header) + header.message_bytes.value());
+  std::memcpy(&output[offset], &header, sizeof(header));
+  message.SerializeWithCachedSizesToArray(
+      reinterpret_cast<std::uint8_t*>(&output[offset + sizeof(header)]));
 }
 
 template <typename Buffer>
@@ -47,8 +55,7 @@ Channel::Channel(Runtime& runtime, std::unique_ptr<Stream> stream, Side side, st
     : runtime_(runtime),
       stream_(std::move(stream)),
       is_one_sided_(stream_->is_one_sided()),
-      handshake_(runtime, side, std::move(secret)),
-      input_(kMinInputBytes) {
+      handshake_(runtime, side, std::move(secret)) {
   if (side == Side::kClient) {
     append_frame(handshake_.create_greeting(), 0, output_);
     // The flush is deferred so that the caller's first message shares its system call.
@@ -73,6 +80,9 @@ void Channel::close(const CloseReason& reason) {
 }
 
 void Channel::read_input() {
+  // Unlike a buffer for each connection, the stack is in the CPU's cache.
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init)
+  std::array<std::byte, kMaxMessageReadBytes> buffer;
   for (int read_count = 0; read_count < kMaxReadsPerTurn; ++read_count) {
     // Payload goes straight to its destination. The read that completes it also fetches the start
     // of the next frame.
@@ -82,7 +92,8 @@ void Channel::read_input() {
     }
     const std::size_t payload_capacity = sum_sizes(read_buffers_);
     if (payload_capacity == unread_payload_bytes_) {
-      read_buffers_.push_back(MutableBytes(input_).subspan(input_size_));
+      read_buffers_.push_back(
+          MutableBytes(buffer).first(has_had_payload_ ? kMaxChunkHeaderReadBytes : buffer.size()));
     }
     const std::size_t capacity = sum_sizes(read_buffers_);
     const IoResult result = stream_->read_some(read_buffers_);
@@ -95,8 +106,8 @@ void Channel::read_input() {
 
     handle_input();
     const std::size_t payload_bytes = std::min(result.byte_count, payload_capacity);
-    input_size_ += result.byte_count - payload_bytes;
-    if ((payload_bytes > 0 && !consume_payload(payload_bytes)) || !parse_input()) return;
+    if (payload_bytes > 0 && !consume_payload(payload_bytes)) return;
+    if (!parse_input({buffer.data(), result.byte_count - payload_bytes})) return;
     if (result.byte_count < capacity) return wait_for_input(/*is_drained=*/true);
     awaited_payload_bytes_ = 0;
   }
@@ -116,10 +127,13 @@ bool Channel::consume_payload(std::size_t byte_count) {
   return !observer.expired() && stream_;
 }
 
-bool Channel::parse_input() {
+bool Channel::parse_input(ConstBytes input) {
   const auto observer = lifetime_.observe();
-  ConstBytes input(input_.data(), input_size_);
-  std::size_t frame_bytes = 0;
+  std::vector<std::byte> joined_input = std::exchange(partial_frame_, {});
+  if (!joined_input.empty()) {
+    joined_input.insert(joined_input.end(), input.begin(), input.end());
+    input = joined_input;
+  }
   while (!input.empty()) {
     if (unread_payload_bytes_ > 0) {
       copy_buffered_payload(input);
@@ -137,22 +151,22 @@ bool Channel::parse_input() {
       reject(fmt::format("a message has {} bytes; the limit is {}", message_bytes, max_bytes));
       return false;
     }
-    frame_bytes = sizeof(header) + message_bytes;
+    const std::size_t frame_bytes = sizeof(header) + message_bytes;
     if (input.size() < frame_bytes) break;
 
     const ConstBytes message = input.subspan(sizeof(header), message_bytes);
     input = input.subspan(frame_bytes);
     if (handshake_.is_complete()) {
       unread_payload_bytes_ = header.payload_bytes.value();
+      has_had_payload_ |= unread_payload_bytes_ > 0;
       handle_frame(message, unread_payload_bytes_);
     } else {
       handle_handshake(message);
     }
     if (observer.expired() || !stream_) return false;
   }
-  std::memmove(input_.data(), input.data(), input.size());
-  input_size_ = input.size();
-  if (frame_bytes > input_.size()) input_.resize(frame_bytes + kMinInputBytes);
+  partial_frame_ = input.size() == joined_input.size() ? std::move(joined_input)
+                                                       : std::vector(input.begin(), input.end());
   return true;
 }
 
@@ -227,6 +241,7 @@ void Channel::flush() {
     output_.erase(0, output_offset_);
     payload_position_ -= std::min(payload_position_, output_offset_);
     output_offset_ = 0;
+    if (output_.empty() && output_.capacity() > kMaxRetainedOutputBytes) output_.shrink_to_fit();
   }
 }
 

@@ -89,7 +89,7 @@ class Channel {
   void wait_for_input(bool is_drained);
   /// These two return false if the channel was closed or destroyed.
   bool consume_payload(std::size_t byte_count);
-  bool parse_input();
+  bool parse_input(ConstBytes input);
   void copy_buffered_payload(ConstBytes input);
   void handle_handshake(ConstBytes message);
   /// Returns false if the stream took less than it was given.
@@ -101,8 +101,8 @@ class Channel {
   Handshake handshake_;
   std::unique_ptr<Timer> handshake_timer_;
 
-  std::vector<std::byte> input_;
-  std::size_t input_size_ = 0;
+  std::vector<std::byte> partial_frame_;
+  bool has_had_payload_ = false;
   std::size_t unread_payload_bytes_ = 0;
   std::size_t awaited_payload_bytes_ = 0;
   std::vector<MutableBytes> read_buffers_;

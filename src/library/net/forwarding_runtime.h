@@ -15,6 +15,7 @@ class ForwardingRuntime : public Runtime {
   void fill_random(MutableBytes output) override { inner_.fill_random(output); }
   void post(Task task) override { inner_.post(std::move(task)); }
   void run_and_wait(const Task& task) override { inner_.run_and_wait(task); }
+  void run_or_post(const Task& task) override { inner_.run_or_post(task); }
   std::unique_ptr<Timer> create_timer() override { return inner_.create_timer(); }
 
  protected:

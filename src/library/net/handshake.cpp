@@ -9,7 +9,7 @@
 namespace kvhandoff::net {
 namespace {
 
-constexpr std::uint32_t kProtocolVersion = 2;
+constexpr std::uint32_t kProtocolVersion = 3;
 constexpr std::size_t kNonceBytes = 16;
 constexpr const char* kDifferentSecretError = "the peer has a different cluster secret";
 
@@ -43,6 +43,14 @@ std::string get_greeting_transcript(const std::string& client_nonce) {
 
 }  // namespace
 
+std::vector<std::string> compute_proofs(std::string_view secret, std::string_view transcript) {
+  std::vector<std::string> proofs;
+  for (const std::string_view line : split_lines(secret)) {
+    proofs.push_back(compute_proof(line, transcript));
+  }
+  return proofs;
+}
+
 void validate_secret(std::string_view secret) {
   if (secret.empty()) return;
   const std::vector<std::string_view> lines = split_lines(secret);
@@ -70,8 +78,8 @@ proto::Handshake Handshake::create_greeting() const {
   greeting.set_protocol_version(kProtocolVersion);
   greeting.set_nonce(nonce_);
   if (side_ == Side::kServer) return greeting;
-  for (const std::string_view secret : split_lines(secret_)) {
-    greeting.add_greeting_proofs(compute_proof(secret, get_greeting_transcript(nonce_)));
+  for (const std::string& proof : compute_proofs(secret_, get_greeting_transcript(nonce_))) {
+    greeting.add_greeting_proofs(proof);
   }
   return greeting;
 }

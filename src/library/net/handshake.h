@@ -19,6 +19,10 @@ inline constexpr std::size_t kMaxSecretCount = 4;
 /// secrets of at least `kMinSecretBytes`, one on each line.
 void validate_secret(std::string_view secret);
 
+/// The HMAC-SHA-256 of `transcript` under each line of `secret`.
+[[nodiscard]] std::vector<std::string> compute_proofs(std::string_view secret,
+                                                      std::string_view transcript);
+
 /// Checks the protocol version and, with secrets, proves to each side that the other holds one of
 /// the same secrets:
 ///

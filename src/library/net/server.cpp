@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/ip/address.hpp>
 #include <stdexcept>
 
 namespace kvhandoff::net {
@@ -16,8 +17,10 @@ void require_secret(const Address& address, const std::string& secret) {
 }
 
 Address get_advertised_address(Address bound_address, const std::string& advertised_host) {
-  if (!advertised_host.empty()) bound_address.host = advertised_host;
-  if (bound_address.host == "0.0.0.0" || bound_address.host == "::") {
+  if (!advertised_host.empty()) bound_address.host = Address::parse_host(advertised_host);
+  boost::system::error_code error;
+  const auto ip_address = boost::asio::ip::make_address(bound_address.host, error);
+  if (!error && ip_address.is_unspecified()) {
     throw std::invalid_argument(
         fmt::format("peers cannot connect to the wildcard address {}; set the advertised host",
                     bound_address.to_string()));

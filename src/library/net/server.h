@@ -42,9 +42,10 @@ class Server {
     };
   }
 
-  Server(Runtime& runtime, const Address& address, Traffic traffic, const std::string& secret,
+  Server(Runtime& runtime, Address address, Traffic traffic, const std::string& secret,
          Factory create_connection)
       : create_connection_(std::move(create_connection)) {
+    address.host = Address::parse_host(address.host);
     require_secret(address, secret);
     listener_ = runtime.listen(address, traffic, [this](std::unique_ptr<Stream> stream) {
       if (connections_.size() >= kMaxConnectionCount) return;

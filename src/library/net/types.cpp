@@ -4,23 +4,38 @@
 
 #include <boost/asio/ip/address.hpp>
 #include <charconv>
+#include <optional>
 #include <stdexcept>
 
 namespace kvhandoff {
+namespace {
+
+/// `text` without the brackets of an IPv6 address. Empty if it cannot name a host.
+std::optional<std::string> find_host(std::string_view text) {
+  if (text.starts_with('[') && text.ends_with(']')) text = text.substr(1, text.size() - 2);
+  if (text.empty() || text.find_first_of("[] \t\r\n") != std::string_view::npos)
+    return std::nullopt;
+  boost::system::error_code error;
+  if (text.find(':') != std::string_view::npos) boost::asio::ip::make_address_v6(text, error);
+  return error ? std::nullopt : std::optional<std::string>(text);
+}
+
+}  // namespace
+
+std::string Address::parse_host(std::string_view text) {
+  if (std::optional<std::string> host = find_host(text)) return std::move(*host);
+  throw std::invalid_argument(
+      fmt::format("host {:?} is not a host name or an IP address without a port", text));
+}
 
 Address Address::parse(std::string_view text) {
-  const std::size_t colon = text.rfind(':');
+  const std::size_t colon = text.starts_with('[') ? text.rfind(':') : text.find(':');
   if (colon != std::string_view::npos) {
-    std::string_view host = text.substr(0, colon);
-    const bool is_bracketed = host.starts_with('[') && host.ends_with(']');
-    if (is_bracketed) host = host.substr(1, host.size() - 2);
+    std::optional<std::string> host = find_host(text.substr(0, colon));
     std::uint16_t port = 0;
     const char* text_end = text.data() + text.size();
     const auto [port_end, error] = std::from_chars(text.data() + colon + 1, text_end, port);
-    if (error == std::errc{} && port_end == text_end && !host.empty() &&
-        host.find_first_of(is_bracketed ? "[]" : "[]:") == std::string_view::npos) {
-      return {std::string(host), port};
-    }
+    if (host && error == std::errc{} && port_end == text_end) return {std::move(*host), port};
   }
   throw std::invalid_argument(
       fmt::format("address {:?} is not HOST:PORT with a port from 0 to 65535", text));

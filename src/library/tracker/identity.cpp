@@ -26,7 +26,7 @@ bool names_loopback_host(std::string_view address) {
 /// Whether `holder` keeps its identity against the process that sent `registration`.
 bool has_precedence(const RankRecord& holder, const proto::Registration& registration,
                     const Address& data_address, bool is_duplicate) {
-  if (!holder.is_alive() || holder.process_id == registration.process_id()) return false;
+  if (!holder.is_responsive() || holder.process_id == registration.process_id()) return false;
   // The claimant could bind the port, and the holder's connection is closed, so the holder exited.
   if (holder.session_id == 0 && holder.data_address == data_address) return false;
   // Trackers can see two claimants in different orders. The minority then follows the majority.

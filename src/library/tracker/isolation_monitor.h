@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "kvhandoff/types.h"
+#include "library/timeouts.h"
 
 namespace kvhandoff::tracker {
 
@@ -12,37 +13,55 @@ namespace kvhandoff::tracker {
 ///
 /// The tracker is connected while any rank sends heartbeats. When all ranks are silent, it needs a
 /// majority of the trackers and a watcher too, because a majority of the trackers can be cut off
-/// together. A fleet that never had a watcher needs only the majority.
+/// together. A tracker that no watcher reaches grants no lease, so nobody waits for its vote.
 class IsolationMonitor {
  public:
-  explicit IsolationMonitor(Duration heartbeat_timeout) : min_isolation_(heartbeat_timeout / 2) {}
+  explicit IsolationMonitor(Duration heartbeat_timeout)
+      : max_quorum_age_(heartbeat_timeout / 2),
+        min_isolation_(std::min(timeouts::kMinIsolation, max_quorum_age_)) {}
 
   void record_heartbeat(TimePoint now) { last_heartbeat_time_ = now; }
   /// Input from a watcher that is not a tracker.
   void record_watcher_input(TimePoint now) { last_watcher_time_ = now; }
-  /// A majority of the trackers answered requests that were sent within `get_min_isolation()`.
-  void record_tracker_quorum(TimePoint now) { last_quorum_time_ = now - min_isolation_; }
+  /// Whether a majority of the trackers answered requests that were sent within half of
+  /// `heartbeat_timeout`.
+  void record_tracker_quorum(TimePoint now, bool has_quorum) {
+    has_quorum_ = has_quorum;
+    if (has_quorum) last_quorum_time_ = now - max_quorum_age_;
+  }
 
-  [[nodiscard]] Duration get_min_isolation() const { return min_isolation_; }
+  [[nodiscard]] Duration get_ping_interval() const { return min_isolation_ / 2; }
   /// How long the tracker has been isolated. Empty if it is connected.
   [[nodiscard]] std::optional<Duration> get_isolation(TimePoint now) const {
-    const TimePoint peer_time = std::min(last_quorum_time_, last_watcher_time_.value_or(now));
+    const TimePoint peer_time =
+        std::min(has_quorum_ ? now : last_quorum_time_, last_watcher_time_.value_or(TimePoint{}));
     const Duration isolation = now - std::max(last_heartbeat_time_, peer_time);
     return isolation > min_isolation_ ? std::optional(isolation) : std::nullopt;
   }
-  /// Whether the tracker will count as isolated soon unless a watcher sends something.
+  /// Whether the tracker will count as isolated soon unless a watcher sends something. While all
+  /// ranks are silent it always does, so that the gaps between answers exclude the round trip.
   [[nodiscard]] bool needs_watcher_input(TimePoint now) const {
-    return !has_input_since(now - 2 * min_isolation_ / 3);
+    return now - get_last_input_time() > 2 * min_isolation_ / 3 ||
+           now - last_heartbeat_time_ > min_isolation_;
+  }
+  [[nodiscard]] bool has_recent_input(TimePoint now) const {
+    return now - get_last_input_time() <= min_isolation_;
   }
   /// Whether a rank or watcher has reached the tracker after `time`, or there never was a watcher.
   [[nodiscard]] bool has_input_since(TimePoint time) const {
-    return !last_watcher_time_ || std::max(*last_watcher_time_, last_heartbeat_time_) > time;
+    return !last_watcher_time_ || get_last_input_time() > time;
   }
 
  private:
+  [[nodiscard]] TimePoint get_last_input_time() const {
+    return std::max(last_heartbeat_time_, last_watcher_time_.value_or(TimePoint{}));
+  }
+
+  Duration max_quorum_age_;
   Duration min_isolation_;
   TimePoint last_heartbeat_time_;
   std::optional<TimePoint> last_watcher_time_;
+  bool has_quorum_ = false;
   TimePoint last_quorum_time_;
 };
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "library/timeouts.h"
 #include "library/tracker/pod_health_table.h"
@@ -11,11 +12,14 @@ namespace {
 
 using proto::PodReport;
 
+/// Reports about fewer hosts can be a coincidence.
+constexpr std::size_t kMinCongestedHostCount = 4;
+
 /// Whether the failure of `member` keeps the other pods of `unit` out of service.
 bool excludes_unit(TimePoint now, const PodRecord& member, const std::vector<PodRecord*>& unit) {
   if (!member.has_failed() || member.has_passed_probes()) return false;
   if (std::ranges::all_of(member.ranks, [](const RankRecord& rank) {
-        return rank.is_alive() && rank.is_reachable && !rank.is_draining;
+        return rank.is_responsive() && rank.is_reachable && !rank.is_draining;
       })) {
     return true;
   }
@@ -31,6 +35,7 @@ bool excludes_unit(TimePoint now, const PodRecord& member, const std::vector<Pod
 void PodHealthTable::record_failure_report(TimePoint now, const std::string& pod_name) {
   const auto reported = pods_.find(pod_name);
   if (reported == pods_.end()) return;
+  report_times_[reported->second.domain.host] = now;
   for (auto& [name, pod] : pods_) {
     if (pod.domain.host != reported->second.domain.host || pod.state != PodReport::HEALTHY)
       continue;
@@ -44,6 +49,18 @@ void PodHealthTable::record_failure_report(TimePoint now, const std::string& pod
   }
 }
 
+bool PodHealthTable::is_network_congested(TimePoint now) {
+  std::erase_if(report_times_, [&](const auto& entry) {
+    return now - entry.second > timeouts::kCongestionReportAge;
+  });
+  if (report_times_.size() < kMinCongestedHostCount) return false;
+  std::set<std::string_view> hosts;
+  for (const auto& [name, pod] : pods_) {
+    if (pod.is_complete()) hosts.insert(pod.domain.host);
+  }
+  return 3 * report_times_.size() > hosts.size();
+}
+
 void PodHealthTable::start_due_probes(TimePoint now, PodRecord& pod) {
   for (std::size_t rank_index = 0; rank_index < pod.ranks.size(); ++rank_index) {
     RankRecord& rank = pod.ranks[rank_index];
@@ -53,7 +70,11 @@ void PodHealthTable::start_due_probes(TimePoint now, PodRecord& pod) {
     rank.probe_id = ++last_probe_id_;
     rank.last_probe_time = now;
     rank.next_probe_time = now + add_jitter(options_.idle_probe_interval);
-    const bool is_large = rank_index == 0 && (rank.is_under_suspicion || !pod.is_leased());
+    // A full queue drops large packets first, as an MTU black hole does. So a large probe waits for
+    // the end of a congestion, and small ones still find a frozen data path.
+    const bool is_large =
+        rank_index == 0 &&
+        (!pod.is_leased() || (rank.is_under_suspicion && !is_network_congested(now)));
     actions_.probes.push_back(
         {rank.probe_id, pod.get_process(rank_index), pod.state == PodReport::HEALTHY, is_large});
   }
@@ -85,15 +106,18 @@ void PodHealthTable::record_probe(TimePoint now, const TrackerActions::Probe& pr
   const bool may_be_own_fault = is_first_break || rank->session_id == 0 ||
                                 now - rank->connect_time < options_.heartbeat_timeout;
   // A partition of this tracker can also fail a probe before the tracker counts as isolated.
-  const bool is_conclusive = !result.is_inconclusive && !isolation_.needs_watcher_input(now) &&
+  const bool is_conclusive = !result.is_inconclusive && isolation_.has_recent_input(now) &&
                              !(result.is_connection_broken && may_be_own_fault);
   rank->has_passed_probe = has_passed && pod.is_complete();
   if (has_passed) {
     if (was_under_suspicion && probe.is_large) {
       rank->min_report_probe_time = now + timeouts::kMinLargeProbeInterval;
       rank->next_probe_time = std::max(rank->next_probe_time, rank->min_report_probe_time);
+    } else if (needs_large_probe) {
+      rank->next_probe_time =
+          std::min(rank->next_probe_time, now + timeouts::kMinLargeProbeInterval);
     }
-    postpone_heartbeat_deadline(*rank);
+    record_answer(now, probe.target, rank->last_probe_time);
     if (!rank->has_passed_probe) rank->next_probe_time = now;
     return admit_if_ready(now, pod);
   }
@@ -103,6 +127,8 @@ void PodHealthTable::record_probe(TimePoint now, const TrackerActions::Probe& pr
   if (!pod.is_leased()) {
     pod.restart_probes(now + timeouts::kProbeRetryDelay);
     if (pod.state == PodReport::JOINING) set_state(pod, pod.state, evidence);
+    // A broken connection may be one to the rank's previous process.
+    if (!result.is_connection_broken) quarantine_revived_pod(pod, evidence);
   } else if (pod.state == PodReport::HEALTHY && was_under_suspicion && is_conclusive &&
              !is_in_grace_period(now)) {
     for (PodRecord* member : get_verdict_unit(pod)) {
@@ -113,21 +139,39 @@ void PodHealthTable::record_probe(TimePoint now, const TrackerActions::Probe& pr
   }
 }
 
+void PodHealthTable::probe_overdue_rank(TimePoint now, PodRecord& pod, std::size_t rank_index) {
+  RankRecord& rank = pod.ranks[rank_index];
+  rank.next_probe_time =
+      std::min(rank.next_probe_time, rank.last_probe_time + timeouts::kProbeRetryDelay);
+  if (now < rank.next_liveness_probe_time) return;
+  rank.next_liveness_probe_time = now + timeouts::kLivenessProbeInterval;
+  actions_.liveness_probes.push_back(pod.get_process(rank_index));
+}
+
 // On a congested or lossy link, one connection can be silent while others work. A rank that served
-// a probe was running when the probe started, so slowness alone causes no vote.
-void PodHealthTable::postpone_heartbeat_deadline(RankRecord& rank) const {
-  if (!rank.heartbeat_deadline || !rank.is_overdue) return;
-  rank.heartbeat_deadline =
-      std::max(*rank.heartbeat_deadline,
-               std::min(rank.last_probe_time + options_.heartbeat_timeout,
-                        rank.last_heartbeat_time + timeouts::kMaxHeartbeatSilence));
+// a probe was running when the probe started, so the probe counts as a heartbeat at that time.
+void PodHealthTable::record_answer(TimePoint now, const RankProcess& process,
+                                   TimePoint probe_time) {
+  RankRecord* const rank = find_rank(process);
+  if (rank == nullptr || !rank->heartbeat_deadline || !rank->is_overdue) return;
+  rank->last_answer_time = now;
+  rank->heartbeat_deadline =
+      std::max(*rank->heartbeat_deadline,
+               std::min(probe_time + options_.heartbeat_timeout,
+                        rank->last_heartbeat_time + timeouts::kMaxHeartbeatSilence));
+}
+
+// If it stayed DEAD, the separate votes of single trackers would add up to a majority over time.
+void PodHealthTable::quarantine_revived_pod(PodRecord& pod, std::string evidence) {
+  if (pod.state != PodReport::DEAD || !pod.is_complete()) return;
+  set_state(pod, PodReport::QUARANTINED, std::move(evidence));
 }
 
 void PodHealthTable::admit_if_ready(TimePoint now, PodRecord& pod) {
   if (pod.is_leased() || !pod.has_passed_probes()) return;
   if (pod.readmit_delay > Duration::zero()) {
     pod.restart_probes(now + std::exchange(pod.readmit_delay, {}));
-    return;
+    return quarantine_revived_pod(pod, "waiting for its readmission after repeated failures");
   }
   const std::vector<PodRecord*> unit = get_verdict_unit(pod);
   if (std::ranges::any_of(

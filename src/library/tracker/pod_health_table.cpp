@@ -16,7 +16,6 @@ namespace {
 
 using proto::PodReport;
 
-constexpr unsigned kMaxFlapCount = 7;
 /// Far above any wall time in microseconds, and far below an overflow.
 constexpr Incarnation kMaxIncarnation = Incarnation{1} << 62;
 
@@ -144,11 +143,11 @@ void PodHealthTable::record_heartbeat(TimePoint now, SessionId session_id,
   if (rank.is_overdue || rank.is_stalled != heartbeat.is_stalled()) {
     actions_.signalled_pods.insert(pod.domain.pod);
   }
-  rank.last_heartbeat_time = pod.last_heartbeat_time = now;
+  rank.last_heartbeat_time = rank.last_answer_time = pod.last_heartbeat_time = now;
   rank.heartbeat_deadline = now + options_.heartbeat_timeout;
   rank.incarnation = heartbeat.incarnation();
   rank.backlog_end = now + net::from_microseconds(heartbeat.backlog_us());
-  rank.is_overdue = false;
+  rank.is_overdue = rank.is_silent = false;
   rank.is_draining = heartbeat.is_draining();
   rank.is_stalled = heartbeat.is_stalled();
   rank.is_duplicate = heartbeat.is_duplicate();
@@ -230,13 +229,15 @@ void PodHealthTable::record_watcher_input(TimePoint now) {
 }
 
 void PodHealthTable::record_own_pause(TimePoint now) {
-  extend_grace_period(now + timeouts::kMaxGracePeriod);
+  extend_grace_period(now, timeouts::kMaxGracePeriod);
 }
 
-void PodHealthTable::extend_grace_period(TimePoint end_time) {
+void PodHealthTable::extend_grace_period(TimePoint now, Duration duration) {
+  const TimePoint end_time = now + duration;
   for (auto& [name, pod] : pods_) {
     for (RankRecord& rank : pod.ranks) {
       if (!rank.heartbeat_deadline) continue;
+      if (duration >= 2 * timeouts::kMinTrackerPause) stale_input_end_ = end_time;
       grace_period_end_ = std::max(grace_period_end_, end_time);
       rank.heartbeat_deadline = std::max(*rank.heartbeat_deadline, grace_period_end_);
     }
@@ -244,11 +245,11 @@ void PodHealthTable::extend_grace_period(TimePoint end_time) {
 }
 
 void PodHealthTable::check_timeouts(TimePoint now, bool has_tracker_quorum) {
-  if (has_tracker_quorum) isolation_.record_tracker_quorum(now);
+  isolation_.record_tracker_quorum(now, has_tracker_quorum);
   // Retransmissions back off, so the time that ranks need to reach the tracker after a partition
   // grows with the length of the partition.
   if (const std::optional<Duration> isolation = isolation_.get_isolation(now)) {
-    extend_grace_period(now + std::min(2 * *isolation, timeouts::kMaxGracePeriod));
+    extend_grace_period(now, std::min(2 * *isolation, timeouts::kMaxGracePeriod));
   }
   bool has_live_rank = false;
   for (auto entry = pods_.begin(); entry != pods_.end();) {
@@ -259,7 +260,7 @@ void PodHealthTable::check_timeouts(TimePoint now, bool has_tracker_quorum) {
     remove_if_obsolete(now, pod);
   }
   if (has_live_rank && now >= next_ping_time_ && isolation_.needs_watcher_input(now)) {
-    next_ping_time_ = now + isolation_.get_min_isolation() / 2;
+    next_ping_time_ = now + isolation_.get_ping_interval();
     actions_.pings_watchers = true;
   }
 }
@@ -268,17 +269,19 @@ void PodHealthTable::check_heartbeats(TimePoint now, PodRecord& pod) {
   for (std::size_t rank_index = 0; rank_index < pod.ranks.size(); ++rank_index) {
     RankRecord& rank = pod.ranks[rank_index];
     if (!rank.heartbeat_deadline) continue;
-    if (now >= *rank.heartbeat_deadline) {
-      mark_rank_failed(now, pod, rank_index,
-                       fmt::format("sent no heartbeat for {} ms",
-                                   net::to_milliseconds(options_.heartbeat_timeout)));
-    } else if (!rank.is_overdue && now >= *rank.heartbeat_deadline - rank.overdue_margin) {
+    if (!rank.is_overdue && now >= *rank.heartbeat_deadline - rank.overdue_margin) {
       rank.is_overdue = true;
       actions_.signalled_pods.insert(pod.domain.pod);
     }
-    if (rank.is_overdue) {
-      rank.next_probe_time =
-          std::min(rank.next_probe_time, rank.last_probe_time + timeouts::kProbeRetryDelay);
+    if (rank.is_overdue) probe_overdue_rank(now, pod, rank_index);
+    if (now < *rank.heartbeat_deadline) continue;
+    const Duration loss_timeout = std::max(timeouts::kRankLossTimeout, options_.heartbeat_timeout);
+    if (now - rank.last_answer_time >= loss_timeout) {
+      mark_rank_failed(now, pod, rank_index,
+                       fmt::format("sent no heartbeat and passed no probe for {} ms",
+                                   net::to_milliseconds(loss_timeout)));
+    } else if (!rank.is_silent) {
+      mark_rank_silent(now, pod, rank_index);
     }
   }
 }
@@ -288,56 +291,6 @@ void PodHealthTable::remove_if_obsolete(TimePoint now, PodRecord& pod) {
   for (RankRecord& rank : pod.ranks) unbind_session(now, rank);
   max_removed_incarnation_ = std::max(max_removed_incarnation_, pod.min_leased_incarnation - 1);
   pods_.erase(*actions_.changed_pods.insert(pod.domain.pod).first);
-}
-
-void PodHealthTable::mark_rank_failed(TimePoint now, PodRecord& pod, std::size_t rank_index,
-                                      std::string_view cause) {
-  RankRecord& rank = pod.ranks[rank_index];
-  if (!rank.is_alive()) return;
-  // The last message of an exiting process can be lost when it closes the connection.
-  if (rank.is_draining && rank.session_id == 0) return mark_rank_left(now, pod, rank);
-  rank.heartbeat_deadline.reset();
-  pod.loss_time = now;
-  if (!pod.is_leased()) pod.restart_probes(now);
-  if (options_.failure_scope == FailureScope::kConnection) {
-    actions_.changed_pods.insert(pod.domain.pod);
-    return;
-  }
-  const std::string evidence = fmt::format("{} rank {} {}", pod.domain.pod, rank_index, cause);
-  if (pod.state == PodReport::DEAD) {
-    // A process that never served a later incarnation is no evidence against that incarnation.
-    if (rank.incarnation > pod.voted_through) vote_against(now, pod, PodReport::DEAD, evidence);
-  } else if (pod.state != PodReport::JOINING) {
-    for (PodRecord* member : get_verdict_unit(pod)) {
-      // A pod that started after the rank's last heartbeat did not share the rank's fault.
-      if (member == &pod ||
-          (member->state != PodReport::JOINING && member->start_time <= rank.last_heartbeat_time)) {
-        vote_against(now, *member, PodReport::DEAD, evidence);
-      }
-    }
-  }
-}
-
-void PodHealthTable::vote_against(TimePoint now, PodRecord& pod, PodReport::State state,
-                                  const std::string& evidence) {
-  if (options_.failure_scope == FailureScope::kConnection) return;
-  KVHANDOFF_ASSERT(state == PodReport::DEAD ? pod.state != PodReport::JOINING : pod.is_leased());
-  if (pod.is_leased()) {
-    const bool is_flap = pod.readmit_time && now - *pod.readmit_time < timeouts::kFlapWindow;
-    pod.flap_count = is_flap ? std::min(pod.flap_count + 1, kMaxFlapCount) : 0;
-    pod.readmit_delay = add_jitter(timeouts::kFirstReadmitDelay * ((1U << pod.flap_count) / 2));
-  }
-  const bool is_new_vote = pod.state != state;
-  if (state == PodReport::DEAD) {
-    KVHANDOFF_ASSERT(pod.incarnation >= pod.voted_through);
-    pod.voted_through = pod.incarnation;
-    pod.min_leased_incarnation = pod.incarnation + 1;
-    for (const RankRecord& rank : pod.ranks) instruct_rank(pod, rank);
-  }
-  pod.restart_probes(now);
-  set_state(pod, state, evidence);
-  actions_.changed_pods.insert(pod.domain.pod);
-  if (is_new_vote) actions_.votes.push_back(pod.create_report(/*includes_signals=*/false));
 }
 
 void PodHealthTable::update_drain_state(TimePoint now, PodRecord& pod) {
@@ -362,15 +315,6 @@ void PodHealthTable::set_state(PodRecord& pod, PodReport::State state, std::stri
   pod.evidence = std::move(evidence);
   pod.assert_invariants();
   actions_.changed_pods.insert(pod.domain.pod);
-}
-
-std::vector<PodRecord*> PodHealthTable::get_verdict_unit(PodRecord& pod) {
-  if (options_.failure_scope != FailureScope::kHost) return {&pod};
-  std::vector<PodRecord*> unit;
-  for (auto& [name, other] : pods_) {
-    if (other.domain.host == pod.domain.host) unit.push_back(&other);
-  }
-  return unit;
 }
 
 Duration PodHealthTable::add_jitter(Duration duration) {

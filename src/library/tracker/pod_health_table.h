@@ -27,6 +27,8 @@ struct TrackerActions {
 
   std::vector<std::pair<SessionId, proto::TrackerMessage::Instruction>> instructions;
   std::vector<Probe> probes;
+  /// Probe each of these on a new connection, and call `record_answer` if the probe passes.
+  std::vector<RankProcess> liveness_probes;
   /// Connect to each of these data ports, and call `record_closed_port` if it refuses.
   std::vector<RankProcess> port_checks;
   /// The pods whose report every watcher needs again.
@@ -51,9 +53,10 @@ struct ProbeResult {
 /// One tracker's decisions: evidence goes in, and votes, probes and instructions come out. It has
 /// no I/O and no clock, and every `now` is observed time. `PodRecord` has the transitions.
 ///
-/// A rank is lost when its heartbeats stop, or when its connection has closed and its data port
-/// refuses connections. A closed connection alone is no evidence, because a fault of the tracker
-/// closes connections too.
+/// A rank is silent when its heartbeats stop. A congested or lossy link causes that too, so silence
+/// only quarantines the pod. A rank is lost when it also answers on no other connection, or when
+/// its connection has closed and its data port refuses connections. A closed connection alone is no
+/// evidence, because a fault of the tracker closes connections too.
 class PodHealthTable {
  public:
   /// `options` outlives the table.
@@ -73,6 +76,8 @@ class PodHealthTable {
   void record_watcher_input(TimePoint now);
   void record_failure_report(TimePoint now, const std::string& pod_name);
   void record_probe(TimePoint now, const TrackerActions::Probe& probe, const ProbeResult& result);
+  /// `process` passed a probe that started at `probe_time`.
+  void record_answer(TimePoint now, const RankProcess& process, TimePoint probe_time);
   /// The tracker itself was paused. Ranks may have closed their connections meanwhile, so for a
   /// grace period their silence is no evidence against them.
   void record_own_pause(TimePoint now);
@@ -108,23 +113,31 @@ class PodHealthTable {
   /// Null unless `process` is the present process of its rank.
   [[nodiscard]] RankRecord* find_rank(const RankProcess& process);
   void remove_if_obsolete(TimePoint now, PodRecord& pod);
-  void extend_grace_period(TimePoint end_time);
+  void extend_grace_period(TimePoint now, Duration duration);
   void check_heartbeats(TimePoint now, PodRecord& pod);
-  void postpone_heartbeat_deadline(RankRecord& rank) const;
+  void probe_overdue_rank(TimePoint now, PodRecord& pod, std::size_t rank_index);
   void check_closed_ports(TimePoint now);
   void mark_rank_left(TimePoint now, PodRecord& pod, RankRecord& rank);
+  void mark_rank_silent(TimePoint now, PodRecord& pod, std::size_t rank_index);
   void mark_rank_failed(TimePoint now, PodRecord& pod, std::size_t rank_index,
                         std::string_view cause);
   /// Turns this tracker's report of `pod` to `state`, which is DEAD or QUARANTINED.
   void vote_against(TimePoint now, PodRecord& pod, proto::PodReport::State state,
                     const std::string& evidence);
   void update_drain_state(TimePoint now, PodRecord& pod);
+  /// Whether so many hosts have recent failure reports that the network itself is overloaded.
+  [[nodiscard]] bool is_network_congested(TimePoint now);
   void start_due_probes(TimePoint now, PodRecord& pod);
+  /// For a dead pod that has returned with a new incarnation, and cannot be admitted yet.
+  void quarantine_revived_pod(PodRecord& pod, std::string evidence);
   void admit_if_ready(TimePoint now, PodRecord& pod);
   void instruct_rank(const PodRecord& pod, const RankRecord& rank);
   void set_state(PodRecord& pod, proto::PodReport::State state, std::string evidence);
   /// `pod` and the pods that share its verdicts.
   [[nodiscard]] std::vector<PodRecord*> get_verdict_unit(PodRecord& pod);
+  /// The admitted pods of the verdict unit that may share the fault of `rank`.
+  [[nodiscard]] std::vector<PodRecord*> get_affected_pods(TimePoint now, PodRecord& pod,
+                                                          const RankRecord& rank);
   /// Returns between 1 and 1.25 times `duration`.
   [[nodiscard]] Duration add_jitter(Duration duration);
 
@@ -134,12 +147,16 @@ class PodHealthTable {
   std::unordered_map<SessionId, Session> sessions_;
   /// Refusals that count as soon as later input shows that this tracker's network works.
   std::vector<ClosedPort> closed_ports_;
+  /// The latest failure report about each host.
+  std::map<std::string, TimePoint> report_times_;
   TrackerActions actions_;
   IsolationMonitor isolation_;
   ProbeId last_probe_id_ = 0;
   /// No removed pod had a vote against a higher incarnation.
   Incarnation max_removed_incarnation_ = 0;
   TimePoint grace_period_end_;
+  /// Until then, input may be as old as a long pause or isolation of this tracker.
+  TimePoint stale_input_end_;
   TimePoint next_ping_time_;
 };
 

@@ -11,7 +11,7 @@ namespace kvhandoff::tracker {
 
 bool PodRecord::is_complete() const {
   return std::ranges::all_of(ranks, [&](const RankRecord& rank) {
-    return rank.is_alive() && !rank.is_draining && rank.incarnation >= min_leased_incarnation;
+    return rank.is_responsive() && !rank.is_draining && rank.incarnation >= min_leased_incarnation;
   });
 }
 

@@ -37,10 +37,16 @@ struct RankRecord {
 
   Incarnation incarnation = 0;
   TimePoint last_heartbeat_time;
-  /// Empty once the rank is lost or has left, so that each loss causes at most one vote.
+  /// When the rank turns silent. Empty once it is lost or has left, so that each loss causes at
+  /// most one vote.
   std::optional<TimePoint> heartbeat_deadline;
+  /// When its last heartbeat arrived, or it last passed a probe.
+  TimePoint last_answer_time;
+  TimePoint next_liveness_probe_time;
   TimePoint backlog_end;
   bool is_overdue = false;
+  /// It has missed `heartbeat_deadline`, and has sent no heartbeat since.
+  bool is_silent = false;
   /// These three repeat the latest heartbeat.
   bool is_draining = false;
   bool is_stalled = false;
@@ -69,6 +75,9 @@ struct RankRecord {
   std::string probe_failure;
 
   [[nodiscard]] bool is_alive() const { return heartbeat_deadline.has_value(); }
+  [[nodiscard]] bool is_responsive() const { return is_alive() && !is_silent; }
+  /// The last message of an exiting process can be lost when it closes the connection.
+  [[nodiscard]] bool has_exited_in_drain() const { return is_draining && session_id == 0; }
 };
 
 /// The state changes as follows:
@@ -77,8 +86,10 @@ struct RankRecord {
 ///   JOINING, DEAD, QUARANTINED   HEALTHY      the pod is complete and every rank passes a probe
 ///   HEALTHY                      DRAINING     a rank starts to drain
 ///   DRAINING                     JOINING      the last draining rank leaves
-///   HEALTHY, DRAINING            QUARANTINED  a rank under suspicion fails a probe
+///   HEALTHY, DRAINING            QUARANTINED  a rank is silent, or fails a probe under suspicion
 ///   any but JOINING              DEAD         a rank is lost
+///   DEAD                         QUARANTINED  the pod is complete, but fails a probe or has
+///   flapped
 ///
 /// Invariants: `voted_through < min_leased_incarnation <= incarnation + 1`, and none of the three
 /// decreases. While the pod has a lease, `min_leased_incarnation <= incarnation`.
@@ -96,7 +107,7 @@ struct PodRecord {
   /// When the newest process registered.
   TimePoint start_time;
   TimePoint last_heartbeat_time;
-  /// When a rank was last lost.
+  /// When a rank last stopped being responsive.
   TimePoint loss_time;
   /// Set if the present processes have come back from a failure.
   std::optional<TimePoint> readmit_time;

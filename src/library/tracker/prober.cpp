@@ -29,7 +29,8 @@ void Prober::start_probe(TimePoint now, const TrackerActions::Probe& probe, Resu
   receiver_.start_probe(
       probe.probe_id, probe.target.data_address, byte_count,
       [this, probe_id = probe.probe_id, on_done = std::move(on_done)](
-          const transfer::ReadOutcome& outcome) { on_done(finish_probe(probe_id, outcome)); });
+          const transfer::ReadOutcome& outcome) { on_done(finish_probe(probe_id, outcome)); },
+      probe.target.process_id);
 }
 
 void Prober::start_due_hedges(TimePoint now) {

@@ -14,6 +14,7 @@
 #include "library/net/units.h"
 #include "library/timeouts.h"
 #include "library/tracker/identity.h"
+#include "library/tracker/liveness_prober.h"
 #include "library/tracker/pod_health_table.h"
 #include "library/tracker/port_check.h"
 #include "library/tracker/prober.h"
@@ -259,6 +260,11 @@ class Tracker::Impl {
         apply_actions();
       });
     }
+    for (const tracker::RankProcess& process : actions.liveness_probes) {
+      liveness_prober_.start_probe(process, [this, process, probe_time = get_observed_time()] {
+        table_.record_answer(get_observed_time(), process, probe_time);
+      });
+    }
     for (const tracker::RankProcess& process : actions.port_checks) {
       const Task on_refused = [this, process] {
         table_.record_closed_port(get_observed_time(), process);
@@ -306,6 +312,7 @@ class Tracker::Impl {
   tracker::PodHealthTable table_;
   tracker::FingerprintRegistry fingerprints_;
   tracker::Prober prober_;
+  tracker::LivenessProber liveness_prober_{runtime_, options_};
   std::list<PendingPortCheck> port_checks_;
   net::Server<Connection> server_;
   tracker::WatcherTable watchers_;

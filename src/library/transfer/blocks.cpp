@@ -8,6 +8,7 @@
 
 #include "library/assertion.h"
 #include "library/transfer/pool_storage.h"
+#include "library/transfer/shared_memory.h"
 
 namespace kvhandoff {
 
@@ -76,7 +77,8 @@ BlockList::BlockList(BlockList&& other) noexcept
       held_begin_(other.held_begin_.exchange(0)),
       held_end_(other.held_end_.exchange(0)),
       owner_(std::move(other.owner_)),
-      pool_(std::move(other.pool_)) {}
+      pool_(std::move(other.pool_)),
+      is_process_private_(other.is_process_private_) {}
 
 BlockList& BlockList::operator=(BlockList&& other) noexcept {
   BlockList replaced(std::move(other));
@@ -86,6 +88,7 @@ BlockList& BlockList::operator=(BlockList&& other) noexcept {
   held_end_ = replaced.held_end_.exchange(held_end_);
   owner_.swap(replaced.owner_);
   pool_.swap(replaced.pool_);
+  is_process_private_ = replaced.is_process_private_;
   return *this;
 }
 
@@ -101,6 +104,14 @@ MutableBytes BlockList::get_block(std::size_t block_index) const {
   std::byte*& address = addresses_[block_index];
   if (address == nullptr) address = pool_->assign_address();
   return {address, layout_.get_block_size(block_index)};
+}
+
+bool BlockList::is_process_private() const {
+  if (is_pooled()) return true;
+  if (is_process_private_) return *is_process_private_;
+  std::vector<ConstBytes> blocks(addresses_.size());
+  for (std::size_t index = 0; index < blocks.size(); ++index) blocks[index] = get_block(index);
+  return transfer::is_process_private(blocks);
 }
 
 PooledBlocks::PooledBlocks(BlockList& blocks) : blocks_(blocks) {

@@ -16,9 +16,10 @@ bool EarlyReads::add_read(const Capability& capability, Read read) {
       closed_offers_.contains(capability)) {
     return false;
   }
+  // A load outlasts a pause below its silence timeout, so the pause must count towards its wait.
   auto timer = std::make_unique<net::SilenceTimer>(
       runtime_, timeouts::kEarlyReadCheckInterval,
-      std::bind_front(&EarlyReads::check_timeouts, this, capability));
+      std::bind_front(&EarlyReads::check_timeouts, this, capability), defaults::kSilenceTimeout);
   timer->start();
   const TimePoint deadline = timer->get_observed_time() + options_.offer_timeout;
   reads_.emplace(capability, Entry{std::move(read), progress_counter_, deadline, std::move(timer)});

@@ -58,7 +58,8 @@ LoadTable::LoadTable(Runtime& runtime, LoaderOptions options)
     : runtime_(runtime),
       options_(std::move(options)),
       suspicions_(runtime, options_, create_receive_options()),
-      receivers_(runtime, options_.receive_runtimes, create_receive_options()) {
+      receivers_(runtime, options_.receive_runtimes, options_.connections_per_source,
+                 create_receive_options()) {
   if (options_.fleet_watcher == nullptr) return;
   subscription_ = options_.fleet_watcher->subscribe({.on_pod = [this](const PodStatus& status) {
     runtime_.post(lifetime_.guard([this, status] { handle_pod_status(status); }));

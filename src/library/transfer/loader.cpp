@@ -20,6 +20,9 @@ void validate_options(const LoaderOptions& options) {
   transfer::validate_fingerprint(options.fingerprint);
   transfer::validate_duration("stall_timeout", options.stall_timeout, kMinSilenceTimeout,
                               kMaxStallTimeout);
+  if (options.connections_per_source == 0) {
+    throw std::invalid_argument("connections_per_source must be at least 1");
+  }
   if (std::ranges::count(options.receive_runtimes, nullptr) > 0) {
     throw std::invalid_argument("receive_runtimes contains a null pointer");
   }

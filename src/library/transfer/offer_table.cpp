@@ -41,7 +41,7 @@ std::optional<Unavailable::Cause> find_mismatch(const proto::ConsumerMessage::Re
 }  // namespace
 
 void OfferTable::add_offer(std::shared_ptr<OfferState> state, OfferCallbacks callbacks,
-                           Incarnation incarnation) {
+                           Incarnation incarnation, Duration claim_timeout) {
   const Capability capability = state->ticket.stripes.front().capability;
   if (offers_.contains(capability)) {
     throw std::invalid_argument("ticket already has an offer that is not released");
@@ -49,6 +49,7 @@ void OfferTable::add_offer(std::shared_ptr<OfferState> state, OfferCallbacks cal
   const Entry& entry = offers_[capability] = {.state = std::move(state),
                                               .callbacks = std::move(callbacks),
                                               .incarnation = incarnation,
+                                              .claim_timeout = claim_timeout,
                                               .claim_timer = runtime_.create_timer()};
   Event event = create_event("offer", entry);
   event.byte_count = entry.state->ticket.layout.total_bytes;
@@ -70,7 +71,8 @@ OfferTable::Entry* OfferTable::find_entry(const Capability& capability) {
 }
 
 void OfferTable::start_claim_timer(const Capability& capability) {
-  offers_.at(capability).claim_timer->start(options_.claim_timeout, [this, capability] {
+  const Entry& entry = offers_.at(capability);
+  entry.claim_timer->start(entry.claim_timeout, [this, capability] {
     const bool is_being_computed =
         offers_.at(capability).is_pending_work && !progress_.is_stalled();
     is_being_computed ? start_claim_timer(capability) : cancel_offer(capability);

@@ -58,7 +58,7 @@ class OfferTable {
   /// `incarnation` is the source's present one. Throws std::invalid_argument if an open offer has
   /// the same capability.
   void add_offer(std::shared_ptr<OfferState> state, OfferCallbacks callbacks,
-                 Incarnation incarnation);
+                 Incarnation incarnation, Duration claim_timeout);
   /// Handles a `Read`, `Cancel`, `Hold` or `Decline`.
   void handle_request(SendConnection& connection, const proto::ConsumerMessage& message);
   void handle_close(const SendConnection& connection);
@@ -80,6 +80,7 @@ class OfferTable {
     OfferCallbacks callbacks;
     OfferLifecycle lifecycle;
     Incarnation incarnation = 0;
+    Duration claim_timeout{};
     /// Whether the offer counts as pending work: it is neither fully published nor cancelled.
     bool is_pending_work = true;
     /// Null once the offer is claimed or cancelled.

@@ -7,6 +7,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "library/transfer/shared_memory.h"
+
 namespace kvhandoff {
 namespace {
 
@@ -126,11 +128,17 @@ PagedCache::PagedCache(std::span<const CacheLayer> layers, std::optional<std::si
                                             kMaxBlocksPerPage));
   }
   require_disjoint_ranges(ranges, layers, page_count_);
+  std::vector<ConstBytes> extents;
   for (const Range& range : ranges) {
+    std::byte* const last_page_address =
+        range.address + static_cast<std::int64_t>(page_count_ - 1) * range.page_stride;
+    const auto [begin, last] = std::minmax(range.address, last_page_address);
+    extents.emplace_back(begin, last + range.byte_count);
     for (std::size_t offset = 0; std::cmp_less(offset, range.byte_count); offset += block_bytes_) {
       first_page_blocks_.push_back({range.address + offset, range.page_stride});
     }
   }
+  is_process_private_ = transfer::is_process_private(extents);
 }
 
 BlockLayout PagedCache::get_layout(std::span<const std::int64_t> page_indices) const {
@@ -161,7 +169,36 @@ BlockList PagedCache::select_pages(std::span<const std::int64_t> page_indices,
       addresses.push_back(block.address + page_index * block.page_stride);
     }
   }
-  return {layout, std::move(addresses), std::move(owner)};
+  BlockList blocks(layout, std::move(addresses), std::move(owner));
+  blocks.is_process_private_ = is_process_private_;
+  return blocks;
+}
+
+PagedCache PagedCache::select_ranges(std::span<const std::size_t> offsets,
+                                     std::size_t range_bytes) const {
+  PagedCache cache;
+  cache.page_count_ = page_count_;
+  cache.block_bytes_ = range_bytes;
+  cache.is_process_private_ = is_process_private_;
+  const std::size_t page_bytes = get_blocks_per_page() * block_bytes_;
+  const auto has_gap = [this](const Block& block, const Block& next) {
+    return next.address != block.address + block_bytes_ || next.page_stride != block.page_stride;
+  };
+  for (const std::size_t offset : offsets) {
+    const bool is_inside =
+        range_bytes > 0 && offset < page_bytes && range_bytes <= page_bytes - offset;
+    const auto blocks = is_inside ? std::span(first_page_blocks_)
+                                        .first((offset + range_bytes - 1) / block_bytes_ + 1)
+                                        .subspan(offset / block_bytes_)
+                                  : std::span<const Block>();
+    if (!is_inside || std::ranges::adjacent_find(blocks, has_gap) != blocks.end()) {
+      throw std::invalid_argument(
+          fmt::format("a page has no {} contiguous bytes at offset {}", range_bytes, offset));
+    }
+    cache.first_page_blocks_.push_back(
+        {blocks.front().address + offset % block_bytes_, blocks.front().page_stride});
+  }
+  return cache;
 }
 
 }  // namespace kvhandoff

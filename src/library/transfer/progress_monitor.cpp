@@ -22,6 +22,11 @@ void ProgressMonitor::remove_work() {
   if (--work_count_ == 0) restart_timeout();
 }
 
+void ProgressMonitor::set_timeout(Duration timeout) {
+  timeout_ = timeout;
+  restart_timeout();
+}
+
 bool ProgressMonitor::is_work_overdue() const {
   return is_stalled() && work_count_ > 0 && timer_.get_silence() >= timeout_;
 }

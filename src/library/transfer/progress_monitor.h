@@ -22,6 +22,8 @@ class ProgressMonitor {
   /// Each `add_work` has one `remove_work`.
   void add_work();
   void remove_work();
+  /// Also restarts the timeout.
+  void set_timeout(Duration timeout);
 
   /// Whether the present work has waited for `timeout` without progress.
   [[nodiscard]] bool is_work_overdue() const;

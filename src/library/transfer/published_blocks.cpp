@@ -18,6 +18,7 @@ void PublishedBlocks::attach(BlockList blocks) {
                     layout_.total_bytes, layout_.block_bytes));
   }
   blocks_ = std::move(blocks);
+  is_process_private_ = blocks_.is_process_private();
   checksums_.resize(layout_.get_block_count());
   checksummer_.emplace(identity_, BlockStripe(blocks_));
 }

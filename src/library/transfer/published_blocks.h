@@ -33,6 +33,8 @@ class PublishedBlocks {
   [[nodiscard]] const BlockLayout& get_layout() const { return layout_; }
   [[nodiscard]] std::size_t get_published_bytes() const { return published_bytes_; }
   [[nodiscard]] const BlockList& get_blocks() const { return blocks_; }
+  /// `attach` looks it up, so that the lookup does not delay heartbeats.
+  [[nodiscard]] bool is_process_private() const { return is_process_private_; }
   /// Only once the producer is done.
   [[nodiscard]] BlockList& get_mutable_blocks() { return blocks_; }
   [[nodiscard]] std::uint32_t get_checksum(std::size_t block_index) const {
@@ -45,6 +47,7 @@ class PublishedBlocks {
   OfferIdentity identity_;
   BlockLayout layout_;
   BlockList blocks_;
+  bool is_process_private_ = false;
   std::optional<BlockChecksummer> checksummer_;
   /// Sized by `attach`, so that it never moves while the other thread reads it.
   std::vector<std::uint32_t> checksums_;

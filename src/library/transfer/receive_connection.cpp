@@ -26,6 +26,7 @@ proto::ConsumerMessage create_read_message(ReadId read_id, const ReadRequest& re
     message.mutable_probe()->set_is_large(request.destination.get_layout().total_bytes ==
                                           kLargeProbeBytes);
     message.mutable_probe()->set_requires_progress(options.probes_require_progress);
+    message.mutable_probe()->set_instance_id(request.instance_id);
     return message;
   }
   proto::ConsumerMessage::Read& read = *message.mutable_read();
@@ -166,6 +167,9 @@ void ReceiveConnection::handle_pong(const proto::SourceMessage::Pong& pong) {
   // The pong may have queued behind payload, so it is only as recent as its ping.
   const TimePoint ping_time =
       std::min(open_time_ + net::from_microseconds(pong.ping_time_us()), get_runtime().get_time());
+  unanswered_ping_time_ = last_ping_time_ - ping_time < std::chrono::milliseconds(1)
+                              ? TimePoint::max()
+                              : std::min(ping_time + timeouts::kPingInterval, last_ping_time_);
   for (auto entry = reads_.begin(); entry != reads_.end() && entry->first <= pong.last_read_id();) {
     auto& [read_id, read] = *entry++;
     if (read.has_backlog() || read.request.is_probe) continue;
@@ -265,6 +269,8 @@ void ReceiveConnection::send_acknowledge(bool requests_pong) {
   if (requests_pong) {
     message.mutable_acknowledge()->set_ping_time_us(
         net::to_microseconds(last_acknowledge_time_ - open_time_));
+    last_ping_time_ = last_acknowledge_time_;
+    unanswered_ping_time_ = std::min(unanswered_ping_time_, last_ping_time_);
   }
   send(message);
 }
@@ -275,7 +281,12 @@ void ReceiveConnection::start_idle_timer() {
 }
 
 void ReceiveConnection::check_progress(Duration input_silence) {
-  if (reads_.empty()) return start_idle_timer();
+  if (reads_.empty()) {
+    // A broken connection would stay open if each of its reads were cancelled before the timeout.
+    const bool is_unresponsive =
+        options_.detects_stalls && input_silence >= options_.silence_timeout / 2;
+    return is_unresponsive ? close({}) : start_idle_timer();
+  }
   const TimePoint now = get_runtime().get_time();
   record_activity(now);
   Backlog backlog;
@@ -338,9 +349,13 @@ void ReceiveConnection::sample_read(Read& read, const LinkMonitor::Assessment& l
                  gained_share * read.request.recompute_time.value_or(Duration::zero())),
              .remaining_bytes = std::max(remaining_bytes, shared_bytes)});
   if (!read.request.progress) return;
+  // An announcement can queue behind the payload of other reads, as a pong does.
+  const TimePoint now = get_runtime().get_time();
+  const Duration ping_age =
+      read.has_backlog() ? Duration{} : now - std::min(unanswered_ping_time_, now);
   read.request.progress->set_value({.received_bytes = offset - begin,
                                     .published_bytes = read.published_bytes - begin,
-                                    .silence = link.silence,
+                                    .silence = std::max(link.silence, ping_age),
                                     .remaining_time = read.requires_payload
                                                           ? read.slow_detector.get_remaining_time()
                                                           : std::nullopt});

@@ -154,6 +154,9 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   const ReceiveOptions& options_;
   Task on_close_;
   TimePoint open_time_;
+  TimePoint last_ping_time_;
+  /// That of the oldest ping without a pong.
+  TimePoint unanswered_ping_time_ = TimePoint::max();
   std::map<ReadId, Read> reads_;
   ReadId last_read_id_ = 0;
 

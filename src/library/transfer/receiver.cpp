@@ -17,13 +17,15 @@ ReceiveConnection* Receiver::find_connection(const Address& address) {
 }
 
 void Receiver::start_probe(ReadId read_id, const Address& address, std::size_t byte_count,
-                           std::function<void(const ReadOutcome&)> on_done) {
+                           std::function<void(const ReadOutcome&)> on_done,
+                           std::uint64_t instance_id) {
   const auto memory = std::make_shared<std::vector<std::byte>>(byte_count);
   const auto blocks = std::make_shared<BlockList>(*memory, memory->size(), memory);
   get_connection(address).start_read(
       read_id, {.identity = get_probe_identity(),
                 .destination = BlockStripe(*blocks),
                 .is_probe = true,
+                .instance_id = instance_id,
                 .on_done = [this, blocks, on_done = std::move(on_done)](const auto& outcome) {
                   runtime_.post(lifetime_.guard(std::bind_front(on_done, outcome)));
                 }});

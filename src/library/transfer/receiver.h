@@ -20,8 +20,9 @@ class Receiver {
   [[nodiscard]] ReceiveConnection* find_connection(const Address& address);
   /// Reads and verifies the probe block of `address` that has `byte_count` bytes. `on_done` is
   /// posted, so it may call the receiver, and it does not run after the receiver is destroyed.
+  /// Unless `instance_id` is 0, a source with another one refuses the probe.
   void start_probe(ReadId read_id, const Address& address, std::size_t byte_count,
-                   std::function<void(const ReadOutcome&)> on_done);
+                   std::function<void(const ReadOutcome&)> on_done, std::uint64_t instance_id = 0);
 
  private:
   Runtime& runtime_;

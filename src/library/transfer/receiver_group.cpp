@@ -5,8 +5,9 @@
 namespace kvhandoff::transfer {
 
 ReceiverGroup::ReceiverGroup(Runtime& runtime, const std::vector<Runtime*>& receive_runtimes,
-                             const ReceiveOptions& options)
-    : hold_timer_(runtime, timeouts::kHoldInterval, [this] { renew_holds(); }) {
+                             std::size_t connections_per_source, const ReceiveOptions& options)
+    : connections_per_source_(connections_per_source),
+      hold_timer_(runtime, timeouts::kHoldInterval, [this] { renew_holds(); }) {
   for (Runtime* shard_runtime :
        receive_runtimes.empty() ? std::vector{&runtime} : receive_runtimes) {
     shards_.push_back({shard_runtime, std::make_shared<Receiver>(*shard_runtime, options)});
@@ -20,7 +21,10 @@ void ReceiverGroup::shut_down() {
 void ReceiverGroup::post_task(const Ticket& ticket, std::size_t stripe_index, ReceiverTask task) {
   const TicketStripe& stripe = ticket.stripes[stripe_index];
   const std::size_t pod_hash = std::hash<std::string>{}(ticket.domain.pod);
-  const Shard& shard = shards_[(pod_hash % shards_.size() + stripe.rank) % shards_.size()];
+  const std::size_t connection_index =
+      static_cast<std::size_t>(stripe.capability.back()) % connections_per_source_;
+  const Shard& shard =
+      shards_[(pod_hash % shards_.size() + stripe.rank + connection_index) % shards_.size()];
   shard.runtime->post(
       [observer = std::weak_ptr(shard.receiver), address = stripe.address, task = std::move(task)] {
         if (const auto receiver = observer.lock()) task(*receiver, address);

@@ -16,7 +16,7 @@ class ReceiverGroup {
   using ReceiverTask = std::function<void(Receiver&, const Address&)>;
 
   ReceiverGroup(Runtime& runtime, const std::vector<Runtime*>& receive_runtimes,
-                const ReceiveOptions& options);
+                std::size_t connections_per_source, const ReceiveOptions& options);
 
   /// Stops all I/O. Later tasks are dropped.
   void shut_down();
@@ -45,6 +45,7 @@ class ReceiverGroup {
   void renew_holds();
 
   std::vector<Shard> shards_;
+  std::size_t connections_per_source_;
   /// By the capability of the first stripe.
   std::map<Capability, Hold> holds_;
   net::PeriodicTimer hold_timer_;

@@ -6,7 +6,6 @@
 
 #include "library/timeouts.h"
 #include "library/transfer/pool_storage.h"
-#include "library/transfer/shared_memory.h"
 
 namespace kvhandoff::transfer {
 namespace {
@@ -57,6 +56,9 @@ void SendConnection::handle_message(const proto::ConsumerMessage& message) {
   last_read_id_ = read_id;
   if (sends_.size() >= kMaxReadCount) return send_unavailable(read_id);
   if (message.has_read()) return callbacks_.on_request(*this, message);
+  const std::uint64_t instance_id = message.probe().instance_id();
+  if (instance_id != 0 && instance_id != probe_blocks_.instance_id)
+    return send_unavailable(read_id);
   if (message.probe().requires_progress() && progress_.is_stalled()) {
     return send_unavailable(read_id, proto::SourceMessage::Unavailable::ENGINE_STALLED);
   }
@@ -235,8 +237,10 @@ WriteMode SendConnection::select_write_mode(Send& send) {
     if (!message.revocation_token().empty()) queue(message);
   }
   if (!get_stream().can_revoke_payload()) return WriteMode::kCopyPayload;
-  if (!send.is_process_private) send.is_process_private = is_process_private(blocks);
-  if (!*send.is_process_private) return WriteMode::kCopyPayload;
+  if (!send.blocks->is_process_private()) {
+    callbacks_.on_shared_memory_copy();
+    return WriteMode::kCopyPayload;
+  }
   state.is_revocable = true;
   return WriteMode::kRevocablePayload;
 }

@@ -19,6 +19,8 @@ namespace kvhandoff::transfer {
 struct ProbeBlocks {
   std::shared_ptr<const PublishedBlocks> small;
   std::shared_ptr<const PublishedBlocks> large;
+  /// A probe that names another instance gets neither block.
+  std::uint64_t instance_id = 0;
 };
 
 /// The source's end of a data connection. It interleaves the published bytes of its reads within
@@ -32,6 +34,8 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
     /// Receives each `Read`, `Cancel`, `Hold` and `Decline`. It answers a `Read` with `start_send`
     /// or `send_unavailable`, at once or later.
     std::function<void(SendConnection&, const proto::ConsumerMessage&)> on_request;
+    /// A chunk is copied only because its memory lies in a shared mapping.
+    Task on_shared_memory_copy;
     /// May destroy the connection.
     std::function<void(const net::CloseReason&)> on_close;
   };
@@ -60,8 +64,6 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
     SendStateHandler on_state;
     ProgressHandler on_progress;
     SendState state;
-    /// Determined when the first revocable write is possible.
-    std::optional<bool> is_process_private;
     bool is_queued = false;
     bool is_stopped = false;
   };

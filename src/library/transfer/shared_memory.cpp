@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <fstream>
@@ -81,13 +82,10 @@ class PrivateMappings {
 
 }  // namespace
 
-bool is_process_private(const BlockList& blocks, MappingLookup lookup) {
-  if (blocks.is_pooled()) return true;
+bool is_process_private(std::span<const ConstBytes> ranges, MappingLookup lookup) {
   PrivateMappings mappings(lookup);
-  for (std::size_t index = 0; index < blocks.get_layout().get_block_count(); ++index) {
-    if (!mappings.contains_bytes(blocks.get_block(index))) return false;
-  }
-  return true;
+  return std::ranges::all_of(ranges,
+                             [&](ConstBytes range) { return mappings.contains_bytes(range); });
 }
 
 }  // namespace kvhandoff::transfer

@@ -1,7 +1,7 @@
 // Finds memory that another process could reuse after this one has died.
 #pragma once
 
-#include "kvhandoff/blocks.h"
+#include "kvhandoff/types.h"
 
 namespace kvhandoff::transfer {
 
@@ -12,9 +12,9 @@ enum class MappingLookup {
   kList,
 };
 
-/// Whether every block is known to lie in a private mapping. Only such memory may be sent by
+/// Whether every range is known to lie in a private mapping. Only such memory may be sent by
 /// reference: the kernel's references outlive a killed source, which then cannot revoke them.
-[[nodiscard]] bool is_process_private(const BlockList& blocks,
+[[nodiscard]] bool is_process_private(std::span<const ConstBytes> ranges,
                                       MappingLookup lookup = MappingLookup::kQuery);
 
 }  // namespace kvhandoff::transfer

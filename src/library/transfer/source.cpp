@@ -70,17 +70,19 @@ class Source::Impl {
   Impl(Runtime& runtime, SourceOptions options)
       : runtime_(runtime),
         options_(validate_options(std::move(options))),
-        probe_blocks_{create_probe_block(runtime, transfer::kSmallProbeBytes),
-                      create_probe_block(runtime, transfer::kLargeProbeBytes)},
         progress_(runtime, options_.progress_timeout,
                   std::bind_front(&Impl::handle_stall_change, this)),
         offers_(std::make_shared<OfferTable>(runtime, options_, progress_)),
+        probe_blocks_{create_probe_block(runtime, transfer::kSmallProbeBytes),
+                      create_probe_block(runtime, transfer::kLargeProbeBytes),
+                      offers_->get_instance_id()},
         server_(runtime, options_.listen_address, Traffic::kData, options_.secret,
                 std::bind_front(&Impl::create_connection, this)),
         address_(net::get_advertised_address(server_.get_address(), options_.advertised_host)),
-        heartbeater_(runtime, options_, address_, [this](Incarnation dead_through) {
-          offers_->cancel_unclaimed_offers_through(dead_through);
-        }) {}
+        heartbeater_(runtime, options_, address_, offers_->get_instance_id(),
+                     [this](Incarnation dead_through) {
+                       offers_->cancel_unclaimed_offers_through(dead_through);
+                     }) {}
 
   void shut_down() {
     while (!server_.get_connections().empty()) {
@@ -100,19 +102,23 @@ class Source::Impl {
                       {{address_, options_.rank, heartbeater_.get_incarnation(), capability}},
                       options_.fingerprint,
                       std::move(content_digest)},
-                     std::move(callbacks));
+                     std::move(callbacks), options_.claim_timeout);
   }
 
-  std::shared_ptr<OfferState> create_offer(const Ticket& ticket, OfferCallbacks callbacks) {
+  std::shared_ptr<OfferState> create_offer(const Ticket& ticket, OfferCallbacks callbacks,
+                                           std::optional<Duration> claim_timeout) {
     if (!is_ticket_of_rank(ticket)) {
       throw std::invalid_argument(fmt::format(
           "ticket was not created from the endpoint of this source, rank {} of pod {:?} at {}",
           options_.rank, options_.domain.pod, address_.to_string()));
     }
-    return add_offer(ticket, std::move(callbacks));
+    return add_offer(ticket, std::move(callbacks),
+                     transfer::clamp_duration(claim_timeout.value_or(options_.claim_timeout)));
   }
 
   /// Thread-safe.
+  void set_progress_timeout(Duration timeout) { progress_.set_timeout(timeout); }
+
   void set_pending_work(bool has_pending_work) {
     if (has_pending_work_.exchange(has_pending_work) == has_pending_work) return;
     runtime_.post(lifetime_.guard([this] {
@@ -146,11 +152,12 @@ class Source::Impl {
             ticket.fingerprint == options_.fingerprint);
   }
 
-  std::shared_ptr<OfferState> add_offer(Ticket ticket, OfferCallbacks callbacks) {
+  std::shared_ptr<OfferState> add_offer(Ticket ticket, OfferCallbacks callbacks,
+                                        Duration claim_timeout) {
     ticket.validate();
     auto state =
         std::make_shared<OfferState>(runtime_, offers_, progress_.get_counter(), std::move(ticket));
-    offers_->add_offer(state, std::move(callbacks), heartbeater_.get_incarnation());
+    offers_->add_offer(state, std::move(callbacks), heartbeater_.get_incarnation(), claim_timeout);
     return state;
   }
 
@@ -166,20 +173,32 @@ class Source::Impl {
                                                     std::unique_ptr<Stream> stream) {
     SendConnection::Callbacks callbacks{
         .on_request = std::bind_front(&OfferTable::handle_request, offers_.get()),
-        .on_close = [this, connection_id](const net::CloseReason& reason) {
-          net::report_rejection(options_.on_event, runtime_.get_time(), reason);
-          offers_->handle_close(*server_.find_connection(connection_id));
-          server_.remove_connection(connection_id);
-        }};
+        .on_shared_memory_copy = [this] { report_shared_memory(); },
+        .on_close =
+            [this, connection_id](const net::CloseReason& reason) {
+              net::report_rejection(options_.on_event, runtime_.get_time(), reason);
+              offers_->handle_close(*server_.find_connection(connection_id));
+              server_.remove_connection(connection_id);
+            }};
     return std::make_unique<SendConnection>(runtime_, std::move(stream), options_, progress_,
                                             proof_waiter_, probe_blocks_, std::move(callbacks));
   }
 
+  void report_shared_memory() {
+    if (std::exchange(has_reported_shared_memory_, true)) return;
+    options_.on_event({.name = "fast_path_degraded",
+                       .time = runtime_.get_time(),
+                       .reason = "shared_mapping",
+                       .detail = "payload is copied, at a higher CPU cost, because its memory is "
+                                 "not in a private mapping"});
+  }
+
   Runtime& runtime_;
   SourceOptions options_;
-  transfer::ProbeBlocks probe_blocks_;
+  bool has_reported_shared_memory_ = false;
   transfer::ProgressMonitor progress_;
   std::shared_ptr<OfferTable> offers_;
+  transfer::ProbeBlocks probe_blocks_;
   transfer::ProofWaiter proof_waiter_{runtime_};
   net::Server<SendConnection> server_;
   Address address_;
@@ -209,9 +228,10 @@ Offer Source::create_offer(std::string request_id, std::uint32_t attempt, BlockL
   }));
 }
 
-Offer Source::create_offer(const Ticket& ticket, OfferCallbacks callbacks) {
-  return Offer(
-      net::call_on(runtime_, [&] { return impl_->create_offer(ticket, std::move(callbacks)); }));
+Offer Source::create_offer(const Ticket& ticket, OfferCallbacks callbacks,
+                           std::optional<Duration> claim_timeout) {
+  return Offer(net::call_on(
+      runtime_, [&] { return impl_->create_offer(ticket, std::move(callbacks), claim_timeout); }));
 }
 
 void Source::cancel_offer(const Ticket& ticket) {
@@ -228,6 +248,11 @@ void Source::report_progress() {
 
 void Source::set_pending_work(bool has_pending_work) {
   impl_->set_pending_work(has_pending_work);
+}
+
+void Source::set_progress_timeout(Duration timeout) {
+  if (timeout <= Duration::zero()) throw std::invalid_argument("timeout must be positive");
+  runtime_.run_and_wait([&] { impl_->set_progress_timeout(timeout); });
 }
 
 void Source::set_backlog(Duration backlog) {

@@ -105,6 +105,8 @@ class EventLoop final : public Runtime {
     }
   }
 
+  void run_or_post(const Task& task) override { current_loop == this ? task() : post(task); }
+
   void run_and_wait(const Task& task) override {
     if (current_loop == this) return task();
     // Not std::promise: the loop must not wait for a mutex that the caller holds.
@@ -199,7 +201,8 @@ class EventLoop final : public Runtime {
 
   static inline thread_local const EventLoop* current_loop = nullptr;
 
-  asio::io_context io_context_{1};
+  /// Without locks: other threads reach the loop only through `tasks_` and `wakeup_descriptor_`.
+  asio::io_context io_context_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE};
   const EventSink on_event_;
   std::optional<HostResolver> resolver_{std::in_place, *this, on_event_};
   ZeroCopySender zero_copy_sender_{on_event_};

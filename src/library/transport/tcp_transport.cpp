@@ -9,6 +9,8 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "library/assertion.h"
+#include "library/transport/deferred_pacing.h"
+#include "library/transport/packet_counts.h"
 #include "library/transport/read_watermark.h"
 #include "library/transport/revocable_sender.h"
 #include "library/transport/socket_buffers.h"
@@ -34,10 +36,11 @@ void shut_down_socket(Descriptor& socket) {
 
 class TcpStream final : public Stream {
  public:
-  TcpStream(TcpContext& context, FileDescriptor accepted_socket)
+  TcpStream(TcpContext& context, FileDescriptor accepted_socket, std::string deferred_algorithm)
       : context_(context),
         socket_(context.io_context),
-        error_(register_socket(socket_, std::move(accepted_socket))) {}
+        error_(register_socket(socket_, std::move(accepted_socket))),
+        deferred_algorithm_(std::move(deferred_algorithm)) {}
 
   TcpStream(TcpContext& context, const Address& address)
       : context_(context),
@@ -49,6 +52,7 @@ class TcpStream final : public Stream {
 
   IoResult read_some(std::span<const MutableBytes> buffers) override {
     if (!is_connected()) return {.error = error_};
+    update_congestion_control();
     if (revocable_sender_) revocable_sender_->read_completions();
     const IoResult result = record_error(receive_bytes(socket_.native_handle(), buffers));
     return result.error ? IoResult{.error = first_io_error_} : result;
@@ -67,6 +71,7 @@ class TcpStream final : public Stream {
   }
 
   void wait_writable(Task task) override {
+    update_congestion_control();
     on_writable_.set(std::move(task));
     start_wait(on_writable_, Descriptor::wait_write);
   }
@@ -81,6 +86,10 @@ class TcpStream final : public Stream {
 
   void reserve_receive_buffer(std::size_t byte_count) override {
     if (is_connected()) grow_receive_buffer(socket_.native_handle(), byte_count);
+  }
+
+  [[nodiscard]] std::optional<PacketCounts> get_packet_counts() override {
+    return read_packet_counts(socket_.native_handle());
   }
 
   [[nodiscard]] bool is_one_sided() const override { return false; }
@@ -110,6 +119,11 @@ class TcpStream final : public Stream {
     if (mode == WriteMode::kBorrowPayload) return context_.zero_copy_sender.send(socket, buffers);
     if (mode == WriteMode::kRevocablePayload) return revocable_sender_->send(buffers);
     return send_bytes(socket, buffers, mode == WriteMode::kMessageBeforePayload ? MSG_MORE : 0);
+  }
+
+  void update_congestion_control() {
+    if (deferred_algorithm_.empty() || !has_loss_or_queueing(socket_.native_handle())) return;
+    set_congestion_control(socket_.native_handle(), std::exchange(deferred_algorithm_, {}));
   }
 
   [[nodiscard]] bool is_connected() const { return !connector_ && !error_; }
@@ -149,6 +163,8 @@ class TcpStream final : public Stream {
   /// Why the connection was never established.
   std::error_code error_;
   std::error_code first_io_error_;
+  /// The congestion control to set after loss or queueing. Empty if it stays as it is.
+  std::string deferred_algorithm_;
   /// Only connections that receive payload have one.
   std::unique_ptr<ReadWatermark> read_watermark_;
   std::unique_ptr<RevocableSender> revocable_sender_;
@@ -190,6 +206,9 @@ class TcpListener final : public Listener {
     // Accepted sockets inherit the options of this one.
     is_loopback_ = endpoint.address().is_loopback();
     set_congestion_control(socket.get(), context_.get_congestion_control(is_loopback_));
+    if (context_.carries_payload && context_.congestion_control.empty()) {
+      deferred_algorithm_ = defer_pacing(socket.get());
+    }
     if (!context_.carries_payload) request_low_delay(socket.get());
     if (::bind(socket.get(), endpoint.data(), endpoint_size) != 0 ||
         ::listen(socket.get(), kListenBacklog) != 0 ||
@@ -223,7 +242,9 @@ class TcpListener final : public Listener {
         set_congestion_control(socket.get(), context_.get_congestion_control(/*is_loopback=*/true));
       }
       const std::shared_ptr<AcceptHandler> on_accept = on_accept_;
-      (*on_accept)(std::make_unique<TcpStream>(context_, std::move(socket)));
+      (*on_accept)(std::make_unique<TcpStream>(
+          context_, std::move(socket),
+          peer.address().is_loopback() ? std::string() : deferred_algorithm_));
       if (on_accept.use_count() == 1) return;  // The handler destroyed this listener.
     }
     wait_for_connections();
@@ -236,6 +257,7 @@ class TcpListener final : public Listener {
   std::shared_ptr<AcceptHandler> on_accept_;
   TaskSlot on_ready_;
   bool is_loopback_ = false;
+  std::string deferred_algorithm_;
 };
 
 }  // namespace

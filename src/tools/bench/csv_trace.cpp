@@ -52,6 +52,21 @@ Cells split_line(std::string_view line, char delimiter) {
   return cells;
 }
 
+/// Returns the first row of `text`, which has several lines if a quoted cell does.
+std::string_view find_row(std::string_view text, char delimiter, char line_end,
+                          std::size_t line_number) {
+  std::size_t cell_offset = 0;
+  bool is_quoted = false;
+  for (std::size_t offset = 0; offset < text.size(); ++offset) {
+    if (text[offset] == '"' && text[cell_offset] == '"') is_quoted = !is_quoted;
+    if (is_quoted) continue;
+    if (text[offset] == line_end) return text.substr(0, offset);
+    if (text[offset] == delimiter) cell_offset = offset + 1;
+  }
+  if (!is_quoted) return text;
+  throw std::invalid_argument(fmt::format("line {}: a quoted cell does not end", line_number));
+}
+
 std::optional<CsvHeader> parse_header(std::string_view line) {
   for (const char delimiter : {',', ';', '\t'}) {
     const Cells cells = split_line(line, delimiter);
@@ -137,15 +152,17 @@ void visit_csv_trace(std::string_view text, double number_unit_ms,
   std::optional<CsvHeader> header;
   for (std::size_t line_number = 1; !text.empty() && (header || line_number <= kMaxHeaderLine);
        ++line_number) {
-    const std::string_view line = text.substr(0, text.find(line_end));
+    const std::string_view line = header ? find_row(text, header->delimiter, line_end, line_number)
+                                         : text.substr(0, text.find(line_end));
     text.remove_prefix(std::min(text.size(), line.size() + 1));
     if (!header) {
       header = parse_header(line);
       continue;
     }
     const Cells cells = split_line(line, header->delimiter);
-    if (std::ranges::all_of(cells, &std::string::empty)) continue;
-    if (!on_row(parse_row(cells, line_number, *header, number_unit_ms))) return;
+    const bool is_blank = std::ranges::all_of(cells, &std::string::empty);
+    if (!is_blank && !on_row(parse_row(cells, line_number, *header, number_unit_ms))) return;
+    line_number += static_cast<std::size_t>(std::ranges::count(line, line_end));
   }
   if (header) return;
   throw std::invalid_argument(fmt::format(

@@ -27,6 +27,7 @@ struct AffectedRequest {
   [[nodiscard]] double get_ttft_ms() const {
     return history->request->first_token_ms.value_or(kNeverMs) - history->request->sent_ms;
   }
+  [[nodiscard]] double get_extra_wait_ms() const { return get_ttft_ms() - history->prefill_ms; }
   /// `kNeverMs` if it did not fall back.
   [[nodiscard]] double get_fallback_delay_ms() const {
     return std::max(0.0, handoff->fallback_ms - std::max(episode->start_ms, handoff->assigned_ms));
@@ -194,6 +195,7 @@ json::object describe_impact(const FaultImpact& impact, double refusal_miss_coun
       {"episode_count", impact.episodes.size()},
       {"added_ttft_ms", summarize_requests(impact, &AffectedRequest::get_added_ttft_ms)},
       {"ttft_ms", summarize_requests(impact, &AffectedRequest::get_ttft_ms)},
+      {"extra_wait_ms", summarize_requests(impact, &AffectedRequest::get_extra_wait_ms)},
       {"fallback_delay_ms", summarize_requests(impact, &AffectedRequest::get_fallback_delay_ms)},
       {"bystander_ttft_ms", summarize_bystanders(impact)},
       {"baseline_bystander_ttft_ms", summarize_baseline_bystanders(impact, baseline)},

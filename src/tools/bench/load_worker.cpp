@@ -22,9 +22,9 @@ constexpr double kGatewayBackoffMs = 1000;
 
 std::string build_request_body(const TraceRequest& request) {
   // Building a json::array of the token ids would cost more CPU time than the gateway's refusal.
-  return fmt::format(
-      FMT_COMPILE(R"({{"model":"fake-model","stream":true,"max_tokens":{},"prompt":[{}]}})"),
-      request.output_length, fmt::join(build_prompt(request), ","));
+  return fmt::format(FMT_COMPILE(R"({{"model":"fake-model","stream":true,"include_event_ids":true,)"
+                                 R"("max_tokens":{},"prompt":[{}]}})"),
+                     request.output_length, fmt::join(build_prompt(request), ","));
 }
 
 class LoadWorker {

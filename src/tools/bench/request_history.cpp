@@ -26,11 +26,13 @@ Handoff& get_handoff(RequestHistory& history, std::uint32_t attempt) {
 
 void apply_attempt_event(const check::EventRecord& event, Handoff& handoff) {
   const std::string_view name = event.event;
-  if (name == "dispatch" || name == "admit") {
+  if (name == "dispatch" || name == "admit" || name == "second_attempt") {
     handoff.assigned_ms = std::min(handoff.assigned_ms, event.time_ms);
     if (!event.pod.empty()) handoff.pod = event.pod;
   }
-  if (name == "refuse") handoff.was_refused = true;
+  // A handoff outlasts a decode worker's refusal if another worker admits the request.
+  if (name == "admit") handoff.was_admitted = true;
+  handoff.was_refused = (handoff.was_refused || name == "refuse") && !handoff.was_admitted;
   if (name == "transfer_start") handoff.transfer_start_ms = event.time_ms;
   if (name == "transfer_end" || name == "abandon") handoff.transfer_end_ms = event.time_ms;
   if (name == "fallback") {

@@ -17,6 +17,7 @@ struct Handoff {
   std::uint32_t attempt = 0;
   /// Empty if no pod was assigned.
   std::string_view pod;
+  bool was_admitted = false;
   bool was_refused = false;
   double assigned_ms = kNeverMs;
   double transfer_start_ms = kNeverMs;

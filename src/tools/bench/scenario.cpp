@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "http/completion_request.h"
+#include "backends/fake/completion_request.h"
 #include "tools/bench/json_fields.h"
 #include "tools/bench/traffic.h"
 
@@ -116,7 +116,7 @@ TrafficOptions read_traffic(JsonFields& fields, const Scenario& scenario,
                      .default_limit = kMaxDefaultPromptBytes / kv_bytes_per_token},
                     traffic.input_length);
   read_distribution(fields, "output_length",
-                    {.supported_maximum = http::kMaxOutputTokens, .default_factor = 3},
+                    {.supported_maximum = model::kMaxOutputTokens, .default_factor = 3},
                     traffic.output_length);
   traffic.phases =
       read_phases(fields, {get_default_duration_ms(scenario.faults),

@@ -8,7 +8,7 @@
 #include <random>
 #include <stdexcept>
 
-#include "http/completion_request.h"
+#include "backends/fake/completion_request.h"
 #include "tools/bench/csv_trace.h"
 #include "tools/bench/files.h"
 #include "tools/bench/json_fields.h"
@@ -51,7 +51,7 @@ void set_lengths(TraceRequest& request, std::uint64_t input_length, std::uint64_
   request.input_length = scale_length("input", input_length, options.input_length_scale,
                                       options.max_input_length, model::kMaxPromptTokens);
   request.output_length = scale_length("output", output_length, options.output_length_scale,
-                                       options.max_output_length, http::kMaxOutputTokens);
+                                       options.max_output_length, model::kMaxOutputTokens);
   request.timeout_ms =
       std::ceil(kDefaultFirstTokenTimeoutMs + get_generation_time_ms(request.output_length));
 }

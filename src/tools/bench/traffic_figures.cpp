@@ -37,19 +37,25 @@ struct RequestTotals {
       ttfts_ms.push_back(*request.first_token_ms - request.sent_ms);
       ttfts_over_prefill_ms.push_back(ttfts_ms.back() - history.prefill_ms);
     }
-    bool fell_back = request.path == "local_prefill";
+    bool fell_back = false;
+    bool is_planned_local = false;
     for (const Handoff& handoff : history.handoffs) {
-      if (handoff.fallback_ms == kNeverMs) continue;
-      fell_back = true;
-      ++fallback_reason_counts[std::string(handoff.fallback_reason)];
+      if (handoff.fallback_reason == "short_prefill") {
+        is_planned_local = true;
+      } else if (handoff.fallback_ms != kNeverMs) {
+        fell_back = true;
+        ++fallback_reason_counts[std::string(handoff.fallback_reason)];
+      }
     }
-    if (fell_back) ++fallback_count;
+    if (is_planned_local) ++planned_local_count;
+    if (fell_back || (request.path == "local_prefill" && !is_planned_local)) ++fallback_count;
   }
 
   std::uint64_t request_count = 0;
   std::uint64_t good_count = 0;
   std::uint64_t wrong_output_count = 0;
   std::uint64_t fallback_count = 0;
+  std::uint64_t planned_local_count = 0;
   std::map<Result, std::uint64_t> result_counts;
   std::map<std::string, std::uint64_t> fallback_reason_counts;
   double max_token_gap_ms = 0;
@@ -131,6 +137,7 @@ json::object compute_traffic_figures(const RunAnalysis& analysis) {
                        {"wrong_output", all.wrong_output_count},
                        {"good_turn_count", all.good_count},
                        {"fallback_count", all.fallback_count},
+                       {"planned_local_count", all.planned_local_count},
                        {"fallback_reasons", json::value_from(all.fallback_reason_counts)},
                        {"peak_open_streams", count_peak_open_streams(analysis.record)},
                        {"offered_per_second", get_rate(measured.request_count)},

@@ -34,6 +34,14 @@ bool was_consumer_paused(const Evidence& evidence, const EventRecord& release,
   });
 }
 
+/// A consumer with a prefix hit loads only some of the parts that the rank of `release` offers.
+bool were_all_offers_loaded(const EventList& events, const EventRecord& release) {
+  const auto load_count = std::ranges::count_if(
+      events.select_events("transfer_end"),
+      [&](const EventRecord* end) { return !end->rank || end->rank == release.rank; });
+  return load_count > 0 && load_count >= std::ssize(events.select_events("offer", release.node));
+}
+
 /// Returns what contradicts the proof that `release` names, or nothing.
 std::optional<std::string> refute_proof(const Evidence& evidence, const EventRecord& release) {
   const EventList& events = evidence.index.get_attempt(release);
@@ -42,7 +50,7 @@ std::optional<std::string> refute_proof(const Evidence& evidence, const EventRec
   if ((proof == "unread" || proof == "acknowledged") && release.bytes.value_or(0) > 0) {
     return fmt::format("{} bytes were sent and not acknowledged", *release.bytes);
   }
-  if (proof == "unread" && events.find_event("transfer_end") != nullptr) {
+  if (proof == "unread" && were_all_offers_loaded(events, release)) {
     return "the consumer loaded every block";
   }
   const EventRecord* start = events.find_event("transfer_start");
@@ -87,12 +95,14 @@ void check_used_state(const Evidence& evidence, const EventRecord& first_token,
                       Findings& findings) {
   if (first_token.reason != "transfer") return;
   const EventList& events = evidence.index.get_attempt(first_token);
-  const EventRecord* end = events.find_event("transfer_end", first_token.node);
+  const auto ends = events.select_events("transfer_end", first_token.node);
+  const std::size_t part_count = events.select_events("transfer_start", first_token.node).size();
   if (const EventRecord* abandon = events.find_event("abandon", first_token.node)) {
     findings.add_violation(
         "abandoned_state_used", first_token,
         fmt::format("decode used a transfer that was abandoned (reason {})", abandon->reason));
-  } else if (end == nullptr || end->time_ms > first_token.time_ms) {
+  } else if (ends.empty() || ends.size() < part_count ||
+             ends.back()->time_ms > first_token.time_ms) {
     findings.add_violation("unverified_state_used", first_token,
                            "decode used a transfer before its transfer_end event");
   }

@@ -20,7 +20,7 @@ constexpr double kDriftRate = 100e-6;
 /// The most that drift may displace an effect relative to its cause.
 constexpr double kMaxDriftMs = 1024;
 
-/// Within one attempt, every event with the first name precedes every event with the second.
+/// Within one attempt, the events with the first name precede those with the second.
 constexpr std::array<std::pair<std::string_view, std::string_view>, 5> kCausalPairs = {{
     {"dispatch", "admit"},
     {"dispatch", "refuse"},
@@ -82,7 +82,13 @@ class ConstraintCollector {
 
   void add_attempt(const EventList& events) {
     for (const auto& [cause_name, effect_name] : kCausalPairs) {
-      for (const EventRecord* cause : events.select_events(cause_name)) {
+      // A second attempt's load does not wait for the offer.
+      if (cause_name == "offer" && events.find_event("second_attempt") != nullptr) continue;
+      std::vector<const EventRecord*> causes = events.select_events(cause_name);
+      // After a refusal, the same attempt is dispatched to another decode worker. A striped load
+      // waits only for the first rank's offer.
+      if (cause_name != "prefill_start" && !causes.empty()) causes.resize(1);
+      for (const EventRecord* cause : causes) {
         for (const EventRecord* effect : events.select_events(effect_name)) {
           add_pair(get_reading(*cause), get_reading(*effect));
         }

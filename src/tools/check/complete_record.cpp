@@ -61,10 +61,15 @@ void check_requests(const Evidence& evidence, Findings& findings) {
     }
     if (request.status != 200) continue;
     const std::string_view state_event = request.path == "transfer" ? "transfer_start" : "fallback";
+    // The prefill instance's token can precede the load, and the decode instance's first token.
+    const bool may_have_only_early_token = request.outcome == "cancelled" &&
+                                           request.token_count == 1 &&
+                                           history.events.find_event("prefill_end") != nullptr;
     using Expectation = std::pair<std::string_view, std::string_view>;
     for (const auto& [name, role] : {Expectation{"request", "gateway/"},
                                      {"first_token", "decode/"},
                                      {state_event, "decode/"}}) {
+      if (may_have_only_early_token && role == "decode/") continue;
       if (history.events.find_event(name) == nullptr &&
           !may_have_lost_event(evidence, role, {request.sent_ms, request.end_ms})) {
         findings.add_violation("missing_event", request,
@@ -78,11 +83,16 @@ void check_predecessors(const Evidence& evidence, Findings& findings) {
   for (const auto& [name, predecessor] : kPredecessors) {
     for (const EventRecord* event : evidence.index.get_events(name)) {
       const EventList& attempt = evidence.index.get_attempt(*event);
-      // A second attempt has a number of its own, and continues the admission of the first.
-      const bool is_second_attempt =
-          predecessor == "admit" && attempt.find_event("second_attempt") != nullptr;
-      const EventList& events =
-          is_second_attempt ? evidence.index.get_history(event->request_id).events : attempt;
+      // A second attempt has a number of its own, and continues the admission of the first. Its
+      // load starts at once, and can be abandoned before the request has reached the source.
+      const bool is_second_attempt = attempt.find_event("second_attempt") != nullptr;
+      if (is_second_attempt && name == "transfer_start" &&
+          attempt.find_event("transfer_end") == nullptr) {
+        continue;
+      }
+      const EventList& events = is_second_attempt && predecessor == "admit"
+                                    ? evidence.index.get_history(event->request_id).events
+                                    : attempt;
       if (events.find_event(predecessor) != nullptr) continue;
       // A process that wrote the later event has also written the earlier one, if it was its own.
       const bool is_from_rank = predecessor == "prefill_start" || name == "transfer_start";

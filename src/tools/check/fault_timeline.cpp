@@ -49,6 +49,8 @@ TimedFault FaultTimeline::compute_intervals(
     const FaultRecord& record, const std::vector<const EventRecord*>& node_starts) const {
   TimedFault fault{record, {record.start_ms, record.end_ms.value_or(kForever)}};
   Interval certain{fault.applied_ms, fault.possible.end_ms - kUndoMs};
+  // The launcher's timer starts during the injection, but `end_ms` counts from its return.
+  certain.end_ms = std::min(certain.end_ms, fault.start_ms + fault.duration_ms.value_or(kForever));
   const bool ends_process = kills_target(fault) || has_action(fault, {"drain", "graceful_restart"});
   std::set<std::string_view> restarted_nodes;
   for (const EventRecord* start : node_starts) {

@@ -28,8 +28,8 @@ BOOST_DESCRIBE_STRUCT(EventRecord, (),
                        verdict, reason, detail, peer, bytes, last_progress_ms, longest_stall_ms,
                        deadline_ms, uncertainty_ms))
 BOOST_DESCRIBE_STRUCT(FaultRecord, (),
-                      (action, target, peer, bytes_per_second, start_ms, applied_ms, end_ms, pods,
-                       error))
+                      (action, target, peer, bytes_per_second, duration_ms, start_ms, applied_ms,
+                       end_ms, pods, error))
 BOOST_DESCRIBE_STRUCT(NodeSample, (),
                       (time_ms, node, pid, cpu_seconds, rss_bytes, descriptor_count,
                        pool_used_bytes, open_request_count))

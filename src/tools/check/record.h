@@ -101,6 +101,7 @@ struct FaultRecord {
   std::string target;
   std::string peer;
   std::optional<std::uint64_t> bytes_per_second;
+  std::optional<double> duration_ms;
   double start_ms = 0;
   double applied_ms = 0;
   /// Empty if the fault lasted to the end.

@@ -26,8 +26,10 @@ std::vector<const EventRecord*> EventList::select_events(std::string_view name,
 }
 
 const EventRecord* EventList::find_load_end() const {
-  const EventRecord* abandon = find_event("abandon");
-  return abandon != nullptr ? abandon : find_event("transfer_end");
+  if (const EventRecord* abandon = find_event("abandon")) return abandon;
+  const std::vector<const EventRecord*> ends = select_events("transfer_end");
+  const bool is_complete = !ends.empty() && ends.size() >= select_events("transfer_start").size();
+  return is_complete ? ends.back() : nullptr;
 }
 
 RequestIndex::RequestIndex(const Record& record) {

@@ -19,7 +19,7 @@ class EventList {
                                               std::string_view node = {}) const;
   [[nodiscard]] std::vector<const EventRecord*> select_events(std::string_view name,
                                                               std::string_view node = {}) const;
-  /// The `transfer_end` or `abandon` event, or null.
+  /// The first `abandon`, or the last `transfer_end` if every part of the load has one, or null.
   [[nodiscard]] const EventRecord* find_load_end() const;
 
  private:

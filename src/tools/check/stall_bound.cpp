@@ -24,6 +24,10 @@ double get_reported_stall_ms(const Evidence& evidence, const Load& load) {
   const double paused_ms = load.end->time_ms - load.start.time_ms -
                            evidence.get_running_ms(load.start, load.end->time_ms);
   double stall_ms = load.end->longest_stall_ms.value_or(0) - paused_ms;
+  for (const EventRecord* part_end : load.events.select_events("transfer_end")) {
+    if (part_end->time_ms > load.end->time_ms) continue;
+    stall_ms = std::max(stall_ms, part_end->longest_stall_ms.value_or(0) - paused_ms);
+  }
   if (load.end->event == "abandon" && load.end->last_progress_ms) {
     EventRecord last_progress = load.start;
     last_progress.time_ms = *load.end->last_progress_ms;
@@ -51,13 +55,14 @@ double get_blocked_ms(const Evidence& evidence, const Load& load) {
   for (const TimedFault& fault : evidence.faults.get_faults()) {
     const std::optional<Interval> active = fault.certain;
     if (!active || !active->overlaps({load.start.time_ms, load.end->time_ms})) continue;
-    const bool is_striped = load.events.select_events("offer").size() > 1;
     for (const EventRecord* prefill : load.events.select_events("prefill_start")) {
       if (!blocks_payload(evidence, fault, prefill->node, load.start.node)) continue;
       // One stripe may have been complete, while the others progress or wait for prefill.
       const EventRecord* prefill_end = load.events.find_event("prefill_end", prefill->node);
       const bool was_computing =
           prefill_end == nullptr || get_possible_interval(*prefill_end).begin_ms > active->begin_ms;
+      const bool is_striped = load.events.select_events("offer").size() >
+                              load.events.select_events("offer", prefill->node).size();
       if (is_striped && !was_computing) continue;
       const Interval blocked{std::max({active->begin_ms, get_possible_interval(*prefill).end_ms,
                                        get_possible_interval(load.start).end_ms}),
@@ -82,8 +87,8 @@ const EventList& get_admitted_attempt(const Evidence& evidence, const Load& load
   return last_admit != nullptr ? evidence.index.get_attempt(*last_admit) : load.events;
 }
 
-// In front of vLLM the gateway writes an attempt's `admit` and `decode_end`, so the next two rules
-// take them from any node.
+// The node that writes an attempt's `admit` and `decode_end` need not be the rank that loads, so
+// the next two rules take them from any node.
 void check_open_load(const Evidence& evidence, const Load& load, Findings& findings) {
   const EventList& admitted_attempt = get_admitted_attempt(evidence, load);
   const EventRecord* decode_end = admitted_attempt.find_event("decode_end");
@@ -100,6 +105,13 @@ void check_open_load(const Evidence& evidence, const Load& load, Findings& findi
 
 void check_fallback(const Evidence& evidence, const Load& load, Findings& findings) {
   if (load.end->event != "abandon") return;
+  // The source may learn of a cancellation a whole step before the decode instance does.
+  const RequestHistory& history = evidence.index.get_history(load.start.request_id);
+  const EventRecord* finish = history.events.find_event("finish");
+  if (history.client != nullptr && history.client->outcome == "cancelled" && finish != nullptr &&
+      finish->reason == "cancelled" && finish->time_ms <= load.end->time_ms) {
+    return;
+  }
   const EventRecord* next = load.events.find_event("fallback", load.start.node);
   if (next == nullptr) {
     next = get_admitted_attempt(evidence, load).find_event("decode_end");

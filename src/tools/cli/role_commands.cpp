@@ -44,11 +44,13 @@ CLI::App& add_role_command(CLI::App& app, const std::string& name, const std::st
   command
       .add_option("--advertised-host", node.advertised_host,
                   "The address that peers connect to; default: --listen-host")
+      ->transform(Address::parse_host)
       ->type_name("HOST");
   command
       .add_option("--admin-host", node.admin_host,
                   "Serves /metrics, /healthz, /readyz and /status; default: --listen-host, or "
                   "loopback if the admin port is not set")
+      ->transform(Address::parse_host)
       ->type_name("HOST");
   command
       .add_option("--event-file", node.event_file,
@@ -80,6 +82,12 @@ CLI::App& add_single_process_command(CLI::App& app, const std::string& name,
       ->default_str(std::to_string(default_port.value_or(cluster::Settings{}.port)));
   command.add_option("--admin-port", flags->node.admin_port, "Default: a free port")
       ->type_name("N");
+  if (name == "decode") {
+    command
+        .add_option("--api-port", flags->node.api_port,
+                    "The API port, for gateways; default: a free port")
+        ->type_name("N");
+  }
   command.callback([flags, name, run_role] {
     cluster::NodeOptions options = flags->get_node_options();
     options.settings.port = flags->port.value_or(options.settings.port);
@@ -96,13 +104,21 @@ CLI::App& add_single_process_command(CLI::App& app, const std::string& name,
 
 void add_gateway_command(CLI::App& app) {
   auto backend = std::make_shared<std::string>("fake");
-  const auto run_gateway = [backend](cluster::NodeOptions options) {
-    (*backend == "vllm" ? cluster::run_vllm_gateway : cluster::run_gateway)(std::move(options));
+  auto proxy_port = std::make_shared<std::uint16_t>();
+  const auto run_gateway = [backend, proxy_port](cluster::NodeOptions options) {
+    options.proxy_port = *proxy_port;
+    cluster::run_gateway(std::move(options),
+                         *backend == "vllm" ? cluster::Backend::kVllm : cluster::Backend::kFake);
   };
-  add_single_process_command(app, "gateway", "Run one gateway, which serves the HTTP API",
-                             std::nullopt, run_gateway)
+  CLI::App& command = add_single_process_command(
+      app, "gateway", "Run one gateway, which serves the HTTP API", std::nullopt, run_gateway);
+  command
+      .add_option("--proxy-port", *proxy_port,
+                  "Also serve as another router's HTTP_PROXY on 127.0.0.1, with prefill failover")
+      ->type_name("N");
+  command
       .add_option("--backend", *backend,
-                  "What serves the requests: the prefill and decode roles, or vLLM instances")
+                  "Selects the defaults for the prefill and decode roles, or for vLLM instances")
       ->check(CLI::IsMember({"fake", "vllm"}))
       ->capture_default_str();
 }
@@ -129,14 +145,20 @@ void add_prefill_command(CLI::App& app) {
       ->envname("KVHANDOFF_HOST");
   CLI::Option* base_port =
       command
-          .add_option("--base-port", flags->port,
-                      "Rank r uses N+3r for data, N+3r+1 for RPC and N+3r+2 for admin; default: "
-                      "free ports")
+          .add_option(
+              "--base-port", flags->port,
+              "Rank r uses N+3r for data, N+3r+1 for its agent and N+3r+2 for admin; default: "
+              "free ports")
           ->type_name("N");
-  command.add_option("--ports", pod->ports, "The data, RPC and admin port of each rank")
+  command.add_option("--ports", pod->ports, "The data, agent and admin port of each rank")
       ->type_name("N,")
       ->delimiter(',')
       ->excludes(base_port);
+  command
+      .add_option("--api-ports", pod->api_ports,
+                  "The API port of each rank, for gateways; default: free ports")
+      ->type_name("N,")
+      ->delimiter(',');
   command.callback([flags, pod] {
     pod->node = flags->get_node_options();
     if (pod->domain.host.empty()) pod->domain.host = boost::asio::ip::host_name();

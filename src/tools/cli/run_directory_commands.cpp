@@ -7,9 +7,8 @@
 #include <iostream>
 #include <thread>
 
-#include "backends/fake/fake_text_model.h"
+#include "backends/fake/completion_request.h"
 #include "backends/fake/tokenizer.h"
-#include "http/completion_request.h"
 #include "tools/cluster/control_socket.h"
 #include "tools/cluster/run_directory.h"
 
@@ -102,8 +101,8 @@ void add_reference_command(CLI::App& app) {
       .callback([run_directory] {
         cluster::Settings settings;
         apply_settings_file(settings, *run_directory / cluster::kSettingsFileName);
-        const http::CompletionRequest request = http::parse_completion_request(
-            model::kFakeTextModel, std::string(std::istreambuf_iterator<char>(std::cin), {}));
+        const model::CompletionRequest request = model::parse_completion_request(
+            std::string(std::istreambuf_iterator<char>(std::cin), {}));
         // The texts of a batch are separated by line breaks.
         for (const char* separator = ""; const auto& prompt : request.prompts) {
           std::cout << std::exchange(separator, "\n")

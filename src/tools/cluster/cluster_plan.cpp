@@ -2,41 +2,21 @@
 
 #include <fmt/format.h>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <system_error>
 #include <utility>
 
 #include "os/files.h"
 #include "os/limits.h"
+#include "tools/cluster/port_reservation.h"
 
 namespace kvhandoff::cluster {
 namespace {
 
-using boost::asio::ip::tcp;
 using Kind = Target::Kind;
 
-/// At most 3 ports and a pipe for each node, and later the connections of a status query.
-constexpr std::uint64_t kDescriptorsPerNode = 4;
+/// At most 4 ports and a pipe for each node, and later the connections of a status query.
+constexpr std::uint64_t kDescriptorsPerNode = 5;
 constexpr std::uint64_t kSpareDescriptorCount = 64;
 constexpr std::size_t kMaxRetiredPortCount = 512;
-
-tcp::endpoint resolve_address(const Address& address) {
-  boost::system::error_code error;
-  const auto literal = boost::asio::ip::make_address(address.host, error);
-  if (!error) return {literal, address.port};
-  boost::asio::io_context context;
-  const auto endpoints = tcp::resolver(context).resolve(address.host, "0", error);
-  if (error) throw std::system_error(error, "cannot resolve listen_host " + address.host);
-  return {endpoints->endpoint().address(), address.port};
-}
-
-void allow_address_reuse(const os::FileDescriptor& socket) {
-  const int enabled = 1;
-  os::check_system_call(
-      ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)),
-      "cannot set SO_REUSEADDR");
-}
 
 std::string get_role_name(Kind kind) {
   if (kind == Kind::kTracker) return "tracker";
@@ -112,40 +92,33 @@ void ClusterPlan::reserve_ports(std::uint32_t node_index, const Address& service
   node.service_address = reserve_port(node_index, service_address);
   node.admin_address = reserve_port(node_index, {});
   if (node.target.kind == Kind::kRank) node.data_address = reserve_port(node_index, {});
+  if (node.target.kind == Kind::kRank || node.target.kind == Kind::kDecode) {
+    node.api_address = reserve_port(node_index, {});
+  }
   if (node.target.kind != Kind::kTracker) return;
   if (node.target.index == tracker_names_.size()) tracker_names_.push_back(*node.service_address);
   fault_table_.set_port_alias(tracker_names_[node.target.index].port, node.service_address->port);
 }
 
 Address ClusterPlan::reserve_port(std::uint32_t node_index, const Address& address) {
-  tcp::endpoint endpoint = resolve_address(address);
-  os::FileDescriptor socket(
-      os::check_system_call(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0),
-                            "cannot open a socket"));
-  // A fixed port may have connections in TIME_WAIT. A free port is chosen without SO_REUSEADDR,
-  // because with it the kernel may return a port that another launcher has reserved.
-  if (address.port != 0) allow_address_reuse(socket);
-  auto size = static_cast<socklen_t>(endpoint.size());
-  const std::string description = fmt::format("cannot bind {}{}", address.to_string(),
-                                              address.port != 0 ? " (see --port)" : "");
-  os::check_system_call(::bind(socket.get(), endpoint.data(), size), description);
-  os::check_system_call(::getsockname(socket.get(), endpoint.data(), &size), description);
-  allow_address_reuse(socket);
+  PortReservation reservation = bind_port(address);
   // A tracker's first port stays bound, so that no other node gets the port that is its name.
   const bool is_tracker_name =
       nodes_[node_index].target.kind == Kind::kTracker && !nodes_[node_index].service_address;
   (is_tracker_name ? tracker_name_sockets_ : reserved_sockets_[node_index])
-      .push_back(std::move(socket));
-  fault_table_.set_port_owner(endpoint.port(), node_index);
-  return {.host = endpoint.address().to_string(), .port = endpoint.port()};
+      .push_back(std::move(reservation.socket));
+  fault_table_.set_port_owner(reservation.address.port, node_index);
+  return reservation.address;
 }
 
 std::vector<std::string> ClusterPlan::get_pod_arguments(std::uint32_t supervisor_index) const {
   std::vector<std::uint16_t> ports;
+  std::vector<std::uint16_t> api_ports;
   for (std::uint32_t rank = 0; rank < options_.settings.ranks_per_pod; ++rank) {
     const NodeInfo& node = nodes_[supervisor_index + 1 + rank];
     ports.insert(ports.end(), {node.data_address.value().port, node.service_address.value().port,
                                node.admin_address.value().port});
+    api_ports.push_back(node.api_address.value().port);
   }
   const FailureDomain& domain = nodes_[supervisor_index].domain;
   const std::filesystem::path event_file =
@@ -155,6 +128,7 @@ std::vector<std::string> ClusterPlan::get_pod_arguments(std::uint32_t supervisor
           "--pod=" + domain.pod,
           "--host=" + domain.host,
           fmt::format("--ports={}", fmt::join(ports, ",")),
+          fmt::format("--api-ports={}", fmt::join(api_ports, ",")),
           "--listen-host=" + Address{}.host,
           "--event-file=" + event_file.string()};
 }
@@ -173,6 +147,7 @@ std::vector<std::string> ClusterPlan::get_arguments(std::uint32_t node_index) co
                  fmt::format("--admin-port={}", node.admin_address.value().port),
                  "--event-file=" + node.event_file.string()};
   }
+  if (node.api_address) arguments.push_back(fmt::format("--api-port={}", node.api_address->port));
   std::vector<std::string> trackers;
   trackers.reserve(tracker_names_.size());
   for (const Address& name : tracker_names_) trackers.push_back(name.to_string());

@@ -75,6 +75,9 @@ class FaultLink : public std::enable_shared_from_this<FaultLink> {
   void reserve_receive_buffer(std::size_t byte_count) {
     if (inner_) inner_->reserve_receive_buffer(byte_count);
   }
+  [[nodiscard]] std::optional<PacketCounts> get_packet_counts() const {
+    return inner_ ? inner_->get_packet_counts() : std::nullopt;
+  }
   [[nodiscard]] bool is_one_sided() const { return inner_ && inner_->is_one_sided(); }
   /// Drops the pending tasks. The connection ends with the last reference to the link.
   void close();

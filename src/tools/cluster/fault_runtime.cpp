@@ -26,6 +26,9 @@ class FaultStream final : public Stream {
   void reserve_receive_buffer(std::size_t byte_count) override {
     link_->reserve_receive_buffer(byte_count);
   }
+  [[nodiscard]] std::optional<PacketCounts> get_packet_counts() override {
+    return link_->get_packet_counts();
+  }
   [[nodiscard]] bool is_one_sided() const override { return link_->is_one_sided(); }
 
  private:

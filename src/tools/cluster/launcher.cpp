@@ -159,8 +159,8 @@ class Launcher::Impl {
       fail_start(message + " during start-up\n" + read_log_excerpt(leader.log_file));
     } else if (phase_ == Phase::kRunning) {
       options_.on_message(message);
-    } else if (phase_ == Phase::kStopping && !processes_.is_any_running()) {
-      context_.stop();
+    } else if (phase_ == Phase::kStopping && !processes_.is_stage_stopping()) {
+      stop_next_stage();
     }
   }
 
@@ -190,10 +190,16 @@ class Launcher::Impl {
     std::error_code ignored;
     std::filesystem::remove(options_.run_directory / kClusterFileName, ignored);
     faults_.cancel_timers();
-    processes_.stop_all(SIGQUIT);
+    stop_next_stage();
+  }
+
+  void stop_next_stage() {
+    processes_.stop_next_stage(SIGQUIT);
+    if (!processes_.is_stage_stopping()) return context_.stop();
     phase_timer_.expires_after(kStopTimeout);
-    phase_timer_.async_wait([this](error_code /*error*/) { processes_.stop_all(SIGKILL); });
-    if (!processes_.is_any_running()) context_.stop();
+    phase_timer_.async_wait([this](error_code error) {
+      if (!error) processes_.stop_next_stage(SIGKILL);
+    });
   }
 
   LauncherOptions options_;

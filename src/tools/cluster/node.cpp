@@ -1,5 +1,6 @@
 #include "tools/cluster/node.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -21,12 +22,17 @@ namespace kvhandoff::cluster {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(25);
+constexpr int kRetainedHeapBytes = 2 << 20;
 constexpr std::uint64_t kSpareDescriptorCount = 64;
 
 NodeOptions prepare_process(NodeOptions options) {
   os::block_signals(os::get_stop_signals());
   // The launcher runs /proc/self/exe, which would name the process "exe".
   ::prctl(PR_SET_NAME, "kvhandoff");
+  // By default, glibc returns the buffers of a long prompt to the kernel, and the next one faults
+  // their pages in again.
+  ::mallopt(M_MMAP_THRESHOLD, kRetainedHeapBytes);
+  ::mallopt(M_TRIM_THRESHOLD, 2 * kRetainedHeapBytes);
   // A tracker or decode worker can have two connections to each peer.
   const Settings& settings = options.settings;
   const std::uint64_t peer_count =
@@ -44,10 +50,10 @@ Address get_admin_address(const NodeOptions& options) {
 
 /// Whether the first request would use a transfer, as far as this node is concerned.
 bool has_complete_fleet_view(const Service& service, const Settings& settings) {
-  return std::ranges::none_of(service.get_gauges(), [&](const serving::Gauge& gauge) {
-    return (gauge.name == "healthy_pods" && gauge.value < settings.pods) ||
-           (gauge.name == "connected_workers" && gauge.value < settings.decode_workers);
-  });
+  return service.has_all_instances() &&
+         std::ranges::none_of(service.get_gauges(), [&](const serving::Gauge& gauge) {
+           return gauge.name == "healthy_pods" && gauge.value < settings.pods;
+         });
 }
 
 NodeStatus get_status(const std::string& node_name, const Service& service) {
@@ -75,14 +81,6 @@ Node::Node(NodeOptions options)
 
 Node::~Node() = default;
 
-serving::FleetOptions Node::get_fleet_options() {
-  return {.model = options_.settings.get_model_options().get_profile(),
-          .trackers = options_.trackers,
-          .secret = read_secret(options_.settings),
-          .failure_scope = options_.settings.get_failure_scope(),
-          .on_event = telemetry_.get_event_sink()};
-}
-
 Runtime& Node::start_runtime() {
   Runtime& event_loop = *event_loops_.emplace_back(start_event_loop(
       {.transport = options_.settings.transport, .on_event = telemetry_.get_event_sink()}));
@@ -93,8 +91,7 @@ Runtime& Node::start_runtime() {
       create_fault_runtime(runtime, *fault_table_, get_node_index()));
 }
 
-std::unique_ptr<serving::Engine> Node::start_engine(Runtime& runtime,
-                                                    model::ComputePriority priority) const {
+model::Devices Node::start_devices(Runtime& runtime, model::ComputePriority priority) const {
   auto device = model::start_compute_thread(runtime, priority);
   if (fault_table_ && options_.enable_fault_injection) {
     device = create_throttled_device(std::move(device), *fault_table_, get_node_index());
@@ -104,8 +101,7 @@ std::unique_ptr<serving::Engine> Node::start_engine(Runtime& runtime,
           ? get_bulk_thread_count(options_.settings, get_machine_resources())
           : 0);
   for (auto& reader : readers) reader = model::start_compute_thread(runtime, priority, "reader");
-  return model::create_fake_engine(runtime, std::move(device),
-                                   options_.settings.get_model_options(), std::move(readers));
+  return {std::move(device), std::move(readers)};
 }
 
 std::uint32_t Node::get_node_index() const {

@@ -7,8 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "backends/fake/fake_engine.h"
-#include "serving/roles.h"
+#include "backends/fake/roles.h"
+#include "kvhandoff/fleet_watcher.h"
+#include "serving/role.h"
 #include "tools/cluster/fault_table.h"
 #include "tools/cluster/settings.h"
 #include "tools/telemetry/telemetry.h"
@@ -25,6 +26,10 @@ struct NodeOptions {
   /// Empty means `settings.listen_host`, or loopback if `admin_port` is 0.
   std::string admin_host;
   std::uint16_t admin_port = 0;
+  /// For the OpenAI API of a rank or decode worker. 0 picks a free one.
+  std::uint16_t api_port = 0;
+  /// For a gateway's HTTP proxy on loopback. 0 disables it.
+  std::uint16_t proxy_port = 0;
   std::filesystem::path event_file;
   std::string log_level = "info";
 
@@ -49,6 +54,8 @@ class Service : public serving::Role {
   [[nodiscard]] virtual std::vector<PodStatus> get_pods() const { return {}; }
   /// The pods that a gateway gives less work because they are slow.
   [[nodiscard]] virtual std::vector<FailureDomain> get_degraded_domains() const { return {}; }
+  /// False for a gateway that is not connected to every engine instance of the topology.
+  [[nodiscard]] virtual bool has_all_instances() const { return true; }
 };
 
 /// One process: its telemetry, event loops, admin endpoints and signals. Use it on the main thread.
@@ -59,12 +66,12 @@ class Node {
   ~Node();
 
   [[nodiscard]] const NodeOptions& get_options() const { return options_; }
-  [[nodiscard]] serving::FleetOptions get_fleet_options();
+  [[nodiscard]] EventSink get_event_sink() { return telemetry_.get_event_sink(); }
   /// Starts another event loop, which lives as long as the node and obeys the fault table.
   [[nodiscard]] Runtime& start_runtime();
-  /// Starts the compute thread of a role on `runtime`. It obeys the fault table.
-  [[nodiscard]] std::unique_ptr<serving::Engine> start_engine(
-      Runtime& runtime, model::ComputePriority priority) const;
+  /// Starts the compute threads of a role on `runtime`. They obey the fault table.
+  [[nodiscard]] model::Devices start_devices(Runtime& runtime,
+                                             model::ComputePriority priority) const;
   /// Adds GET /healthz, /readyz, /metrics and /status. `service` outlives `server`.
   void add_admin_routes(http::Server& server, const Service& service);
 

@@ -5,11 +5,8 @@
 #include <algorithm>
 #include <tuple>
 
-#include "backends/fake/fake_text_model.h"
-#include "backends/vllm/gateway.h"
-#include "http/openai_api.h"
+#include "gateway/gateway.h"
 #include "kvhandoff/tracker.h"
-#include "serving/engine_roles.h"
 #include "serving/gauges.h"
 #include "tools/cluster/credentials.h"
 #include "tools/cluster/resources.h"
@@ -41,6 +38,32 @@ BlockPool create_pool(const NodeOptions& options, PoolOwner owner) {
   MachineResources machine = get_machine_resources();
   machine.has_one_role = machine.has_memory_limit && !options.notifies_launcher;
   return BlockPool(get_pool_options(get_local_topology(options), owner, machine));
+}
+
+/// The first write to a page is a page fault, and in a virtual machine possibly one of the host
+/// too. Prefaulting measures that, unless it is too short to time. The slowest known rate then
+/// applies.
+std::chrono::duration<double> estimate_first_touch_time_per_byte(std::size_t touched_bytes,
+                                                                 Duration prefault_time) {
+  constexpr std::chrono::duration<double> kMaxTimePerByte{3.0 / (1 << 30)};
+  if (touched_bytes * kMaxTimePerByte <= std::chrono::milliseconds(100)) return kMaxTimePerByte;
+  return std::min<std::chrono::duration<double>>(
+      kMaxTimePerByte, prefault_time / static_cast<double>(touched_bytes));
+}
+
+model::EngineOptions create_engine_options(Node& node, std::uint16_t agent_port) {
+  const NodeOptions& options = node.get_options();
+  const Settings& settings = options.settings;
+  return {.model = settings.get_model_options(),
+          .trackers = options.trackers,
+          .secret = read_secret(settings),
+          .failure_scope = settings.get_failure_scope(),
+          .agent_address = {settings.listen_host, agent_port},
+          .api_port = options.api_port,
+          .api_protocol = settings.engine_protocol,
+          .advertised_host = options.advertised_host,
+          .prefix_cache_tokens = settings.prefix_cache_tokens,
+          .on_event = node.get_event_sink()};
 }
 
 class TrackerService final : public Service {
@@ -78,33 +101,27 @@ class WorkerService final : public Service {
   std::unique_ptr<serving::Role> role_;
 };
 
-void add_api_routes(http::Server& server, Runtime& runtime, serving::Dispatcher& dispatcher) {
-  http::add_openai_routes(server, runtime, dispatcher, model::kFakeTextModel);
-}
-
-void add_api_routes(http::Server& server, Runtime& /*runtime*/, vllm::Gateway& gateway) {
-  gateway.add_routes(server);
-}
-
-/// `Dispatcher` is the part of a gateway that knows its backend.
-template <typename Dispatcher>
 class GatewayService final : public Service {
  public:
-  GatewayService(Runtime& runtime, Node& node, std::unique_ptr<Dispatcher> dispatcher,
-                 std::size_t max_body_bytes = http::ServerOptions().max_body_bytes)
+  GatewayService(Runtime& runtime, Node& node, const gateway::GatewayOptions& gateway_options,
+                 const http::ServerOptions& server_options)
       : settings_(node.get_options().settings),
-        dispatcher_(std::move(dispatcher)),
-        server_(http::start_server(runtime, {.address = {settings_.listen_host, settings_.port},
-                                             .api_key = read_api_key(settings_),
-                                             .max_body_bytes = max_body_bytes})),
+        gateway_(gateway::create_gateway(runtime, gateway_options)),
+        server_(http::start_server(runtime, server_options)),
         shutdown_timer_(runtime.create_timer()) {
-    add_api_routes(*server_, runtime, *dispatcher_);
+    gateway_->add_routes(*server_);
     node.add_admin_routes(*server_, *this);
+    if (const std::uint16_t port = node.get_options().proxy_port; port != 0) {
+      proxy_server_ = http::start_server(
+          runtime,
+          {.address = {"127.0.0.1", port}, .max_body_bytes = server_options.max_body_bytes});
+      gateway_->add_proxy_routes(*proxy_server_);
+    }
   }
 
-  [[nodiscard]] bool is_ready() const override { return !is_stopping_ && dispatcher_->is_ready(); }
+  [[nodiscard]] bool is_ready() const override { return !is_stopping_ && gateway_->is_ready(); }
   [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
-    return dispatcher_->get_gauges();
+    return gateway_->get_gauges();
   }
   /// A load balancer sends requests until it has noticed that this gateway is not ready.
   void start_drain() override {
@@ -115,23 +132,32 @@ class GatewayService final : public Service {
         std::min(settings_.shutdown_delay_ms, settings_.drain_timeout_ms / 2));
     shutdown_timer_->start(delay, [this] {
       server_->stop_accepting();
-      dispatcher_->start_drain();
+      gateway_->start_drain();
       is_accepting_ = false;
     });
   }
   [[nodiscard]] bool is_drained() const override {
-    return !is_accepting_ && dispatcher_->is_drained() &&
-           server_->get_statistics().connection_count == 0;
+    return !is_accepting_ && gateway_->is_drained() &&
+           server_->get_statistics().connection_count == 0 &&
+           (!proxy_server_ || proxy_server_->get_statistics().open_request_count == 0);
   }
-  [[nodiscard]] std::vector<PodStatus> get_pods() const override { return dispatcher_->get_pods(); }
+  [[nodiscard]] std::vector<PodStatus> get_pods() const override { return gateway_->get_pods(); }
   [[nodiscard]] std::vector<FailureDomain> get_degraded_domains() const override {
-    return dispatcher_->get_degraded_domains();
+    return gateway_->get_degraded_domains();
+  }
+  [[nodiscard]] bool has_all_instances() const override {
+    const std::uint64_t prefill_count =
+        settings_.sharding == Sharding::kStriped ? settings_.pods : settings_.get_rank_count();
+    return gateway_->get_prefill_instance_count() >= prefill_count &&
+           gateway_->get_decode_instance_count() >= settings_.decode_workers;
   }
 
  private:
   const Settings& settings_;
-  std::unique_ptr<Dispatcher> dispatcher_;
+  std::unique_ptr<gateway::Gateway> gateway_;
   std::unique_ptr<http::Server> server_;
+  /// It accepts requests during a drain, because its router has no other proxy.
+  std::unique_ptr<http::Server> proxy_server_;
   std::unique_ptr<Timer> shutdown_timer_;
   bool is_stopping_ = false;
   bool is_accepting_ = true;
@@ -142,12 +168,11 @@ class GatewayService final : public Service {
 void run_tracker(NodeOptions options) {
   Node node(std::move(options));
   const Settings& settings = node.get_options().settings;
-  const serving::FleetOptions fleet = node.get_fleet_options();
   TrackerOptions tracker{.listen_address = {settings.listen_host, settings.port},
-                         .trackers = fleet.trackers,
-                         .secret = fleet.secret,
-                         .failure_scope = fleet.failure_scope,
-                         .on_event = fleet.on_event};
+                         .trackers = node.get_options().trackers,
+                         .secret = read_secret(settings),
+                         .failure_scope = settings.get_failure_scope(),
+                         .on_event = node.get_event_sink()};
   override_duration(tracker.heartbeat_timeout, settings.heartbeat_timeout_ms);
   node.run_service(
       [&](Runtime& runtime) { return std::make_unique<TrackerService>(runtime, tracker); });
@@ -158,73 +183,64 @@ void run_decode_worker(NodeOptions options) {
   Node node(std::move(options));
   const NodeOptions& node_options = node.get_options();
   const Settings& settings = node_options.settings;
-  serving::DecodeWorkerOptions worker{.fleet = node.get_fleet_options(),
-                                      .name = node_options.name,
-                                      .rpc_address = {settings.listen_host, settings.port},
-                                      .advertised_host = node_options.advertised_host};
+  model::DecodeWorkerOptions worker{.engine = create_engine_options(node, settings.port),
+                                    .name = node_options.name};
   override_duration(worker.silence_timeout, settings.silence_timeout_ms);
   if (settings.max_streams) worker.max_stream_count = *settings.max_streams;
+  if (settings.decode_cache_tokens) worker.decode_cache_tokens = *settings.decode_cache_tokens;
   worker.receive_runtimes.resize(
       get_receive_thread_count(get_local_topology(node_options), get_machine_resources()));
   for (Runtime*& runtime : worker.receive_runtimes) runtime = &node.start_runtime();
 
   const TimePoint prefault_start = std::chrono::steady_clock::now();
   BlockPool pool = create_pool(node_options, PoolOwner::kDecodeWorker);
-  // Prefaulting measures the first touches of this machine's memory, unless it is too short to
-  // time.
-  const std::size_t touched_bytes = pool.get_touched_block_count() * settings.block_bytes;
-  if (touched_bytes * worker.first_touch_time_per_byte > std::chrono::milliseconds(100)) {
-    worker.first_touch_time_per_byte = std::min<std::chrono::duration<double>>(
-        worker.first_touch_time_per_byte,
-        (std::chrono::steady_clock::now() - prefault_start) / static_cast<double>(touched_bytes));
-  }
+  worker.first_touch_time_per_byte =
+      estimate_first_touch_time_per_byte(pool.get_touched_block_count() * settings.block_bytes,
+                                         std::chrono::steady_clock::now() - prefault_start);
   node.run_service([&](Runtime& runtime) {
-    return std::make_unique<WorkerService>(serving::create_decode_worker(
-        runtime, node.start_engine(runtime, model::ComputePriority::kDecodeWorker), pool, worker));
+    return std::make_unique<WorkerService>(model::create_decode_worker(
+        runtime, node.start_devices(runtime, model::ComputePriority::kDecodeWorker), pool, worker));
   });
 }
 
-void run_gateway(NodeOptions options) {
+void run_gateway(NodeOptions options, Backend backend) {
   Node node(std::move(options));
   const Settings& settings = node.get_options().settings;
-  serving::DispatcherOptions dispatcher{.fleet = node.get_fleet_options(),
-                                        .is_striped = settings.sharding == Sharding::kStriped};
-  override_duration(dispatcher.admission.max_queue_wait, settings.max_queue_wait_ms);
-  override_duration(dispatcher.silence_timeout, settings.silence_timeout_ms);
+  gateway::GatewayOptions gateway{.trackers = node.get_options().trackers,
+                                  .secret = read_secret(settings),
+                                  .failure_scope = settings.get_failure_scope(),
+                                  .on_event = node.get_event_sink()};
+  http::ServerOptions server{.address = {settings.listen_host, settings.port},
+                             .api_key = read_api_key(settings)};
+  if (backend == Backend::kFake) {
+    gateway.fingerprint = settings.get_model_options().get_fingerprint();
+  } else {
+    // A real model takes images, and its steps are far longer.
+    server.max_body_bytes = std::size_t{32} << 20;
+    gateway.max_queue_wait = std::chrono::seconds(10);
+    gateway.default_timeout = std::chrono::seconds(60);
+  }
+  override_duration(gateway.max_queue_wait, settings.max_queue_wait_ms);
+  override_duration(gateway.silence_timeout, settings.silence_timeout_ms);
   node.run_service([&](Runtime& runtime) {
-    return std::make_unique<GatewayService<serving::Dispatcher>>(
-        runtime, node, serving::create_dispatcher(runtime, dispatcher));
-  });
-}
-
-void run_vllm_gateway(NodeOptions options) {
-  Node node(std::move(options));
-  const serving::FleetOptions fleet = node.get_fleet_options();
-  vllm::GatewayOptions gateway{
-      .trackers = fleet.trackers, .secret = fleet.secret, .on_event = fleet.on_event};
-  override_duration(gateway.max_queue_wait, node.get_options().settings.max_queue_wait_ms);
-  node.run_service([&](Runtime& runtime) {
-    return std::make_unique<GatewayService<vllm::Gateway>>(
-        runtime, node, vllm::create_gateway(runtime, gateway), vllm::kMaxBodyBytes);
+    return std::make_unique<GatewayService>(runtime, node, gateway, server);
   });
 }
 
 void run_prefill_rank(NodeOptions options, const RankOptions& rank) {
   lower_priority(options);
   Node node(std::move(options));
-  const NodeOptions& node_options = node.get_options();
-  const Settings& settings = node_options.settings;
-  const serving::PrefillRankOptions role{.fleet = node.get_fleet_options(),
-                                         .domain = rank.domain,
-                                         .rank = rank.rank,
-                                         .rank_count = settings.ranks_per_pod,
-                                         .rpc_address = {settings.listen_host, rank.rpc_port},
-                                         .data_address = {settings.listen_host, rank.data_port},
-                                         .advertised_host = node_options.advertised_host};
-  BlockPool pool = create_pool(node_options, PoolOwner::kRank);
+  const Settings& settings = node.get_options().settings;
+  const model::PrefillRankOptions role{.engine = create_engine_options(node, rank.agent_port),
+                                       .domain = rank.domain,
+                                       .rank = rank.rank,
+                                       .rank_count = settings.ranks_per_pod,
+                                       .data_address = {settings.listen_host, rank.data_port},
+                                       .group_address = rank.group_address};
+  BlockPool pool = create_pool(node.get_options(), PoolOwner::kRank);
   node.run_service([&](Runtime& runtime) {
-    return std::make_unique<WorkerService>(serving::create_prefill_rank(
-        runtime, node.start_engine(runtime, model::ComputePriority::kRank), pool, role));
+    return std::make_unique<WorkerService>(model::create_prefill_rank(
+        runtime, node.start_devices(runtime, model::ComputePriority::kRank), pool, role));
   });
 }
 

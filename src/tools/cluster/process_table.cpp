@@ -29,11 +29,6 @@ void ProcessTable::add_group(boost::asio::io_context& context, NodeRange members
   groups_.push_back({members, ProcessGroup(context, std::move(callbacks))});
 }
 
-bool ProcessTable::is_any_running() const {
-  return std::any_of(groups_.begin(), groups_.end(),
-                     [](const Group& group) { return group.processes.is_running(); });
-}
-
 NodeRange ProcessTable::get_group_range(NodeRange range) const {
   for (const Group& group : groups_) {
     if (!group.members.overlaps(range)) continue;
@@ -129,19 +124,27 @@ void ProcessTable::set_paused_nodes(std::vector<bool> is_paused) {
   is_paused_ = std::move(is_paused);
 }
 
-void ProcessTable::stop_all(int signal) {
-  // Trackers and gateways go first, so that they do not report the shutdown as failures.
-  std::vector<Group*> groups = find_groups({0, static_cast<std::uint32_t>(nodes_.size())});
-  std::stable_partition(groups.begin(), groups.end(), [this](const Group* group) {
-    const Target::Kind kind = nodes_[group->members.begin].target.kind;
-    return kind == Target::Kind::kTracker || kind == Target::Kind::kGateway;
-  });
-  for (Group* group : groups) {
-    group->is_start_pending = false;
-    group->is_stopping = true;
+void ProcessTable::stop_next_stage(int signal) {
+  std::vector<Group*> observers;
+  std::vector<Group*> others;
+  for (Group& group : groups_) {
+    group.is_start_pending = false;
+    group.is_stopping = true;
+    if (!group.processes.is_running()) continue;
+    const Target::Kind kind = nodes_[group.members.begin].target.kind;
+    const bool is_observer = kind == Target::Kind::kTracker || kind == Target::Kind::kGateway;
+    (is_observer ? observers : others).push_back(&group);
+  }
+  stopping_stage_ = observers.empty() ? others : observers;
+  for (Group* group : stopping_stage_) {
     group->processes.send_signal(signal);
     group->processes.send_signal(SIGCONT);
   }
+}
+
+bool ProcessTable::is_stage_stopping() const {
+  return std::ranges::any_of(stopping_stage_,
+                             [](const Group* group) { return group->processes.is_running(); });
 }
 
 void ProcessTable::start_group(Group& group, bool awaits_fleet) {

@@ -23,7 +23,6 @@ class ProcessTable {
   ProcessTable(boost::asio::io_context& context, ClusterPlan& plan, Callbacks callbacks);
 
   [[nodiscard]] const std::vector<NodeInfo>& get_nodes() const { return nodes_; }
-  [[nodiscard]] bool is_any_running() const;
   /// Widens `range` to whole groups.
   [[nodiscard]] NodeRange get_group_range(NodeRange range) const;
 
@@ -42,8 +41,12 @@ class ProcessTable {
   void reset_connections(NodeRange range) const;
   /// Stops or continues processes to match `is_paused`, also those that start later.
   void set_paused_nodes(std::vector<bool> is_paused);
-  /// Signals every process, continues the paused ones, and cancels every pending start.
-  void stop_all(int signal);
+  /// Signals the processes of the first stage that has any, continues the paused ones among them,
+  /// and cancels every pending start. Trackers and gateways are the first stage, so that they do
+  /// not report the shutdown of the others as failures.
+  void stop_next_stage(int signal);
+  /// Whether a process that `stop_next_stage` has signalled is still running.
+  [[nodiscard]] bool is_stage_stopping() const;
 
  private:
   struct Group {
@@ -68,6 +71,7 @@ class ProcessTable {
   std::vector<NodeInfo> nodes_;
   std::vector<bool> is_paused_;
   std::deque<Group> groups_;
+  std::vector<Group*> stopping_stage_;
 };
 
 }  // namespace kvhandoff::cluster

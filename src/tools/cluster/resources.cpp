@@ -168,8 +168,8 @@ std::uint32_t get_bulk_thread_count(const Settings& settings, const MachineResou
 
 std::uint32_t get_receive_thread_count(const Settings& settings, const MachineResources& machine) {
   if (settings.receive_threads) return *settings.receive_threads;
-  // A second attempt sends a large state from all ranks of a pod at once, which one thread receives
-  // no faster than the worker could compute it.
+  // Several ranks send to a worker at once, and one thread receives a large state no faster than
+  // one rank computes it.
   if (const std::uint32_t count = get_bulk_thread_count(settings, machine); count >= 2)
     return count;
   // One stream for each stripe, or else for each two of the ranks that a worker serves on average.

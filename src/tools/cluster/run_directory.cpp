@@ -55,6 +55,7 @@ json::object format_process(const NodeInfo& node) {
                        {"log_file", node.log_file.string()}};
   if (node.admin_address) process["admin_url"] = format_url(*node.admin_address);
   if (node.service_address) process["address"] = node.service_address->to_string();
+  if (node.api_address) process["api_address"] = node.api_address->to_string();
   if (node.data_address) process["data_address"] = node.data_address->to_string();
   if (!node.event_file.empty()) process["event_file"] = node.event_file.string();
   return process;
@@ -75,6 +76,7 @@ NodeInfo parse_process(const json::object& process) {
           .is_ready = process.at("ready").as_bool(),
           .admin_address = get_address("admin_url"),
           .service_address = get_address("address"),
+          .api_address = get_address("api_address"),
           .data_address = get_address("data_address"),
           .event_file = get_text("event_file"),
           .log_file = get_text("log_file")};

@@ -27,8 +27,10 @@ struct NodeInfo {
   bool is_ready = false;
   /// A supervisor has no address.
   std::optional<Address> admin_address;
-  /// A tracker's port, the RPC port of a rank or decode worker, or a gateway's API.
+  /// A tracker's port, the agent of a rank or decode worker, or a gateway's API.
   std::optional<Address> service_address;
+  /// The OpenAI API of a rank or decode worker.
+  std::optional<Address> api_address{};
   /// Ranks only.
   std::optional<Address> data_address;
   /// Empty for a supervisor. All are in `RUN_DIRECTORY/events`.

@@ -18,6 +18,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::uint64_t kMaxPoolBytes = std::uint64_t{1} << 40;
+constexpr std::uint64_t kMaxCacheTokens = std::uint64_t{1} << 40;
 constexpr std::uint64_t kMaxTimeoutMs = 3'600'000;
 
 template <typename T>
@@ -102,6 +103,19 @@ SettingDefinition define_text(std::string_view name, std::string Settings::*memb
               }};
 }
 
+SettingDefinition define_host(std::string_view name, std::string Settings::*member,
+                              std::string_view description) {
+  SettingDefinition definition = define_text(name, member, "HOST", description);
+  definition.assign = [=](Settings& settings, const json::value& value) {
+    try {
+      settings.*member = Address::parse_host(json::value_to<std::string>(value));
+    } catch (const std::exception&) {
+      throw std::invalid_argument("a host name or an IP address without a port");
+    }
+  };
+  return definition;
+}
+
 std::vector<SettingDefinition> create_definitions() {
   using S = Settings;
   return {
@@ -118,9 +132,17 @@ std::vector<SettingDefinition> create_definitions() {
                     "CPU time of prefill; default 110 x kv_bytes_per_token / 131072"),
       define_number("decode_step_us", &S::decode_step_us, 0, model::kMaxDecodeStepUs,
                     "Device time of a decode step; default 20000 x kv_bytes_per_token / 131072"),
+      define_number("decode_cache_tokens", &S::decode_cache_tokens, 2, kMaxCacheTokens,
+                    "Prompt and output tokens that a decode worker's open responses may hold"),
+      define_number("prefix_cache_tokens", &S::prefix_cache_tokens, 0, kMaxCacheTokens,
+                    "Recent prompt tokens that cost an engine no prefill time again"),
+      define_choice(
+          "engine_protocol", &S::engine_protocol,
+          {{"multiplexed", agent::ApiProtocol::kMultiplexed}, {"http", agent::ApiProtocol::kHttp}},
+          "Carries the engines' API: one connection for each gateway, or for each request"),
       define_choice("sharding", &S::sharding,
                     {{"single", Sharding::kSingle}, {"striped", Sharding::kStriped}},
-                    "Serve a handoff from one rank, or from all ranks of a pod"),
+                    "Each rank is a prefill instance, or each pod is a tensor-parallel one"),
       define_choice("transport", &S::transport,
                     {{"tcp", Transport::kTcp}, {"ucx", Transport::kUcx}}, "Carries KV blocks"),
       define_choice("liveness", &S::liveness,
@@ -133,7 +155,7 @@ std::vector<SettingDefinition> create_definitions() {
           "admission", &S::admission,
           {{"domain-loss", Admission::kDomainLoss}, {"queue-limit", Admission::kQueueLimit}},
           "Has no effect; it is accepted so that older settings still load"),
-      define_text("listen_host", &S::listen_host, "HOST",
+      define_host("listen_host", &S::listen_host,
                   "The address to bind; `up` applies it to the gateways' API only"),
       define_number("port", &S::port, 0, 65535, "The first gateway's port; 0 picks a free one"),
       define_number("pool_bytes", &S::pool_bytes, 1, kMaxPoolBytes,
@@ -147,7 +169,7 @@ std::vector<SettingDefinition> create_definitions() {
                     net::to_milliseconds(LoaderOptions{}.stall_timeout),
                     "A load falls back when its data connection is silent for this long"),
       define_number("heartbeat_timeout_ms", &S::heartbeat_timeout_ms, 200, kMaxTimeoutMs,
-                    "A tracker votes against a pod when a rank is silent for this long"),
+                    "A pod is quarantined when a rank is silent for this long"),
       define_number("max_queue_wait_ms", &S::max_queue_wait_ms, 1, kMaxTimeoutMs,
                     "The longest wait for a rank that a gateway accepts under sustained load"),
       define_number("drain_timeout_ms", &S::drain_timeout_ms, 0, kMaxTimeoutMs,

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "backends/fake/fake_model.h"
+#include "kvhandoff/agent/agent.h"
 #include "kvhandoff/event_loop.h"
 
 namespace kvhandoff::cluster {
@@ -31,6 +32,9 @@ struct Settings {
   std::uint64_t block_bytes = std::uint64_t{2} << 20;
   std::optional<double> prefill_us_per_token;
   std::optional<double> decode_step_us;
+  std::optional<std::uint64_t> decode_cache_tokens;
+  std::uint64_t prefix_cache_tokens = 0;
+  agent::ApiProtocol engine_protocol = agent::ApiProtocol::kMultiplexed;
   Sharding sharding = Sharding::kSingle;
   Transport transport = Transport::kTcp;
   Liveness liveness = Liveness::kDomain;

@@ -256,7 +256,7 @@ std::string format_status(const StatusReport& report) {
 std::string format_status(const NodeStatus& status) {
   std::string text =
       fmt::format("{} is {}\n", status.node, status.is_ready ? "ready" : "not ready");
-  for (const auto& [name, value] : status.gauges) text += fmt::format("  {:<24}{}\n", name, value);
+  for (const auto& [name, value] : status.gauges) text += fmt::format("  {:<27} {}\n", name, value);
   if (status.pods.empty()) return text + "\nIt lists no pod.\n";
 
   std::map<std::string, std::vector<std::string>> cells_by_host;

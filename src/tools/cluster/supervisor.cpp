@@ -13,6 +13,7 @@
 #include "os/signals.h"
 #include "tools/cluster/node_roles.h"
 #include "tools/cluster/notification.h"
+#include "tools/cluster/port_reservation.h"
 #include "tools/telemetry/line_writer.h"
 
 namespace kvhandoff::cluster {
@@ -27,18 +28,22 @@ std::string get_rank_name(const PodOptions& options, std::uint32_t rank) {
   return fmt::format("{}/rank/{}", options.domain.pod, rank);
 }
 
-[[noreturn]] void run_rank_process(const PodOptions& options, std::uint32_t rank) {
+[[noreturn]] void run_rank_process(const PodOptions& options, std::uint32_t rank,
+                                   const std::optional<Address>& group_address) {
   const auto ports = std::span(options.ports).subspan(rank * kPortsPerRank, kPortsPerRank);
   NodeOptions node = options.node;
   node.name = get_rank_name(options, rank);
   node.admin_port = ports[2];
+  if (!options.api_ports.empty()) node.api_port = options.api_ports[rank];
   node.member_index = rank + 1;
   node.event_file =
       boost::replace_all_copy(node.event_file.string(), "{rank}", std::to_string(rank));
   try {
-    run_prefill_rank(
-        node,
-        {.domain = options.domain, .rank = rank, .data_port = ports[0], .rpc_port = ports[1]});
+    run_prefill_rank(node, {.domain = options.domain,
+                            .rank = rank,
+                            .data_port = ports[0],
+                            .agent_port = ports[1],
+                            .group_address = group_address});
   } catch (const std::exception& error) {
     telemetry::print_error_line(fmt::format("error: {}: {}", node.name, error.what()));
     ::_exit(EXIT_FAILURE);
@@ -57,13 +62,13 @@ class Supervisor {
   }
 
   /// The ranks do not exec, which saves loading the shared libraries in each of them.
-  void start_ranks() {
+  void start_ranks(const std::optional<Address>& group_address) {
     const int supervisor_pid = ::getpid();
     for (std::uint32_t rank = 0; rank < options_.node.settings.ranks_per_pod; ++rank) {
       const int pid = os::check_system_call(::fork(), "cannot start a rank");
       if (pid == 0) {
         os::set_parent_death_signal(supervisor_pid);
-        run_rank_process(options_, rank);
+        run_rank_process(options_, rank, group_address);
       }
       ranks_by_pid_[pid] = rank;
       notify_launcher({.member_index = rank + 1, .pid = pid});
@@ -145,8 +150,15 @@ bool run_pod(const PodOptions& options) {
                                             rank_count, kPortsPerRank * rank_count,
                                             options.ports.size()));
   }
+  if (!options.api_ports.empty() && options.api_ports.size() != rank_count) {
+    throw std::invalid_argument(fmt::format("ranks_per_pod {0} requires {0} API ports, not {1}",
+                                            rank_count, options.api_ports.size()));
+  }
+  // The ranks of a tensor-parallel instance meet at a loopback port.
+  std::optional<PortReservation> group_port;
+  if (options.node.settings.sharding == Sharding::kStriped) group_port = bind_port({});
   Supervisor supervisor(options);
-  supervisor.start_ranks();
+  supervisor.start_ranks(group_port ? std::optional(group_port->address) : std::nullopt);
   return supervisor.wait_for_ranks();
 }
 

@@ -6,7 +6,7 @@
 
 namespace kvhandoff::cluster {
 
-/// The ports of one rank: data, RPC and admin, in this order.
+/// The ports of one rank: data, agent and admin, in this order.
 inline constexpr std::size_t kPortsPerRank = 3;
 
 struct PodOptions {
@@ -15,6 +15,8 @@ struct PodOptions {
   FailureDomain domain;
   /// kPortsPerRank for each rank. A port of 0 picks a free one.
   std::vector<std::uint16_t> ports;
+  /// One for each rank. Empty picks free ones.
+  std::vector<std::uint16_t> api_ports;
 };
 
 /// Forks one process for each rank and supervises them, so that they share a fate: if one fails,

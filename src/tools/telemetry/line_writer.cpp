@@ -29,7 +29,7 @@ constexpr std::size_t kMaxQueuedDescriptorBytes = std::size_t{1} << 20;
 constexpr auto kExitTimeout = std::chrono::milliseconds(500);
 /// A line is written after this delay, with those that have followed it. A timer wakes the writer
 /// thread, so that it neither preempts the producer nor wakes for each line of a burst.
-constexpr std::chrono::nanoseconds kBatchDelay = std::chrono::milliseconds(1);
+constexpr std::chrono::nanoseconds kBatchDelay = std::chrono::milliseconds(10);
 /// A delay of 0 would disarm the timer.
 constexpr std::chrono::nanoseconds kMinDelay{1};
 /// With O_NONBLOCK, opening a FIFO that has no reader fails instead of blocking.

@@ -10,52 +10,89 @@ namespace kvhandoff::simulation {
 /// Receives a description of a broken promise.
 using ViolationSink = std::function<void(std::string)>;
 
-/// Sends one request to a gateway, and checks each token against the reference model.
-class Client final : private serving::GenerationObserver {
+struct ClientRequest {
+  std::string request_id;
+  /// A chat request has one word for each of these but the first, so it has as many tokens.
+  std::vector<model::Token> prompt;
+  std::uint32_t max_tokens = 1;
+  /// Above 0, the request resumes a stream with Last-Event-ID.
+  std::uint32_t first_token_index = 0;
+  /// For the whole response. Empty selects the default.
+  std::optional<Duration> timeout{};
+  bool is_streaming = true;
+  bool is_chat = false;
+  /// Further members of the body, each followed by a comma.
+  std::string extra_fields{};
+  std::vector<http::Header> extra_headers{};
+};
+
+enum class ErrorKind {
+  kPromptTooLarge,
+  kTimeoutTooShort,
+  kOverloaded,
+  kNoDecodeWorker,
+  /// The request was accepted, and then lost.
+  kFailed,
+  /// The gateway has relayed an error that an `ApiServer` injected.
+  kInjected,
+};
+
+/// Sends one request to a gateway over HTTP, and checks each token against the reference model. Its
+/// connection has no delay and no faults.
+class Client {
  public:
   enum class State { kWaiting, kStreaming, kCompleted, kError, kDisconnected };
 
-  Client(World& world, const Member& gateway, const model::ModelOptions& model,
-         serving::GenerationRequest request, ViolationSink on_violation);
+  Client(Fleet& fleet, const Member& gateway, const ClientRequest& request,
+         ViolationSink on_violation);
 
-  /// Cancels the request as soon as the gateway runs.
-  void cancel_request();
-  /// Breaks the connection now, because the gateway ends.
+  /// Closes the connection, which cancels the request.
   void disconnect();
 
   [[nodiscard]] const Member& get_gateway() const { return gateway_; }
   [[nodiscard]] const std::string& get_request_id() const { return request_id_; }
+  [[nodiscard]] std::size_t get_prompt_token_count() const { return prompt_token_count_; }
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool has_ended() const { return state_ >= State::kCompleted; }
   [[nodiscard]] bool has_used_transfer() const { return used_transfer_; }
   [[nodiscard]] const std::string& get_pod() const { return pod_; }
   [[nodiscard]] std::uint32_t get_next_token_index() const { return next_token_index_; }
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] TimePoint get_first_token_time() const { return first_token_time_; }
-  [[nodiscard]] std::optional<serving::GenerationError::Kind> get_error_kind() const {
-    return error_kind_;
-  }
+  [[nodiscard]] TimePoint get_end_time() const { return end_time_; }
+  [[nodiscard]] Duration get_max_token_gap() const { return max_token_gap_; }
+  [[nodiscard]] std::optional<ErrorKind> get_error_kind() const { return error_kind_; }
 
  private:
-  void on_start(bool used_transfer, const std::string& pod) override;
-  void on_token(std::uint32_t token_index, model::Token token) override;
-  void on_error(const serving::GenerationError& error, const std::string& pod) override;
+  void read_response();
+  void read_events(std::string& body);
+  /// `text` is the body of a response without a stream, or the data of one event.
+  void read_object(std::string_view text);
+  void check_tokens(std::string_view text);
+  void record_error(std::string_view code);
   void expect(bool condition, std::string_view message);
   void end_request(State state);
 
-  World& world_;
+  Runtime& runtime_;
   const Member& gateway_;
-  Process& process_;
   const std::string request_id_;
+  const std::size_t prompt_token_count_;
   const std::uint32_t max_tokens_;
+  const bool is_streaming_;
   const model::Decoder reference_;
   const ViolationSink on_violation_;
-  std::unique_ptr<serving::Generation> generation_;
+  std::unique_ptr<http::Exchange> exchange_;
   State state_ = State::kWaiting;
   std::uint32_t next_token_index_;
+  bool has_done_event_ = false;
   bool used_transfer_ = false;
   std::string pod_;
+  const TimePoint start_time_ = runtime_.get_time();
   TimePoint first_token_time_;
-  std::optional<serving::GenerationError::Kind> error_kind_;
+  TimePoint last_token_time_;
+  TimePoint end_time_;
+  Duration max_token_gap_{};
+  std::optional<ErrorKind> error_kind_;
 };
 
 }  // namespace kvhandoff::simulation

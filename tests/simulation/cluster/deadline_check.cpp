@@ -34,6 +34,7 @@ class DeadlineCheck final : public Check {
     }
     if (event.name == "admit") {
       request->second.is_accepted = true;
+      request->second.worker_deadline = *event.deadline - member.process->get_clock_offset();
       request->second.worker_nodes.push_back(&member.process->get_node());
     }
     if (event.name == "first_token") request->second.has_first_token = true;
@@ -63,6 +64,7 @@ class DeadlineCheck final : public Check {
     const Member* gateway = nullptr;
     TimePoint start_time;
     TimePoint deadline;
+    TimePoint worker_deadline{};
     /// The nodes of the workers that accepted it.
     std::vector<const Node*> worker_nodes{};
     bool is_accepted = false;
@@ -79,10 +81,12 @@ class DeadlineCheck final : public Check {
            });
   }
 
-  /// Whether the network lost a packet between the gateway and a worker of `request` during its
-  /// life. That is a fault of the worker's path, after which a request may end late or fail. No
-  /// slack at admission could cover it, because the worker cannot know how late a dispatch is.
+  /// Whether a retransmission between the gateway and a worker of `request` delayed the dispatch,
+  /// which shifts the worker's deadline, or else a first token that the worker has sent.
   [[nodiscard]] static bool is_delayed_by_loss(const Request& request) {
+    if (request.worker_deadline <= request.deadline + kDelayAllowance && !request.has_first_token) {
+      return false;
+    }
     const auto& times = request.gateway->process->get_node().retransmission_times;
     return std::ranges::any_of(request.worker_nodes, [&](const Node* worker) {
       return times.contains(worker) && times.at(worker) >= request.start_time;

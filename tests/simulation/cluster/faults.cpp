@@ -17,6 +17,22 @@ bool ends_with_restart(FaultKind kind) {
   return kind <= FaultKind::kDrain;
 }
 
+/// The processes of `member` that a pause of `kind` stops.
+std::vector<Process*> select_processes(FaultKind kind, const Member& member) {
+  std::vector<Process*> processes;
+  if (kind != FaultKind::kPauseApi) processes.push_back(member.process);
+  if (kind != FaultKind::kPauseEngine && member.api_server) {
+    processes.push_back(&member.api_server->get_process());
+  }
+  return processes;
+}
+
+/// Returns what resumes them.
+Task pause_processes(const std::vector<Process*>& processes) {
+  std::ranges::for_each(processes, &Process::pause);
+  return [processes] { std::ranges::for_each(processes, &Process::resume); };
+}
+
 }  // namespace
 
 const FaultTraits& get_traits(FaultKind kind) {
@@ -37,11 +53,17 @@ const FaultTraits& get_traits(FaultKind kind) {
       {"corrupt_data", kQuarantined, kNone},
       {"repeated_pause", kDead, kNone},
       {"slow_link", kQuarantined, kQuarantined},
-      {"packet_loss", kDead, kDead},
+      {"packet_loss", kQuarantined, kQuarantined},
       {"mtu_black_hole", kQuarantined, kQuarantined},
       {"block_rpc_port", kNone, kDead},
       {"throttle_compute", kNone, kNone},
       {"hang_compute", kNone, kNone},
+      {"compile", kNone, kNone},
+      {"cpu_contention", kNone, kNone},
+      {"pause_engine", kDead, kNone},
+      {"pause_api", kNone, kNone},
+      {"delay_tokenizer", kNone, kNone},
+      {"fail_requests", kNone, kNone},
       {"delay_lookups", kNone, kNone},
       {"fail_lookups", kNone, kNone},
       {"scale_down", kNone, kNone},
@@ -63,6 +85,14 @@ std::string describe_fault(const Fault& fault) {
     parameter = fmt::format("above {} B", fault.max_write_bytes);
   } else if (kind == FaultKind::kThrottleCompute) {
     parameter = fmt::format("{} times", fault.compute_slowdown);
+  } else if (kind == FaultKind::kCompile) {
+    parameter = fmt::format("{} ms", fault.compile_time / 1ms);
+  } else if (kind == FaultKind::kCpuContention) {
+    parameter = fmt::format("{} programs", fault.program_count);
+  } else if (kind == FaultKind::kDelayTokenizer) {
+    parameter = fmt::format("{} ms", fault.tokenizer_delay / 1ms);
+  } else if (kind == FaultKind::kFailRequests) {
+    parameter = fmt::format("status {}", fault.api_status);
   } else if (kind == FaultKind::kScaleUp && fault.has_other_model) {
     parameter = "with another model";
   }
@@ -128,10 +158,11 @@ Task FaultInjector::apply_fault(const FaultRecord& record, Member& member) {
       });
       return nullptr;
     case FaultKind::kPause:
-      process.pause();
-      return [&process] { process.resume(); };
+    case FaultKind::kPauseEngine:
+    case FaultKind::kPauseApi:
+      return pause_processes(select_processes(kind, member));
     case FaultKind::kRepeatedPause:
-      repeat_pauses(record, process);
+      repeat_pauses(record, select_processes(kind, member));
       return nullptr;
     case FaultKind::kPartition:
     case FaultKind::kPartitionOutbound:
@@ -195,20 +226,24 @@ void FaultInjector::set_conditions(const Fault& fault, const Member& member, Nod
   }
   set_value(kThrottleCompute, host.compute_slowdown, fault.compute_slowdown, 1);
   set_value(kHangCompute, host.is_compute_hung, true);
+  set_value(kCompile, host.compile_time, fault.compile_time);
+  set_value(kCpuContention, fleet_.get_shared_cpus().program_count, fault.program_count);
+  set_value(kDelayTokenizer, host.tokenizer_delay, fault.tokenizer_delay);
+  set_value(kFailRequests, host.api_status, fault.api_status);
   set_value(kDelayLookups, host.lookup_delay, fault.lookup_delay);
   set_value(kFailLookups, host.fails_lookups, true);
 }
 
-void FaultInjector::repeat_pauses(const FaultRecord& record, Process& process) {
+void FaultInjector::repeat_pauses(const FaultRecord& record,
+                                  const std::vector<Process*>& processes) {
   const Duration remaining_time = record.end_time - world_.get_time();
   if (remaining_time <= Duration::zero()) return;
-  process.pause();
-  world_.schedule_task(
-      std::min(record.fault.pause_time, remaining_time), [this, &record, &process] {
-        process.resume();
-        world_.schedule_task(record.fault.pause_time / 8,
-                             [this, &record, &process] { repeat_pauses(record, process); });
-      });
+  const Task resume = pause_processes(processes);
+  world_.schedule_task(std::min(record.fault.pause_time, remaining_time), [=, this, &record] {
+    resume();
+    world_.schedule_task(record.fault.pause_time / 8,
+                         [=, this, &record] { repeat_pauses(record, processes); });
+  });
 }
 
 void FaultInjector::exit_when_drained(Member& member, const Process& process) {
@@ -225,7 +260,8 @@ TimePoint FaultInjector::get_resume_time(const Member& member) const {
   TimePoint resume_time;
   for (const FaultRecord& record : records_) {
     const FaultKind kind = record.fault.kind;
-    if ((kind == FaultKind::kPause || kind == FaultKind::kRepeatedPause) &&
+    if ((kind == FaultKind::kPause || kind == FaultKind::kRepeatedPause ||
+         kind == FaultKind::kPauseEngine) &&
         std::ranges::count(record.targets, &member) > 0) {
       resume_time = std::max(resume_time, record.end_time);
     }

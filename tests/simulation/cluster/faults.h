@@ -33,10 +33,21 @@ enum class FaultKind {
   kPacketLoss,
   /// Holds each write above `max_write_bytes`.
   kMtuBlackHole,
-  /// Holds the traffic to the target's own port, but not to its data port.
+  /// Holds the traffic to the port of the target's tracker or agent, but to no other.
   kBlockRpcPort,
   kThrottleCompute,
   kHangCompute,
+  /// The target's next kernel, if it starts during the fault, takes `compile_time` longer.
+  kCompile,
+  /// Runs `program_count` other programs on the CPUs of `Topology::shared_cpu_count`.
+  kCpuContention,
+  /// This fault and the next three need `Topology::has_api_servers`. It pauses only the engine.
+  kPauseEngine,
+  kPauseApi,
+  /// Each request reaches the engine after `tokenizer_delay`.
+  kDelayTokenizer,
+  /// Each request gets `api_status` at once, while the health check passes.
+  kFailRequests,
   kDelayLookups,
   kFailLookups,
   /// Drains the target, which never returns.
@@ -80,9 +91,17 @@ struct Fault {
   std::size_t max_write_bytes = 9000;
   int compute_slowdown = 5;
   Duration lookup_delay = std::chrono::seconds(5);
+  Duration compile_time = std::chrono::seconds(3);
+  int program_count = 1;
+  Duration tokenizer_delay = std::chrono::milliseconds(2500);
+  unsigned api_status = 503;
   /// Scale-ups only: the new node runs another model.
   bool has_other_model = false;
 };
+
+[[nodiscard]] inline bool needs_api_server(FaultKind kind) {
+  return kind >= FaultKind::kPauseEngine && kind <= FaultKind::kFailRequests;
+}
 
 /// The kind, the target and the parameters that apply, for a trace.
 [[nodiscard]] std::string describe_fault(const Fault& fault);
@@ -114,7 +133,7 @@ class FaultInjector {
   Task block_links(const FaultRecord& record, const Node& node);
   /// Starts or ends a fault that is a condition of `node`.
   void set_conditions(const Fault& fault, const Member& member, Node& node, bool is_active);
-  void repeat_pauses(const FaultRecord& record, Process& process);
+  void repeat_pauses(const FaultRecord& record, const std::vector<Process*>& processes);
   void restart_targets(FaultRecord& record);
   void exit_when_drained(Member& member, const Process& process);
 

@@ -4,16 +4,14 @@
 
 #include <algorithm>
 
-#include "backends/fake/fake_engine.h"
-#include "serving/engine_roles.h"
-#include "simulation/world/virtual_device.h"
-
 namespace kvhandoff::simulation {
 
 namespace {
 
 constexpr std::uint16_t kFirstPort = 7000;
 constexpr std::uint16_t kDataPort = 8000;
+constexpr std::uint16_t kApiPort = 8100;
+constexpr std::uint16_t kGroupPort = 8200;
 
 std::string get_dns_name(const Member& tracker) {
   return tracker.name + ".cluster.test";
@@ -123,15 +121,18 @@ std::set<std::string> Fleet::get_serving_pods() const {
 bool Fleet::is_healthy() {
   const std::size_t worker_count =
       std::ranges::count_if(get_members(RoleKind::kWorker), &Member::should_serve);
-  return std::ranges::all_of(get_members(RoleKind::kGateway), [&](const Member* gateway) {
-    if (!gateway->is_alive()) return true;
-    const serving::Dispatcher& dispatcher = gateway->get_dispatcher();
+  const std::set<std::string> serving_pods = get_serving_pods();
+  const std::size_t prefill_count =
+      serving_pods.size() * (topology_.is_striped ? 1 : topology_.ranks_per_pod);
+  return std::ranges::all_of(get_members(RoleKind::kGateway), [&](const Member* member) {
+    if (!member->is_alive()) return true;
+    const gateway::Gateway& gateway = member->get_gateway();
     std::set<std::string> healthy_pods;
-    for (const PodStatus& status : dispatcher.get_pods()) {
+    for (const PodStatus& status : gateway.get_pods()) {
       if (status.verdict == Verdict::kHealthy) healthy_pods.insert(status.domain.pod);
     }
-    return healthy_pods == get_serving_pods() &&
-           dispatcher.get_connected_worker_count() == worker_count;
+    return healthy_pods == serving_pods && gateway.get_prefill_instance_count() == prefill_count &&
+           gateway.get_decode_instance_count() == worker_count;
   });
 }
 
@@ -186,73 +187,100 @@ void Fleet::kill_member(Member& member, bool cuts_power) {
     member.process->kill();
   }
   destroy_role(member);
+  member.api_server.reset();
   member.pool.reset();
 }
 
 void Fleet::exit_member(Member& member) {
   destroy_role(member);
   member.process->kill();
+  member.api_server.reset();
   member.pool.reset();
 }
 
 void Fleet::destroy_role(Member& member) const {
   observer_.on_stop(member);
+  member.server.reset();
   member.role.reset();
   member.tracker.reset();
 }
 
 void Fleet::create_role(Member& member) {
   Process& process = *member.process;
-  model::ModelOptions model_options = topology_.model;
-  if (member.has_other_model) ++model_options.kv_bytes_per_token;
-  const serving::FleetOptions fleet{.model = model_options.get_profile(),
-                                    .trackers = tracker_addresses_,
-                                    .secret = topology_.secret,
-                                    .failure_scope = topology_.failure_scope,
-                                    .on_event = [this, &member, &process](const Event& event) {
-                                      if (process.is_alive()) observer_.on_event(member, event);
-                                    }};
-  const auto create_pool = [&](std::size_t block_count) -> BlockPool& {
-    const std::size_t block_bytes = topology_.model.block_bytes;
-    member.pool =
-        std::make_unique<BlockPool>(BlockPoolOptions{.block_bytes = block_bytes,
-                                                     .capacity_bytes = block_count * block_bytes,
-                                                     .is_unpinned = true});
-    return *member.pool;
+  const EventSink on_event = [this, &member, &process](const Event& event) {
+    if (process.is_alive()) observer_.on_event(member, event);
   };
-  auto device = std::make_unique<VirtualDevice>(world_.get_network(), process);
-
-  switch (member.kind) {
-    case RoleKind::kTracker:
-      member.tracker =
-          std::make_unique<Tracker>(process, TrackerOptions{.listen_address = member.address,
-                                                            .trackers = fleet.trackers,
-                                                            .secret = fleet.secret,
-                                                            .failure_scope = fleet.failure_scope,
-                                                            .on_event = fleet.on_event});
-      break;
-    case RoleKind::kRank:
-      member.role = serving::create_prefill_rank(
-          process, model::create_fake_engine(process, std::move(device), model_options),
-          create_pool(topology_.rank_pool_blocks),
-          {.fleet = fleet,
-           .domain = member.domain,
-           .rank = member.rank,
-           .rank_count = static_cast<std::uint32_t>(topology_.ranks_per_pod),
-           .rpc_address = member.address,
-           .data_address = member.data_address});
-      break;
-    case RoleKind::kWorker:
-      member.role = serving::create_decode_worker(
-          process, model::create_fake_engine(process, std::move(device), model_options),
-          create_pool(topology_.worker_pool_blocks),
-          {.fleet = fleet, .name = member.advertised_name, .rpc_address = member.address});
-      break;
-    case RoleKind::kGateway:
-      member.role =
-          serving::create_dispatcher(process, {.fleet = fleet, .is_striped = topology_.is_striped});
-      break;
+  if (member.kind == RoleKind::kTracker) {
+    member.tracker =
+        std::make_unique<Tracker>(process, TrackerOptions{.listen_address = member.address,
+                                                          .trackers = tracker_addresses_,
+                                                          .secret = topology_.secret,
+                                                          .failure_scope = topology_.failure_scope,
+                                                          .on_event = on_event});
+  } else if (member.kind == RoleKind::kGateway) {
+    member.role = gateway::create_gateway(
+        process,
+        {.trackers = tracker_addresses_,
+         .secret = topology_.secret,
+         .fingerprint = topology_.accepts_any_model ? "" : topology_.model.get_fingerprint(),
+         .failure_scope = topology_.failure_scope,
+         .max_queue_wait = topology_.max_queue_wait,
+         .default_timeout = topology_.default_timeout,
+         .max_total_body_bytes = topology_.max_total_body_bytes,
+         .on_event = on_event});
+    member.server_runtime = std::make_unique<LoopbackRuntime>(world_, process);
+    member.server = http::start_server(
+        *member.server_runtime, {.address = member.address, .max_connection_count = 1'000'000});
+    member.get_gateway().add_routes(*member.server);
+  } else {
+    create_engine(member, on_event);
   }
+}
+
+void Fleet::create_engine(Member& member, EventSink on_event) {
+  model::EngineOptions options{.model = topology_.model,
+                               .trackers = tracker_addresses_,
+                               .secret = topology_.secret,
+                               .failure_scope = topology_.failure_scope,
+                               .agent_address = member.address,
+                               .api_port = kApiPort,
+                               .api_protocol = topology_.api_protocol,
+                               .prefix_cache_tokens = topology_.prefix_cache_tokens,
+                               .on_event = std::move(on_event)};
+  if (member.has_other_model) ++options.model.kv_bytes_per_token;
+  if (topology_.has_api_servers && (member.rank == 0 || !topology_.is_striped)) {
+    member.api_server =
+        std::make_unique<ApiServer>(world_, *member.process, options, topology_.api_start_delay);
+  }
+  Runtime& runtime = member.api_server ? member.api_server->get_engine_runtime() : *member.process;
+  const bool is_rank = member.kind == RoleKind::kRank;
+  const std::size_t block_count =
+      is_rank ? topology_.rank_pool_blocks : topology_.worker_pool_blocks;
+  member.pool = std::make_unique<BlockPool>(
+      BlockPoolOptions{.block_bytes = options.model.block_bytes,
+                       .capacity_bytes = block_count * options.model.block_bytes,
+                       .is_unpinned = true});
+  model::Devices devices{
+      std::make_unique<VirtualDevice>(world_.get_network(), *member.process, shared_cpus_)};
+  if (!is_rank) {
+    member.role =
+        model::create_decode_worker(runtime, std::move(devices), *member.pool,
+                                    {.engine = options,
+                                     .name = member.advertised_name,
+                                     .max_stream_count = topology_.max_stream_count,
+                                     .decode_cache_tokens = topology_.decode_cache_tokens});
+    return;
+  }
+  model::PrefillRankOptions rank_options{
+      .engine = options,
+      .domain = member.domain,
+      .rank = member.rank,
+      .rank_count = static_cast<std::uint32_t>(topology_.ranks_per_pod),
+      .data_address = member.data_address};
+  if (topology_.is_striped) {
+    rank_options.group_address = {get_pod_members(member).front()->address.host, kGroupPort};
+  }
+  member.role = model::create_prefill_rank(runtime, std::move(devices), *member.pool, rank_options);
 }
 
 }  // namespace kvhandoff::simulation

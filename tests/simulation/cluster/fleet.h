@@ -8,9 +8,10 @@
 #include <vector>
 
 #include "backends/fake/fake_model.h"
+#include "gateway/gateway.h"
 #include "kvhandoff/tracker.h"
-#include "serving/roles.h"
-#include "simulation/world/world.h"
+#include "simulation/cluster/api_server.h"
+#include "simulation/world/virtual_device.h"
 
 namespace kvhandoff::simulation {
 
@@ -26,7 +27,24 @@ struct Topology {
       .kv_bytes_per_token = 8, .block_bytes = 512, .prefill_us_per_token = 1000};
   std::size_t rank_pool_blocks = 64;
   std::size_t worker_pool_blocks = 64;
+  /// These three are the engines' options of the same names.
+  std::size_t decode_cache_tokens = std::size_t{1} << 30;
+  std::size_t max_stream_count = 4096;
+  std::size_t prefix_cache_tokens = 0;
+  /// Each pod is one tensor-parallel instance.
   bool is_striped = false;
+  agent::ApiProtocol api_protocol = agent::ApiProtocol::kHttp;
+  /// Each instance has an `ApiServer`, which the faults of the API need.
+  bool has_api_servers = false;
+  /// How long after its engine such a server starts to listen.
+  Duration api_start_delay{};
+  /// If not 0, all devices share this many CPUs.
+  int shared_cpu_count = 0;
+  Duration max_queue_wait = gateway::GatewayOptions{}.max_queue_wait;
+  Duration default_timeout = gateway::GatewayOptions{}.default_timeout;
+  std::size_t max_total_body_bytes = gateway::GatewayOptions{}.max_total_body_bytes;
+  /// Gateways use the instances of any model, and not only those of `model`.
+  bool accepts_any_model = false;
   FailureScope failure_scope = FailureScope::kPod;
   std::string secret;
   /// Each process's clocks are ahead or behind by up to this much.
@@ -52,8 +70,8 @@ enum class RestartMode {
 struct Member {
   [[nodiscard]] bool is_alive() const { return process != nullptr && process->is_alive(); }
   [[nodiscard]] bool should_serve() const { return !is_removed && !has_other_model; }
-  [[nodiscard]] serving::Dispatcher& get_dispatcher() const {
-    return dynamic_cast<serving::Dispatcher&>(*role);
+  [[nodiscard]] gateway::Gateway& get_gateway() const {
+    return dynamic_cast<gateway::Gateway&>(*role);
   }
 
   /// These two identify the member as the target of a fault, and never change.
@@ -68,6 +86,7 @@ struct Member {
   bool is_removed = false;
   /// It runs another model than the rest of the fleet, so it must get no work.
   bool has_other_model = false;
+  /// Of the tracker, the engine's agent or the gateway's API. Clients reach that over loopback.
   Address address;
   /// Ranks only.
   FailureDomain domain;
@@ -78,7 +97,11 @@ struct Member {
   Process* process = nullptr;
   std::unique_ptr<BlockPool> pool;
   std::unique_ptr<Tracker> tracker;
+  std::unique_ptr<ApiServer> api_server;
   std::unique_ptr<serving::Role> role;
+  /// Gateways only.
+  std::unique_ptr<Runtime> server_runtime;
+  std::unique_ptr<http::Server> server;
 };
 
 using Members = std::vector<Member*>;
@@ -102,6 +125,8 @@ class Fleet {
   [[nodiscard]] const std::vector<Address>& get_tracker_addresses() const {
     return tracker_addresses_;
   }
+  [[nodiscard]] Runtime& get_client_runtime() { return client_runtime_; }
+  [[nodiscard]] SharedCpus& get_shared_cpus() { return shared_cpus_; }
   [[nodiscard]] Members get_members(RoleKind kind);
   /// The members that a target such as "pod/3", "host/1", "decode/0", "tracker" or
   /// "host/0,host/2" names. "" names all.
@@ -110,8 +135,8 @@ class Fleet {
   [[nodiscard]] Members get_pod_members(const Member& rank);
   /// The present names of the pods that should serve.
   [[nodiscard]] std::set<std::string> get_serving_pods() const;
-  /// Whether every live gateway sees exactly the pods healthy, and reaches exactly the decode
-  /// workers, that should serve.
+  /// Whether every live gateway sees exactly the pods healthy, and reaches exactly the instances,
+  /// that should serve.
   [[nodiscard]] bool is_healthy();
 
   /// These two start no process.
@@ -130,11 +155,14 @@ class Fleet {
   void assign_address(Member& member);
   void move_member(Member& member, RestartMode mode);
   void create_role(Member& member);
+  void create_engine(Member& member, EventSink on_event);
   void destroy_role(Member& member) const;
 
   World& world_;
   const Topology topology_;
   const FleetObserver observer_;
+  LoopbackRuntime client_runtime_{world_, world_.start_process("client")};
+  SharedCpus shared_cpus_{.cpu_count = topology_.shared_cpu_count};
   std::vector<Address> tracker_addresses_;
   std::deque<Member> members_;
   std::size_t pod_count_ = 0;

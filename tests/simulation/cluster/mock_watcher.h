@@ -16,7 +16,7 @@ namespace kvhandoff::simulation {
 /// 3,200 real views of 1,024 pods would not fit one process.
 class MockWatcher {
  public:
-  /// `on_event` receives a `view` event when a majority first calls a pod healthy or dead.
+  /// `on_event` receives a `view` event when a majority first gives a pod a verdict.
   MockWatcher(Runtime& runtime, const std::vector<Address>& trackers, EventSink on_event)
       : on_event_(std::move(on_event)), timer_(runtime, kRenewInterval, [this] {
           for (TrackerClient& client : clients_) client.renew_lease();
@@ -27,6 +27,10 @@ class MockWatcher {
 
  private:
   static constexpr Duration kRenewInterval = std::chrono::milliseconds(450);
+  static inline const std::map<proto::PodReport::State, std::string_view> kVerdicts{
+      {proto::PodReport::HEALTHY, "healthy"},
+      {proto::PodReport::QUARANTINED, "quarantined"},
+      {proto::PodReport::DEAD, "dead"}};
 
   class TrackerClient final : public net::PersistentClient<proto::TrackerMessage> {
    public:
@@ -58,22 +62,21 @@ class MockWatcher {
   };
 
   void count_report(unsigned tracker_bit, const proto::PodReport& report) {
-    const bool is_dead = report.state() == proto::PodReport::DEAD;
-    if (!is_dead && report.state() != proto::PodReport::HEALTHY) return;
-    unsigned& tracker_bits = tracker_bits_[{report.pod(), is_dead}];
+    const auto verdict = kVerdicts.find(report.state());
+    if (verdict == kVerdicts.end()) return;
+    unsigned& tracker_bits = tracker_bits_[{report.pod(), report.state()}];
     if ((tracker_bits & tracker_bit) != 0) return;
     tracker_bits |= tracker_bit;
     if (std::cmp_not_equal(std::popcount(tracker_bits), liveness::get_majority(clients_.size())))
       return;
-    on_event_({.name = "view",
-               .domain = {report.host(), report.pod()},
-               .verdict = is_dead ? "dead" : "healthy"});
+    on_event_(
+        {.name = "view", .domain = {report.host(), report.pod()}, .verdict = verdict->second});
   }
 
   EventSink on_event_;
   std::deque<TrackerClient> clients_;
-  /// Which trackers have called each pod dead, and which healthy.
-  std::map<std::pair<std::string, bool>, unsigned> tracker_bits_;
+  /// Which trackers have reported each state of each pod.
+  std::map<std::pair<std::string, proto::PodReport::State>, unsigned> tracker_bits_;
   net::PeriodicTimer timer_;
 };
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <set>
+#include <map>
 
 #include "simulation/cluster/client.h"
 #include "simulation/cluster/faults.h"
@@ -89,9 +89,9 @@ class ScaleRun {
     // Longer than the idle timeout of a connection, so that their number has settled.
     world_.run_for(5s);
     report_usage("loaded", 1s);
-    report_verdict_time({.kind = FaultKind::kKill, .target = "pod/0"});
-    report_verdict_time({.kind = FaultKind::kPause, .target = "pod/4"});
-    report_verdict_time({.kind = FaultKind::kKill, .target = "host/2"});
+    report_verdict_time({.kind = FaultKind::kKill, .target = "pod/0"}, "dead");
+    report_verdict_time({.kind = FaultKind::kPause, .target = "pod/4"}, "quarantined");
+    report_verdict_time({.kind = FaultKind::kKill, .target = "host/2"}, "dead");
     is_sending_ = false;
     world_.run_for(3s);
     const std::size_t completed_count =
@@ -134,17 +134,18 @@ class ScaleRun {
     if (event.name == "verdict" && !is_faulty) ++false_verdict_count_;
     if (event.name != "view") return;
     if (event.verdict == "healthy") ++healthy_view_count_;
-    if (event.verdict == "dead" && is_faulty) dead_view_times_.push_back(world_.get_time());
+    if (is_faulty && event.verdict == faulty_pods_.at(event.domain.pod))
+      verdict_times_.push_back(world_.get_time());
   }
 
   void send_requests() {
     if (!is_sending_) return;
     const std::size_t index = clients_.size();
     clients_.emplace_back(
-        world_, *gateways_[index % gateways_.size()], fleet_.get_topology().model,
-        serving::GenerationRequest{.request_id = std::to_string(index),
-                                   .prompt = std::vector<model::Token>(kPromptTokens, index % 1000),
-                                   .max_tokens = 1},
+        fleet_, *gateways_[index % gateways_.size()],
+        ClientRequest{.request_id = std::to_string(index),
+                      .prompt = std::vector<model::Token>(kPromptTokens, index % 1000),
+                      .max_tokens = 1},
         [this](const std::string& /*message*/) { ++violation_count_; });
     const Duration mean_interval = kRequestIntervalPerWorker / fleet_.get_topology().worker_count;
     world_.schedule_task(world_.get_random().draw_duration({}, 2 * mean_interval),
@@ -176,21 +177,21 @@ class ScaleRun {
     }
   }
 
-  void report_verdict_time(const Fault& fault) {
+  void report_verdict_time(const Fault& fault, std::string_view expected_verdict) {
     const std::size_t old_pod_count = faulty_pods_.size();
     for (const Member* rank : fleet_.find_members(fault.target))
-      faulty_pods_.insert(rank->domain.pod);
+      faulty_pods_.emplace(rank->domain.pod, expected_verdict);
     const std::size_t expected_count = (faulty_pods_.size() - old_pod_count) * watcher_count_;
-    dead_view_times_.clear();
+    verdict_times_.clear();
     const TimePoint start_time = world_.get_time();
     faults_.start_fault(fault);
     world_.run_for(1s);
-    output_ << fmt::format("{} {}: {} of {} views are dead", to_string(fault.kind), fault.target,
-                           dead_view_times_.size(), expected_count);
-    if (dead_view_times_.size() == expected_count) {
+    output_ << fmt::format("{} {}: {} of {} views are {}", to_string(fault.kind), fault.target,
+                           verdict_times_.size(), expected_count, expected_verdict);
+    if (verdict_times_.size() == expected_count) {
       output_ << fmt::format(", the first after {:.1f} ms and the last after {:.1f} ms",
-                             Milliseconds(dead_view_times_.front() - start_time).count(),
-                             Milliseconds(dead_view_times_.back() - start_time).count());
+                             Milliseconds(verdict_times_.front() - start_time).count(),
+                             Milliseconds(verdict_times_.back() - start_time).count());
     } else {
       ++violation_count_;
     }
@@ -209,8 +210,9 @@ class ScaleRun {
   bool is_sending_ = false;
   std::size_t watcher_count_ = 0;
   std::size_t healthy_view_count_ = 0;
-  std::set<std::string> faulty_pods_;
-  std::vector<TimePoint> dead_view_times_;
+  /// With the first verdict that each should get.
+  std::map<std::string, std::string_view> faulty_pods_;
+  std::vector<TimePoint> verdict_times_;
   std::size_t false_verdict_count_ = 0;
   std::size_t violation_count_ = 0;
 };

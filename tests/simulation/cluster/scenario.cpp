@@ -18,13 +18,19 @@ Topology draw_topology(Random& random) {
       .ranks_per_pod = random.draw_integer(1, 3),
       .pods_per_host = random.draw_integer(1, 2),
       .worker_count = random.draw_integer(1, 3),
-      .gateway_count = random.draw_choice<std::size_t>({1, 1, 2, 2, 4}),
+      .gateway_count = random.draw_choice<std::size_t>({1, 1, 1, 2, 2, 2, 4, 8}),
       .tracker_count = random.draw_choice<std::size_t>({1, 3, 3, 3, 3, 3, 3, 3, 3, 5}),
       .model = {.kv_bytes_per_token = random.draw_choice<std::size_t>({3, 8, 16}),
                 .block_bytes = random.draw_choice<std::size_t>({500, 1024, 4096}),
                 .prefill_us_per_token = random.draw_choice({100.0, 500.0, 1000.0, 4000.0}),
                 .decode_step_us = random.draw_choice({0.0, 1000.0, 20000.0})},
+      .decode_cache_tokens = kMaxPromptTokens * random.draw_choice({2, 8, 1000, 1000}),
+      .max_stream_count = random.draw_choice<std::size_t>({4, 4096, 4096, 4096}),
+      .prefix_cache_tokens = kMaxPromptTokens * random.draw_choice({0, 0, 2, 100}),
       .is_striped = random.draw_boolean(0.3),
+      .api_protocol =
+          random.draw_choice({agent::ApiProtocol::kHttp, agent::ApiProtocol::kMultiplexed}),
+      .max_queue_wait = random.draw_choice<Duration>({300ms, 1s, 1s, 3s}),
       .failure_scope = random.draw_boolean(0.2) ? FailureScope::kHost : FailureScope::kPod,
       .secret = random.draw_boolean(0.1) ? "a simulated cluster secret" : "",
       .max_clock_offset = random.draw_choice<Duration>({0s, 1s, 60s}),
@@ -48,14 +54,18 @@ NetworkOptions draw_network(Random& random) {
           .max_task_delay = random.draw_choice<Duration>({0ms, 100us, 2ms})};
 }
 
-serving::GenerationRequest draw_request(Random& random, std::size_t request_index) {
-  serving::GenerationRequest request{.request_id = fmt::format("r{}", request_index),
-                                     .max_tokens = static_cast<std::uint32_t>(
-                                         random.draw_integer(1, random.draw_choice({3, 25})))};
+ClientRequest draw_request(Random& random, std::size_t request_index) {
+  ClientRequest request{.request_id = fmt::format("r{}", request_index),
+                        .max_tokens = static_cast<std::uint32_t>(
+                            random.draw_integer(1, random.draw_choice({3, 25})))};
   request.prompt.resize(
       random.draw_integer(1, random.draw_choice({kMaxPromptTokens / 8, kMaxPromptTokens})));
   for (model::Token& token : request.prompt) token = random.draw_index(model::kVocabularySize);
-  if (random.draw_boolean(0.1)) request.first_token_index = random.draw_index(request.max_tokens);
+  request.is_streaming = random.draw_boolean(0.8);
+  request.is_chat = random.draw_boolean(0.2);
+  if (request.is_streaming && random.draw_boolean(0.1)) {
+    request.first_token_index = random.draw_index(request.max_tokens);
+  }
   if (random.draw_boolean(0.5)) request.timeout = random.draw_duration(500ms, 6s);
   return request;
 }
@@ -64,6 +74,7 @@ void draw_requests(Random& random, Scenario& scenario) {
   const std::size_t request_count = random.draw_choice({10, 10, 30, 30, 60, 200});
   const double cancel_probability = random.draw_choice({0.0, 0.1, 0.5});
   const double burst_probability = random.draw_choice({0.0, 0.5, 0.9});
+  const double shared_prefix_probability = random.draw_choice({0.0, 0.5});
   for (std::size_t index = 0; index < request_count; ++index) {
     PlannedRequest planned{.start_offset = random.draw_duration(0s, scenario.duration),
                            .gateway_index = random.draw_index(scenario.topology.gateway_count),
@@ -72,6 +83,11 @@ void draw_requests(Random& random, Scenario& scenario) {
       const PlannedRequest& previous = scenario.requests.back();
       planned.start_offset = previous.start_offset;
       if (random.draw_boolean(0.2)) planned.request.prompt = previous.request.prompt;
+    }
+    if (index > 0 && random.draw_boolean(shared_prefix_probability)) {
+      const auto& earlier = scenario.requests[random.draw_index(index)].request.prompt;
+      std::vector<model::Token>& prompt = planned.request.prompt;
+      std::copy_n(earlier.begin(), std::min(earlier.size(), prompt.size()), prompt.begin());
     }
     if (random.draw_boolean(cancel_probability)) {
       planned.cancel_delay = random.draw_duration(0s, random.draw_choice<Duration>({20ms, 1500ms}));
@@ -145,6 +161,8 @@ void adjust_target(Random& random, const Topology& topology, Fault& fault) {
     fault.target = topology.worker_count > 1 && random.draw_boolean(0.5)
                        ? fmt::format("decode/{}", random.draw_integer(1, topology.worker_count - 1))
                        : fmt::format("pod/{}", random.draw_index(topology.pod_count));
+  } else if (fault.kind == FaultKind::kCpuContention) {
+    fault.target = "pod,decode";
   } else if (fault.kind == FaultKind::kDelayLookups || fault.kind == FaultKind::kFailLookups) {
     if (random.draw_boolean(0.5)) fault.target = "";
   }
@@ -165,14 +183,21 @@ PlannedFault draw_fault(Random& random, const Scenario& scenario) {
               .max_write_bytes = random.draw_choice<std::size_t>({1400, 9000}),
               .compute_slowdown = random.draw_choice({5, 5, 30}),
               .lookup_delay = random.draw_choice<Duration>({250ms, 5s}),
+              .compile_time = random.draw_choice<Duration>({500ms, 3s}),
+              .program_count = random.draw_choice({1, 3}),
+              .tokenizer_delay = random.draw_choice<Duration>({200ms, 2500ms}),
+              .api_status = random.draw_choice({503U, 503U, 500U, 404U}),
               .has_other_model = random.draw_boolean(0.3)};
-  // Restarts are a sixth of the kinds, but have the most variants.
+  // Restarts are few of the kinds, but have the most variants.
   if (random.draw_boolean(0.15)) fault.kind = static_cast<FaultKind>(random.draw_index(4));
   // A pause leaves the most stale state behind, so it gets more than its share.
   if (random.draw_boolean(0.15)) fault.kind = FaultKind::kPause;
   if (fault.kind == FaultKind::kKillAndPauseSiblings &&
       fault.target.find("rank") == std::string::npos) {
     fault.kind = FaultKind::kPause;
+  }
+  if (fault.kind == FaultKind::kCpuContention && scenario.topology.shared_cpu_count == 0) {
+    fault.kind = FaultKind::kThrottleCompute;
   }
   if (fault.kind == FaultKind::kSlowLink) {
     fault.bytes_per_second = random.draw_choice<std::uint64_t>({20'000, 200'000});
@@ -212,6 +237,10 @@ Scenario generate_scenario(std::uint64_t seed) {
                                     : random.draw_boolean(0.4) ? FaultExtent::kOneHost
                                                                : FaultExtent::kAnyNode,
                     .duration = random.draw_duration(1s, 6s)};
+  // Contention slows every host at once, after admission and without a bound.
+  if (scenario.fault_extent == FaultExtent::kAnyNode) {
+    scenario.topology.shared_cpu_count = random.draw_choice({0, 0, 0, 2, 4});
+  }
   draw_requests(random, scenario);
   const std::size_t fault_count = scenario.fault_extent == FaultExtent::kNone
                                       ? 0
@@ -222,6 +251,7 @@ Scenario generate_scenario(std::uint64_t seed) {
   std::ranges::stable_sort(scenario.faults, {}, &PlannedFault::start_offset);
   for (const auto& [start_offset, fault] : scenario.faults) {
     scenario.duration = std::max(scenario.duration, start_offset + fault.duration);
+    if (needs_api_server(fault.kind)) scenario.topology.has_api_servers = true;
   }
   return scenario;
 }
@@ -244,6 +274,12 @@ std::string describe_scenario(const Scenario& scenario) {
       network.is_one_sided, scenario.requests.size(),
       std::array{"none", "one_host", "trackers", "any_node"}.at(
           static_cast<std::size_t>(scenario.fault_extent)));
+  text += fmt::format(
+      "engines: multiplexed={} api_servers={} decode_cache_tokens={} max_streams={} "
+      "prefix_cache_tokens={} decode_step_us={} shared_cpus={} max_queue_wait_ms={}\n",
+      topology.api_protocol == agent::ApiProtocol::kMultiplexed, topology.has_api_servers,
+      topology.decode_cache_tokens, topology.max_stream_count, topology.prefix_cache_tokens,
+      topology.model.decode_step_us, topology.shared_cpu_count, topology.max_queue_wait / 1ms);
   for (const auto& [start_offset, fault] : scenario.faults) {
     text += fmt::format("fault: {:.1f} to {:.1f} ms {}\n", to_milliseconds(start_offset),
                         to_milliseconds(start_offset + fault.duration), describe_fault(fault));

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "simulation/cluster/client.h"
 #include "simulation/cluster/faults.h"
 
 namespace kvhandoff::simulation {
@@ -22,7 +23,7 @@ enum class FaultExtent {
 struct PlannedRequest {
   Duration start_offset{};
   std::size_t gateway_index = 0;
-  serving::GenerationRequest request;
+  ClientRequest request;
   /// When the client leaves, counted from its start.
   std::optional<Duration> cancel_delay;
 };

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 25ms;
 constexpr Duration kStartupTimeout = 2s;
-/// Covers the longest readmission back-off and the default deadline.
+/// Covers the longest readmission back-off.
 constexpr Duration kRecoveryTimeout = 20s;
 
 std::string format_event(const Event& event) {
@@ -35,6 +35,12 @@ std::string format_event(const Event& event) {
   if (event.deadline) append(fmt::format("timeout_ms={}", (*event.deadline - event.time) / 1ms));
   append(event.detail);
   return text;
+}
+
+bool has_open_requests(const serving::Role& role) {
+  return std::ranges::any_of(role.get_gauges(), [](const serving::Gauge& gauge) {
+    return gauge.name == "open_requests" && gauge.value > 0;
+  });
 }
 
 }  // namespace
@@ -107,10 +113,9 @@ void Simulation::schedule_timeout_checks() {
   });
 }
 
-Client& Simulation::start_request(serving::GenerationRequest request, std::size_t gateway_index) {
-  return clients_.emplace_back(world_, *fleet_.get_members(RoleKind::kGateway).at(gateway_index),
-                               fleet_.get_topology().model, std::move(request),
-                               std::bind_front(&Simulation::report_violation, this));
+Client& Simulation::start_request(const ClientRequest& request, std::size_t gateway_index) {
+  return clients_.emplace_back(fleet_, *fleet_.get_members(RoleKind::kGateway).at(gateway_index),
+                               request, std::bind_front(&Simulation::report_violation, this));
 }
 
 void Simulation::start_fault(const Fault& fault) {
@@ -144,7 +149,29 @@ void Simulation::require_within(Duration timeout,
 
 void Simulation::wait_until_healthy(Duration timeout) {
   require_within(timeout, [this] {
-    return fleet_.is_healthy() ? "" : "a gateway lacks a healthy pod or a decode worker";
+    return fleet_.is_healthy() ? "" : "a gateway lacks a healthy pod or an instance";
+  });
+}
+
+const Client& Simulation::start_probe() {
+  return start_request({.request_id = fmt::format("r{}", clients_.size()),
+                        .prompt = std::vector<model::Token>(4, clients_.size())},
+                       clients_.size() % fleet_.get_topology().gateway_count);
+}
+
+void Simulation::check_service_is_normal() {
+  // A connection from before a power loss, or a consumer's suspicion, may cause further fallbacks.
+  const std::size_t required_count = 4 + fleet_.get_topology().gateway_count;
+  const bool has_pods = !fleet_.get_serving_pods().empty();
+  std::size_t normal_count = 0;
+  require_within(kRecoveryTimeout, [&]() -> std::string {
+    const Client& client = start_probe();
+    run_until([&] { return client.has_ended(); }, kRecoveryTimeout);
+    if (client.get_state() != Client::State::kCompleted) {
+      report_violation("recovery: the idle fleet does not complete " + client.get_request_id());
+    }
+    normal_count = client.has_used_transfer() == has_pods ? normal_count + 1 : 0;
+    return normal_count == required_count ? "" : "requests to the idle fleet keep falling back";
   });
 }
 
@@ -154,24 +181,28 @@ void Simulation::check_pods_serve() {
   require_within(kRecoveryTimeout, [&]() -> std::string {
     if (client != nullptr && client->has_used_transfer()) unproven_pods.erase(client->get_pod());
     if (unproven_pods.empty()) return "";
-    if (client == nullptr || client->has_ended()) {
-      client = &start_request({.request_id = fmt::format("r{}", clients_.size()),
-                               .prompt = std::vector<model::Token>(4, clients_.size()),
-                               .max_tokens = 1},
-                              clients_.size() % fleet_.get_topology().gateway_count);
-    }
+    if (client == nullptr || client->has_ended()) client = &start_probe();
     return *unproven_pods.begin() + " serves no transfer";
   });
 }
 
 void Simulation::check_recovery() {
+  const TimePoint start_time = world_.get_time();
+  TimePoint last_retransmission_time = start_time;
+  for (const Member* member : fleet_.find_members("")) {
+    if (!member->is_alive()) continue;
+    for (const auto& [peer, arrival_time] : member->process->get_node().retransmission_times) {
+      last_retransmission_time = std::max(last_retransmission_time, arrival_time);
+    }
+  }
   wait_until_healthy(kRecoveryTimeout);
   // Only a reset proves that a one-sided consumer has exited, and no timeout may free its blocks.
   // The simulated pools are smaller than one window, so those blocks can be all that a rank has.
   if (world_.get_network().get_options().is_one_sided) fleet_.restore_abandoned_nodes();
   check_pods_serve();
   require_within(kRecoveryTimeout, [this] {
-    return std::ranges::all_of(clients_, &Client::has_ended) ? "" : "a request never ends";
+    const auto client = std::ranges::find_if_not(clients_, &Client::has_ended);
+    return client == clients_.end() ? "" : "request " + client->get_request_id() + " never ends";
   });
   const Members members = fleet_.find_members("");
   require_within(kRecoveryTimeout, [&]() -> std::string {
@@ -181,12 +212,24 @@ void Simulation::check_recovery() {
       if (pool != nullptr && pool->get_free_block_count() != pool->get_block_count()) {
         return member->name + " leaks blocks";
       }
+      if (member->role && has_open_requests(*member->role)) return member->name + " leaks requests";
     }
     for (const auto& check : checks_) {
       if (std::string problem = check->find_unfinished_work(); !problem.empty()) return problem;
     }
     return "";
   });
+  // Packet loss delays a connection until its last retransmission has arrived. Until then, a
+  // gateway that has all its instances can still lose one.
+  if (world_.get_time() < last_retransmission_time) {
+    run_for(last_retransmission_time - world_.get_time());
+    wait_until_healthy(start_time + kRecoveryTimeout - world_.get_time());
+  }
+  // A gateway refuses until it learns that a full worker has a free stream, and that report can be
+  // lost once.
+  const auto& network_options = world_.get_network().get_options();
+  run_for(network_options.retransmission_delay + network_options.max_delay);
+  check_service_is_normal();
 }
 
 void Simulation::run_scenario(const Scenario& scenario) {
@@ -195,7 +238,7 @@ void Simulation::run_scenario(const Scenario& scenario) {
     world_.schedule_task(planned.start_offset, [this, &planned] {
       Client& client = start_request(planned.request, planned.gateway_index);
       if (!planned.cancel_delay) return;
-      world_.schedule_task(*planned.cancel_delay, [&client] { client.cancel_request(); });
+      world_.schedule_task(*planned.cancel_delay, [&client] { client.disconnect(); });
     });
   }
   for (const PlannedFault& planned : scenario.faults) {

@@ -27,7 +27,7 @@ class Simulation {
   /// Also reports each event to `on_event`.
   void set_event_listener(std::function<void(const Member&, const Event&)> on_event);
 
-  Client& start_request(serving::GenerationRequest request, std::size_t gateway_index = 0);
+  Client& start_request(const ClientRequest& request, std::size_t gateway_index = 0);
   void start_fault(const Fault& fault);
   /// Like `World::run_until`, but it stops and returns false at the first violation.
   bool run_until(const std::function<bool()>& is_done, Duration timeout);
@@ -35,7 +35,8 @@ class Simulation {
   /// Runs until every pod is healthy. It is a violation if that takes longer than `timeout`.
   void wait_until_healthy(Duration timeout);
   /// Call it when every fault has ended. Requires that all requests end, that every pod serves
-  /// transfers again and that every block returns to its pool.
+  /// transfers again, that every block returns to its pool, and that then no gateway refuses a
+  /// request and fallbacks stop.
   void check_recovery();
   /// Runs the requests and faults of `scenario` from now on, and then `check_recovery`.
   void run_scenario(const Scenario& scenario);
@@ -48,7 +49,10 @@ class Simulation {
   void schedule_timeout_checks();
   /// Polls `find_problem` until it returns nothing, and reports its text after `timeout`.
   void require_within(Duration timeout, const std::function<std::string()>& find_problem);
+  /// Starts a request of a few tokens on the next gateway.
+  const Client& start_probe();
   void check_pods_serve();
+  void check_service_is_normal();
 
   World world_;
   std::ostream* const trace_;

@@ -13,9 +13,10 @@ using namespace std::chrono_literals;
 /// A started prefill publishes its first bytes within this time.
 constexpr Duration kPublishInterval = 100ms;
 
-/// Follows each load from its start until its request has the state or falls back. Progress is the
-/// payload that the network saw the worker read for that load from that rank, not what the loader
-/// reports. A paused worker cannot act, so every time is on the worker's running clock.
+/// Follows each load from its start until its request has the state, falls back or is cancelled.
+/// Progress is the payload that the network saw the worker read for that load from that rank, not
+/// what the loader reports. A paused worker cannot act, so every time is on the worker's running
+/// clock.
 class StallCheck final : public Check {
  public:
   explicit StallCheck(const CheckContext& context) : context_(context) {}
@@ -43,12 +44,14 @@ class StallCheck final : public Check {
       Handoff& handoff = handoffs_[key];
       handoff.worker = member.process;
       handoff.start_time = handoff.get_time();
-    } else if (event.name == "transfer_end" || event.name == "fallback" ||
-               event.name == "decode_end") {
+    } else if (event.name == "transfer_end" ||
+               (event.name == "abandon" && event.reason == "cancelled") ||
+               event.name == "fallback" || event.name == "decode_end") {
       // A worker's second attempts have higher numbers than the attempt that it admitted.
       for (auto entry = handoffs_.lower_bound(key);
            entry != handoffs_.end() && entry->first.first == event.request_id;) {
-        if (entry->second.worker != member.process) {
+        if (entry->second.worker != member.process ||
+            (event.name == "abandon" && entry->first != key)) {
           ++entry;
           continue;
         }

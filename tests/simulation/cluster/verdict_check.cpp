@@ -87,6 +87,16 @@ class VerdictCheck final : public Check {
     pod.declarations.push_back({dead_through, context_.world.get_time()});
   }
 
+  /// A load can precede its offer. It then reaches the process that runs in the pod, if any.
+  [[nodiscard]] TimePoint get_source_start_time(const Event& load) const {
+    const auto offer = source_start_times_.find({load.request_id, load.attempt.value()});
+    if (offer != source_start_times_.end()) return offer->second;
+    for (const Member* rank : context_.fleet.get_members(RoleKind::kRank)) {
+      if (rank->domain == load.domain) return rank->process->get_start_time();
+    }
+    return {};
+  }
+
   void check_exclusion(const Member& worker, const Event& event) {
     const PodVotes& pod = pods_[event.domain.pod];
     for (const Declaration& declaration : pod.declarations) {
@@ -96,7 +106,7 @@ class VerdictCheck final : public Check {
       const TimePoint predecessor_time = event.incarnation.value() < declaration.dead_through
                                              ? pod.first_event_times.at(declaration.dead_through)
                                              : declaration.time;
-      if (source_start_times_.at({event.request_id, *event.attempt}) > predecessor_time) continue;
+      if (get_source_start_time(event) > predecessor_time) continue;
       const Duration delay = context_.world.get_time() - declaration.time;
       if (event.incarnation.value() > declaration.dead_through || delay <= kPromisedBound) continue;
       context_.on_violation(
@@ -110,13 +120,7 @@ class VerdictCheck final : public Check {
   void check_justification(const Member& observer, const Event& event) {
     const bool was_admitted = admitted_pods_.erase({&observer, event.domain.pod}) > 0;
     const TimePoint window_start = context_.world.get_time() - kPromisedBound;
-    // The fault of a pod that never returns does not end.
-    const bool is_gone =
-        std::ranges::none_of(context_.fleet.get_members(RoleKind::kRank), [&](const Member* rank) {
-          return rank->domain.pod == event.domain.pod && rank->is_alive();
-        });
-    const bool is_fresh = was_admitted && !is_gone &&
-                          context_.fault_extent <= FaultExtent::kOneHost &&
+    const bool is_fresh = was_admitted && context_.fault_extent <= FaultExtent::kOneHost &&
                           !has_fault_since(observer, window_start);
     if (is_justified(event, is_fresh ? window_start : TimePoint())) return;
     context_.on_violation(fmt::format("false verdict: {} sees {} as {}: {}", observer.name,
@@ -129,6 +133,20 @@ class VerdictCheck final : public Check {
     });
   }
 
+  /// When the scale-down began after which a rank that `is_in_unit` selects has exited.
+  [[nodiscard]] std::optional<TimePoint> find_removal_time(const auto& is_in_unit) const {
+    const auto has_exited = [&](const Member* member) {
+      return is_in_unit(member->domain) && !member->is_alive();
+    };
+    for (const FaultRecord& record : context_.faults.get_records()) {
+      if (record.fault.kind == FaultKind::kScaleDown &&
+          std::ranges::any_of(record.targets, has_exited)) {
+        return record.start_time;
+      }
+    }
+    return std::nullopt;
+  }
+
   /// Whether the pod itself, or its path to a majority of the trackers, had a fault after `since`.
   [[nodiscard]] bool is_justified(const Event& event, TimePoint since) const {
     const bool is_host_scope = context_.fleet.get_topology().failure_scope == FailureScope::kHost;
@@ -136,20 +154,18 @@ class VerdictCheck final : public Check {
     const auto is_in_unit = [&](const FailureDomain& domain) {
       return domain.pod == event.domain.pod || (is_host_scope && domain.host == event.domain.host);
     };
-    // A pod that exits while it cannot reach the trackers is rightly declared dead.
-    const bool has_exited =
-        std::ranges::any_of(context_.fleet.get_members(RoleKind::kRank), [&](const Member* rank) {
-          return is_in_unit(rank->domain) && rank->is_removed && !rank->is_alive();
-        });
+    const std::optional<TimePoint> removal_time = find_removal_time(is_in_unit);
     std::set<const Member*> cut_off_trackers;
     for (const FaultRecord& record : context_.faults.get_records()) {
       const Fault& fault = record.fault;
       if (record.end_time < since || fault.kind == FaultKind::kScaleDown) continue;
+      // A pod that exits while it cannot reach the trackers is rightly declared dead.
+      const bool hides_exit = removal_time && record.end_time + kPromisedBound >= *removal_time;
       if (std::ranges::any_of(record.domains, is_in_unit) &&
-          (has_exited || get_traits(fault.kind).on_pod >= severity)) {
+          (hides_exit || get_traits(fault.kind).on_pod >= severity)) {
         return true;
       }
-      if (!has_exited && get_tracker_severity(fault) < severity) continue;
+      if (!hides_exit && get_tracker_severity(fault) < severity) continue;
       for (const Member* target : record.targets) {
         if (target->kind == RoleKind::kTracker) cut_off_trackers.insert(target);
       }
@@ -159,7 +175,7 @@ class VerdictCheck final : public Check {
 
   void check_detection(const Member& rank) {
     for (const Member* gateway : context_.fleet.get_members(RoleKind::kGateway)) {
-      for (const PodStatus& pod : gateway->get_dispatcher().get_pods()) {
+      for (const PodStatus& pod : gateway->get_gateway().get_pods()) {
         if (pod.domain.pod != rank.domain.pod || pod.verdict != Verdict::kHealthy) continue;
         context_.on_violation(
             fmt::format("missed verdict: {} is down for 2 s, but {} sees {} healthy", rank.name,

@@ -50,6 +50,9 @@ class Connection::SideStream final : public Stream {
     connection_->ends_.at(side_).on_writable = std::move(task);
     connection_->wake_side(side_);
   }
+  [[nodiscard]] std::optional<PacketCounts> get_packet_counts() override {
+    return connection_->get_outbound(side_).get_packet_counts();
+  }
   [[nodiscard]] bool is_one_sided() const override {
     return connection_->traffic_ == Traffic::kData &&
            connection_->network_.get_options().is_one_sided;

@@ -31,7 +31,7 @@ struct LinkConditions {
   std::uint16_t blocked_port = 0;
 };
 
-/// Faults of a node's name lookups and compute device. They apply to work that starts later.
+/// Faults of a node's name lookups, compute device and API server. They apply to later work.
 struct HostConditions {
   Duration lookup_delay{};
   /// A lookup fails after `lookup_delay`.
@@ -40,6 +40,12 @@ struct HostConditions {
   int compute_slowdown = 1;
   /// No kernel ends, while the event loop keeps running.
   bool is_compute_hung = false;
+  /// The next kernel takes this much longer, and resets the value.
+  Duration compile_time{};
+  /// The API server passes each request to the engine after this time.
+  Duration tokenizer_delay{};
+  /// If not 0, the API server answers each completion request with this status.
+  unsigned api_status = 0;
 };
 
 /// Counts writes, each of which carries one message or a batch of them.

@@ -90,8 +90,9 @@ void Pipe::queue_arrival(TimePoint send_time, std::size_t write_bytes) {
     send_time += network_.get_options().retransmission_delay;
   }
   // Delivery takes `arrivals_` in order, so a retransmitted segment delays those behind it.
+  const Duration delay = network_.draw_delay(sender_, receiver_);
   arrivals_.push_back(
-      {send_time + network_.draw_delay(sender_, receiver_), write_offset_, write_bytes});
+      {send_time + delay, write_offset_, write_bytes, delay > network_.get_options().max_delay});
   if (arrivals_.size() == 1) schedule_delivery(arrivals_.front().time);
 }
 
@@ -128,6 +129,8 @@ void Pipe::deliver_bytes() {
   arrived_offset_ += limit_delivery(due_offset - arrived_offset_, next_time);
   while (!arrivals_.empty() && arrivals_.front().time <= now &&
          arrivals_.front().end_offset <= arrived_offset_) {
+    ++arrival_count_;
+    if (arrivals_.front().was_lost) ++loss_count_;
     arrivals_.pop_front();
   }
   if (arrivals_.empty()) {

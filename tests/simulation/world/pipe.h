@@ -27,6 +27,10 @@ class Pipe {
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   /// Whether the end of the stream has reached the receiver.
   [[nodiscard]] bool has_ended() const { return has_ended_; }
+  /// Each write is one packet.
+  [[nodiscard]] PacketCounts get_packet_counts() const {
+    return {arrival_count_, loss_count_, arrivals_.empty()};
+  }
 
   /// Returns how many bytes it accepted.
   std::size_t write_bytes(std::span<const ConstBytes> buffers, WriteMode mode, TimePoint send_time);
@@ -49,6 +53,7 @@ class Pipe {
     TimePoint time;
     std::uint64_t end_offset = 0;
     std::size_t write_bytes = 0;
+    bool was_lost = false;
   };
   /// Unread payload. `buffer_` has what the memory held when it was written.
   struct Payload {
@@ -86,6 +91,8 @@ class Pipe {
   std::uint64_t write_offset_ = 0;
   std::deque<Arrival> arrivals_;
   std::deque<Payload> payloads_;
+  std::uint32_t arrival_count_ = 0;
+  std::uint32_t loss_count_ = 0;
   bool loses_next_write_ = false;
   bool is_throttled_ = false;
   bool is_finished_ = false;

@@ -21,10 +21,12 @@ class World {
 
   [[nodiscard]] Random& get_random() { return random_; }
   [[nodiscard]] Network& get_network() { return network_; }
+  /// A second network, without delays or faults. `LoopbackRuntime` puts a process on it.
+  [[nodiscard]] Network& get_loopback() { return loopback_; }
   [[nodiscard]] TimePoint get_time() const { return scheduler_.get_time(); }
   [[nodiscard]] std::uint64_t get_step_count() const { return scheduler_.get_step_count(); }
 
-  /// Starts a process on the node `node_name`. The previous one there must be dead.
+  /// Starts a process on the node `node_name`. Killing it closes all connections of that node.
   Process& start_process(const std::string& node_name, Duration clock_offset = {}) {
     return processes_.emplace_back(network_, network_.get_node(node_name), clock_offset);
   }
@@ -53,6 +55,7 @@ class World {
   Random random_;
   Scheduler scheduler_;
   Network network_;
+  Network loopback_{scheduler_, random_, {.min_delay = {}, .max_delay = {}}};
   std::deque<Process> processes_;
 };
 

@@ -49,6 +49,7 @@ class Completion:
         self.status: int | None = None
         self.headers = http.client.HTTPMessage()
         self.text = ""
+        self.token_ids: list[int] = []
         # The SSE `id` and the arrival time of each event that carried text.
         self.event_ids: list[int] = []
         self.event_times_ms: list[float] = []
@@ -138,6 +139,8 @@ class Completion:
             self.error = chunk["error"]
         elif text := "".join(choice["text"] for choice in chunk["choices"]):
             self.text += text
+            for key in ("prompt_token_ids", "token_ids"):
+                self.token_ids += chunk["choices"][0].get(key, [])
             self.event_times_ms.append(get_time_ms())
             self.event_ids.append(int(fields["id"]))
 

@@ -22,7 +22,7 @@ TRAFFIC_RATE_PER_S = 25
 # The gauges that are 0 on an idle node, by the first component of its target.
 IDLE_GAUGES = {
     "pod": ("pool_blocks_used", "open_requests", "open_offers"),
-    "decode": ("pool_blocks_used", "open_requests"),
+    "decode": ("pool_blocks_used", "open_requests", "decode_cache_tokens_used"),
     "gateway": ("open_requests",),
     "tracker": (),
 }
@@ -103,6 +103,7 @@ class Cluster(ABC):
             "prompt": prompt or create_prompt(token_count),
             "max_tokens": max_tokens,
             "stream": True,
+            "include_event_ids": True,
             **body_fields,
         }
         headers = {

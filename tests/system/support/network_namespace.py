@@ -42,6 +42,11 @@ class Namespace:
             )
         )
 
+    def shape_link(self, queue_discipline: str) -> None:
+        """Applies a `tc` queue discipline, such as "pfifo", to outgoing packets."""
+        command = f"tc qdisc replace dev link0 root {queue_discipline}"
+        _run_command([*self.get_command_prefix(), *command.split()])
+
     def restore_traffic(self) -> None:
         self.run_nft("flush table inet fault")
 

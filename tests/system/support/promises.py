@@ -5,7 +5,8 @@ from __future__ import annotations
 from collections import Counter
 from typing import TYPE_CHECKING, Any
 
-from support.events import Event, get_attempt_key
+from support.events import WRITE_TIMEOUT_S, Event, get_attempt_key
+from support.waiting import wait_until
 
 if TYPE_CHECKING:
     from support.client import Completion
@@ -29,27 +30,17 @@ def assert_correct_output(cluster: Cluster, completion: Completion) -> None:
 
 
 def assert_fell_back(cluster: Cluster, completion: Completion, fault_ms: float) -> Event:
-    """The request fell back within PROMISE_MS of `fault_ms`. Returns that `fallback`.
-
-    It falls back only once, unless a second attempt takes over and is abandoned as slow, which
-    happens where the ranks are short of CPUs.
-    """
+    """The request fell back once, within PROMISE_MS of `fault_ms`. Returns that `fallback`."""
     cluster.assert_succeeded(completion)
-    request_id = completion.request_id
-    fallback = cluster.events.wait_for("fallback", request_id=request_id)
-    first_token = cluster.events.wait_for("first_token", request_id=request_id)
-    expected_fallbacks = [(fallback["attempt"], fallback["reason"])]
-    second_attempts = cluster.events.find("second_attempt", request_id=request_id)
-    if second_attempts or completion.path != "local_prefill":
-        (second_attempt,) = second_attempts
+    fallback = cluster.events.wait_for("fallback", request_id=completion.request_id)
+    first_token = cluster.events.wait_for("first_token", request_id=completion.request_id)
+    if completion.path != "local_prefill":
+        (second_attempt,) = cluster.events.wait_for_count(
+            1, "second_attempt", request_id=completion.request_id
+        )
         assert second_attempt["host"] != fallback["host"], second_attempt
         assert first_token["attempt"] == second_attempt["attempt"] != fallback["attempt"]
-        if completion.path == "local_prefill":
-            expected_fallbacks.append((second_attempt["attempt"], "slow"))
-    fallbacks = cluster.events.find("fallback", request_id=request_id)
-    assert [(event["attempt"], event["reason"]) for event in fallbacks] == expected_fallbacks
-    if len(fallbacks) > 1:
-        assert fallbacks[1]["time_ms"] - second_attempts[0]["time_ms"] <= PROMISE_MS, fallbacks
+    assert cluster.events.find("fallback", request_id=completion.request_id) == [fallback]
     assert 0 <= fallback["time_ms"] - fault_ms <= PROMISE_MS, fallback
     return fallback
 
@@ -99,10 +90,13 @@ def _assert_ends_once(cluster: Cluster, start_name: str, *end_names: str) -> Non
             for event in cluster.events.find(name)
         )
 
-    starts, ends = count_events(start_name), count_events(*end_names)
-    assert not ends - starts, f"{end_names} without {start_name}"
-    missing = [key for key in starts - ends if not _is_faulted(cluster, key[0])]
-    assert not missing, f"{start_name} without {end_names}"
+    def has_every_end() -> bool:
+        # A node writes a start before its end, so reading the ends first misses no start.
+        ends, starts = count_events(*end_names), count_events(start_name)
+        assert not ends - starts, f"{end_names} without {start_name}"
+        return all(_is_faulted(cluster, node) for node, _, _ in starts - ends)
+
+    wait_until(has_every_end, f"{end_names} of each {start_name}", WRITE_TIMEOUT_S)
 
 
 def _assert_dead_pods_are_excluded(cluster: Cluster) -> None:
@@ -121,6 +115,7 @@ def _assert_stalls_are_bounded(cluster: Cluster) -> None:
 
 
 def _assert_abandoned_state_is_unused(cluster: Cluster) -> None:
+    first_tokens = cluster.events.find("first_token", reason="transfer")
     verified = {get_attempt_key(end) for end in cluster.events.find("transfer_end")}
-    for first_token in cluster.events.find("first_token", reason="transfer"):
+    for first_token in first_tokens:
         assert get_attempt_key(first_token) in verified, first_token

@@ -44,10 +44,14 @@ class RoleCluster(Cluster):
         for index, (_, port) in enumerate(self.tracker_addresses):
             self._start_node("tracker", f"tracker/{index}", self.host, port)
         self.start_decode_worker(0)
+        self.start_gateway(0)
+
+    def start_gateway(self, index: int, **options: Any) -> None:
+        """Clients then use only this gateway."""
         gateway_port = self._allocate_ports(1)
         # On any other address, the gateway would require an API key.
         gateway_host = get_loopback_host(0)
-        self._start_node("gateway", "gateway/0", gateway_host, gateway_port)
+        self._start_node("gateway", f"gateway/{index}", gateway_host, gateway_port, **options)
         self.gateways = [f"http://{gateway_host}:{gateway_port}"]
 
     def start_decode_worker(self, worker_index: int, **options: Any) -> None:
@@ -57,7 +61,7 @@ class RoleCluster(Cluster):
     def start_pod(
         self, pod_index: int, rank_count: int = 1, prefix: Sequence[str] = (), **options: Any
     ) -> list[int]:
-        """Returns each rank's data port. Its RPC port is one higher."""
+        """Returns each rank's data port. Its agent's port is one higher."""
         pod = f"pod/{pod_index}"
         base_port = self._allocate_ports(rank_count * PORTS_PER_RANK)
         data_ports = [base_port + rank * PORTS_PER_RANK for rank in range(rank_count)]
@@ -83,6 +87,10 @@ class RoleCluster(Cluster):
         for pod in pods:
             for node in ("gateway/0", "decode/0"):
                 self.events.wait_for("view", node=node, pod=pod, verdict="healthy")
+        wait_until(
+            lambda: self.get_metrics("gateway/0")["kvhandoff_prefill_instances"] >= len(pods),
+            "the gateway's connections to the pods",
+        )
 
     def get_processes(self) -> dict[str, dict[str, Any]]:
         processes = {target: {"pid": child.pid} for target, child in self._children.items()}

@@ -18,7 +18,7 @@ from google.protobuf import descriptor_pb2, message_factory
 Address = tuple[str, int]
 
 PROTO_DIRECTORY = Path(__file__).parents[3] / "proto"
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 FRAME_HEADER = struct.Struct("<II")
 NONCE = b"0123456789abcdef"
 MOCK_TIMEOUT_S = 20

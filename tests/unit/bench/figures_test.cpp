@@ -87,9 +87,33 @@ TEST_F(FiguresTest, DelaysCountFromTheFaultOrTheLaterAssignment) {
   EXPECT_EQ(get_number(figures, "/affected/added_ttft_ms/p50"), 400);
   EXPECT_EQ(get_number(figures, "/affected/added_ttft_ms/max"), 1100);
   EXPECT_EQ(get_number(figures, "/affected/ttft_ms/p50"), 600);
+  EXPECT_EQ(get_number(figures, "/affected/extra_wait_ms/p50"), 500);
   EXPECT_EQ(figures.at_pointer("/slowest_affected/0/request_id"), "slow");
   EXPECT_EQ(get_number(figures, "/episodes/0/transfers_in_flight"), 1);
   EXPECT_EQ(get_number(figures, "/episodes/0/recovery_to_transfer_ms"), 251);
+}
+
+TEST_F(FiguresTest, AnyHandoffOfARequestMakesItAffected) {
+  add_turn("replaced", "pod/0", 1100, "first_token", 1500);
+  add_event(1200, "dispatch", "replaced", "pod/1").attempt = 2;
+  add_turn("second-worker", "pod/0", 1100, "fallback", 1500);
+  add_event(1100, "refuse", "second-worker");
+  add_event(1101, "admit", "second-worker");
+  add_turn("second-attempt", "pod/1", 1100, "fallback", 1500);
+  add_event(1400, "second_attempt", "second-attempt").attempt = 10'001;
+  EXPECT_EQ(get_number(compute_fault_figures(analyze_record(), std::nullopt), "/affected/count"),
+            3);
+}
+
+TEST_F(FiguresTest, PlannedLocalPrefillIsNoFallback) {
+  for (const char* reason : {"short_prefill", "slow"}) {
+    add_turn(reason, "", 100, "fallback", 500);
+    record_.events.back().reason = reason;
+    record_.requests.back().path = "local_prefill";
+  }
+  const json::value figures = compute_traffic_figures(analyze_record());
+  EXPECT_EQ(get_number(figures, "/fallback_count"), 1);
+  EXPECT_EQ(get_number(figures, "/planned_local_count"), 1);
 }
 
 TEST_F(FiguresTest, BystandersArriveDuringAFaultAndAreComparedWithTheirBaseline) {

@@ -42,6 +42,14 @@ TEST(TraceFormatsTest, ReadsBurstGptWithFailedRequestsAndSessionColumns) {
               ElementsAre(is_request(0, 80, 9), is_request(3000, 70, 5)));
 }
 
+TEST(TraceFormatsTest, ReadsQuotedLineBreaksAndQuotesInsideCells) {
+  const Trace trace = parse_trace(
+      kBurstGptHeader + "0,\"a\"\",\nb\",1,2,3,c\n1,a,4,5,9,3\" log\n2,a,6,7,13,5\" log\n", {});
+  ASSERT_THAT(trace,
+              ElementsAre(is_request(0, 1, 2), is_request(1000, 4, 5), is_request(2000, 6, 7)));
+  EXPECT_EQ(trace[1].line, 4);
+}
+
 TEST(TraceFormatsTest, ReadsCsvAsSpreadsheetsSaveIt) {
   EXPECT_THAT(
       parse_trace("\xEF\xBB\xBFMy trace;;\r\n\r\n\"response tokens\"; timestamp;Request Tokens\r\n"
@@ -78,6 +86,7 @@ TEST(TraceFormatsTest, ErrorsNameTheCause) {
       {"version https://git-lfs.github.com/spec/v1\n", "Git LFS"},
       {"[{}]", "JSON array"},
       {kAzureHeader, "no requests"},
+      {kAzureHeader + "2024-01-02 10:00:00,1,\"1\n", "line 2: a quoted cell does not end"},
       {kAzureHeader + "01/02/2024 10:00:00,1,1\n", "line 2: TIMESTAMP must be a time such as"},
       {kAzureHeader + "01-02-24 10:00:00,1,1\n", "line 2: TIMESTAMP must be"},
       {kAzureHeader + "2024-01-02 10:00:00,1.000,1\n", "line 2: ContextTokens must be a whole"},

@@ -35,6 +35,19 @@ TEST_F(BufferSafetyTest, RejectsUnreadForStateThatWasLoaded) {
   EXPECT_THAT(list_violations(), ElementsAre("buffer_safety: release_without_proof"));
 }
 
+TEST_F(BufferSafetyTest, AcceptsUnreadForPartThatWasNotLoaded) {
+  add_transfer(1000);
+  for (const char* name : {"offer", "release"}) add_event(get_event(name));
+  set_release("unread", 0);
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(BufferSafetyTest, RejectsDecodeBeforeTheLastPart) {
+  add_transfer(1000);
+  add_part(1070);
+  EXPECT_THAT(list_violations(), ElementsAre("buffer_safety: unverified_state_used"));
+}
+
 TEST_F(BufferSafetyTest, RejectsCloseByConsumerThatWasPaused) {
   add_fallback(1000, 6000);
   add_fault("pause", "decode/0", 1030, 5990);

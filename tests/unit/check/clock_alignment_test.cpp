@@ -53,6 +53,34 @@ TEST_F(ClockAlignmentTest, BoundsOffsetsByMessageDelays) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+TEST_F(ClockAlignmentTest, RepeatedDispatchAndEarlyLoadWidenNoBound) {
+  record_.run.end_ms = 2000;
+  add_transfer(500, "first");
+  add_transfer(1000);
+  EventRecord dispatch = get_event("dispatch");
+  dispatch.time_ms += 400;
+  add_event(dispatch);
+  EventRecord second_attempt = get_event("transfer_start");
+  second_attempt.event = "second_attempt";
+  add_event(second_attempt);
+  get_event("offer").time_ms += 400;
+  skew_and_align();
+  expect_true_times_within_uncertainty();
+  EXPECT_LT(get_event("offer").uncertainty_ms, 15);
+}
+
+TEST_F(ClockAlignmentTest, LateOfferOfAnotherRankWidensNoBound) {
+  record_.run.end_ms = 2000;
+  add_transfer(1000);
+  EventRecord offer = get_event("offer");
+  offer.node = "pod/0/rank/1";
+  offer.time_ms += 400;
+  add_event(offer);
+  skew_and_align();
+  expect_true_times_within_uncertainty();
+  EXPECT_LT(get_event("offer").uncertainty_ms, 15);
+}
+
 TEST_F(ClockAlignmentTest, KeepsStallViolationVisible) {
   add_fallback(1000, 3100);
   skew_and_align();

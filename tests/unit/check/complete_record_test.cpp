@@ -33,6 +33,26 @@ TEST_F(CompleteRecordTest, RejectsRecordThatLacksAnyOneEventOfTransfer) {
   }
 }
 
+TEST_F(CompleteRecordTest, RequiresOfferOfSecondAttemptOnlyIfItsLoadCompletes) {
+  EventRecord second_attempt = get_event("transfer_start");
+  second_attempt.event = "second_attempt";
+  add_event(second_attempt);
+  remove_events("offer");
+  remove_events("release");
+  EXPECT_THAT(list_violations(), Contains("complete_record: missing_event"));
+  get_event("transfer_end").event = "abandon";
+  EXPECT_THAT(list_violations(), testing::Not(Contains("complete_record: missing_event")));
+}
+
+TEST_F(CompleteRecordTest, RequiresNoFirstTokenOfAStreamThatEndsAfterTheEarlyToken) {
+  remove_events("first_token");
+  get_request().outcome = "cancelled";
+  get_request().token_count = 2;
+  EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_event"));
+  get_request().token_count = 1;
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
 TEST_F(CompleteRecordTest, AcceptsEventThatKilledNodeCouldNotWrite) {
   remove_events("first_token");
   FaultRecord& kill = add_fault("kill", "decode/0", 9000);

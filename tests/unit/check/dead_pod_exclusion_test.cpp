@@ -36,6 +36,17 @@ TEST_F(DeadPodExclusionTest, RejectsLaterIncarnationWhileRankIsStillPaused) {
   EXPECT_THAT(list_violations(), ElementsAre("dead_pod_exclusion: late_transfer_start"));
 }
 
+TEST_F(DeadPodExclusionTest, LateReturnOfTheInjectionDoesNotExtendAPause) {
+  FaultRecord& fault = add_fault("pause", "pod/0", 500, 3800);
+  fault.applied_ms = 800;
+  fault.duration_ms = 3000;
+  add_verdict(1000, "pod/0", "dead", 6);
+  add_transfer(3520);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  get_event("transfer_start").time_ms = 3490;
+  EXPECT_THAT(list_violations(), testing::Contains("dead_pod_exclusion: late_transfer_start"));
+}
+
 TEST_F(DeadPodExclusionTest, AllowsLaterIncarnationOncePausedPodWasRestarted) {
   add_fault("pause", "pod/0", 500);
   add_verdict(1000, "pod/0", "dead", 6);

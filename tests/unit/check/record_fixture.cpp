@@ -93,6 +93,14 @@ void RecordFixture::add_fallback(double sent_ms, double abandon_ms) {
   add_event(fallback);
 }
 
+void RecordFixture::add_part(double end_ms) {
+  for (const char* name : {"offer", "transfer_start", "transfer_end", "release"}) {
+    add_event(get_event(name));
+  }
+  get_event("transfer_end").time_ms = end_ms;
+  get_event("release").time_ms = end_ms + 1;
+}
+
 void RecordFixture::add_refusal(double sent_ms) {
   RequestRecord& request = add_request(sent_ms, "request");
   request.status = 429;

@@ -28,6 +28,8 @@ class RecordFixture : public testing::Test {
   /// Like `add_transfer`, but the load makes no progress from 20 ms on, and is abandoned as stalled
   /// at `abandon_ms`. The request then completes by local prefill.
   void add_fallback(double sent_ms, double abandon_ms);
+  /// Gives the last transfer a further part, whose load ends at `end_ms`.
+  void add_part(double end_ms);
   /// Adds the request "request", which gets a 429 after 5 ms.
   void add_refusal(double sent_ms);
 

@@ -24,6 +24,29 @@ TEST_F(StallBoundTest, RejectsLongStallInLoadThatCompleted) {
   EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_too_long"));
 }
 
+TEST_F(StallBoundTest, RejectsLongStallInAnyPart) {
+  add_transfer(1000);
+  add_part(1052);
+  get_event("transfer_end").longest_stall_ms = 2000;
+  add_part(1054);
+  get_event("transfer_end").longest_stall_ms = 5;
+  EXPECT_THAT(list_violations(), testing::Contains("stall_bound: stall_too_long"));
+}
+
+TEST_F(StallBoundTest, RejectsLastPartThatOutlastsFreezeOfItsRank) {
+  add_transfer(1000);
+  add_part(5000);
+  add_fault("freeze_data", "pod/0", 1100, 4900);
+  EXPECT_THAT(list_violations(), testing::Contains("stall_bound: stall_not_detected"));
+}
+
+TEST_F(StallBoundTest, RejectsPartWithoutEnd) {
+  add_transfer(1000);
+  add_event(get_event("transfer_start"));
+  EXPECT_THAT(list_violations(), testing::IsSupersetOf({"stall_bound: load_never_ended",
+                                                        "buffer_safety: unverified_state_used"}));
+}
+
 TEST_F(StallBoundTest, SubtractsOnlyThePausesOfTheConsumer) {
   add_fallback(1000, 6000);
   add_fault("pause", "decode/1", 1100, 5900);
@@ -96,6 +119,20 @@ TEST_F(StallBoundTest, AcceptsCancellationInsteadOfFallback) {
   get_event("decode_end").time_ms = 1501;
   EXPECT_THAT(list_violations(), IsEmpty());
   remove_events("decode_end");
+  EXPECT_THAT(list_violations(), Contains("stall_bound: missing_fallback"));
+}
+
+TEST_F(StallBoundTest, RequiresNoFallbackOfARequestThatWasCancelledBefore) {
+  add_fallback(1000, 1500);
+  remove_events("fallback");
+  get_request().status = 0;
+  get_request().outcome = "cancelled";
+  get_event("finish").reason = "cancelled";
+  get_event("decode_end").time_ms = get_event("finish").time_ms = 2001;
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: missing_fallback"));
+  get_event("finish").time_ms = 1499;
+  EXPECT_THAT(list_violations(), IsEmpty());
+  get_event("finish").reason = "failed";
   EXPECT_THAT(list_violations(), Contains("stall_bound: missing_fallback"));
 }
 

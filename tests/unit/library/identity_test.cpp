@@ -81,7 +81,7 @@ TEST_F(Identity, PodThatLosesPowerDuringItsDrainIsDeadAndLeavesWithinSeconds) {
   for (Rank* rank : pod_) rank->source->start_drain();
   world_.run_for(100ms);
   for (Rank* rank : pod_) rank->process.cut_power();
-  EXPECT_TRUE(wait_for_verdict(*consumer_, "pod/0", Verdict::kDead, 600ms));
+  EXPECT_TRUE(wait_for_silent_death(*consumer_, "pod/0", 600ms));
   EXPECT_TRUE(world_.run_until([&] { return !consumer_->watcher->find_pod("pod/0"); }, 4s));
 }
 
@@ -99,7 +99,7 @@ TEST_F(Identity, PodThatLosesPowerServesFromItsNewAddressWithinASecond) {
 TEST_F(Identity, FlapsOfAProcessDoNotDelayItsSuccessor) {
   for (int flap = 0; flap < 6; ++flap) {
     sibling_->process.pause();
-    ASSERT_TRUE(wait_for_verdict(*consumer_, "pod/1", Verdict::kDead, 1s));
+    ASSERT_TRUE(wait_for_silent_death(*consumer_, "pod/1", 1s));
     sibling_->process.resume();
     ASSERT_TRUE(wait_until_healthy("pod/1", 1min));
     world_.run_for(1500ms);
@@ -183,6 +183,23 @@ TEST_F(Identity, LoopbackAddressesAreRefusedByRemoteTrackers) {
   EXPECT_THAT(router.get_pods(), ::testing::IsEmpty());
   EXPECT_THAT(get_errors("rank", "address"), ::testing::ElementsAre(HasSubstr("loopback")));
   EXPECT_THAT(get_errors("worker", "address"), ::testing::ElementsAre(HasSubstr("loopback")));
+}
+
+TEST_F(Identity, HostsMayHaveBracketsButNoPort) {
+  const auto get_address = [&](const std::string& listen_host, const std::string& advertised_host) {
+    return Source(world_.start_process("source " + listen_host + advertised_host),
+                  {.listen_address = {listen_host},
+                   .advertised_host = advertised_host,
+                   .domain = {"host/2", "pod/2"}})
+        .get_address();
+  };
+  EXPECT_EQ(get_address("::1", "[::1]").host, "::1");
+  EXPECT_EQ(get_address("[::1]", "").host, "::1");
+  for (const char* host : {"127.0.0.1:80", "[::1]:80", "http://host", "host ", "[::]", "::0"}) {
+    EXPECT_THROW(get_address("::1", host), std::invalid_argument) << host;
+  }
+  EXPECT_THROW(FleetWatcher(world_.start_process("watcher"), {.trackers = {{"[::1]", 1}}}),
+               std::invalid_argument);
 }
 
 class HostIdentity : public Identity {

@@ -83,7 +83,7 @@ TEST_F(Liveness, PauseShorterThanTheHeartbeatTimeoutIsTolerated) {
 TEST_F(Liveness, PausedPodDiesAndReturnsAsANewIncarnation) {
   const Ticket old_ticket = pod_[0]->publish_offer().ticket;
   pod_[1]->process.pause();
-  EXPECT_TRUE(wait_for_pod(Verdict::kDead, 600ms));
+  EXPECT_TRUE(wait_for_silent_death(*consumer_, "pod/0", 600ms));
   world_.run_for(3s);
   EXPECT_EQ(get_verdict(), Verdict::kDead);
   pod_[1]->process.resume();
@@ -96,7 +96,7 @@ TEST_F(Liveness, PausedPodDiesAndReturnsAsANewIncarnation) {
 
 TEST_F(Liveness, RestartedPodIsReadmitted) {
   for (Rank* rank : pod_) rank->process.cut_power();
-  EXPECT_TRUE(wait_for_pod(Verdict::kDead, 600ms));
+  EXPECT_TRUE(wait_for_silent_death(*consumer_, "pod/0", 600ms));
   for (Rank*& rank : pod_) rank = &start_rank(rank->options);
   EXPECT_TRUE(wait_for_pod(Verdict::kHealthy, 2s));
   EXPECT_EQ(transfer_request(*pod_[0], *consumer_), std::nullopt);
@@ -133,7 +133,7 @@ TEST_F(Liveness, LosingOneTrackerChangesNothing) {
   get_tracker(0).cut_power();
   expect_lease_for(10s);
   pod_[0]->process.pause();
-  EXPECT_TRUE(wait_for_pod(Verdict::kDead, 600ms));
+  EXPECT_TRUE(wait_for_silent_death(*consumer_, "pod/0", 600ms));
 }
 
 TEST_F(Liveness, LosingTwoTrackersStopsTransfersUntilOneReturns) {
@@ -158,7 +158,7 @@ TEST_F(Liveness, RollingRestartOfTheTrackersKeepsTheLease) {
 TEST_F(Liveness, RestartedTrackersDoNotReadmitADeadIncarnation) {
   const Incarnation incarnation = pod_[0]->publish_offer().ticket.stripes[0].incarnation;
   for (Rank* rank : pod_) rank->process.pause();
-  ASSERT_TRUE(wait_for_pod(Verdict::kDead, 600ms));
+  ASSERT_TRUE(wait_for_silent_death(*consumer_, "pod/0", 600ms));
   for (std::size_t index = 0; index < 3; ++index) restart_tracker(index);
   for (Rank* rank : pod_) rank->process.resume();
   world_.run_for(2s);
@@ -210,7 +210,7 @@ TEST_F(Liveness, BriefIsolationOfATrackerDelaysAVerdictOnlyBriefly) {
   set_partitioned(true, get_tracker(1), &get_tracker(2));
   world_.run_for(300ms);
   set_partitioned(false, get_tracker(1), &get_tracker(2));
-  EXPECT_TRUE(wait_for_pod(Verdict::kDead, 1s));
+  EXPECT_TRUE(wait_for_silent_death(*consumer_, "pod/0", 1s));
 }
 
 TEST_F(Liveness, LeaseOnADeadIncarnationDoesNotReadmitThePod) {
@@ -230,11 +230,11 @@ TEST_F(Liveness, LeaseOnADeadIncarnationDoesNotReadmitThePod) {
 
 TEST_F(Liveness, TrackerThatNeverVotedStillGrantsALeaseAfterBothOthersDid) {
   set_partitioned(true, get_tracker(1), &pod_[1]->process);
-  world_.run_for(1s);
+  world_.run_for(2s);
   set_partitioned(false, get_tracker(1), &pod_[1]->process);
   world_.run_for(2s);
   set_partitioned(true, get_tracker(2), &pod_[1]->process);
-  world_.run_for(1s);
+  world_.run_for(2s);
   ASSERT_GT(consumer_->watcher->find_pod("pod/0").value().dead_through, 0);
   EXPECT_EQ(get_verdict(), Verdict::kHealthy);
   EXPECT_EQ(events_.count_events("verdict"), 0);
@@ -294,7 +294,7 @@ TEST_F(Liveness, FlappingLengthensTheReadmissionBackOff) {
   std::vector<Duration> readmission_delays;
   for (int flap = 0; flap < 6; ++flap) {
     pod_[0]->process.pause();
-    ASSERT_TRUE(wait_for_pod(Verdict::kDead, 1s));
+    ASSERT_TRUE(wait_for_silent_death(*consumer_, "pod/0", 1s));
     pod_[0]->process.resume();
     const TimePoint resume_time = world_.get_time();
     ASSERT_TRUE(wait_for_pod(Verdict::kHealthy, 1min));

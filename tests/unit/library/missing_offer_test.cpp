@@ -34,6 +34,18 @@ TEST_F(MissingOffer, LoadFallsBackWithin2SWhileTheEngineMakesProgress) {
   EXPECT_EQ(transfer_request(rank_, consumer_), std::nullopt);
 }
 
+TEST_F(MissingOffer, ShortPausesOfTheSourceDoNotDelayTheFallback) {
+  const TestLoad& load = consumer_.start_load(ticket_);
+  for (int pause = 0; pause < 8; ++pause) {
+    world_.run_for(40ms);
+    rank_.process.pause();
+    world_.run_for(200ms);
+    rank_.process.resume();
+  }
+  world_.run_for(40ms);
+  EXPECT_EQ(load.fallback_reason, FallbackReason::kOfferUnavailable);
+}
+
 TEST_F(MissingOffer, UnpublishedOfferKeepsTheLoadBeyondOfferTimeout) {
   const TestLoad& load = consumer_.start_load(ticket_);
   world_.run_for(1600ms);

@@ -67,9 +67,14 @@ TEST_F(PodHealthTableTest, LeasesOnlyIncarnationsAboveTheFirstOneSeen) {
   EXPECT_EQ(get_pod().voted_through, 0);
 }
 
-TEST_F(PodHealthTableTest, VotesExactlyAtTheHeartbeatTimeoutAndOnlyOnce) {
+TEST_F(PodHealthTableTest, VotesExactlyAtEachTimeoutAndOnlyOnce) {
   advance_time(options_.heartbeat_timeout - 1ns);
   EXPECT_EQ(get_pod().state, PodReport::HEALTHY);
+  advance_time(1ns);
+  EXPECT_EQ(get_pod().state, PodReport::QUARANTINED);
+  advance_time(timeouts::kRankLossTimeout - options_.heartbeat_timeout - 1ns);
+  EXPECT_EQ(get_pod().voted_through, 0);
+  EXPECT_EQ(table_.take_actions().votes.size(), 1);
   advance_time(1ns);
   EXPECT_EQ(get_pod().state, PodReport::DEAD);
   ++incarnation_;
@@ -84,7 +89,7 @@ TEST_F(PodHealthTableTest, PassedProbesPostponeTheHeartbeatTimeoutUpToALimit) {
     advance_time(25ms);
     finish_probes({});
   }
-  EXPECT_EQ(get_pod().state, PodReport::DEAD);
+  EXPECT_EQ(get_pod().state, PodReport::QUARANTINED);
   EXPECT_EQ(now_ - last_heartbeat_time, timeouts::kMaxHeartbeatSilence);
 }
 
@@ -147,7 +152,8 @@ TEST_F(PodHealthTableTest, OldConnectionOfAProcessDoesNotDisplaceItsNewOne) {
 TEST_F(PodHealthTableTest, VoteStaysFinalAfterThePodIsRemoved) {
   for (const SessionId session_id : {1, 2}) send_heartbeat(session_id, /*is_draining=*/true);
   table_.record_leave(now_, 1);
-  table_.check_timeouts(now_ += options_.heartbeat_timeout, true);
+  table_.record_watcher_input(now_ += timeouts::kRankLossTimeout);
+  table_.check_timeouts(now_, true);
   ASSERT_EQ(get_pod().voted_through, 101);
   table_.check_timeouts(now_ += timeouts::kDrainedPodRetention, true);
   ASSERT_THAT(table_.get_pods(), ::testing::IsEmpty());
@@ -189,6 +195,34 @@ TEST_F(PodHealthTableTest, StormOfReportsCausesTwoLargeProbesASecond) {
     }
   }
   EXPECT_THAT(probe_counts, ::testing::ElementsAre(20, 100));
+}
+
+TEST_F(PodHealthTableTest, LargeProbesWaitWhileManyHostsAreReported) {
+  constexpr std::array<SessionId, 3> kOtherSessionIds{10, 11, 12};
+  for (const SessionId session_id : kOtherSessionIds) {
+    proto::Registration registration;
+    registration.set_host(std::to_string(session_id));
+    registration.set_pod(std::to_string(session_id));
+    registration.set_rank_count(1);
+    registration.set_process_id(session_id);
+    registration.set_data_address("other:" + std::to_string(session_id));
+    table_.register_rank(now_, session_id, registration);
+    send_heartbeat(session_id);
+  }
+  for (const bool is_congested : {true, false}) {
+    for (int tick = 0; tick < 120; ++tick) {
+      for (const SessionId session_id : kOtherSessionIds) {
+        send_heartbeat(session_id);
+        if (is_congested) table_.record_failure_report(now_, std::to_string(session_id));
+      }
+      if (is_congested) table_.record_failure_report(now_, "pod");
+      advance_time(25ms, true);
+      for (const auto& probe : table_.take_actions().probes) {
+        table_.record_probe(now_, probe, {.failure = probe.is_large ? "silent" : ""});
+      }
+    }
+    EXPECT_EQ(get_pod().state, is_congested ? PodReport::HEALTHY : PodReport::QUARANTINED);
+  }
 }
 
 TEST_F(PodHealthTableTest, IncarnationThatCouldOverflowIsRejected) {

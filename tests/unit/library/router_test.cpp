@@ -74,7 +74,7 @@ TEST_F(Router, StalledStateArrivesAtOnce) {
   liveness::Heartbeater heartbeater(
       world_.start_process("rank"),
       {.domain = {"host/0", "pod/0"}, .rank = 0, .trackers = tracker_options_.trackers},
-      Address{.port = 9}, [](Incarnation) {});
+      Address{.port = 9}, /*process_id=*/1, [](Incarnation) {});
   const Watcher& router = start_router("router");
   world_.run_for(1s);
   for (const bool is_stalled : {true, false}) {

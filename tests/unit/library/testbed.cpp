@@ -149,6 +149,14 @@ bool Testbed::wait_for_verdict(const Consumer& consumer, const std::string& pod,
   return world_.run_until([&] { return consumer.watcher->get_verdict(pod) == verdict; }, timeout);
 }
 
+bool Testbed::wait_for_silent_death(const Consumer& consumer, const std::string& pod,
+                                    Duration quarantine_timeout) {
+  if (!wait_for_verdict(consumer, pod, Verdict::kQuarantined, quarantine_timeout)) return false;
+  const FleetWatcher& watcher = *consumer.watcher;
+  const auto is_dead = [&] { return watcher.get_verdict(pod) == Verdict::kDead; };
+  return world_.run_until([&] { return is_dead() || watcher.has_lease(pod); }, 1s) && is_dead();
+}
+
 void Testbed::set_data_conditions(const Rank& rank, const DataConditions& conditions) {
   world_.get_network().set_data_conditions(rank.process.get_node(), conditions);
 }

@@ -114,6 +114,10 @@ class Testbed : public ::testing::Test {
   std::optional<FallbackReason> transfer_request(Rank& rank, Consumer& consumer);
   [[nodiscard]] bool wait_for_verdict(const Consumer& consumer, const std::string& pod,
                                       Verdict verdict, Duration timeout);
+  /// Whether `pod`, which has just gone silent, is quarantined within `quarantine_timeout`, has no
+  /// lease from then on, and is dead at most 1 s later.
+  [[nodiscard]] bool wait_for_silent_death(const Consumer& consumer, const std::string& pod,
+                                           Duration quarantine_timeout);
   void set_data_conditions(const Rank& rank, const DataConditions& conditions);
   /// Cuts the traffic both ways between two processes, or between one and all others.
   void set_partitioned(bool is_partitioned, const Process& process, const Process* peer = nullptr);

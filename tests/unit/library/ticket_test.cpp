@@ -130,8 +130,8 @@ TEST(Address, ParsesWhatItPrintsAndNothingMalformed) {
   for (const std::string text : {"127.0.0.1:80", "[::1]:65535", "tracker-0.example:1"}) {
     EXPECT_EQ(Address::parse(text).to_string(), text);
   }
-  for (const char* text :
-       {"", "host", "host:", ":80", "host:65536", "host:-1", "host:80x", "[::1:80"}) {
+  for (const char* text : {"", "host", "host:", ":80", "host:65536", "host:-1", "host:80x",
+                           "[::1:80", "::1:80", "[a:1]:80", " host:80"}) {
     EXPECT_THROW(Address::parse(text), std::invalid_argument) << text;
   }
 }

@@ -53,7 +53,7 @@ TEST_F(TrackerFault, RankThatDiesJustAfterAResetIsStillDeclaredDead) {
   world_.run_for(10ms);
   for (std::size_t index = 0; index < 3; ++index) reset_connections(index);
   ranks_[0].process.cut_power();
-  EXPECT_TRUE(wait_for_verdict(*consumer_, "pod/0", Verdict::kDead, 600ms));
+  EXPECT_TRUE(wait_for_silent_death(*consumer_, "pod/0", 600ms));
 }
 
 TEST_F(TrackerFault, MajorityThatIsCutOffTogetherCastsNoVote) {
@@ -100,6 +100,92 @@ TEST_F(TrackerFault, ConsumersStayListedWhileNoTrackerAnswers) {
   world_.run_for(2s);
   EXPECT_EQ(changes["survivor"], std::vector{true});
   EXPECT_EQ(changes["casualty"], (std::vector{true, false}));
+}
+
+/// With one tracker, one vote is a verdict.
+class LoneTracker : public Testbed {
+ protected:
+  LoneTracker() : Testbed({.max_delay = 10ms, .retransmission_delay = 200ms}) {
+    start_trackers(1);
+    start_pod({"host/0", "pod/0"}, 3);
+    world_.run_for(2s);
+  }
+
+  void partition_tracker(Duration duration) {
+    set_partitioned(true, trackers_[0]->process);
+    world_.run_for(duration);
+    set_partitioned(false, trackers_[0]->process);
+  }
+};
+
+TEST_F(LoneTracker, BriefPartitionCausesNoVoteInAnyPhaseOfTheHeartbeats) {
+  // With many senders, the tracker has input until just before the partition and just after it.
+  for (int index = 1; index <= 12; ++index) {
+    start_rank({.domain = {"host/1", "pod/" + std::to_string(index)}});
+    start_consumer();
+    world_.run_for(12ms);
+  }
+  for (Duration duration = 140ms; duration <= 300ms; duration += 5ms) {
+    for (Duration offset = 0ms; offset < 150ms; offset += 7ms) {
+      world_.run_for(1500ms + offset);
+      partition_tracker(duration);
+    }
+  }
+  world_.run_for(2s);
+  EXPECT_EQ(events_.count_events("vote"), 0);
+}
+
+TEST_F(LoneTracker, PartitionBeforeTheFirstWatcherCausesNoVote) {
+  partition_tracker(3s);
+  world_.run_for(4s);
+  EXPECT_EQ(events_.count_events("vote"), 0);
+}
+
+TEST_F(LoneTracker, OnlyPodIsDeclaredDeadWhenItPauses) {
+  const Consumer& consumer = start_consumer();
+  world_.run_for(1s);
+  for (Rank& rank : ranks_) rank.process.pause();
+  EXPECT_TRUE(wait_for_silent_death(consumer, "pod/0", 600ms));
+}
+
+/// Tracker 0 is paused while pod/0 dies and its host, which also has pod/1, returns to service.
+class PausedTracker : public Testbed {
+ protected:
+  PausedTracker() {
+    start_trackers(3, FailureScope::kHost);
+    start_rank();
+    start_rank({.domain = {"host/0", "pod/1"}});
+    start_consumer();
+    world_.run_for(2s);
+    trackers_[0]->process.pause();
+    world_.run_for(200ms);
+  }
+
+  /// Returns the pods against which the tracker then votes.
+  std::set<std::string> resume_tracker() {
+    world_.run_for(4s);
+    EXPECT_EQ(consumers_[0].watcher->get_verdict("pod/1"), Verdict::kHealthy);
+    trackers_[0]->process.resume();
+    world_.run_for(4s);
+    std::set<std::string> pods;
+    for (const LoggedEvent& vote : events_.find_events("vote")) {
+      if (vote.node == "tracker/0") pods.insert(vote.event.domain.pod);
+    }
+    return pods;
+  }
+};
+
+TEST_F(PausedTracker, OldRestartCausesNoVoteAgainstTheHost) {
+  ranks_[0].process.kill();
+  start_rank(ranks_[0].options);
+  EXPECT_THAT(resume_tracker(), ::testing::ElementsAre("pod/0"));
+}
+
+TEST_F(PausedTracker, OldPowerLossCausesNoVoteAgainstTheHost) {
+  ranks_[0].process.cut_power();
+  world_.run_for(2s);
+  start_rank({.domain = {"host/0", "pod/0-replacement"}});
+  EXPECT_THAT(resume_tracker(), ::testing::ElementsAre("pod/0"));
 }
 
 }  // namespace

@@ -2,126 +2,91 @@
 
 #include <gtest/gtest.h>
 
-#include <stdexcept>
-
-#include "unit/policy/queueing_model.h"
-
 namespace kvhandoff::policy {
 namespace {
 
 using namespace std::chrono_literals;
-using Decision = AdmissionController::Decision;
 
 constexpr TimePoint kStart{1h};
-constexpr FleetShape kRankBound;
-constexpr FleetShape kCpuBound{
-    .rank_count = 512, .cpu_count = 8, .router_count = 4, .mean_service_time = 0.004};
 
-ModelResult run_model(const FleetShape& shape, const std::vector<LoadPhase>& phases) {
-  return QueueingModel<AdmissionController>(shape, 1).run_phases(phases);
+TEST(AdmissionController, RejectsDurationsOutOfRange) {
+  EXPECT_THROW(AdmissionController({.max_queue_wait = -1ms}), std::invalid_argument);
+  EXPECT_THROW(AdmissionController({.lateness_tolerance = 25h}), std::invalid_argument);
 }
 
-TEST(AdmissionController, HoldsRequestsAboveTheLimitInArrivalOrder) {
-  AdmissionController controller({.initial_concurrency = 2});
-  const Forecast forecast{.service_time = 100ms};
-  std::vector<AdmissionController::RequestId> ids;
-  for (const Decision expected : {Decision::kStart, Decision::kStart, Decision::kHold}) {
-    ASSERT_FALSE(controller.check_arrival(kStart, forecast, kStart + 10s));
-    ids.push_back(controller.add_request(100ms, kStart + 10s));
-    EXPECT_EQ(controller.try_start(kStart, ids.back(), forecast), expected);
-  }
-  const auto last_id = controller.add_request(100ms, kStart + 10s);
-  EXPECT_EQ(controller.try_start(kStart, ids[2], forecast), Decision::kHold);
-  controller.finish_request(kStart, ids[0], false);
-  EXPECT_EQ(controller.try_start(kStart, last_id, forecast), Decision::kHold);
-  EXPECT_EQ(controller.find_next_request(kStart), ids[2]);
-  EXPECT_EQ(controller.get_held_count(), 2);
-}
-
-TEST(AdmissionController, ShortRequestPassesHeldLongOnes) {
-  AdmissionController controller({.initial_concurrency = 1});
-  for (int index = 0; index < 10; ++index) {
-    std::ignore = controller.try_start(kStart, controller.add_request(5s, kStart + 1h), {0s, 5s});
-  }
-  EXPECT_GE(controller.check_arrival(kStart, {0s, 5s}, kStart + 1h), 40s) << "the retry delay";
-  EXPECT_TRUE(controller.check_overload(kStart, 5s));
-  EXPECT_FALSE(controller.check_overload(kStart, 20ms));
-  EXPECT_FALSE(controller.check_arrival(kStart, {0s, 20ms}, kStart + 1s));
-  EXPECT_EQ(controller.try_start(kStart, controller.add_request(20ms, kStart + 1s), {0s, 20ms}),
-            Decision::kStart);
-}
-
-TEST(AdmissionController, AdmitsADeepQueueOnlyForABurst) {
-  AdmissionController controller;
-  const auto is_refused = [&](Duration time, Duration queue_wait) {
-    return controller.check_arrival(kStart + time, {queue_wait, 100ms}, kStart + 1h).has_value();
-  };
-  EXPECT_FALSE(is_refused(0ms, 2900ms));
-  EXPECT_FALSE(is_refused(499ms, 2900ms));
-  EXPECT_TRUE(is_refused(500ms, 1100ms));
-  EXPECT_TRUE(is_refused(600ms, 600ms));
-  EXPECT_FALSE(is_refused(700ms, 400ms));
-  EXPECT_FALSE(is_refused(1600ms, 900ms));
-  EXPECT_FALSE(is_refused(1700ms, 2900ms));
-  EXPECT_TRUE(is_refused(1700ms, 3100ms));
-}
-
-TEST(AdmissionController, OneHugeForecastDoesNotKeepRefusingUnparsedRequests) {
-  AdmissionController controller;
-  ASSERT_TRUE(controller.check_arrival(kStart, {1h, 100ms}, kStart + 10s));
+TEST(AdmissionController, OverdueLimitAndHoldTimeFollowTheThroughput) {
+  AdmissionController controller({.lateness_tolerance = 300ms});
+  EXPECT_EQ(controller.get_overdue_limit(), AdmissionController::kMinOverdueLimit);
   TimePoint now = kStart;
-  while (controller.check_overload(now, 100ms)) now += 10ms;
-  EXPECT_LE(now - kStart, 1s);
+  while (now < kStart + 10s) controller.record_first_token(now += 1ms);
+  EXPECT_EQ(controller.get_overdue_limit(), AdmissionController::kMinOverdueLimit + 300);
+  EXPECT_NEAR(controller.estimate_hold_time(now, 500) / 1.0ms, 500, 1);
+  controller.record_first_token(now += 2s);
+  EXPECT_GT(controller.get_overdue_limit(), 250) << "a pause must not lower the limit much";
+  controller.record_first_token(now += 1min);
+  EXPECT_EQ(controller.get_overdue_limit(), AdmissionController::kMinOverdueLimit);
+  EXPECT_EQ(controller.estimate_hold_time(now, 16), 1s);
+  EXPECT_EQ(controller.estimate_hold_time(now, 0), 0s);
 }
 
-TEST(AdmissionController, RejectsInvalidOptionsAndIds) {
-  EXPECT_THROW(AdmissionController({.initial_concurrency = 0}), std::invalid_argument);
+TEST(AdmissionController, BurstMayWaitLongerThanSustainedLoad) {
+  AdmissionController controller({.max_queue_wait = 1s});
+  for (Duration time{}; time < 20s; time += 100ms) {
+    for (int index = 0; index <= time / 100ms % 2; ++index)
+      controller.record_first_token(kStart + time);
+    ASSERT_EQ(controller.update_wait_limit(kStart + time, 1100ms), time < 3s ? 3s : 1s);
+    ASSERT_EQ(controller.update_wait_limit(kStart + time + 50ms, 900ms), time < 3s ? 3s : 1s);
+  }
+}
+
+TEST(AdmissionController, AllowsTheNextBurstSoonAfterAnyOverload) {
+  AdmissionController controller({.max_queue_wait = 1s});
+  for (Duration time{}; time < 14s; time += 100ms) {
+    std::ignore = controller.update_wait_limit(kStart + time, time < 10s ? 1000s : 200ms);
+  }
+  EXPECT_EQ(controller.update_wait_limit(kStart + 14s, 2s), 3s);
+}
+
+TEST(AdmissionController, BurstEndsSoonerUnderOverloadAndNotWhileTheQueueShrinks) {
+  AdmissionController overloaded({.max_queue_wait = 1s});
+  AdmissionController recovering({.max_queue_wait = 1s});
+  for (Duration time{}; time < 10s; time += 100ms) {
+    for (int index = 0; index < 2; ++index) recovering.record_first_token(kStart + time);
+    ASSERT_EQ(recovering.update_wait_limit(kStart + time, 2s), 3s);
+    ASSERT_EQ(overloaded.update_wait_limit(kStart + time, 2s), time < 500ms ? 3000ms : 500ms);
+  }
+  EXPECT_EQ(overloaded.get_wait_limit(kStart + 11s), 500ms);
+  EXPECT_EQ(overloaded.get_wait_limit(kStart + 12s), 3s);
+}
+
+TEST(AdmissionController, ShortDipOfTheQueueAllowsNoSecondBurst) {
+  AdmissionController controller({.max_queue_wait = 1s});
+  for (Duration time{}; time < 10s; time += 100ms) {
+    std::ignore = controller.update_wait_limit(kStart + time, time < 5s ? 1100ms : 550ms);
+  }
+  EXPECT_EQ(controller.update_wait_limit(kStart + 10700ms, 1100ms), 500ms);
+}
+
+/// The overdue limit at 1,000 first tokens a second, whose lateness repeats `latenesses`.
+std::size_t compute_overdue_limit(const std::vector<Duration>& latenesses) {
+  AdmissionController controller({.lateness_tolerance = 50ms});
+  for (int index = 0; index < 30'000; ++index) {
+    controller.record_first_token(kStart + index * 1ms, latenesses[index % latenesses.size()]);
+  }
+  return controller.get_overdue_limit();
+}
+
+TEST(AdmissionController, OnlyLatenessThatAllRequestsHaveRaisesTheOverdueLimit) {
+  EXPECT_GT(compute_overdue_limit({400ms}), 450);
+  EXPECT_LT(compute_overdue_limit({0s, 1s, 1s, 1s}), 100);
+  EXPECT_LT(compute_overdue_limit({1min}), 1000);
+}
+
+TEST(AdmissionController, DeviceLimitGrowsOnlyWithTokensThatAreOnTime) {
   AdmissionController controller;
-  const auto id = controller.add_request(1ms, kStart + 1s);
-  ASSERT_EQ(controller.try_start(kStart, id, {}), Decision::kStart);
-  EXPECT_THROW(std::ignore = controller.try_start(kStart, id, {}), std::invalid_argument);
-  controller.finish_request(kStart, id, true);
-  EXPECT_THROW(controller.finish_request(kStart, id, true), std::invalid_argument);
-}
-
-TEST(AdmissionController, KeepsGoodputUnderOverloadWhateverTheBottleneckIs) {
-  for (const FleetShape& shape : {kRankBound, kCpuBound}) {
-    for (const double load : {3.0, 10.0}) {
-      SCOPED_TRACE(testing::Message() << shape.rank_count << " ranks, load " << load);
-      const ModelResult result = run_model(shape, {{3, 0.5, false}, {20, load}, {3, 0.5, false}});
-      EXPECT_GT(result.goodput, 0.9);
-      EXPECT_EQ(result.failed_count, 0);
-      EXPECT_LT(result.late_refusal_count, result.refused_count / 100);
-      EXPECT_LT(result.refusal_overhang, 2);
-    }
-  }
-}
-
-TEST(AdmissionController, RefusesNothingAtPeakLoadEvenIfLatencyIsHighOrRises) {
-  FleetShape two_faulty_hosts = kCpuBound;
-  two_faulty_hosts.faulty_host_count = 2;
-  two_faulty_hosts.fault_delay = 0.3;
-  FleetShape slower_network = kCpuBound;
-  slower_network.faulty_host_count = 8;
-  slower_network.fault_delay = 0.15;
-  const FleetShape distant{.rank_count = 64,
-                           .cpu_count = 64,
-                           .router_count = 2,
-                           .mean_service_time = 0.02,
-                           .network_delay = 0.15};
-  for (const FleetShape& shape :
-       {kRankBound, kCpuBound, two_faulty_hosts, slower_network, distant}) {
-    const ModelResult result = run_model(shape, {{3, 0.8, false}, {10, 0.8}});
-    EXPECT_EQ(result.refused_count, 0) << shape.fault_delay << " " << shape.network_delay;
-    EXPECT_LT(result.delay_p99, 0.5) << shape.fault_delay << " " << shape.network_delay;
-  }
-}
-
-TEST(AdmissionController, FirstBurstOnMoreRanksThanCpusFailsNoRequest) {
-  const ModelResult result = run_model(
-      {.rank_count = 32, .cpu_count = 2, .service_sigma = 0, .timeout = 4}, {{0.05, 1000}});
-  EXPECT_GE(result.request_count - result.refused_count, 16);
-  EXPECT_EQ(result.failed_count, 0);
+  const std::size_t initial_limit = controller.get_device_limit();
+  for (const Duration lateness : {1s, 0s, 1s}) controller.record_first_token(kStart, lateness);
+  EXPECT_EQ(controller.get_device_limit(), initial_limit + 1);
 }
 
 }  // namespace

@@ -62,5 +62,15 @@ TEST(CostEstimatorTest, RejectsBadOptionsAndIgnoresSamplesWithoutWork) {
   EXPECT_EQ(estimator.estimate_mean(kStart, 1), 1ms);
 }
 
+TEST(CostEstimatorInput, InvalidNumbersLeaveTheEstimatesValid) {
+  EXPECT_THROW(CostEstimator({.prior_time_per_unit = -1ms}), std::invalid_argument);
+  CostEstimator estimator({.prior_time_per_unit = 1ms});
+  for (const double unit_count : {-1.0, std::numeric_limits<double>::infinity()}) {
+    estimator.add_sample({}, unit_count, 1s);
+  }
+  EXPECT_EQ(estimator.estimate_mean({}, 1), 1ms);
+  EXPECT_EQ(estimator.estimate_mean({}, -1), 0ms);
+}
+
 }  // namespace
 }  // namespace kvhandoff::policy

@@ -112,14 +112,6 @@ TEST_F(ScheduleTest, ReleaseReturnsTheTimeInEveryState) {
   EXPECT_EQ(schedule_.get_local_backlog(), 0s);
 }
 
-TEST_F(ScheduleTest, SpareTimeEndsAtTheEarliestDeadline) {
-  add_reservation(create_reservation("a", 10s));
-  add_reservation(create_reservation("b", 1500ms));
-  EXPECT_TRUE(schedule_.has_spare_time(kNow, 1));
-  add_reservation(create_reservation(kLocal, 10s));
-  EXPECT_FALSE(schedule_.has_spare_time(kNow, 1));
-}
-
 TEST_F(ScheduleTest, EarliestEndIsPrefilledFirstUnlessADeadlineIsClose) {
   add_reservation(create_reservation("a", 1min));
   EXPECT_EQ(scheduler_.select_local_prefill(kNow), std::nullopt);
@@ -150,6 +142,14 @@ TEST_F(ScheduleTest, OverdueHandoffFallsBackWhenItsReservedTimeBegins) {
   EXPECT_THAT(select_for(5s, -301ms), IsEmpty()) << "there is time to wait";
   EXPECT_THAT(select_for(1100ms, -300ms), IsEmpty()) << "it is almost on schedule";
   EXPECT_THAT(select_for(900ms, -301ms), IsEmpty()) << "local prefill would be late too";
+  schedule_.set_slowdown(2, /*mean_slowdown=*/1);
+  EXPECT_THAT(scheduler_.select_late_handoffs(kNow), IsEmpty());
+}
+
+TEST_F(ScheduleTest, MarginDoesNotRuleOutAFallback) {
+  add_reservation(create_reservation("a", 1500ms, -301ms));
+  schedule_.set_slowdown(2, /*mean_slowdown=*/1);
+  EXPECT_THAT(scheduler_.select_late_handoffs(kNow), ElementsAre(1));
 }
 
 TEST_F(ScheduleTest, FirstHandoffFallsBackInTimeForTheLastOfItsHost) {
@@ -174,6 +174,28 @@ TEST_F(ScheduleTest, FallbacksOfSeveralHostsDoNotOvercommitTheDevice) {
   add_reservation({100ms, kNow + 160ms, "b", kNow - 301ms});
   add_reservation({100ms, kNow + 250ms, "c", kNow - 301ms});
   EXPECT_THAT(scheduler_.select_late_handoffs(kNow), ElementsAre(1, 3));
+}
+
+TEST(ReservationGroups, EachHandoffQueuesOnlyWithThoseOfItsHost) {
+  const TimePoint now{1h};
+  ReservationSchedule schedule({.detection_time = 0s});
+  schedule.record_handoff(now, true);
+  ASSERT_TRUE(schedule.try_reserve(now, 1, {3s, now + 4s, "a", now}));
+  ASSERT_TRUE(schedule.try_reserve(now, 2, {1s, now + 5s, "b", now}));
+  ASSERT_TRUE(schedule.try_reserve(now, 3, {5s, now + 9s, "c", now}));
+  std::vector<Duration> laxities;
+  schedule.visit_reservations(now, [&](const auto& slot) { laxities.push_back(slot.laxity); });
+  EXPECT_EQ(laxities, (std::vector<Duration>{1s, 4s, 4s}));
+  schedule.start_local_prefill(now, 1);
+  EXPECT_EQ(FallbackScheduler(schedule, 300ms).select_local_prefill(now), 1);
+  EXPECT_THROW(schedule.start_handoff(1, "", now), std::invalid_argument);
+}
+
+TEST(ReservationGroups, CommonCauseIsNotAssumedToStartAtTheLastMoment) {
+  const TimePoint now{1h};
+  ReservationSchedule schedule({.detection_time = 0s});
+  EXPECT_TRUE(schedule.try_reserve(now, 1, {1s, now + 4s, "a", now + 3s}));
+  EXPECT_TRUE(schedule.try_reserve(now, 2, {1s, now + 4s, "b", now + 3s}));
 }
 
 }  // namespace

@@ -47,11 +47,10 @@ TEST_F(Dispatch, RequestThatCouldNeverFitIsRejectedAtOnce) {
   const Client& too_large = start_request(65);
   const Client& too_short = start_request(64, 100, 1s);
   const Client& largest = start_request(64);
-  simulation_->run_for(0s);
+  simulation_->run_for(1ms);
   EXPECT_EQ(too_large.get_error_kind(), ErrorKind::kPromptTooLarge);
   EXPECT_EQ(too_short.get_error_kind(), ErrorKind::kTimeoutTooShort);
-  wait_for_end(largest);
-  EXPECT_EQ(largest.get_state(), Client::State::kCompleted);
+  expect_completion(largest);
 }
 
 TEST_F(Dispatch, PromptTooLargeForTheRanksPrefillsLocally) {
@@ -77,7 +76,7 @@ TEST_F(Dispatch, CancellationStopsTheRank) {
   start_cluster({.pod_count = 1, .ranks_per_pod = 1});
   Client& cancelled = start_request(3000);
   simulation_->run_for(100ms);
-  cancelled.cancel_request();
+  cancelled.disconnect();
   EXPECT_LT(wait_for_end(start_request(100)), 130ms);
   EXPECT_EQ(events_->count_events("decode_end", "cancelled"), 1);
 }
@@ -86,11 +85,8 @@ TEST_F(Dispatch, OverloadIsRefusedAtOnceAndTheRestMeetTheirDeadlines) {
   start_cluster({.worker_count = 2, .worker_pool_blocks = 1024});
   for (int index = 0; index < 200; ++index) start_request(200, 5, 3s);
   simulation_->run_for(20ms);
-  EXPECT_GT(events_->count_events("finish", "refused"), 100);
-  // The requests that the gateway held are decided when the first prefills have been measured.
-  // Those take 200 ms, and one poll of the gateway follows.
-  simulation_->run_for(250ms);
   const std::size_t refused_count = events_->count_events("finish", "refused");
+  EXPECT_GT(refused_count, 100);
   EXPECT_LT(refused_count, 190);
   simulation_->run_for(3s);
   EXPECT_EQ(events_->count_events("finish", "completed"), 200 - refused_count);

@@ -23,7 +23,8 @@ TEST_P(PodFault, FourHundredTransfersFallBackAndComplete) {
   // A gateway queues deeply on the ranks only after it has seen them work in parallel.
   for (int index = 0; index < 8; ++index) start_request(20);
   simulation_->run_for(100ms);
-  std::vector<const Client*> clients(400);
+  // Each worker prefills two of them itself, because the ranks have long queues.
+  std::vector<const Client*> clients(400 + 2UL * 8);
   for (const Client*& client : clients) client = &start_request(20);
   simulation_->run_for(10ms);
   ASSERT_EQ(events_->count_events("transfer_start") - events_->count_events("transfer_end"), 400);
@@ -35,7 +36,7 @@ TEST_P(PodFault, FourHundredTransfersFallBackAndComplete) {
     EXPECT_EQ(client->get_state(), Client::State::kCompleted);
   }
   const std::vector<LoggedEvent> fallbacks = events_->find_events("fallback");
-  ASSERT_EQ(fallbacks.size(), 400);
+  ASSERT_EQ(fallbacks.size(), clients.size());
   EXPECT_LT(fallbacks.back().time - fault_time, GetParam().max_fallback_delay);
 }
 

@@ -22,7 +22,7 @@ TEST_F(Overload, PodThatWasDrainedDoesNotLiftTheLimitOnTheQueue) {
 TEST_F(Overload, RefusalsEndWithTheOverload) {
   start_cluster(
       {.pod_count = 4, .worker_count = 4, .gateway_count = 2, .worker_pool_blocks = 4096});
-  const std::vector<SentRequest> requests = send_requests(5s, 1250us, 100);
+  const Clients requests = send_requests(5s, 1250us, 100);
   send_requests(1s, 20ms, 100);
   EXPECT_EQ(wait_for_requests(send_requests(5s, 16ms, 100)).error_count, 0);
   EXPECT_GT(wait_for_requests(requests).completed_count, 380);
@@ -31,11 +31,11 @@ TEST_F(Overload, RefusalsEndWithTheOverload) {
 
 TEST_F(Overload, CancelledRequestsLeaveNoWorkInTheEstimates) {
   start_cluster({.rank_pool_blocks = 256, .worker_pool_blocks = 4096});
-  std::vector<SentRequest> requests;
+  Clients requests;
   for (int index = 0; index < 150; ++index) {
     Client& cancelled = start_request(1300);
     simulation_->run_for(10ms);
-    cancelled.cancel_request();
+    cancelled.disconnect();
     simulation_->run_for(5ms);
     requests.push_back(send_requests(50ms, 50ms, 20).front());
   }
@@ -67,8 +67,8 @@ TEST_F(Overload, LongLocalPrefillsGetNoShortRequestRefused) {
 TEST_F(Overload, BatchWithLongTimeoutsDoesNotLockOutOtherRequests) {
   start_cluster({.worker_count = 2, .worker_pool_blocks = 4096});
   for (int index = 0; index < 600; ++index) start_request(260, 1, 10min);
-  const std::vector<SentRequest> short_requests = send_requests(3s, 30ms, 5);
-  const std::vector<SentRequest> equal_requests = send_requests(5s, 200ms, 260);
+  const Clients short_requests = send_requests(3s, 30ms, 5);
+  const Clients equal_requests = send_requests(5s, 200ms, 260);
   EXPECT_EQ(wait_for_requests(short_requests).error_count, 0);
   EXPECT_EQ(wait_for_requests(equal_requests).error_count, 0);
 }
@@ -84,14 +84,25 @@ TEST_F(Overload, WorkersPrefillInPlaceOfAQuarterOfTheHosts) {
   const auto send_peak_load = [this](Duration duration) {
     return send_requests(duration, 10150us, 260, 10);
   };
-  const std::vector<SentRequest> requests_before = send_peak_load(3s);
+  const Clients requests_before = send_peak_load(3s);
   for (const char* target : {"host/0", "host/1"}) {
     start_fault({.kind = FaultKind::kPowerLoss, .target = target, .duration = 20s});
   }
-  const std::vector<SentRequest> affected_requests = send_peak_load(600ms);
+  const Clients affected_requests = send_peak_load(600ms);
   const TrafficResult result = wait_for_requests(send_peak_load(19s));
   EXPECT_EQ(result.error_count + wait_for_requests(affected_requests).error_count, 0);
   EXPECT_LT(result.ttft_p99, wait_for_requests(requests_before).ttft_p99 + 500ms);
+}
+
+TEST_F(Overload, ShortPromptsStopOvertakingAfterALargeLoss) {
+  start_cluster({.ranks_per_pod = 1, .rank_pool_blocks = 512, .worker_pool_blocks = 512});
+  start_fault({.kind = FaultKind::kKill, .target = "pod/1", .duration = 10s});
+  simulation_->run_for(1s);
+  const Client& long_client = start_request(900, 1, 60s);
+  simulation_->run_for(100ms);
+  const Client& short_client = start_request(300);
+  EXPECT_LT(wait_for_end(long_client), 850ms);
+  EXPECT_EQ(short_client.get_state(), Client::State::kCompleted);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// How a decode worker rescues one request from a pod that fails or limps.
+// How a request is rescued from a pod that fails or is slow.
 #include <ctime>
 
 #include "os/cpu_time.h"
@@ -61,23 +61,12 @@ INSTANTIATE_TEST_SUITE_P(, RescueFromFault,
                                            FaultKind::kHangCompute, FaultKind::kRepeatedPause),
                          [](const auto& test) { return std::string(to_string(test.param)); });
 
-TEST_F(Rescue, HiccupCausesNoFallbackAndItsSecondAttemptIsCancelled) {
+TEST_F(Rescue, OneRetransmissionTimeoutCausesNoFallback) {
   start_busy_cluster(2);
-  const std::size_t offer_count = events_->count_events("offer");
   const Client& client = start_handoff(2000);
   start_fault({.kind = FaultKind::kFreezeData, .target = pod_, .duration = 220ms});
   EXPECT_LT(wait_for_end(client), 1950ms);
-  EXPECT_EQ(events_->count_events("offer") - offer_count, 1 + 4) << "it had a head start";
   EXPECT_EQ(events_->count_events("fallback"), 0);
-}
-
-TEST_F(Rescue, UnusedSecondAttemptReturnsItsBlocksAlthoughItsJobsHaveFinished) {
-  start_busy_cluster(2);
-  start_handoff(800);
-  start_fault({.kind = FaultKind::kFreezeData, .target = pod_, .duration = 220ms});
-  simulation_->run_for(900ms);
-  EXPECT_EQ(events_->count_events("release", "unread"), 4);
-  EXPECT_EQ(events_->count_events("prefill_end"), events_->count_events("offer"));
 }
 
 TEST_F(Rescue, SecondAttemptThatFailsEndsInLocalPrefill) {
@@ -100,7 +89,7 @@ TEST_F(Rescue, SecondAttemptSkipsHostsThatFailedAtTheSameTime) {
     for (const std::string& pod : {pod_, std::string(pod_ == "pod/0" ? "pod/1" : "pod/0")}) {
       start_fault({.kind = FaultKind::kPause, .target = pod, .duration = 1s});
     }
-    EXPECT_LT(wait_for_end(client), 1200ms);
+    EXPECT_LT(wait_for_end(client), 2000ms + 500ms);
     simulation_->run_for(12s);
   }
 }
@@ -214,11 +203,11 @@ TEST_F(Rescue, SlowDeviceAdmitsOnlyWhatItCanFinish) {
   EXPECT_GE(events_->count_events("finish", "completed"), 5);
 }
 
-TEST_F(Rescue, ShortRequestOvertakesLongWorkOnItsRank) {
+TEST_F(Rescue, ShortRequestOvertakesTwiceAsMuchWorkOnItsRank) {
   start_cluster(
       {.pod_count = 1, .ranks_per_pod = 1, .rank_pool_blocks = 512, .worker_pool_blocks = 512});
   const Client& long_client = start_request(900, 1, 60s);
-  simulation_->run_for(500ms);
+  simulation_->run_for(200ms);
   const Client& short_client = start_request(300);
   EXPECT_LT(wait_for_end(short_client), 350ms);
   wait_for_end(long_client);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <vector>
 
 #include "unit/serving/cluster_fixture.h"
@@ -10,52 +9,51 @@ namespace kvhandoff::simulation {
 /// A simulated cluster with open-loop traffic.
 class TrafficFixture : public ClusterFixture {
  protected:
-  struct SentRequest {
-    TimePoint time;
-    const Client* client = nullptr;
+  using Clients = std::vector<const Client*>;
+
+  struct TrafficOptions {
+    Duration duration{};
+    Duration interval{};
+    RequestOptions request{};
+    /// Arrivals are a Poisson process and lengths are log-normal, with the same means.
+    bool is_random = false;
   };
 
   struct TrafficResult {
     std::size_t completed_count = 0;
+    /// Includes the refusals.
     std::size_t error_count = 0;
+    std::size_t refused_count = 0;
     std::size_t local_count = 0;
+    /// Requests with a `fallback` event, except those that were placed on their decode instance
+    /// because it was faster.
+    std::size_t fallback_count = 0;
     /// Times to first token.
     Duration ttft_p99{};
     Duration max_ttft{};
+    /// The time to first token, minus the unloaded prefill time.
+    Duration extra_wait_p99{};
+    Duration max_response_time{};
+    Duration refusal_time_p99{};
   };
 
-  /// Sends a request of `token_count` tokens in each `interval`, for `duration`.
-  std::vector<SentRequest> send_requests(Duration duration, Duration interval,
-                                         std::size_t token_count, std::uint32_t max_tokens = 1) {
-    std::vector<SentRequest> requests;
-    const std::size_t gateway_count = simulation_->get_fleet().get_topology().gateway_count;
-    for (auto count = duration / interval; count > 0; --count) {
-      requests.push_back({get_time(), &start_request(token_count, max_tokens, std::nullopt,
-                                                     requests.size() % gateway_count)});
-      simulation_->run_for(interval);
-    }
-    return requests;
+  /// Sends requests to each gateway in turn, and returns after `options.duration`.
+  Clients send_traffic(const TrafficOptions& options);
+  Clients send_requests(Duration duration, Duration interval, std::size_t token_count,
+                        std::uint32_t max_tokens = 1) {
+    return send_traffic({duration, interval, {token_count, max_tokens}});
   }
+  TrafficResult wait_for_requests(const Clients& clients);
+  /// The share of `clients` whose first dispatch went to `target`, a pod or a decode worker.
+  [[nodiscard]] double get_dispatch_share(const Clients& clients, std::string_view target) const;
 
-  TrafficResult wait_for_requests(const std::vector<SentRequest>& requests) {
-    TrafficResult result;
-    std::vector<Duration> times;
-    for (const auto& [time, client] : requests) {
-      wait_for_end(*client);
-      if (client->get_state() != Client::State::kCompleted) {
-        ++result.error_count;
-        continue;
-      }
-      ++result.completed_count;
-      result.local_count += client->has_used_transfer() ? 0 : 1;
-      times.push_back(client->get_first_token_time() - time);
-    }
-    if (times.empty()) return result;
-    std::ranges::sort(times);
-    result.ttft_p99 = times[times.size() * 99 / 100];
-    result.max_ttft = times.back();
-    return result;
-  }
+ private:
+  /// Uniform in (0, 1].
+  double draw_fraction();
+
+  /// Separate from the world's, so that a change of the system does not change the traffic.
+  Random random_{1};
+  std::size_t sent_count_ = 0;
 };
 
 }  // namespace kvhandoff::simulation

@@ -8,18 +8,12 @@ namespace {
 
 class WorkerRotation : public TrafficFixture {
  protected:
-  std::size_t get_worker_count() {
-    return simulation_->get_fleet()
-        .get_members(RoleKind::kGateway)
-        .front()
-        ->get_dispatcher()
-        .get_connected_worker_count();
-  }
+  std::size_t get_worker_count() { return get_gateway().get_decode_instance_count(); }
 };
 
 TEST_F(WorkerRotation, UnansweredDispatchMovesAlthoughOtherStreamsGetTokens) {
   start_cluster({.worker_count = 2}, FaultExtent::kAnyNode);
-  std::vector<SentRequest> requests = send_requests(100ms, 10ms, 50, 300);
+  Clients requests = send_requests(100ms, 10ms, 50, 300);
   simulation_->run_for(500ms);
   start_fault({.kind = FaultKind::kPartitionOutbound,
                .target = "gateway/0",
@@ -37,7 +31,7 @@ TEST_F(WorkerRotation, PausedIdleWorkersLeaveWithoutCostingARequest) {
     start_fault(
         {.kind = FaultKind::kPause, .target = fmt::format("decode/{}", index), .duration = 8s});
   }
-  const std::vector<SentRequest> early_requests = send_requests(1600ms, 100ms, 20);
+  const Clients early_requests = send_requests(1600ms, 100ms, 20);
   EXPECT_EQ(get_worker_count(), 4);
   const TrafficResult result = wait_for_requests(send_requests(2s, 50ms, 20));
   EXPECT_EQ(result.error_count, 0);
@@ -61,7 +55,7 @@ TEST_F(WorkerRotation, WorkersThatPauseWhileAllTrackersAreDownReturn) {
 TEST_F(WorkerRotation, ResetsOfTwoTrackersFailNoRequestOfABurst) {
   start_cluster({.pod_count = 3, .ranks_per_pod = 1, .worker_pool_blocks = 4096},
                 FaultExtent::kAnyNode);
-  const std::vector<SentRequest> requests = send_requests(400ms, 250us, 10);
+  const Clients requests = send_requests(400ms, 250us, 10);
   for (const char* target : {"tracker/0", "tracker/1"}) {
     start_fault({.kind = FaultKind::kResetControl, .target = target, .duration = 1ms});
   }
@@ -71,7 +65,7 @@ TEST_F(WorkerRotation, ResetsOfTwoTrackersFailNoRequestOfABurst) {
 
 TEST_F(WorkerRotation, PathThatDropsLargePacketsGetsNoFurtherRequests) {
   start_cluster({.worker_count = 2}, FaultExtent::kAnyNode);
-  const std::vector<SentRequest> streams = send_requests(100ms, 10ms, 50, 300);
+  const Clients streams = send_requests(100ms, 10ms, 50, 300);
   start_fault({.kind = FaultKind::kMtuBlackHole,
                .target = "decode/0",
                .duration = 11s,
@@ -80,13 +74,17 @@ TEST_F(WorkerRotation, PathThatDropsLargePacketsGetsNoFurtherRequests) {
   const TrafficResult result = wait_for_requests(send_requests(5s, 200ms, 400));
   EXPECT_EQ(result.error_count, 0);
   EXPECT_LT(result.max_ttft, 450ms);
-  EXPECT_EQ(get_worker_count(), 1);
+  EXPECT_EQ(events_->count_events("worker_degraded"), 1);
+  EXPECT_EQ(events_->count_events("worker_restored"), 0);
   EXPECT_EQ(wait_for_requests(streams).error_count, 0);
 }
 
 TEST_F(WorkerRotation, RequestsOfAWorkerWithHungComputeMove) {
-  start_cluster({.worker_count = 2}, FaultExtent::kAnyNode);
-  const std::vector<SentRequest> streams = send_requests(200ms, 20ms, 50, 40);
+  Topology topology{.worker_count = 2};
+  // Steps that take no time do not use the device.
+  topology.model.decode_step_us = 1;
+  start_cluster(topology, FaultExtent::kAnyNode);
+  const Clients streams = send_requests(200ms, 20ms, 50, 40);
   start_fault({.kind = FaultKind::kHangCompute, .target = "decode/0", .duration = 20s});
   const TrafficResult result = wait_for_requests(send_requests(4s, 50ms, 50, 5));
   EXPECT_EQ(result.error_count, 0);

@@ -8,6 +8,7 @@
 
 #include <csignal>
 
+#include "kvhandoff/paged_cache.h"
 #include "unit/transport/private_network.h"
 #include "unit/transport/socket_handoff.h"
 
@@ -41,23 +42,61 @@ void refuse_system_call(unsigned system_call) {
   ASSERT_EQ(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
 }
 
-TEST(HostEnvironment, DataSocketsKeepTheHostsCongestionControlExceptOnLoopback) {
+TEST(HostEnvironment, SourceChangesFromRenoToTheHostsBbrAfterLossOrQueueingExceptOnLoopback) {
   run_in_private_network([] {
     const std::string algorithm = run_command(
-        "cd /proc/sys/net/ipv4; for name in reno cubic bbr; do "
-        "(echo $name > tcp_congestion_control) 2> /dev/null; done; "
+        "cd /proc/sys/net/ipv4; (echo bbr > tcp_congestion_control) 2> /dev/null; "
         "tr -d '\\n' < tcp_congestion_control");
-    if (algorithm == "reno") GTEST_SKIP() << "the kernel allows no other algorithm";
+    if (algorithm != "bbr") GTEST_SKIP() << "the kernel does not allow BBR";
     SocketHandoff remote_handoff({.listen_address = {.host = kRemoteHost}});
     SocketHandoff local_handoff;
     std::vector<std::byte> memory(kHandoffLayout.total_bytes);
+    const auto has_only = [](const char* name, const char* other_name) {
+      return AllOf(HasSubstr(name), Not(HasSubstr(other_name)));
+    };
+    ASSERT_TRUE(remote_handoff.transfer_blocks({memory, kHandoffLayout.block_bytes}));
+    EXPECT_THAT(run_command("ss -Htni src 192.0.2.1"), has_only("reno", "bbr"));
+
+    run_command("ip link set lo mtu 1500 gso_max_segs 1");
+    // Some packets early in each transfer, so that no retransmission waits for a timeout.
+    for (const std::string host : {kRemoteHost, "127.0.0.1"}) {
+      drop_packets("ip saddr " + host + " meta length gt 1000 numgen inc mod 100000 50-59");
+    }
     ASSERT_TRUE(remote_handoff.transfer_blocks({memory, kHandoffLayout.block_bytes}));
     ASSERT_TRUE(local_handoff.transfer_blocks({memory, kHandoffLayout.block_bytes}));
-    EXPECT_THAT(run_command("ss -Htni dst 192.0.2.0/24"),
-                AllOf(HasSubstr(algorithm), Not(HasSubstr("reno"))));
-    EXPECT_THAT(run_command("ss -Htni dst 127.0.0.1"),
-                AllOf(HasSubstr("reno"), Not(HasSubstr(algorithm))));
+    EXPECT_THAT(run_command("ss -Htni dst 192.0.2.0/24"), has_only("bbr", "reno"));
+    EXPECT_THAT(run_command("ss -Htni dst 127.0.0.1"), has_only("reno", "bbr"));
+
+    run_command(
+        "nft flush chain inet test input && tc qdisc add dev lo root tbf rate 16mbit burst 4k "
+        "limit 4m");
+    SocketHandoff queued_handoff({.listen_address = {.host = kRemoteHost}});
+    queued_handoff.start_load({memory, kHandoffLayout.block_bytes});
+    queued_handoff.publish_offer();
+    // The send buffer of this socket keeps about 100 ms of datagrams in the queue.
+    run_command(
+        "nft add rule inet test input udp dport 9 drop && bash -c 'dd if=/dev/zero bs=60000 "
+        "count=60 status=none > /dev/udp/127.0.0.1/9'");
+    ASSERT_EQ(queued_handoff.wait_for_load(), std::nullopt);
+    EXPECT_THAT(run_command("ss -Htni dst 192.0.2.0/24"), has_only("bbr", "reno"));
   });
+}
+
+// Without /proc/self/maps, a lookup would count the memory as shared, and it would be copied.
+TEST(HostEnvironment, SendingFromAPagedCacheLooksUpNoMapping) {
+  std::vector<std::byte> memory(kHandoffLayout.total_bytes);
+  constexpr std::int64_t kPageBytes = kHandoffLayout.total_bytes;
+  const std::array layers{CacheLayer{memory.data(), 1, {1, kPageBytes}, {kPageBytes, 1}}};
+  const PagedCache cache(layers, kHandoffLayout.block_bytes);
+  const std::array<std::int64_t, 1> page_indices{0};
+  std::thread([&] {
+    refuse_system_call(SYS_openat);
+    SocketHandoff handoff;
+    ASSERT_TRUE(handoff.transfer_blocks(cache.select_pages(page_indices)));
+    handoff.send_to_paused_consumer(cache.select_pages(page_indices));
+    ASSERT_TRUE(handoff.wait_for_release());
+    EXPECT_EQ(handoff.events.count_events("release revoked"), 1);
+  }).join();
 }
 
 TEST(HostEnvironment, IoThreadDoesNotInheritTheCoreOfAPinnedCreator) {

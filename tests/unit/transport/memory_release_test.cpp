@@ -65,10 +65,10 @@ TEST_F(MemoryRelease, SharedMemoryIsCopiedBecauseAKilledSourceCouldNotRevokeIt) 
   };
   const MutableBytes memory(map_memory(nullptr, kTotalBytes, MAP_PRIVATE), kTotalBytes);
   map_memory(memory.last(page_bytes).data(), page_bytes, MAP_SHARED | MAP_FIXED);
-  const BlockList private_blocks(memory.first(kTotalBytes - page_bytes), page_bytes);
+  const std::array<ConstBytes, 2> ranges{memory.first(kTotalBytes - page_bytes), memory};
   for (const auto lookup : {transfer::MappingLookup::kQuery, transfer::MappingLookup::kList}) {
-    EXPECT_TRUE(transfer::is_process_private(private_blocks, lookup));
-    EXPECT_FALSE(transfer::is_process_private({memory, kHandoffLayout.block_bytes}, lookup));
+    EXPECT_TRUE(transfer::is_process_private(std::span(ranges).first(1), lookup));
+    EXPECT_FALSE(transfer::is_process_private(ranges, lookup));
   }
   {
     SocketHandoff handoff;
@@ -76,6 +76,7 @@ TEST_F(MemoryRelease, SharedMemoryIsCopiedBecauseAKilledSourceCouldNotRevokeIt) 
     handoff.send_to_paused_consumer({memory, kHandoffLayout.block_bytes});
     ASSERT_TRUE(handoff.wait_for_release());
     EXPECT_EQ(handoff.events.count_events("release copied"), 1);
+    EXPECT_EQ(handoff.events.count_events("fast_path_degraded shared_mapping"), 1);
   }
   ::munmap(memory.data(), memory.size());
 }

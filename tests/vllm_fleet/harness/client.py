@@ -10,12 +10,21 @@ import secrets
 import socket
 import threading
 import urllib.parse
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Self
 
 from harness.engine import MODEL
-from harness.processes import fetch_json, get_time_ms, sleep_until
+from harness.oracle import (
+    LOGPROB_TOLERANCE,
+    Document,
+    compute_logprob_error,
+    fetch_reference,
+    get_path,
+    parse_answer,
+    request_logprobs,
+)
+from harness.processes import get_time_ms, sleep_until
 
 # Each word is one token.
 WORDS = (  # noqa: SIM905
@@ -31,42 +40,48 @@ OUTPUT_TOKEN_COUNT = 8
 
 @dataclass(frozen=True)
 class Prompt:
-    """A sentence with random words, repeated. The model continues it from the KV state, with a
-    margin that rounding does not change, so any batch size gives `expected_text`."""
+    """A sentence with random words, repeated. The model continues it with `expected_text`, by a
+    margin that rounding does not change. Only its log probabilities reveal a single wrong block."""
 
     text: str
     expected_text: str
     token_count: int
     output_token_count: int
+    has_logprobs: bool
 
 
-def create_prompt(token_count: int, output_token_count: int = OUTPUT_TOKEN_COUNT) -> Prompt:
+def create_prompt(
+    token_count: int, output_token_count: int = OUTPUT_TOKEN_COUNT, has_logprobs: bool = False
+) -> Prompt:
     """Each call returns a new prompt, which shares no cached block with any other."""
     sentence = SENTENCE.format(*random.SystemRandom().sample(WORDS, SENTENCE.count("{}")))
     tokens = itertools.cycle([*(f" {word}" for word in sentence.split()), "."])
     text, expected_text = (
         "".join(itertools.islice(tokens, count)) for count in (token_count, output_token_count)
     )
-    return Prompt(text, expected_text, token_count, output_token_count)
+    return Prompt(text, expected_text, token_count, output_token_count, has_logprobs)
 
 
 def create_body(prompt: Prompt) -> dict[str, Any]:
-    return {
+    body = {
         "model": MODEL,
         "prompt": prompt.text,
         "max_tokens": prompt.output_token_count,
         "temperature": 0,
     }
+    return request_logprobs(body) if prompt.has_logprobs else body
 
 
-class Completion:
+class Stream:
     """One streamed request. A thread fills in the attributes as the response arrives."""
 
-    def __init__(self, url: str, prompt: Prompt, timeout_s: float) -> None:
-        self.prompt = prompt
+    def __init__(
+        self, url: str, body: Document, timeout_s: float, headers: Mapping[str, str] | None = None
+    ) -> None:
         self.request_id = secrets.token_hex(8)
         self.status = 0
         self.headers = http.client.HTTPMessage()
+        self.chunks: list[dict[str, Any]] = []
         self.text = ""
         self.error = ""
         # As in docs/run-record.md.
@@ -74,32 +89,40 @@ class Completion:
         self.is_wrong = False
         self.sent_ms = get_time_ms()
         self.first_token_ms: float | None = None
+        # One for each chunk that has text.
+        self.token_times_ms: list[float] = []
         self.end_ms = math.inf
         self._is_cancelled = False
+        self._has_token_or_end = threading.Event()
         netloc = urllib.parse.urlsplit(url).netloc
         self._connection = http.client.HTTPConnection(netloc, timeout=timeout_s)
-        headers = {"Content-Type": "application/json", "X-Request-Id": self.request_id}
-        body = json.dumps({**create_body(prompt), "stream": True}).encode()
-        self._connection.request("POST", "/v1/completions", body, headers)
+        self._connection.request(
+            "POST",
+            get_path(body),
+            json.dumps({**body, "stream": True}).encode(),
+            {
+                "Content-Type": "application/json",
+                "X-Request-Id": self.request_id,
+                **(headers or {}),
+            },
+        )
         self._socket = self._connection.sock
         self._thread = threading.Thread(target=self._receive_response, daemon=True)
         self._thread.start()
 
     def __repr__(self) -> str:
-        return f"Completion({self.request_id}, {self.outcome}, {self.text!r}, {self.error!r})"
-
-    def get_ttft_ms(self) -> float:
-        """A request that did not succeed counts as never answered."""
-        if self.first_token_ms is None or self.outcome != "completed" or self.is_wrong:
-            return math.inf
-        return self.first_token_ms - self.sent_ms
+        return f"Stream({self.request_id}, {self.outcome}, {self.text!r}, {self.error!r})"
 
     def cancel(self) -> None:
         self._is_cancelled = True
         with contextlib.suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)
 
-    def wait_for_end(self) -> "Completion":
+    def wait_for_first_token(self, timeout_s: float) -> bool:
+        """Returns False after `timeout_s`, or when the response ends without a token."""
+        return self._has_token_or_end.wait(timeout_s) and self.first_token_ms is not None
+
+    def wait_for_end(self) -> Self:
         self._thread.join()
         return self
 
@@ -119,6 +142,7 @@ class Completion:
         if self._is_cancelled and self.outcome == "disconnected":
             self.outcome = "cancelled"
         self.end_ms = get_time_ms()
+        self._has_token_or_end.set()
 
     def _receive_events(self, lines: Iterable[bytes]) -> None:
         for data in (line[6:].strip() for line in lines if line.startswith(b"data: ")):
@@ -129,29 +153,49 @@ class Completion:
             if "error" in chunk:
                 self.outcome, self.error = "failed", data.decode()
                 return
-            self.first_token_ms = self.first_token_ms or get_time_ms()
-            self.text += "".join(choice["text"] for choice in chunk["choices"])
+            self.chunks.append(chunk)
+            if text := parse_answer([chunk]).text:
+                self.text += text
+                self.token_times_ms.append(get_time_ms())
+            if text or any(choice.get("finish_reason") for choice in chunk["choices"]):
+                self.first_token_ms = self.first_token_ms or get_time_ms()
+                self._has_token_or_end.set()
 
 
-def check_texts(completions: Iterable[Completion], engine_url: str) -> int:
-    """Sets `is_wrong`, and returns how many texts differed from the expected ones.
+class Completion(Stream):
+    def __init__(self, url: str, prompt: Prompt, timeout_s: float) -> None:
+        self.prompt = prompt
+        super().__init__(url, create_body(prompt), timeout_s)
 
-    The model may fail to continue a sentence. So such a text is wrong only if the engine, alone and
-    without its prefix cache, gives another one.
+    def get_ttft_ms(self) -> float:
+        """A request that did not succeed counts as never answered."""
+        if self.first_token_ms is None or self.outcome != "completed" or self.is_wrong:
+            return math.inf
+        return self.first_token_ms - self.sent_ms
+
+    def matches_text(self, text: str) -> bool:
+        return self.text == text if self.outcome == "completed" else text.startswith(self.text)
+
+
+def check_answers(completions: Iterable[Completion], engine_url: str) -> int:
+    """Sets `is_wrong`, and returns how many responses were compared with a reference.
+
+    A response with log probabilities always is. Any other is only if its text is not the expected
+    one, because the model may fail to continue a sentence.
     """
-    difference_count = 0
+    reference_count = 0
     for completion in completions:
-
-        def matches(text: str, completion: Completion = completion) -> bool:
-            is_whole = completion.outcome == "completed"
-            return completion.text == text if is_whole else text.startswith(completion.text)
-
-        if not matches(completion.prompt.expected_text):
-            difference_count += 1
-            body = {**create_body(completion.prompt), "cache_salt": secrets.token_hex(8)}
-            reference = fetch_json(engine_url + "/v1/completions", body, timeout_s=120)
-            completion.is_wrong = not matches(reference["choices"][0]["text"])
-    return difference_count
+        prompt = completion.prompt
+        has_logprobs = prompt.has_logprobs and bool(completion.text)
+        if not has_logprobs and completion.matches_text(prompt.expected_text):
+            continue
+        reference_count += 1
+        expected = parse_answer([fetch_reference(engine_url, create_body(prompt))])
+        error = compute_logprob_error(parse_answer(completion.chunks), expected)
+        completion.is_wrong = not completion.matches_text(expected.text) or (
+            has_logprobs and error > LOGPROB_TOLERANCE
+        )
+    return reference_count
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import subprocess
 import sys
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -29,6 +30,8 @@ ENVIRONMENT = {
     "GLOO_SOCKET_IFNAME": "lo",
     "VLLM_NO_USAGE_STATS": "1",
     "HF_HUB_OFFLINE": "1",
+    # Despite --enforce-eager, the first request for log probabilities would run a C++ compiler.
+    "TORCH_COMPILE_DISABLE": "1",
 }
 # A fallback starts between two steps, so a step is kept short.
 FLAGS = (
@@ -37,10 +40,10 @@ FLAGS = (
 )
 
 
-def download_model() -> None:
+def download_model() -> Path:
     from huggingface_hub import snapshot_download
 
-    snapshot_download(MODEL, allow_patterns=["*.json", "*.txt", "model.safetensors"])
+    return Path(snapshot_download(MODEL, allow_patterns=["*.json", "*.txt", "model.safetensors"]))
 
 
 @dataclass(frozen=True)
@@ -62,14 +65,19 @@ class Engine:
         self.url = f"http://{self.host}:{self.port}"
         self.group: ProcessGroup
         self._log_path = log_path
-        self._cpus = cpus
+        self.cpus = cpus
         self._command: list[object] = []
         self._environment = dict(ENVIRONMENT)
-        self._core_pid = 0
+        self._core_pid = self._worker_pid = 0
 
     def configure(
-        self, connector: Mapping[str, Any], environment: Mapping[str, str], dtype: str
+        self,
+        connector: Mapping[str, Any],
+        environment: Mapping[str, str],
+        model: str,
+        flags: Sequence[str],
     ) -> None:
+        """`flags` override the defaults."""
         role = "kv_producer" if self.name.startswith("pod/") else "kv_consumer"
         self._environment |= environment
         self._command = [
@@ -77,17 +85,10 @@ class Engine:
             *(
                 "taskset",
                 "--cpu-list",
-                ",".join(map(str, {*self._cpus.compute, *self._cpus.shared})),
+                ",".join(map(str, {*self.cpus.compute, *self.cpus.shared})),
             ),
-            *(Path(sys.executable).with_name("vllm"), "serve", MODEL, *FLAGS.split()),
-            *(
-                "--served-model-name",
-                MODEL,
-                "--dtype",
-                dtype,
-                "--kv-cache-memory-bytes",
-                CACHE_BYTES,
-            ),
+            *(Path(sys.executable).with_name("vllm"), "serve", model, *FLAGS.split()),
+            *("--served-model-name", MODEL, "--kv-cache-memory-bytes", CACHE_BYTES, *flags),
             *("--host", self.host, "--port", self.port),
             *("--kv-transfer-config", json.dumps({**connector, "kv_role": role})),
         ]
@@ -95,6 +96,7 @@ class Engine:
     def start(self) -> None:
         self.group = ProcessGroup(self._command, self._log_path, self._environment)
         self._core_pid = 0
+        self._idle_server_load = 0
 
     def restart(self) -> None:
         self.group.kill()
@@ -116,9 +118,10 @@ class Engine:
         """Also pins the processes, which undoes NIXL's choice of one core for all instances."""
         self.group.wait_for_url(self.url + "/health", START_TIMEOUT_S)
         for pid, process_name in self.group.list_processes().items():
-            pin_process(pid, self._cpus.shared)
+            pin_process(pid, self.cpus.shared)
             if process_name.startswith("VLLM::Worker"):
-                os.sched_setaffinity(pid, self._cpus.compute)
+                os.sched_setaffinity(pid, self.cpus.compute)
+                self._worker_pid = pid
             elif process_name.startswith("VLLM::EngineCor"):
                 self._core_pid = pid
 
@@ -126,8 +129,28 @@ class Engine:
         assert self._core_pid, f"{self.name} has no engine core process"
         os.kill(self._core_pid, signal_number)
 
+    def signal_worker(self, signal_number: signal.Signals) -> None:
+        assert self._worker_pid, f"{self.name} has no worker process"
+        os.kill(self._worker_pid, signal_number)
+
+    def list_control_ports(self) -> list[int]:
+        """Returns the ports on which the API server and the engine core listen."""
+        command = [*(self.link.command_prefix if self.link else ()), "ss", "-Hltnp"]
+        lines = subprocess.check_output(command, text=True).splitlines()
+        addresses = (line.split()[3] for line in lines if f"pid={self._core_pid}," in line)
+        return [self.port, *(int(address.rpartition(":")[2]) for address in addresses)]
+
     def count_open_requests(self) -> int:
-        return int(fetch_json(self.url + "/load")["server_load"])
+        """vLLM decrements its counter twice if a client disconnects as its response ends, so the
+        lowest value so far stands for 0. Call it once while the engine is idle."""
+        server_load = int(fetch_json(self.url + "/load")["server_load"])
+        self._idle_server_load = min(self._idle_server_load, server_load)
+        return server_load - self._idle_server_load
+
+    def count_scheduled_requests(self) -> float:
+        """Returns the scheduler's running and waiting requests, as of its last step."""
+        names = "vllm:num_requests_running", "vllm:num_requests_waiting"
+        return sum(fetch_metric(self.url, name) for name in names)
 
     def get_cache_usage(self) -> float:
         """Returns the fraction of the blocks that requests or unreleased offers hold."""

@@ -3,19 +3,36 @@
 import contextlib
 import math
 import signal
+import subprocess
+import threading
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 from harness.engine import Engine
 from harness.fleet import Fleet
-from harness.processes import get_time_ms, wait_until
+from harness.processes import get_time_ms, pin_process, wait_until
 
 FAULTS = ("kill", "pause", "pause_core", "drop_data", "slow_link")
+# A run record has no action for the additional ones.
+ALL_FAULTS = (*FAULTS, "pause_worker", "partition", "packet_loss", "slow_compute", "repeated_pause")
 # A transfer of 500 tokens then takes about 200 ms, so that a fault can begin in its middle.
 LINK_MEGABITS = 500
 SLOW_LINK_MEGABITS = 10
+PACKET_LOSS_PERCENT = 15
+COMPUTE_SLOWDOWN = 5
+# Each pause is shorter than the silence timeout.
+REPEATED_PAUSE_S = 0.2
+REPEATED_RUN_S = 0.05
 # More than the trackers' probes send at a time, and far less than one transfer.
 TRANSFER_START_BYTES = 1 << 20
+
+
+def _pause_repeatedly(engine: Engine, stop_event: threading.Event) -> None:
+    while not stop_event.is_set():
+        engine.group.send_signal(signal.SIGSTOP)
+        stop_event.wait(REPEATED_PAUSE_S)
+        engine.group.send_signal(signal.SIGCONT)
+        stop_event.wait(REPEATED_RUN_S)
 
 
 @contextlib.contextmanager
@@ -31,12 +48,29 @@ def apply_fault(fleet: Fleet, engine: Engine, fault: str) -> Iterator[float]:
         elif fault == "pause_core":
             engine.signal_core(signal.SIGSTOP)
             undo.callback(engine.signal_core, signal.SIGCONT)
+        elif fault == "pause_worker":
+            engine.signal_worker(signal.SIGSTOP)
+            undo.callback(engine.signal_worker, signal.SIGCONT)
+        elif fault == "repeated_pause":
+            stop_event = threading.Event()
+            thread = threading.Thread(target=_pause_repeatedly, args=(engine, stop_event))
+            thread.start()
+            undo.callback(thread.join)
+            undo.callback(stop_event.set)
+        elif fault == "slow_compute":
+            for _ in range(COMPUTE_SLOWDOWN - 1):
+                process = undo.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
+                undo.callback(process.kill)
+                pin_process(process.pid, engine.cpus.compute)
+        elif fault in ("partition", "packet_loss") and engine.link:
+            engine.link.drop_packets(percent=100 if fault == "partition" else PACKET_LOSS_PERCENT)
+            undo.callback(engine.link.restore_packets)
         elif fault == "drop_data" and engine.link:
-            engine.link.drop_packets(kept_ports=[engine.port, *fleet.tracker_ports])
+            engine.link.drop_packets([*engine.list_control_ports(), *fleet.tracker_ports])
             undo.callback(engine.link.restore_packets)
         elif fault == "slow_link" and engine.link:
+            undo.callback(engine.link.set_rate, engine.link.megabits_per_second)
             engine.link.set_rate(SLOW_LINK_MEGABITS)
-            undo.callback(engine.link.set_rate, LINK_MEGABITS)
         else:
             raise ValueError(f"fault {fault!r} is unknown, or needs a network namespace")
         yield get_time_ms()

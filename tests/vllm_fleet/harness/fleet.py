@@ -4,15 +4,14 @@ import contextlib
 import json
 import os
 import secrets
-import signal
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
 from harness.client import create_body, create_prompt
-from harness.engine import CpuPlan, Engine
+from harness.engine import MODEL, CpuPlan, Engine
 from harness.network import BRIDGE_HOST, Network
 from harness.processes import (
     ProcessGroup,
@@ -45,7 +44,17 @@ class FleetOptions:
     connector: Connector = "kvhandoff"
     prefill_count: int = 2
     decode_count: int = 1
+    # The data parallel ranks behind each API server.
+    instances_per_engine: int = 1
+    # Makes the engines of each role the data parallel ranks of one deployment.
+    has_external_balancer: bool = False
+    connector_class: str = "kvhandoff.vllm.KvHandoffConnector"
     dtype: str = "bfloat16"
+    model: str = MODEL
+    # Additions to the flags and the environment of `vllm serve`.
+    prefill_flags: Sequence[str] = ()
+    decode_flags: Sequence[str] = ()
+    environment: Mapping[str, str] = field(default_factory=dict)
     binary: Path = DEFAULT_BINARY
     # Without one, everything listens on loopback.
     network: Network | None = None
@@ -85,6 +94,7 @@ class Fleet:
                 stack.callback(self.trackers[-1].kill)
         names = [f"pod/{index}" for index in range(options.prefill_count)]
         names += [f"decode/{index}" for index in range(options.decode_count)]
+        self._rpc_ports = {"pod": find_free_port(), "decode": find_free_port()}
         self.engines = list(map(self._start_engine, names, cpu_plans))
         self.prefill_engines = self.engines[: options.prefill_count]
         self.decode_engines = self.engines[options.prefill_count :]
@@ -95,15 +105,13 @@ class Fleet:
             engine.wait_until_ready()
             fetch_text(engine.url + "/v1/completions", create_body(create_prompt(300)), 120)
 
-    def signal_engines(self, signal_number: signal.Signals) -> None:
-        for engine in self.engines:
-            engine.group.send_signal(signal_number)
-
     @contextlib.contextmanager
-    def run_gateway(self) -> Iterator[str]:
+    def run_gateway(self, index: int = 0, flags: Sequence[object] = ()) -> Iterator[str]:
         """Yields the URL of a gateway that can use every engine."""
         url = f"http://127.0.0.1:{(port := find_free_port())}"
-        gateway = self._start_role("gateway", "gateway/0", "--backend", "vllm", "--port", port)
+        gateway = self._start_role(
+            "gateway", f"gateway/{index}", "--backend", "vllm", "--port", port, *flags
+        )
         try:
             gateway.wait_for_url(url + "/readyz")
             self.wait_for_full_service(url)
@@ -111,23 +119,30 @@ class Fleet:
         finally:
             gateway.kill()
 
+    @contextlib.contextmanager
+    def run_proxy(self, index: int = 0) -> Iterator[str]:
+        """Yields the URL of a gateway's proxy for another router."""
+        with self.run_gateway(index, ("--proxy-port", port := find_free_port())):
+            yield f"http://127.0.0.1:{port}"
+
     def wait_for_full_service(self, gateway_url: str) -> None:
         def is_complete() -> bool:
             names = ("prefill_instances", "degraded_pods", "connected_workers")
             count = sum(fetch_metric(gateway_url, f"kvhandoff_{name}") for name in names)
-            return count >= len(self.engines)
+            return count >= len(self.engines) * self.options.instances_per_engine
 
         wait_until(is_complete, "the gateway to see every engine")
 
     @contextlib.contextmanager
-    def run_router(self, flags: Sequence[str] = ()) -> Iterator[str]:
+    def run_router(self, flags: Sequence[str] = (), proxy_url: str = "") -> Iterator[str]:
         """Yields the URL of a vllm-router in front of the engines."""
         url = f"http://127.0.0.1:{(port := find_free_port())}"
         command = [Path(sys.executable).with_name("vllm-router"), "--vllm-pd-disaggregation"]
         command += ["--port", port, "--prometheus-port", find_free_port(), *flags]
         for engine in self.engines:
             command += ["--prefill" if engine in self.prefill_engines else "--decode", engine.url]
-        router = ProcessGroup(command, self._get_path("router", ".log"))
+        environment = {"HTTP_PROXY": proxy_url, "NO_PROXY": "", "no_proxy": ""} if proxy_url else {}
+        router = ProcessGroup(command, self._get_path("router", ".log"), environment)
         try:
             router.wait_for_url(url + "/health")
             pin_process(router.pid, self.shared_cpus)
@@ -170,7 +185,15 @@ class Fleet:
     def _start_engine(self, name: str, cpus: CpuPlan) -> Engine:
         link = self.options.network.create_link() if self.options.network else None
         engine = Engine(name, self._get_path(name, ".log"), cpus, link)
-        engine.configure(*self._get_connector(engine), self.options.dtype)
+        options = self.options
+        connector, environment = self._get_connector(engine)
+        flags = options.prefill_flags if name.startswith("pod/") else options.decode_flags
+        if options.has_external_balancer:
+            role, index = name.split("/")
+            flags = [*flags, "--data-parallel-rank", index]
+            flags += ["--data-parallel-rpc-port", str(self._rpc_ports[role])]
+        environment.update(options.environment)
+        engine.configure(connector, environment, options.model, ["--dtype", options.dtype, *flags])
         engine.start()
         self._stack.callback(lambda: engine.group.kill())
         return engine
@@ -178,9 +201,10 @@ class Fleet:
     def _get_connector(self, engine: Engine) -> tuple[dict[str, Any], dict[str, str]]:
         """Returns the --kv-transfer-config without its role, and environment variables."""
         if self.options.connector == "kvhandoff":
+            module_name, _, class_name = self.options.connector_class.rpartition(".")
             return {
-                "kv_connector": "KvHandoffConnector",
-                "kv_connector_module_path": "kvhandoff.vllm",
+                "kv_connector": class_name,
+                "kv_connector_module_path": module_name,
                 "kv_load_failure_policy": "recompute",
                 "kv_connector_extra_config": {
                     "name": engine.name,

@@ -38,11 +38,17 @@ class Link:
             [*self.command_prefix, "ip", "-batch", "-"],
             f"address add {self.host}/24 dev link0\nlink set link0 up\nlink set lo up\n",
         )
-        self._megabits_per_second: float | None = None
+        self.megabits_per_second: float | None = None
+
+    def get_received_bytes(self) -> int:
+        return self._read_counter(0)
 
     def get_sent_bytes(self) -> int:
+        return self._read_counter(8)
+
+    def _read_counter(self, index: int) -> int:
         counters = Path(f"/proc/{self._holder.pid}/net/dev").read_text().partition("link0:")[2]
-        return int(counters.split()[8])
+        return int(counters.split()[index])
 
     def set_rate(self, megabits_per_second: float | None) -> None:
         """Limits everything that the namespace sends. None removes the limit."""
@@ -50,14 +56,15 @@ class Link:
         if megabits_per_second is not None:
             limit = f"tbf rate {megabits_per_second}mbit burst 512k latency 50ms"
             _run_command([*command, *f"replace dev link0 root {limit}".split()])
-        elif self._megabits_per_second is not None:
+        elif self.megabits_per_second is not None:
             _run_command([*command, "del", "dev", "link0", "root"])
-        self._megabits_per_second = megabits_per_second
+        self.megabits_per_second = megabits_per_second
 
-    def drop_packets(self, kept_ports: Collection[int]) -> None:
-        """Silently drops, both ways, every TCP packet that has none of `kept_ports`."""
-        ports = "{" + ",".join(map(str, kept_ports)) + "}"
-        match = f"link0 tcp sport != {ports} tcp dport != {ports} drop"
+    def drop_packets(self, kept_ports: Collection[int] = (), percent: int = 100) -> None:
+        """Silently drops, both ways, `percent` of the TCP packets without any of `kept_ports`."""
+        ports = "{" + ",".join(map(str, [0, *kept_ports])) + "}"
+        match = f"link0 tcp sport != {ports} tcp dport != {ports}"
+        match += f" numgen random mod 100 <= {percent - 1} drop"
         _run_command(
             [*self.command_prefix, "nft", "-f", "-"],
             "table inet fault {\n"

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -14,6 +15,7 @@ from typing import Any, TypeVar
 
 Result = TypeVar("Result")
 
+NON_EPHEMERAL_PORTS = range(10_000, 30_000)
 # Every address here is on this machine, whatever the proxy variables say.
 _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -43,20 +45,29 @@ def wait_until(
 
 
 def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
+    """An engine binds its port many seconds later, when an ephemeral one may have been taken."""
+    while True:
+        port = random.SystemRandom().choice(NON_EPHEMERAL_PORTS)
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
 
 
-def fetch_text(url: str, body: object = None, timeout_s: float = 5) -> str:
+def fetch_text(
+    url: str, body: object = None, timeout_s: float = 5, headers: Mapping[str, str] | None = None
+) -> str:
     """Sends GET, or POST if there is a `body`. Raises OSError unless the status is 200."""
     data = None if body is None else json.dumps(body).encode()
-    request = urllib.request.Request(url, data, {"Content-Type": "application/json"})
+    request = urllib.request.Request(
+        url, data, {"Content-Type": "application/json", **(headers or {})}
+    )
     with _opener.open(request, timeout=timeout_s) as response:
         return str(response.read().decode())
 
 
-def fetch_json(url: str, body: object = None, timeout_s: float = 5) -> Any:
-    return json.loads(fetch_text(url, body, timeout_s))
+def fetch_json(
+    url: str, body: object = None, timeout_s: float = 5, headers: Mapping[str, str] | None = None
+) -> Any:
+    return json.loads(fetch_text(url, body, timeout_s, headers))
 
 
 def fetch_metric(base_url: str, name: str, label: str = "") -> float:

@@ -1,0 +1,58 @@
+// The agent of a prefill instance.
+#pragma once
+
+#include "kvhandoff/agent/agent.h"
+
+namespace kvhandoff::agent {
+
+struct PrefillAgentOptions {
+  AgentOptions agent;
+  /// `Source::get_endpoint` of each rank that computes a part of every request. Not empty.
+  std::vector<SourceEndpoint> endpoints;
+  /// Passed to decode instances in each `Handoff`, for example how the ranks divide the state.
+  std::string layout_description{};
+  /// Whether the engine can compute other requests between two chunks of a prompt. If not, a
+  /// request that has started stays first in `get_prefill_order`.
+  bool can_interleave = false;
+};
+
+struct PrefillArrival {
+  /// The `kDispatchParameter` of the request. Empty if it does not come from a gateway.
+  std::string dispatch{};
+  /// Names a request without `dispatch` in events and tickets.
+  std::string engine_request_id{};
+  std::size_t prompt_tokens = 0;
+  /// The prefix hit.
+  std::size_t cached_tokens = 0;
+  /// As `DecodeArrival::generation_report`. Without it, no client gets this instance's token.
+  std::string generation_report{};
+  /// It overtakes requests with a larger value, as far as their deadlines allow.
+  std::int64_t priority = 0;
+};
+
+struct AcceptedPrefill {
+  RequestId request_id = 0;
+  Handoff handoff;
+};
+
+/// Owns the instance's queue: it takes or refuses each request, orders them, and tells the gateways
+/// when each will end.
+///
+/// For an accepted request the engine creates the offers of its `Handoff` at once, publishes them
+/// as it computes, and calls `remove_request` when they are released. A gateway's offers need no
+/// short claim timeout, because the agent cancels them when the gateway gives up or is lost.
+class PrefillAgent final : public Agent {
+ public:
+  /// Throws std::invalid_argument on bad options and std::system_error if it cannot listen.
+  PrefillAgent(Runtime& runtime, PrefillAgentOptions options);
+
+  /// Returns nothing if the request is refused. The engine must then not compute it. It may fail
+  /// the request or leave it waiting, because the gateway closes it. Throws std::invalid_argument
+  /// if `dispatch` is malformed.
+  [[nodiscard]] std::optional<AcceptedPrefill> add_request(const PrefillArrival& arrival);
+  /// The requests that nobody will load, since the last call. The engine stops computing them and
+  /// cancels their offers.
+  [[nodiscard]] std::vector<RequestId> take_cancellations();
+};
+
+}  // namespace kvhandoff::agent

@@ -1,0 +1,132 @@
+// One decode rank of an engine with a paged KV cache.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "kvhandoff/loader.h"
+#include "kvhandoff/paged/load_collector.h"
+#include "kvhandoff/paged/rank_cache.h"
+
+namespace kvhandoff::paged {
+
+struct ReceiverOptions {
+  LoaderOptions loader;
+  /// State that several ranks hold is loaded by one of them, which relays it to the others. If the
+  /// layout has such state, the rank listens here. Only the instance's other ranks connect.
+  Address relay_address{};
+  /// As `SourceOptions::advertised_host`.
+  std::string relay_advertised_host{};
+  /// For a cache on a device: the elements [begin, end) of the load's `host_pages` are verified.
+  /// The engine copies them and then calls `finish_copy`. It runs on the runtime's thread, and must
+  /// not block.
+  std::function<void(agent::RequestId, std::size_t begin, std::size_t end)> on_staged{};
+};
+
+struct LoadStatus {
+  agent::RequestId request_id = 0;
+  /// Of the bytes that come from the prefill instance.
+  LoadProgress progress{};
+  /// Set as soon as one part has failed. None of the pages may then be used, and the engine calls
+  /// `cancel_load` on every rank, including this one.
+  std::optional<FallbackReason> failure{};
+  /// No socket and no device copy accesses the pages any more.
+  bool is_done = false;
+};
+
+class LoadReporter;
+class Relay;
+
+/// Owns the rank's loads. A request has one at a time. Thread-safe.
+class Receiver {
+ public:
+  /// The memory of `cache` outlives the receiver. Throws as `Loader` and `Source` do.
+  Receiver(Runtime& runtime, ReceiverOptions options, RankCache cache);
+  ~Receiver();
+
+  /// Empty unless several ranks hold the same state.
+  [[nodiscard]] std::optional<SourceEndpoint> get_relay_endpoint() const;
+  /// Keeps the offers of `prompt` while the request waits for its pages. `relay_endpoints` has
+  /// those of all ranks, in order. Throws std::invalid_argument if one is missing, or the request
+  /// already has a load.
+  void open_load(agent::RequestId request_id, const Prompt& prompt,
+                 const std::vector<SourceEndpoint>& relay_endpoints);
+  /// Loads the parts of `Layout::split_prompt` into `host_pages`, in order, and releases the offers
+  /// of the empty ones. Throws std::invalid_argument if `host_pages` is invalid or has another
+  /// size.
+  void start_load(agent::RequestId request_id, std::size_t cached_tokens,
+                  std::span<const std::int64_t> host_pages, std::optional<Duration> recompute_time);
+  /// Sends the started load's status to the instance's `LoadCollector` too, until it is done.
+  void report_load(agent::RequestId request_id, const Address& collector_address,
+                   ReportId report_id);
+  /// A load that was not started is removed at once, without a status. Ignores an unknown request.
+  void cancel_load(agent::RequestId request_id, FallbackReason reason);
+  /// Answers one call of `on_staged`.
+  void finish_copy(agent::RequestId request_id);
+  /// The status of each started load. A load is removed when it is reported as done.
+  [[nodiscard]] std::vector<LoadStatus> poll_loads();
+
+ private:
+  /// One shard of one part that this rank holds.
+  struct ShardLoad {
+    std::size_t part_index = 0;
+    Shard shard;
+    Ticket ticket;
+    /// Whether `ticket` names another rank of this instance.
+    bool is_relayed = false;
+    /// The offers with which this rank passes the shard on.
+    std::vector<Ticket> relay_tickets{};
+    OfferHold hold{};
+    /// Set while a loader has the shard.
+    std::optional<LoadId> load_id{};
+  };
+  struct PartLoad {
+    /// Its range of `host_pages`.
+    std::size_t begin = 0;
+    std::size_t end = 0;
+    std::size_t missing_shard_count = 0;
+  };
+  struct Load {
+    std::size_t token_count = 0;
+    std::vector<ShardLoad> shards{};
+    std::vector<PartLoad> parts{};
+    bool is_started = false;
+    /// The running shard loads and device copies.
+    std::size_t pending_count = 0;
+    std::size_t loaded_bytes = 0;
+    std::optional<FallbackReason> failure{};
+    /// Set while the collector needs the status.
+    std::optional<ReportId> report_id{};
+  };
+
+  /// Throws std::invalid_argument if the layouts are incompatible, after releasing the offers.
+  [[nodiscard]] std::vector<ShardLoad> list_shard_loads(const Prompt& prompt,
+                                                        const agent::Handoff& relay_handoff);
+  void start_shard_load(agent::RequestId request_id, std::size_t shard_index,
+                        std::span<const std::int64_t> host_pages,
+                        std::optional<Duration> recompute_time);
+  void handle_result(agent::RequestId request_id, std::size_t shard_index,
+                     const LoadResult& result);
+  void fail_load(Load& load, FallbackReason reason);
+  [[nodiscard]] Loader& get_loader(const ShardLoad& shard);
+  [[nodiscard]] LoadProgress sum_progress(const Load& load);
+  [[nodiscard]] bool is_done(agent::RequestId request_id, const Load& load) const;
+  [[nodiscard]] LoadStatus get_status(agent::RequestId request_id, const Load& load);
+  /// Tells the collector now if the load has failed or is done.
+  void report_outcome(agent::RequestId request_id);
+  void send_reports();
+
+  Runtime& runtime_;
+  ReceiverOptions options_;
+  RankCache cache_;
+  /// Accessed on the runtime's thread only.
+  std::map<agent::RequestId, Load> loads_;
+  std::unique_ptr<Loader> loader_;
+  /// Null unless several ranks hold the same state.
+  std::unique_ptr<Relay> relay_;
+  Address collector_address_;
+  std::unique_ptr<LoadReporter> reporter_;
+  std::unique_ptr<Timer> report_timer_;
+};
+
+}  // namespace kvhandoff::paged

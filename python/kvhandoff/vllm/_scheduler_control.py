@@ -1,0 +1,87 @@
+"""The operations on vLLM's scheduler for which the connector interface has no hook."""
+
+import sys
+from typing import Any
+
+from vllm.v1.request import Request
+
+from kvhandoff.vllm._configuration import list_connector_classes
+
+REQUIRED_MEMBERS = (
+    "_handle_failed_recving",
+    "_inflight_prefills",
+    "encoder_cache_mismatch_reqs",
+    "has_unfinished_requests",
+    "max_num_scheduled_tokens",
+)
+
+
+def can_truncate_prompt(request: Request, token_count: int) -> bool:
+    """Not inside an image, nor if the response has the prompt's log probabilities."""
+    positions = [feature.mm_position for feature in request.mm_features]
+    return not request.sampling_params.skip_reading_prefix_cache and all(
+        position.offset + position.length <= token_count for position in positions
+    )
+
+
+def force_next_token(request: Request, token_id: int) -> None:
+    """Does nothing if the request's own constraints could exclude `token_id`."""
+    sampling = request.sampling_params
+    if not (request.use_structured_output or sampling.bad_words or sampling.min_tokens):
+        sampling.allowed_token_ids = [token_id]
+
+
+def truncate_prompt(request: Request, token_count: int) -> None:
+    """Call it before vLLM schedules `request`."""
+    for name in ("prompt_token_ids", "prompt_embeds", "prompt_is_token_ids"):
+        if (values := getattr(request, name)) is not None:
+            setattr(request, name, values[:token_count])
+    del request._all_token_ids[token_count:]
+    request.num_prompt_tokens = token_count
+    request.block_hashes.clear()
+    request.update_block_hashes()
+
+
+class SchedulerControl:
+    def __init__(self, scheduler: Any) -> None:
+        if missing_names := [name for name in REQUIRED_MEMBERS if not hasattr(scheduler, name)]:
+            raise ValueError(
+                f"KvHandoffConnector does not support this version of vLLM or this scheduler_cls: "
+                f"{type(scheduler).__name__} lacks {missing_names}"
+            )
+        self._scheduler = scheduler
+        self.step_token_budget: int = scheduler.max_num_scheduled_tokens
+        self._configured_chunk_limit: int = scheduler.scheduler_config.long_prefill_token_threshold
+        transfer_config = scheduler.vllm_config.kv_transfer_config
+        self.has_other_connectors = len(list_connector_classes(transfer_config)) > 1
+
+    def has_unfinished_requests(self) -> bool:
+        return bool(self._scheduler.has_unfinished_requests())
+
+    def set_paused(self, request: Request, is_paused: bool) -> None:
+        """A paused request keeps its blocks. It has no effect until the request is running."""
+        request.next_decode_eligible_step = sys.maxsize if is_paused else 0
+
+    def reserve_step_tokens(self, token_count: int) -> None:
+        """Keeps one prompt from using the last `token_count` tokens of a step, up to half of it."""
+        config, budget = self._scheduler.scheduler_config, self.step_token_budget
+        limit = self._configured_chunk_limit
+        if token_count > 0 and config.enable_chunked_prefill:
+            limit = min(limit or budget, budget - min(token_count, budget // 2))
+        config.long_prefill_token_threshold = limit
+
+    def fail_request(self, request: Request) -> None:
+        """Ends `request` with an error, when vLLM processes the next output of a step."""
+        self._scheduler.encoder_cache_mismatch_reqs.add(request.request_id)
+
+    def discard_load(self, request: Request) -> None:
+        """Makes vLLM free the blocks of a load that has just ended, and ask the connector again."""
+        self._scheduler._handle_failed_recving({request.request_id})
+        # With this flag, vLLM 0.36 would ignore the connector's answer.
+        request.has_failed_kv_load = False
+
+    def release_reservation(self, request: Request) -> None:
+        """vLLM keeps a failed load's blocks reserved, so a second one would need twice as many."""
+        self._scheduler._inflight_prefills.discard(request)
+        if hasattr(self._scheduler, "_unreserve_parked"):  # Since vLLM 0.34.
+            self._scheduler._unreserve_parked(request)

@@ -1,0 +1,303 @@
+#include "agent/agent_core.h"
+
+#include <stdexcept>
+
+#include "agent/timeouts.h"
+#include "library/net/call.h"
+#include "library/net/random.h"
+#include "library/net/units.h"
+
+namespace kvhandoff::agent {
+
+AgentCore::Connection::Connection(AgentCore& core, net::ConnectionId index,
+                                  std::unique_ptr<Stream> stream)
+    : MessageChannel(core.runtime_, std::move(stream), net::Side::kServer, core.options_.secret),
+      id(net::generate_random<std::uint64_t>(core.runtime_) | 1U),
+      core_(core),
+      index_(index) {}
+
+std::optional<RequestId> AgentCore::Connection::find_request(std::uint64_t dispatch_id) const {
+  const auto [begin, end] = request_ids.equal_range(dispatch_id);
+  return begin != end ? std::optional(begin->second) : std::nullopt;
+}
+
+void AgentCore::Connection::handle_open() {
+  const AgentOptions& options = core_.options_;
+  proto::AgentMessage::Hello& hello = *core_.get_output(*this).mutable_hello();
+  hello.set_connection_id(id);
+  hello.set_fingerprint(options.fingerprint);
+  hello.set_api_address(options.api_address.to_string());
+  hello.set_is_data_parallel(options.data_parallel_rank.has_value());
+  hello.set_data_parallel_rank(options.data_parallel_rank.value_or(0));
+  hello.set_step_group(options.step_group);
+  hello.set_is_multiplexed(options.api_protocol == ApiProtocol::kMultiplexed);
+  hello.set_supports_event_ids(options.supports_event_ids);
+  hello.set_step_tokens(options.work_model.step_tokens);
+  hello.set_step_work(options.work_model.step_work);
+  hello.set_attention_tokens(options.work_model.attention_tokens);
+  hello.set_prefix_cache_tokens(options.prefix_cache_tokens);
+  core_.write_hello(hello);
+  *output->mutable_adapters() = core_.adapters_;
+}
+
+void AgentCore::Connection::handle_message(const proto::GatewayMessage& message) {
+  silence = busy_silence = {};
+  try {
+    core_.handle_message(*this, message);
+  } catch (const std::invalid_argument& error) {
+    reject(error.what());
+  }
+}
+
+void AgentCore::Connection::handle_close(const net::CloseReason& reason) {
+  net::report_rejection(core_.options_.on_event, core_.get_time(), reason);
+  while (!request_ids.empty()) core_.detach_request(request_ids.begin()->second);
+  core_.server_.remove_connection(index_);
+}
+
+AgentCore::AgentCore(Runtime& runtime, AgentOptions options)
+    : runtime_(runtime),
+      options_(std::move(options)),
+      meter_(options_.work_model, options_.initial_unit_time),
+      server_(runtime, options_.listen_address, Traffic::kControl, options_.secret,
+              net::Server<Connection>::create_factory(*this)),
+      connection_timer_(runtime, timeouts::kGatewayCheckInterval,
+                        [this] { close_silent_connections(); }),
+      loss_probe_timer_(runtime, timeouts::kLossProbeInterval, [this] { send_loss_probes(); }) {
+  if (!(meter_.get_base_unit_time().count() > 0 && options_.work_model.step_work >= 0 &&
+        options_.work_model.attention_tokens >= 0)) {
+    throw std::invalid_argument(
+        "initial_unit_time must be positive, and step_work and attention_tokens at least 0");
+  }
+  connection_timer_.start();
+}
+
+Address AgentCore::get_address() const {
+  return net::get_advertised_address(server_.get_address(), options_.advertised_host);
+}
+
+void AgentCore::set_adapters(const std::vector<std::string>& names) {
+  adapters_.mutable_names()->Assign(names.begin(), names.end());
+  for (const auto& [index, connection] : server_.get_connections()) {
+    if (connection->is_open()) *get_output(*connection).mutable_adapters() = adapters_;
+  }
+}
+
+void AgentCore::start_drain() {
+  is_draining_ = true;
+  schedule_flush();
+}
+
+AgentCore::Connection* AgentCore::find_connection(const proto::Dispatch& dispatch) const {
+  for (const auto& [index, connection] : server_.get_connections()) {
+    if (connection->id == dispatch.connection_id() &&
+        dispatch.dispatch_id() >= connection->first_open_id &&
+        !connection->cancelled_ids.contains(dispatch.dispatch_id())) {
+      return connection.get();
+    }
+  }
+  return nullptr;
+}
+
+void AgentCore::release_origin(Origin& origin, RequestId request_id) {
+  if (origin.connection == nullptr) return;
+  auto& request_ids = std::exchange(origin.connection, nullptr)->request_ids;
+  auto entry = request_ids.lower_bound(origin.dispatch_id);
+  while (entry->second != request_id) ++entry;
+  request_ids.erase(entry);
+}
+
+proto::Report& AgentCore::add_report(const Origin& origin) {
+  proto::Report& report = origin.connection != nullptr
+                              ? *get_output(*origin.connection).add_reports()
+                              : discarded_report_;
+  report.set_dispatch_id(origin.dispatch_id);
+  return report;
+}
+
+proto::AgentMessage& AgentCore::get_output(Connection& connection) {
+  schedule_flush();
+  return connection.output ? *connection.output : connection.output.emplace();
+}
+
+Duration AgentCore::estimate_wait(double work) const {
+  const TimePoint now = get_time();
+  const Duration recent_time = meter_.estimate_recent_time(now, work);
+  if (meter_.is_persistently_slow()) return recent_time;
+  // Requests are refused by this figure, so one late step must not multiply the whole queue.
+  return std::min(recent_time, policy::estimate_time(work, meter_.get_tolerated_unit_time()) +
+                                   meter_.get_step_age(now));
+}
+
+void AgentCore::handle_message(Connection& connection, const proto::GatewayMessage& message) {
+  for (const proto::Assignment& assignment : message.assignments()) {
+    if (const auto id = connection.find_request(assignment.dispatch_id())) {
+      handle_assignment(*id, assignment);
+    }
+  }
+  for (const std::uint64_t dispatch_id : message.cancelled_ids()) {
+    if (const auto id = connection.find_request(dispatch_id)) cancel_request(*id);
+    connection.cancelled_ids.insert(dispatch_id);
+  }
+  connection.first_open_id = message.first_open_id();
+  connection.cancelled_ids.erase(connection.cancelled_ids.begin(),
+                                 connection.cancelled_ids.lower_bound(connection.first_open_id));
+  for (const auto& [index, other] : server_.get_connections()) {
+    if (message.cached_prefixes().empty() && message.outlier_notices().empty()) break;
+    if (other.get() == &connection || !other->is_open()) continue;
+    proto::AgentMessage& output = get_output(*other);
+    output.mutable_cached_prefixes()->MergeFrom(message.cached_prefixes());
+    output.mutable_outlier_notices()->MergeFrom(message.outlier_notices());
+  }
+  if (!message.is_poll()) return;
+  get_output(connection).set_answers_poll(true);
+  std::vector<RequestId> request_ids;
+  for (const std::uint64_t dispatch_id : message.polled_ids()) {
+    if (const auto id = connection.find_request(dispatch_id)) {
+      request_ids.push_back(*id);
+    } else if (detached_ids_.contains(dispatch_id)) {
+      add_report({&connection, dispatch_id}).mutable_running();
+    } else {
+      add_report({&connection, dispatch_id}).mutable_absent();
+    }
+  }
+  answer_poll(request_ids);
+}
+
+void AgentCore::schedule_flush() {
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  runtime_.post(lifetime_.guard([this] {
+    is_flush_scheduled_ = false;
+    flush_output();
+    if (std::exchange(has_update_, false) && options_.on_update) options_.on_update();
+  }));
+}
+
+void AgentCore::flush_output() {
+  const TimePoint now = get_time();
+  const Duration queue_time = get_queue_time();
+  proto::AgentMessage::Load load;
+  if (meter_.is_calibrated()) load.set_unit_seconds(meter_.get_recent_unit_time(now).count());
+  load.set_base_unit_seconds(meter_.get_base_unit_time().count());
+  load.set_wait_us(net::to_microseconds(queue_time));
+  load.set_step_age_us(net::to_microseconds(meter_.get_intake_delay(now)));
+  load.set_is_draining(is_draining_);
+  if (loss_meter_) {
+    measure_packet_loss(now);
+    load.set_is_lossy(loss_meter_->is_lossy());
+  }
+  write_load(load);
+
+  const Duration drift = std::chrono::abs(now + queue_time - std::max(published_queue_end_, now));
+  const bool is_broadcast = drift > timeouts::kMaxQueueDrift + queue_time / 8 ||
+                            load.is_draining() != published_load_.is_draining() ||
+                            load.is_stalled() != published_load_.is_stalled() ||
+                            load.is_lossy() != published_load_.is_lossy() ||
+                            load.is_full() != published_load_.is_full();
+  if (is_broadcast) {
+    published_load_ = load;
+    published_queue_end_ = now + queue_time;
+  }
+  for (const auto& [index, connection] : server_.get_connections()) {
+    if (is_broadcast && connection->is_open() && !connection->output) connection->output.emplace();
+    if (!connection->output) continue;
+    *connection->output->mutable_load() = load;
+    connection->send(*connection->output);
+    connection->output.reset();
+    connection->loss_check_time =
+        std::min(connection->loss_check_time, now + timeouts::kLossCheckDelay);
+  }
+}
+
+void AgentCore::measure_packet_loss(TimePoint now) {
+  for (const auto& [index, connection] : server_.get_connections()) {
+    if (now < connection->loss_check_time || !connection->is_open()) continue;
+    const std::optional<PacketCounts> counts = connection->get_stream().get_packet_counts();
+    // The report of a duplicate follows the acknowledgement, so a loss needs a second reading.
+    const bool is_final =
+        counts && counts->is_final && counts->lost_count == connection->packet_counts.lost_count;
+    if (counts) loss_meter_->add_sample(std::exchange(connection->packet_counts, *counts), *counts);
+    connection->loss_check_time = is_final ? TimePoint::max() : now + timeouts::kLossProbeInterval;
+  }
+  loss_meter_->needs_samples() ? loss_probe_timer_.start() : loss_probe_timer_.stop();
+}
+
+// An instance with short prefills, or a degraded one, sends only a few packets a second by itself.
+void AgentCore::send_loss_probes() {
+  const auto& connections = server_.get_connections();
+  if (connections.empty()) return loss_probe_timer_.stop();
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    const auto offset = static_cast<std::ptrdiff_t>(loss_probe_count_++ % connections.size());
+    Connection& connection = *std::next(connections.begin(), offset)->second;
+    if (connection.is_open()) get_output(connection);
+  }
+}
+
+Duration AgentCore::get_busy_gateway_timeout() const {
+  return timeouts::kGatewayTimeout;
+}
+
+void AgentCore::close_silent_connections() {
+  std::vector<Connection*> silent_connections;
+  for (const auto& [index, connection] : server_.get_connections()) {
+    connection->silence += timeouts::kGatewayCheckInterval;
+    connection->busy_silence = connection->request_ids.empty()
+                                   ? Duration{}
+                                   : connection->busy_silence + timeouts::kGatewayCheckInterval;
+    if (connection->silence > timeouts::kGatewayTimeout ||
+        connection->busy_silence > get_busy_gateway_timeout()) {
+      silent_connections.push_back(connection.get());
+    }
+  }
+  for (Connection* connection : silent_connections) connection->close({});
+}
+
+Agent::Agent(Runtime& runtime, std::unique_ptr<AgentCore> core)
+    : runtime_(runtime), core_(std::move(core)) {}
+
+Agent::~Agent() {
+  runtime_.run_and_wait([this] { core_.reset(); });
+}
+
+Address Agent::get_address() const {
+  return net::call_on(runtime_, [&] { return core_->get_address(); });
+}
+
+void Agent::start_prefill_step(std::span<const PrefillChunk> chunks) {
+  runtime_.run_and_wait([&] { core_->start_prefill_step(chunks); });
+}
+
+void Agent::finish_prefill_step() {
+  runtime_.run_and_wait([&] { core_->finish_prefill_step(); });
+}
+
+std::vector<RequestId> Agent::get_prefill_order(std::size_t max_count) const {
+  return net::call_on(runtime_, [&] { return core_->get_prefill_order(max_count); });
+}
+
+void Agent::remove_request(RequestId request_id, bool is_completed) {
+  runtime_.run_and_wait([&] { core_->remove_request(request_id, is_completed); });
+}
+
+void Agent::set_adapters(const std::vector<std::string>& names) {
+  runtime_.run_and_wait([&] { core_->set_adapters(names); });
+}
+
+void Agent::start_drain() {
+  runtime_.run_and_wait([&] { core_->start_drain(); });
+}
+
+std::size_t Agent::get_request_count() const {
+  return net::call_on(runtime_, [&] { return core_->get_request_count(); });
+}
+
+Duration Agent::get_queue_time() const {
+  return net::call_on(runtime_, [&] { return core_->get_queue_time(); });
+}
+
+policy::UnitTime Agent::get_unit_time() const {
+  return net::call_on(runtime_,
+                      [&] { return core_->get_meter().get_recent_unit_time(runtime_.get_time()); });
+}
+
+}  // namespace kvhandoff::agent

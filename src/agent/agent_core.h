@@ -1,0 +1,135 @@
+#pragma once
+
+#include <set>
+#include <unordered_map>
+
+#include "agent/device_meter.h"
+#include "agent/loss_meter.h"
+#include "agent/protocol.h"
+#include "library/net/periodic_timer.h"
+#include "library/net/server.h"
+
+namespace kvhandoff::agent {
+
+/// The part of an agent that both roles share: the gateways' connections, the device's meter, and
+/// the publication of the load. Use it on the runtime's thread.
+class AgentCore {
+ public:
+  virtual ~AgentCore() = default;
+
+  [[nodiscard]] Address get_address() const;
+  [[nodiscard]] const DeviceMeter& get_meter() const { return meter_; }
+  void set_adapters(const std::vector<std::string>& names);
+  void start_drain();
+
+  virtual void start_prefill_step(std::span<const PrefillChunk> chunks) = 0;
+  virtual void finish_prefill_step() = 0;
+  [[nodiscard]] virtual std::vector<RequestId> get_prefill_order(std::size_t max_count) const = 0;
+  virtual void remove_request(RequestId request_id, bool is_completed) = 0;
+  [[nodiscard]] virtual std::size_t get_request_count() const = 0;
+  [[nodiscard]] virtual Duration get_queue_time() const = 0;
+
+ protected:
+  /// One gateway's connection.
+  class Connection final : public net::MessageChannel<proto::GatewayMessage> {
+   public:
+    Connection(AgentCore& core, net::ConnectionId index, std::unique_ptr<Stream> stream);
+
+    /// The oldest of the dispatch's requests.
+    [[nodiscard]] std::optional<RequestId> find_request(std::uint64_t dispatch_id) const;
+
+    /// Random, so that a dispatch for an earlier connection or process matches nothing.
+    const std::uint64_t id;
+    /// The engine's requests, by dispatch id. One dispatch can become several.
+    std::multimap<std::uint64_t, RequestId> request_ids;
+    /// The gateway has given up all dispatches below `first_open_id`, and `cancelled_ids`. Their
+    /// requests use another connection, and may still arrive.
+    std::uint64_t first_open_id = 0;
+    std::set<std::uint64_t> cancelled_ids;
+    /// Sent at the end of this turn of the event loop.
+    std::optional<proto::AgentMessage> output;
+    /// It grows only at checks, so a pause of this process does not count.
+    Duration silence{};
+    /// The part of `silence` with open requests. A gateway polls an idle instance rarely.
+    Duration busy_silence{};
+    /// The last reading, and when the next one is due.
+    PacketCounts packet_counts;
+    TimePoint loss_check_time = TimePoint::max();
+
+    using MessageChannel::close;
+    using MessageChannel::get_stream;
+
+   private:
+    void handle_open() override;
+    void handle_message(const proto::GatewayMessage& message) override;
+    void handle_close(const net::CloseReason& reason) override;
+
+    AgentCore& core_;
+    net::ConnectionId index_;
+  };
+
+  /// Where the reports on one request go. `connection` is null without a gateway.
+  struct Origin {
+    Connection* connection = nullptr;
+    std::uint64_t dispatch_id = 0;
+  };
+
+  AgentCore(Runtime& runtime, AgentOptions options);
+
+  virtual void write_hello(proto::AgentMessage::Hello& /*hello*/) const {}
+  virtual void write_load(proto::AgentMessage::Load& load) const = 0;
+  /// May throw std::invalid_argument, which closes the connection.
+  virtual void handle_assignment(RequestId /*request_id*/, const proto::Assignment& /*message*/) {}
+  /// The request's gateway has given it up.
+  virtual void cancel_request(RequestId request_id) = 0;
+  /// Like `cancel_request`, and the request must forget its connection.
+  virtual void detach_request(RequestId request_id) = 0;
+  [[nodiscard]] virtual Duration get_busy_gateway_timeout() const;
+  /// Adds a report on each of the requests.
+  virtual void answer_poll(std::span<const RequestId> request_ids) = 0;
+
+  /// Null if `dispatch` names no open connection, or is cancelled.
+  [[nodiscard]] Connection* find_connection(const proto::Dispatch& dispatch) const;
+  /// Removes the request from its connection.
+  static void release_origin(Origin& origin, RequestId request_id);
+  /// The caller fills in the result at once. It is discarded if `origin` has no connection.
+  proto::Report& add_report(const Origin& origin);
+  /// Call it after any change of the load.
+  void schedule_flush();
+  /// The time that the device needs for `work` from now on, if `work` includes the open steps.
+  [[nodiscard]] Duration estimate_wait(double work) const;
+  [[nodiscard]] TimePoint get_time() const { return runtime_.get_time(); }
+
+  Runtime& runtime_;
+  const AgentOptions options_;
+  DeviceMeter meter_;
+  /// Set by a role that publishes `Load::is_lossy`.
+  std::optional<LossMeter> loss_meter_;
+  /// The dispatches of the requests that have outlasted their connection.
+  std::multiset<std::uint64_t> detached_ids_;
+  /// Makes the next flush call `on_update`.
+  bool has_update_ = false;
+
+ private:
+  proto::AgentMessage& get_output(Connection& connection);
+  void handle_message(Connection& connection, const proto::GatewayMessage& message);
+  void flush_output();
+  void measure_packet_loss(TimePoint now);
+  void send_loss_probes();
+  void close_silent_connections();
+
+  proto::AgentMessage::Adapters adapters_;
+  bool is_draining_ = false;
+  bool is_flush_scheduled_ = false;
+  /// What all gateways were last told.
+  proto::AgentMessage::Load published_load_;
+  TimePoint published_queue_end_;
+  proto::Report discarded_report_;
+  net::Server<Connection> server_;
+  net::PeriodicTimer connection_timer_;
+  net::PeriodicTimer loss_probe_timer_;
+  std::size_t loss_probe_count_ = 0;
+  net::Lifetime lifetime_;
+};
+
+}  // namespace kvhandoff::agent

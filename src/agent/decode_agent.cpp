@@ -1,0 +1,75 @@
+#include "kvhandoff/agent/decode_agent.h"
+
+#include "agent/decode_core.h"
+#include "library/net/call.h"
+
+namespace kvhandoff::agent {
+namespace {
+
+DecodeCore& get_core(const std::unique_ptr<AgentCore>& core) {
+  return static_cast<DecodeCore&>(*core);
+}
+
+}  // namespace
+
+DecodeAgent::DecodeAgent(Runtime& runtime, DecodeAgentOptions options)
+    : Agent(runtime, net::call_on(runtime, [&] {
+              return std::make_unique<DecodeCore>(runtime, std::move(options));
+            })) {}
+
+RequestId DecodeAgent::add_request(const DecodeArrival& arrival) {
+  return net::call_on(runtime_, [&] { return get_core(core_).add_request(arrival); });
+}
+
+std::vector<Command> DecodeAgent::take_commands() {
+  if (!get_core(core_).may_have_commands()) return {};
+  return net::call_on(runtime_, [&] { return get_core(core_).take_commands(); });
+}
+
+void DecodeAgent::set_free_memory(Memory free_memory,
+                                  std::span<const RequestId> allocated_requests) {
+  get_core(core_).run_or_post(
+      [this, free_memory, ids = std::vector(allocated_requests.begin(), allocated_requests.end())] {
+        get_core(core_).set_free_memory(free_memory, ids);
+      });
+}
+
+void DecodeAgent::report_load(RequestId request_id, const LoadProgress& progress) {
+  get_core(core_).run_or_post([=, this] { get_core(core_).report_load(request_id, progress); });
+}
+
+void DecodeAgent::report_load_between_steps(RequestId request_id, const LoadProgress& progress) {
+  get_core(core_).run_or_post(
+      [=, this] { get_core(core_).report_load_between_steps(request_id, progress); });
+}
+
+void DecodeAgent::report_load_failure(RequestId request_id, FallbackReason failure) {
+  get_core(core_).run_or_post(
+      [=, this] { get_core(core_).report_load_failure(request_id, failure); });
+}
+
+bool DecodeAgent::try_accept_load(RequestId request_id) {
+  return net::call_on(runtime_, [&] { return get_core(core_).try_accept_load(request_id); });
+}
+
+bool DecodeAgent::finish_load(RequestId request_id, std::optional<FallbackReason> failure) {
+  return net::call_on(runtime_, [&] { return get_core(core_).finish_load(request_id, failure); });
+}
+
+void DecodeAgent::decline_handoff(RequestId request_id) {
+  runtime_.run_and_wait([&] { get_core(core_).decline_handoff(request_id); });
+}
+
+void DecodeAgent::record_first_token(RequestId request_id) {
+  get_core(core_).run_or_post([=, this] { get_core(core_).record_first_token(request_id); });
+}
+
+void DecodeAgent::record_decode_step() {
+  get_core(core_).run_or_post([this] { get_core(core_).record_decode_step(); });
+}
+
+bool DecodeAgent::is_stalled() const {
+  return net::call_on(runtime_, [&] { return get_core(core_).is_stalled(); });
+}
+
+}  // namespace kvhandoff::agent

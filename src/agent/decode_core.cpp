@@ -1,0 +1,463 @@
+// The requests of a decode agent, from their arrival to their first token.
+#include "agent/decode_core.h"
+
+#include "agent/timeouts.h"
+#include "library/net/units.h"
+
+namespace kvhandoff::agent {
+namespace {
+
+/// The schedule holds work as its time at this speed, and scales it by the measured one.
+constexpr policy::UnitTime kReferenceUnitTime = std::chrono::microseconds(1);
+
+Duration to_reference_time(double work) {
+  return policy::estimate_time(work, kReferenceUnitTime);
+}
+
+/// A source outside a fleet may have no host name, which the schedule takes for local prefill.
+std::string get_reservation_host(const Handoff& handoff) {
+  const std::string& host = handoff.endpoints.front().domain.host;
+  return host.empty() ? "unnamed" : host;
+}
+
+}  // namespace
+
+DecodeCore::DecodeCore(Runtime& runtime, DecodeAgentOptions options)
+    : AgentCore(runtime, std::move(options.agent)),
+      max_stream_count_(options.max_stream_count),
+      initial_step_interval_(options.initial_step_interval),
+      scheduler_(schedule_, timeouts::kFallbackReactionTime),
+      step_interval_({.prior_time_per_unit = initial_step_interval_, .prior_unit_count = 1}),
+      progress_timer_(runtime, timeouts::kAgentCheckInterval,
+                      std::bind_front(&DecodeCore::check_requests, this)) {}
+
+RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
+  const proto::Dispatch dispatch = decode_dispatch(arrival.dispatch, arrival.engine_request_id);
+  std::optional<Handoff> handoff;
+  if (dispatch.has_sources()) {
+    handoff = decode_handoff(dispatch.request_id(), dispatch.attempt(), dispatch.key(),
+                             dispatch.sources());
+  }
+  const Origin origin{find_connection(dispatch), dispatch.dispatch_id()};
+  const std::optional<RequestId> first_id =
+      origin.connection != nullptr ? origin.connection->find_request(origin.dispatch_id)
+                                   : std::nullopt;
+  const bool is_repeated = first_id.has_value();
+  const Memory unreserved = get_unreserved_memory();
+  const std::size_t stream_count = pending_requests_.size() + running_count_;
+
+  const RequestId request_id = ++last_request_id_;
+  const policy::WorkModel& model = options_.work_model;
+  Request& request = requests_[request_id] = {
+      .id = request_id,
+      .origin = origin,
+      .name = is_repeated ? "" : dispatch.request_id(),
+      .attempt = dispatch.attempt(),
+      .prompt_tokens = arrival.prompt_tokens,
+      .work = model.step_work +
+              std::max(model.count_work(arrival.cached_tokens, arrival.prompt_tokens), 1.0),
+      .min_prefill_time = arrival.min_prefill_time,
+      .unallocated_memory = arrival.required_memory,
+      .arrival_time = get_time()};
+  pending_requests_.emplace(request_id, &request);
+  unallocated_memory_.cache_tokens += arrival.required_memory.cache_tokens;
+  unallocated_memory_.staging_bytes += arrival.required_memory.staging_bytes;
+  if (origin.connection != nullptr) {
+    origin.connection->request_ids.emplace(origin.dispatch_id, request_id);
+  }
+  meter_.suggest_unit_time(policy::UnitTime(dispatch.unit_seconds()));
+  progress_timer_.start();
+  schedule_flush();
+
+  if (dispatch.connection_id() == 0 ||
+      (is_repeated && requests_.at(*first_id).state != State::kAborted)) {
+    start_without_gateway(request, std::move(handoff));
+  } else if (origin.connection == nullptr || is_repeated) {
+    cancel_request(request_id);
+  } else if (stream_count >= max_stream_count_) {
+    refuse_request(request, "streams");
+  } else if (stream_count > 0 &&
+             (arrival.required_memory.cache_tokens > unreserved.cache_tokens ||
+              arrival.required_memory.staging_bytes > unreserved.staging_bytes)) {
+    refuse_request(request, "memory");
+  } else {
+    report_arrival(request, arrival, dispatch);
+  }
+  return request_id;
+}
+
+void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
+                                const proto::Dispatch& dispatch) {
+  const auto step_count = static_cast<double>(std::max(arrival.min_output_tokens, 1UL) - 1);
+  request.decode_time = step_interval_.estimate_mean(get_time(), step_count);
+  proto::Report::Arrived& report = *add_report(request.origin).mutable_arrived();
+  report.set_prompt_tokens(arrival.prompt_tokens);
+  report.set_cached_tokens(arrival.cached_tokens);
+  report.set_wait_us(net::to_microseconds(get_queue_time()));
+  report.set_service_us(net::to_microseconds(estimate_service_time(request)));
+  report.set_decode_us(net::to_microseconds(request.decode_time));
+  // A measured speed may be that of a busy moment, and a client does not retry this rejection.
+  const policy::UnitTime min_unit_time = std::min(
+      meter_.get_base_unit_time(), options_.initial_unit_time.value_or(policy::UnitTime{}));
+  report.set_min_response_us(
+      net::to_microseconds(policy::estimate_time(request.work, min_unit_time) +
+                           policy::estimate_time(step_count, initial_step_interval_)));
+  report.set_generation_report(arrival.generation_report);
+  // A request that the gateway is about to reject must not get a valid one refused.
+  if (dispatch.has_max_response_us() && report.min_response_us() > dispatch.max_response_us()) {
+    release_memory(request);
+  }
+}
+
+void DecodeCore::start_without_gateway(Request& request, std::optional<Handoff> handoff) {
+  policy::Reservation reservation = create_local_reservation(request);
+  if (handoff) {
+    request.domain = handoff->endpoints.front().domain;
+    reservation.host = get_reservation_host(*handoff);
+  }
+  if (!try_admit(request, reservation)) return;
+  handoff ? start_load(request, std::move(*handoff), {})
+          : start_local_prefill(request, SkipReason::kNoPod);
+}
+
+void DecodeCore::handle_assignment(RequestId request_id, const proto::Assignment& message) {
+  Request& request = requests_.at(request_id);
+  // In a later state, the assignment has crossed the report that makes it obsolete.
+  if (request.state > State::kFailed) return;
+  const TimePoint now = get_time();
+  update_slowdown();
+  std::optional<Handoff> handoff;
+  if (message.has_handoff()) {
+    handoff = decode_handoff(request.name, message.attempt(), message.handoff().key(),
+                             message.handoff().sources());
+  }
+  const bool is_first = request.state == State::kArrived;
+  const bool is_second_attempt = handoff && message.has_fallback();
+  if (is_first) {
+    request.first_token_deadline =
+        request.arrival_time + net::from_microseconds(message.first_token_timeout_us());
+    request.attempt = message.has_fallback() ? message.fallback().attempt() : message.attempt();
+    request.domain = handoff && !is_second_attempt
+                         ? handoff->endpoints.front().domain
+                         : FailureDomain{message.fallback().host(), message.fallback().pod()};
+  }
+  const FallbackCause skip_cause =
+      request.declines_handoff ? SkipReason::kNotTransferable : SkipReason::kShortDeadline;
+  FallbackCause cause =
+      message.has_fallback() ? decode_cause(message.fallback().cause()) : skip_cause;
+  // A failed load cancels its prefill, and the gateway may have seen only that effect.
+  if (request.state == State::kFailed && cause == FallbackCause(SkipReason::kPrefillRefused)) {
+    cause = request.failure;
+  }
+  policy::Reservation reservation = create_local_reservation(request);
+  if (handoff) {
+    // The prefill instance's estimate is a mean, and leaves out the transfer of the last chunk.
+    const policy::Reservation remote{
+        reservation.prefill_time, reservation.deadline, get_reservation_host(*handoff),
+        now + net::from_microseconds(message.handoff().remaining_us()) * 5 / 4};
+    // If mainly a queue leaves no time, that is overload: admission fails, and the device stays in
+    // reserve.
+    const Duration wait = net::from_microseconds(message.handoff().wait_us()) * 5 / 4;
+    policy::Reservation unqueued = remote;
+    if (!is_second_attempt && 2 * wait > remote.expected_end - now) unqueued.expected_end -= wait;
+    if (request.declines_handoff || !schedule_.has_time_for_handoff(unqueued)) handoff.reset();
+    if (handoff) reservation = remote;
+  }
+  if (is_first && !try_admit(request, reservation)) return;
+  if (message.reports_admission()) add_report(request.origin).mutable_admitted();
+  if (!handoff) {
+    start_local_prefill(request, cause);
+    if (message.has_handoff()) report_handoff_end(request, skip_cause);
+    return;
+  }
+  if (is_second_attempt) {
+    emit_event("fallback", request, to_string(cause));
+    request.attempt = handoff->attempt;
+    request.domain = handoff->endpoints.front().domain;
+    emit_event("second_attempt", request);
+    schedule_.start_handoff(request_id, reservation.host, reservation.expected_end);
+  }
+  start_load(request, std::move(*handoff), cause);
+}
+
+void DecodeCore::update_slowdown() {
+  const TimePoint now = get_time();
+  schedule_.set_slowdown(meter_.get_max_unit_time(now) / kReferenceUnitTime,
+                         meter_.get_mean_unit_time(now) / kReferenceUnitTime);
+}
+
+bool DecodeCore::try_admit(Request& request, const policy::Reservation& reservation) {
+  if (!schedule_.try_reserve(get_time(), request.id, reservation)) {
+    refuse_request(request, "deadline");
+    return false;
+  }
+  request.admitted_attempt = request.attempt;
+  emit_event("admit", request);
+  return true;
+}
+
+void DecodeCore::refuse_request(Request& request, std::string_view reason) {
+  add_report(request.origin)
+      .mutable_refused()
+      ->set_retry_us(net::to_microseconds(get_queue_time()));
+  emit_event("refuse", request, reason);
+  cancel_request(request.id);
+}
+
+void DecodeCore::start_load(Request& request, Handoff handoff, const FallbackCause& cause) {
+  request.state = State::kLoading;
+  request.progress.reset();
+  Command command{.kind = Command::Kind::kLoad, .handoff = std::move(handoff)};
+  if (request.origin.connection == nullptr) {
+    command.recompute_time = get_queue_time() + estimate_service_time(request);
+  }
+  send_command(request, std::move(command), cause);
+}
+
+void DecodeCore::start_local_prefill(Request& request, const FallbackCause& cause) {
+  request.state = State::kLocal;
+  schedule_.start_local_prefill(get_time(), request.id);
+  emit_event("fallback", request, to_string(cause));
+  send_command(request, {.kind = Command::Kind::kPrefill}, cause);
+}
+
+void DecodeCore::fall_back(Request& request, const FallbackCause& cause) {
+  start_local_prefill(request, cause);
+  report_handoff_end(request, cause);
+}
+
+void DecodeCore::report_handoff_end(const Request& request, const FallbackCause& cause) {
+  proto::Report::HandoffEnded& report = *add_report(request.origin).mutable_handoff_ended();
+  report.set_attempt(request.attempt);
+  report.set_cause(encode_cause(cause));
+  report.set_is_local(request.state == State::kLocal);
+}
+
+void DecodeCore::send_command(Request& request, Command command, const FallbackCause& cause) {
+  command.request_id = request.id;
+  // The engine need not run a command that it has not taken yet.
+  if (request.command_batch_index == batch_index_) close_load(request);
+  if (!request.has_open_load) {
+    request.has_open_load = command.kind == Command::Kind::kLoad;
+    request.command_batch_index = batch_index_;
+    commands_.push_back(std::move(command));
+  } else if (!std::exchange(request.deferred_command, std::move(command))) {
+    const auto* reason = std::get_if<FallbackReason>(&cause);
+    commands_.push_back({.request_id = request.id,
+                         .kind = Command::Kind::kCancelLoad,
+                         .reason = reason != nullptr ? *reason : FallbackReason::kCancelled});
+  }
+  may_have_commands_ = has_update_ = true;
+  schedule_flush();
+}
+
+void DecodeCore::close_load(Request& request) {
+  request.has_open_load = false;
+  std::erase_if(commands_,
+                [&](const Command& command) { return command.request_id == request.id; });
+}
+
+void DecodeCore::report_load(RequestId request_id, const LoadProgress& progress) {
+  Request* request = find_request(request_id);
+  if (request == nullptr || request->deferred_command) return;
+  request->report_time = get_time();
+  if (request->progress && request->report_time < request->direct_report_expiry) return;
+  request->progress = progress;
+  request->progress_time = request->report_time;
+}
+
+void DecodeCore::report_load_between_steps(RequestId request_id, const LoadProgress& progress) {
+  Request* request = find_loading_request(request_id);
+  if (request == nullptr) return;
+  if (!request->progress) request->report_time = get_time();
+  request->progress = progress;
+  request->progress_time = get_time();
+  request->direct_report_expiry = get_time() + timeouts::kLoadReportTimeout;
+}
+
+void DecodeCore::report_load_failure(RequestId request_id, FallbackReason failure) {
+  Request* request = find_loading_request(request_id);
+  if (request == nullptr) return;
+  schedule_.record_handoff(get_time(), /*is_delivered=*/false);
+  if (request->origin.connection == nullptr) return start_local_prefill(*request, failure);
+  request->state = State::kFailed;
+  request->failure = failure;
+  request->report_time = get_time();
+  report_handoff_end(*request, failure);
+}
+
+bool DecodeCore::try_accept_load(RequestId request_id) {
+  Request* request = find_loading_request(request_id);
+  if (request == nullptr) return false;
+  close_load(*request);
+  schedule_.record_handoff(get_time(), /*is_delivered=*/true);
+  request->state = State::kLoaded;
+  schedule_.release(request_id);
+  return true;
+}
+
+bool DecodeCore::finish_load(RequestId request_id, std::optional<FallbackReason> failure) {
+  if (!failure && try_accept_load(request_id)) return true;
+  if (failure) report_load_failure(request_id, *failure);
+  Request* request = find_request(request_id);
+  if (request == nullptr || !request->has_open_load) return false;
+  close_load(*request);
+  // The state of a cancelled load is not used even if it is complete.
+  if (auto command = std::exchange(request->deferred_command, std::nullopt)) {
+    send_command(*request, std::move(*command), {});
+  }
+  return false;
+}
+
+void DecodeCore::decline_handoff(RequestId request_id) {
+  Request* request = find_request(request_id);
+  if (request == nullptr) return;
+  request->declines_handoff = true;
+  if (request->state == State::kLoading || request->state == State::kFailed) {
+    fall_back(*request, SkipReason::kNotTransferable);
+  }
+  finish_load(request_id, FallbackReason::kCancelled);
+}
+
+void DecodeCore::record_first_token(RequestId request_id) {
+  Request* request = find_request(request_id);
+  if (request == nullptr || request->state >= State::kRunning) return;
+  const bool used_transfer = request->state == State::kLoaded;
+  proto::Report::FirstToken& report = *add_report(request->origin).mutable_first_token();
+  report.set_used_transfer(used_transfer);
+  report.set_attempt(request->attempt);
+  emit_event("first_token", *request, used_transfer ? "transfer" : "local_prefill");
+  end_pending(*request, State::kRunning);
+  ++running_count_;
+}
+
+void DecodeCore::cancel_request(RequestId request_id) {
+  Request& request = requests_.at(request_id);
+  if (request.state >= State::kRunning) return;
+  end_pending(request, State::kAborted);
+  send_command(request, {.kind = Command::Kind::kAbort}, FallbackReason::kCancelled);
+}
+
+void DecodeCore::detach_request(RequestId request_id) {
+  cancel_request(request_id);
+  Origin& origin = requests_.at(request_id).origin;
+  detached_ids_.insert(origin.dispatch_id);
+  release_origin(origin, request_id);
+}
+
+void DecodeCore::remove_request(RequestId request_id, bool is_completed) {
+  Request* request = find_request(request_id);
+  if (request == nullptr) return;
+  if (request->state == State::kRunning && --running_count_ == 0) last_step_time_.reset();
+  end_pending(*request, State::kAborted);
+  release_origin(request->origin, request_id);
+  detached_ids_.extract(request->origin.dispatch_id);
+  if (request->admitted_attempt) {
+    request->attempt = *request->admitted_attempt;
+    emit_event("decode_end", *request, is_completed ? "completed" : "cancelled");
+  }
+  std::erase_if(commands_,
+                [&](const Command& command) { return command.request_id == request_id; });
+  requests_.erase(request_id);
+}
+
+void DecodeCore::end_pending(Request& request, State state) {
+  request.state = state;
+  pending_requests_.erase(request.id);
+  schedule_.release(request.id);
+  release_memory(request);
+  schedule_flush();
+}
+
+void DecodeCore::answer_poll(std::span<const RequestId> request_ids) {
+  for (const RequestId request_id : request_ids) {
+    const Request& request = requests_.at(request_id);
+    if (request.state == State::kAborted) {
+      add_report(request.origin).mutable_absent();
+      continue;
+    }
+    const std::optional<LoadProgress>& progress = request.progress;
+    if (request.state != State::kLoading || !progress ||
+        progress->received_bytes >= progress->total_bytes) {
+      add_report(request.origin).mutable_running();
+      continue;
+    }
+    proto::Report::Loading& report = *add_report(request.origin).mutable_loading();
+    report.set_attempt(request.attempt);
+    report.set_received_share(static_cast<float>(progress->received_bytes) /
+                              static_cast<float>(progress->total_bytes));
+    report.set_remaining_us(net::to_microseconds(progress->remaining_time.value_or(Duration{})));
+    report.set_silence_us(net::to_microseconds(progress->silence));
+    report.set_age_us(net::to_microseconds(get_time() - request.progress_time));
+  }
+}
+
+void DecodeCore::start_prefill_step(std::span<const PrefillChunk> chunks) {
+  meter_.start_step(get_time(), chunks);
+  for (const PrefillChunk& chunk : chunks) {
+    const Request* request = find_request(chunk.request_id);
+    if (request == nullptr || request->state != State::kLocal) continue;
+    schedule_.set_prefill_time(chunk.request_id, to_reference_time(options_.work_model.count_work(
+                                                     chunk.end_token, request->prompt_tokens)));
+  }
+  progress_timer_.start();
+}
+
+std::vector<RequestId> DecodeCore::get_prefill_order(std::size_t max_count) const {
+  const std::optional<RequestId> first_id = scheduler_.select_local_prefill(get_time());
+  if (!first_id || max_count == 0) return {};
+  std::vector<RequestId> order{*first_id};
+  for (const auto& [request_id, request] : pending_requests_) {
+    if (order.size() == max_count) break;
+    if (request_id != *first_id && request->state == State::kLocal &&
+        schedule_.get_reservation(request_id).prefill_time > Duration::zero()) {
+      order.push_back(request_id);
+    }
+  }
+  return order;
+}
+
+Duration DecodeCore::get_queue_time() const {
+  return estimate_wait(schedule_.get_local_backlog() / kReferenceUnitTime +
+                       meter_.count_open_work());
+}
+
+DecodeCore::Request* DecodeCore::find_request(RequestId request_id) {
+  const auto entry = requests_.find(request_id);
+  return entry != requests_.end() ? &entry->second : nullptr;
+}
+
+DecodeCore::Request* DecodeCore::find_loading_request(RequestId request_id) {
+  Request* request = find_request(request_id);
+  const bool is_loading = request != nullptr && request->state == State::kLoading &&
+                          request->has_open_load && !request->deferred_command;
+  return is_loading ? request : nullptr;
+}
+
+policy::Reservation DecodeCore::create_local_reservation(const Request& request) const {
+  const double min_work = request.min_prefill_time / meter_.get_max_unit_time(get_time());
+  return {.prefill_time = to_reference_time(std::max(request.work, min_work)),
+          .deadline = request.first_token_deadline,
+          .expected_end = get_time() + estimate_service_time(request)};
+}
+
+Duration DecodeCore::estimate_service_time(const Request& request) const {
+  return policy::estimate_time(request.work, meter_.get_recent_unit_time(get_time()));
+}
+
+void DecodeCore::emit_event(std::string_view name, const Request& request,
+                            std::string_view reason) const {
+  if (request.name.empty()) return;
+  Event event{.name = name,
+              .time = get_time(),
+              .request_id = request.name,
+              .attempt = request.attempt,
+              .domain = request.domain,
+              .reason = reason};
+  if (request.first_token_deadline != TimePoint::max()) {
+    event.deadline = request.first_token_deadline + request.decode_time;
+  }
+  options_.on_event(event);
+}
+
+}  // namespace kvhandoff::agent

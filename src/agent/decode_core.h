@@ -1,0 +1,159 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "agent/agent_core.h"
+#include "kvhandoff/agent/decode_agent.h"
+#include "kvhandoff/policy/fallback_scheduler.h"
+#include "library/net/silence_timer.h"
+
+namespace kvhandoff::agent {
+
+/// Implements `DecodeAgent` on the runtime's thread.
+class DecodeCore final : public AgentCore {
+ public:
+  DecodeCore(Runtime& runtime, DecodeAgentOptions options);
+
+  RequestId add_request(const DecodeArrival& arrival);
+  /// Any thread may call these two.
+  void run_or_post(Task task) const { runtime_.run_or_post(lifetime_.guard(std::move(task))); }
+  [[nodiscard]] bool may_have_commands() const { return may_have_commands_; }
+
+  std::vector<Command> take_commands() {
+    may_have_commands_ = false;
+    ++batch_index_;
+    return std::exchange(commands_, {});
+  }
+  void set_free_memory(Memory free_memory, std::span<const RequestId> allocated_requests);
+  void report_load(RequestId request_id, const LoadProgress& progress);
+  void report_load_between_steps(RequestId request_id, const LoadProgress& progress);
+  void report_load_failure(RequestId request_id, FallbackReason failure);
+  bool try_accept_load(RequestId request_id);
+  bool finish_load(RequestId request_id, std::optional<FallbackReason> failure);
+  void decline_handoff(RequestId request_id);
+  void record_first_token(RequestId request_id);
+  void record_decode_step();
+  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+
+  void start_prefill_step(std::span<const PrefillChunk> chunks) override;
+  void finish_prefill_step() override;
+  [[nodiscard]] std::vector<RequestId> get_prefill_order(std::size_t max_count) const override;
+  void remove_request(RequestId request_id, bool is_completed) override;
+  [[nodiscard]] std::size_t get_request_count() const override { return requests_.size(); }
+  [[nodiscard]] Duration get_queue_time() const override;
+
+ private:
+  /// | State     | Waits for                      | Becomes                                      |
+  /// |-----------|--------------------------------|----------------------------------------------|
+  /// | kArrived  | the first assignment           | kLoading, kLocal; kAborted if it is refused  |
+  /// | kLoading  | `finish_load`                  | kLoaded, kFailed; kLoading, kLocal on rescue |
+  /// | kFailed   | the next assignment, briefly   | kLoading, kLocal                             |
+  /// | kLocal    | local prefill                  | kRunning                                     |
+  /// | kLoaded   | the engine's next step         | kRunning                                     |
+  /// | kRunning  | the end of the response        |                                              |
+  /// | kAborted  | the engine to remove it        |                                              |
+  ///
+  /// The first five are *pending*, and become kAborted if the gateway gives up or is lost. The
+  /// three after kArrived hold a reservation.
+  enum class State { kArrived, kLoading, kFailed, kLocal, kLoaded, kRunning, kAborted };
+
+  struct Request {
+    RequestId id = 0;
+    Origin origin;
+    /// Empty for a further sequence of a dispatch, which has no events.
+    std::string name;
+    std::uint32_t attempt = 0;
+    std::size_t prompt_tokens = 0;
+    /// That of local prefill.
+    double work = 0;
+    Duration min_prefill_time{};
+    /// What the engine has yet to allocate for it.
+    Memory unallocated_memory;
+    TimePoint arrival_time;
+
+    State state = State::kArrived;
+    FailureDomain domain{};
+    std::optional<std::uint32_t> admitted_attempt{};
+    TimePoint first_token_deadline = TimePoint::max();
+    Duration decode_time{};
+    bool declines_handoff = false;
+    /// The engine owes a `finish_load`. The next command waits for that.
+    bool has_open_load = false;
+    std::uint64_t command_batch_index = 0;
+    std::optional<Command> deferred_command{};
+    std::optional<LoadProgress> progress{};
+    TimePoint progress_time{};
+    /// Until then, `progress` comes from `report_load_between_steps` alone.
+    TimePoint direct_report_expiry{};
+    FallbackReason failure = FallbackReason::kCancelled;
+    /// When the engine's loop last reported the load, or `failure` was set.
+    TimePoint report_time{};
+  };
+
+  void write_load(proto::AgentMessage::Load& load) const override;
+  void handle_assignment(RequestId request_id, const proto::Assignment& message) override;
+  void cancel_request(RequestId request_id) override;
+  void detach_request(RequestId request_id) override;
+  void answer_poll(std::span<const RequestId> request_ids) override;
+
+  void report_arrival(Request& request, const DecodeArrival& arrival,
+                      const proto::Dispatch& dispatch);
+  void start_without_gateway(Request& request, std::optional<Handoff> handoff);
+  void update_slowdown();
+  /// Returns false if it has refused the request.
+  [[nodiscard]] bool try_admit(Request& request, const policy::Reservation& reservation);
+  void refuse_request(Request& request, std::string_view reason);
+  void start_load(Request& request, Handoff handoff, const FallbackCause& cause);
+  void start_local_prefill(Request& request, const FallbackCause& cause);
+  /// Starts local prefill without an assignment, and tells the gateway.
+  void fall_back(Request& request, const FallbackCause& cause);
+  void report_handoff_end(const Request& request, const FallbackCause& cause);
+  /// If a load is open, it is cancelled with `cause` first.
+  void send_command(Request& request, Command command, const FallbackCause& cause);
+  /// Also withdraws the commands for that load which the engine has not taken.
+  void close_load(Request& request);
+  void end_pending(Request& request, State state);
+  void release_memory(Request& request);
+
+  void check_requests(Duration idle_time);
+  void record_progress();
+  void set_stalled(bool is_stalled);
+
+  [[nodiscard]] Request* find_request(RequestId request_id);
+  /// Null unless the request's open load is the one that it is to use.
+  [[nodiscard]] Request* find_loading_request(RequestId request_id);
+  [[nodiscard]] policy::Reservation create_local_reservation(const Request& request) const;
+  [[nodiscard]] Duration estimate_service_time(const Request& request) const;
+  [[nodiscard]] Memory get_unreserved_memory() const;
+  void emit_event(std::string_view name, const Request& request,
+                  std::string_view reason = {}) const;
+
+  const std::size_t max_stream_count_;
+  const Duration initial_step_interval_;
+  std::unordered_map<RequestId, Request> requests_;
+  std::map<RequestId, Request*> pending_requests_;
+  std::size_t running_count_ = 0;
+  RequestId last_request_id_ = 0;
+  std::vector<Command> commands_;
+  std::atomic<bool> may_have_commands_ = false;
+  net::Lifetime lifetime_;
+  /// Counts the calls of `take_commands`.
+  std::uint64_t batch_index_ = 0;
+  Memory free_memory_;
+  /// Whether `set_free_memory` was called since the last `check_requests`.
+  bool has_new_memory_report_ = false;
+  Memory unallocated_memory_;
+  policy::ReservationSchedule schedule_;
+  policy::FallbackScheduler scheduler_;
+
+  /// Its unit is one step.
+  policy::CostEstimator step_interval_;
+  /// Empty until the running streams have had a step.
+  std::optional<TimePoint> last_step_time_;
+  /// Measures how long the engine has had work without finishing any.
+  net::SilenceTimer progress_timer_;
+  bool is_stalled_ = false;
+};
+
+}  // namespace kvhandoff::agent

@@ -1,0 +1,105 @@
+// What a decode agent measures of its engine: memory, steps and stalls.
+#include "agent/decode_core.h"
+#include "agent/timeouts.h"
+#include "library/net/units.h"
+
+namespace kvhandoff::agent {
+
+void DecodeCore::set_free_memory(Memory free_memory,
+                                 std::span<const RequestId> allocated_requests) {
+  free_memory_ = free_memory;
+  has_new_memory_report_ = true;
+  for (const RequestId request_id : allocated_requests) {
+    if (Request* request = find_request(request_id)) release_memory(*request);
+  }
+}
+
+void DecodeCore::release_memory(Request& request) {
+  const Memory memory = std::exchange(request.unallocated_memory, {});
+  unallocated_memory_.cache_tokens -= memory.cache_tokens;
+  unallocated_memory_.staging_bytes -= memory.staging_bytes;
+}
+
+Memory DecodeCore::get_unreserved_memory() const {
+  const auto subtract = [](std::size_t free, std::size_t used) {
+    return free - std::min(free, used);
+  };
+  return {subtract(free_memory_.cache_tokens, unallocated_memory_.cache_tokens),
+          subtract(free_memory_.staging_bytes, unallocated_memory_.staging_bytes)};
+}
+
+void DecodeCore::finish_prefill_step() {
+  meter_.finish_step(get_time());
+  record_progress();
+  schedule_flush();
+}
+
+void DecodeCore::record_decode_step() {
+  const TimePoint now = get_time();
+  if (last_step_time_) {
+    const Duration max_interval = step_interval_.estimate_mean(now, 1) + timeouts::kMaxCountedPause;
+    step_interval_.add_sample(now, 1, std::min(now - *last_step_time_, max_interval));
+  }
+  if (running_count_ > 0) last_step_time_ = now;
+  record_progress();
+}
+
+void DecodeCore::record_progress() {
+  progress_timer_.record_input();
+  set_stalled(false);
+}
+
+void DecodeCore::set_stalled(bool is_stalled) {
+  if (std::exchange(is_stalled_, is_stalled) == is_stalled) return;
+  options_.on_event({.name = is_stalled ? "engine_stall" : "engine_stall_end", .time = get_time()});
+  schedule_flush();
+}
+
+void DecodeCore::check_requests(Duration idle_time) {
+  const TimePoint now = get_time();
+  update_slowdown();
+  for (const RequestId request_id : scheduler_.select_late_handoffs(now)) {
+    schedule_.record_handoff(now, /*is_delivered=*/false);
+    fall_back(requests_.at(request_id), FallbackReason::kDeadline);
+  }
+  const bool has_reported_memory = std::exchange(has_new_memory_report_, false);
+  bool has_work = running_count_ > 0 || meter_.is_busy();
+  for (const auto& [request_id, request] : pending_requests_) {
+    if (request->state == State::kFailed &&
+        now - request->report_time >= timeouts::kAssignmentTimeout) {
+      fall_back(*request, request->failure);
+    }
+    // A load that has all its bytes waits for a copy to the device, and one that is no longer
+    // reported waits for the engine's next step. So does one that has not started, unless the
+    // engine runs and has no memory for it.
+    const std::optional<LoadProgress>& progress = request->progress;
+    const bool waits_for_engine =
+        request->state == State::kLoading &&
+        (progress ? progress->received_bytes >= progress->total_bytes ||
+                        now - request->report_time > timeouts::kLoadReportTimeout
+                  : !has_reported_memory);
+    has_work |=
+        waits_for_engine || request->state == State::kLocal || request->state == State::kLoaded;
+  }
+  const double step_work = std::max(meter_.count_open_work(),
+                                    options_.work_model.count_work(0, options_.group_step_tokens));
+  const Duration step_time = policy::estimate_time(step_work, meter_.get_sustained_unit_time(now)) +
+                             step_interval_.estimate_mean(now, 1);
+  if (idle_time > timeouts::kDecodeStallTimeout + step_time) set_stalled(true);
+  // An engine that has removed its requests runs again, and only new ones can show its progress.
+  if (!has_work && (!is_stalled_ || requests_.size() == pending_requests_.size()))
+    record_progress();
+  if (!has_work && requests_.empty()) progress_timer_.stop();
+}
+
+void DecodeCore::write_load(proto::AgentMessage::Load& load) const {
+  const std::size_t stream_count = pending_requests_.size() + running_count_;
+  load.set_is_stalled(is_stalled_);
+  load.set_stream_count(stream_count);
+  load.set_pending_count(pending_requests_.size());
+  load.set_is_full(stream_count >= max_stream_count_);
+  load.set_free_tokens(get_unreserved_memory().cache_tokens);
+  load.set_step_interval_us(net::to_microseconds(step_interval_.estimate_mean(get_time(), 1)));
+}
+
+}  // namespace kvhandoff::agent

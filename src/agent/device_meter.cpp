@@ -1,0 +1,156 @@
+#include "agent/device_meter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "agent/timeouts.h"
+
+namespace kvhandoff::agent {
+namespace {
+
+using policy::UnitTime;
+
+/// A stated speed counts as this much measured work.
+constexpr double kInitialWeight = 1000;
+/// About this many samples make up the base speed.
+constexpr double kBaseSampleCount = 256;
+
+policy::CostEstimator create_slowdown_estimator(Duration horizon) {
+  return policy::CostEstimator(
+      {.prior_time_per_unit = UnitTime(1), .prior_unit_count = 0.001, .horizon = horizon});
+}
+
+}  // namespace
+
+DeviceMeter::DeviceMeter(const policy::WorkModel& model, std::optional<UnitTime> initial_unit_time)
+    : model_(model),
+      stated_unit_time_(initial_unit_time.value_or(UnitTime{})),
+      base_unit_time_(initial_unit_time.value_or(policy::kAssumedUnitTime)),
+      weight_(initial_unit_time ? kInitialWeight : 0),
+      recent_slowdown_(create_slowdown_estimator(timeouts::kRecentSpeedHorizon)),
+      sustained_slowdown_(create_slowdown_estimator(timeouts::kSustainedSpeedHorizon)) {}
+
+void DeviceMeter::start_step(TimePoint now, std::span<const PrefillChunk> chunks) {
+  // An idle device gives no evidence, so its excess time fades.
+  if (steps_.empty())
+    excess_time_ -= std::min(excess_time_, (now - std::exchange(step_start_, now)) / 4);
+  Step& step = steps_.emplace_back(Step{{chunks.begin(), chunks.end()}, model_.step_work});
+  for (const PrefillChunk& chunk : chunks) {
+    step.work += model_.count_work(chunk.begin_token, chunk.end_token);
+  }
+}
+
+DeviceMeter::Step DeviceMeter::finish_step(TimePoint now) {
+  if (steps_.empty()) return {};
+  Step step = std::move(steps_.front());
+  steps_.pop_front();
+  step.time = now - std::exchange(step_start_, now);
+  if (step.time > finished_step_time_ || now > intake_deadline_) {
+    finished_step_time_ = step.time;
+    intake_deadline_ = now + timeouts::kMaxIntakeTime;
+  }
+  const bool is_warm_up = finished_work_ == 0 && !is_calibrated();
+  finished_work_ += step.work;
+  if (is_warm_up || step.work == 0) return step;
+
+  const Duration base_time = policy::estimate_time(step.work, base_unit_time_);
+  if (is_calibrated()) {
+    // One pause, however long, says little of the next step. A second one does.
+    const Duration max_time = recent_slowdown_.estimate_mean(now, 4 * UnitTime(base_time).count()) +
+                              std::min(excess_time_, timeouts::kMaxCountedPause);
+    recent_slowdown_.add_sample(now, UnitTime(base_time).count(), std::min(step.time, max_time));
+    const Duration lost_time =
+        std::min(step.time - policy::estimate_time(step.work, get_tolerated_unit_time()),
+                 timeouts::kMaxCountedPause * 3 / 4);
+    excess_time_ = std::clamp(excess_time_ + lost_time, {}, 2 * timeouts::kMaxCountedPause);
+  }
+  batch_.work += step.work;
+  // An idle device has only short probes, so one pause in a probe would dominate its samples.
+  const Duration expected_time = policy::estimate_time(step.work, get_max_unit_time(now));
+  const Duration max_delay =
+      std::min(3 * expected_time + last_step_delay_, timeouts::kMaxCountedPause);
+  last_step_delay_ = std::max(step.time - expected_time, Duration{});
+  batch_.time += is_calibrated() ? std::min(step.time, expected_time + max_delay) : step.time;
+  if (!is_calibrated() || batch_.time >= timeouts::kSpeedSampleTime) add_batch(now);
+  return step;
+}
+
+void DeviceMeter::add_batch(TimePoint now) {
+  const Step batch = std::exchange(batch_, {});
+  const double speed = batch.work / UnitTime(std::max(batch.time, Duration(1))).count();
+  weight_ *= 1 - 1 / kBaseSampleCount;
+  base_unit_time_ =
+      UnitTime((weight_ + batch.work) / (weight_ / base_unit_time_.count() + batch.work * speed));
+  weight_ += batch.work;
+  sustained_slowdown_.add_sample(now, batch.work * base_unit_time_.count(), batch.time);
+}
+
+bool DeviceMeter::is_persistently_slow() const {
+  return excess_time_ > timeouts::kMaxCountedPause;
+}
+
+void DeviceMeter::suggest_unit_time(UnitTime unit_time) {
+  if (!is_calibrated() && unit_time > UnitTime::zero() && unit_time < UnitTime(1)) {
+    base_unit_time_ = unit_time;
+  }
+}
+
+Duration DeviceMeter::get_step_age(TimePoint now) const {
+  return is_busy() ? now - step_start_ : Duration{};
+}
+
+Duration DeviceMeter::get_step_delay(TimePoint now) const {
+  if (!is_busy() || !is_calibrated()) return {};
+  const Duration tolerated_time =
+      policy::estimate_time(steps_.front().work, get_tolerated_unit_time());
+  return std::max(get_step_age(now) - tolerated_time, Duration{});
+}
+
+Duration DeviceMeter::get_intake_delay(TimePoint now) const {
+  return std::max(get_step_age(now), now <= intake_deadline_ ? finished_step_time_ : Duration{});
+}
+
+double DeviceMeter::count_open_work() const {
+  double work = 0;
+  for (const Step& step : steps_) work += step.work;
+  return work;
+}
+
+double DeviceMeter::estimate_partial_work(TimePoint now) const {
+  if (!is_busy()) return 0;
+  return std::min(steps_.front().work, get_step_age(now) / get_recent_unit_time(now));
+}
+
+UnitTime DeviceMeter::get_recent_unit_time(TimePoint now) const {
+  // The last steps stay recent for as long as the next one runs.
+  const TimePoint time = is_busy() ? step_start_ : now;
+  policy::CostEstimator slowdown = recent_slowdown_;
+  const double base_seconds = is_busy() ? steps_.front().work * base_unit_time_.count() : 0;
+  if (get_step_age(now) > slowdown.estimate_mean(time, base_seconds)) {
+    slowdown.add_sample(time, base_seconds, get_step_age(now));
+  }
+  return base_unit_time_ * std::max(UnitTime(slowdown.estimate_mean(time, 1)).count(), 0.5);
+}
+
+Duration DeviceMeter::estimate_recent_time(TimePoint now, double work) const {
+  return policy::estimate_time(work - estimate_partial_work(now), get_recent_unit_time(now));
+}
+
+UnitTime DeviceMeter::get_mean_unit_time(TimePoint now) const {
+  return base_unit_time_ * UnitTime(sustained_slowdown_.estimate_mean(now, 1)).count();
+}
+
+UnitTime DeviceMeter::get_max_unit_time(TimePoint now) const {
+  // The speed of a disturbed device varies, so the margin is the time that it loses now. The open
+  // step does not count, because it may be a single pause or a compilation.
+  return std::max(get_sustained_unit_time(now),
+                  is_busy() ? 2 * get_recent_unit_time(step_start_) - base_unit_time_ : UnitTime{});
+}
+
+// It scales at least the stated time, because a device without streams is faster than with them.
+UnitTime DeviceMeter::get_sustained_unit_time(TimePoint now) const {
+  const double slowdown = UnitTime(sustained_slowdown_.estimate_bound(now, 1)).count();
+  return std::max(base_unit_time_, stated_unit_time_) * std::max(slowdown, 1.0);
+}
+
+}  // namespace kvhandoff::agent

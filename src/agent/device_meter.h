@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "kvhandoff/agent/agent.h"
+#include "kvhandoff/policy/cost_estimator.h"
+
+namespace kvhandoff::agent {
+
+/// Times an engine's prefill steps. It does no I/O and reads no clock.
+class DeviceMeter {
+ public:
+  struct Step {
+    std::vector<PrefillChunk> chunks;
+    double work = 0;
+    /// Set by `finish_step`.
+    Duration time{};
+  };
+
+  DeviceMeter(const policy::WorkModel& model, std::optional<policy::UnitTime> initial_unit_time);
+
+  void start_step(TimePoint now, std::span<const PrefillChunk> chunks);
+  /// Returns the oldest step, or an empty one if none is open.
+  Step finish_step(TimePoint now);
+  /// Takes another instance's figure, unless `is_calibrated`.
+  void suggest_unit_time(policy::UnitTime unit_time);
+
+  /// Whether the engine has stated its speed or shown it.
+  [[nodiscard]] bool is_calibrated() const { return weight_ > 0; }
+  [[nodiscard]] bool is_busy() const { return !steps_.empty(); }
+  /// Whether the device has lately lost more time than one short pause explains.
+  [[nodiscard]] bool is_persistently_slow() const;
+  /// How long the oldest open step has had the device.
+  [[nodiscard]] Duration get_step_age(TimePoint now) const;
+  /// The part of that age beyond the step's tolerated time. It is 0 unless `is_calibrated`.
+  [[nodiscard]] Duration get_step_delay(TimePoint now) const;
+  /// How long a step may have kept a request out of the engine: the age of the open step, or the
+  /// time of one that has just finished.
+  [[nodiscard]] Duration get_intake_delay(TimePoint now) const;
+  /// The work of the open steps, and the part of it that is presumably done.
+  [[nodiscard]] double count_open_work() const;
+  [[nodiscard]] double estimate_partial_work(TimePoint now) const;
+  /// The work of all finished steps.
+  [[nodiscard]] double get_finished_work() const { return finished_work_; }
+
+  /// The time of a unit when nothing disturbs the device.
+  [[nodiscard]] policy::UnitTime get_base_unit_time() const { return base_unit_time_; }
+  /// The same with a margin for the error of the work model. The device loses time only beyond it.
+  [[nodiscard]] policy::UnitTime get_tolerated_unit_time() const { return 1.25 * base_unit_time_; }
+  /// The time of a unit over the last steps, including one that is overdue.
+  [[nodiscard]] policy::UnitTime get_recent_unit_time(TimePoint now) const;
+  /// The same over the finished steps of the last seconds, without and with a margin.
+  [[nodiscard]] policy::UnitTime get_mean_unit_time(TimePoint now) const;
+  [[nodiscard]] policy::UnitTime get_sustained_unit_time(TimePoint now) const;
+  /// Deadlines rely on this one. It follows a slowdown within a few steps, and a recovery within
+  /// seconds.
+  [[nodiscard]] policy::UnitTime get_max_unit_time(TimePoint now) const;
+  /// The time until `work`, which includes the open steps, is done at the recent speed.
+  [[nodiscard]] Duration estimate_recent_time(TimePoint now, double work) const;
+
+ private:
+  void add_batch(TimePoint now);
+
+  policy::WorkModel model_;
+  policy::UnitTime stated_unit_time_;
+  std::deque<Step> steps_;
+  TimePoint step_start_;
+  /// The longest step that has just finished, and until when it counts for `get_intake_delay`.
+  Duration finished_step_time_{};
+  TimePoint intake_deadline_;
+  double finished_work_ = 0;
+  /// The steps that are in neither the base nor the sustained speed yet.
+  Step batch_;
+  /// A cumulative sum (CUSUM) of the time that steps have lost.
+  Duration excess_time_{};
+  /// By how much the last step exceeded its time at `get_max_unit_time`.
+  Duration last_step_delay_{};
+  /// The inverse of the mean speed, so that a pause or a compilation hardly moves it.
+  policy::UnitTime base_unit_time_;
+  /// The work that this mean covers.
+  double weight_;
+  /// Their unit is a second at the base speed, to which they return while the device is idle.
+  policy::CostEstimator recent_slowdown_;
+  policy::CostEstimator sustained_slowdown_;
+};
+
+}  // namespace kvhandoff::agent

@@ -1,0 +1,80 @@
+// The timeouts and intervals of agents and gateways, and the relations between them.
+#pragma once
+
+#include "library/timeouts.h"
+
+namespace kvhandoff::timeouts {
+
+// Agents.
+
+/// How often a decode agent with requests checks their deadlines and its engine's progress.
+inline constexpr Duration kAgentCheckInterval = milliseconds(50);
+/// What a decode agent allows for starting a fallback: a check, and a step that is running.
+inline constexpr Duration kFallbackReactionTime = milliseconds(300);
+/// After a failed load, a decode agent prefills locally if its gateway says nothing for this long.
+inline constexpr Duration kAssignmentTimeout = milliseconds(150);
+/// A decode engine is stalled when a step is late by this much.
+inline constexpr Duration kDecodeStallTimeout = seconds(1);
+/// An engine that runs no step reports its loads more often than this.
+inline constexpr Duration kLoadReportTimeout = milliseconds(250);
+/// A prompt that was overtaken gets a chunk after this long, or its load would count as stalled.
+inline constexpr Duration kMaxChunkInterval = milliseconds(400);
+/// An agent tells all gateways when the end of its queue has moved by more than this. So gateways
+/// rarely choose the same idle instance, and prefills that are shorter cost no message.
+inline constexpr Duration kMaxQueueDrift = milliseconds(50);
+/// An agent closes the connection of a gateway that has been silent for this long. A prefill agent
+/// with requests of that gateway does so sooner, because their offers may fill its memory.
+inline constexpr Duration kGatewayTimeout = seconds(16);
+inline constexpr Duration kOfferingGatewayTimeout = seconds(4);
+inline constexpr Duration kGatewayCheckInterval = seconds(2);
+/// A prefill agent reads a connection's packet counts at its next activity from this long after a
+/// message. After a loss, it sends further messages at this interval, to get samples.
+inline constexpr Duration kLossCheckDelay = milliseconds(100);
+inline constexpr Duration kLossProbeInterval = milliseconds(25);
+/// The horizons of a device's recent speed, and of the speed on which reservations rely.
+inline constexpr Duration kRecentSpeedHorizon = milliseconds(80);
+inline constexpr Duration kSustainedSpeedHorizon = seconds(2);
+/// Steps are added up to samples of this length, so that their noise widens no margin.
+inline constexpr Duration kSpeedSampleTime = milliseconds(100);
+/// The most that one late step adds to a sustained figure, because a pause says little of speed.
+inline constexpr Duration kMaxCountedPause = milliseconds(250);
+
+// Gateways.
+
+inline constexpr Duration kGatewayTickInterval = milliseconds(25);
+/// A gateway asks for a request's state at this interval while the request has no first token.
+/// Polls repeat while unanswered, so that TCP repairs a lost one without a retransmission timeout.
+inline constexpr Duration kPollInterval = milliseconds(50);
+/// The same for a request that has had its first token, while it has no output.
+inline constexpr Duration kOutputPollInterval = milliseconds(100);
+/// After a step, an engine has this long to take in the requests that arrived during that step.
+inline constexpr Duration kMaxIntakeTime = milliseconds(100);
+/// The same for an instance without such requests. Trackers also watch the prefill instances.
+inline constexpr Duration kIdleDecodePollInterval = seconds(1);
+inline constexpr Duration kIdlePrefillPollInterval = seconds(4);
+/// A gateway replaces a connection when a poll is unanswered for this long beyond its silence
+/// timeout. After a partition, a new connection recovers sooner than TCP's back-off.
+inline constexpr Duration kReconnectDelay = seconds(1);
+/// A gateway forgets a disconnected instance that the trackers have not listed for this long.
+inline constexpr Duration kUnlistedInstanceRetention = seconds(10);
+/// A request moves if its decode instance answers polls, but its API passes nothing for this long.
+inline constexpr Duration kApiStallTimeout = milliseconds(1500);
+/// A stream that has run for this long is not the cause of the failures that it has met before.
+inline constexpr Duration kMinStableOutputTime = seconds(1);
+/// A request that no other instance can take waits this long for a silent or stalled one. An engine
+/// that compiles a kernel can need most of it.
+inline constexpr Duration kLastResortTimeout = seconds(60);
+/// A gateway ends a request this long before its deadline, so that the client learns of it in time.
+inline constexpr Duration kDeliveryMargin = milliseconds(50);
+
+static_assert(kAssignmentTimeout + kAgentCheckInterval < kFallbackReactionTime);
+static_assert(2 * kIdlePrefillPollInterval < kGatewayTimeout &&
+              2 * kIdleDecodePollInterval < kOfferingGatewayTimeout);
+static_assert(kPollInterval + kGatewayTickInterval + kRetransmissionTimeout <
+                  defaults::kSilenceTimeout,
+              "a handoff outlasts one lost packet");
+static_assert(kDecodeStallTimeout + 2 * kOutputPollInterval < kPromisedBound &&
+                  kApiStallTimeout + 2 * kOutputPollInterval < kPromisedBound,
+              "a request leaves a hung decode instance in time");
+
+}  // namespace kvhandoff::timeouts

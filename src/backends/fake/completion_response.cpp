@@ -1,0 +1,180 @@
+#include "backends/fake/completion_response.h"
+
+#include <fmt/compile.h>
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <utility>
+
+#include "backends/fake/tokenizer.h"
+
+namespace kvhandoff::model {
+namespace {
+
+namespace json = boost::json;
+
+/// Holds a usual event without its prompt.
+constexpr std::size_t kEventBytes = 512;
+
+void append_integer(std::size_t value, std::string& output) {
+  const fmt::format_int text(value);
+  output.append(text.data(), text.size());
+}
+
+std::string format_object_prefix(const CompletionRequest& request, Duration wall_time) {
+  const bool is_chat = request.kind == CompletionKind::kChat;
+  const char* chat_type = request.is_streaming ? "chat.completion.chunk" : "chat.completion";
+  std::string prefix = json::serialize(
+      json::object{{"id", fmt::format("{}-{}", is_chat ? "chatcmpl" : "cmpl", request.request_id)},
+                   {"object", is_chat ? chat_type : "text_completion"},
+                   {"created", std::chrono::floor<std::chrono::seconds>(wall_time).count()},
+                   {"model", kModelName}});
+  prefix.back() = ',';
+  return prefix;
+}
+
+/// As in vLLM, the tokens of earlier attempts count as prompt. The gateway corrects that.
+std::string format_usage(const CompletionRequest& request) {
+  std::size_t prompt_count = request.resumed_tokens.size();
+  for (const std::vector<Token>& prompt : request.prompts) prompt_count += prompt.size();
+  const std::size_t completion_count = request.prompts.size() * request.max_tokens;
+  return json::serialize(json::object{{"prompt_tokens", prompt_count},
+                                      {"completion_tokens", completion_count},
+                                      {"total_tokens", prompt_count + completion_count}});
+}
+
+std::string format_prompt_member(std::span<const Token> prompt,
+                                 std::span<const Token> resumed_tokens) {
+  static_assert(kVocabularySize <= 1'000'000, "a token and its comma take at most 7 bytes");
+  std::string member = R"("prompt_token_ids":[)";
+  const std::size_t ids_offset = member.size();
+  member.append((prompt.size() + resumed_tokens.size()) * 7 + 1, ',');
+  char* end = member.data() + ids_offset;
+  for (const std::span<const Token> tokens : {prompt, resumed_tokens}) {
+    for (const Token token : tokens) end = fmt::format_to(end, FMT_COMPILE("{}"), token) + 1;
+  }
+  member.resize(end - 1 - member.data());
+  member += "],";
+  return member;
+}
+
+}  // namespace
+
+CompletionResponse::CompletionResponse(http::Responder& responder, const CompletionRequest& request,
+                                       Duration wall_time)
+    : responder_(responder),
+      object_prefix_(format_object_prefix(request, wall_time)),
+      usage_(format_usage(request)),
+      begin_index_(request.resumed_tokens.size() + request.skipped_token_count),
+      next_index_(begin_index_),
+      end_index_(request.resumed_tokens.size() + request.max_tokens),
+      is_chat_(request.kind == CompletionKind::kChat),
+      is_streaming_(request.is_streaming),
+      includes_usage_(request.includes_usage),
+      includes_event_ids_(request.includes_event_ids && request.prompts.size() == 1),
+      returns_token_ids_(request.returns_token_ids),
+      is_role_pending_(request.resumed_tokens.empty()) {
+  for (const std::vector<Token>& prompt : request.prompts) {
+    prompt_members_.push_back(
+        returns_token_ids_ ? format_prompt_member(prompt, request.resumed_tokens) : "");
+  }
+}
+
+bool CompletionResponse::write_step(std::span<const Decoder> decoders) {
+  // The allocator gives each stream the same buffer, which stays in the CPU's cache.
+  std::string events;
+  if (next_index_ < end_index_) {
+    for (std::size_t index = 0; is_streaming_ && index < decoders.size(); ++index) {
+      append_token_event(index, decoders[index].get_token(next_index_), events);
+    }
+    ++next_index_;
+  }
+  const bool is_last = next_index_ == end_index_;
+  if (is_streaming_) {
+    write_events(std::move(events), is_last);
+  } else if (is_last) {
+    send_completion(decoders);
+  }
+  return is_last;
+}
+
+// A chat has `prompt_token_ids` in the object, and a text has it in each choice.
+void CompletionResponse::append_token_event(std::size_t choice_index, Token token,
+                                            std::string& events) {
+  const std::string prompt_member = std::exchange(prompt_members_[choice_index], {});
+  events.reserve(events.size() + prompt_member.size() + kEventBytes);
+  if (includes_event_ids_) {
+    append_integer(next_index_, events += "id: ");
+    events += '\n';
+  }
+  events.append("data: ").append(object_prefix_);
+  if (is_chat_) {
+    events.append(prompt_member).append(R"("choices":[{"index":0,"delta":{)");
+    if (std::exchange(is_role_pending_, false)) events += R"("role":"assistant",)";
+    append_token_text(token, events += R"("content":")");
+    events += R"("},)";
+  } else {
+    append_integer(choice_index, events += R"("choices":[{"index":)");
+    append_token_text(token, events += R"(,"text":")");
+    events.append(R"(",)").append(prompt_member);
+  }
+  events +=
+      next_index_ + 1 == end_index_ ? R"("finish_reason":"length")" : R"("finish_reason":null)";
+  if (returns_token_ids_) {
+    append_integer(token, events += R"(,"token_ids":[)");
+    events += ']';
+  }
+  events += "}]}\n\n";
+}
+
+void CompletionResponse::write_events(std::string events, bool is_last) {
+  if (is_last && includes_usage_) {
+    events += fmt::format("data: {}\"choices\":[],\"usage\":{}}}\n\n", object_prefix_, usage_);
+  }
+  if (is_last) events += "data: [DONE]\n\n";
+  if (std::exchange(has_sent_header_, true)) {
+    return is_last ? responder_.end_stream(events) : responder_.write_chunk(events);
+  }
+  http::Response response{.body = std::move(events)};
+  http::mark_event_stream(response);
+  is_last ? responder_.send_response(response) : responder_.start_stream(response);
+}
+
+void CompletionResponse::send_completion(std::span<const Decoder> decoders) {
+  std::vector<std::string> choices;
+  for (const Decoder& decoder : decoders) {
+    json::object choice{
+        {"index", choices.size()}, {"logprobs", nullptr}, {"finish_reason", "length"}};
+    const std::string text = generate_text(decoder, begin_index_, end_index_);
+    if (is_chat_) {
+      choice["message"] = json::object{{"role", "assistant"}, {"content", text}};
+    } else {
+      choice["text"] = text;
+    }
+    if (returns_token_ids_) {
+      json::array& token_ids = choice["token_ids"].emplace_array();
+      for (std::uint32_t index = begin_index_; index < end_index_; ++index) {
+        token_ids.emplace_back(decoder.get_token(index));
+      }
+    }
+    choices.push_back(
+        json::serialize(choice).insert(1, is_chat_ ? "" : prompt_members_[choices.size()]));
+  }
+  responder_.send_response(
+      {.body =
+           fmt::format(R"({}{}"choices":[{}],"usage":{}}})", object_prefix_,
+                       is_chat_ ? prompt_members_.front() : "", fmt::join(choices, ","), usage_)});
+}
+
+void CompletionResponse::send_transfer_parameters(const json::object& parameters) {
+  responder_.send_response({.body = fmt::format(R"({}"choices":[],"kv_transfer_params":{}}})",
+                                                object_prefix_, json::serialize(parameters))});
+}
+
+void CompletionResponse::send_error(const http::RequestError& error) {
+  const http::Response response = error.to_response();
+  has_sent_header_ ? responder_.end_stream(http::format_error_event(response))
+                   : responder_.send_response(response);
+}
+
+}  // namespace kvhandoff::model

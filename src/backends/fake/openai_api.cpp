@@ -1,0 +1,106 @@
+#include "backends/fake/openai_api.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value.hpp>
+
+#include "http/request_fields.h"
+#include "library/net/server.h"
+
+namespace kvhandoff::model {
+namespace {
+
+namespace json = boost::json;
+using http::Access;
+using http::kLastEventIdHeader;
+
+/// The wake-ups of the device and of the I/O thread.
+constexpr Duration kStepOverhead = std::chrono::microseconds(100);
+
+CompletionRequest read_request(const http::Request& request, CompletionKind kind,
+                               Runtime& runtime) {
+  CompletionRequest result = parse_completion_request(request.body, kind);
+  result.request_id = http::read_request_id(request, runtime);
+  const auto last_index =
+      http::read_integer_header(request, kLastEventIdHeader, 0, result.max_tokens - 1);
+  if (last_index && result.prompts.size() > 1) {
+    throw http::RequestError(
+        400, "invalid_header", kLastEventIdHeader,
+        fmt::format("{} cannot resume a batch of prompts", kLastEventIdHeader));
+  }
+  if (last_index) result.skipped_token_count = *last_index + 1;
+  return result;
+}
+
+http::Handler create_route_handler(Runtime& runtime, CompletionKind kind,
+                                   const CompletionHandler& handler) {
+  return [&runtime, kind, handler](const http::Request& request, http::Responder& responder) {
+    try {
+      return handler(read_request(request, kind, runtime), responder);
+    } catch (const std::invalid_argument& error) {
+      throw http::RequestError(400, "invalid_value", "kv_transfer_params", error.what());
+    }
+  };
+}
+
+void add_json_route(http::RequestServer& server, std::string path, const json::object& body) {
+  server.add_get_route(std::move(path), Access::kRequiresApiKey,
+                       [text = json::serialize(body)] { return http::Response{.body = text}; });
+}
+
+}  // namespace
+
+void add_openai_routes(http::RequestServer& server, Runtime& runtime,
+                       const CompletionHandler& handler) {
+  server.add_route("POST", "/v1/chat/completions", Access::kRequiresApiKey,
+                   create_route_handler(runtime, CompletionKind::kChat, handler));
+  server.add_route("POST", "/v1/completions", Access::kRequiresApiKey,
+                   create_route_handler(runtime, CompletionKind::kText, handler));
+  const json::object entry{
+      {"id", kModelName},
+      {"object", "model"},
+      {"created", std::chrono::floor<std::chrono::seconds>(runtime.get_wall_time()).count()},
+      {"owned_by", "kvhandoff"},
+      {"root", kModelName},
+      {"max_model_len", kMaxPromptTokens}};
+  add_json_route(server, "/v1/models", {{"object", "list"}, {"data", json::array(1, entry)}});
+  add_json_route(server, fmt::format("/v1/models/{}", kModelName), entry);
+}
+
+std::unique_ptr<http::RequestServer> start_api_server(Runtime& runtime,
+                                                      const EngineOptions& options,
+                                                      const CompletionHandler& handler) {
+  net::require_secret(options.agent_address, options.secret);
+  const http::ServerOptions server_options{
+      .address = {options.agent_address.host, options.api_port},
+      .secret = options.secret,
+      // To resume a stream, a gateway adds all its tokens to the client's body.
+      .max_body_bytes = 2 * http::ServerOptions().max_body_bytes};
+  std::unique_ptr<http::RequestServer> server =
+      options.api_protocol == agent::ApiProtocol::kHttp
+          ? http::start_server(runtime, server_options)
+          : http::start_multiplexed_server(runtime, server_options);
+  add_openai_routes(*server, runtime, handler);
+  return server;
+}
+
+agent::AgentOptions create_agent_options(const EngineOptions& options,
+                                         const http::RequestServer& api_server,
+                                         policy::UnitTime token_time, Task on_update) {
+  return {
+      .listen_address = options.agent_address,
+      .advertised_host = options.advertised_host,
+      .secret = options.secret,
+      .fingerprint = options.model.get_fingerprint(),
+      .api_address = net::get_advertised_address(api_server.get_address(), options.advertised_host),
+      .api_protocol = options.api_protocol,
+      .supports_event_ids = true,
+      .work_model = {.step_work = kStepOverhead / token_time},
+      .initial_unit_time = token_time,
+      .prefix_cache_tokens = options.prefix_cache_tokens,
+      .on_update = std::move(on_update),
+      .on_event = options.on_event};
+}
+
+}  // namespace kvhandoff::model

@@ -1,0 +1,89 @@
+#include "backends/fake/prefill_scheduler.h"
+
+#include <algorithm>
+
+namespace kvhandoff::model {
+namespace {
+
+/// Each step wakes the sender and the receiver, and the last one's transfer adds to the TTFT. See
+/// journal/turn-cost.md.
+constexpr std::size_t kMaxStepBytes = std::size_t{4} << 20;
+constexpr Duration kMaxStepTime = std::chrono::milliseconds(5);
+constexpr std::size_t kMaxQueuedStepCount = 4;
+
+std::size_t get_max_step_tokens(const ModelOptions& model) {
+  const auto token_count = static_cast<std::size_t>(kMaxStepTime / model.get_token_time());
+  return std::max<std::size_t>(std::min(token_count, kMaxStepBytes / model.kv_bytes_per_token), 1);
+}
+
+}  // namespace
+
+PrefillScheduler::PrefillScheduler(Runtime& runtime, const ModelOptions& model,
+                                   std::size_t rank_count, agent::Agent& agent, Executor& executor)
+    : model_(model),
+      rank_count_(rank_count),
+      max_step_tokens_(get_max_step_tokens(model) * rank_count),
+      agent_(agent),
+      executor_(executor),
+      allocation_timer_(runtime.create_timer()) {}
+
+void PrefillScheduler::add_request(agent::RequestId request_id, std::size_t token_count,
+                                   std::size_t cached_tokens) {
+  jobs_.emplace(request_id, Job{token_count, cached_tokens});
+  submit_steps();
+}
+
+void PrefillScheduler::submit_steps() {
+  while (queued_step_count_ < kMaxQueuedStepCount) {
+    const std::optional<agent::RequestId> request_id = select_request();
+    if (!request_id) return;
+    submit_step(*request_id);
+  }
+}
+
+std::optional<agent::RequestId> PrefillScheduler::select_request() {
+  // The first request nearly always runs, and the whole order may be long.
+  for (const std::size_t max_count : {std::size_t{1}, SIZE_MAX}) {
+    bool is_pool_full = false;
+    for (const agent::RequestId request_id : agent_.get_prefill_order(max_count)) {
+      const auto entry = jobs_.find(request_id);
+      if (entry == jobs_.end()) continue;
+      const Job& job = entry->second;
+      if (job.submitted_tokens == job.token_count) continue;
+      if (job.submitted_tokens > 0) return request_id;
+      // Only requests that have their blocks overtake one that waits for blocks.
+      if (is_pool_full) continue;
+      if (executor_.try_allocate(request_id)) return request_id;
+      is_pool_full = true;
+      // Delivered blocks return to the pool without a notification.
+      allocation_timer_->start(kMaxStepTime, [this] { submit_steps(); });
+    }
+  }
+  return std::nullopt;
+}
+
+// The bytes of a cached prefix are generated too, without the cost of prefill. That stands for a
+// copy from the cache, so the agent does not measure it.
+void PrefillScheduler::submit_step(agent::RequestId request_id) {
+  Job& job = jobs_.at(request_id);
+  const std::size_t begin = job.submitted_tokens;
+  const bool is_cached = begin < job.cached_tokens;
+  const std::size_t end =
+      std::min(begin + max_step_tokens_, is_cached ? job.cached_tokens : job.token_count);
+  job.submitted_tokens = end;
+  const agent::PrefillChunk chunk{request_id, begin, end};
+  if (!is_cached) agent_.start_prefill_step({&chunk, 1});
+  ++queued_step_count_;
+  const std::size_t charged_bytes = is_cached ? 0 : (end - begin) * model_.kv_bytes_per_token;
+  executor_.submit_step(chunk, model_.get_prefill_time(charged_bytes) / rank_count_,
+                        [this, request_id, is_cached, is_last = end == job.token_count] {
+                          --queued_step_count_;
+                          if (!is_cached) agent_.finish_prefill_step();
+                          if (is_last && jobs_.erase(request_id) > 0) {
+                            executor_.finish_prefill(request_id);
+                          }
+                          submit_steps();
+                        });
+}
+
+}  // namespace kvhandoff::model

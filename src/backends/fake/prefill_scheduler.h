@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "backends/fake/fake_model.h"
+#include "kvhandoff/agent/agent.h"
+
+namespace kvhandoff::model {
+
+/// Cuts prompts into steps of a few milliseconds, in the order that the agent states, and keeps a
+/// few steps queued so that the device never idles.
+class PrefillScheduler {
+ public:
+  class Executor {
+   public:
+    virtual ~Executor() = default;
+    /// Returns whether the request has its blocks now.
+    [[nodiscard]] virtual bool try_allocate(agent::RequestId request_id) = 0;
+    /// Each rank spends `device_time` on `chunk`. `on_done` runs in the order of the calls, never
+    /// inline and never after the scheduler's destruction.
+    virtual void submit_step(const agent::PrefillChunk& chunk, Duration device_time,
+                             Task on_done) = 0;
+    /// The request's last step has ended.
+    virtual void finish_prefill(agent::RequestId request_id) = 0;
+  };
+
+  /// `rank_count` ranks share the work of each step.
+  PrefillScheduler(Runtime& runtime, const ModelOptions& model, std::size_t rank_count,
+                   agent::Agent& agent, Executor& executor);
+
+  void add_request(agent::RequestId request_id, std::size_t token_count, std::size_t cached_tokens);
+  /// Its queued steps still run. Ignores an unknown request.
+  void remove_request(agent::RequestId request_id) { jobs_.erase(request_id); }
+
+ private:
+  struct Job {
+    std::size_t token_count = 0;
+    std::size_t cached_tokens = 0;
+    std::size_t submitted_tokens = 0;
+  };
+
+  void submit_steps();
+  [[nodiscard]] std::optional<agent::RequestId> select_request();
+  void submit_step(agent::RequestId request_id);
+
+  ModelOptions model_;
+  std::size_t rank_count_;
+  std::size_t max_step_tokens_;
+  agent::Agent& agent_;
+  Executor& executor_;
+  std::map<agent::RequestId, Job> jobs_;
+  std::size_t queued_step_count_ = 0;
+  std::unique_ptr<Timer> allocation_timer_;
+};
+
+}  // namespace kvhandoff::model

@@ -1,0 +1,140 @@
+#pragma once
+
+#include "agent/protocol.h"
+#include "gateway/dispatch.h"
+#include "gateway/handoff_progress.h"
+#include "gateway/openai/engine_request.h"
+#include "gateway/placement.h"
+
+namespace kvhandoff::gateway {
+
+/// Gets one request's state to a decode instance. It places the prefill, tells the decode agent
+/// where the state comes from, and rescues a handoff that fails or loses time. It ends with the
+/// first token, and outlasts decode instances that refuse the request.
+class Attempt {
+ public:
+  /// What the attempts of one request share.
+  struct Request {
+    Context& context;
+    const std::string& id;
+    const EngineRequest& body;
+    Placement& placement;
+    /// The last number that an attempt has used.
+    std::uint32_t attempt_count = 0;
+    /// The pod first assigned, for X-KV-Pod.
+    std::string first_pod{};
+    /// A prefill instance may refuse the request if it would wait longer.
+    Duration max_wait{};
+    TimePoint first_token_deadline{};
+    /// The prefix hit of the prefill instance whose state was delivered.
+    std::size_t prefill_cached_tokens = 0;
+    /// Set if another router calls the decode instance. It ends the attempt, with the prefill
+    /// instance's response or with null for local prefill, and must not destroy it.
+    std::function<void(const http::Response*)> on_prefill_end{};
+  };
+
+  using TokenHandler = std::function<void(std::string_view, std::string_view)>;
+
+  /// `on_overload` runs, and may destroy the attempt, if no prefill instance will take the request
+  /// within `max_wait`. It gets the wait. It never runs after an assignment, or for another router.
+  /// `on_early_token` gets the prefill instance's generation report and stream, once the decode
+  /// agent has admitted a request whose body allows that. It must not destroy the attempt.
+  Attempt(Request& request, std::function<void(Duration)> on_overload, TokenHandler on_early_token);
+
+  void start_handoff(const policy::Choice& choice);
+  /// `decode` stays valid until the next call, or for as long as the attempt.
+  void set_decode(Dispatch& decode);
+  /// Takes the decode agent's reports, except refusals.
+  void handle_decode_report(const proto::Report& report);
+  /// Call it at each tick.
+  void check_handoff(bool sends_poll);
+
+  [[nodiscard]] bool has_decode_arrival() const { return local_choice_.has_value(); }
+  /// Whether the decode agent has an assignment, and so may have admitted the request.
+  [[nodiscard]] bool is_assigned() const { return is_assigned_; }
+  /// Another router needs the response. The gateway itself needs only the computed state.
+  [[nodiscard]] bool awaits_prefill() const {
+    return handoff_ && (is_proxied() || !handoff_->progress.is_computed());
+  }
+  /// Null without a handoff.
+  [[nodiscard]] const Instance* get_prefill_instance() const;
+  /// When prefill would end at the undisturbed speed of its device, as of the latest decision.
+  [[nodiscard]] TimePoint get_predicted_end() const { return predicted_end_; }
+
+ private:
+  struct Handoff {
+    Handoff(Attempt& attempt, const policy::Choice& choice, std::uint32_t attempt_number);
+
+    Dispatch dispatch;
+    HandoffProgress progress;
+    const std::uint32_t number;
+    /// See `policy::HandoffForecast`.
+    const std::size_t start_index;
+    const FailureDomain domain;
+    const std::string key;
+    const bool returns_token;
+    std::string generation_report;
+    /// That of the first poll since the last report.
+    std::optional<TimePoint> poll_time;
+    bool was_late = false;
+  };
+
+  void handle_prefill_report(const proto::Report* report);
+  void handle_prefill_arrival(const proto::Report::Arrived& arrived);
+  void handle_prefill_refusal(Duration wait);
+  void handle_prefill_response();
+  void forward_early_token() const;
+  void handle_decode_arrival(const proto::Report::Arrived& arrived);
+  void handle_handoff_end(const proto::Report::HandoffEnded& ended);
+  void record_delivery();
+  /// Whether the device of the prefill instance is much slower than a typical one at present.
+  [[nodiscard]] bool has_slow_device() const;
+
+  /// Sends the request to another prefill instance before the decode agent knows of this one.
+  void replace_handoff(const policy::Choice& choice);
+  /// Gives up a handoff that has failed.
+  void rescue_request(const agent::FallbackCause& cause);
+  void rescue_if_slow();
+  /// Returns nothing if local prefill is the best alternative to the handoff.
+  [[nodiscard]] std::optional<policy::Choice> select_second_attempt() const;
+  void switch_source(const agent::FallbackCause& cause,
+                     const std::optional<policy::Choice>& choice);
+  /// Ends the handoff, if any, and notes `cause` for the next assignment.
+  void drop_handoff(const agent::FallbackCause& cause);
+  /// Does nothing until the decode instance, and the instance of a first handoff, have the request.
+  void send_assignment();
+
+  /// `remaining_time` is at the present speed of the instance of `dispatch`.
+  void predict_end(const Dispatch& dispatch, Duration remaining_time);
+  [[nodiscard]] policy::Choice get_local_choice() const;
+  void emit_dispatch_event() const;
+  /// Stands in for the decode agent, which does not learn of a proxied request's rescue.
+  void emit_proxy_event(std::string_view name, std::string_view reason = {}) const;
+  [[nodiscard]] bool is_proxied() const { return request_.on_prefill_end != nullptr; }
+  [[nodiscard]] TimePoint get_time() const { return context_.runtime.get_time(); }
+
+  Request& request_;
+  Context& context_;
+  std::function<void(Duration)> on_overload_;
+  TokenHandler on_early_token_;
+  std::uint32_t number_;
+  Dispatch* decode_ = nullptr;
+  /// For local prefill. Empty until the decode instance has the request.
+  std::optional<policy::Choice> local_choice_;
+  TimePoint decode_arrival_time_;
+  std::optional<Handoff> handoff_;
+  std::uint32_t replacement_count_ = 0;
+  std::uint32_t rescue_count_ = 0;
+  /// Why the first handoff, or the one of the last assignment, is not used.
+  std::optional<proto::Assignment::Fallback> fallback_;
+  bool is_assigned_ = false;
+  /// It is reported only if the handoff has `returns_token`.
+  bool is_admitted_ = false;
+  TimePoint assignment_time_;
+  TimePoint predicted_end_;
+  /// Prefill instances that answered with an error. It counts against them once a decode instance
+  /// has found the request valid.
+  std::vector<std::pair<policy::InstanceId, TimePoint>> unconfirmed_errors_;
+};
+
+}  // namespace kvhandoff::gateway

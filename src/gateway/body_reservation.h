@@ -1,0 +1,31 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include "gateway/context.h"
+
+namespace kvhandoff::gateway {
+
+/// Counts a request's body against `GatewayOptions::max_total_body_bytes` while it exists.
+class BodyReservation {
+ public:
+  /// Throws `http::RequestError` if the body does not fit.
+  BodyReservation(Context& context, const http::Request& request)
+      : context_(context), byte_count_(request.body.size()) {
+    if (context.body_bytes + byte_count_ > context.options.max_total_body_bytes) {
+      throw http::RequestError(503, "too_many_uploads", "",
+                               fmt::format("the bodies of the open requests may have {} bytes",
+                                           context.options.max_total_body_bytes));
+    }
+    context.body_bytes += byte_count_;
+  }
+  BodyReservation(const BodyReservation&) = delete;
+  BodyReservation& operator=(const BodyReservation&) = delete;
+  ~BodyReservation() { context_.body_bytes -= byte_count_; }
+
+ private:
+  Context& context_;
+  const std::size_t byte_count_;
+};
+
+}  // namespace kvhandoff::gateway

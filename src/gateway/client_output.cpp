@@ -1,0 +1,207 @@
+// Relays a decode instance's output to the client, and notices when there is none.
+#include <fmt/format.h>
+
+#include "gateway/client_request.h"
+#include "http/prefetch.h"
+#include "http/request_fields.h"
+#include "library/net/units.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+using OutputState = OutputStatus::State;
+
+/// How much of an engine's error response the client's error quotes.
+constexpr std::size_t kMaxQuotedBytes = 500;
+
+}  // namespace
+
+// Output waits for the agent's report of the first token, which says where the state came from. An
+// error does not, and neither does a response for which the engine has generated nothing.
+void ClientRequest::handle_decode_response() {
+  http::prefetch_memory(this, sizeof(*this));
+  http::prefetch_memory(&responder_);
+  http::Exchange& exchange = decode_->get_exchange();
+  const http::Response& response = exchange.get_response();
+  const bool may_relay = state_ == State::kRunning || (exchange.is_complete() && is_absent_);
+  if (response.status == 200 && may_relay) {
+    body_.is_streaming() ? relay_stream() : relay_response();
+  } else if (!exchange.get_error().empty()) {
+    handle_decode_loss(exchange.get_error(), /*may_be_cause=*/!exchange.is_refused());
+  } else if (exchange.is_complete() && response.status != 200) {
+    relay_error();
+  }
+}
+
+void ClientRequest::relay_early_token(std::string_view generation_report, std::string_view stream) {
+  context_.events.clear();
+  filter_.filter_early_token(generation_report, stream, context_.events);
+  if (context_.events.empty()) return;
+  is_accepted_ = used_transfer_ = true;
+  start_stream();
+}
+
+void ClientRequest::start_stream() {
+  has_sent_header_ = true;
+  http::Response response{.body = std::exchange(context_.events, {})};
+  http::mark_event_stream(response);
+  add_headers(response);
+  responder_.start_stream(response);
+}
+
+void ClientRequest::relay_stream() {
+  http::Exchange& exchange = decode_->get_exchange();
+  context_.events.clear();
+  const OutputStatus& status = filter_.filter_events(exchange.get_response().body, context_.events);
+  if (!context_.events.empty()) {
+    entry_->output_silence = absent_time_ = {};
+    if (failure_count_ > 0 &&
+        context_.runtime.get_time() - first_token_time_ >= timeouts::kMinStableOutputTime) {
+      failure_count_ = 0;
+    }
+    if (!has_sent_header_) start_stream();
+  }
+  if (status.state == OutputState::kComplete) {
+    responder_.end_stream(context_.events);
+    return finish_request("completed");
+  }
+  if (!context_.events.empty()) responder_.write_chunk(context_.events);
+  if (!handle_output_status(status)) return;
+  if (exchange.is_complete()) {
+    handle_decode_loss("its response is no stream, or lacks the last event");
+  } else if (!exchange.get_error().empty()) {
+    handle_decode_loss(exchange.get_error());
+  }
+}
+
+void ClientRequest::relay_response() {
+  http::Exchange& exchange = decode_->get_exchange();
+  entry_->output_silence = absent_time_ = {};
+  if (!exchange.get_error().empty()) return handle_decode_loss(exchange.get_error());
+  if (!exchange.is_complete()) return;
+  http::Response& response = exchange.get_response();
+  if (!handle_output_status(filter_response(response.body, filter_.get_cached_tokens()))) return;
+  add_headers(response);
+  responder_.send_response(response);
+  finish_request("completed");
+}
+
+void ClientRequest::relay_error() {
+  http::Response& response = decode_->get_exchange().get_response();
+  const unsigned status = response.status;
+  if (status == 429 && attempt_) {
+    if (!attempt_->is_assigned()) return handle_decode_refusal({});
+    // The agent may have admitted the request and then aborted it. It reports a refusal itself.
+    if (is_absent_) handle_decode_loss("it aborted the request", /*may_be_cause=*/false);
+    return;
+  }
+  if (decode_->get_instance().remove_unloaded_adapter(body_.get_model(), response) &&
+      filter_.can_continue()) {
+    restart_request();
+    return try_next_attempt();
+  }
+  if (status < 400 || status >= 500 || status == 408 || is_accepted_) {
+    return handle_decode_loss(
+        fmt::format("it answered with status {}: {:?}", status,
+                    std::string_view(response.body).substr(0, kMaxQuotedBytes)),
+        /*may_be_cause=*/status != 503);
+  }
+  // Other errors than these two can come from one instance's settings, so a second one is asked.
+  if (status != 400 && status != 422 && !unconfirmed_error_ && can_move()) {
+    unconfirmed_error_ = {decode_->get_instance().get_id(), decode_->get_start_time()};
+    placement_.excluded_decode_ids.push_back(unconfirmed_error_->first);
+    restart_request();
+    return try_next_attempt();
+  }
+  // Unless the agent still answers, the error may be that of a new process at the same address.
+  if (!is_absent_) return decode_->send_poll();
+  add_headers(response);
+  responder_.send_response(response);
+  finish_request("rejected");
+}
+
+bool ClientRequest::handle_output_status(const OutputStatus& status) {
+  if (status.state == OutputState::kOpen || status.state == OutputState::kComplete) return true;
+  if (status.state == OutputState::kResumeCorrected) {
+    restart_request();
+    try_next_attempt();
+  } else if (status.state == OutputState::kRejected && !has_sent_header_) {
+    http::Response response{.status = 400, .body = status.detail};
+    add_headers(response);
+    responder_.send_response(response);
+    finish_request("rejected");
+  } else {
+    handle_decode_loss(status.detail);
+  }
+  return false;
+}
+
+void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_index) {
+  const Duration output_silence = entry_->output_silence;
+  absent_time_ = is_absent_ ? absent_time_ + timeouts::kGatewayTickInterval : Duration{};
+  if (is_due(tick_index, attempt_ ? timeouts::kPollInterval : timeouts::kOutputPollInterval) &&
+      output_silence >= timeouts::kPollInterval) {
+    decode_->send_poll();
+  }
+  if (is_absent_ && try_rescue_arrival()) return;
+
+  const Instance& instance = decode_->get_instance();
+  // An engine takes in requests and sends output only between steps.
+  const Duration api_timeout =
+      timeouts::kApiStallTimeout + net::from_microseconds(instance.get_load().step_age_us());
+  const bool is_silent = instance.is_silent() && output_silence >= defaults::kSilenceTimeout;
+  const bool is_hung = is_silent || instance.get_load().is_stalled() || absent_time_ > api_timeout;
+  // A parser may hold back a stream's output, so this alone never fails a request.
+  const bool lacks_output = !attempt_ && body_.is_streaming() && output_silence > api_timeout;
+  hung_time_ =
+      is_hung ? std::min(hung_time_ + timeouts::kGatewayTickInterval, output_silence) : Duration{};
+  if (!is_hung && !lacks_output) return;
+  const char* detail = is_silent ? "it answers no poll" : "it makes no progress on the request";
+  // A request that stalls every engine, as by making it compile a kernel, moves only once.
+  if ((is_silent || has_decode_restarted() || failure_count_ == 0) && can_move())
+    return handle_decode_loss(detail);
+  const bool is_past_deadline = timeout_ && now + timeouts::kDeliveryMargin >= deadline_;
+  if (is_hung && !attempt_ && (is_past_deadline || hung_time_ >= timeouts::kLastResortTimeout)) {
+    send_error(
+        {503, "generation_failed", "", fmt::format("the decode instance failed: {}", detail)},
+        "failed");
+  }
+}
+
+// The handoff goes on, so this costs no prefill. The delay is expected to last as long again.
+bool ClientRequest::try_rescue_arrival() {
+  if (!attempt_ || attempt_->has_decode_arrival() || refusal_count_ > 0) return false;
+  const Instance& instance = decode_->get_instance();
+  const Duration delay =
+      absent_time_ - net::from_microseconds(instance.get_load().step_age_us()) -
+      instance.estimate_base_time(placement_.demand.token_count) / kTokenizationDivisor;
+  policy::RescuePolicy& policy = context_.rescue_policy;
+  if (!policy.may_rescue({delay, delay}) || !can_move() || !policy.try_rescue({delay, delay}, {})) {
+    return false;
+  }
+  decode_->record_result(Outcome::kError);
+  placement_.avoid_deployment(instance);
+  handle_decode_refusal({});
+  return true;
+}
+
+bool ClientRequest::can_move() const {
+  if (!filter_.can_continue()) return false;
+  Placement others = placement_;
+  if (!has_decode_restarted()) {
+    others.excluded_decode_ids.push_back(decode_->get_instance().get_id());
+  }
+  if (!filter_.has_output()) others.fingerprint.reset();
+  const std::optional<policy::Choice> choice = others.select_decode(nullptr);
+  return choice && context_.decode_pool.get_instance(choice->instance_id).get_availability() ==
+                       policy::Availability::kAvailable;
+}
+
+void ClientRequest::add_headers(http::Response& response) const {
+  response.headers.push_back({http::kRequestIdHeader, request_id_});
+  if (!shared_.first_pod.empty()) response.headers.push_back({"X-KV-Pod", shared_.first_pod});
+  if (response.status != 200) return;
+  response.headers.push_back({"X-KV-Path", used_transfer_ ? "transfer" : "local_prefill"});
+}
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,355 @@
+#include "gateway/client_request.h"
+
+#include <fmt/format.h>
+
+#include "http/request_fields.h"
+#include "library/assertion.h"
+#include "library/net/units.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+using net::from_microseconds;
+
+/// How many decode instances may refuse a request before the gateway does.
+constexpr std::size_t kMaxRefusalCount = 4;
+/// How many may fail it in quick succession. This bounds what one request can crash.
+constexpr std::size_t kMaxFailureCount = 3;
+/// The default deadline leaves this many prefill times: for a handoff that fails at its end, for
+/// local prefill, and for the error of an estimate that precedes tokenization.
+constexpr int kDefaultPrefillTimes = 3;
+
+}  // namespace
+
+http::RequestError create_overload_error(Duration retry_delay) {
+  return {429, "overloaded", "", "the fleet is too busy to serve the request in time",
+          std::chrono::ceil<std::chrono::milliseconds>(retry_delay)};
+}
+
+ClientRequest::ClientRequest(Context& context, const http::Request& request, std::string request_id,
+                             http::Responder& responder)
+    : context_(context),
+      responder_(responder),
+      request_id_(std::move(request_id)),
+      body_reservation_(context, request),
+      body_(request, request_id_,
+            context.prefill_pool.has_prefix_caches() || context.decode_pool.has_prefix_caches()),
+      filter_(body_.is_resumable() ||
+                  (body_.is_resumable_by_index() && context.decode_pool.supports_event_ids()),
+              body_.returns_token_ids()),
+      placement_(context, body_.get_model(), body_.get_prefixes(),
+                 body_.get_estimated_token_count()),
+      shared_{context, request_id_, body_, placement_},
+      arrival_time_(context.runtime.get_time()),
+      timeout_(http::read_timeout(request)) {
+  const std::optional<Route> route = select_route();
+  Duration prefill_time{};
+  Duration decode_time{};
+  if (route) {
+    const Instance& decode = context_.decode_pool.get_instance(route->decode.instance_id);
+    if (request.find_header(http::kLastEventIdHeader) && !decode.get_hello().supports_event_ids()) {
+      throw http::RequestError(400, "invalid_header", http::kLastEventIdHeader,
+                               "the engine does not support Last-Event-ID");
+    }
+    // A deadline that grew with a passing slowdown would let a long backlog be admitted.
+    prefill_time = decode.estimate_base_time(placement_.demand.token_count);
+    if (route->prefill) {
+      const Instance& prefill = context_.prefill_pool.get_instance(route->prefill->instance_id);
+      prefill_time =
+          std::max(prefill_time, prefill.estimate_base_time(placement_.demand.token_count));
+    }
+    decode_time = policy::estimate_time(static_cast<double>(body_.get_max_tokens()),
+                                        from_microseconds(decode.get_load().step_interval_us()));
+  }
+  deadline_ = arrival_time_ + timeout_.value_or(context.options.default_timeout +
+                                                kDefaultPrefillTimes * prefill_time);
+  context_.options.on_event({.name = "request",
+                             .time = arrival_time_,
+                             .request_id = request_id_,
+                             .deadline = timeout_ ? deadline_ : deadline_ + decode_time});
+  entry_ = context_.requests.insert(context_.requests.end(), {*this});
+  check_admission(route);
+}
+
+ClientRequest::~ClientRequest() {
+  if (state_ != State::kFinished) finish_request("cancelled");
+}
+
+void ClientRequest::enter_state(State state) {
+  KVHANDOFF_ASSERT(state_ != State::kFinished);
+  if (state_ == State::kDispatched) --context_.dispatched_count;
+  if (state == State::kDispatched) ++context_.dispatched_count;
+  state_ = state;
+  entry_->is_running = state == State::kRunning;
+  entry_->output_silence = absent_time_ = {};
+  is_absent_ = false;
+  KVHANDOFF_ASSERT(held_position_.has_value() == (state == State::kHeld));
+  KVHANDOFF_ASSERT((attempt_ != nullptr) == (state == State::kDispatched));
+  KVHANDOFF_ASSERT(decode_.has_value() ==
+                   (state == State::kDispatched || state == State::kRunning));
+}
+
+void ClientRequest::check_admission(const std::optional<Route>& route) {
+  if (!route) return refuse_without_route();
+  policy::AdmissionController& admission = context_.admission;
+  const Duration wait = context_.estimate_hold_time(arrival_time_) +
+                        route->prefill.value_or(route->decode).published_wait;
+  shared_.max_wait = admission.update_wait_limit(arrival_time_, wait);
+  if (wait > shared_.max_wait || arrival_time_ + wait > deadline_) return refuse_request(wait);
+  if (context_.held_requests.empty() && context_.try_start_request()) {
+    return start_attempt(*route);
+  }
+  held_position_ = context_.held_requests.insert(context_.held_requests.end(), this);
+  enter_state(State::kHeld);
+}
+
+void ClientRequest::release_hold() {
+  // Agents admit by the speed of their own devices, which shows a shared bottleneck too late.
+  const Duration delay =
+      context_.runtime.get_time() - arrival_time_ + context_.admission.get_median_lateness();
+  if (delay > get_max_hold_time()) return refuse_request(delay);
+  context_.held_requests.erase(std::exchange(held_position_, std::nullopt).value());
+  const std::optional<Route> route = select_route();
+  overdue_prefill_expiry_ = context_.runtime.get_time() + timeouts::kFallbackReactionTime;
+  set_overdue(true, /*has_overdue_prefill=*/true);
+  route ? start_attempt(*route) : refuse_without_route();
+}
+
+void ClientRequest::set_overdue(bool is_overdue, bool has_overdue_prefill) {
+  const auto update_count = [&](std::size_t& count, bool& was_counted, bool is_counted) {
+    if (std::exchange(was_counted, is_counted) == is_counted) return;
+    is_counted ? ++count : --count;
+    if (!is_counted && !context_.held_requests.empty()) context_.schedule_release();
+  };
+  update_count(context_.overdue_count, is_overdue_, is_overdue);
+  update_count(context_.overdue_prefill_count, has_overdue_prefill_, has_overdue_prefill);
+}
+
+std::optional<ClientRequest::Route> ClientRequest::select_route() {
+  std::optional<policy::Choice> prefill =
+      body_.is_transferable() && !is_late_ ? placement_.select_prefill() : std::nullopt;
+  if (prefill) {
+    if (const auto decode =
+            placement_.select_decode(&context_.prefill_pool.get_instance(prefill->instance_id))) {
+      const Instance& instance = context_.decode_pool.get_instance(decode->instance_id);
+      if (placement_.prefers_local(instance, *decode, *prefill)) prefill.reset();
+      return Route{*decode, prefill};
+    }
+  }
+  const std::optional<policy::Choice> decode = placement_.select_decode(nullptr);
+  return decode ? std::optional(Route{*decode}) : std::nullopt;
+}
+
+void ClientRequest::start_attempt(const Route& route) {
+  shared_.first_token_deadline = deadline_ - timeouts::kDeliveryMargin;
+  attempt_ =
+      std::make_unique<Attempt>(shared_, std::bind_front(&ClientRequest::refuse_request, this),
+                                std::bind_front(&ClientRequest::relay_early_token, this));
+  // A request that will probably be refused must cost no prefill.
+  if (route.prefill && route.decode.has_room) attempt_->start_handoff(*route.prefill);
+  send_to_decode(route.decode);
+}
+
+void ClientRequest::send_to_decode(const policy::Choice& choice) {
+  decode_.emplace(context_.runtime, context_.decode_pool,
+                  placement_.create_decode_demand(attempt_->get_prefill_instance()), choice,
+                  std::bind_front(&ClientRequest::handle_decode_report, this));
+  expects_room_ = choice.has_room;
+  placement_.fingerprint = decode_->get_instance().get_hello().fingerprint();
+  proto::Dispatch message;
+  message.set_request_id(request_id_);
+  message.set_attempt(shared_.attempt_count);
+  if (timeout_ && !is_accepted_) {
+    message.set_max_response_us(net::to_microseconds(*timeout_ - 2 * timeouts::kDeliveryMargin));
+  }
+  message.set_unit_seconds(context_.prefill_pool.get_selector().get_typical_unit_time().count());
+  decode_->send_request(body_.create_decode_request(decode_->encode_message(std::move(message)),
+                                                    filter_.tracks_tokens()),
+                        [this] { handle_decode_response(); });
+  attempt_->set_decode(*decode_);
+  enter_state(State::kDispatched);
+}
+
+void ClientRequest::handle_decode_report(const proto::Report* report) {
+  is_absent_ = report != nullptr && report->has_absent();
+  if (state_ == State::kRunning) {
+    // The engine has started a further sequence of the request after the earlier ones had ended.
+    if (report == nullptr || !report->has_arrived()) return;
+    proto::Assignment& assignment = decode_->add_assignment();
+    assignment.set_first_token_timeout_us(net::to_microseconds(Duration::max()));
+    assignment.mutable_fallback()->set_attempt(++shared_.attempt_count);
+    assignment.mutable_fallback()->set_cause(encode_cause(agent::SkipReason::kNotTransferable));
+  } else if (report == nullptr) {
+    handle_decode_loss("its control connection closed");
+  } else if (report->has_refused()) {
+    handle_decode_refusal(from_microseconds(report->refused().retry_us()));
+  } else if (report->has_arrived()) {
+    handle_decode_arrival(*report);
+  } else if (is_absent_ && decode_->get_exchange().is_complete()) {
+    handle_decode_response();
+  } else {
+    attempt_->handle_decode_report(*report);
+    if (!report->has_first_token()) return;
+    used_transfer_ = report->first_token().used_transfer();
+    const std::size_t cached_tokens = std::exchange(shared_.prefill_cached_tokens, 0);
+    filter_.set_cached_tokens(used_transfer_ ? std::optional(cached_tokens) : std::nullopt);
+    is_accepted_ = true;
+    first_token_time_ = context_.runtime.get_time();
+    context_.admission.record_first_token(first_token_time_,
+                                          first_token_time_ - attempt_->get_predicted_end());
+    set_overdue(false);
+    attempt_.reset();
+    placement_.excluded_decode_ids.clear();
+    decode_->end_prefill();
+    decode_->record_result(Outcome::kSuccess);
+    enter_state(State::kRunning);
+    handle_decode_response();
+  }
+}
+
+void ClientRequest::handle_decode_arrival(const proto::Report& report) {
+  const proto::Report::Arrived& arrived = report.arrived();
+  if (const auto error = std::exchange(unconfirmed_error_, std::nullopt)) {
+    context_.decode_pool.record_result(error->first, error->second, Outcome::kError);
+  }
+  if (reject_if_timeout_too_short(from_microseconds(arrived.min_response_us()))) return;
+  if (!handle_output_status(filter_.record_report(arrived.generation_report()))) return;
+  // The second margin is for the way back from the engine, and for a step that is running.
+  shared_.first_token_deadline = deadline_ - 2 * timeouts::kDeliveryMargin;
+  if (timeout_ && !is_late_) shared_.first_token_deadline -= from_microseconds(arrived.decode_us());
+  attempt_->handle_decode_report(report);
+}
+
+void ClientRequest::handle_decode_refusal(Duration retry_delay) {
+  placement_.excluded_decode_ids.push_back(decode_->get_instance().get_id());
+  // An instance without room was chosen only because no other seemed to have any.
+  if (++refusal_count_ < kMaxRefusalCount && expects_room_) {
+    if (const auto choice = placement_.select_decode(attempt_->get_prefill_instance())) {
+      return send_to_decode(*choice);
+    }
+  }
+  if (!is_accepted_) return refuse_request(retry_delay);
+  is_late_ = true;
+  restart_request();
+}
+
+void ClientRequest::handle_decode_loss(const std::string& detail, bool may_be_cause) {
+  const Instance& instance = decode_->get_instance();
+  const std::string message =
+      fmt::format("the decode instance {} failed: {}", instance.get_listing().domain.pod, detail);
+  is_accepted_ |= attempt_ && attempt_->is_assigned();
+  is_late_ = false;
+  if (may_be_cause && !instance.is_silent()) ++failure_count_;
+  decode_->record_result(Outcome::kError);
+  placement_.excluded_decode_ids.push_back(instance.get_id());
+  placement_.avoid_deployment(instance);
+  if (!filter_.can_continue() || failure_count_ >= kMaxFailureCount) {
+    return send_error({503, "generation_failed", "", message}, "failed");
+  }
+  restart_request();
+  try_next_attempt();
+}
+
+void ClientRequest::restart_request() {
+  const TimePoint now = context_.runtime.get_time();
+  // A response that has begun is late rather than cut.
+  if (state_ == State::kRunning && (!timeout_ || now + timeouts::kDeliveryMargin >= deadline_)) {
+    timeout_.reset();
+    deadline_ = now + context_.options.default_timeout + (deadline_ - arrival_time_) / 2;
+  }
+  end_attempt();
+  enter_state(State::kRetrying);
+  if (const std::optional<ResumePoint> point = filter_.start_next_attempt()) {
+    body_.set_resume_point(*point);
+    placement_.demand.token_count = body_.get_estimated_token_count();
+  } else {
+    placement_.fingerprint.reset();
+  }
+  placement_.demand.is_urgent |= is_accepted_;
+  refusal_count_ = 0;
+}
+
+void ClientRequest::try_next_attempt() {
+  if (const std::optional<Route> route = select_route()) return start_attempt(*route);
+  if (!is_accepted_) return refuse_without_route();
+  // The instances that have failed or refused it may have recovered by the next try.
+  placement_.excluded_decode_ids.clear();
+}
+
+void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
+  // Overdue requests would tell the comparison baseline of a stall, which it must not detect.
+  const bool is_overdue = attempt_ && now > attempt_->get_predicted_end() && !context_.is_baseline;
+  if (is_overdue && attempt_->awaits_prefill()) {
+    overdue_prefill_expiry_ = now + timeouts::kFallbackReactionTime;
+  }
+  set_overdue(is_overdue, attempt_ && now < overdue_prefill_expiry_);
+  const bool has_deadline = state_ != State::kRunning || (timeout_ && !has_sent_header_);
+  if (has_deadline && now + timeouts::kDeliveryMargin >= deadline_) {
+    if (!is_accepted_ && !(attempt_ && attempt_->is_assigned())) return refuse_request({});
+    return send_error({503, "generation_failed", "", "no output arrived by the deadline"},
+                      "failed");
+  }
+  const bool is_poll_due = is_due(tick_index, timeouts::kPollInterval);
+  if (state_ == State::kHeld) {
+    if (now - arrival_time_ > get_max_hold_time()) refuse_request(get_max_hold_time());
+  } else if (state_ == State::kRetrying) {
+    if (is_poll_due) try_next_attempt();
+  } else {
+    if (attempt_) attempt_->check_handoff(is_poll_due);
+    check_decode_instance(now, tick_index);
+  }
+}
+
+void ClientRequest::refuse_without_route() {
+  if (placement_.select_decode(nullptr, /*accepts_full=*/true)) return refuse_request({});
+  send_error({503, "no_decode_worker", "", "no decode instance is available"}, "refused");
+}
+
+bool ClientRequest::reject_if_timeout_too_short(Duration min_response_time) {
+  const Duration min_timeout = min_response_time + 2 * timeouts::kDeliveryMargin;
+  if (!timeout_ || *timeout_ >= min_timeout || is_accepted_) return false;
+  send_error({400, "timeout_too_short", http::kTimeoutHeader,
+              fmt::format("{} is {}, but this request needs at least {} ms", http::kTimeoutHeader,
+                          net::to_milliseconds(*timeout_), net::to_milliseconds(min_timeout) + 1)},
+             "rejected");
+  return true;
+}
+
+void ClientRequest::refuse_request(Duration retry_delay) {
+  KVHANDOFF_ASSERT(!is_accepted_);
+  // Such a timeout can expire before the engine has reported, and no retry would succeed.
+  if (reject_if_timeout_too_short({})) return;
+  send_error(create_overload_error(retry_delay), "refused");
+}
+
+void ClientRequest::send_error(const http::RequestError& error, std::string_view outcome) {
+  http::Response response = error.to_response();
+  if (has_sent_header_) {
+    responder_.end_stream(body_.format_error_event(response));
+  } else {
+    add_headers(response);
+    responder_.send_response(response);
+  }
+  finish_request(outcome);
+}
+
+void ClientRequest::finish_request(std::string_view outcome) {
+  end_attempt();
+  if (held_position_) context_.held_requests.erase(*std::exchange(held_position_, std::nullopt));
+  enter_state(State::kFinished);
+  context_.requests.erase(entry_);
+  Event event{.name = "finish",
+              .time = context_.runtime.get_time(),
+              .request_id = request_id_,
+              .reason = outcome};
+  if (shared_.attempt_count > 0) event.attempt = shared_.attempt_count;
+  context_.options.on_event(event);
+}
+
+void ClientRequest::end_attempt() {
+  set_overdue(false);
+  attempt_.reset();
+  decode_.reset();
+}
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,136 @@
+#pragma once
+
+#include "gateway/attempt.h"
+#include "gateway/body_reservation.h"
+#include "gateway/openai/output_filter.h"
+
+namespace kvhandoff::gateway {
+
+[[nodiscard]] http::RequestError create_overload_error(Duration retry_delay);
+
+/// One client's request. It owns admission and exactly-once delivery, for every engine.
+///
+/// | State       | Waits for                 | Next                                               |
+/// |-------------|---------------------------|----------------------------------------------------|
+/// | kHeld       | the admission controller  | kDispatched                                        |
+/// | kDispatched | the attempt's first token | kRunning; kDispatched at another decode instance   |
+/// |             |                           | after a refusal; kRetrying if the instance is lost |
+/// | kRunning    | the end of the output     | kRetrying if the instance is lost                  |
+/// | kRetrying   | a decode instance         | kDispatched                                        |
+///
+/// In kDispatched, the client may already receive the prefill instance's token.
+/// Every state can become kFinished. A request is refused only while no agent can have admitted it.
+class ClientRequest final : public http::PendingResponse {
+ public:
+  /// Throws `http::RequestError` if the request is malformed.
+  ClientRequest(Context& context, const http::Request& request, std::string request_id,
+                http::Responder& responder);
+  ~ClientRequest() override;
+
+  /// Call it at each tick, unless it is running and has recent output. `tick_index` counts ticks.
+  void check_progress(TimePoint now, std::uint64_t tick_index);
+  /// Starts the first of `Context::held_requests`, or refuses it.
+  void release_hold();
+
+ private:
+  enum class State { kHeld, kDispatched, kRunning, kRetrying, kFinished };
+
+  struct Route {
+    policy::Choice decode;
+    /// Empty for local prefill.
+    std::optional<policy::Choice> prefill;
+  };
+
+  // client_request.cpp: admission, attempts and the end.
+  /// Asserts that the request holds exactly what `state` needs.
+  void enter_state(State state);
+  /// Keeps `Context::overdue_count` and `Context::overdue_prefill_count`.
+  void set_overdue(bool is_overdue, bool has_overdue_prefill = false);
+  [[nodiscard]] Duration get_max_hold_time() const { return (deadline_ - arrival_time_) / 2; }
+  void check_admission(const std::optional<Route>& route);
+  [[nodiscard]] std::optional<Route> select_route();
+  void start_attempt(const Route& route);
+  void send_to_decode(const policy::Choice& choice);
+  void handle_decode_report(const proto::Report* report);
+  void handle_decode_arrival(const proto::Report& report);
+  void handle_decode_refusal(Duration retry_delay);
+  /// Starts another attempt if that can give the client the rest of its response.
+  /// `may_be_cause` is false if the request cannot have made the instance fail.
+  void handle_decode_loss(const std::string& detail, bool may_be_cause = true);
+  void restart_request();
+  void try_next_attempt();
+  void refuse_without_route();
+  /// Returns whether it has answered with status 400.
+  [[nodiscard]] bool reject_if_timeout_too_short(Duration min_response_time);
+  void refuse_request(Duration retry_delay);
+  void send_error(const http::RequestError& error, std::string_view outcome);
+  void finish_request(std::string_view outcome);
+  void end_attempt();
+
+  // client_output.cpp: what the decode instance sends, and its absence.
+  void handle_decode_response();
+  void relay_early_token(std::string_view generation_report, std::string_view stream);
+  /// Sends the header and `Context::events`.
+  void start_stream();
+  void relay_stream();
+  void relay_response();
+  void relay_error();
+  /// Returns whether the attempt goes on.
+  bool handle_output_status(const OutputStatus& status);
+  void check_decode_instance(TimePoint now, std::uint64_t tick_index);
+  /// Returns whether it has given up a decode instance that is slow to take the request in.
+  [[nodiscard]] bool try_rescue_arrival();
+  /// Whether the agent lacks the request on a new connection. The instance can then take it again.
+  [[nodiscard]] bool has_decode_restarted() const { return is_absent_ && !decode_->is_attached(); }
+  [[nodiscard]] bool can_move() const;
+  void add_headers(http::Response& response) const;
+
+  State state_ = State::kHeld;
+  std::pmr::list<RequestEntry>::iterator entry_;
+  /// Set in kDispatched.
+  std::unique_ptr<Attempt> attempt_;
+
+  Context& context_;
+  http::Responder& responder_;
+  const std::string request_id_;
+  const BodyReservation body_reservation_;
+  EngineRequest body_;
+  StreamFilter filter_;
+  Placement placement_;
+  Attempt::Request shared_;
+  const TimePoint arrival_time_;
+  /// The client's own, for the whole response. Without it, only the next first token has a
+  /// deadline.
+  std::optional<Duration> timeout_;
+  TimePoint deadline_;
+  std::optional<std::list<ClientRequest*>::iterator> held_position_;
+
+  /// Set in kDispatched and kRunning.
+  std::optional<Dispatch> decode_;
+  /// Whether that instance seemed to have memory for the request.
+  bool expects_room_ = true;
+  /// How long its agent has been reporting that it does not have the request.
+  Duration absent_time_{};
+  bool is_absent_ = false;
+  /// How long it has been silent, stalled or without the request.
+  Duration hung_time_{};
+  TimePoint first_token_time_;
+  bool used_transfer_ = false;
+  bool is_overdue_ = false;
+  bool has_overdue_prefill_ = false;
+  /// A rescued or released request keeps counting until its new device has had time to be measured.
+  TimePoint overdue_prefill_expiry_;
+  /// An instance was lost that may have admitted the request, so it cannot be refused.
+  bool is_accepted_ = false;
+  /// No instance could finish in time, so only the next token is still due by the deadline.
+  bool is_late_ = false;
+  /// In this attempt.
+  std::size_t refusal_count_ = 0;
+  /// Since the last attempt whose output lasted for `kMinStableOutputTime`.
+  std::size_t failure_count_ = 0;
+  /// An instance that answered with a client error which another one may not give, such as 404.
+  std::optional<std::pair<policy::InstanceId, TimePoint>> unconfirmed_error_;
+  bool has_sent_header_ = false;
+};
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <list>
+#include <memory_resource>
+
+#include "agent/timeouts.h"
+#include "gateway/instance_pool.h"
+#include "gateway/link_jitter.h"
+#include "kvhandoff/policy/admission_controller.h"
+#include "kvhandoff/policy/cost_estimator.h"
+#include "kvhandoff/policy/rescue_policy.h"
+
+namespace kvhandoff::gateway {
+
+class ClientRequest;
+
+/// Whether something that happens at every `interval` is due at this tick.
+[[nodiscard]] inline bool is_due(std::uint64_t tick_index, Duration interval) {
+  return tick_index % (interval / timeouts::kGatewayTickInterval) == 0;
+}
+
+/// What each tick reads of every request. A tick touches no other memory of a stream with output.
+struct RequestEntry {
+  ClientRequest& request;
+  /// The time since the last output or change of state, counted in ticks.
+  Duration output_silence{};
+  bool is_running = false;
+};
+
+/// What the requests of one gateway share.
+struct Context {
+  /// Returns whether a request may start now, and counts it if so.
+  [[nodiscard]] bool try_start_request();
+  [[nodiscard]] bool is_at_overdue_limit() const {
+    return overdue_count >= admission.get_overdue_limit() ||
+           overdue_prefill_count >=
+               admission.get_overdue_prefill_limit(decode_pool.get_selector().get_usable_count());
+  }
+  /// How long a request that arrives now would be held.
+  [[nodiscard]] Duration estimate_hold_time(TimePoint now) const;
+  /// Starts held requests, as far as they may, once the event loop has served its ready sockets.
+  void schedule_release();
+
+  Runtime& runtime;
+  const GatewayOptions options;
+  const bool is_baseline = options.failure_scope == FailureScope::kConnection;
+  /// How long a handoff may be silent, or how much time it may lose. A poll interval has passed
+  /// before either is noticed.
+  const Duration handoff_tolerance =
+      (is_baseline ? defaults::kLoadTimeout : options.silence_timeout) - timeouts::kPollInterval;
+
+  InstancePool prefill_pool{runtime, options, policy::InstanceRole::kPrefill, handoff_tolerance};
+  InstancePool decode_pool{
+      runtime, options, policy::InstanceRole::kDecode,
+      std::max(options.silence_timeout, defaults::kSilenceTimeout) + timeouts::kPollInterval};
+  FleetWatcher watcher{runtime,
+                       {.trackers = options.trackers,
+                        .secret = options.secret,
+                        .fingerprint = options.fingerprint,
+                        .is_router = true,
+                        .on_event = options.on_event}};
+  policy::AdmissionController admission{{options.max_queue_wait, options.silence_timeout / 4}};
+  policy::RescuePolicy rescue_policy{handoff_tolerance};
+  LinkJitter link_jitter{};
+  /// The time from the end of remote prefill to the first token. Its unit is a prompt token.
+  policy::CostEstimator delivery_cost{{.horizon = timeouts::kSustainedSpeedHorizon}};
+
+  /// Packs the entries of `requests`, so that they stay in the CPU's cache.
+  std::pmr::unsynchronized_pool_resource entry_pool{};
+  /// In arrival order. The second has those that wait for the admission controller.
+  std::pmr::list<RequestEntry> requests{&entry_pool};
+  std::list<ClientRequest*> held_requests{};
+  /// The requests that have started and have no first token.
+  std::size_t dispatched_count = 0;
+  /// Those of the last tick and those released since, without the ones that have ended.
+  std::size_t overdue_count = 0;
+  /// Those that were released, or overdue in remote prefill, within `kFallbackReactionTime`.
+  std::size_t overdue_prefill_count = 0;
+  std::unique_ptr<Timer> release_timer = runtime.create_timer();
+  bool is_release_scheduled = false;
+  bool has_started_in_pass = false;
+  std::size_t body_bytes = 0;
+  /// The events that a request is about to write. One buffer for all stays in the CPU's cache.
+  std::string events{};
+};
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,70 @@
+#include "gateway/dispatch.h"
+
+#include "agent/protocol.h"
+
+namespace kvhandoff::gateway {
+
+Dispatch::Dispatch(Runtime& runtime, InstancePool& pool, const policy::Demand& demand,
+                   const policy::Choice& choice, Instance::ReportHandler on_report)
+    : pool_(pool),
+      instance_(pool.get_instance(choice.instance_id)),
+      start_time_(runtime.get_time()),
+      connection_id_(instance_.get_hello().connection_id()),
+      id_(instance_.open_dispatch(
+          [this, on_report = std::move(on_report)](const proto::Report* report) {
+            if (report != nullptr && (report->has_arrived() || report->has_refused())) {
+              pool_.get_selector().confirm_booking(booking_id_);
+              pool_.update_load(instance_);
+            }
+            on_report(report);
+          })),
+      booking_id_(pool.add_booking(demand, choice)) {}
+
+Dispatch::~Dispatch() {
+  if (booking_id_ != 0) instance_.get_output().add_cancelled_ids(id_);
+  end_prefill();
+  instance_.close_dispatch(id_);
+}
+
+std::string Dispatch::encode_message(proto::Dispatch message) const {
+  message.set_connection_id(connection_id_);
+  message.set_dispatch_id(id_);
+  return agent::encode_dispatch(message);
+}
+
+void Dispatch::send_request(http::Request request, Task on_progress) {
+  exchange_ = instance_.start_exchange(std::move(request), std::move(on_progress));
+}
+
+proto::Assignment& Dispatch::add_assignment() {
+  proto::Assignment& assignment = *instance_.get_output().add_assignments();
+  assignment.set_dispatch_id(id_);
+  return assignment;
+}
+
+void Dispatch::send_poll() {
+  instance_.send_poll();
+  instance_.get_output().add_polled_ids(id_);
+}
+
+void Dispatch::publish_prefixes(const policy::PromptPrefixes& prefixes, std::size_t new_tokens) {
+  if (instance_.get_hello().prefix_cache_tokens() == 0) return;
+  pool_.get_selector().add_prefixes(instance_.get_id(), prefixes.keys, new_tokens);
+  proto::CachedPrefix& message = *instance_.get_output().add_cached_prefixes();
+  message.mutable_keys()->Add(prefixes.keys.begin(), prefixes.keys.end());
+  message.set_new_tokens(new_tokens);
+}
+
+void Dispatch::end_prefill() {
+  pool_.get_selector().end_booking(std::exchange(booking_id_, 0));
+}
+
+void Dispatch::record_result(Outcome outcome) const {
+  pool_.record_result(instance_.get_id(), start_time_, outcome);
+}
+
+bool Dispatch::is_attached() const {
+  return instance_.is_connected() && instance_.get_hello().connection_id() == connection_id_;
+}
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "gateway/instance_pool.h"
+
+namespace kvhandoff::gateway {
+
+/// One request to one instance: its booking, its exchange with the API, and the agent's reports on
+/// it. Destroying it cancels the request.
+class Dispatch {
+ public:
+  Dispatch(Runtime& runtime, InstancePool& pool, const policy::Demand& demand,
+           const policy::Choice& choice, Instance::ReportHandler on_report);
+  Dispatch(const Dispatch&) = delete;
+  Dispatch& operator=(const Dispatch&) = delete;
+  ~Dispatch();
+
+  /// Adds this dispatch's identity to `message`, and encodes it for the request's body.
+  [[nodiscard]] std::string encode_message(proto::Dispatch message) const;
+  /// Call it once. `on_progress` is as for `http::Client::start_exchange`.
+  void send_request(http::Request request, Task on_progress);
+  /// The caller fills in the result at once.
+  [[nodiscard]] proto::Assignment& add_assignment();
+  /// Asks the agent for a report.
+  void send_poll();
+  /// Tells all gateways that the instance caches the prompt.
+  void publish_prefixes(const policy::PromptPrefixes& prefixes, std::size_t new_tokens);
+  /// The request needs no more prefill, and its agent no cancellation.
+  void end_prefill();
+  void record_result(Outcome outcome) const;
+
+  [[nodiscard]] Instance& get_instance() const { return instance_; }
+  [[nodiscard]] http::Exchange& get_exchange() const { return *exchange_; }
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  /// Whether the connection that the dispatch names is still open.
+  [[nodiscard]] bool is_attached() const;
+
+ private:
+  InstancePool& pool_;
+  Instance& instance_;
+  const TimePoint start_time_;
+  const std::uint64_t connection_id_;
+  const std::uint64_t id_;
+  /// 0 after `end_prefill`.
+  policy::BookingId booking_id_;
+  std::unique_ptr<http::Exchange> exchange_;
+};
+
+}  // namespace kvhandoff::gateway

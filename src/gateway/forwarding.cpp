@@ -1,0 +1,178 @@
+#include "gateway/forwarding.h"
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "gateway/body_reservation.h"
+#include "gateway/openai/engine_request.h"
+#include "http/request_fields.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+namespace json = boost::json;
+
+http::Response create_no_answer_error() {
+  return http::RequestError(503, "no_decode_worker", "", "the instance did not answer")
+      .to_response();
+}
+
+bool is_form(const http::Request& request) {
+  return request.path.starts_with("/v1/audio/");
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): the parser has limited the depth.
+void reject_transfer_parameters(const json::object& fields) {
+  for (const auto& [key, value] : fields) {
+    if (!value.is_null() && (key == kTransferParameters || key == kEncoderTransferParameters)) {
+      throw http::RequestError(400, "invalid_value", key, std::string(key) + " must be null");
+    }
+    if (value.is_object()) reject_transfer_parameters(value.get_object());
+  }
+}
+
+class ForwardedRequest final : public http::PendingResponse {
+ public:
+  ForwardedRequest(Context& context, const Instance& instance, http::Request request,
+                   http::Responder& responder, bool may_run_long)
+      : body_reservation_(context, request),
+        responder_(responder),
+        pool_(instance.get_hello().is_prefill() ? context.prefill_pool : context.decode_pool),
+        instance_id_(instance.get_id()),
+        may_run_long_(may_run_long),
+        timeout_(context.options.default_timeout),
+        exchange_(instance.start_exchange(std::move(request), [this] { relay_input(); })),
+        timer_(context.runtime.create_timer()) {
+    start_timer();
+  }
+
+ private:
+  void start_timer() {
+    timer_->start(timeout_, [this] {
+      const auto is_own_instance = [this](const Instance& instance) {
+        return instance.get_id() == instance_id_ && instance.is_usable() &&
+               !instance.get_load().is_stalled();
+      };
+      if (may_run_long_ && !pool_.find_instances(is_own_instance).empty()) return start_timer();
+      end_response();
+    });
+  }
+
+  void relay_input() {
+    http::Response& response = exchange_->get_response();
+    if (response.content_type.starts_with("text/event-stream")) {
+      std::exchange(is_streaming_, true) ? responder_.write_chunk(response.body)
+                                         : responder_.start_stream(response);
+      response.body.clear();
+    }
+    exchange_->is_complete() || !exchange_->get_error().empty() ? end_response() : start_timer();
+  }
+
+  void end_response() {
+    const bool is_complete = exchange_->is_complete();
+    if (is_streaming_) {
+      // The empty line ends an event that was cut.
+      responder_.end_stream(
+          is_complete ? "" : "\n\n" + http::format_error_event(create_no_answer_error()));
+    } else {
+      responder_.send_response(is_complete ? exchange_->get_response() : create_no_answer_error());
+    }
+    exchange_.reset();
+    timer_->cancel();
+  }
+
+  const BodyReservation body_reservation_;
+  http::Responder& responder_;
+  const InstancePool& pool_;
+  const policy::InstanceId instance_id_;
+  const bool may_run_long_;
+  const Duration timeout_;
+  std::unique_ptr<http::Exchange> exchange_;
+  std::unique_ptr<Timer> timer_;
+  bool is_streaming_ = false;
+};
+
+/// It asks the API servers, because an agent is not told when an adapter is unloaded.
+class ModelListRequest final : public http::PendingResponse {
+ public:
+  ModelListRequest(Context& context, const Instance& first, const http::Request& request,
+                   http::Responder& responder)
+      : responder_(responder), timer_(context.runtime.create_timer()) {
+    const auto is_needed = [&](const Instance& instance) {
+      return &instance == &first || (instance.is_usable() && !instance.get_adapters().empty());
+    };
+    for (const Instance* instance : context.decode_pool.find_instances(is_needed)) {
+      exchanges_[instance->get_id()] = instance->start_exchange(
+          request, std::bind_front(&ModelListRequest::merge_response, this, instance->get_id()));
+    }
+    timer_->start(context.options.default_timeout, [this] { send_response(); });
+  }
+
+ private:
+  void merge_response(policy::InstanceId instance_id) {
+    http::Exchange& exchange = *exchanges_.at(instance_id);
+    if (!exchange.is_complete() && exchange.get_error().empty()) return;
+    json::error_code error;
+    const json::value document = json::parse(exchange.get_response().body, error);
+    if (const json::value* data = document.find_pointer("/data", error); data && data->is_array()) {
+      for (const json::value& model : data->get_array()) {
+        const std::string_view name = http::find_string_field(model.if_object(), "id");
+        if (model_names_.emplace(name).second) models_.push_back(model);
+      }
+      timer_->start(timeouts::kApiStallTimeout, [this] { send_response(); });
+    } else if (exchange.is_complete()) {
+      error_ = exchange.get_response();
+    }
+    exchanges_.erase(instance_id);
+    if (exchanges_.empty()) send_response();
+  }
+
+  void send_response() {
+    const json::object list{{"object", "list"}, {"data", models_}};
+    responder_.send_response(models_.empty() ? error_
+                                             : http::Response{.body = json::serialize(list)});
+    exchanges_.clear();
+    timer_->cancel();
+  }
+
+  http::Responder& responder_;
+  std::map<policy::InstanceId, std::unique_ptr<http::Exchange>> exchanges_;
+  std::unique_ptr<Timer> timer_;
+  json::array models_;
+  std::set<std::string> model_names_;
+  http::Response error_ = create_no_answer_error();
+};
+
+}  // namespace
+
+std::string validate_forwarded_body(const http::Request& request) {
+  if (request.method != "POST" || is_form(request)) return {};
+  const json::object fields = http::parse_json_object(request.body);
+  reject_transfer_parameters(fields);
+  return std::string(http::find_string_field(&fields, "model"));
+}
+
+http::Request create_forwarded_request(const http::Request& request) {
+  std::vector<http::Header> headers = select_forwarded_headers(request);
+  if (request.method != "POST") return {"GET", request.path, std::move(headers), ""};
+  if (const auto type = request.find_header("Content-Type"); type && is_form(request)) {
+    headers.push_back({"Content-Type", std::string(*type)});
+  }
+  return {"POST", request.path, std::move(headers), request.body};
+}
+
+std::unique_ptr<http::PendingResponse> forward_request(Context& context, const Instance& instance,
+                                                       http::Request request,
+                                                       http::Responder& responder,
+                                                       bool may_run_long) {
+  return std::make_unique<ForwardedRequest>(context, instance, std::move(request), responder,
+                                            may_run_long);
+}
+
+std::unique_ptr<http::PendingResponse> list_models(Context& context, const Instance& first,
+                                                   const http::Request& request,
+                                                   http::Responder& responder) {
+  return std::make_unique<ModelListRequest>(context, first, request, responder);
+}
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,53 @@
+// Requests that need no handoff, and that the gateway passes to instances unchanged.
+#pragma once
+
+#include <array>
+
+#include "gateway/context.h"
+
+namespace kvhandoff::gateway {
+
+/// vLLM's POST routes that its API server answers alone. Administrative routes are in no list.
+inline constexpr std::array kRenderingPaths = {"/tokenize",
+                                               "/detokenize",
+                                               "/v1/messages/count_tokens",
+                                               "/v1/chat/completions/render",
+                                               "/v1/completions/render",
+                                               "/v1/messages/render",
+                                               "/v1/responses/render",
+                                               "/cohere/v2/chat/render",
+                                               "/v1/chat/completions/derender",
+                                               "/v1/completions/derender"};
+/// Its POST routes that run the model, apart from `kHandoffPaths`.
+inline constexpr std::array kExecutionPaths = {"/v1/chat/completions/batch",
+                                               "/inference/v1/generate",
+                                               "/cohere/v2/chat",
+                                               "/invocations",
+                                               "/generative_scoring",
+                                               "/v1/decisions",
+                                               "/v1/systemone",
+                                               "/v1/audio/transcriptions",
+                                               "/v1/audio/translations"};
+
+/// Returns the model that the body names, if any. Throws `http::RequestError` if the body is
+/// malformed or has transfer parameters, with which an engine would connect to any address.
+[[nodiscard]] std::string validate_forwarded_body(const http::Request& request);
+
+[[nodiscard]] http::Request create_forwarded_request(const http::Request& request);
+
+/// Relays the response of `instance`, which may be a stream. It fails after
+/// `GatewayOptions::default_timeout` without input, unless `may_run_long` and the instance is
+/// usable.
+[[nodiscard]] std::unique_ptr<http::PendingResponse> forward_request(Context& context,
+                                                                     const Instance& instance,
+                                                                     http::Request request,
+                                                                     http::Responder& responder,
+                                                                     bool may_run_long);
+
+/// Answers with the union of the models of `first` and of the decode instances that have adapters.
+[[nodiscard]] std::unique_ptr<http::PendingResponse> list_models(Context& context,
+                                                                 const Instance& first,
+                                                                 const http::Request& request,
+                                                                 http::Responder& responder);
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,166 @@
+#include "gateway/gateway.h"
+
+#include <fmt/format.h>
+
+#include "gateway/client_request.h"
+#include "gateway/forwarding.h"
+#include "gateway/router_proxy.h"
+#include "http/request_fields.h"
+#include "library/net/periodic_timer.h"
+#include "serving/gauges.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+class FleetGateway final : public Gateway {
+ public:
+  FleetGateway(Runtime& runtime, GatewayOptions options)
+      : context_{runtime, std::move(options)},
+        subscription_(context_.watcher.subscribe(
+            {.on_pod = std::bind_front(&InstancePool::update_pod, &context_.prefill_pool),
+             .on_consumer =
+                 std::bind_front(&InstancePool::update_consumer, &context_.decode_pool)})),
+        tick_timer_(runtime, timeouts::kGatewayTickInterval, [this] { handle_tick(); }) {
+    tick_timer_.start();
+  }
+
+  void add_routes(http::Server& server) override {
+    for (const char* path : kHandoffPaths) {
+      server.add_route("POST", path, http::Access::kRequiresApiKey,
+                       std::bind_front(&FleetGateway::start_completion, this));
+    }
+    const auto add_forwarded_routes = [&](const char* method, const auto& paths, bool runs_model) {
+      for (const char* path : paths) {
+        server.add_route(method, path, http::Access::kRequiresApiKey,
+                         std::bind_front(&FleetGateway::forward_to_decode, this, runs_model));
+      }
+    };
+    add_forwarded_routes(
+        "GET", std::array{"/v1/models", "/v1/models/*", "/version", "/tokenizer_info", "/ping"},
+        /*runs_model=*/false);
+    add_forwarded_routes("POST", kRenderingPaths, /*runs_model=*/false);
+    add_forwarded_routes("POST", kExecutionPaths, /*runs_model=*/true);
+    // Clients of vLLM call it before their first request.
+    server.add_get_route("/health", http::Access::kPublic, [] {
+      return http::Response{.content_type = "text/plain; charset=utf-8", .body = "ok\n"};
+    });
+  }
+
+  void add_proxy_routes(http::Server& server) override {
+    add_router_proxy_routes(context_, server);
+  }
+
+  [[nodiscard]] bool is_ready() const override {
+    return !is_draining_ && context_.decode_pool.has_usable_instances();
+  }
+
+  [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
+    using serving::create_gauge;
+    return {
+        serving::create_open_requests_gauge(context_.requests.size()),
+        serving::get_healthy_pods_gauge(get_pods()),
+        create_gauge("degraded_pods", "Healthy pods that get only trial handoffs.",
+                     get_degraded_domains().size()),
+        create_gauge("held_requests", "Requests that wait in this gateway for admission.",
+                     context_.held_requests.size()),
+        create_gauge("overdue_requests", "Requests whose first token is later than predicted.",
+                     context_.overdue_count),
+        create_gauge("prefill_instances", "Prefill instances that take this gateway's requests.",
+                     get_prefill_instance_count()),
+        create_gauge("connected_workers", "Decode workers that take this gateway's requests.",
+                     get_decode_instance_count()),
+        {"estimated_prefill_seconds", "The measured prefill time of 1,000 tokens.",
+         1000 * context_.prefill_pool.get_selector().get_typical_unit_time().count()}};
+  }
+
+  void start_drain() override { is_draining_ = true; }
+  [[nodiscard]] bool is_drained() const override { return context_.requests.empty(); }
+  [[nodiscard]] std::vector<PodStatus> get_pods() const override {
+    return context_.watcher.get_pods();
+  }
+  [[nodiscard]] std::vector<FailureDomain> get_degraded_domains() const override {
+    return context_.prefill_pool.get_selector().get_degraded_domains();
+  }
+  [[nodiscard]] std::size_t get_prefill_instance_count() const override {
+    return context_.prefill_pool.get_selector().count_available_instances();
+  }
+  [[nodiscard]] std::size_t get_decode_instance_count() const override {
+    return context_.decode_pool.get_selector().count_available_instances();
+  }
+
+ private:
+  std::unique_ptr<http::PendingResponse> start_completion(const http::Request& request,
+                                                          http::Responder& responder) {
+    const std::string request_id = http::read_request_id(request, context_.runtime);
+    const auto send_error = [&](const http::RequestError& error) {
+      http::Response response = error.to_response();
+      response.headers.push_back({http::kRequestIdHeader, request_id});
+      responder.send_response(response);
+      return nullptr;
+    };
+    // Under overload this is the common case, so it parses nothing and throws no exception.
+    const TimePoint now = context_.runtime.get_time();
+    const Duration wait = context_.estimate_hold_time(now);
+    if (wait > context_.admission.get_wait_limit(now) &&
+        wait > context_.admission.update_wait_limit(now, wait)) {
+      context_.options.on_event({.name = "request", .time = now, .request_id = request_id});
+      context_.options.on_event(
+          {.name = "finish", .time = now, .request_id = request_id, .reason = "refused"});
+      return send_error(create_overload_error(wait));
+    }
+    try {
+      return std::make_unique<ClientRequest>(context_, request, request_id, responder);
+    } catch (const http::RequestError& error) {
+      return send_error(error);
+    }
+  }
+
+  std::unique_ptr<http::PendingResponse> forward_to_decode(bool runs_model,
+                                                           const http::Request& request,
+                                                           http::Responder& responder) {
+    const policy::PromptPrefixes prefixes;
+    const std::string model = validate_forwarded_body(request);
+    const auto choice =
+        Placement(context_, model, prefixes, 0).select_decode(nullptr, /*accepts_full=*/true);
+    if (!choice) {
+      throw http::RequestError(503, "no_decode_worker", "", "no decode instance is available");
+    }
+    const Instance& instance = context_.decode_pool.get_instance(choice->instance_id);
+    http::Request forwarded = create_forwarded_request(request);
+    return request.path == "/v1/models"
+               ? list_models(context_, instance, forwarded, responder)
+               : forward_request(context_, instance, std::move(forwarded), responder, runs_model);
+  }
+
+  void handle_tick() {
+    const bool has_quorum = context_.watcher.has_quorum();
+    context_.prefill_pool.check_instances(has_quorum);
+    context_.decode_pool.check_instances(has_quorum);
+    context_.rescue_policy.set_instances_per_host(
+        context_.prefill_pool.get_max_instances_per_host());
+
+    const TimePoint now = context_.runtime.get_time();
+    ++tick_index_;
+    for (auto next = context_.requests.begin(); next != context_.requests.end();) {
+      RequestEntry& entry = *next++;
+      entry.output_silence += timeouts::kGatewayTickInterval;
+      if (entry.is_running && entry.output_silence <= timeouts::kOutputPollInterval) continue;
+      entry.request.check_progress(now, tick_index_);
+    }
+    if (!context_.held_requests.empty()) context_.schedule_release();
+  }
+
+  Context context_;
+  FleetWatcher::Subscription subscription_;
+  net::PeriodicTimer tick_timer_;
+  std::uint64_t tick_index_ = 0;
+  bool is_draining_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Gateway> create_gateway(Runtime& runtime, GatewayOptions options) {
+  return std::make_unique<FleetGateway>(runtime, std::move(options));
+}
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,47 @@
+// The gateway: it serves the OpenAI API in front of engine instances that run agents.
+#pragma once
+
+#include <memory>
+
+#include "http/server.h"
+#include "kvhandoff/default_timeouts.h"
+#include "kvhandoff/fleet_watcher.h"
+#include "serving/role.h"
+
+namespace kvhandoff::gateway {
+
+struct GatewayOptions {
+  std::vector<Address> trackers;
+  std::string secret;
+  /// If not empty, only instances with this fingerprint are used.
+  std::string fingerprint{};
+  /// `kConnection` is the comparison baseline, which waits 30 s for a silent prefill instance.
+  FailureScope failure_scope = FailureScope::kPod;
+  /// The longest predicted wait for prefill that is accepted under sustained load.
+  Duration max_queue_wait = std::chrono::seconds(1);
+  /// A request without X-Request-Timeout-Ms has this long for its first token, plus a multiple of
+  /// its predicted prefill time.
+  Duration default_timeout = std::chrono::seconds(10);
+  /// As `LoaderOptions::silence_timeout`, for the connections to agents.
+  Duration silence_timeout = defaults::kSilenceTimeout;
+  /// For the bodies of all open requests together.
+  std::size_t max_total_body_bytes = std::size_t{2} << 30;
+  EventSink on_event = ignore_event;
+};
+
+class Gateway : public serving::Role {
+ public:
+  /// Adds /health and the routes that go to the engines. Destroy `server` before the gateway.
+  virtual void add_routes(http::Server& server) = 0;
+  /// Makes `server` the HTTP proxy of another router. It authenticates no client.
+  virtual void add_proxy_routes(http::Server& server) = 0;
+  /// The fleet as this gateway sees it.
+  [[nodiscard]] virtual std::vector<PodStatus> get_pods() const = 0;
+  [[nodiscard]] virtual std::vector<FailureDomain> get_degraded_domains() const = 0;
+  [[nodiscard]] virtual std::size_t get_prefill_instance_count() const = 0;
+  [[nodiscard]] virtual std::size_t get_decode_instance_count() const = 0;
+};
+
+[[nodiscard]] std::unique_ptr<Gateway> create_gateway(Runtime& runtime, GatewayOptions options);
+
+}  // namespace kvhandoff::gateway

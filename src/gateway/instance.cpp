@@ -1,0 +1,191 @@
+#include "gateway/instance.h"
+
+#include "agent/protocol.h"
+#include "agent/timeouts.h"
+#include "gateway/instance_pool.h"
+#include "library/net/random.h"
+#include "library/net/units.h"
+
+namespace kvhandoff::gateway {
+
+using policy::Availability;
+
+Instance::Instance(InstancePool& pool, policy::InstanceId id, const std::string& address)
+    : PersistentClient(pool.runtime_, {Address::parse(address), pool.options_.secret,
+                                       timeouts::kGatewayTickInterval, pool.options_.on_event}),
+      pool_(pool),
+      id_(id),
+      address_hash_(std::hash<std::string>{}(address)),
+      last_dispatch_id_(net::generate_random<std::uint64_t>(pool.runtime_) >> 16U) {}
+
+bool Instance::is_silent() const {
+  return get_silence() >= pool_.poll_timeout_;
+}
+
+Duration Instance::estimate_base_time(std::size_t token_count) const {
+  const policy::WorkModel model{hello_.step_work(), hello_.attention_tokens(),
+                                hello_.step_tokens()};
+  return policy::estimate_time(model.count_work(0, token_count),
+                               policy::UnitTime(load_.base_unit_seconds()));
+}
+
+bool Instance::remove_unloaded_adapter(const std::string& name, const http::Response& response) {
+  const bool is_unknown =
+      response.status == 404 && response.body.find('`' + name + '`') != std::string::npos;
+  if (!is_unknown || adapters_.erase(name) == 0) return false;
+  pool_.summary_.reset();
+  return true;
+}
+
+bool Instance::is_target(const http::Request& request) const {
+  if (!api_ || request.find_header("Host") != hello_.api_address()) return false;
+  const auto rank = request.find_header(kDataParallelRankHeader);
+  return !rank || *rank == std::to_string(hello_.data_parallel_rank());
+}
+
+std::unique_ptr<http::Exchange> Instance::start_exchange(http::Request request,
+                                                         Task on_progress) const {
+  if (hello_.is_data_parallel() && !request.find_header(kDataParallelRankHeader)) {
+    request.headers.push_back(
+        {kDataParallelRankHeader, std::to_string(hello_.data_parallel_rank())});
+  }
+  return api_->start_exchange(std::move(request), std::move(on_progress));
+}
+
+std::uint64_t Instance::open_dispatch(ReportHandler on_report) {
+  dispatches_.emplace(++last_dispatch_id_, std::move(on_report));
+  return last_dispatch_id_;
+}
+
+proto::GatewayMessage& Instance::get_output() {
+  if (output_) return *output_;
+  pool_.runtime_.post(lifetime_.guard([this] {
+    if (!output_) return;
+    output_->set_first_open_id(dispatches_.empty() ? last_dispatch_id_ + 1
+                                                   : dispatches_.begin()->first);
+    send(*std::exchange(output_, std::nullopt));
+  }));
+  return output_.emplace();
+}
+
+void Instance::send_poll() {
+  get_output().set_is_poll(true);
+  time_since_poll_ = {};
+  if (!silence_) silence_.emplace();
+}
+
+void Instance::handle_message(const proto::AgentMessage& message) {
+  if (message.has_hello() && !has_hello_) handle_hello(message.hello());
+  if (!has_hello_) return;
+  if (message.answers_poll() || message.has_hello()) silence_.reset();
+  load_ = message.load();
+  if (message.has_adapters()) {
+    adapters_ = {message.adapters().names().begin(), message.adapters().names().end()};
+    pool_.summary_.reset();
+  }
+  if (assess_availability() != availability_) pool_.update_selector(*this);
+  for (const proto::CachedPrefix& prefix : message.cached_prefixes()) {
+    pool_.selector_.add_prefixes(id_,
+                                 {prefix.keys().data(), prefix.keys().data() + prefix.keys_size()},
+                                 prefix.new_tokens());
+  }
+  for (const proto::OutlierNotice& notice : message.outlier_notices()) {
+    pool_.handle_notice(*this, notice);
+  }
+  pool_.update_load(*this);
+  for (const proto::Report& report : message.reports()) {
+    // It follows an assignment, so it tests both directions as a poll does.
+    if (report.has_first_token()) time_since_poll_ = {};
+    notify_dispatch(report.dispatch_id(), &report);
+  }
+}
+
+// The trackers list only compatible instances, but another one may have taken over the address.
+void Instance::handle_hello(const proto::AgentMessage::Hello& hello) {
+  const GatewayOptions& options = pool_.options_;
+  if (hello.is_prefill() != (pool_.role_ == policy::InstanceRole::kPrefill) ||
+      (hello.is_prefill() && hello.sources().pod() != listing_.domain.pod) ||
+      (!options.fingerprint.empty() && hello.fingerprint() != options.fingerprint)) {
+    return;
+  }
+  try {
+    if (hello.is_prefill()) agent::validate_sources(hello.sources());
+    const Address address = Address::parse(hello.api_address());
+    api_ = hello.is_multiplexed()
+               ? http::create_multiplexed_client(pool_.runtime_, address, options.secret)
+               : http::create_client(pool_.runtime_, address, options.secret);
+  } catch (const std::invalid_argument& error) {
+    return pool_.report_bad_address(error);
+  }
+  hello_ = hello;
+  pool_.summary_.reset();
+  has_hello_ = true;
+  // A multiplexed server starts together with its agent.
+  if (!hello.is_multiplexed() || is_api_closed_) probe_api();
+}
+
+void Instance::probe_api() {
+  api_probe_ = api_->start_exchange({.method = "GET", .path = "/health"}, [this] {
+    is_api_closed_ = std::exchange(api_probe_, nullptr)->is_refused();
+    if (assess_availability() != availability_) pool_.update_selector(*this);
+  });
+}
+
+void Instance::handle_disconnect(const std::string& /*description*/) {
+  has_hello_ = false;
+  output_.reset();
+  if (!silence_) silence_.emplace();
+  pool_.update_selector(*this);
+  // Its requests move at once, and must not go to the rest of its group.
+  if (!hello_.step_group().empty() && !has_group_failed_) pool_.check_step_groups();
+  for (auto entry = dispatches_.begin(); entry != dispatches_.end();) {
+    const std::uint64_t dispatch_id = entry->first;
+    notify_dispatch(dispatch_id, nullptr);
+    entry = dispatches_.upper_bound(dispatch_id);
+  }
+}
+
+void Instance::notify_dispatch(std::uint64_t dispatch_id, const proto::Report* report) {
+  const auto entry = dispatches_.find(dispatch_id);
+  if (entry == dispatches_.end()) return;
+  const ReportHandler on_report = entry->second;
+  on_report(report);
+}
+
+void Instance::check_connection() {
+  if (has_hello_ && is_api_closed_ && !api_probe_) probe_api();
+  time_since_poll_ += timeouts::kGatewayTickInterval;
+  if (!silence_) {
+    const Duration interval =
+        dispatches_.empty() ? pool_.idle_poll_interval_ : timeouts::kIdleDecodePollInterval;
+    if (time_since_poll_ >= interval) send_poll();
+    return;
+  }
+  if (*silence_ == Duration::zero()) reset_silence();
+  *silence_ += timeouts::kGatewayTickInterval;
+  const Duration reconnect_timeout = pool_.poll_timeout_ + timeouts::kReconnectDelay;
+  if (has_hello_ && *silence_ >= reconnect_timeout) {
+    handle_close({net::CloseCause::kLocal, "it answers no poll"});
+  }
+  poll(reconnect_timeout);
+  if (assess_availability() != availability_) pool_.update_selector(*this);
+}
+
+bool Instance::has_failed() const {
+  return !has_hello_ || is_silent() || load_.is_stalled() || listing_.is_lost;
+}
+
+Availability Instance::assess_availability() const {
+  if (!has_hello_ || is_api_closed_ || is_silent()) return Availability::kUnavailable;
+  // A decode instance is judged by this connection alone, so no fault of the trackers removes it.
+  if (!hello_.is_prefill()) {
+    return load_.is_stalled() || load_.is_draining() || has_group_failed_
+               ? Availability::kLastResort
+               : Availability::kAvailable;
+  }
+  return listing_.is_healthy && !load_.is_draining() && !has_group_failed_
+             ? Availability::kAvailable
+             : Availability::kUnavailable;
+}
+
+}  // namespace kvhandoff::gateway

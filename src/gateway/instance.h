@@ -1,0 +1,110 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "http/client.h"
+#include "kvhandoff/agent.pb.h"
+#include "kvhandoff/policy/instance_selector.h"
+#include "library/net/persistent_client.h"
+
+namespace kvhandoff::gateway {
+
+inline constexpr const char* kDataParallelRankHeader = "X-data-parallel-rank";
+
+class InstancePool;
+
+/// A gateway's connections to one engine instance: to its agent, and to its API.
+class Instance final : public net::PersistentClient<proto::AgentMessage> {
+ public:
+  /// Gets the reports on one dispatch, and null when the control connection ends. It may close any
+  /// dispatch.
+  using ReportHandler = std::function<void(const proto::Report*)>;
+
+  /// What the trackers say of the instance.
+  struct Listing {
+    /// For a decode instance, both labels are its name.
+    FailureDomain domain;
+    bool is_listed = false;
+    bool is_healthy = false;
+    /// It has failed. An instance that drains or has another model is neither healthy nor lost.
+    bool is_lost = false;
+    bool is_stalled = false;
+    /// Its pod has been dead or quarantined, and not healthy since.
+    bool is_excluded = false;
+  };
+
+  Instance(InstancePool& pool, policy::InstanceId id, const std::string& address);
+
+  [[nodiscard]] policy::InstanceId get_id() const { return id_; }
+  /// Equal on all gateways.
+  [[nodiscard]] std::uint64_t get_address_hash() const { return address_hash_; }
+  [[nodiscard]] const Listing& get_listing() const { return listing_; }
+  /// These two are those of the latest connection.
+  [[nodiscard]] const proto::AgentMessage::Hello& get_hello() const { return hello_; }
+  [[nodiscard]] const proto::AgentMessage::Load& get_load() const { return load_; }
+  [[nodiscard]] policy::Availability get_availability() const { return availability_; }
+  [[nodiscard]] bool is_usable() const {
+    return availability_ != policy::Availability::kUnavailable;
+  }
+  [[nodiscard]] const std::set<std::string>& get_adapters() const { return adapters_; }
+  /// Removes the adapter `name` if `response` says that it is unloaded, and returns whether it did.
+  bool remove_unloaded_adapter(const std::string& name, const http::Response& response);
+  /// How long the agent has left a poll unanswered, or has been disconnected. It grows only at
+  /// ticks, so a pause of this gateway does not count.
+  [[nodiscard]] Duration get_silence() const { return silence_.value_or(Duration{}); }
+  [[nodiscard]] bool is_silent() const;
+  /// The prefill time of an uncached prompt when nothing disturbs the device.
+  [[nodiscard]] Duration estimate_base_time(std::size_t token_count) const;
+  /// Whether another router has addressed `request` to this instance.
+  [[nodiscard]] bool is_target(const http::Request& request) const;
+  /// Requires that the instance has been available. A rank header in `request` takes precedence.
+  [[nodiscard]] std::unique_ptr<http::Exchange> start_exchange(http::Request request,
+                                                               Task on_progress) const;
+
+  /// Returns the dispatch id.
+  [[nodiscard]] std::uint64_t open_dispatch(ReportHandler on_report);
+  void close_dispatch(std::uint64_t dispatch_id) { dispatches_.erase(dispatch_id); }
+  /// The message that goes to the agent at the end of this turn of the event loop.
+  [[nodiscard]] proto::GatewayMessage& get_output();
+  void send_poll();
+
+ private:
+  friend class InstancePool;
+
+  void handle_connect() override {}
+  void handle_message(const proto::AgentMessage& message) override;
+  void handle_disconnect(const std::string& description) override;
+  void handle_hello(const proto::AgentMessage::Hello& hello);
+  void notify_dispatch(std::uint64_t dispatch_id, const proto::Report* report);
+  void probe_api();
+  void check_connection();
+  [[nodiscard]] bool has_failed() const;
+  [[nodiscard]] policy::Availability assess_availability() const;
+
+  InstancePool& pool_;
+  const policy::InstanceId id_;
+  const std::uint64_t address_hash_;
+  Listing listing_;
+  /// Whether the open connection has had a hello from the expected kind of instance.
+  bool has_hello_ = false;
+  /// Whether an instance of its `Hello::step_group` has failed.
+  bool has_group_failed_ = false;
+  proto::AgentMessage::Hello hello_;
+  proto::AgentMessage::Load load_;
+  std::set<std::string> adapters_;
+  policy::Availability availability_ = policy::Availability::kUnavailable;
+  std::unique_ptr<http::Client> api_;
+  std::unique_ptr<http::Exchange> api_probe_;
+  /// Whether the last probe was refused. An engine starts its agent before its API server listens.
+  bool is_api_closed_ = false;
+  std::map<std::uint64_t, ReportHandler> dispatches_;
+  std::uint64_t last_dispatch_id_;
+  std::optional<proto::GatewayMessage> output_;
+  /// Empty while the instance is connected and has answered its polls.
+  std::optional<Duration> silence_ = Duration{};
+  Duration time_since_poll_{};
+  net::Lifetime lifetime_;
+};
+
+}  // namespace kvhandoff::gateway

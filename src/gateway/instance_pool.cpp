@@ -1,0 +1,243 @@
+#include "gateway/instance_pool.h"
+
+#include "agent/timeouts.h"
+#include "library/net/random.h"
+#include "library/net/units.h"
+
+namespace kvhandoff::gateway {
+
+using policy::InstanceRole;
+
+InstancePool::InstancePool(Runtime& runtime, const GatewayOptions& options, InstanceRole role,
+                           Duration poll_timeout)
+    : runtime_(runtime),
+      options_(options),
+      role_(role),
+      poll_timeout_(poll_timeout),
+      idle_poll_interval_(role == InstanceRole::kPrefill ? timeouts::kIdlePrefillPollInterval
+                                                         : timeouts::kIdleDecodePollInterval),
+      selector_(role, net::generate_random<std::uint64_t>(runtime)) {}
+
+void InstancePool::update_pod(const PodStatus& status) {
+  for (auto entry = instances_.lower_bound({status.domain.pod, ""});
+       entry != instances_.end() && entry->first.first == status.domain.pod; ++entry) {
+    const std::string& address = entry->first.second;
+    if (std::ranges::count(status.ranks, address, &RankStatus::service_address) == 0) {
+      set_listing(address, {.domain = entry->second->listing_.domain});
+    }
+  }
+  // The comparison baseline knows only whether a rank's connection is open.
+  const bool is_baseline = options_.failure_scope == FailureScope::kConnection;
+  // An instance is a rank with a service address, and the ranks without one that follow it.
+  Instance::Listing listing;
+  for (auto rank = status.ranks.rbegin(); rank != status.ranks.rend(); ++rank) {
+    if (!listing.is_listed) listing = {status.domain, true, status.verdict == Verdict::kHealthy};
+    listing.is_stalled |= rank->is_stalled && !is_baseline;
+    listing.is_healthy &=
+        rank->connected && !listing.is_stalled && (is_baseline || !rank->is_overdue);
+    if (rank->service_address.empty()) continue;
+    listing.is_lost = !listing.is_healthy && !is_baseline && status.verdict != Verdict::kDraining &&
+                      status.verdict != Verdict::kIncompatible;
+    listing.is_excluded =
+        status.verdict == Verdict::kDead || status.verdict == Verdict::kQuarantined;
+    set_listing(rank->service_address, std::exchange(listing, {}));
+  }
+}
+
+void InstancePool::update_consumer(const ConsumerInfo& consumer, bool is_listed) {
+  const auto entry = instances_.find({"", consumer.service_address});
+  // A successor at the same address may be listed before its predecessor is removed.
+  if (is_listed ||
+      (entry != instances_.end() && entry->second->listing_.domain.pod == consumer.name)) {
+    set_listing(consumer.service_address, {{consumer.name, consumer.name}, is_listed});
+  }
+}
+
+void InstancePool::set_listing(const std::string& address, const Instance::Listing& listing) {
+  const std::pair key(role_ == InstanceRole::kPrefill ? listing.domain.pod : "", address);
+  auto entry = instances_.find(key);
+  if (entry == instances_.end()) {
+    try {
+      auto instance = std::make_unique<Instance>(*this, ++last_instance_id_, address);
+      instances_by_id_[last_instance_id_] = instance.get();
+      entry = instances_.emplace(key, std::move(instance)).first;
+    } catch (const std::invalid_argument& error) {
+      return report_bad_address(error);
+    }
+  }
+  const bool was_excluded = std::exchange(entry->second->listing_, listing).is_excluded;
+  entry->second->listing_.is_excluded |= was_excluded && !listing.is_healthy;
+  if (was_excluded && listing.is_healthy)
+    selector_.get_outlier_detector().record_readmission(runtime_.get_time(), listing.domain);
+  update_selector(*entry->second);
+}
+
+void InstancePool::check_step_groups() {
+  std::set<std::string_view> failed_groups;
+  for (const auto& [key, instance] : instances_) {
+    const std::string& group = instance->hello_.step_group();
+    if (!group.empty() && instance->has_failed()) failed_groups.insert(group);
+  }
+  for (const auto& [key, instance] : instances_) {
+    const bool has_failed = failed_groups.contains(instance->hello_.step_group());
+    if (std::exchange(instance->has_group_failed_, has_failed) != has_failed)
+      update_selector(*instance);
+  }
+}
+
+void InstancePool::check_instances(bool has_quorum) {
+  for (auto entry = instances_.begin(); entry != instances_.end();) {
+    Instance& instance = *entry->second;
+    instance.check_connection();
+    // Trackers also unlist an instance that has only paused, and may fail before they list it
+    // again.
+    if (instance.listing_.is_listed || !has_quorum || !instance.dispatches_.empty() ||
+        instance.get_silence() < timeouts::kUnlistedInstanceRetention) {
+      ++entry;
+      continue;
+    }
+    selector_.remove_instance(instance.id_);
+    instances_by_id_.erase(instance.id_);
+    entry = instances_.erase(entry);
+    summary_.reset();
+  }
+  if (get_summary().has_step_groups) check_step_groups();
+}
+
+policy::BookingId InstancePool::add_booking(const policy::Demand& demand,
+                                            const policy::Choice& choice) {
+  Instance& instance = get_instance(choice.instance_id);
+  if (selector_.is_limited(instance.listing_.domain)) send_notice(instance, Notice::TRIAL_START);
+  return selector_.add_booking(runtime_.get_time(), demand, choice);
+}
+
+void InstancePool::record_result(policy::InstanceId instance_id, TimePoint start_time,
+                                 Outcome outcome) {
+  if (!instances_by_id_.contains(instance_id)) return;
+  Instance& instance = get_instance(instance_id);
+  const FailureDomain& domain = instance.listing_.domain;
+  const TimePoint now = runtime_.get_time();
+  policy::OutlierDetector& detector = selector_.get_outlier_detector();
+  if (detector.try_share_result(now, domain, start_time, outcome)) {
+    send_notice(instance, static_cast<Notice::Kind>(outcome), now - start_time);
+  }
+  const Change change = detector.record_result(now, domain, start_time, outcome);
+  if (change == Change::kDegraded) send_notice(instance, Notice::DEGRADATION);
+  emit_change(domain, change);
+}
+
+static_assert(static_cast<int>(Outcome::kSuccess) == proto::OutlierNotice::SUCCESS &&
+                  static_cast<int>(Outcome::kReportedFault) == proto::OutlierNotice::REPORTED_FAULT,
+              "a notice carries an outcome as its numeric value");
+
+void InstancePool::send_notice(Instance& instance, Notice::Kind kind, Duration age) {
+  if (!instance.is_connected()) return;
+  Notice& notice = *instance.get_output().add_outlier_notices();
+  notice.set_kind(kind);
+  notice.set_age_us(net::to_microseconds(age));
+}
+
+void InstancePool::handle_notice(const Instance& instance, const Notice& notice) {
+  if (!Notice::Kind_IsValid(notice.kind())) return;
+  const FailureDomain& domain = instance.listing_.domain;
+  const TimePoint now = runtime_.get_time();
+  policy::OutlierDetector& detector = selector_.get_outlier_detector();
+  if (notice.kind() < Notice::DEGRADATION) {
+    const TimePoint start_time = now - net::from_microseconds(notice.age_us());
+    return emit_change(domain, detector.record_shared_result(now, domain, start_time,
+                                                             static_cast<Outcome>(notice.kind())));
+  }
+  using enum policy::OutlierDetector::Notice;
+  emit_change(domain,
+              detector.record_notice(
+                  now, domain, notice.kind() == Notice::DEGRADATION ? kDegradation : kTrialStart));
+}
+
+void InstancePool::emit_change(const FailureDomain& domain, Change change) const {
+  if (change == Change::kNone) return;
+  const TimePoint now = runtime_.get_time();
+  const bool is_degraded = change == Change::kDegraded;
+  options_.on_event(role_ == InstanceRole::kPrefill
+                        ? Event{.name = is_degraded ? "pod_degraded" : "pod_restored",
+                                .time = now,
+                                .domain = domain,
+                                .reason = is_degraded ? "late" : "on_time"}
+                        : Event{.name = is_degraded ? "worker_degraded" : "worker_restored",
+                                .time = now,
+                                .peer = domain.pod});
+}
+
+void InstancePool::update_selector(Instance& instance) {
+  const proto::AgentMessage::Hello& hello = instance.hello_;
+  const policy::Availability previous =
+      std::exchange(instance.availability_, instance.assess_availability());
+  selector_.update_instance(instance.id_,
+                            {instance.listing_.domain,
+                             instance.availability_,
+                             {hello.step_work(), hello.attention_tokens(), hello.step_tokens()},
+                             hello.prefix_cache_tokens()});
+  summary_.reset();
+  if (role_ == InstanceRole::kDecode && previous == policy::Availability::kAvailable &&
+      instance.availability_ != previous && !instance.load_.is_draining()) {
+    options_.on_event({.name = "worker_lost",
+                       .time = runtime_.get_time(),
+                       .detail = !instance.has_hello_   ? "its connection closed"
+                                 : instance.is_silent() ? "it answers no poll"
+                                 : instance.has_failed()
+                                     ? "its engine makes no progress"
+                                     : "an instance of its step group has failed",
+                       .peer = instance.listing_.domain.pod});
+  }
+}
+
+void InstancePool::update_load(const Instance& instance) {
+  const proto::AgentMessage::Load& load = instance.load_;
+  std::vector<Duration> overtakable_times;
+  for (const std::uint64_t time_us : load.overtakable_us()) {
+    overtakable_times.push_back(net::from_microseconds(time_us));
+  }
+  selector_.update_load(runtime_.get_time(), instance.id_,
+                        {.unit_time = policy::UnitTime(load.unit_seconds()),
+                         .wait = net::from_microseconds(load.wait_us()),
+                         .urgent_wait = net::from_microseconds(load.urgent_wait_us()),
+                         .stream_count = load.stream_count(),
+                         .free_tokens = load.free_tokens(),
+                         .pending_count = load.pending_count(),
+                         .overtakable_times = std::move(overtakable_times)});
+}
+
+std::vector<const Instance*> InstancePool::find_instances(
+    const std::function<bool(const Instance&)>& matches) const {
+  std::vector<const Instance*> result;
+  for (const auto& [key, instance] : instances_) {
+    if (matches(*instance)) result.push_back(instance.get());
+  }
+  return result;
+}
+
+void InstancePool::report_bad_address(const std::exception& error) const {
+  net::report_rejection(options_.on_event, runtime_.get_time(),
+                        {net::CloseCause::kRejected, error.what()});
+}
+
+const InstancePool::Summary& InstancePool::get_summary() const {
+  if (summary_) return *summary_;
+  Summary summary;
+  std::map<std::string_view, std::size_t> counts_by_host;
+  for (const auto& [key, instance] : instances_) {
+    summary.pods.insert(key.first);
+    if (instance->listing_.is_lost) summary.lost_pods.insert(key.first);
+    summary.adapters.insert(instance->adapters_.begin(), instance->adapters_.end());
+    summary.has_step_groups |=
+        !instance->hello_.step_group().empty() || instance->has_group_failed_;
+    if (!instance->is_usable()) continue;
+    summary.fingerprints.insert(instance->hello_.fingerprint());
+    summary.has_prefix_caches |= instance->hello_.prefix_cache_tokens() > 0;
+    summary.supports_event_ids &= instance->hello_.supports_event_ids();
+    summary.max_instances_per_host =
+        std::max(summary.max_instances_per_host, ++counts_by_host[instance->listing_.domain.host]);
+  }
+  return summary_.emplace(std::move(summary));
+}
+
+}  // namespace kvhandoff::gateway

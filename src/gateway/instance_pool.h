@@ -1,0 +1,99 @@
+#pragma once
+
+#include "gateway/gateway.h"
+#include "gateway/instance.h"
+
+namespace kvhandoff::gateway {
+
+using Outcome = policy::OutlierDetector::Outcome;
+
+/// The instances of one role that a gateway knows, and the selector that chooses among them.
+class InstancePool {
+ public:
+  /// An instance is silent when a poll is unanswered for `poll_timeout`.
+  InstancePool(Runtime& runtime, const GatewayOptions& options, policy::InstanceRole role,
+               Duration poll_timeout);
+
+  /// Take `FleetCallbacks::on_pod` and `on_consumer`.
+  void update_pod(const PodStatus& status);
+  void update_consumer(const ConsumerInfo& consumer, bool is_listed);
+  /// Call it at each tick. `has_quorum` says whether a majority of the trackers answers.
+  void check_instances(bool has_quorum);
+  /// Passes the latest load of the instance to the selector.
+  void update_load(const Instance& instance);
+  /// These two feed the selector, and tell the other gateways what their detectors need.
+  [[nodiscard]] policy::BookingId add_booking(const policy::Demand& demand,
+                                              const policy::Choice& choice);
+  void record_result(policy::InstanceId instance_id, TimePoint start_time, Outcome outcome);
+
+  [[nodiscard]] policy::InstanceSelector& get_selector() { return selector_; }
+  [[nodiscard]] const policy::InstanceSelector& get_selector() const { return selector_; }
+  /// The instance stays valid while it has an open dispatch.
+  [[nodiscard]] Instance& get_instance(policy::InstanceId instance_id) const {
+    return *instances_by_id_.at(instance_id);
+  }
+  [[nodiscard]] std::vector<const Instance*> find_instances(
+      const std::function<bool(const Instance&)>& matches) const;
+  /// Includes unusable instances, so that an outage does not make a model unknown.
+  [[nodiscard]] bool has_adapter(const std::string& name) const {
+    return get_summary().adapters.contains(name);
+  }
+  /// These four consider the instances that can get a request.
+  [[nodiscard]] bool has_usable_instances() const { return !get_summary().fingerprints.empty(); }
+  [[nodiscard]] bool has_fingerprint(const std::string& fingerprint) const {
+    return get_summary().fingerprints.contains(fingerprint);
+  }
+  [[nodiscard]] bool has_prefix_caches() const { return get_summary().has_prefix_caches; }
+  [[nodiscard]] bool supports_event_ids() const { return get_summary().supports_event_ids; }
+  /// The share of the pods that a failure or a degradation has taken away.
+  [[nodiscard]] double get_lost_share() const {
+    const Summary& summary = get_summary();
+    return static_cast<double>(summary.lost_pods.size() + selector_.get_degraded_domains().size()) /
+           static_cast<double>(std::max<std::size_t>(summary.pods.size(), 1));
+  }
+  [[nodiscard]] std::size_t get_max_instances_per_host() const {
+    return get_summary().max_instances_per_host;
+  }
+
+ private:
+  friend class Instance;
+  using Change = policy::OutlierDetector::Change;
+  using Notice = proto::OutlierNotice;
+
+  struct Summary {
+    std::set<std::string> fingerprints;
+    std::set<std::string> adapters;
+    bool has_prefix_caches = false;
+    bool has_step_groups = false;
+    bool supports_event_ids = true;
+    std::set<std::string> pods;
+    std::set<std::string> lost_pods;
+    std::size_t max_instances_per_host = 0;
+  };
+
+  /// Adds the instance if it is new.
+  void set_listing(const std::string& address, const Instance::Listing& listing);
+  void check_step_groups();
+  void update_selector(Instance& instance);
+  static void send_notice(Instance& instance, Notice::Kind kind, Duration age = {});
+  void handle_notice(const Instance& instance, const Notice& notice);
+  void emit_change(const FailureDomain& domain, Change change) const;
+  void report_bad_address(const std::exception& error) const;
+  [[nodiscard]] const Summary& get_summary() const;
+
+  Runtime& runtime_;
+  const GatewayOptions& options_;
+  const policy::InstanceRole role_;
+  const Duration poll_timeout_;
+  const Duration idle_poll_interval_;
+  policy::InstanceSelector selector_;
+  /// By the name of their pod, which is empty for decode instances, and the address of their agent.
+  /// The trackers still list a dead pod when another one has taken over its addresses.
+  std::map<std::pair<std::string, std::string>, std::unique_ptr<Instance>> instances_;
+  std::unordered_map<policy::InstanceId, Instance*> instances_by_id_;
+  policy::InstanceId last_instance_id_ = 0;
+  /// Empty after a change.
+  mutable std::optional<Summary> summary_;
+};
+
+}  // namespace kvhandoff::gateway

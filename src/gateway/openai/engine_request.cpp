@@ -1,0 +1,240 @@
+#include "gateway/openai/engine_request.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/json/monotonic_resource.hpp>
+
+#include "gateway/openai/prefix_hasher.h"
+#include "http/request_fields.h"
+#include "kvhandoff/agent/agent.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+namespace json = boost::json;
+using http::find_field;
+using namespace std::string_view_literals;
+
+constexpr std::size_t kBytesPerToken = 4;
+/// The assumed length of an image or another part of a message that is not text.
+constexpr std::size_t kMediaTokenCount = 1000;
+
+/// Sampling and output do not depend on where the prompt ends and the output begins if these are
+/// the only fields with a value other than null, false, 0 or an empty array.
+constexpr std::array kResumableFields = {"model"sv,
+                                         "prompt"sv,
+                                         "messages"sv,
+                                         "max_tokens"sv,
+                                         "max_completion_tokens"sv,
+                                         "min_tokens"sv,
+                                         "stream"sv,
+                                         "n"sv,
+                                         "user"sv,
+                                         "stream_options"sv,
+                                         "temperature"sv,
+                                         "top_p"sv,
+                                         "top_k"sv,
+                                         "min_p"sv,
+                                         "repetition_penalty"sv,
+                                         "logit_bias"sv,
+                                         "stop_token_ids"sv,
+                                         "ignore_eos"sv,
+                                         "priority"sv,
+                                         "cache_salt"sv,
+                                         "include_event_ids"sv,
+                                         kTransferParameters};
+/// For these fields 0 is a value, and not the same as null.
+constexpr std::array kFieldsWithZeroValue = {"logprobs"sv, "prompt_logprobs"sv, "seed"sv};
+
+bool is_zero(const json::value& value) {
+  return value.is_number() && value.to_number<double>() == 0;
+}
+
+bool is_set(const json::object& fields, std::string_view key) {
+  const json::value* value = find_field(fields, key);
+  if (value == nullptr || *value == false || *value == json::array()) return false;
+  return !is_zero(*value) || std::ranges::count(kFieldsWithZeroValue, key) > 0;
+}
+
+std::optional<std::int64_t> find_integer(const json::object& fields, std::string_view key) {
+  const json::value* value = find_field(fields, key);
+  return value != nullptr && value->is_int64() ? std::optional(value->get_int64()) : std::nullopt;
+}
+
+/// Adds up the prompt, the messages or the tools of a request.
+struct PromptSize {
+  // NOLINTNEXTLINE(misc-no-recursion): the parser has limited the depth.
+  void add_value(const json::value& value) {
+    if (const json::string* text = value.if_string()) {
+      text_bytes += text->size();
+    } else if (const json::array* elements = value.if_array()) {
+      for (const json::value& element : *elements) add_value(element);
+    } else if (const json::object* members = value.if_object()) {
+      for (const auto& [key, member] : *members) {
+        if (key.ends_with("_url") || key.ends_with("_embeds") || key == "input_audio" ||
+            (key == "source" && member.is_object())) {
+          ++media_count;
+        } else {
+          add_value(member);
+        }
+      }
+    } else {
+      ++token_id_count;
+    }
+  }
+
+  [[nodiscard]] std::size_t get_token_count() const {
+    return token_id_count + text_bytes / kBytesPerToken + media_count * kMediaTokenCount;
+  }
+
+  std::size_t text_bytes = 0;
+  std::size_t token_id_count = 0;
+  std::size_t media_count = 0;
+};
+
+bool is_batch(const json::object& fields) {
+  const json::value* prompt = find_field(fields, "prompt");
+  const json::array* elements = prompt == nullptr ? nullptr : prompt->if_array();
+  return elements != nullptr && elements->size() > 1 && !elements->front().is_number();
+}
+
+}  // namespace
+
+std::vector<http::Header> select_forwarded_headers(const http::Request& request) {
+  std::vector<http::Header> headers;
+  for (const char* name :
+       {"Authorization", http::kRequestIdHeader, "traceparent", "tracestate", "X-Vllm-Priority",
+        "X-Session-ID", "endpoint-load-metrics-format", http::kLastEventIdHeader}) {
+    if (const auto value = request.find_header(name))
+      headers.push_back({name, std::string(*value)});
+  }
+  return headers;
+}
+
+EngineRequest::EngineRequest(const http::Request& request, const std::string& request_id,
+                             bool hashes_prefixes, json::object router_parameters)
+    : path_(request.path),
+      headers_(select_forwarded_headers(request)),
+      body_(request.body),
+      router_parameters_(std::move(router_parameters)) {
+  json::monotonic_resource memory;
+  const http::JsonBody parsed = http::parse_json_body(body_, &memory);
+  inspect_fields(parsed.fields);
+  estimated_token_count_ += parsed.prompt_token_ids.size();
+  if (hashes_prefixes) prefixes_ = hash_prefixes(parsed.fields, parsed.prompt_token_ids);
+  std::erase_if(headers_,
+                [](const http::Header& header) { return header.name == http::kRequestIdHeader; });
+  headers_.push_back({http::kRequestIdHeader, request_id});
+  members_.emplace(parsed);
+  if (!router_parameters_.empty()) {
+    router_parameters_["is_proxied"] = true;
+    is_resumable_ = false;
+    return;
+  }
+  // Like kv_transfer_params, which `create_request` replaces, it makes an engine connect to an
+  // address of the client's choice.
+  members_->remove_member(kEncoderTransferParameters);
+}
+
+void EngineRequest::inspect_fields(const json::object& fields) {
+  for (const char* key : {"background", "previous_response_id"}) {
+    if (path_ == kResponsesPath && is_set(fields, key)) {
+      throw http::RequestError(
+          400, "invalid_value", key,
+          std::string(key) + " is not supported: instances share no stored responses");
+    }
+  }
+  model_ = http::find_string_field(&fields, "model");
+  PromptSize size;
+  for (const char* key : kPromptFields) {
+    if (const json::value* value = find_field(fields, key)) size.add_value(*value);
+  }
+  estimated_token_count_ = size.get_token_count();
+  is_streaming_ = is_set(fields, "stream");
+  returns_token_ids_ = is_set(fields, "return_token_ids");
+  const json::value* temperature = find_field(fields, "temperature");
+  is_greedy_ = temperature != nullptr && is_zero(*temperature);
+
+  const bool is_one_sequence = !is_batch(fields) && !is_set(fields, "use_beam_search") &&
+                               (!is_set(fields, "n") || find_integer(fields, "n") == 1);
+  // The probabilities of the prompt's tokens exist only where the prompt is computed.
+  const bool needs_prompt_logits =
+      is_set(fields, "prompt_logprobs") || (is_set(fields, "echo") && is_set(fields, "logprobs"));
+  is_transferable_ = is_one_sequence && !needs_prompt_logits && !is_set(fields, "prompt_embeds");
+
+  max_tokens_ = std::max<std::int64_t>(
+      find_integer(fields, path_ == kResponsesPath ? "max_output_tokens" : "max_completion_tokens")
+          .value_or(find_integer(fields, "max_tokens").value_or(0)),
+      0);
+  min_tokens_ = find_integer(fields, "min_tokens");
+  const bool has_integer_minimum = min_tokens_ || !is_set(fields, "min_tokens");
+  const auto allows_resume = [&](const json::key_value_pair& field) {
+    return !is_set(fields, field.key()) ||
+           std::ranges::count(kResumableFields, std::string_view(field.key())) > 0;
+  };
+  is_resumable_ = is_streaming_ && is_transferable_ && has_integer_minimum && !has_named_events() &&
+                  size.media_count == 0 && std::ranges::all_of(fields, allows_resume);
+}
+
+void EngineRequest::set_resume_point(const ResumePoint& point) {
+  const GenerationReport& report = point.expected_report;
+  json::array prompt(point.token_ids.begin(), point.token_ids.end());
+  if (path_ == kChatPath) {
+    chat_token_ids_ = std::move(prompt);
+  } else {
+    members_->set_member("prompt", prompt);
+  }
+  estimated_token_count_ = point.token_ids.size();
+  members_->remove_member("max_completion_tokens");
+  members_->set_member("max_tokens", report.max_tokens);
+  const auto count = static_cast<std::int64_t>(report.resumed_token_count);
+  if (min_tokens_) members_->set_member("min_tokens", std::max(*min_tokens_, count) - count);
+  generated_token_count_ = report.resumed_token_count;
+  resumed_text_ = point.text;
+}
+
+http::Request EngineRequest::create_prefill_request(std::string_view dispatch,
+                                                    bool returns_token) const {
+  JsonMembers members = *members_;
+  for (const char* key : {"min_tokens", "max_completion_tokens"}) members.remove_member(key);
+  if (returns_token) {
+    members.set_member("return_token_ids", true);
+  } else {
+    for (const char* key : {"stream", "stream_options"}) members.remove_member(key);
+  }
+  members.set_member(path_ == kResponsesPath ? "max_output_tokens" : "max_tokens", 1);
+  if (path_ == kResponsesPath) members.set_member("store", false);
+  http::Request request = create_request(
+      std::move(members), {{"do_remote_decode", true}, {agent::kDispatchParameter, dispatch}});
+  std::erase_if(request.headers,
+                [](const http::Header& header) { return header.name == http::kLastEventIdHeader; });
+  return request;
+}
+
+http::Request EngineRequest::create_decode_request(std::string_view dispatch,
+                                                   bool returns_token_ids) const {
+  JsonMembers members = *members_;
+  if (returns_token_ids) members.set_member("return_token_ids", true);
+  json::object parameters{{agent::kDispatchParameter, dispatch}};
+  if (generated_token_count_) parameters["resumed_text"] = resumed_text_;
+  return create_request(std::move(members), std::move(parameters));
+}
+
+std::string EngineRequest::format_error_event(const http::Response& error) const {
+  if (!has_named_events()) return http::format_error_event(error);
+  // Anthropic's clients skip an event without a name, and would take the stream for complete.
+  JsonMembers members(error.body);
+  members.set_member("type", "error");
+  return "event: error\n" + http::format_error_event({.body = members.serialize()});
+}
+
+http::Request EngineRequest::create_request(JsonMembers members, json::object parameters) const {
+  // vLLM uses these ids instead of rendering `messages`.
+  if (!chat_token_ids_.empty()) parameters["prompt_token_ids"] = chat_token_ids_;
+  if (generated_token_count_) parameters["generated_token_count"] = *generated_token_count_;
+  parameters.insert(router_parameters_.begin(), router_parameters_.end());
+  members.set_member(kTransferParameters, parameters);
+  return {.method = "POST", .path = path_, .headers = headers_, .body = members.serialize()};
+}
+
+}  // namespace kvhandoff::gateway

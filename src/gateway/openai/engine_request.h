@@ -1,0 +1,103 @@
+#pragma once
+
+#include <array>
+#include <boost/json/object.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/openai/json_members.h"
+#include "gateway/openai/stream_history.h"
+#include "http/message.h"
+#include "kvhandoff/policy/prefix_index.h"
+
+namespace kvhandoff::gateway {
+
+inline constexpr std::string_view kTransferParameters = "kv_transfer_params";
+inline constexpr std::string_view kEncoderTransferParameters = "ec_transfer_params";
+inline constexpr const char* kChatPath = "/v1/chat/completions";
+inline constexpr const char* kResponsesPath = "/v1/responses";
+inline constexpr const char* kMessagesPath = "/v1/messages";
+inline constexpr std::array kHandoffPaths = {kChatPath, "/v1/completions", kResponsesPath,
+                                             kMessagesPath};
+
+/// The headers of a client's request that an engine receives too.
+[[nodiscard]] std::vector<http::Header> select_forwarded_headers(const http::Request& request);
+
+/// A client's completion request, and the requests to engines that follow from it. It validates
+/// nothing but the JSON syntax: the engine judges the fields, and its answer reaches the client.
+class EngineRequest {
+ public:
+  /// Throws `http::RequestError` unless the body is a JSON object that needs no stored response.
+  /// `router_parameters` are the kv_transfer_params of another router's prefill request.
+  EngineRequest(const http::Request& request, const std::string& request_id, bool hashes_prefixes,
+                boost::json::object router_parameters = {});
+  EngineRequest(const EngineRequest&) = delete;
+  EngineRequest& operator=(const EngineRequest&) = delete;
+
+  /// Empty if the request names none.
+  [[nodiscard]] const std::string& get_model() const { return model_; }
+  /// The length of the prompt. It is exact for token ids, and a guess from the size of text.
+  [[nodiscard]] std::size_t get_estimated_token_count() const { return estimated_token_count_; }
+  /// 0 if the request states no limit.
+  [[nodiscard]] std::size_t get_max_tokens() const { return max_tokens_; }
+  /// Empty without `hashes_prefixes`.
+  [[nodiscard]] const policy::PromptPrefixes& get_prefixes() const { return prefixes_; }
+  [[nodiscard]] bool is_streaming() const { return is_streaming_; }
+  /// Whether it is one sequence whose prefill another instance can do.
+  [[nodiscard]] bool is_transferable() const { return is_transferable_; }
+  /// Whether it is a stream none of whose fields prevents a resume. Only an engine's report can say
+  /// that the server's defaults allow it too.
+  [[nodiscard]] bool is_resumable() const { return is_resumable_; }
+  /// Whether the same holds for an engine that can start at any token index.
+  [[nodiscard]] bool is_resumable_by_index() const { return is_streaming_ && is_transferable_; }
+  [[nodiscard]] bool returns_token_ids() const { return returns_token_ids_; }
+  /// Whether the client may get its first token from the prefill instance, as far as the body says.
+  [[nodiscard]] bool allows_early_token() const {
+    return is_resumable_ && is_greedy_ && !generated_token_count_;
+  }
+
+  /// Makes the next requests continue a stream.
+  void set_resume_point(const ResumePoint& point);
+
+  /// Asks for one token, as a stream if `returns_token`. `dispatch` is for the instance's agent.
+  [[nodiscard]] http::Request create_prefill_request(std::string_view dispatch,
+                                                     bool returns_token) const;
+  [[nodiscard]] http::Request create_decode_request(std::string_view dispatch,
+                                                    bool returns_token_ids) const;
+  /// The last event of a stream that failed, in the format of the request's route.
+  [[nodiscard]] std::string format_error_event(const http::Response& error) const;
+
+ private:
+  [[nodiscard]] bool has_named_events() const {
+    return path_ == kResponsesPath || path_ == kMessagesPath;
+  }
+  void inspect_fields(const boost::json::object& fields);
+  [[nodiscard]] http::Request create_request(JsonMembers members,
+                                             boost::json::object parameters) const;
+
+  std::string path_;
+  std::vector<http::Header> headers_;
+  std::string body_;
+  boost::json::object router_parameters_;
+  /// Refers to `body_`.
+  std::optional<JsonMembers> members_;
+  std::string model_;
+  std::size_t estimated_token_count_ = 0;
+  std::size_t max_tokens_ = 0;
+  policy::PromptPrefixes prefixes_;
+  bool is_streaming_ = false;
+  bool is_transferable_ = false;
+  bool is_resumable_ = false;
+  bool is_greedy_ = false;
+  bool returns_token_ids_ = false;
+  std::optional<std::int64_t> min_tokens_;
+  /// The output tokens at the end of the prompt. Empty unless the stream is resumed.
+  std::optional<std::size_t> generated_token_count_;
+  /// The prompt of a resumed chat. Empty otherwise.
+  boost::json::array chat_token_ids_;
+  /// The text with which a decode instance verifies a resume point.
+  std::string resumed_text_;
+};
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,21 @@
+#include "gateway/openai/generation_report.h"
+
+#include <boost/describe/class.hpp>
+#include <boost/json/parse.hpp>
+#include <boost/json/value_to.hpp>
+
+namespace kvhandoff::gateway {
+
+namespace json = boost::json;
+
+BOOST_DESCRIBE_STRUCT(GenerationReport, (),
+                      (prompt_token_count, max_tokens, is_resumable, sampling_digest,
+                       resumed_token_count, resumed_text_bytes, allows_early_token))
+
+std::optional<GenerationReport> parse_report(std::string_view text) {
+  json::error_code error;
+  auto report = json::try_value_to<GenerationReport>(json::parse(text, error));
+  return report ? std::optional(std::move(*report)) : std::nullopt;
+}
+
+}  // namespace kvhandoff::gateway

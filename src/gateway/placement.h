@@ -1,0 +1,55 @@
+// Where one request goes: its decode instance, and its prefill instance or local prefill.
+#pragma once
+
+#include "gateway/context.h"
+
+namespace kvhandoff::gateway {
+
+/// Selects instances for one request, and remembers which of them have failed it.
+class Placement {
+ public:
+  /// `model` and `prefixes` must outlive it.
+  Placement(Context& context, const std::string& model, const policy::PromptPrefixes& prefixes,
+            std::size_t token_count)
+      : demand{.token_count = token_count, .prefixes = &prefixes},
+        context_(context),
+        model_(model) {}
+
+  /// Unless `router_request` is null, the instance must be its target.
+  [[nodiscard]] std::optional<policy::Choice> select_prefill(
+      const http::Request* router_request = nullptr) const;
+  /// Keeps another router's choice, unless that instance is unknown, unusable or degraded.
+  [[nodiscard]] std::optional<policy::Choice> select_preferred_prefill(
+      const http::Request& router_request) const;
+  /// `prefill` is null for local prefill. A full instance is chosen only if `accepts_full`.
+  [[nodiscard]] std::optional<policy::Choice> select_decode(const Instance* prefill,
+                                                            bool accepts_full = false) const;
+  /// Makes `select_decode` prefer the instances that share neither steps nor an API with `failed`.
+  void avoid_deployment(const Instance& failed);
+  [[nodiscard]] policy::Demand create_decode_demand(const Instance* prefill) const;
+  /// Whether local prefill on `decode` is the better way, although `remote` has not failed.
+  [[nodiscard]] bool prefers_local(const Instance& decode, const policy::Choice& local,
+                                   const policy::Choice& remote) const;
+  /// After a large loss of capacity, overtaking would leave the whole backlog to the long prompts,
+  /// and the short ones would see no queue that makes them use the decode instances.
+  [[nodiscard]] bool keeps_order() const { return context_.prefill_pool.get_lost_share() > 0.1; }
+  /// The time from the end of remote prefill to the first token.
+  [[nodiscard]] Duration estimate_delivery_time() const;
+
+  /// Its `token_count` is an estimate until an agent has reported it.
+  policy::Demand demand;
+  /// If set, both instances must have it.
+  std::optional<std::string> fingerprint;
+  std::vector<std::string> excluded_hosts;
+  std::vector<policy::InstanceId> excluded_prefill_ids;
+  std::vector<policy::InstanceId> excluded_decode_ids;
+
+ private:
+  [[nodiscard]] bool has_model(const Instance& instance) const;
+
+  Context& context_;
+  const std::string& model_;
+  std::vector<policy::InstanceId> avoided_decode_ids_;
+};
+
+}  // namespace kvhandoff::gateway

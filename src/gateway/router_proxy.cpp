@@ -1,0 +1,113 @@
+#include "gateway/router_proxy.h"
+
+#include <fmt/format.h>
+
+#include "gateway/attempt.h"
+#include "gateway/body_reservation.h"
+#include "gateway/forwarding.h"
+#include "http/request_fields.h"
+#include "library/net/periodic_timer.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+namespace json = boost::json;
+
+/// Runs one `Attempt` without a decode instance. It never answers with an error, which the router
+/// would pass to its client: after an answer without parameters, the decode instance prefills.
+class ProxiedPrefill final : public http::PendingResponse {
+ public:
+  ProxiedPrefill(Context& context, const http::Request& request, const json::object& parameters,
+                 http::Responder& responder)
+      : body_reservation_(context, request),
+        responder_(responder),
+        request_id_(http::read_request_id(request, context.runtime)),
+        body_(request, request_id_, context.prefill_pool.has_prefix_caches(), parameters),
+        placement_(context, body_.get_model(), body_.get_prefixes(),
+                   body_.get_estimated_token_count()),
+        shared_{
+            .context = context,
+            .id = request_id_,
+            .body = body_,
+            .placement = placement_,
+            .max_wait = Duration::max(),
+            .first_token_deadline = context.runtime.get_time() + context.options.default_timeout,
+            .on_prefill_end = std::bind_front(&ProxiedPrefill::send_response, this)},
+        attempt_(shared_, /*on_overload=*/{}, /*on_early_token=*/{}),
+        timer_(context.runtime, timeouts::kGatewayTickInterval,
+               [this] { attempt_.check_handoff(is_due(++tick_index_, timeouts::kPollInterval)); }) {
+    const auto choice = placement_.select_preferred_prefill(request);
+    choice&& body_.is_transferable() ? attempt_.start_handoff(*choice) : send_response(nullptr);
+    timer_.start();
+  }
+
+ private:
+  void send_response(const http::Response* response) {
+    responder_.send_response(response != nullptr ? *response
+                                                 : http::Response{.body = R"({"choices":[]})"});
+  }
+
+  const BodyReservation body_reservation_;
+  http::Responder& responder_;
+  const std::string request_id_;
+  const EngineRequest body_;
+  Placement placement_;
+  Attempt::Request shared_;
+  Attempt attempt_;
+  net::PeriodicTimer timer_;
+  std::uint64_t tick_index_ = 0;
+};
+
+std::unique_ptr<http::PendingResponse> forward_to_host(Context& context,
+                                                       const http::Request& request,
+                                                       http::Responder& responder) {
+  const std::string_view host = request.find_header("Host").value_or("");
+  for (const InstancePool* pool : {&context.decode_pool, &context.prefill_pool}) {
+    const auto instances =
+        pool->find_instances([&](const Instance& instance) { return instance.is_target(request); });
+    if (instances.empty()) continue;
+    http::Request forwarded = create_forwarded_request(request);
+    // With an empty value, vLLM balances its ranks itself.
+    const std::string rank(request.find_header(kDataParallelRankHeader).value_or(""));
+    forwarded.headers.push_back({kDataParallelRankHeader, rank});
+    // After a restart, the pool still has the predecessor at this address.
+    const Instance& instance = *std::ranges::max(instances, {}, &Instance::is_usable);
+    return forward_request(context, instance, std::move(forwarded), responder,
+                           /*may_run_long=*/true);
+  }
+  throw http::RequestError(502, "unknown_instance", "Host",
+                           fmt::format("no registered instance has the api_address {:?}", host));
+}
+
+std::unique_ptr<http::PendingResponse> start_completion(Context& context,
+                                                        const http::Request& request,
+                                                        http::Responder& responder) {
+  const json::object fields = http::parse_json_object(request.body);
+  const json::value* value = http::find_field(fields, kTransferParameters);
+  const json::object* parameters = value != nullptr ? value->if_object() : nullptr;
+  const json::value* is_prefill =
+      parameters != nullptr ? parameters->if_contains("do_remote_decode") : nullptr;
+  if (is_prefill == nullptr || *is_prefill != true)
+    return forward_to_host(context, request, responder);
+  return std::make_unique<ProxiedPrefill>(context, request, *parameters, responder);
+}
+
+}  // namespace
+
+void add_router_proxy_routes(Context& context, http::Server& server) {
+  const auto add_routes = [&](const char* method, const auto& paths, auto* handler) {
+    for (const char* path : paths) {
+      server.add_route(method, path, http::Access::kPublic,
+                       std::bind_front(handler, std::ref(context)));
+    }
+  };
+  add_routes(
+      "GET",
+      std::array{"/health", "/load", "/metrics", "/version", "/v1/models", "/kv_event_sources"},
+      forward_to_host);
+  add_routes("POST", kRenderingPaths, forward_to_host);
+  add_routes("POST", kExecutionPaths, forward_to_host);
+  add_routes("POST", kHandoffPaths, start_completion);
+}
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,12 @@
+// An HTTP proxy for another router, which calls a prefill and a decode instance in turn.
+#pragma once
+
+#include "gateway/context.h"
+
+namespace kvhandoff::gateway {
+
+/// A prefill request gets failover. Any other request goes to the registered instance that its Host
+/// header names, and to no other address.
+void add_router_proxy_routes(Context& context, http::Server& server);
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,55 @@
+// Sends requests to one server, and reads each response as it arrives.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "http/message.h"
+#include "kvhandoff/runtime.h"
+
+namespace kvhandoff::http {
+
+/// An exchange fails if its caller leaves more of the body than this in `get_response`.
+inline constexpr std::size_t kMaxBufferedBodyBytes = std::size_t{256} << 20;
+
+/// One request and its response. It has no timeout. Destroying it cancels the request.
+class Exchange {
+ public:
+  virtual ~Exchange() = default;
+
+  /// `status` is 0 until the header has arrived. `headers` omits those that describe the
+  /// connection or the framing. The caller may remove bytes from `body`.
+  [[nodiscard]] Response& get_response() { return response_; }
+  /// Whether the whole response has arrived.
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+  /// Why the response will never be complete. Empty unless the exchange has failed.
+  [[nodiscard]] const std::string& get_error() const { return error_; }
+  /// Whether it has failed because no HTTP/1.1 server listens, so nothing has read the request.
+  [[nodiscard]] bool is_refused() const { return is_refused_; }
+
+ protected:
+  Response response_{.status = 0};
+  bool is_complete_ = false;
+  bool is_refused_ = false;
+  std::string error_;
+};
+
+/// Use it on the runtime's thread. Its exchanges may outlive it, and then continue.
+class Client {
+ public:
+  virtual ~Client() = default;
+  /// `on_progress` runs whenever input has arrived or the exchange has ended. It never runs inline,
+  /// and it may destroy any exchange.
+  [[nodiscard]] virtual std::unique_ptr<Exchange> start_exchange(Request request,
+                                                                 Task on_progress) = 0;
+};
+
+/// Speaks HTTP/1.1, with one connection for each open exchange, and reuses idle connections. Unless
+/// `secret` is empty, each request has `kClusterKeyHeader`.
+[[nodiscard]] std::unique_ptr<Client> create_client(Runtime& runtime, Address address,
+                                                    std::string_view secret = {});
+/// Carries all exchanges on one authenticated connection, which it opens when it has none.
+[[nodiscard]] std::unique_ptr<Client> create_multiplexed_client(Runtime& runtime, Address address,
+                                                                std::string secret);
+
+}  // namespace kvhandoff::http

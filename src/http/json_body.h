@@ -1,0 +1,34 @@
+// Parses a completion request in one pass, without a JSON value for each token id of its prompt.
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace kvhandoff::http {
+
+struct JsonBody {
+  struct Member {
+    std::string key;
+    /// The name, colon and value, in the parsed text.
+    std::string_view text;
+  };
+
+  boost::json::object fields;
+  /// The elements of `prompt` if that is an array of token ids. `fields` then has an empty array.
+  std::vector<std::uint32_t> prompt_token_ids{};
+  std::vector<Member> members{};
+};
+
+/// Accepts and rejects the same `body` as `parse_json_object`.
+[[nodiscard]] JsonBody parse_json_body(std::string_view body,
+                                       boost::json::storage_ptr storage = {});
+
+/// If `text` starts with a JSON array of unsigned integers of up to 8 digits, with at most one
+/// space before each, removes it from `text` and returns its elements. Any other value needs the
+/// general parser.
+[[nodiscard]] std::optional<std::vector<std::uint32_t>> consume_token_ids(std::string_view& text);
+
+}  // namespace kvhandoff::http

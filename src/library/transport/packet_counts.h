@@ -1,0 +1,10 @@
+#pragma once
+
+#include "kvhandoff/runtime.h"
+
+namespace kvhandoff::transport {
+
+/// `Stream::get_packet_counts` for a TCP socket.
+[[nodiscard]] std::optional<PacketCounts> read_packet_counts(int socket);
+
+}  // namespace kvhandoff::transport

@@ -1,0 +1,52 @@
+#include "tools/cluster/port_reservation.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <system_error>
+
+#include "os/files.h"
+
+namespace kvhandoff::cluster {
+namespace {
+
+using boost::asio::ip::tcp;
+
+tcp::endpoint resolve_address(const Address& address) {
+  boost::system::error_code error;
+  const auto literal = boost::asio::ip::make_address(address.host, error);
+  if (!error) return {literal, address.port};
+  boost::asio::io_context context;
+  const auto endpoints = tcp::resolver(context).resolve(address.host, "0", error);
+  if (error) throw std::system_error(error, "cannot resolve listen_host " + address.host);
+  return {endpoints->endpoint().address(), address.port};
+}
+
+void allow_address_reuse(const os::FileDescriptor& socket) {
+  const int enabled = 1;
+  os::check_system_call(
+      ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)),
+      "cannot set SO_REUSEADDR");
+}
+
+}  // namespace
+
+PortReservation bind_port(const Address& address) {
+  tcp::endpoint endpoint = resolve_address(address);
+  os::FileDescriptor socket(
+      os::check_system_call(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0),
+                            "cannot open a socket"));
+  // A fixed port may have connections in TIME_WAIT. A free port is chosen without SO_REUSEADDR,
+  // because with it the kernel may return a port that another launcher has reserved.
+  if (address.port != 0) allow_address_reuse(socket);
+  auto size = static_cast<socklen_t>(endpoint.size());
+  const std::string description = fmt::format("cannot bind {}{}", address.to_string(),
+                                              address.port != 0 ? " (see --port)" : "");
+  os::check_system_call(::bind(socket.get(), endpoint.data(), size), description);
+  os::check_system_call(::getsockname(socket.get(), endpoint.data(), &size), description);
+  allow_address_reuse(socket);
+  return {std::move(socket), {.host = endpoint.address().to_string(), .port = endpoint.port()}};
+}
+
+}  // namespace kvhandoff::cluster

@@ -1,0 +1,111 @@
+"""Does what a gateway does to synthetic engines, one call at a time."""
+
+import contextlib
+import itertools
+import secrets
+from dataclasses import dataclass
+
+import kvhandoff
+from agent_protocol import MESSAGES, ControlConnection
+from handoffs import OUTPUT_TOKEN_COUNT, run_until
+from synthetic_engine import Engine, Response
+
+ONE_HOUR_US = 3600 * 10**6
+
+
+@dataclass
+class DispatchedRequest:
+    engine: Engine
+    dispatch_id: int
+    request_id: bytes
+    attempt: int
+    key: bytes
+    response: Response
+    is_assigned: bool = False
+
+    def find_report(self, kind):
+        return self.engine.control.find_report(self.dispatch_id, kind)
+
+    def cancel(self):
+        self.engine.control.send_message(cancelled_ids=[self.dispatch_id])
+
+
+class ScriptedGateway:
+    def __init__(self, start_engine, resources):
+        self._start_engine = start_engine
+        self._resources = resources
+        self._ids = itertools.count(1)
+        self._consumer_addresses = {}
+        self._tracker = resources.enter_context(kvhandoff.Tracker())
+        watcher = kvhandoff.FleetWatcher([self._tracker.address], on_consumer=self._add_consumer)
+        self._watcher = resources.enter_context(watcher)
+
+    def start_engine(self, role, **options):
+        """Finds the engine's agent through the tracker, and sets `engine.control`."""
+        name = f"instance-{next(self._ids)}"
+        config = {"name": name, "trackers": [self._tracker.address], "api_address": "127.0.0.1:1"}
+        engine = self._start_engine(role, config, **options)
+        run_until(lambda: self._find_address(name))
+        control = ControlConnection(self._find_address(name))
+        engine.control = self._resources.enter_context(contextlib.closing(control))
+        return engine
+
+    def dispatch_decode(
+        self,
+        engine,
+        prompt,
+        max_tokens=OUTPUT_TOKEN_COUNT,
+        request_id=b"id",
+        parameters=None,
+        **options,
+    ):
+        dispatch_id = next(self._ids)
+        dispatch = engine.control.create_dispatch(dispatch_id, request_id=request_id, attempt=1)
+        parameters = {"kvhandoff": dispatch, **(parameters or {})}
+        response = engine.submit_request(prompt, max_tokens, parameters, **options)
+        return DispatchedRequest(engine, dispatch_id, request_id, 1, b"", response)
+
+    def dispatch_prefill(
+        self, engine, prompt, request_id=b"id", attempt=1, parameters=None, **fields
+    ):
+        dispatch_id, key = next(self._ids), secrets.token_bytes(16)
+        fields = {"max_wait_us": ONE_HOUR_US, "max_delay_us": ONE_HOUR_US} | fields
+        dispatch = engine.control.create_dispatch(
+            dispatch_id, request_id=request_id, attempt=attempt, key=key, **fields
+        )
+        parameters = {"do_remote_decode": True, "kvhandoff": dispatch, **(parameters or {})}
+        response = engine.submit_request(prompt, 1, parameters)
+        return DispatchedRequest(engine, dispatch_id, request_id, attempt, key, response)
+
+    def assign_prefill(self, decode, prefill, relay=None):
+        """With `prefill` None, the decode instance computes the prompt."""
+        assignment = MESSAGES["Assignment"](
+            dispatch_id=decode.dispatch_id,
+            attempt=(prefill or decode).attempt,
+            first_token_timeout_us=ONE_HOUR_US,
+        )
+        if decode.is_assigned:
+            assignment.fallback.attempt = decode.attempt
+        decode.is_assigned, decode.attempt = True, assignment.attempt
+        if prefill:
+            assignment.handoff.key = prefill.key
+            assignment.handoff.sources.CopyFrom(prefill.engine.control.hello.sources)
+        if relay:
+            relay.redirect_endpoint(assignment.handoff.sources.endpoints[-1])
+        decode.engine.control.send_message(assignments=[assignment])
+
+    def start_handoff(self, prefill_engine, decode_engine, prompt, relay=None, **options):
+        prefill = self.dispatch_prefill(prefill_engine, prompt)
+        decode = self.dispatch_decode(decode_engine, prompt, **options)
+        self.assign_prefill(decode, prefill, relay)
+        return prefill, decode
+
+    def _add_consumer(self, name, address, is_listed):
+        self._consumer_addresses[name] = address
+
+    def _find_address(self, name):
+        for pod in self._watcher.get_pods():
+            if pod.pod == name and pod.verdict == "healthy":
+                [address] = filter(None, pod.service_addresses)
+                return address
+        return self._consumer_addresses.get(name)

@@ -1,0 +1,220 @@
+"""Two instances have the same fingerprint exactly if they compute the same KV state."""
+
+import json
+import time
+
+import pytest
+import safetensors.torch
+import torch
+from vllm.config.quantization import QuantizationConfigArgs
+from vllm.model_executor.model_loader import DefaultModelLoader
+from vllm.v1.worker.utils import allocate_kv_cache
+
+from kvhandoff.vllm._identity import compute_fingerprint
+from synthetic_engine import create_cache_config, create_config, write_model
+
+# Longer than the resolution of file timestamps.
+TIMESTAMP_STEP_S = 0.02
+
+
+class ModelRunner:
+    """Calls `compute_fingerprint` as vLLM's model runner does."""
+
+    def __init__(self, directory, module=None, layout="LBHNC", **arguments):
+        self.config = create_config(directory, "kv_producer", **arguments)
+        self._module = module or torch.nn.Module()
+        self._cache_config = create_cache_config(self.config, layout=layout)
+
+    def get_model(self):
+        return self._module
+
+    def compute_fingerprint(self):
+        layout = self.config.cache_config.get_resolved_kv_cache_layout()
+        caches = allocate_kv_cache(self._cache_config, torch.device("cpu"), layout)
+        return compute_fingerprint(self.config, self._cache_config, caches, "")
+
+
+def get_fingerprint(directory, **arguments):
+    return ModelRunner(directory, **arguments).compute_fingerprint()
+
+
+def create_tensors():
+    return {
+        "a.weight": torch.ones(1 << 20),
+        "b.k_scale": torch.tensor(1.0),
+        "b.norm.weight": torch.ones(16),
+        "c.weight": torch.ones(1 << 21),
+    }
+
+
+@pytest.mark.parametrize("name", create_tensors())
+def test_one_changed_element_in_any_tensor(tmp_path, name):
+    tensors = create_tensors()
+    original = write_model(tmp_path / "original", tensors)
+    tensors[name].view(-1)[-1] = 2
+    assert get_fingerprint(write_model(tmp_path / "changed", tensors)) != get_fingerprint(original)
+
+
+def test_same_tensors_in_other_files(tmp_path):
+    tensors = create_tensors()
+    expected = get_fingerprint(write_model(tmp_path / "single", tensors))
+    # The index does not list this directory's model.safetensors, so vLLM does not load it.
+    sharded = write_model(tmp_path / "sharded")
+    weight_map = {name: f"{9 - index}.safetensors" for index, name in enumerate(tensors)}
+    for name, file_name in weight_map.items():
+        safetensors.torch.save_file({name: tensors[name]}, sharded / file_name, {"author": "x"})
+    (sharded / "model.safetensors.index.json").write_text(json.dumps({"weight_map": weight_map}))
+    assert get_fingerprint(sharded) == expected
+    torch.save(tensors, sharded / "model.pt")
+    assert get_fingerprint(sharded, load_format="pt") == expected
+
+
+def test_secondary_weights(model, tmp_path):
+    fingerprints = []
+    for index, weights in enumerate([b"a", b"a", b"b"]):
+        module = torch.nn.Module()
+        encoder = write_model(tmp_path / str(index), weights)
+        module.secondary_weights = [DefaultModelLoader.Source(str(encoder), None, prefix="audio.")]
+        fingerprints.append(get_fingerprint(model, module=module))
+    assert fingerprints[0] == fingerprints[1] != fingerprints[2]
+
+
+def test_weights_under_download_dir(model, tmp_path, monkeypatch):
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", True)
+    fingerprints = []
+    for commit, weights in [("a" * 40, b"weights"), ("b" * 40, b"fine-tuned")]:
+        repository = tmp_path / commit / "models--owner--model"
+        for name in ("refs", "snapshots"):
+            (repository / name).mkdir(parents=True)
+        (repository / "refs" / "main").write_text(commit)
+        # vLLM keeps config.json in the default cache.
+        (write_model(repository / "snapshots" / commit, weights) / "config.json").unlink()
+        runner = ModelRunner(model, download_dir=str(tmp_path / commit), load_format="safetensors")
+        runner.config.model_config.model = "owner/model"
+        fingerprints.append(runner.compute_fingerprint())
+    assert get_fingerprint(model) == fingerprints[0] != fingerprints[1]
+
+
+@pytest.mark.parametrize("name", ["weight", "_k_scale"])
+def test_loader_without_a_checkpoint_uses_the_loaded_tensors(model, name):
+    module = torch.nn.Linear(4, 4).requires_grad_(False)
+    module.register_buffer("_k_scale", torch.tensor(1.0))
+    runner = ModelRunner(model, module, load_format="sharded_state")
+    original = runner.compute_fingerprint()
+    assert runner.compute_fingerprint() == original
+    getattr(module, name).view(-1)[-1] += 1
+    assert runner.compute_fingerprint() != original
+
+
+@pytest.mark.parametrize("change", ["write", "rename file", "rename directory", "symlink"])
+def test_checkpoint_that_changes_during_startup_is_refused(tmp_path, change):
+    old, new = write_model(tmp_path / "old"), write_model(tmp_path / "new", b"fine-tuned")
+    (link := tmp_path / "current").symlink_to(old)
+    runner = ModelRunner(link)
+    time.sleep(TIMESTAMP_STEP_S)
+    if change == "write":
+        (old / "model.safetensors").write_bytes((new / "model.safetensors").read_bytes())
+    elif change == "rename file":
+        (new / "model.safetensors").replace(old / "model.safetensors")
+    elif change == "rename directory":
+        old.rename(tmp_path / "backup")
+        new.rename(old)
+    else:
+        link.unlink()
+        link.symlink_to(new)
+    with pytest.raises(RuntimeError, match="changed after vLLM started"):
+        runner.compute_fingerprint()
+
+
+def test_other_file_operations_during_startup_are_allowed(model, tmp_path):
+    runner = ModelRunner(directory := write_model(tmp_path / "model"))
+    time.sleep(TIMESTAMP_STEP_S)
+    (directory / "model.safetensors").chmod(0o440)
+    (tmp_path / "server.log").touch()
+    assert runner.compute_fingerprint() == get_fingerprint(model)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        {"tensor_parallel_size": 2},
+        {"data_parallel_size": 2},
+        {"layout": "BLHNC"},
+        {"kv_cache_dtype": "bfloat16"},
+        {"model_impl": "vllm", "load_format": "fastsafetensors"},
+        {"seed": 7, "max_model_len": 512, "max_num_batched_tokens": 64, "enable_lora": True},
+        {"speculative_config": {"method": "ngram", "num_speculative_tokens": 2}},
+    ],
+    ids=str,
+)
+def test_setting_that_keeps_the_state(model, arguments):
+    assert get_fingerprint(model, **arguments) == get_fingerprint(model)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        {"attention_config": {"use_non_causal": True}},
+        {"hf_overrides": {"rms_norm_eps": 0.1}},
+    ],
+    ids=str,
+)
+def test_setting_that_changes_the_state(model, arguments):
+    assert get_fingerprint(model, **arguments) != get_fingerprint(model)
+
+
+def test_model_implementation(tmp_path):
+    # Each supported release has its own implementation of this architecture.
+    settings = {"architectures": ["Qwen3MoeForCausalLM"], "model_type": "qwen3_moe"}
+    model = write_model(tmp_path / "model", **settings)
+    assert get_fingerprint(model, model_impl="transformers") != get_fingerprint(model)
+
+
+def test_layers_that_skip_cache_quantization(model):
+    runner = ModelRunner(model)
+    runner.config.cache_config.cache_dtype = "fp8"
+    fingerprints = []
+    for layers in (["0", "1"], ["1", "0"], ["1", "2"]):
+        runner.config.cache_config.kv_cache_dtype_skip_layers = layers
+        fingerprints.append(runner.compute_fingerprint())
+    assert fingerprints[0] == fingerprints[1] != fingerprints[2]
+
+
+def test_online_quantization_settings(model):
+    runner = ModelRunner(model)
+    fingerprints = []
+    for layer in ("q_proj", "q_proj", "k_proj"):
+        runner.config.model_config.quantization_config = QuantizationConfigArgs(ignore=[layer])
+        fingerprints.append(runner.compute_fingerprint())
+    assert fingerprints[0] == fingerprints[1] != fingerprints[2]
+
+
+def test_long_rope_depends_only_on_exceeding_the_trained_length(tmp_path):
+    parameters = {
+        "rope_type": "longrope",
+        "original_max_position_embeddings": 512,
+        "short_factor": [1.0] * 16,
+        "long_factor": [2.0] * 16,
+    }
+    model = write_model(tmp_path / "model", rope_parameters=parameters)
+    short, long, longer = (get_fingerprint(model, max_model_len=n) for n in (512, 768, 1024))
+    assert short != long == longer
+
+
+def test_model_code_outside_vllm(model):
+    class PluginModel(torch.nn.Module):
+        pass
+
+    assert get_fingerprint(model, module=PluginModel()) != get_fingerprint(model)
+
+
+def test_draft_model(model, tmp_path):
+    fingerprints = []
+    for index, weights in enumerate([b"a", b"a", b"b"]):
+        speculation = {
+            "method": "draft_model",
+            "model": str(write_model(tmp_path / str(index), weights)),
+            "num_speculative_tokens": index + 1,
+        }
+        fingerprints.append(get_fingerprint(model, speculative_config=speculation))
+    assert get_fingerprint(model) != fingerprints[0] == fingerprints[1] != fingerprints[2]

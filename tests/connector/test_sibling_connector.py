@@ -1,0 +1,76 @@
+"""A prefill instance that also loads state through another child of MultiConnector."""
+
+import dataclasses
+
+import pytest
+from vllm.config import KVTransferConfig
+from vllm.distributed.kv_transfer.kv_connector.v1.base import (
+    KVConnectorBase_V1,
+    KVConnectorMetadata,
+)
+
+from handoffs import assert_transferred, create_prompt, run_until, run_until_empty
+from scripted_gateway import ScriptedGateway
+from synthetic_engine import Engine, create_config
+
+
+class SiblingConnector(KVConnectorBase_V1):
+    """Does nothing until a test makes it report a failed load."""
+
+    def get_num_new_matched_tokens(self, request, num_computed_tokens):
+        return 0, False
+
+    def build_connector_meta(self, scheduler_output):
+        return KVConnectorMetadata()
+
+    def ignore_call(self, *arguments, **options):
+        pass
+
+    start_load_kv = wait_for_layer_load = save_kv_layer = ignore_call
+    wait_for_save = update_state_after_alloc = ignore_call
+
+
+@pytest.fixture
+def gateway(model, resources):
+    def start_engine(role, extra_config, **options):
+        config = create_config(model, role, extra_config, disable_hybrid_kv_cache_manager=True)
+        child = dataclasses.asdict(config.kv_transfer_config)
+        del child["engine_id"]
+        sibling = child | {"kv_connector": "SiblingConnector", "kv_connector_module_path": __name__}
+        config.kv_transfer_config = KVTransferConfig(
+            kv_connector="MultiConnector",
+            kv_role=role,
+            kv_load_failure_policy="recompute",
+            kv_connector_extra_config={"connectors": [child, sibling]},
+        )
+        engine = Engine(config, **options)
+        resources.callback(engine.close)
+        return engine
+
+    return ScriptedGateway(start_engine, resources)
+
+
+@pytest.mark.parametrize("is_asynchronous", [False, True])
+def test_blocks_of_a_failed_synchronous_load_are_not_transferred(
+    gateway, monkeypatch, is_asynchronous
+):
+    prefill = gateway.start_engine("kv_producer", is_asynchronous=is_asynchronous)
+    decode = gateway.start_engine("kv_consumer")
+    source, request = gateway.start_handoff(prefill, decode, create_prompt(100))
+
+    def get_invalid_block_ids(_):
+        manager = prefill.scheduler.kv_cache_manager
+        return {manager.get_block_ids(source.response.request.request_id)[0][0]}
+
+    with monkeypatch.context() as patch:
+        patch.setattr(SiblingConnector, "get_block_ids_with_load_errors", get_invalid_block_ids)
+        prefill.run_step()
+    run_until(
+        lambda: request.find_report("handoff_ended") or request.response.token_ids, prefill, decode
+    )
+    assert request.response.token_ids == []
+    gateway.assign_prefill(request, None)
+    _, next_request = gateway.start_handoff(prefill, decode, create_prompt(100, seed=1))
+    run_until_empty(prefill, decode)
+    assert request.response.has_expected_tokens()
+    assert_transferred(next_request.response)

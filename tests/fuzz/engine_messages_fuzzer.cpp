@@ -1,0 +1,71 @@
+// Takes the input as a client's request, as an engine's response, and as an engine's stream.
+#include <boost/json/serialize.hpp>
+
+#include "fuzzer.h"
+#include "gateway/openai/engine_request.h"
+#include "gateway/openai/output_filter.h"
+#include "http/request_fields.h"
+
+namespace kvhandoff::fuzz {
+namespace {
+
+void check_request(std::string_view input) {
+  std::optional<gateway::EngineRequest> request;
+  try {
+    request.emplace(http::Request{.path = "/v1/completions", .body = std::string(input)}, "id",
+                    /*hashes_prefixes=*/true);
+  } catch (const http::RequestError&) {
+    return;
+  }
+  for (const http::Request& sent :
+       {request->create_prefill_request({}, true), request->create_decode_request({}, true)}) {
+    boost::json::object fields = http::parse_json_object(sent.body);
+    boost::json::object& parameters = fields.at(gateway::kTransferParameters).as_object();
+    parameters.erase("do_remote_decode");
+    require_invariant(boost::json::serialize(parameters) == R"({"kvhandoff":""})" &&
+                          !fields.contains("ec_transfer_params"),
+                      "no transfer parameter of the client reaches an engine");
+  }
+  if (!request->is_resumable()) return;
+  request->set_resume_point({std::vector<gateway::Token>{1, 2}, "a", {.resumed_token_count = 1}});
+  const boost::json::object fields =
+      http::parse_json_object(request->create_decode_request({}, true).body);
+  require_invariant(fields.at(gateway::kTransferParameters).as_object().size() == 3 &&
+                        !fields.contains("ec_transfer_params"),
+                    "a resumed request has only the gateway's transfer parameters");
+}
+
+void check_stream(std::string_view input, bool tracks_tokens) {
+  gateway::StreamFilter filter(tracks_tokens);
+  for (int attempt = 0; attempt < 2 && filter.can_continue(); ++attempt) {
+    const auto point = filter.start_next_attempt();
+    gateway::GenerationReport report{.prompt_token_count = 1, .max_tokens = 100};
+    if (point) report = point->expected_report;
+    filter.record_report(boost::json::serialize(
+        boost::json::object{{"prompt_token_count", report.prompt_token_count},
+                            {"max_tokens", report.max_tokens},
+                            {"is_resumable", true},
+                            {"allows_early_token", true},
+                            {"sampling_digest", ""},
+                            {"resumed_token_count", report.resumed_token_count},
+                            {"resumed_text_bytes", report.resumed_text_bytes}}));
+    std::string events(input);
+    std::string output;
+    const bool is_complete =
+        filter.filter_events(events, output).state == gateway::OutputStatus::State::kComplete;
+    require_invariant(is_complete == ("\n\n" + output).ends_with("\n\ndata: [DONE]\n\n"),
+                      "only a complete stream ends with [DONE]");
+  }
+}
+
+}  // namespace
+
+void fuzz_input(std::string_view input) {
+  check_request(input);
+  std::string body(input);
+  std::ignore = gateway::filter_response(body, /*cached_tokens=*/0);
+  check_stream(input, /*tracks_tokens=*/false);
+  check_stream(input, /*tracks_tokens=*/true);
+}
+
+}  // namespace kvhandoff::fuzz

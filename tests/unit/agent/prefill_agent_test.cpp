@@ -1,0 +1,262 @@
+#include "kvhandoff/agent/prefill_agent.h"
+
+#include "unit/agent/agent_fixture.h"
+
+namespace kvhandoff::agent {
+namespace {
+
+struct JobOptions {
+  std::size_t token_count = 1000;
+  bool is_urgent = false;
+  Duration max_wait = 1h;
+  Duration max_delay = 1h;
+  std::int64_t priority = 0;
+};
+
+class Prefill : public AgentFixture<PrefillAgent> {
+ protected:
+  Prefill() { start_agent(options_); }
+
+  /// Returns 0 if the agent refuses it.
+  RequestId add_job(const JobOptions& job = {}) {
+    proto::Dispatch message;
+    message.set_key("key");
+    message.set_is_urgent(job.is_urgent);
+    message.set_max_wait_us(to_microseconds(job.max_wait));
+    message.set_max_delay_us(to_microseconds(job.max_delay));
+    const auto accepted =
+        agent_->add_request({create_dispatch(message), "", job.token_count, 0, "", job.priority});
+    return accepted ? accepted->request_id : 0;
+  }
+
+  PrefillAgentOptions options_{create_options(), create_endpoints("host"), "", true};
+};
+
+TEST_F(Prefill, PresentAndLaterGatewaysLearnTheAdapters) {
+  agent_->set_adapters({"a", "b"});
+  deliver_messages();
+  EXPECT_THAT(gateway_->messages.back().adapters().names(), ElementsAre("a", "b"));
+  EXPECT_THAT(connect_gateway().messages.front().adapters().names(), ElementsAre("a", "b"));
+}
+
+TEST_F(Prefill, PriorityPrecedesLengthButNotADeadline) {
+  add_job({.max_delay = 100ms, .priority = 9});
+  add_job({.token_count = 100});
+  add_job({.priority = -1});
+  add_job({.token_count = 10});
+  EXPECT_THAT(agent_->get_prefill_order(4), ElementsAre(1, 3, 4, 2));
+}
+
+TEST_F(Prefill, RejectsInvalidOptionsAndDispatches) {
+  proto::Dispatch long_name;
+  long_name.set_request_id(std::string(kMaxRequestIdBytes + 1, 'x'));
+  for (const std::string& dispatch : {{"not base64!"}, {"____"}, encode_dispatch(long_name)}) {
+    EXPECT_THROW(std::ignore = agent_->add_request({dispatch}), std::invalid_argument);
+  }
+  agent_.reset();
+  std::vector invalid_options(5, options_);
+  invalid_options[0].agent.initial_unit_time = 0s;
+  invalid_options[1].agent.work_model.step_work = -1;
+  invalid_options[2].agent.work_model.attention_tokens = -1;
+  invalid_options[3].endpoints.clear();
+  invalid_options[4].endpoints.resize(kMaxRankCount + 1, options_.endpoints[0]);
+  for (const PrefillAgentOptions& options : invalid_options) {
+    EXPECT_THROW(PrefillAgent(process_, options), std::invalid_argument);
+  }
+}
+
+TEST_F(Prefill, RefusesByItsQueueOverAllGateways) {
+  add_job({.max_delay = {}});
+  gateway_ = &connect_gateway();
+  EXPECT_EQ(add_job({.max_wait = 900ms}), 0);
+  EXPECT_EQ(get_last_report().refused().retry_us(), 1'000'000);
+  EXPECT_NE(add_job({.token_count = 500, .max_wait = 1100ms}), 0);
+  EXPECT_EQ(get_last_report().arrived().wait_us(), 1'000'000);
+  EXPECT_EQ(get_last_report().arrived().service_us(), 500'000);
+}
+
+TEST_F(Prefill, RequestWithoutAGatewayIsAcceptedAndGetsItsOwnKey) {
+  const PrefillArrival arrival{.engine_request_id = "name", .prompt_tokens = 1000};
+  const Handoff handoff = agent_->add_request(arrival).value().handoff;
+  EXPECT_EQ(handoff.request_id, "name");
+  EXPECT_NE(handoff.key, agent_->add_request(arrival).value().handoff.key);
+}
+
+TEST_F(Prefill, ReportsProgressAndTheEndOfTheLastChunk) {
+  const RequestId id = add_job();
+  const RequestId next_id = add_job();
+  run_step({id, 0, 600}, 600ms);
+  EXPECT_NEAR(poll_dispatch(id).computing().remaining_us(), 400'000, 10);
+  const PrefillChunk last_chunk{id, 600, 1000};
+  agent_->start_prefill_step({&last_chunk, 1});
+  EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(next_id));
+  world_.run_for(400ms);
+  agent_->finish_prefill_step();
+  EXPECT_EQ(get_last_report().computed().device_us(), 1'000'000);
+  EXPECT_EQ(get_last_report().computed().lost_us(), 0);
+  for (int repetition = 0; repetition < 2; ++repetition) agent_->remove_request(id, true);
+  EXPECT_TRUE(poll_dispatch(id).has_absent());
+}
+
+TEST_F(Prefill, HungDeviceLosesTimeAndWorkOnOtherJobsDoesNot) {
+  const RequestId id = add_job();
+  run_step({add_job({.is_urgent = true}), 0, 1000}, 1s);
+  EXPECT_EQ(poll_dispatch(id).computing().lost_us(), 0);
+  world_.run_for(1s);
+  EXPECT_GE(poll_dispatch(id).computing().lost_us(), 700'000);
+}
+
+TEST_F(Prefill, SlowDeviceProjectsItsLossAndOnePauseDoesNot) {
+  const RequestId id = add_job();
+  run_step({id, 0, 10}, 240ms);
+  EXPECT_LT(poll_dispatch(id).computing().lost_us(), 240'000);
+  run_step({id, 10, 20}, 240ms);
+  EXPECT_GT(poll_dispatch(id).computing().lost_us(), 5'000'000);
+}
+
+TEST_F(Prefill, DeviceOfUnknownSpeedLosesNoTimeAndPublishesNoSpeed) {
+  options_.agent.initial_unit_time.reset();
+  start_agent(options_);
+  const RequestId id = add_job();
+  run_step({id, 0, 100}, 5s);
+  EXPECT_EQ(poll_dispatch(id).computing().lost_us(), 0);
+  EXPECT_EQ(poll_load().unit_seconds(), 0);
+}
+
+TEST_F(Prefill, UrgentJobsOvertakeInOrderUntilAJobCannotWaitLonger) {
+  add_job({.max_delay = 1500ms});
+  add_job();
+  add_job({.is_urgent = true});
+  add_job({.token_count = 100, .is_urgent = true});
+  add_job({.is_urgent = true});
+  EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(3, 4, 1, 5, 2));
+  EXPECT_THAT(agent_->get_prefill_order(2), ElementsAre(3, 4));
+}
+
+TEST_F(Prefill, ShortJobsOvertakeLongOnesAndLeaveSomeDelayToUrgentOnes) {
+  add_job({.max_delay = 1s});
+  add_job({.token_count = 600});
+  EXPECT_THAT(poll_load().overtakable_us(), ElementsAre(600'000, 1'000'000));
+  for (int index = 0; index < 3; ++index) add_job({.token_count = 300});
+  add_job({.token_count = 300, .is_urgent = true});
+  EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(6, 3, 4, 1, 5, 2));
+}
+
+TEST_F(Prefill, ShortJobsAddAtMostHalfOfTheWaitLimitToALongOne) {
+  add_job({.max_wait = 1s});
+  for (int index = 0; index < 3; ++index) add_job({.token_count = 200});
+  EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(2, 3, 1, 4));
+}
+
+TEST_F(Prefill, OvertakenJobGetsAChunkBeforeItsLoadWouldStall) {
+  run_step({add_job(), 0, 100}, 100ms);
+  const RequestId urgent_id = add_job({.is_urgent = true});
+  EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(urgent_id, 1));
+  run_step({urgent_id, 0, 500}, 500ms);
+  EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(1, urgent_id));
+}
+
+TEST_F(Prefill, StartedJobStaysFirstIfTheEngineCannotInterleave) {
+  options_.can_interleave = false;
+  start_agent(options_);
+  run_step({add_job(), 0, 100}, 100ms);
+  add_job();
+  add_job({.is_urgent = true});
+  EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(1, 3, 2));
+}
+
+TEST_F(Prefill, CancelledJobLeavesTheQueueAlthoughItsChunkStillRuns) {
+  const RequestId id = add_job();
+  deliver_messages();
+  cancel_dispatch(id);
+  run_step({id, 0, 100}, 100ms);
+  EXPECT_EQ(update_count_, 1);
+  EXPECT_THAT(agent_->take_cancellations(), ElementsAre(id));
+  EXPECT_EQ(agent_->get_queue_time(), 0s);
+}
+
+TEST_F(Prefill, RefusesARequestThatArrivesAfterItsCancellation) {
+  cancel_dispatch(1);
+  EXPECT_EQ(add_job(), 0);
+  proto::GatewayMessage message;
+  message.set_first_open_id(3);
+  send_message(message);
+  EXPECT_EQ(add_job(), 0);
+  EXPECT_NE(add_job(), 0);
+  const std::string stale_dispatch = create_dispatch();
+  disconnect_gateways();
+  connect_gateway();
+  EXPECT_FALSE(agent_->add_request({stale_dispatch, "", 1}));
+}
+
+TEST_F(Prefill, CancelsTheJobsOfASilentGateway) {
+  const RequestId id = add_job();
+  gateway_ = &connect_gateway();
+  add_job();
+  for (int index = 0; index < 6; ++index) {
+    world_.run_for(4s);
+    poll_load();
+  }
+  EXPECT_THAT(agent_->take_cancellations(), ElementsAre(id));
+  EXPECT_TRUE(gateways_.front().is_closed);
+}
+
+TEST_F(Prefill, SilenceOfAGatewayWithoutJobsDoesNotCancelItsNextJob) {
+  world_.run_for(5s);
+  add_job();
+  world_.run_for(3s);
+  EXPECT_FALSE(gateway_->is_closed);
+}
+
+TEST_F(Prefill, UpdateHandlerMayDestroyTheAgentOrBeEmpty) {
+  for (const Task& on_update : {Task(), Task([this] { agent_.reset(); })}) {
+    options_.agent.on_update = on_update;
+    start_agent(options_);
+    add_job();
+    cancel_dispatch(last_dispatch_id_);
+    EXPECT_EQ(gateway_->is_closed, on_update != nullptr);
+  }
+}
+
+TEST_F(Prefill, TellsOtherGatewaysOfLongJobsCachedPrefixesAndDraining) {
+  const Gateway& other = connect_gateway();
+  add_job({.token_count = 10});
+  deliver_messages();
+  EXPECT_EQ(other.messages.size(), 1);
+  add_job();
+  deliver_messages();
+  EXPECT_NEAR(other.messages.back().load().wait_us(), 1'010'000, 1);
+
+  const std::size_t message_count = gateway_->messages.size();
+  proto::GatewayMessage message;
+  message.add_cached_prefixes()->add_keys(42);
+  send_message(message);
+  EXPECT_EQ(other.messages.back().cached_prefixes_size(), 1);
+  EXPECT_EQ(gateway_->messages.size(), message_count);
+
+  agent_->start_drain();
+  deliver_messages();
+  EXPECT_TRUE(other.messages.back().load().is_draining());
+  EXPECT_NE(add_job(), 0);
+}
+
+TEST_F(Prefill, FinishedStepExplainsAbsentRequestsUntilTheEngineCouldTakeThemIn) {
+  const RequestId id = add_job();
+  run_step({id, 0, 500}, 500ms);
+  EXPECT_EQ(poll_load().step_age_us(), 500'000);
+  run_step({id, 500, 510}, 10ms);
+  EXPECT_EQ(poll_load().step_age_us(), 500'000);
+  world_.run_for(100ms);
+  EXPECT_EQ(poll_load().step_age_us(), 0);
+}
+
+TEST_F(Prefill, QueueTimeFollowsASlowDeviceButNotOneLateStep) {
+  const RequestId id = add_job();
+  run_step({id, 0, 10}, 240ms);
+  EXPECT_LT(agent_->get_queue_time(), 1500ms);
+  run_step({id, 10, 20}, 240ms);
+  EXPECT_GT(agent_->get_queue_time(), 5s);
+}
+
+}  // namespace
+}  // namespace kvhandoff::agent

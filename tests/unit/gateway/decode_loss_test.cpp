@@ -1,0 +1,236 @@
+// A decode instance that answers with an error, hangs or is lost.
+#include "unit/gateway/scripted_fleet.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+using testing::HasSubstr;
+
+class DecodeLoss : public ScriptedFleet {
+ protected:
+  void stall_instance() {
+    get_decode_call().instance.load.set_is_stalled(true);
+    world_.run_for(300ms);
+  }
+};
+
+TEST_F(DecodeLoss, StatusDecidesHowManyInstancesAreAsked) {
+  start_fleet(0, 8);
+  for (const auto& [status, call_count, client_status] :
+       std::vector<std::array<unsigned, 3>>{{400, 1, 400},
+                                            {422, 1, 422},
+                                            {404, 2, 404},
+                                            {302, 3, 503},
+                                            {408, 3, 503},
+                                            {500, 3, 503}}) {
+    const std::size_t old_count = decode_calls_.size();
+    start_request();
+    while (get_status() == 0) get_decode_call().send_response(status);
+    EXPECT_EQ(decode_calls_.size() - old_count, call_count) << status;
+    EXPECT_EQ(get_status(), client_status);
+  }
+}
+
+TEST_F(DecodeLoss, ClientErrorForAnAcceptedRequestIsAFailureOfTheInstance) {
+  start_fleet(1, 3);
+  start_generation();
+  get_decode_call().send_response(400);
+  get_decode_call().send_response(400);
+  EXPECT_EQ(decode_calls_.size(), 3);
+  start_generation();
+  get_decode_call().send_response(429);
+  EXPECT_EQ(decode_calls_.size(), 5);
+}
+
+TEST_F(DecodeLoss, RequestThatWasNotAcceptedDoesNotWaitForTheOnlyInstance) {
+  start_fleet(0, 1);
+  start_request();
+  decoders_[0].stop_api();
+  EXPECT_EQ(get_status(), 503);
+}
+
+TEST_F(DecodeLoss, TruncatedResponseIsGeneratedAgain) {
+  start_fleet(1, 2);
+  start_generation();
+  get_decode_call().send_event();
+  EXPECT_EQ(decode_calls_.size(), 1);
+  get_decode_call().instance.stop_api();
+  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_EQ(get_status(), 0);
+}
+
+TEST_F(DecodeLoss, RejectionInsideAStreamIsAStatusOnlyBeforeAnyOutput) {
+  start_fleet(1, 2);
+  for (const bool has_output : {false, true}) {
+    http::Exchange& exchange = start_generation(/*is_streaming=*/true);
+    if (has_output) get_decode_call().send_event();
+    get_decode_call().send_event(R"({"error":{"code":400,"message":"invalid"}})");
+    EXPECT_TRUE(exchange.is_complete());
+    EXPECT_EQ(get_status(), has_output ? 200 : 400);
+    EXPECT_THAT(exchange.get_response().body,
+                HasSubstr(has_output ? "generation_failed" : "invalid"));
+  }
+}
+
+TEST_F(DecodeLoss, StreamThatCannotResumeWaitsForItsStalledInstance) {
+  start_fleet(1, 2);
+  const http::Exchange& exchange = start_generation(/*is_streaming=*/true);
+  get_decode_call().send_event();
+  stall_instance();
+  world_.run_for(30s);
+  EXPECT_FALSE(exchange.is_complete());
+  world_.run_for(40s);
+  EXPECT_TRUE(exchange.is_complete());
+}
+
+TEST_F(DecodeLoss, RequestMovesOnceForAStallAndAlwaysForSilence) {
+  start_fleet(1, 6);
+  start_generation();
+  stall_instance();
+  get_decode_call().send_report(kArrived);
+  stall_instance();
+  EXPECT_EQ(decode_calls_.size(), 2);
+  for (int index = 0; index < 4; ++index) {
+    get_decode_call().instance.answers_polls = false;
+    world_.run_for(500ms);
+  }
+  EXPECT_EQ(decode_calls_.size(), 6);
+}
+
+TEST_F(DecodeLoss, RequestWithoutOutputMovesToAnotherFingerprintButNotToALastResort) {
+  start_fleet(1, 2);
+  decoders_[1].hello.set_fingerprint("new");
+  decoders_[1].load.set_is_stalled(true);
+  reconnect_instance(decoders_[1]);
+  start_generation();
+  stall_instance();
+  EXPECT_EQ(decode_calls_.size(), 1);
+  decoders_[1].load.set_is_stalled(false);
+  world_.run_for(1200ms);
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+TEST_F(DecodeLoss, OnlyInstanceGetsTheRequestAgainOnceItHasRestarted) {
+  start_fleet(1, 1);
+  start_generation();
+  get_decode_call().set_poll_answer("absent {}");
+  world_.run_for(3s);
+  EXPECT_EQ(decode_calls_.size(), 1);
+  reconnect_instance(decoders_[0]);
+  world_.run_for(1s);
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+TEST_F(DecodeLoss, ResetOfTheControlConnectionRestartsNoGeneration) {
+  start_fleet(1, 1);
+  start_generation(/*is_streaming=*/true);
+  reconnect_instance(decoders_[0]);
+  world_.run_for(3s);
+  EXPECT_TRUE(decode_calls_[0].is_open());
+}
+
+TEST_F(DecodeLoss, StreamWithoutOutputMovesAfterTheApiTimeout) {
+  start_fleet(1, 2);
+  start_generation(/*is_streaming=*/true);
+  world_.run_for(1s);
+  EXPECT_EQ(decode_calls_.size(), 1);
+  world_.run_for(1s);
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+TEST_F(DecodeLoss, MoveExtendsTheDeadlineOnlyOfAResponseThatWouldOtherwiseBeCut) {
+  start_fleet(0, 8);
+  // Returns the time that the second instance gets.
+  const auto move_request = [&](const std::vector<http::Header>& headers, bool has_first_token) {
+    start_request({.headers = headers});
+    get_decode_call().send_report(kArrived);
+    if (has_first_token) get_decode_call().send_report("first_token {}");
+    world_.run_for(8s);
+    get_decode_call().instance.stop_api();
+    decode_calls_.at(decode_calls_.size() - 2).instance.stop_agent();
+    get_decode_call().send_report(kArrived);
+    return 1us * get_assignment().first_token_timeout_us();
+  };
+  EXPECT_LT(move_request({}, false), 3s);
+  EXPECT_GT(move_request({}, true), 10s);
+  EXPECT_LT(move_request({{"X-Request-Timeout-Ms", "10000"}}, true), 3s);
+}
+
+TEST_F(DecodeLoss, ResponseThatIsNoStreamIsGeneratedAgainAtOnce) {
+  start_fleet(1, 2);
+  start_generation(/*is_streaming=*/true);
+  get_decode_call().send_response(200);
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+TEST_F(DecodeLoss, RequestThatIsSlowToArriveMovesOnceAndKeepsItsHandoff) {
+  start_fleet(1, 3);
+  start_request();
+  get_prefill_call().send_report(kArrived);
+  world_.run_for(1400ms);
+  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_EQ(prefill_calls_.size(), 1);
+}
+
+TEST_F(DecodeLoss, AdmittedRequestThatDisappearsStartsANewHandoff) {
+  start_fleet(1, 2);
+  start_handoff();
+  get_decode_call().set_poll_answer("absent {}");
+  ASSERT_TRUE(world_.run_until([&] { return decode_calls_.size() == 2; }, 2s));
+  world_.run_for({});
+  EXPECT_EQ(prefill_calls_.size(), 2);
+}
+
+TEST_F(DecodeLoss, AcceptedRequestThatWaitsForAnInstanceFailsAtItsDeadline) {
+  start_fleet(1, 1);
+  start_generation();
+  decoders_[0].process.kill();
+  world_.run_for(1min);
+  EXPECT_EQ(get_status(), 503);
+  EXPECT_THAT(exchanges_[0]->get_response().headers,
+              testing::Not(testing::Contains(testing::FieldsAre("X-KV-Path", testing::_))));
+}
+
+class ResumableStream : public ScriptedFleet {
+ protected:
+  /// The client has the text "aa", of two tokens, and a timeout of 1 s.
+  ResumableStream() {
+    start_fleet(0, 2);
+    start_request(
+        {.token_count = 1, .is_streaming = true, .headers = {{"X-Request-Timeout-Ms", "1000"}}});
+    report_arrival(0);
+    get_decode_call().send_report("first_token {}");
+    get_decode_call().send_event(
+        R"({"choices":[{"index":0,"text":"a","token_ids":[1],"prompt_token_ids":[1]}]})");
+    get_decode_call().send_event();
+  }
+  void report_arrival(int generated_count, int omitted_count = 0) {
+    get_decode_call().send_report(
+        fmt::format(R"(arrived {{generation_report: '{{"prompt_token_count":{0},"max_tokens":{1},)"
+                    R"("is_resumable":true,"sampling_digest":"","resumed_token_count":{2},)"
+                    R"("resumed_text_bytes":{2},"allows_early_token":false}}'}})",
+                    1 + generated_count, 100 - generated_count, generated_count - omitted_count));
+  }
+};
+
+TEST_F(ResumableStream, StaysWithASilentAgentWhileItsOutputFlows) {
+  get_decode_call().instance.answers_polls = false;
+  for (int index = 0; index < 20; ++index) {
+    world_.run_for(200ms);
+    get_decode_call().send_event();
+  }
+  EXPECT_EQ(decode_calls_.size(), 1);
+}
+
+TEST_F(ResumableStream, MovesAfterItsDeadlineAndRetriesWithACorrectedResumePoint) {
+  world_.run_for(1200ms);
+  get_decode_call().instance.stop_api();
+  world_.run_for(50ms);
+  report_arrival(2, /*omitted_count=*/1);
+  EXPECT_EQ(decode_calls_.size(), 3);
+  EXPECT_EQ(&get_decode_call().instance, &decode_calls_[1].instance);
+  EXPECT_FALSE(exchanges_[0]->is_complete());
+}
+
+}  // namespace
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,126 @@
+#include <numeric>
+
+#include "backends/fake/prefix_cache.h"
+#include "unit/model/engine_fixture.h"
+
+namespace kvhandoff::model {
+namespace {
+
+namespace json = boost::json;
+using namespace std::chrono_literals;
+
+std::vector<Token> create_prompt(std::size_t token_count, Token first_token = 0) {
+  std::vector<Token> prompt(token_count);
+  std::iota(prompt.begin(), prompt.end(), first_token);
+  return prompt;
+}
+
+json::object create_body(const std::vector<Token>& prompt) {
+  return {{"prompt", json::array(prompt.begin(), prompt.end())},
+          {"max_tokens", 4},
+          {"kv_transfer_params", json::object{{"do_remote_decode", true}}}};
+}
+
+class Engines : public EngineFixture {
+ protected:
+  void expect_text(const json::value& body, const std::vector<Token>& prompt) {
+    EXPECT_EQ(json::parse(run_decode(body).body).at_pointer("/choices/0/text"),
+              get_expected_text(prompt, 0, 4));
+  }
+
+  /// Returns the milliseconds that the prefill took.
+  double expect_transfer(const std::vector<Token>& prompt) {
+    const std::size_t transfer_count = log.count_events("first_token", "transfer");
+    const TimePoint start_time = world.get_time();
+    const json::value body = run_prefill(create_body(prompt));
+    const Duration prefill_time = world.get_time() - start_time;
+    expect_text(body, prompt);
+    EXPECT_EQ(log.count_events("first_token", "transfer"), transfer_count + 1);
+    return prefill_time / 1.0ms;
+  }
+};
+
+TEST_F(Engines, TensorParallelRanksShareThePrefillOfAnyPrompt) {
+  start_engines(4);
+  EXPECT_NEAR(expect_transfer(create_prompt(4000)), 4000 * 0.110 / 4, 2);
+  EXPECT_EQ(log.count_events("prefill_end"), 4);
+  // These have one block, and fewer blocks than ranks.
+  expect_transfer(create_prompt(1));
+  expect_transfer(create_prompt(60));
+}
+
+TEST_F(Engines, APausedRankHoldsUpItsInstance) {
+  start_engines(3);
+  nodes[2].process.pause();
+  world.schedule_task(200ms, [this] { nodes[2].process.resume(); });
+  EXPECT_GT(expect_transfer(create_prompt(1)), 200);
+}
+
+TEST_F(Engines, AResetBetweenRanksFailsOnlyTheRunningPrefill) {
+  start_engines(3);
+  const auto exchange = start_request(kPrefillPort, create_body(create_prompt(4000)));
+  world.run_for(20ms);
+  world.get_network().reset_connections(nodes[1].process.get_node(), Traffic::kControl);
+  EXPECT_EQ(wait_for_response(*exchange).status, 503);
+  world.run_for(1s);
+  expect_transfer(create_prompt(4000));
+}
+
+TEST_F(Engines, AHandoffOfAnotherPromptIsNotUsed) {
+  start_engines();
+  json::value body = run_prefill(create_body(create_prompt(100)));
+  body.at("prompt") = create_body(create_prompt(100, 1)).at("prompt");
+  expect_text(body, create_prompt(100, 1));
+  EXPECT_EQ(log.count_events("fallback", "content_mismatch"), 1);
+}
+
+TEST_F(Engines, APrefillWaitsForTheBlocksOfAnEarlierOne) {
+  start_engines();
+  const json::value first_body = run_prefill(create_body(create_prompt(3000)));
+  json::object body = create_body(create_prompt(3000, 1));
+  const auto exchange = start_request(kPrefillPort, body);
+  world.run_for(500ms);
+  EXPECT_EQ(log.count_events("prefill_start"), 1);
+  expect_text(first_body, create_prompt(3000));
+  body["kv_transfer_params"] =
+      json::parse(wait_for_response(*exchange).body).at("kv_transfer_params");
+  expect_text(body, create_prompt(3000, 1));
+  EXPECT_EQ(log.count_events("first_token", "transfer"), 2);
+}
+
+TEST_F(Engines, ADisconnectCancelsThePrefillOfEitherRole) {
+  start_engines();
+  for (const std::uint16_t port : {kPrefillPort, kDecodePort}) {
+    const EngineNode& node = nodes[port - kPrefillPort];
+    auto exchange = start_request(port, create_body(create_prompt(4000)));
+    world.run_for(50ms);
+    EXPECT_GT(node.get_gauge("pool_blocks_used"), 0);
+    exchange.reset();
+    world.run_for(50ms);
+    EXPECT_EQ(node.get_gauge("pool_blocks_used"), 0);
+  }
+}
+
+TEST_F(Engines, APrefixHitSavesTimeAndKeepsTheOutput) {
+  options.prefix_cache_tokens = 10'000;
+  start_engines();
+  EXPECT_NEAR(expect_transfer(create_prompt(3200)), 3200 * 0.110, 2);
+  EXPECT_NEAR(expect_transfer(create_prompt(3600)), 400 * 0.110, 2);
+  const TimePoint start_time = world.get_time();
+  expect_text(create_body(create_prompt(4000)), create_prompt(4000));
+  EXPECT_NEAR((log.find_events("first_token", "local_prefill").at(0).time - start_time) / 1.0ms,
+              400 * 0.110, 2);
+}
+
+TEST(PrefixCache, EvictsTheEndOfTheOldestPromptFirst) {
+  PrefixCache cache(160);
+  cache.add_prompt(create_prompt(96));
+  EXPECT_EQ(cache.count_cached_tokens(create_prompt(97)), 96);
+  EXPECT_EQ(cache.count_cached_tokens(create_prompt(96)), 80);
+  EXPECT_EQ(cache.count_cached_tokens(create_prompt(97, 16)), 0);
+  cache.add_prompt(create_prompt(112, 16));
+  EXPECT_EQ(cache.count_cached_tokens(create_prompt(97)), 48);
+}
+
+}  // namespace
+}  // namespace kvhandoff::model

@@ -31,6 +31,8 @@ _LOG_LEVELS = {
     ),
 }
 _ROUTINE_EVENTS = {"offer", "release", "transfer_start", "transfer_end"}
+# How long closing a node waits for its handlers, in seconds.
+_STOP_TIMEOUT = 2.0
 
 
 @dataclass(frozen=True)
@@ -42,6 +44,11 @@ class Metrics:
 
     event_counts: dict[tuple[str, str], int]
     byte_counts: dict[tuple[str, str], int]
+
+
+def wait_for_eventfd(descriptor: int) -> None:
+    # Unlike os.eventfd_read, os.read retries when a signal interrupts it.
+    os.read(descriptor, 8)
 
 
 def _log_event(event: Event) -> None:
@@ -76,11 +83,11 @@ class EventDispatcher:
         self._thread.start()
 
     def stop(self) -> None:
-        """Delivers the queued events first, unless a handler is the caller."""
+        """Waits up to `_STOP_TIMEOUT` for the queued events, unless a handler is the caller."""
         self._is_stopping = True
         self.queue.wake_reader()
         if threading.current_thread() is not self._thread:
-            self._thread.join()
+            self._thread.join(_STOP_TIMEOUT)
 
     def get_metrics(self) -> Metrics:
         rows = self.queue.get_metrics()
@@ -92,12 +99,12 @@ class EventDispatcher:
     def _run(self) -> None:
         is_last_batch = False
         while not is_last_batch:
-            os.eventfd_read(self.queue.get_descriptor())
+            wait_for_eventfd(self.queue.get_descriptor())
             is_last_batch = self._is_stopping
             for item in self.queue.pop_all():
                 try:
                     self._deliver_item(item)
-                except Exception:
+                except BaseException:  # SystemExit would end only this thread.
                     _logger.exception("a handler failed")
         self.queue.close_descriptor()
 

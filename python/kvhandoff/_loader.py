@@ -1,8 +1,8 @@
 """The decode side of a handoff."""
 
-import asyncio
-from collections.abc import Generator, Iterable, Sequence
-from typing import Any, Self
+from collections.abc import Coroutine, Generator, Iterable, Sequence
+from types import TracebackType
+from typing import Any, NoReturn, Self
 
 from kvhandoff import _native
 from kvhandoff._completion import Dispatcher, Operation
@@ -23,29 +23,39 @@ class FallbackError(Exception):
         self.reason = reason
 
 
-class Load(Operation[None]):
+class Load(Operation[None], Coroutine[Any, None, None]):
     """A transfer into the caller's memory, as `Loader.start_load` returns it.
 
     It is done when no I/O targets the destination any more. Waiting for it raises FallbackError
     unless every block arrived and was verified. It is cancelled when it exits as a context manager,
-    and when a task that awaits it is cancelled.
+    when an exception such as a task's cancellation interrupts a wait for it, and when it is
+    garbage-collected.
     """
 
-    _load_id: int
-
     def __init__(self, loader: "Loader", destination: _native.Blocks) -> None:
-        super().__init__(destination)
+        super().__init__(loader._dispatcher, destination)
         self._loader = loader
+        self._handle = _native.LoadHandle(self._completion)
 
     def cancel(self) -> None:
         """Abandons the load unless it has ended. The destination may be reused on return."""
+        self._handle.cancel_load()
         if not self.is_done():
-            self._loader._cancel_load(self._load_id)
-            self._outcome.result()
+            raise RuntimeError("Loader was created before fork()")
 
     def get_progress(self) -> _native.LoadProgress | None:
         """Returns how far the load is, or None if it has ended."""
-        return self._loader._get_progress(self._load_id)
+        return self._loader._get_progress(self._handle.get_load_id())
+
+    def wait(self, timeout: float | None = None) -> None:
+        """After `timeout` seconds, raises TimeoutError and continues to load."""
+        try:
+            if self._wait_until_done(timeout):
+                return self._get_result()
+        except BaseException:
+            self.cancel()
+            raise
+        raise TimeoutError(f"the load is not done after timeout={timeout} seconds")
 
     def __enter__(self) -> Self:
         return self
@@ -56,13 +66,40 @@ class Load(Operation[None]):
     def __await__(self) -> Generator[Any, None, None]:
         try:
             yield from super().__await__()
-        except asyncio.CancelledError:
+        except BaseException:
             self.cancel()
             raise
 
-    def _convert_outcome(self, outcome: str) -> None:
+    # With the next three methods, asyncio runs a load as a task's coroutine. It would otherwise
+    # wrap the load in one, which never enters `__await__` if it is cancelled before its first step.
+    # They keep no state, so several tasks can wait for one load.
+
+    def send(self, value: None) -> Any:
+        try:
+            return next(super().__await__())
+        except BaseException:
+            self.cancel()
+            raise
+
+    def throw(
+        self,
+        exception: type[BaseException] | BaseException,
+        value: object = None,
+        traceback: TracebackType | None = None,
+        /,
+    ) -> NoReturn:
+        self.cancel()
+        raise value if isinstance(value, BaseException) else exception
+
+    def close(self) -> None:
+        self.cancel()
+
+    def _abandon(self) -> None:
+        self._handle.cancel_load()
+
+    def _convert_outcome(self, outcome: str, detail: str) -> None:
         if outcome != "loaded":
-            raise FallbackError(outcome, self._detail)
+            raise FallbackError(outcome, detail)
 
 
 class Loader(Node[_native.Loader]):
@@ -117,9 +154,10 @@ class Loader(Node[_native.Loader]):
             stall_timeout=stall_timeout,
             receive_runtimes=receive_runtimes,
         )
-        super().__init__(_native.Loader(runtime, options, (watcher, receive_runtimes)), events)
+        native = _native.Loader(runtime, options, (watcher, receive_runtimes))
         self._watcher = watcher
-        self._dispatcher = Dispatcher()
+        self._dispatcher = Dispatcher(native)
+        super().__init__(native, events)
 
     def start_load(
         self,
@@ -146,14 +184,14 @@ class Loader(Node[_native.Loader]):
             content_digest=content_digest,
         )
         load = Load(self, destination)
-        with self._lock:
-            load._load_id = self._dispatcher.start_operation(
-                load,
-                lambda queue, operation_id: self._get_native().start_load(
-                    ticket, destination, options, queue, operation_id
-                ),
-            )
-        return load
+        try:
+            with self._lock:
+                self._dispatcher.register_operation(load)
+                load._handle.start_load(self._get_native(), ticket, destination, options)
+            return load
+        except BaseException:  # A signal handler can raise after the load has started.
+            self._dispatcher.abort_operation(load)
+            raise
 
     def check_domain(self, host: str, pod: str) -> str | None:
         """Returns the reason why a load from `pod` would be refused now, or None."""
@@ -205,14 +243,16 @@ class Loader(Node[_native.Loader]):
 
     def _get_progress(self, load_id: int) -> _native.LoadProgress | None:
         with self._lock:
-            return None if self._native is None else self._get_native().get_progress(load_id)
+            return None if self._is_closed else self._get_native().get_progress(load_id)
 
-    def _cancel_load(self, load_id: int) -> None:
-        with self._lock:
-            if self._native is not None:
-                self._get_native().cancel_load(load_id)
+    def _end_operations(self) -> None:
+        for load in self._dispatcher.get_operations():
+            load._abandon()
 
     def _shut_down(self) -> None:
         super()._shut_down()
         self._watcher = None
-        self._dispatcher.stop()
+
+    def _join_threads(self) -> None:
+        self._dispatcher.join_thread()
+        super()._join_threads()

@@ -34,6 +34,7 @@ class Node(Generic[NativeT]):
         # Dropping this reference destroys the native object, so no method stores another one, not
         # even in a local variable that a traceback could keep.
         self._native: NativeT | None = native
+        self._is_closed = False
         self._lock = threading.RLock()
         self._creator_pid = os.getpid()
         self._events = events
@@ -45,16 +46,20 @@ class Node(Generic[NativeT]):
         return self._events.get_metrics()
 
     def close(self) -> None:
-        """Ends all pending operations and stops the threads. Further calls do nothing."""
+        """Ends all pending operations and stops the threads. A signal handler may call it.
+
+        A further call only completes one that was interrupted.
+        """
         if os.getpid() != self._creator_pid:
             return
         with self._lock:
-            if self._native is None:
-                return
+            self._is_closed = True
+        # The steps that wait for other threads run without the lock, which those may need.
+        self._end_operations()
+        with self._lock:
             self._shut_down()
-            atexit.unregister(self.close)
-        # Without the lock, for which a handler may be waiting.
-        self._events.stop()
+        self._join_threads()
+        atexit.unregister(self.close)
 
     def __enter__(self) -> Self:
         return self
@@ -62,13 +67,19 @@ class Node(Generic[NativeT]):
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
+    def _end_operations(self) -> None:
+        """Precedes `_shut_down`, which destroys nothing while an interrupted call has `_native`."""
+
     def _shut_down(self) -> None:
         self._native = None
+
+    def _join_threads(self) -> None:
+        self._events.stop()
 
     def _get_native(self) -> NativeT:
         """Call it with `_lock` held."""
         if os.getpid() != self._creator_pid:
             raise RuntimeError(f"{type(self).__name__} was created before fork()")
-        if self._native is None:
+        if self._is_closed or self._native is None:
             raise RuntimeError(f"{type(self).__name__} is closed")
         return self._native

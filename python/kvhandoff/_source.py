@@ -15,18 +15,17 @@ class Offer(Operation[bool]):
     """One request's blocks, as `Source.create_offer` returns them.
 
     It is done when no consumer can read the blocks any more, and only then may they be reused. Its
-    result is whether a consumer received every byte. As a context manager, it is cancelled on exit
-    unless it is fully published.
+    result is whether a consumer received every byte. Unless it is fully published, it is cancelled
+    when it exits as a context manager and when it is garbage-collected.
     """
 
     ticket: _native.Ticket
 
     def __init__(self, source: "Source", blocks: _native.Blocks) -> None:
-        super().__init__(blocks)
+        super().__init__(source._dispatcher, blocks)
         self._source = source
-        self._lock = threading.RLock()
-        self._native: _native.Offer | None = None
-        self._is_cancelled = False
+        self._publish_lock = threading.RLock()
+        self._handle = _native.OfferHandle(self._completion)
 
     def publish(self, byte_count: int | None = None) -> None:
         """Declares the first `byte_count` bytes final, by default all, and checksums the new ones.
@@ -36,43 +35,30 @@ class Offer(Operation[bool]):
         offer is fully published or cancelled.
         """
         self._source.report_progress()
-        with self._lock:
-            if self._native is None:
-                return
-            total_bytes = self.ticket.total_bytes
-            self._native.publish(total_bytes if byte_count is None else byte_count)
-            if byte_count in (None, total_bytes):
-                self._native = None
+        with self._publish_lock:
+            self._handle.publish_bytes(
+                self.ticket.total_bytes if byte_count is None else byte_count
+            )
 
     def is_cancelled(self) -> bool:
         """Returns whether nobody will read the rest, so that prefill can stop."""
-        return self._is_cancelled
+        return self._completion.is_cancelled()
 
     def cancel(self) -> None:
         """Withdraws the offer, even if it is fully published. It becomes done later."""
         self._source._cancel_offer(self.ticket)
-        self._withdraw_if_incomplete()
+        self._abandon()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception_info: object) -> None:
-        self._withdraw_if_incomplete()
+        self._abandon()
 
-    def _withdraw_if_incomplete(self) -> None:
-        with self._lock:
-            if self._native is not None:
-                self._is_cancelled = True
-                self._native = None
+    def _abandon(self) -> None:
+        self._handle.withdraw_if_incomplete()
 
-    def _handle_outcome(self, outcome: str) -> None:
-        if outcome == "cancelled":
-            self._is_cancelled = True
-            self._withdraw_if_incomplete()
-        else:
-            super()._handle_outcome(outcome)
-
-    def _convert_outcome(self, outcome: str) -> bool:
+    def _convert_outcome(self, outcome: str, detail: str) -> bool:
         return outcome == "delivered"
 
 
@@ -127,8 +113,9 @@ class Source(Node[_native.Source]):
             borrow_caller_memory=borrow_caller_memory,
         )
         runtime = _native.Runtime(transport, list(cpu_affinity), events.queue)
-        super().__init__(_native.Source(runtime, options), events)
-        self._dispatcher = Dispatcher()
+        native = _native.Source(runtime, options)
+        self._dispatcher = Dispatcher(native)
+        super().__init__(native, events)
         self.endpoint = self._get_native().get_endpoint()
         self.address = self.endpoint.address
 
@@ -149,21 +136,23 @@ class Source(Node[_native.Source]):
         if isinstance(request_id, _native.Ticket) and (attempt or content_digest):
             raise ValueError("a ticket already has its attempt and content_digest")
         offer = Offer(self, blocks)
-
-        def start_native(queue: _native.CompletionQueue, operation_id: int) -> None:
-            if isinstance(request_id, _native.Ticket):
-                offer._native = self._get_native().create_offer_for_ticket(
-                    request_id, blocks, queue, operation_id
-                )
-            else:
-                offer._native = self._get_native().create_offer(
-                    request_id, attempt, content_digest, blocks, queue, operation_id
-                )
-            offer.ticket = offer._native.get_ticket()
-
-        with self._lock, offer._lock:
-            self._dispatcher.start_operation(offer, start_native)
-        return offer
+        try:
+            with self._lock:
+                self._dispatcher.register_operation(offer)
+                if isinstance(request_id, _native.Ticket):
+                    offer.ticket = offer._handle.create_offer_for_ticket(
+                        self._get_native(), request_id, blocks
+                    )
+                else:
+                    offer.ticket = offer._handle.create_offer(
+                        self._get_native(), request_id, attempt, content_digest, blocks
+                    )
+                if self._is_closed:  # By a signal handler, during this call.
+                    offer._abandon()
+            return offer
+        except BaseException:  # A signal handler can raise after the offer was created.
+            self._dispatcher.abort_operation(offer)
+            raise
 
     def report_progress(self) -> None:
         """Says that the engine's compute has advanced, so loads that wait for it go on waiting.
@@ -172,7 +161,7 @@ class Source(Node[_native.Source]):
         after `close`.
         """
         with self._lock:
-            if self._native is not None:
+            if not self._is_closed:
                 self._get_native().report_progress()
 
     def set_pending_work(self, has_pending_work: bool) -> None:
@@ -212,12 +201,16 @@ class Source(Node[_native.Source]):
 
     def _cancel_offer(self, ticket: _native.Ticket) -> None:
         with self._lock:
-            if self._native is not None:
+            if not self._is_closed:
                 self._get_native().cancel_offer(ticket)
 
-    def _shut_down(self) -> None:
+    def _end_operations(self) -> None:
         for offer in self._dispatcher.get_operations():
             assert isinstance(offer, Offer)
-            offer._withdraw_if_incomplete()
-        super()._shut_down()
-        self._dispatcher.stop()
+            # A `publish` on another thread would keep the native source alive.
+            with offer._publish_lock:
+                offer._abandon()
+
+    def _join_threads(self) -> None:
+        self._dispatcher.join_thread()
+        super()._join_threads()

@@ -1,7 +1,7 @@
 // The parts of the module kvhandoff._native. python/kvhandoff wraps them in the public API.
 //
-// No Python object ever reaches an I/O thread, so none waits for the GIL: callbacks only push onto
-// a queue, and the Python layer keeps each buffer alive until it pops that completion.
+// No Python object ever reaches an I/O thread, so none waits for the GIL: callbacks only set a
+// `Completion`, and the Python layer keeps each buffer alive until that has its outcome.
 #pragma once
 
 #include <unistd.h>

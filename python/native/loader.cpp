@@ -8,18 +8,47 @@
 namespace kvhandoff::python {
 namespace {
 
-/// Pushes "loaded" or the fallback reason, exactly once.
-LoadId start_load(Loader& loader, const Ticket& ticket, const ExportedBlocks& destination,
-                  const LoadOptions& options, const std::shared_ptr<CompletionQueue>& queue,
-                  std::uint64_t operation_id) {
-  destination.validate_as_destination();
-  return loader.start_load(
-      ticket, destination.create_list(), options, [queue, operation_id](const LoadResult& result) {
-        queue->push(operation_id,
-                    result.fallback_reason ? to_string(*result.fallback_reason) : "loaded",
-                    result.detail);
-      });
-}
+/// The caller's part of a load. Destroying it cancels the load, because nobody could learn when the
+/// destination is free.
+class LoadHandle {
+ public:
+  explicit LoadHandle(std::shared_ptr<Completion> completion)
+      : completion_(std::move(completion)) {}
+  LoadHandle(const LoadHandle&) = delete;
+  LoadHandle& operator=(const LoadHandle&) = delete;
+  ~LoadHandle() { cancel_load(); }
+
+  /// The outcome is "loaded" or the fallback reason.
+  void start_load(Loader& loader, const Ticket& ticket, const ExportedBlocks& destination,
+                  const LoadOptions& options) {
+    destination.validate_as_destination();
+    loader_ = &loader;
+    load_id_ = loader.start_load(ticket, destination.create_list(), options,
+                                 [completion = completion_](const LoadResult& result) {
+                                   const auto& reason = result.fallback_reason;
+                                   completion->set_outcome(reason ? to_string(*reason) : "loaded",
+                                                           result.detail);
+                                 });
+    completion_->mark_started();
+  }
+
+  [[nodiscard]] LoadId get_load_id() const { return load_id_; }
+
+  /// Returns when no I/O targets the destination. It keeps the GIL, so that no other thread
+  /// destroys the loader meanwhile. A loader that was destroyed earlier has set the outcome.
+  void cancel_load() {
+    if (!completion_->is_started() || completion_->has_outcome()) return;
+    if (getpid() != creator_pid_) return;
+    loader_->cancel_load(load_id_);
+    completion_->wait_for_outcome();
+  }
+
+ private:
+  std::shared_ptr<Completion> completion_;
+  pid_t creator_pid_ = getpid();
+  Loader* loader_ = nullptr;
+  LoadId load_id_ = 0;
+};
 
 using ProgressState =
     std::tuple<std::size_t, std::size_t, std::size_t, Duration, std::optional<Duration>>;
@@ -84,6 +113,12 @@ void bind_loader(py::module_& module) {
       .def("__enter__", [](const py::object& self) { return self; })
       .def("__exit__", [](HoldHandle& self, const py::args& /*exception*/) { self.hold.reset(); });
 
+  ThreadedClass<LoadHandle>(module, "LoadHandle")
+      .def(py::init<std::shared_ptr<Completion>>())
+      .def("start_load", &LoadHandle::start_load, ReleaseGil())
+      .def("get_load_id", &LoadHandle::get_load_id)
+      .def("cancel_load", &LoadHandle::cancel_load);
+
   // The last argument holds the objects that `options` points to, which outlive the loader.
   const auto create_loader = [](Runtime& runtime, const LoaderOptions& options,
                                 const py::tuple& /*dependencies*/) {
@@ -91,10 +126,6 @@ void bind_loader(py::module_& module) {
   };
   ThreadedClass<Loader>(module, "Loader")
       .def(py::init(create_loader), py::keep_alive<1, 2>(), py::keep_alive<1, 4>())
-      .def("start_load", &start_load, ReleaseGil())
-      .def(
-          "cancel_load", [](Loader& self, LoadId load_id) { self.cancel_load(load_id); },
-          ReleaseGil())
       .def("get_progress", &Loader::get_progress, ReleaseGil())
       .def(
           "hold_offer",

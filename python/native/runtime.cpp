@@ -23,13 +23,23 @@ void bind_runtime(py::module_& module) {
   ThreadedClass<Runtime>(module, "Runtime").def(py::init(&start_runtime));
 
   py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")
-      .def(py::init<int>())
-      .def("pop_all", [](CompletionQueue& self) {
-        py::list completions;
-        for (const auto& [operation_id, outcome, detail] : self.pop_all()) {
-          completions.append(py::make_tuple(operation_id, outcome, decode_text(detail)));
-        }
-        return completions;
+      .def(py::init())
+      .def("get_descriptor", &CompletionQueue::get_descriptor)
+      .def("mark_finished", [](CompletionQueue& self,
+                               const py::handle& /*weak_reference*/) { self.mark_finished(); })
+      .def("is_finished", &CompletionQueue::is_finished)
+      .def("close_descriptor", &CompletionQueue::close_descriptor)
+      .def("pop_all", &CompletionQueue::pop_all);
+
+  py::class_<Completion, std::shared_ptr<Completion>>(module, "Completion")
+      .def(py::init<std::shared_ptr<CompletionQueue>, std::uint64_t>())
+      .def("get_operation_id", &Completion::get_operation_id)
+      .def("is_started", &Completion::is_started)
+      .def("is_cancelled", &Completion::is_cancelled)
+      .def("has_outcome", &Completion::has_outcome)
+      .def("get_outcome", [](const Completion& self) {
+        const auto& [name, detail] = self.get_outcome();
+        return py::make_tuple(name, decode_text(detail));
       });
 }
 

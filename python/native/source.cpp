@@ -8,42 +8,92 @@
 namespace kvhandoff::python {
 namespace {
 
-/// They push "cancelled" at most once, and then "delivered" or "undelivered".
-OfferCallbacks create_callbacks(const std::shared_ptr<CompletionQueue>& queue,
-                                std::uint64_t operation_id) {
-  return {.on_cancelled = [queue, operation_id] { queue->push(operation_id, "cancelled"); },
-          .on_released =
-              [queue, operation_id](bool delivered) {
-                queue->push(operation_id, delivered ? "delivered" : "undelivered");
-              }};
-}
+/// The producer's part of an offer. Destroying it withdraws an offer that is not fully published.
+/// Every function needs the GIL.
+class OfferHandle {
+ public:
+  explicit OfferHandle(std::shared_ptr<Completion> completion)
+      : completion_(std::move(completion)) {}
 
-Offer* attach_blocks(Offer offer, const ExportedBlocks& blocks) {
-  offer.attach(blocks.create_list());
-  return new Offer(std::move(offer));
-}
-
-Offer* create_offer(Source& source, std::string request_id, std::uint32_t attempt,
-                    std::string content_digest, const ExportedBlocks& blocks,
-                    const std::shared_ptr<CompletionQueue>& queue, std::uint64_t operation_id) {
-  return attach_blocks(
-      source.create_offer(std::move(request_id), attempt, blocks.get_layout(),
-                          create_callbacks(queue, operation_id), std::move(content_digest)),
-      blocks);
-}
-
-Offer* create_offer_for_ticket(Source& source, const Ticket& ticket, const ExportedBlocks& blocks,
-                               const std::shared_ptr<CompletionQueue>& queue,
-                               std::uint64_t operation_id) {
-  const BlockLayout& layout = blocks.get_layout();
-  if (layout != ticket.layout) {
-    throw std::invalid_argument(
-        fmt::format("blocks holds {} bytes in blocks of {}, but the ticket has {} in blocks of {}",
-                    layout.total_bytes, layout.block_bytes, ticket.layout.total_bytes,
-                    ticket.layout.block_bytes));
+  Ticket create_offer(const py::object& source, std::string request_id, std::uint32_t attempt,
+                      std::string content_digest, const ExportedBlocks& blocks) {
+    return start_offer(source, blocks, [&](Source& native_source) {
+      return native_source.create_offer(std::move(request_id), attempt, blocks.get_layout(),
+                                        create_callbacks(), std::move(content_digest));
+    });
   }
-  return attach_blocks(source.create_offer(ticket, create_callbacks(queue, operation_id)), blocks);
-}
+
+  Ticket create_offer_for_ticket(const py::object& source, const Ticket& ticket,
+                                 const ExportedBlocks& blocks) {
+    const BlockLayout& layout = blocks.get_layout();
+    if (layout != ticket.layout) {
+      throw std::invalid_argument(fmt::format(
+          "blocks holds {} bytes in blocks of {}, but the ticket has {} in blocks of {}",
+          layout.total_bytes, layout.block_bytes, ticket.layout.total_bytes,
+          ticket.layout.block_bytes));
+    }
+    return start_offer(source, blocks, [&](Source& native_source) {
+      return native_source.create_offer(ticket, create_callbacks());
+    });
+  }
+
+  /// One thread at a time may call it. It does nothing after the last byte or a withdrawal.
+  void publish_bytes(std::size_t byte_count) {
+    const std::shared_ptr<Producer> producer = producer_;
+    if (!producer) return;
+    const bool is_last = byte_count == producer->offer.get_ticket().layout.total_bytes;
+    {
+      const py::gil_scoped_release release;
+      producer->offer.publish(byte_count);
+    }
+    if (is_last) producer_.reset();
+  }
+
+  /// Any thread may call it, also during `publish_bytes`.
+  void withdraw_if_incomplete() {
+    if (!producer_ || getpid() != creator_pid_) return;
+    completion_->mark_cancelled();
+    producer_.reset();
+  }
+
+ private:
+  struct Producer {
+    /// Declared first, because the offer must not outlive it.
+    py::object source;
+    Offer offer;
+  };
+
+  /// The outcome is "delivered" or "undelivered".
+  [[nodiscard]] OfferCallbacks create_callbacks() const {
+    return {.on_cancelled = [completion = completion_] { completion->mark_cancelled(); },
+            .on_released =
+                [completion = completion_](bool delivered) {
+                  completion->set_outcome(delivered ? "delivered" : "undelivered");
+                }};
+  }
+
+  Ticket start_offer(const py::object& source, const ExportedBlocks& blocks,
+                     const std::function<Offer(Source&)>& create_native_offer) {
+    auto& native_source = source.cast<Source&>();
+    Offer offer = [&] {
+      const py::gil_scoped_release release;
+      Offer created = create_native_offer(native_source);
+      completion_->mark_started();
+      created.attach(blocks.create_list());
+      return created;
+    }();
+    Ticket ticket = offer.get_ticket();
+    // The notification of an earlier cancellation may have found no producer to withdraw.
+    if (!completion_->is_cancelled()) {
+      producer_ = std::make_shared<Producer>(Producer{source, std::move(offer)});
+    }
+    return ticket;
+  }
+
+  std::shared_ptr<Completion> completion_;
+  pid_t creator_pid_ = getpid();
+  std::shared_ptr<Producer> producer_;
+};
 
 }  // namespace
 
@@ -64,15 +114,15 @@ void bind_source(py::module_& module) {
       .def_readwrite("window_bytes", &SourceOptions::window_bytes)
       .def_readwrite("borrow_caller_memory", &SourceOptions::borrow_caller_memory);
 
-  ThreadedClass<Offer>(module, "Offer")
-      .def("get_ticket", &Offer::get_ticket, py::return_value_policy::copy)
-      .def("publish", &Offer::publish, ReleaseGil());
+  ThreadedClass<OfferHandle>(module, "OfferHandle")
+      .def(py::init<std::shared_ptr<Completion>>())
+      .def("create_offer", &OfferHandle::create_offer)
+      .def("create_offer_for_ticket", &OfferHandle::create_offer_for_ticket)
+      .def("publish_bytes", &OfferHandle::publish_bytes)
+      .def("withdraw_if_incomplete", &OfferHandle::withdraw_if_incomplete);
 
   ThreadedClass<Source>(module, "Source")
       .def(py::init<Runtime&, SourceOptions>(), py::keep_alive<1, 2>())
-      .def("create_offer", &create_offer, py::keep_alive<0, 1>(), ReleaseGil())
-      .def("create_offer_for_ticket", &create_offer_for_ticket, py::keep_alive<0, 1>(),
-           ReleaseGil())
       .def("report_progress", &Source::report_progress)
       .def("set_pending_work", &Source::set_pending_work)
       .def("set_progress_timeout", &Source::set_progress_timeout, ReleaseGil())

@@ -9,6 +9,11 @@ TOTAL_BYTES = 10 * BLOCK_BYTES + 123
 TIMEOUT = 10
 
 
+def create_loader(**options):
+    """Returns a loader that no scheduling delay makes fall back, for tests of other behavior."""
+    return kvhandoff.Loader(silence_timeout=TIMEOUT, stall_timeout=TIMEOUT, **options)
+
+
 def create_payload(seed=0):
     return random.Random(seed).randbytes(TOTAL_BYTES)
 

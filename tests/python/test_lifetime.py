@@ -16,13 +16,14 @@ def test_buffers_live_until_their_operations_are_done(source, loader):
     payload, destination = np.ones(TOTAL_BYTES, np.uint8), np.zeros(TOTAL_BYTES, np.uint8)
     references = [weakref.ref(payload), weakref.ref(destination)]
     offer = source.create_offer("request", wrap_buffer(payload))
-    loader.start_load(offer.ticket, wrap_buffer(destination))
+    load = loader.start_load(offer.ticket, wrap_buffer(destination))
     del payload, destination
     gc.collect()
     assert all(reference() is not None for reference in references)
 
     offer.publish()
     wait_until(lambda: all(reference() is None for reference in references))
+    load.wait(0)
 
 
 def test_destination_cannot_be_resized_during_a_load(source, loader):

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cerrno>
+#include <cstdlib>
 #include <system_error>
 
 namespace kvhandoff::os {
@@ -36,14 +37,43 @@ std::string read_file(const std::filesystem::path& path, std::size_t max_bytes) 
 }
 
 void replace_file(const std::filesystem::path& path, std::string_view content) {
-  const std::filesystem::path temporary_path = path.string() + ".tmp";
-  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
-  const std::string description = "cannot write " + temporary_path.string();
-  while (!content.empty()) {
-    content.remove_prefix(static_cast<std::size_t>(check_system_call(
-        static_cast<int>(::write(file.get(), content.data(), content.size())), description)));
+  write_replacement(path, [&](const std::filesystem::path& temporary_path) {
+    const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
+    const std::string description = "cannot write " + path.string();
+    while (!content.empty()) {
+      content.remove_prefix(static_cast<std::size_t>(check_system_call(
+          static_cast<int>(::write(file.get(), content.data(), content.size())), description)));
+    }
+  });
+}
+
+void write_replacement(const std::filesystem::path& path,
+                       const std::function<void(const std::filesystem::path&)>& write_content) {
+  const std::filesystem::path temporary_path =
+      path.string() + ".kvhandoff-" + std::to_string(::getpid());
+  try {
+    write_content(temporary_path);
+    std::filesystem::rename(temporary_path, path);
+  } catch (...) {
+    std::error_code ignored;
+    std::filesystem::remove(temporary_path, ignored);
+    throw;
   }
-  std::filesystem::rename(temporary_path, path);
+}
+
+void sync_file(const std::filesystem::path& path) {
+  check_system_call(::fdatasync(open_file(path, O_RDONLY).get()), "cannot write " + path.string());
+}
+
+std::filesystem::path create_unique_directory(const std::filesystem::path& prefix) {
+  std::string path = prefix.string() + "XXXXXX";
+  const std::string description = "cannot create " + path;
+  check_system_call(::mkdtemp(path.data()) == nullptr ? -1 : 0, description);
+  return path;
+}
+
+std::filesystem::path get_descriptor_path(const FileDescriptor& file) {
+  return "/proc/self/fd/" + std::to_string(file.get());
 }
 
 }  // namespace kvhandoff::os

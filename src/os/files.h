@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -20,5 +21,15 @@ int check_system_call(int result, const std::string& description);
                                     std::size_t max_bytes = std::size_t{64} << 20);
 /// A reader sees either the old or the new content.
 void replace_file(const std::filesystem::path& path, std::string_view content);
+/// Calls `write_content` with a temporary path, and renames that file to `path`. If it throws,
+/// `path` is unchanged.
+void write_replacement(const std::filesystem::path& path,
+                       const std::function<void(const std::filesystem::path&)>& write_content);
+/// Waits until the file's content is on its disk.
+void sync_file(const std::filesystem::path& path);
+/// Creates a directory whose path is `prefix` and a random suffix.
+[[nodiscard]] std::filesystem::path create_unique_directory(const std::filesystem::path& prefix);
+/// A path that names the open file even after it is renamed. It is valid only in this process.
+[[nodiscard]] std::filesystem::path get_descriptor_path(const FileDescriptor& file);
 
 }  // namespace kvhandoff::os

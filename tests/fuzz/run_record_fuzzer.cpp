@@ -17,6 +17,7 @@ void kvhandoff::fuzz::fuzz_input(std::string_view input) {
     require_invariant(!check::format_result(check::check_record(*record)).empty(),
                       "a readable record has a report");
   }
-  try_parse<std::runtime_error>(
-      [&] { return check::merge_event_files(path, {path / "events.jsonl"}); });
+  try_parse<std::runtime_error>([&] {
+    return check::merge_event_files(path, {path / "events.jsonl"}, path / "events.jsonl");
+  });
 }

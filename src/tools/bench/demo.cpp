@@ -2,10 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <cerrno>
-#include <cstdlib>
-#include <system_error>
-
+#include "os/files.h"
 #include "tools/bench/json_fields.h"
 #include "tools/bench/local_run.h"
 #include "tools/bench/report.h"
@@ -21,14 +18,6 @@ constexpr std::string_view kScenario = R"({
               "mean_output_length": 20},
   "faults": [{"at_ms": 3000, "action": "pause", "target": "pod/1", "duration_ms": 3000}]
 })";
-
-std::filesystem::path create_temporary_directory() {
-  std::string path = std::filesystem::temp_directory_path() / "kvhandoff-demo-XXXXXX";
-  if (mkdtemp(path.data()) == nullptr) {
-    throw std::system_error(errno, std::generic_category(), "cannot create " + path);
-  }
-  return path;
-}
 
 std::string describe_outcome(const boost::json::value& figures) {
   const auto get_figure = [&](std::string_view pointer) {
@@ -52,10 +41,14 @@ std::string describe_outcome(const boost::json::value& figures) {
 }  // namespace
 
 bool run_demo(std::filesystem::path output_directory) {
-  if (output_directory.empty()) output_directory = create_temporary_directory();
+  if (output_directory.empty()) {
+    output_directory =
+        os::create_unique_directory(std::filesystem::temp_directory_path() / "kvhandoff-demo-");
+  }
+  const OutputDirectory directory(output_directory);
   const Scenario scenario = build_scenario(parse_json(kScenario), {});
-  const check::Record record = run_local_scenario(scenario, output_directory);
-  const Report report = write_reports(record, output_directory, std::nullopt);
+  const check::Record record = run_local_scenario(scenario, directory);
+  const Report report = write_reports(record, directory, std::nullopt);
   if (report.violation_count > 0) fmt::print("\n{}", format_summary(report));
   fmt::print("\n{}Report: {}\n", describe_outcome(report.figures),
              std::filesystem::absolute(output_directory / "report.html").string());

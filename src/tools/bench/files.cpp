@@ -12,9 +12,14 @@ namespace json = boost::json;
 
 void write_file(const std::filesystem::path& path,
                 const std::function<void(std::ostream&)>& write_content) {
-  std::ofstream file(path, std::ios::binary);
-  if (file) write_content(file);
-  if (!file.flush()) throw std::system_error(os::get_last_error(), "cannot write " + path.string());
+  os::write_replacement(path, [&](const std::filesystem::path& temporary_path) {
+    std::ofstream file(temporary_path, std::ios::binary);
+    if (file) write_content(file);
+    if (!file.flush()) {
+      throw std::system_error(os::get_last_error(), "cannot write " + path.string());
+    }
+    os::sync_file(temporary_path);
+  });
 }
 
 void write_json_file(const std::filesystem::path& path, const json::value& value) {

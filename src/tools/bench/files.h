@@ -12,7 +12,7 @@
 
 namespace kvhandoff::bench {
 
-/// Replaces the file with what `write_content` writes.
+/// Replaces the file with what `write_content` writes, or leaves it unchanged on an error.
 void write_file(const std::filesystem::path& path,
                 const std::function<void(std::ostream&)>& write_content);
 

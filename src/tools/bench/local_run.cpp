@@ -49,11 +49,12 @@ void warn_about_descriptor_limit(const Scenario& scenario) {
 /// The part of a run in which the cluster exists.
 class LocalRun {
  public:
-  LocalRun(const Scenario& scenario, const std::filesystem::path& directory)
+  LocalRun(const Scenario& scenario, const std::filesystem::path& directory,
+           const std::filesystem::path& run_directory)
       : scenario_(scenario),
         directory_(directory),
         launcher_({.settings = scenario.settings,
-                   .run_directory = directory / "cluster",
+                   .run_directory = run_directory,
                    .enable_fault_injection = true}),
         sample_file_(directory / "samples.jsonl") {}
 
@@ -152,26 +153,29 @@ class LocalRun {
 }  // namespace
 
 check::Record run_local_scenario(const Scenario& scenario,
-                                 const std::filesystem::path& output_directory) {
+                                 const OutputDirectory& output_directory) {
   warn_about_descriptor_limit(scenario);
-  prepare_output_directory(output_directory);
+  StagedRecord staged_record(output_directory);
   const cluster::Settings& settings = scenario.settings;
   const LoadPlan plan{.trace = scenario.trace,
                       .gateway_count = settings.gateways,
                       .gateway_outages = list_gateway_outages(scenario.faults, settings),
                       .api_key = cluster::read_api_key(settings),
-                      .output_directory = output_directory};
+                      .output_directory = staged_record.get_path()};
   LoadGenerator load(plan);
   std::vector<std::filesystem::path> event_files;
   {
     const os::ScopedSignalMask interrupt_guard = defer_interrupts();
     print_progress(fmt::format("Starting {} pods of {} ranks and {} decode workers", settings.pods,
                                settings.ranks_per_pod, settings.decode_workers));
-    event_files = LocalRun(scenario, output_directory).run_scenario(load);
+    event_files =
+        LocalRun(scenario, staged_record.get_path(), output_directory.get_path() / "cluster")
+            .run_scenario(load);
   }
   print_progress("Checking every output against the reference model");
   write_requests(plan, settings.get_model_options(), load.get_responses());
-  return check::merge_event_files(output_directory, event_files);
+  staged_record.commit();
+  return import_events(output_directory, event_files);
 }
 
 }  // namespace kvhandoff::bench

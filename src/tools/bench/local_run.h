@@ -1,7 +1,6 @@
 #pragma once
 
-#include <filesystem>
-
+#include "tools/bench/output_directory.h"
 #include "tools/bench/scenario.h"
 #include "tools/check/record.h"
 
@@ -10,6 +9,6 @@ namespace kvhandoff::bench {
 /// Starts the scenario's cluster, sends its traffic, injects its faults, stops the cluster and
 /// writes the record. Call it while the process has one thread. Throws `Interrupted` on SIGINT.
 [[nodiscard]] check::Record run_local_scenario(const Scenario& scenario,
-                                               const std::filesystem::path& output_directory);
+                                               const OutputDirectory& output_directory);
 
 }  // namespace kvhandoff::bench

@@ -8,7 +8,6 @@
 #include "tools/bench/files.h"
 #include "tools/bench/json_format.h"
 #include "tools/bench/output_check.h"
-#include "tools/bench/token_gaps.h"
 #include "tools/telemetry/telemetry.h"
 
 namespace kvhandoff::bench {
@@ -67,15 +66,6 @@ json::object describe_fault(const AppliedFault& applied, std::optional<double> e
 
 }  // namespace
 
-void prepare_output_directory(const std::filesystem::path& directory) {
-  std::filesystem::create_directories(directory);
-  for (const char* name : {"run.json", "requests.jsonl", "events.jsonl", "faults.jsonl",
-                           "samples.jsonl", "final_state.json", "report.json", "report.html"}) {
-    std::filesystem::remove(directory / name);
-  }
-  std::filesystem::remove(directory / kTokenGapFileName);
-}
-
 void write_run_info(const std::filesystem::path& directory, const Scenario& scenario,
                     const RunTimes& times) {
   json::object settings = cluster::to_json(scenario.settings);
@@ -115,6 +105,16 @@ void write_faults(const std::filesystem::path& directory, std::span<const Applie
       file << format_json(describe_fault(faults[index], end_ms, settings)) << '\n';
     }
   });
+}
+
+check::Record import_events(const OutputDirectory& directory,
+                            const std::vector<std::filesystem::path>& event_files) {
+  check::Record record;
+  os::write_replacement(directory.get_replaceable_path("events.jsonl"), [&](const auto& path) {
+    record = check::merge_event_files(directory.get_path(), event_files, path);
+    os::sync_file(path);
+  });
+  return record;
 }
 
 }  // namespace kvhandoff::bench

@@ -1,4 +1,4 @@
-// Writes the files of docs/run-record.md that do not come from the nodes' event files.
+// Writes the files of docs/run-record.md.
 #pragma once
 
 #include <filesystem>
@@ -6,9 +6,11 @@
 
 #include "tools/bench/fault_plan.h"
 #include "tools/bench/load_plan.h"
+#include "tools/bench/output_directory.h"
 #include "tools/bench/response.h"
 #include "tools/bench/run_clock.h"
 #include "tools/bench/scenario.h"
+#include "tools/check/record.h"
 
 namespace kvhandoff::bench {
 
@@ -17,9 +19,6 @@ struct RunTimes {
   double ready_ms = 0;
   double end_ms = 0;
 };
-
-/// Creates the directory, and removes the record and reports of an earlier run from it.
-void prepare_output_directory(const std::filesystem::path& directory);
 
 void write_run_info(const std::filesystem::path& directory, const Scenario& scenario,
                     const RunTimes& times);
@@ -31,5 +30,9 @@ void write_requests(const LoadPlan& plan, const model::ModelOptions& model,
 /// `faults` is sorted by time.
 void write_faults(const std::filesystem::path& directory, std::span<const AppliedFault> faults,
                   const cluster::Settings& settings);
+
+/// Writes events.jsonl with `check::merge_event_files`, and returns the whole record.
+[[nodiscard]] check::Record import_events(const OutputDirectory& directory,
+                                          const std::vector<std::filesystem::path>& event_files);
 
 }  // namespace kvhandoff::bench

@@ -45,19 +45,19 @@ Address parse_gateway_url(std::string_view url) {
 }
 
 check::Record run_remote_scenario(const Scenario& scenario, std::span<const Address> gateways,
-                                  const std::filesystem::path& output_directory) {
+                                  const OutputDirectory& output_directory) {
   if (!scenario.faults.empty()) {
     throw std::invalid_argument(
         "the scenario has faults, which cannot be injected through --gateway; pass --no-faults, "
         "inject them yourself and give their times to `kvhandoff report --faults`");
   }
-  prepare_output_directory(output_directory);
+  StagedRecord staged_record(output_directory);
   // The nodes' event files may also hold the requests of other runs.
   const LoadPlan plan{.trace = scenario.trace,
                       .gateway_count = gateways.size(),
                       .request_id_prefix = fmt::format("run-{:08x}-", std::random_device()()),
                       .api_key = cluster::read_api_key(scenario.settings),
-                      .output_directory = output_directory};
+                      .output_directory = staged_record.get_path()};
   LoadGenerator load(plan);
   RunTimes times{.clock = load.start(gateways)};
   {
@@ -65,16 +65,24 @@ check::Record run_remote_scenario(const Scenario& scenario, std::span<const Addr
     wait_for_load(load, times.clock, scenario.traffic_end_ms);
   }
   times.end_ms = times.clock.get_now_ms() + kRemoteDrainMs;
-  write_run_info(output_directory, scenario, times);
-  write_faults(output_directory, {}, scenario.settings);
+  write_run_info(staged_record.get_path(), scenario, times);
+  write_faults(staged_record.get_path(), {}, scenario.settings);
   print_progress("Checking every output against the reference model");
   write_requests(plan, scenario.settings.get_model_options(), load.get_responses());
-  write_file(output_directory / "events.jsonl", [](std::ostream& /*file*/) {});
-  return check::read_record(output_directory);
+  staged_record.commit();
+  return check::read_record(output_directory.get_path());
 }
 
-void import_external_faults(const std::filesystem::path& directory,
+void import_external_faults(const OutputDirectory& output_directory,
                             const std::filesystem::path& fault_file) {
+  const std::filesystem::path& directory = output_directory.get_path();
+  const std::filesystem::path recorded_file = output_directory.get_replaceable_path("faults.jsonl");
+  const bool is_local_run = std::filesystem::exists(directory / "final_state.json");
+  if (is_local_run && !std::filesystem::is_empty(recorded_file)) {
+    throw std::runtime_error(
+        fmt::format("--faults would replace the faults that bench injected and recorded in {}",
+                    recorded_file.string()));
+  }
   cluster::Settings settings;
   const double zero_unix_ms = parse_file(directory / "run.json", [&](std::string_view text) {
     const boost::json::value run = parse_json(text);

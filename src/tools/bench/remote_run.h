@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "tools/bench/output_directory.h"
 #include "tools/bench/scenario.h"
 #include "tools/check/record.h"
 
@@ -19,11 +20,12 @@ namespace kvhandoff::bench {
 /// must be the cluster's. Call it while the process has one thread.
 [[nodiscard]] check::Record run_remote_scenario(const Scenario& scenario,
                                                 std::span<const Address> gateways,
-                                                const std::filesystem::path& output_directory);
+                                                const OutputDirectory& output_directory);
 
 /// Replaces the record's faults with those of `fault_file`. Each line of it is a fault as in a
 /// scenario, with `at_unix_ms`, a wall-clock time on the load generator's machine, for `at_ms`.
-void import_external_faults(const std::filesystem::path& directory,
+/// Throws std::runtime_error if the record has faults that `bench` injected itself.
+void import_external_faults(const OutputDirectory& output_directory,
                             const std::filesystem::path& fault_file);
 
 /// Replaces each directory among `paths` with the *.jsonl files below it.

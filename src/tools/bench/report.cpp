@@ -99,9 +99,9 @@ std::string format_fault_kind(std::string_view kind, const json::value& impact) 
 
 }  // namespace
 
-Report write_reports(const check::Record& record, const std::filesystem::path& directory,
+Report write_reports(const check::Record& record, const OutputDirectory& directory,
                      const std::optional<Baseline>& baseline) {
-  const RunAnalysis analysis(record, read_token_gaps(directory));
+  const RunAnalysis analysis(record, read_token_gaps(directory.get_path()));
   Report report{.figures = compute_traffic_figures(analysis)};
   json::object& figures = report.figures;
   // A local run always has a final state, so it is checked even if its events are missing.
@@ -124,8 +124,8 @@ Report write_reports(const check::Record& record, const std::filesystem::path& d
   append_fields(describe_check_result(result), figures);
   figures["timeline"] = compute_timeline(analysis);
 
-  write_json_file(directory / "report.json", figures);
-  write_file(directory / "report.html",
+  write_json_file(directory.get_replaceable_path("report.json"), figures);
+  write_file(directory.get_replaceable_path("report.html"),
              [&](std::ostream& file) { file << render_html_report(analysis, figures); });
   return report;
 }

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <boost/json/object.hpp>
-#include <filesystem>
 #include <optional>
 #include <string>
 
 #include "tools/bench/baseline.h"
+#include "tools/bench/output_directory.h"
 #include "tools/check/check.h"
 
 namespace kvhandoff::bench {
@@ -19,7 +19,7 @@ struct Report {
 };
 
 /// Checks the record, and writes report.json and report.html into its directory.
-Report write_reports(const check::Record& record, const std::filesystem::path& directory,
+Report write_reports(const check::Record& record, const OutputDirectory& directory,
                      const std::optional<Baseline>& baseline);
 
 /// The headline figures and the promises, for a terminal.

@@ -158,6 +158,9 @@ cluster::Settings read_settings(JsonFields& root, const ScenarioInputs& inputs) 
   // A free port lets several runs share a machine.
   cluster::Settings settings{.port = 0};
   cluster::apply_settings(settings, root.get_unread_fields());
+  for (std::string* path : {&settings.secret_file, &settings.api_key_file}) {
+    if (!path->empty()) *path = inputs.directory / *path;
+  }
   if (inputs.override_settings) settings = inputs.override_settings(settings);
   settings.validate();
   return settings;

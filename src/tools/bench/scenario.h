@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/json/object.hpp>
+#include <filesystem>
 #include <functional>
 #include <optional>
 
@@ -22,6 +23,8 @@ struct Scenario {
 
 /// What the command line and the machine add to a scenario file.
 struct ScenarioInputs {
+  /// The scenario file's directory, to which its paths are relative.
+  std::filesystem::path directory;
   /// Replaces the generated traffic.
   std::optional<Trace> trace;
   /// If set, it returns the file's settings with those of the command line applied.

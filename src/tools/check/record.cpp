@@ -4,6 +4,8 @@
 #include <fstream>
 #include <map>
 #include <system_error>
+#include <tuple>
+#include <unordered_set>
 
 #include "tools/check/clock_alignment.h"
 #include "tools/check/json_mapping.h"
@@ -121,6 +123,30 @@ bool is_from_shutdown(const EventRecord& event, const RunInfo& run) {
   return event.time_ms - (is_required ? event.uncertainty_ms : 0) > run.end_ms;
 }
 
+/// Throws if `record.events` lack an event of this run that `recorded_file` has.
+void require_recorded_events(const fs::path& recorded_file, Record& record) {
+  if (!fs::exists(recorded_file)) return;
+  const auto recorded_events =
+      read_rows<EventRecord>(recorded_file, record, {"time_ms", "node", "event"});
+  std::unordered_set<std::string_view> request_ids;
+  for (const RequestRecord& request : record.requests) request_ids.insert(request.request_id);
+  const bool is_from_this_run = std::ranges::any_of(recorded_events, [&](const EventRecord& event) {
+    return request_ids.contains(event.request_id);
+  });
+  if (!is_from_this_run) return;
+  std::map<std::tuple<std::string_view, std::string_view, std::string_view>, int> missing_counts;
+  for (const auto& event : recorded_events)
+    ++missing_counts[{event.node, event.event, event.request_id}];
+  for (const auto& event : record.events)
+    --missing_counts[{event.node, event.event, event.request_id}];
+  for (const auto& [key, missing_count] : missing_counts) {
+    if (missing_count <= 0) continue;
+    throw std::runtime_error(fmt::format(
+        "the event files lack a {:?} event of {:?} that {} has; pass every file of this run",
+        std::get<1>(key), std::get<0>(key), recorded_file.string()));
+  }
+}
+
 template <typename T>
 void append_field(std::string_view key, const T& value, std::string& line) {
   if constexpr (kIsOptional<T>) {
@@ -171,16 +197,22 @@ Record read_record(const fs::path& directory) {
   return record;
 }
 
-Record merge_event_files(const fs::path& directory, const std::vector<fs::path>& event_files) {
+Record merge_event_files(const fs::path& directory, const std::vector<fs::path>& event_files,
+                         const fs::path& output_file) {
   Record record = read_record_without_events(directory);
   ClockAssignment clocks{.estimated_offsets_ms = {-record.run.zero_monotonic_ms}};
   std::map<std::string, std::size_t> clock_indices{{record.run.clock_id, kReferenceClockIndex}};
   for (const fs::path& path : event_files) read_event_file(path, record, clocks, clock_indices);
+  require_recorded_events(directory / "events.jsonl", record);
   align_clocks(clocks, record);
   std::erase_if(record.events,
                 [&](const EventRecord& event) { return is_from_shutdown(event, record.run); });
+  if (record.events.empty()) {
+    throw std::runtime_error(fmt::format(
+        "the event files have no event from before the end of the run in {}", directory.string()));
+  }
   sort_events(record.events);
-  write_events(record.events, directory / "events.jsonl");
+  write_events(record.events, output_file);
   map_names_to_targets(record);
   return record;
 }

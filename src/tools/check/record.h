@@ -167,10 +167,12 @@ class Record {
 /// the name of its target: see `map_names_to_targets`.
 [[nodiscard]] Record read_record(const std::filesystem::path& directory);
 
-/// Merges the nodes' event files into `directory`/events.jsonl, on the load generator's clock and
-/// up to `end_ms`. The other files of the record must be in `directory` already. Returns the whole
-/// record, and throws as `read_record` does.
+/// Merges the nodes' event files into `output_file`, on the load generator's clock and up to
+/// `end_ms`. The other files of the record must be in `directory` already. Returns the whole
+/// record, and throws as `read_record` does. It also throws if `event_files` have no event before
+/// `end_ms`, or lack one that the record has, so `output_file` can replace events.jsonl.
 Record merge_event_files(const std::filesystem::path& directory,
-                         const std::vector<std::filesystem::path>& event_files);
+                         const std::vector<std::filesystem::path>& event_files,
+                         const std::filesystem::path& output_file);
 
 }  // namespace kvhandoff::check

@@ -11,6 +11,7 @@
 #include "tools/bench/files.h"
 #include "tools/bench/local_run.h"
 #include "tools/bench/progress.h"
+#include "tools/bench/record_writer.h"
 #include "tools/bench/remote_run.h"
 #include "tools/bench/report.h"
 #include "tools/cli/settings_flags.h"
@@ -53,6 +54,7 @@ void run_interruptibly(const Task& command) {
 
 bench::Scenario load_scenario(const BenchOptions& options) {
   bench::ScenarioInputs inputs = options.inputs;
+  inputs.directory = options.scenario_file.parent_path();
   inputs.cpu_count = os::get_cpu_count();
   inputs.override_settings = [&](cluster::Settings settings) {
     return options.settings.get_settings(std::move(settings));
@@ -72,43 +74,51 @@ bench::Scenario load_scenario(const BenchOptions& options) {
   return scenario;
 }
 
-std::optional<bench::Baseline> load_baseline(const fs::path& file, std::uint64_t request_count) {
+std::optional<bench::Baseline> load_baseline(const fs::path& file, std::uint64_t request_count,
+                                             const fs::path& output_directory) {
   if (file.empty()) return std::nullopt;
+  if (std::error_code ignored; fs::equivalent(file, output_directory / "report.json", ignored)) {
+    throw std::invalid_argument(
+        fmt::format("--baseline-report {} is in the output directory, and would be overwritten",
+                    file.string()));
+  }
   return bench::read_baseline(file, request_count);
 }
 
-void publish_reports(const check::Record& record, const fs::path& directory,
+void publish_reports(const check::Record& record, const bench::OutputDirectory& directory,
                      const std::optional<bench::Baseline>& baseline) {
   const bench::Report report = bench::write_reports(record, directory, baseline);
-  fmt::print("{}Report: {}\n", bench::format_summary(report), (directory / "report.html").string());
+  fmt::print("{}Report: {}\n", bench::format_summary(report),
+             (directory.get_path() / "report.html").string());
   if (report.violation_count > 0) throw CLI::RuntimeError(1);
 }
 
 void run_bench(const BenchOptions& options) {
   const bench::Scenario scenario = load_scenario(options);
-  const auto baseline = load_baseline(options.baseline_file, scenario.trace.size());
+  const auto baseline =
+      load_baseline(options.baseline_file, scenario.trace.size(), options.output_directory);
   std::vector<Address> gateways;
   gateways.reserve(options.gateway_urls.size());
   for (const std::string& url : options.gateway_urls) {
     gateways.push_back(bench::parse_gateway_url(url));
   }
-  const fs::path& directory = options.output_directory;
+  const bench::OutputDirectory directory(options.output_directory);
   publish_reports(gateways.empty() ? bench::run_local_scenario(scenario, directory)
                                    : bench::run_remote_scenario(scenario, gateways, directory),
                   directory, baseline);
 }
 
 void run_report(const ReportOptions& options) {
-  if (!options.fault_file.empty()) {
-    bench::import_external_faults(options.directory, options.fault_file);
-  }
+  const bench::OutputDirectory directory(options.directory);
+  if (!options.fault_file.empty()) bench::import_external_faults(directory, options.fault_file);
   const check::Record record =
       options.event_paths.empty()
           ? check::read_record(options.directory)
-          : check::merge_event_files(options.directory,
-                                     bench::list_event_files(options.event_paths));
-  publish_reports(record, options.directory,
-                  load_baseline(options.baseline_file, record.requests.size()));
+          : bench::import_events(directory, bench::list_event_files(options.event_paths));
+  publish_reports(record, directory,
+                  load_baseline(options.baseline_file, record.requests.size(), options.directory));
+  // As for `check`, a record without events is incomplete.
+  if (record.events.empty()) throw CLI::RuntimeError(1);
 }
 
 void add_baseline_flag(CLI::App& command, fs::path& file) {

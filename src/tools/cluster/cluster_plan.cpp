@@ -37,10 +37,11 @@ ClusterPlan::ClusterPlan(LauncherOptions options)
       fault_table_(FaultTable::create_file(options_.run_directory / kFaultTableFileName)) {
   const std::vector<Target> targets = list_nodes(options_.settings);
   os::raise_descriptor_limit(kDescriptorsPerNode * targets.size() + kSpareDescriptorCount);
-  os::replace_file(options_.run_directory / kSettingsFileName,
-                   to_toml(with_absolute_paths(options_.settings)));
   reserved_sockets_.resize(targets.size());
   for (const Target& target : targets) add_node(target);
+  // Last, so that a launcher that cannot reserve its ports keeps the earlier run's settings.
+  os::replace_file(options_.run_directory / kSettingsFileName,
+                   to_toml(with_absolute_paths(options_.settings)));
 }
 
 void ClusterPlan::add_node(const Target& target) {

@@ -26,7 +26,7 @@ constexpr auto kReplyTimeout = std::chrono::seconds(30);
 
 /// A socket path has at most 107 bytes, so it names the directory by a descriptor.
 Protocol::endpoint get_endpoint(const os::FileDescriptor& directory) {
-  return {fmt::format("/proc/self/fd/{}/{}", directory.get(), kSocketFileName)};
+  return {(os::get_descriptor_path(directory) / kSocketFileName).string()};
 }
 
 }  // namespace

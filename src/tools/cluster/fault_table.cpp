@@ -9,6 +9,7 @@
 #include <array>
 #include <atomic>
 #include <stdexcept>
+#include <system_error>
 
 #include "os/files.h"
 
@@ -36,7 +37,10 @@ FaultTable::FaultTable(int descriptor, int protection) {
 FaultTable FaultTable::create_file(const std::filesystem::path& path) {
   std::filesystem::remove(path);
   const os::FileDescriptor file = os::open_file(path, O_RDWR | O_CREAT | O_EXCL, 0600);
-  os::check_system_call(::ftruncate(file.get(), sizeof(Layout)), "cannot resize " + path.string());
+  // On a full disk, an access to a hole in a mapped file raises SIGBUS.
+  if (const int error = ::posix_fallocate(file.get(), 0, sizeof(Layout))) {
+    throw std::system_error(error, std::generic_category(), "cannot allocate " + path.string());
+  }
   return {file.get(), PROT_READ | PROT_WRITE};
 }
 

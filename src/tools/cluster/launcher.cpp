@@ -1,5 +1,6 @@
 #include "tools/cluster/launcher.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
 
@@ -56,6 +57,7 @@ class Launcher::Impl {
   explicit Impl(LauncherOptions options)
       : options_(validate_options(std::move(options))),
         lock_(claim_run_directory(options_.run_directory)),
+        directory_(os::open_file(options_.run_directory, O_PATH | O_DIRECTORY)),
         plan_(options_),
         processes_(context_, plan_,
                    {.on_change = [this] { schedule_publish(); },
@@ -63,10 +65,11 @@ class Launcher::Impl {
                                       int wait_status) { handle_exit(leader, wait_status); }}),
         faults_(context_, options_.settings, processes_, plan_.get_fault_table(),
                 [this] { schedule_publish(); }),
-        control_server_(context_, options_.run_directory,
+        control_server_(context_, os::get_descriptor_path(directory_),
                         [this](const Fault& fault) { apply_fault(fault); }) {
     // Otherwise the ranks of a killed supervisor stay zombies wherever init does not reap.
     os::check_system_call(::prctl(PR_SET_CHILD_SUBREAPER, 1), "PR_SET_CHILD_SUBREAPER");
+    remove_node_files(options_.run_directory);
     asio::post(context_, [this] { start_nodes(); });
     thread_ = std::thread([this] { run_loop(); });
   }
@@ -94,13 +97,13 @@ class Launcher::Impl {
     if (phase_ != Phase::kRunning) throw std::runtime_error("the cluster is starting or stopping");
     const FaultId fault_id = faults_.apply_fault(fault);
     options_.on_message("fault " + boost::json::serialize(fault.to_json()));
-    publish_state();
+    publish_faults();
     return fault_id;
   }
 
   void end_fault(FaultId fault_id) {
     faults_.end_fault(fault_id);
-    publish_state();
+    publish_faults();
   }
 
   void stop() {
@@ -173,10 +176,19 @@ class Launcher::Impl {
     });
   }
 
+  /// The faults are in force even if cluster.json cannot be written, as on a full disk.
+  void publish_faults() {
+    try {
+      publish_state();
+    } catch (const std::system_error& error) {
+      options_.on_message(error.what());
+    }
+  }
+
   void publish_state() {
     const bool became_ready = phase_ == Phase::kStarting && find_unready_node() == nullptr;
     if (!became_ready && phase_ != Phase::kRunning) return;
-    write_cluster_state(options_.run_directory,
+    write_cluster_state(os::get_descriptor_path(directory_),
                         {options_.settings, get_nodes(), faults_.get_active_faults()});
     if (!became_ready) return;
     phase_ = Phase::kRunning;
@@ -188,7 +200,7 @@ class Launcher::Impl {
     fail_start("the cluster was stopped during start-up");
     phase_ = Phase::kStopping;
     std::error_code ignored;
-    std::filesystem::remove(options_.run_directory / kClusterFileName, ignored);
+    std::filesystem::remove(os::get_descriptor_path(directory_) / kClusterFileName, ignored);
     faults_.cancel_timers();
     stop_next_stage();
   }
@@ -204,6 +216,8 @@ class Launcher::Impl {
 
   LauncherOptions options_;
   os::FileDescriptor lock_;
+  /// After the run directory is renamed, its path can belong to another launcher.
+  os::FileDescriptor directory_;
   ClusterPlan plan_;
   asio::io_context context_{1};
   ProcessTable processes_;

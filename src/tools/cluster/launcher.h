@@ -14,7 +14,8 @@ namespace kvhandoff::cluster {
 
 struct LauncherOptions {
   Settings settings;
-  /// Created if it is missing. The logs and events of an earlier run in it are removed.
+  /// Created if it is missing. The logs and events of an earlier run in it are removed once the
+  /// ports are reserved.
   std::filesystem::path run_directory;
   bool enable_fault_injection = false;
   /// Passed to each node's `Telemetry`.

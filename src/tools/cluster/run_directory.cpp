@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <boost/json.hpp>
+#include <regex>
 #include <stdexcept>
 
 #include "os/files.h"
@@ -25,16 +25,33 @@ std::string get_file_stem(const Target& node) {
   return name;
 }
 
-/// Leaves the user's own files alone, because the run directory may be any directory.
-void remove_node_files(const fs::path& directory, std::string_view extension) {
-  constexpr std::array<std::string_view, 4> kPrefixes{"tracker-", "pod-", "decode-", "gateway-"};
-  fs::create_directories(directory);
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    const std::string name = entry.path().filename();
-    const bool has_prefix = std::any_of(kPrefixes.begin(), kPrefixes.end(),
-                                        [&](auto prefix) { return name.starts_with(prefix); });
-    if (has_prefix && name.ends_with(extension)) fs::remove(entry.path());
+/// The logs and event files that a launcher with any settings could have written. The run directory
+/// may be any directory, so other files are the user's.
+std::vector<fs::path> list_node_files(const fs::path& run_directory) {
+  const std::regex node_file(R"(logs/(tracker|pod|decode|gateway)-\d+\.log|)"
+                             R"(events/(tracker|pod-\d+-rank|decode|gateway)-\d+\.jsonl)");
+  std::vector<fs::path> paths;
+  for (const fs::path subdirectory : {"logs", "events"}) {
+    if (!fs::exists(run_directory / subdirectory)) continue;
+    for (const fs::directory_entry& entry : fs::directory_iterator(run_directory / subdirectory)) {
+      if (std::regex_match((subdirectory / entry.path().filename()).string(), node_file)) {
+        paths.push_back(entry.path());
+      }
+    }
   }
+  return paths;
+}
+
+/// Without a lock file no launcher has run in the directory, so every file in it is the user's.
+void reject_foreign_files(const fs::path& run_directory) {
+  std::vector<fs::path> paths = list_node_files(run_directory);
+  paths.insert(paths.end(), {run_directory / kClusterFileName, run_directory / kSettingsFileName});
+  std::erase_if(paths, [](const fs::path& path) { return !fs::exists(path); });
+  if (paths.empty() || fs::exists(run_directory / kLockFileName)) return;
+  throw std::runtime_error(
+      fmt::format("{} is not from an earlier cluster, and would be overwritten; move it out of the "
+                  "run directory",
+                  paths.front().string()));
 }
 
 bool is_locked(const fs::path& run_directory) {
@@ -121,6 +138,7 @@ fs::path get_log_file(const fs::path& run_directory, const Target& node) {
 
 os::FileDescriptor claim_run_directory(const fs::path& run_directory) {
   fs::create_directories(run_directory);
+  reject_foreign_files(run_directory);
   os::FileDescriptor file = os::open_file(run_directory / kLockFileName, O_RDWR | O_CREAT);
   struct flock lock {
     .l_type = F_WRLCK
@@ -132,9 +150,13 @@ os::FileDescriptor claim_run_directory(const fs::path& run_directory) {
   }
   os::check_system_call(result, "cannot lock the run directory");
   fs::remove(run_directory / kClusterFileName);
-  remove_node_files(run_directory / "events", ".jsonl");
-  remove_node_files(run_directory / "logs", ".log");
   return file;
+}
+
+void remove_node_files(const fs::path& run_directory) {
+  fs::create_directories(run_directory / "events");
+  fs::create_directories(run_directory / "logs");
+  for (const fs::path& path : list_node_files(run_directory)) fs::remove(path);
 }
 
 void write_cluster_state(const fs::path& run_directory, const ClusterState& state) {

@@ -54,9 +54,11 @@ struct ClusterState {
 [[nodiscard]] std::filesystem::path get_log_file(const std::filesystem::path& run_directory,
                                                  const Target& node);
 
-/// Creates `run_directory`, removes what an earlier run left, and returns a lock on it. Throws
-/// std::runtime_error if another launcher holds that lock.
+/// Creates `run_directory`, and returns a lock on it. Throws std::runtime_error if another launcher
+/// holds that lock, or if a launcher would overwrite a file that no launcher wrote.
 [[nodiscard]] os::FileDescriptor claim_run_directory(const std::filesystem::path& run_directory);
+/// Removes the logs and event files of an earlier run from a claimed directory.
+void remove_node_files(const std::filesystem::path& run_directory);
 
 void write_cluster_state(const std::filesystem::path& run_directory, const ClusterState& state);
 /// Throws std::runtime_error unless a ready cluster runs in `run_directory`.

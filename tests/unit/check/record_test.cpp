@@ -41,7 +41,8 @@ class RecordFileTest : public testing::Test {
   }
 
   Record merge_text(const std::string& text) {
-    return merge_event_files(directory_, {write_file("node.jsonl", text)});
+    return merge_event_files(directory_, {write_file("node.jsonl", text)},
+                             directory_ / "events.jsonl");
   }
 
   void expect_read_error(const std::string& message) {

@@ -20,14 +20,14 @@ TEST(RunDirectoryTest, IsExclusiveWhileClaimed) {
   EXPECT_TRUE(claim_directory().is_open());
 }
 
-TEST(RunDirectoryTest, ClaimRemovesOnlyTheFilesOfAnEarlierRun) {
+TEST(RunDirectoryTest, RemovesOnlyTheFilesOfAnEarlierRun) {
   const TemporaryDirectory directory;
   const auto node_log = get_log_file(directory.get_path(), Target::parse("pod/7/rank/1"));
   const auto user_log = node_log.parent_path() / "notes.log";
   std::filesystem::create_directories(node_log.parent_path());
   os::replace_file(node_log, "old");
   os::replace_file(user_log, "kept");
-  const os::FileDescriptor lock = claim_run_directory(directory.get_path());
+  remove_node_files(directory.get_path());
   EXPECT_FALSE(std::filesystem::exists(node_log));
   EXPECT_EQ(os::read_file(user_log), "kept");
 }

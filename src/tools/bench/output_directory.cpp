@@ -1,0 +1,115 @@
+#include "tools/bench/output_directory.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <stdexcept>
+
+#include "os/files.h"
+#include "tools/bench/token_gaps.h"
+
+namespace kvhandoff::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kInspectedBytes = std::size_t{1} << 20;
+
+/// The content tells a record's file from a user's file of the same name.
+struct RecordFile {
+  std::string_view name;
+  std::string_view required_text;
+  /// Occurs only in the input that users commonly give this name.
+  std::string_view forbidden_text{};
+};
+
+/// A directory without run.json is no record, so `commit` replaces that file last.
+constexpr std::array<RecordFile, 9> kRecordFiles{{
+    {"report.json", R"("promise_violation_count")"},
+    {"report.html", "<title>kvhandoff run report</title>"},
+    {"requests.jsonl", R"("deadline_ms")"},
+    {"events.jsonl", R"("time_ms")", R"("clock_id":)"},
+    {"faults.jsonl", R"("applied_ms")", R"("at_unix_ms")"},
+    {"samples.jsonl", R"("rss_bytes")"},
+    {"final_state.json", R"("time_ms")"},
+    {kTokenGapFileName, R"("buckets")"},
+    {"run.json", R"("request_count")"},
+}};
+
+bool is_replaceable(const fs::path& path, const RecordFile& file) {
+  if (!fs::exists(path)) return true;
+  if (!fs::is_regular_file(path)) return false;
+  if (fs::is_empty(path)) return true;
+  std::string text(std::min<std::size_t>(fs::file_size(path), kInspectedBytes), '\0');
+  std::ifstream(path, std::ios::binary)
+      .read(text.data(), static_cast<std::streamsize>(text.size()));
+  return text.find(file.required_text) != std::string::npos &&
+         (file.forbidden_text.empty() || text.find(file.forbidden_text) == std::string::npos);
+}
+
+}  // namespace
+
+OutputDirectory::OutputDirectory(fs::path path) : path_(std::move(path)) {
+  fs::create_directories(path_);
+  lock_ = os::open_file(path_, O_RDONLY | O_DIRECTORY);
+  const int result = ::flock(lock_.get(), LOCK_EX | LOCK_NB);
+  if (result < 0 && errno == EWOULDBLOCK) {
+    throw std::runtime_error(
+        fmt::format("the output directory {} is in use by another command", path_.string()));
+  }
+  os::check_system_call(result, "cannot lock " + path_.string());
+}
+
+fs::path OutputDirectory::get_replaceable_path(std::string_view file_name) const {
+  fs::path path = path_ / file_name;
+  const auto* file = std::ranges::find(kRecordFiles, file_name, &RecordFile::name);
+  if (file == kRecordFiles.end() || !is_replaceable(path, *file)) {
+    throw std::runtime_error(fmt::format(
+        "{} is not a file of a run record, and would be overwritten; move it out of that directory",
+        path.string()));
+  }
+  return path;
+}
+
+StagedRecord::StagedRecord(const OutputDirectory& directory) : directory_(directory) {
+  require_replaceable_files();
+  path_ = os::create_unique_directory(directory_.get_path() / "new-record-");
+}
+
+StagedRecord::~StagedRecord() {
+  std::error_code ignored;
+  if (!is_complete_) fs::remove_all(path_, ignored);
+}
+
+void StagedRecord::require_replaceable_files() const {
+  for (const RecordFile& file : kRecordFiles) {
+    std::ignore = directory_.get_replaceable_path(file.name);
+  }
+}
+
+void StagedRecord::commit() {
+  os::replace_file(path_ / "events.jsonl", "");
+  is_complete_ = true;
+  try {
+    require_replaceable_files();
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("{}. This run's record is in {}", error.what(), path_.string()));
+  }
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_)) os::sync_file(entry);
+  fs::remove(directory_.get_path() / kRecordFiles.back().name);
+  for (const RecordFile& file : kRecordFiles) {
+    if (fs::exists(path_ / file.name)) {
+      fs::rename(path_ / file.name, directory_.get_path() / file.name);
+    } else {
+      fs::remove(directory_.get_path() / file.name);
+    }
+  }
+  fs::remove(path_);
+}
+
+}  // namespace kvhandoff::bench

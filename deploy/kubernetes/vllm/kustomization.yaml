@@ -1,6 +1,6 @@
 apiVersion: kustomize.config.k8s.io/v1alpha1
 kind: Component
-resources: [prefill.yaml, decode.yaml]
+resources: [prefill.yaml, decode.yaml, network-policy.yaml]
 configMapGenerator:
   - name: kvhandoff-model
     literals: [MODEL=Qwen/Qwen2.5-0.5B-Instruct]

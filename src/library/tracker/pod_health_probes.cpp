@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "library/timeouts.h"
@@ -131,6 +132,7 @@ void PodHealthTable::record_probe(TimePoint now, const TrackerActions::Probe& pr
     if (!result.is_connection_broken) quarantine_revived_pod(pod, evidence);
   } else if (pod.state == PodReport::HEALTHY && was_under_suspicion && is_conclusive &&
              !is_in_grace_period(now)) {
+    record_own_failure(now, pod);
     for (PodRecord* member : get_verdict_unit(pod)) {
       if (member->is_leased()) vote_against(now, *member, PodReport::QUARANTINED, evidence);
     }
@@ -169,8 +171,9 @@ void PodHealthTable::quarantine_revived_pod(PodRecord& pod, std::string evidence
 
 void PodHealthTable::admit_if_ready(TimePoint now, PodRecord& pod) {
   if (pod.is_leased() || !pod.has_passed_probes()) return;
-  if (pod.readmit_delay > Duration::zero()) {
-    pod.restart_probes(now + std::exchange(pod.readmit_delay, {}));
+  pod.back_off.record_recovery(now, std::bind_front(&PodHealthTable::add_jitter, this));
+  if (now < pod.back_off.get_end_time()) {
+    pod.restart_probes(pod.back_off.get_end_time());
     return quarantine_revived_pod(pod, "waiting for its readmission after repeated failures");
   }
   const std::vector<PodRecord*> unit = get_verdict_unit(pod);
@@ -180,7 +183,7 @@ void PodHealthTable::admit_if_ready(TimePoint now, PodRecord& pod) {
   }
   for (PodRecord* member : unit) {
     if (member->is_leased() || !member->has_passed_probes()) continue;
-    if (member->has_failed()) member->readmit_time = now;
+    if (member->has_failed()) member->back_off.record_readmission(now);
     set_state(*member, PodReport::HEALTHY, "");
   }
 }

@@ -97,8 +97,7 @@ void PodHealthTable::bind_session(TimePoint now, SessionId session_id, Session& 
                          options_.heartbeat_timeout - interval - timeouts::kMinOverdueDelay)};
     // The flaps of the earlier process say nothing about this one.
     pod.start_time = now;
-    pod.readmit_time.reset();
-    pod.readmit_delay = {};
+    pod.back_off = {};
   }
   if (!rank.is_alive()) actions_.changed_pods.insert(pod.domain.pod);
   rank.session_id = session_id;

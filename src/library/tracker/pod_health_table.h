@@ -121,6 +121,8 @@ class PodHealthTable {
   void mark_rank_silent(TimePoint now, PodRecord& pod, std::size_t rank_index);
   void mark_rank_failed(TimePoint now, PodRecord& pod, std::size_t rank_index,
                         std::string_view cause);
+  /// For the back-off of `pod`, whose own rank has failed.
+  void record_own_failure(TimePoint now, PodRecord& pod) const;
   /// Turns this tracker's report of `pod` to `state`, which is DEAD or QUARANTINED.
   void vote_against(TimePoint now, PodRecord& pod, proto::PodReport::State state,
                     const std::string& evidence);

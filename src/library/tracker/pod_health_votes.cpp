@@ -5,22 +5,17 @@
 
 #include "library/assertion.h"
 #include "library/net/units.h"
-#include "library/timeouts.h"
 #include "library/tracker/pod_health_table.h"
 
 namespace kvhandoff::tracker {
-namespace {
 
 using proto::PodReport;
-
-constexpr unsigned kMaxFlapCount = 7;
-
-}  // namespace
 
 void PodHealthTable::mark_rank_silent(TimePoint now, PodRecord& pod, std::size_t rank_index) {
   RankRecord& rank = pod.ranks[rank_index];
   if (rank.has_exited_in_drain()) return mark_rank_left(now, pod, rank);
   rank.is_silent = true;
+  record_own_failure(now, pod);
   pod.loss_time = now;
   actions_.changed_pods.insert(pod.domain.pod);
   if (!pod.is_leased()) pod.restart_probes(now);
@@ -45,6 +40,7 @@ void PodHealthTable::mark_rank_failed(TimePoint now, PodRecord& pod, std::size_t
     actions_.changed_pods.insert(pod.domain.pod);
     return;
   }
+  record_own_failure(now, pod);
   const std::string evidence = fmt::format("{} rank {} {}", pod.domain.pod, rank_index, cause);
   if (pod.state == PodReport::DEAD) {
     // A process that never served a later incarnation is no evidence against that incarnation.
@@ -56,15 +52,17 @@ void PodHealthTable::mark_rank_failed(TimePoint now, PodRecord& pod, std::size_t
   }
 }
 
+void PodHealthTable::record_own_failure(TimePoint now, PodRecord& pod) const {
+  if (options_.failure_scope != FailureScope::kConnection && pod.state != PodReport::JOINING) {
+    pod.back_off.record_failure(now);
+  }
+}
+
 void PodHealthTable::vote_against(TimePoint now, PodRecord& pod, PodReport::State state,
                                   const std::string& evidence) {
   if (options_.failure_scope == FailureScope::kConnection) return;
   KVHANDOFF_ASSERT(state == PodReport::DEAD ? pod.state != PodReport::JOINING : pod.is_leased());
-  if (pod.is_leased()) {
-    const bool is_flap = pod.readmit_time && now - *pod.readmit_time < timeouts::kFlapWindow;
-    pod.flap_count = is_flap ? std::min(pod.flap_count + 1, kMaxFlapCount) : 0;
-    pod.readmit_delay = add_jitter(timeouts::kFirstReadmitDelay * ((1U << pod.flap_count) / 2));
-  }
+  if (pod.is_leased()) pod.back_off.record_vote(now);
   const bool is_new_vote = pod.state != state;
   if (state == PodReport::DEAD) {
     KVHANDOFF_ASSERT(pod.incarnation >= pod.voted_through);

@@ -7,6 +7,7 @@
 
 #include "kvhandoff/liveness.pb.h"
 #include "kvhandoff/types.h"
+#include "library/tracker/readmission_back_off.h"
 
 namespace kvhandoff::tracker {
 
@@ -109,11 +110,7 @@ struct PodRecord {
   TimePoint last_heartbeat_time;
   /// When a rank last stopped being responsive.
   TimePoint loss_time;
-  /// Set if the present processes have come back from a failure.
-  std::optional<TimePoint> readmit_time;
-  unsigned flap_count = 0;
-  /// How long the pod still has to wait once its probes pass.
-  Duration readmit_delay{};
+  ReadmissionBackOff back_off;
 
   [[nodiscard]] bool is_leased() const {
     return state == proto::PodReport::HEALTHY || state == proto::PodReport::DRAINING;

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from support.cluster import MAX_SILENCE_TIMEOUT
 from support.command import Binary, assert_no_sanitizer_report
 from support.launched_cluster import LaunchedCluster
 from support.role_cluster import RoleCluster, get_loopback_host
@@ -68,6 +69,7 @@ def start_cluster(binary, tmp_path, exit_stack):
     def start(**settings):
         cluster = LaunchedCluster(binary, tmp_path / f"run{next(cluster_numbers)}", settings)
         exit_stack.callback(cluster.stop)
+        exit_stack.callback(cluster.events.check_paused_nodes)
         cluster.wait_until_ready()
         return cluster
 
@@ -76,10 +78,10 @@ def start_cluster(binary, tmp_path, exit_stack):
 
 @pytest.fixture(scope="module")
 def shared_cluster(binary, tmp_path_factory):
-    """One default cluster for the tests of a module that inject no fault."""
+    """One cluster for the tests of a module that inject no fault."""
     directory = tmp_path_factory.mktemp("shared")
     with scan_logs_afterwards(directory), contextlib.ExitStack() as stack:
-        cluster = LaunchedCluster(binary, directory / "run", {})
+        cluster = LaunchedCluster(binary, directory / "run", MAX_SILENCE_TIMEOUT)
         stack.callback(cluster.stop)
         cluster.wait_until_ready()
         yield cluster
@@ -109,6 +111,7 @@ def start_role_cluster(binary, tmp_path, exit_stack):
     def start(host=None, **settings):
         cluster = RoleCluster(binary, tmp_path / "run", host or get_loopback_host(0), settings)
         exit_stack.callback(cluster.stop)
+        exit_stack.callback(cluster.events.check_paused_nodes)
         cluster.start_serving_roles()
         return cluster
 

@@ -7,7 +7,8 @@ import time
 
 import pytest
 
-from support.cluster import get_process_state
+from support.cluster import MAX_SILENCE_TIMEOUT
+from support.processes import get_process_state
 from support.waiting import wait_until
 
 SETTINGS = {
@@ -68,7 +69,7 @@ def test_trace_replay_records_every_line(binary, tmp_path):
         {"timestamp": 0, "input_length": 131_072, "output_length": 1, "hash_ids": [1]},
         {"timestamp": 200, "input_length": 1, "output_length": 100, "timeout_ms": 10},
     ]
-    result = binary.run_bench(tmp_path, SETTINGS, trace, time_scale=0.5)
+    result = binary.run_bench(tmp_path, SETTINGS | MAX_SILENCE_TIMEOUT, trace, time_scale=0.5)
     assert result.exit_code == 0, result.output
     rows = [
         (row["line"], row["sent_ms"], row["outcome"], row["correct"], row["path"])

@@ -4,8 +4,10 @@ from pathlib import Path
 
 import pytest
 
+from support.cluster import MAX_SILENCE_TIMEOUT
 from support.promises import PROMISE_MS, assert_no_verdict
 from support.socket_queues import peek_largest_receive_queue
+from support.thread_stop import stop_thread
 from support.waiting import get_time_ms, sleep_until, wait_until
 
 LEASE_MS = 1500
@@ -41,7 +43,7 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     The gateway is paused together with the consumer. Otherwise it would move the request to the
     other worker, and whatever the paused one reads would never reach a client.
     """
-    cluster = start_cluster(**SMALL_POOLS, gateways=2, transport=transport)
+    cluster = start_cluster(**SMALL_POOLS, gateways=2, transport=transport, **MAX_SILENCE_TIMEOUT)
     # With its data connection already open, a worker claims an offer as soon as it has the ticket.
     if connection == "open":
         wait_until(lambda: connect_workers(cluster) == 2, "a transfer to each worker")
@@ -55,7 +57,7 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     cluster.events.wait_for(phase_event, request_id=completion.request_id)
     worker = cluster.get_decode_worker(completion)
     pause_ms = cluster.send_signal("SIGSTOP", "gateway/0", worker)
-    assert not cluster.events.find("transfer_end", request_id=completion.request_id)
+    cluster.events.assert_absent("transfer_end", request_id=completion.request_id)
     assert (worker in connected_workers) == (connection == "open")
 
     # The rank gives up only after CONSUMER_TIMEOUT_MS, so these are the request's own bytes.
@@ -79,14 +81,17 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     cluster.send_signal("SIGCONT", worker, "gateway/0")
 
     cluster.assert_all_succeeded()
-    assert not cluster.events.find("abandon", reason="checksum_mismatch"), "read a reused block"
+    # A mismatch means that a worker has read a reused block.
+    cluster.events.assert_absent("abandon", reason="checksum_mismatch")
     assert_no_verdict(cluster)
     cluster.assert_promises()
 
 
 def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_cluster, transport):
     """https://github.com/sgl-project/sglang/issues/24527: a late write hit another request."""
-    cluster = start_cluster(**SMALL_POOLS, decode_workers=1, transport=transport)
+    cluster = start_cluster(
+        **SMALL_POOLS, decode_workers=1, transport=transport, **MAX_SILENCE_TIMEOUT
+    )
     # Unlike a frozen link, a slow one keeps the connection open, with the rest of a chunk on it.
     abandoned, prefill = cluster.start_long_transfer()
     cluster.inject_fault("throttle_data", prefill["pod"], bytes_per_second=4000)
@@ -94,9 +99,11 @@ def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_clu
     cluster.assert_succeeded(abandoned)
 
     # The pool is too small for both requests, so this one uses the same blocks.
-    successor = cluster.start_completion(token_count=8000, timeout_ms=60_000)
-    cluster.events.wait_for("admit", request_id=successor.request_id)
-    cluster.inject_fault("heal", prefill["pod"])
+    # Its payload waits for the end of the fault, because a slow link would get it rescued too.
+    with stop_thread(cluster.get_processes()[prefill["node"]]["pid"], "compute"):
+        successor = cluster.start_completion(token_count=8000, timeout_ms=60_000)
+        cluster.events.wait_for("admit", request_id=successor.request_id)
+        cluster.inject_fault("heal", prefill["pod"])
     cluster.assert_succeeded(successor)
     late_bytes = cluster.events.wait_for("late_bytes", after_ms=abandon["time_ms"])
     assert late_bytes["bytes"] > 0
@@ -109,7 +116,9 @@ def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_clu
 
 def test_cancelled_loads_from_a_pod_that_then_dies_return_their_blocks(start_cluster, transport):
     """https://github.com/vllm-project/vllm/issues/46283: aborted loads were held permanently."""
-    cluster = start_cluster(**SMALL_POOLS, decode_workers=1, transport=transport)
+    cluster = start_cluster(
+        **SMALL_POOLS, decode_workers=1, transport=transport, **MAX_SILENCE_TIMEOUT
+    )
     # Each request takes two thirds of the pool, so one leak would refuse the next request.
     for _ in range(4):
         completion, _ = cluster.start_long_transfer()
@@ -122,7 +131,7 @@ def test_cancelled_loads_from_a_pod_that_then_dies_return_their_blocks(start_clu
         cluster.inject_fault("restart", "pod/0")
         cluster.wait_for_transfer("pod/0")
 
-    assert not cluster.events.find("refuse", reason="memory")
+    cluster.events.assert_absent("refuse", reason="memory")
     cluster.assert_promises()
 
 
@@ -142,7 +151,9 @@ def test_exit_of_a_paused_consumer_releases_its_blocks(start_cluster, transport)
 
 def test_oldest_live_offer_does_not_delay_the_release_of_100_newer_ones(start_cluster):
     """https://github.com/vllm-project/vllm/issues/58222: expiry stopped at the first live lease."""
-    cluster = start_cluster(pods=1, ranks_per_pod=1, max_queue_wait_ms=60_000)
+    cluster = start_cluster(
+        pods=1, ranks_per_pod=1, max_queue_wait_ms=60_000, **MAX_SILENCE_TIMEOUT
+    )
     oldest, _ = cluster.start_long_transfer(token_count=60_000, timeout_ms=120_000)
     newer = [cluster.start_completion(token_count=1000, timeout_ms=120_000) for _ in range(100)]
     for completion in newer:
@@ -153,7 +164,7 @@ def test_oldest_live_offer_does_not_delay_the_release_of_100_newer_ones(start_cl
 
     wait_until(lambda: len(cluster.events.find("release")) >= len(newer), "100 releases")
     assert cluster.events.find("release")[-1]["time_ms"] - cancel_ms <= PROMISE_MS
-    assert not cluster.events.find("release", request_id=oldest.request_id)
+    cluster.events.assert_absent("release", request_id=oldest.request_id)
     oldest.cancel()
     cluster.assert_promises()
 
@@ -163,7 +174,7 @@ def test_default_ucx_shared_memory_has_no_name_that_is_reused_or_left_behind(
 ):
     """A resumed rank wrote through a stale /proc/PID/fd/N into the queue of another connection."""
     monkeypatch.delenv("UCX_TLS", raising=False)
-    cluster = start_cluster(decode_workers=1, transport="ucx")
+    cluster = start_cluster(decode_workers=1, transport="ucx", **MAX_SILENCE_TIMEOUT)
     assert cluster.complete().path == "transfer"
 
     mappings = Path(f"/proc/{cluster.get_processes()['decode/0']['pid']}/maps").read_text()

@@ -12,10 +12,9 @@ from support.waiting import get_time_ms, sleep_until, wait_until
 
 def assert_in_time_or_refused(cluster, completion, timeout_ms):
     """Returns whether the request was accepted."""
-    completion.wait_for_end()
-    assert completion.end_ms - completion.sent_ms <= timeout_ms, completion
+    assert cluster.get_response_time_ms(completion) <= timeout_ms, completion
     if completion.status == 429:
-        assert not cluster.events.find("admit", request_id=completion.request_id), completion
+        cluster.events.assert_absent("admit", request_id=completion.request_id)
         return False
     cluster.assert_succeeded(completion)
     return True
@@ -73,11 +72,12 @@ def test_long_prompt_on_untouched_memory_is_in_time_or_refused_at_once(start_clu
     body = {"token_count": 131_072, "max_tokens": 1}
     tight = cluster.start_completion(timeout_ms=900, **body).wait_for_end()
     assert tight.status == 429, tight
-    assert not cluster.events.find("admit")
+    cluster.events.assert_absent("admit")
     assert cluster.start_completion(**body).wait_for_end().is_complete
 
 
 def test_local_prefill_uses_only_the_time_between_decode_steps(start_cluster):
+    """tests/unit/serving/default_timeouts_test.cpp bounds the stream's gaps, in virtual time."""
     cluster = start_cluster(pods=1, ranks_per_pod=1, decode_workers=1, decode_step_us=20_000)
     cluster.inject_fault("kill", "pod/0")
     cluster.events.wait_for("view", node="decode/0", verdict="dead")
@@ -92,5 +92,4 @@ def test_local_prefill_uses_only_the_time_between_decode_steps(start_cluster):
     assert metrics["kvhandoff_local_prefill_budget_ratio"] == 0.6
     assert metrics["kvhandoff_local_prefill_queue_seconds"] > 1.5
     assert long_prompt.end_ms - long_prompt.sent_ms > 2300
-    assert stream.get_max_token_gap_ms() <= 100
     cluster.assert_promises()

@@ -3,6 +3,7 @@
 import pytest
 
 from support.client import create_prompt, fetch_text
+from support.cluster import LONG_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT
 
 PROTOCOLS = ["multiplexed", "http"]
 
@@ -10,7 +11,7 @@ PROTOCOLS = ["multiplexed", "http"]
 @pytest.mark.parametrize("protocol", PROTOCOLS)
 @pytest.mark.parametrize("sharding", ["single", "striped"])
 def test_stream_with_ignored_fields_resumes_from_a_transfer(start_cluster, protocol, sharding):
-    cluster = start_cluster(engine_protocol=protocol, sharding=sharding)
+    cluster = start_cluster(engine_protocol=protocol, sharding=sharding, **LONG_SILENCE_TIMEOUT)
     stream = cluster.start_completion(max_tokens=30, last_event_id=2, stop=["x"], seed=1)
     stream.wait_for_tokens(3)
     cluster.inject_fault("kill", cluster.get_decode_worker(stream))
@@ -37,7 +38,7 @@ def test_resumed_stream_has_each_requested_token_id_once(start_cluster, protocol
 
 
 def test_http_api_of_an_engine_requires_the_cluster_secret(start_cluster, secret_file):
-    cluster = start_cluster(engine_protocol="http", secret_file=secret_file)
+    cluster = start_cluster(engine_protocol="http", secret_file=secret_file, **MAX_SILENCE_TIMEOUT)
 
     assert cluster.complete().path == "transfer"
     for target in ("pod/0/rank/0", "decode/0"):
@@ -61,7 +62,7 @@ def test_full_decode_cache_refuses_requests_until_a_response_ends(start_cluster)
 
 
 def test_repeated_prefix_costs_no_prefill_time(start_cluster):
-    cluster = start_cluster(prefix_cache_tokens=100_000)
+    cluster = start_cluster(prefix_cache_tokens=100_000, **MAX_SILENCE_TIMEOUT)
     prompt = create_prompt(20_000)
     first = cluster.complete(prompt=prompt)
     second = cluster.complete(prompt=prompt + create_prompt(100))

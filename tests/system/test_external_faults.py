@@ -18,7 +18,7 @@ def network(start_role_cluster, secret_file, exit_stack):
     cluster = start_role_cluster(SERVING_HOST, secret_file=secret_file)
     data_ports = cluster.start_pod(0, 2, namespace.get_command_prefix(), listen_host=POD_HOST)
     cluster.wait_until_ready("pod/0")
-    assert cluster.complete().path == "transfer"
+    cluster.assert_succeeded(cluster.wait_for_transfer("pod/0"))
     return cluster, namespace, data_ports
 
 
@@ -28,8 +28,8 @@ def assert_exclusion_and_recovery(cluster, namespace, completion, fault_ms, expe
     assert verdict["time_ms"] - fault_ms <= PROMISE_MS
     with cluster.generate_traffic():
         sleep_until(verdict["time_ms"] + PROMISE_MS + 500)
-        assert not cluster.events.find("transfer_start", verdict["time_ms"] + PROMISE_MS)
-        assert not cluster.events.find("readmit", verdict["time_ms"])
+        cluster.events.assert_absent("transfer_start", verdict["time_ms"] + PROMISE_MS)
+        cluster.events.assert_absent("readmit", verdict["time_ms"])
         namespace.restore_traffic()
         cluster.events.wait_for("transfer_end", get_time_ms())
     cluster.assert_all_succeeded()

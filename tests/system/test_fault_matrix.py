@@ -75,7 +75,7 @@ def test_worker_cut_off_from_the_trackers_stops_transfers_when_its_lease_ends(st
         partition_ms = get_time_ms()
         cluster.events.wait_for("fallback", partition_ms + PROMISE_MS)
 
-    assert not cluster.events.find("transfer_start", partition_ms + PROMISE_MS)
+    cluster.events.assert_absent("transfer_start", partition_ms + PROMISE_MS)
     cluster.assert_all_succeeded()
 
 

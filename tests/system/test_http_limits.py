@@ -74,6 +74,6 @@ def test_api_key_protects_all_but_the_health_routes(start_cluster, secret_file):
 
     assert statuses == [200, 200, 401, 401]
     assert post_bytes(cluster, body)[0].status == 401
-    assert not cluster.events.find("request")
+    cluster.events.assert_absent("request")
     authorization = {"Authorization": f"Bearer {secret_file.read_text()}"}
     assert post_bytes(cluster, body, authorization)[0].status == 200

@@ -3,6 +3,7 @@
 import pytest
 
 from support.client import create_prompt
+from support.cluster import MAX_SILENCE_TIMEOUT
 from support.fake_model import FakeModel, decode_text, tokenize_request
 
 MIB = 1 << 20
@@ -85,6 +86,7 @@ def test_2400_tokens_move_300_mib_and_give_one_output_on_every_path(start_cluste
         ranks_per_pod=1,
         decode_workers=1,
         transport=transport,
+        **MAX_SILENCE_TIMEOUT,
     )
     prompt = create_prompt(2400)
     transferred = cluster.complete(prompt=prompt, max_tokens=16)

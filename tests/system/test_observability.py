@@ -9,6 +9,7 @@ from collections import defaultdict
 from pathlib import Path
 
 from support.client import fetch_text
+from support.cluster import MAX_SILENCE_TIMEOUT
 from support.waiting import wait_until
 
 REPOSITORY = Path(__file__).parents[2]
@@ -79,7 +80,7 @@ def test_every_role_is_healthy_and_its_metrics_are_valid_and_documented(shared_c
 def test_prometheus_scrapes_every_role_and_alerts_on_a_dead_pod(
     start_cluster, tmp_path, exit_stack
 ):
-    cluster = start_cluster()
+    cluster = start_cluster(**MAX_SILENCE_TIMEOUT)
     evaluate_query = start_prometheus(cluster, tmp_path, exit_stack)
     for _ in range(3):
         cluster.complete()
@@ -104,7 +105,7 @@ def test_prometheus_scrapes_every_role_and_alerts_on_a_dead_pod(
 def test_default_logs_have_a_requests_story_and_a_verdicts_evidence_but_no_api_key(
     start_cluster, secret_file
 ):
-    cluster = start_cluster(api_key_file=secret_file)
+    cluster = start_cluster(api_key_file=secret_file, **MAX_SILENCE_TIMEOUT)
     request = urllib.request.Request(
         cluster.gateways[0] + "/v1/completions",
         b'{"prompt":"confidential words","max_tokens":2}',

@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from support.cluster import MAX_SILENCE_TIMEOUT
 from support.promises import PROMISE_MS, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until
 
@@ -14,12 +15,13 @@ RETRYABLE_STATUSES = (429, 503)
 def assert_finished_or_refused(cluster, completions, timeout_ms):
     """Asserts the fifth promise, and returns the refused completions."""
     refused = [c for c in completions if c.wait_for_end().status in RETRYABLE_STATUSES]
+    admitted_ids = {admit["request_id"] for admit in cluster.events.find("admit")}
     for completion in completions:
-        assert completion.end_ms - completion.sent_ms <= timeout_ms, completion
+        assert cluster.get_response_time_ms(completion) <= timeout_ms, completion
         if completion in refused:
             assert int(completion.headers["Retry-After"]) >= 0
             assert completion.error["message"]
-            assert not cluster.events.find("admit", request_id=completion.request_id)
+            assert completion.request_id not in admitted_ids, completion
         else:
             assert completion.is_complete, completion
     return refused
@@ -68,12 +70,14 @@ def test_request_that_cannot_meet_its_deadline_on_an_idle_cluster_is_not_retryab
 
     assert completion.status == 400
     assert "Retry-After" not in completion.headers
-    assert not cluster.events.find("admit")
+    cluster.events.assert_absent("admit")
 
 
 def test_long_prefill_and_a_deep_queue_are_not_stalls(start_cluster):
     """https://github.com/llm-d/llm-d-router/issues/2438: queueing counted as transfer time."""
-    cluster = start_cluster(pods=1, ranks_per_pod=1, prefill_us_per_token=1000)
+    cluster = start_cluster(
+        pods=1, ranks_per_pod=1, prefill_us_per_token=1000, **MAX_SILENCE_TIMEOUT
+    )
     queued = [cluster.start_completion(token_count=50, timeout_ms=60_000) for _ in range(20)]
     five_second_prefill = cluster.start_completion(token_count=5000, timeout_ms=60_000)
     cluster.events.wait_for("prefill_start", request_id=five_second_prefill.request_id)
@@ -81,14 +85,14 @@ def test_long_prefill_and_a_deep_queue_are_not_stalls(start_cluster):
 
     assert five_second_prefill.wait_for_end().path == "transfer"
     assert_finished_or_refused(cluster, queued, timeout_ms=60_000)
-    assert not cluster.events.find("abandon")
+    cluster.events.assert_absent("abandon")
     assert_no_verdict(cluster)
     cluster.assert_promises()
 
 
 def test_slow_but_moving_link_is_not_a_stall(start_cluster):
     """https://github.com/llm-d/llm-d-router/issues/2438, with a link that keeps up with prefill."""
-    cluster = start_cluster(pods=1, prefill_us_per_token=3000)
+    cluster = start_cluster(pods=1, prefill_us_per_token=3000, **MAX_SILENCE_TIMEOUT)
     cluster.inject_fault("throttle_data", "pod/0", bytes_per_second=320_000)
 
     completion = cluster.complete(token_count=1000, timeout_ms=30_000)
@@ -160,5 +164,5 @@ def test_random_cancellations_during_fallback_storms_leak_nothing(start_cluster,
         cluster.inject_fault("restart", pod)
         cluster.wait_for_transfer(pod)
 
-    assert not cluster.events.find("finish", reason="failed")
+    cluster.events.assert_absent("finish", reason="failed")
     cluster.assert_promises()

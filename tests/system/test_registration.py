@@ -5,6 +5,7 @@ import json
 import time
 
 from support.client import fetch_text
+from support.cluster import MAX_SILENCE_TIMEOUT
 from support.waiting import wait_until
 
 
@@ -20,7 +21,7 @@ def get_listed_pods(cluster):
 
 
 def test_nodes_with_another_model_get_no_work_and_log_both_values(start_role_cluster):
-    cluster = start_role_cluster(kv_bytes_per_token=1024)
+    cluster = start_role_cluster(kv_bytes_per_token=1024, **MAX_SILENCE_TIMEOUT)
     cluster.start_pod(0)
     cluster.wait_until_ready("pod/0")
     cluster.start_pod(1, kv_bytes_per_token=2048)
@@ -48,11 +49,11 @@ def test_drained_pod_leaves_the_view_of_the_gateway(start_cluster):
     cluster.events.wait_for("view", node="gateway/0", pod="pod/1", verdict="draining")
     wait_until(lambda: not cluster.is_running("pod/1/supervisor"), "the pod to exit")
     wait_until(lambda: get_listed_pods(cluster) == ["pod/0"], "the pod to leave", timeout_s=2)
-    assert not cluster.events.find("vote")
+    cluster.events.assert_absent("vote")
 
 
 def test_resets_at_every_tracker_cause_no_vote_and_no_fallback(start_cluster):
-    cluster = start_cluster(pods=3, ranks_per_pod=1, decode_workers=1)
+    cluster = start_cluster(pods=3, ranks_per_pod=1, decode_workers=1, **MAX_SILENCE_TIMEOUT)
     with cluster.generate_traffic():
         for _ in range(8):
             for tracker in cluster.get_targets("tracker/"):
@@ -60,6 +61,6 @@ def test_resets_at_every_tracker_cause_no_vote_and_no_fallback(start_cluster):
             time.sleep(0.1)
 
     cluster.assert_all_succeeded()
-    assert not cluster.events.find("vote")
+    cluster.events.assert_absent("vote")
     assert cluster.events.wait_for_count(1, "transfer_end")
-    assert not cluster.events.find("fallback")
+    cluster.events.assert_absent("fallback")

@@ -7,7 +7,7 @@ import queue
 import pytest
 
 from support.client import create_prompt
-from support.cluster import MODEL_SETTINGS
+from support.cluster import LONG_SILENCE_TIMEOUT, MODEL_SETTINGS
 from support.promises import PROMISE_MS, assert_fell_back, assert_no_verdict
 from support.relay import DataRelay, Relay, forward_block, forward_consumer_message
 from support.role_cluster import FIRST_PORT, get_loopback_host
@@ -23,9 +23,18 @@ API_PORT = FIRST_PORT - 1
 
 
 @pytest.fixture
-def relayed(start_role_cluster, exit_stack):
+def timeouts():
+    """With these, the relay's action ends a load, and no rescue competes with it."""
+    return LONG_SILENCE_TIMEOUT
+
+
+with_default_timeouts = pytest.mark.parametrize("timeouts", [{}], ids=["default_timeouts"])
+
+
+@pytest.fixture
+def relayed(start_role_cluster, exit_stack, timeouts):
     """A cluster with one rank, the relay of its data port, and the relays of all its ports."""
-    cluster = start_role_cluster(pool_bytes=POOL_BYTES, decode_pool_bytes=POOL_BYTES)
+    cluster = start_role_cluster(pool_bytes=POOL_BYTES, decode_pool_bytes=POOL_BYTES, **timeouts)
     relay_host = get_loopback_host(1)
     (port,) = cluster.start_pod(0, advertised_host=relay_host, api_ports=API_PORT)
     data_relay = DataRelay((relay_host, port), (cluster.host, port), BLOCK_BYTES)
@@ -60,13 +69,14 @@ def replace_block(data_relay, block_index, handle_block):
     data_relay.on_block = on_block
 
 
+@with_default_timeouts
 @pytest.mark.parametrize("port", ["data", "agent", "api"])
 @pytest.mark.parametrize("is_connected", [False, True], ids=["handshake", "request"])
 def test_source_that_accepts_but_never_answers_is_abandoned(relayed, port, is_connected):
     """https://github.com/vllm-project/vllm/issues/56823: no deadline before the transfer began."""
     cluster, data_relay, relays = relayed
     if is_connected:
-        assert cluster.complete(token_count=TOKEN_COUNT).path == "transfer"
+        cluster.assert_succeeded(cluster.wait_for_transfer("pod/0", token_count=TOKEN_COUNT))
     relays[port].freeze()
 
     send_request_and_assert_fallback(cluster)
@@ -74,6 +84,7 @@ def test_source_that_accepts_but_never_answers_is_abandoned(relayed, port, is_co
     assert_recovery(cluster, data_relay)
 
 
+@with_default_timeouts
 @pytest.mark.parametrize(
     ("block_index", "withheld_bytes"),
     [(0, BLOCK_BYTES), (3, BLOCK_BYTES // 2), (BLOCK_COUNT - 1, 1)],
@@ -101,12 +112,15 @@ def test_source_frozen_within_a_block_is_abandoned(relayed, block_index, withhel
 def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, reason, delivered_block_count):
     """https://github.com/vllm-project/vllm/pull/56836: only the load's own payload counts."""
     cluster, data_relay, _ = relayed
+    drop_times_ms = []
 
     def drop_later_blocks(link, block):
         # No further block is announced, so the connection never counts as silent.
         if block.index < delivered_block_count:
             published_bytes = (block.index + 1) * BLOCK_BYTES
             forward_block(link, dataclasses.replace(block, published_bytes=published_bytes))
+        else:
+            drop_times_ms.append(get_time_ms())
 
     def answer_with_noise(link, message):
         if message.HasField("read") and reason == "stalled":
@@ -126,7 +140,8 @@ def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, reason, delivered
     if reason == "stalled":
         assert cluster.events.wait_for("abandon")["reason"] == reason
         cluster.send_signal("SIGCONT", "gateway/0")
-    assert assert_fell_back(cluster, completion, completion.sent_ms)["reason"] == reason
+    completion.wait_for_end()
+    assert assert_fell_back(cluster, completion, drop_times_ms[0])["reason"] == reason
     assert cluster.events.wait_for_count(1, "late_bytes")
     assert_no_verdict(cluster)
     data_relay.close_links()
@@ -190,7 +205,7 @@ def test_decode_never_starts_on_incomplete_state(relayed, misbehave, block_index
     replace_block(data_relay, block_index, misbehave)
 
     send_request_and_assert_fallback(cluster)
-    assert not cluster.events.find("transfer_end")
+    cluster.events.assert_absent("transfer_end")
     data_relay.close_links()
     assert_recovery(cluster, data_relay)
 
@@ -278,7 +293,7 @@ def test_duplicated_acknowledgements_and_cancels_release_each_offer_once(relayed
     assert cluster.complete(token_count=TOKEN_COUNT).path == "transfer"
     replace_block(data_relay, 2, flip_one_bit)
     send_request_and_assert_fallback(cluster)
-    assert not cluster.events.find("connection_rejected")
+    cluster.events.assert_absent("connection_rejected")
     assert_recovery(cluster, data_relay)
 
 
@@ -365,7 +380,8 @@ def test_offer_is_readable_only_with_its_ticket_and_only_by_one_consumer(relayed
         assert_read_is_refused(data_relay, message)
         completion.cancel()
         cluster.events.wait_for("abandon", request_id=completion.request_id)
-        assert not cluster.events.find("release"), "the first consumer can still read"
+        # The first consumer can still read.
+        cluster.events.assert_absent("release")
     close_ms = get_time_ms()
     assert cluster.events.wait_for("release")["time_ms"] - close_ms <= PROMISE_MS
     for frames in wrong_replies:

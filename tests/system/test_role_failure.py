@@ -3,6 +3,7 @@
 import pytest
 
 from support.client import fetch_text
+from support.cluster import LONG_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT
 from support.promises import PROMISE_MS, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until, wait_until
 
@@ -80,7 +81,7 @@ def test_client_resumes_on_another_gateway_with_last_event_id(start_cluster, act
 
 
 def test_partitioned_gateway_serves_again_afterwards(start_cluster):
-    cluster = start_cluster(gateways=2)
+    cluster = start_cluster(gateways=2, **LONG_SILENCE_TIMEOUT)
     cluster.start_completion(max_tokens=40).wait_for_tokens(2)
     cluster.inject_fault("partition", "gateway/0", duration_ms=2000)
 
@@ -93,12 +94,12 @@ def test_partitioned_gateway_serves_again_afterwards(start_cluster):
 
 @pytest.mark.parametrize("action", LOSS_ACTIONS)
 def test_loss_of_one_tracker_changes_nothing(start_cluster, action):
-    cluster = start_cluster()
+    cluster = start_cluster(**MAX_SILENCE_TIMEOUT)
     with cluster.generate_traffic():
         fault_ms = cluster.inject_fault(action, "tracker/0")
         sleep_until(fault_ms + PROMISE_MS + 500)
     cluster.assert_all_succeeded()
-    assert not cluster.events.find("fallback")
+    cluster.events.assert_absent("fallback")
     assert_no_verdict(cluster)
 
     pause_ms = cluster.inject_fault("pause", "pod/0")
@@ -109,7 +110,7 @@ def test_loss_of_one_tracker_changes_nothing(start_cluster, action):
 
 @pytest.mark.parametrize("action", ["pause", "partition"])
 def test_tracker_that_returns_evicts_no_healthy_pod(start_cluster, action):
-    cluster = start_cluster()
+    cluster = start_cluster(**MAX_SILENCE_TIMEOUT)
     with cluster.generate_traffic():
         for tracker in cluster.get_targets("tracker/"):
             fault_ms = cluster.inject_fault(action, tracker, duration_ms=1000)
@@ -117,7 +118,7 @@ def test_tracker_that_returns_evicts_no_healthy_pod(start_cluster, action):
 
     cluster.assert_all_succeeded()
     assert_no_verdict(cluster)
-    assert not cluster.events.find("fallback")
+    cluster.events.assert_absent("fallback")
 
 
 @pytest.mark.parametrize("lost_count", [2, 3])
@@ -128,7 +129,7 @@ def test_loss_of_the_tracker_majority_degrades_to_local_prefill(start_cluster, l
         cluster.events.wait_for("transfer_end")
         fault_ms = cluster.send_signal("SIGKILL", *lost_trackers)
         cluster.events.wait_for("first_token", fault_ms + PROMISE_MS + 500, reason="local_prefill")
-        assert not cluster.events.find("transfer_start", fault_ms + PROMISE_MS)
+        cluster.events.assert_absent("transfer_start", fault_ms + PROMISE_MS)
         for tracker in lost_trackers:
             cluster.inject_fault("restart", tracker)
         cluster.events.wait_for("transfer_end", get_time_ms())
@@ -149,7 +150,7 @@ def test_trackers_that_restart_empty_never_lease_a_dead_incarnation(start_cluste
             restart_ms = cluster.inject_fault("restart", tracker)
             cluster.events.wait_for("readmit", restart_ms, node=tracker, pod="pod/1")
         cluster.events.wait_for("transfer_end", get_time_ms(), pod="pod/1")
-        assert not cluster.events.find("readmit", fault_ms, pod="pod/0")
+        cluster.events.assert_absent("readmit", fault_ms, pod="pod/0")
 
         resume_ms = cluster.send_signal("SIGCONT", "pod/0/rank/0")
         new_start = cluster.events.wait_for("transfer_start", resume_ms, pod="pod/0")
@@ -167,7 +168,7 @@ def drain_and_restart(cluster, process, target):
 
 
 def test_rolling_restart_of_every_pod_causes_no_error_and_no_fallback(start_cluster):
-    cluster = start_cluster(pods=3)
+    cluster = start_cluster(pods=3, **MAX_SILENCE_TIMEOUT)
     with cluster.generate_traffic(token_count=400):
         cluster.start_long_transfer()
         for pod in ("pod/0", "pod/1", "pod/2"):
@@ -175,13 +176,13 @@ def test_rolling_restart_of_every_pod_causes_no_error_and_no_fallback(start_clus
             cluster.events.wait_for("transfer_end", restart_ms, pod=pod)
 
     cluster.assert_all_succeeded()
-    assert not cluster.events.find("fallback")
+    cluster.events.assert_absent("fallback")
     assert_no_verdict(cluster)
     cluster.assert_promises()
 
 
 def test_rolling_restart_of_every_decode_worker_interrupts_no_stream(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster(**MAX_SILENCE_TIMEOUT)
     with cluster.generate_traffic(max_tokens=10):
         cluster.events.wait_for("first_token")
         for worker in cluster.get_targets("decode/"):

@@ -82,4 +82,4 @@ def test_rotating_the_secret_fails_no_request(cluster):
         wait_until_all_nodes_serve(cluster)
 
     assert_no_request_was_harmed(cluster, traffic)
-    assert not cluster.events.find("connection_rejected")
+    cluster.events.assert_absent("connection_rejected")

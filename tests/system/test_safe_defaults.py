@@ -6,6 +6,7 @@ import urllib.parse
 
 import pytest
 
+from support.cluster import MAX_SILENCE_TIMEOUT
 from support.promises import assert_no_verdict
 from support.wire import FRAME_HEADER, Frame, FrameSocket, parse_address
 
@@ -45,7 +46,7 @@ def test_non_loopback_address_requires_a_credential(binary, tmp_path, shared_clu
 
 @pytest.mark.parametrize("secret", [b"", b"wrong secret"], ids=["no_secret", "wrong_secret"])
 def test_peer_without_the_secret_can_neither_read_nor_evict(start_cluster, secret_file, secret):
-    cluster = start_cluster(pods=1, secret_file=secret_file)
+    cluster = start_cluster(pods=1, secret_file=secret_file, **MAX_SILENCE_TIMEOUT)
     data_address = get_address(cluster, "pod/0/rank/0", "data_address")
     with contextlib.closing(FrameSocket.connect(data_address)) as authorized_peer:
         authorized_peer.send_handshake(secret_file.read_bytes())
@@ -71,11 +72,11 @@ def test_peer_without_the_secret_can_neither_read_nor_evict(start_cluster, secre
     for node in ["pod/0/rank/0", *cluster.get_targets("tracker/")]:
         cluster.events.wait_for("connection_rejected", node=node)
     assert cluster.complete().path == "transfer"
-    assert not cluster.events.find("vote")
+    cluster.events.assert_absent("vote")
 
 
 def test_pod_with_another_secret_does_not_join(start_role_cluster, secret_file, tmp_path):
-    cluster = start_role_cluster(secret_file=secret_file)
+    cluster = start_role_cluster(secret_file=secret_file, **MAX_SILENCE_TIMEOUT)
     other_secret_file = tmp_path / "other_secret"
     other_secret_file.write_text(secret_file.read_text()[::-1])
     cluster.start_pod(0)
@@ -84,7 +85,7 @@ def test_pod_with_another_secret_does_not_join(start_role_cluster, secret_file, 
 
     assert "secret" in cluster.events.wait_for("connection_rejected", node="tracker/0")["detail"]
     assert {cluster.complete().pod for _ in range(10)} == {"pod/0"}
-    assert not cluster.events.find("readmit", pod="pod/1")
+    cluster.events.assert_absent("readmit", pod="pod/1")
 
 
 def test_secret_and_prompt_appear_in_no_log_event_or_command_line(start_cluster, secret_file):
@@ -106,7 +107,7 @@ def test_secret_and_prompt_appear_in_no_log_event_or_command_line(start_cluster,
 
 
 def test_cooperative_faults_are_refused_unless_enabled(start_cluster):
-    cluster = start_cluster(pods=1, enable_fault_injection=False)
+    cluster = start_cluster(pods=1, enable_fault_injection=False, **MAX_SILENCE_TIMEOUT)
     for action in ("partition", "freeze_data", "corrupt_data"):
         result = cluster.binary.run(
             "fault", action, "pod/0", check=False, run_dir=cluster.run_directory
@@ -152,5 +153,5 @@ def test_bad_frame_closes_only_its_own_connection(shared_cluster, target, addres
         len(bad_inputs), "connection_rejected", completion.sent_ms, node=target
     )
     assert len(rejections) == len(bad_inputs)
-    assert not cluster.events.find("vote")
+    cluster.events.assert_absent("vote")
     assert_no_verdict(cluster)

@@ -5,6 +5,7 @@ import os
 import pytest
 
 from support.client import create_prompt
+from support.cluster import LONG_SILENCE_TIMEOUT
 from support.promises import PROMISE_MS, assert_fell_back, assert_no_verdict
 from support.thread_stop import stop_thread
 from support.waiting import get_time_ms, sleep_until, wait_until
@@ -62,7 +63,7 @@ def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_clust
 
     cluster.assert_all_succeeded()
     assert verdict["time_ms"] - fault_ms <= PROMISE_MS
-    assert not cluster.events.find("dispatch", verdict["time_ms"] + PROMISE_MS, pod="pod/0")
+    cluster.events.assert_absent("dispatch", verdict["time_ms"] + PROMISE_MS, pod="pod/0")
     ends = cluster.events.find("transfer_end") + cluster.events.find("fallback")
     for start in in_flight:
         # A transfer whose last bytes were already in the socket may still complete.
@@ -104,12 +105,13 @@ def test_frozen_data_path_is_detected_behind_healthy_heartbeats(start_cluster, t
     with cluster.generate_traffic():
         sleep_until(verdict["time_ms"] + PROMISE_MS + 1000)
 
-    assert not cluster.events.find("verdict", verdict="dead"), "heartbeats must have continued"
-    assert not cluster.events.find("readmit", verdict["time_ms"]), "readmitted by heartbeats alone"
-    assert not cluster.events.find("transfer_start", verdict["time_ms"] + PROMISE_MS)
+    # Heartbeats have continued, and they alone readmit no pod.
+    cluster.events.assert_absent("verdict", verdict="dead")
+    cluster.events.assert_absent("readmit", verdict["time_ms"])
+    cluster.events.assert_absent("transfer_start", verdict["time_ms"] + PROMISE_MS)
     if transport == "ucx":
         # The frozen rank cannot see its one-sided consumer close, so it has no release proof.
-        assert not cluster.events.find("release", request_id=completion.request_id)
+        cluster.events.assert_absent("release", request_id=completion.request_id)
     cluster.inject_fault("heal", prefill["node"])
     cluster.wait_for_transfer("pod/0")
     cluster.assert_all_succeeded()
@@ -144,7 +146,7 @@ def test_idle_rank_with_a_frozen_data_path_is_found_by_probes(start_cluster):
     cluster.inject_fault("freeze_data", "pod/1/rank/1")
 
     cluster.events.wait_for("verdict", pod="pod/1", verdict="quarantined")
-    assert not cluster.events.find("request")
+    cluster.events.assert_absent("request")
     assert_no_verdict(cluster, pod="pod/0")
 
 
@@ -170,7 +172,8 @@ def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(start_cl
     for completion in held:
         completion.send_last_byte()
     while len(cluster.events.find("dispatch", fault_ms, pod="pod/0")) < 14:
-        assert not cluster.events.find("fallback"), "the socket was closed before it was full"
+        # A fallback would close the socket before it is full.
+        cluster.events.assert_absent("fallback")
         cluster.start_completion(prompt=prompt)
     verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="dead")
     cluster.assert_all_succeeded()
@@ -184,7 +187,7 @@ def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(start_cl
 
 def test_restarted_pod_serves_transfers_under_a_new_incarnation(start_cluster, transport):
     """https://github.com/vllm-project/vllm/issues/49238: the consumer kept a stale handshake."""
-    cluster = start_cluster(pods=1, decode_workers=1, transport=transport)
+    cluster = start_cluster(pods=1, decode_workers=1, transport=transport, **LONG_SILENCE_TIMEOUT)
     completion, _ = cluster.start_long_transfer()
     old_start = cluster.events.wait_for("transfer_start")
     fault_ms = cluster.inject_fault("restart", "pod/0")
@@ -245,8 +248,8 @@ def test_pod_failure_domain_keeps_the_other_pod_of_the_host(start_cluster):
 def test_striped_handoff_falls_back_when_one_of_8_ranks_fails(start_cluster, action):
     """https://github.com/vllm-project/vllm/issues/49250: recomputation changed the output."""
     cluster = start_cluster(pods=1, ranks_per_pod=RANK_COUNT, sharding="striped")
-    healthy = cluster.complete(token_count=1000)
-    assert healthy.path == "transfer"
+    healthy = cluster.wait_for_transfer("pod/0", token_count=1000)
+    cluster.assert_succeeded(healthy)
     offers = cluster.events.wait_for_count(RANK_COUNT, "offer", request_id=healthy.request_id)
     assert len(offers) == RANK_COUNT
 

@@ -43,6 +43,6 @@ def test_busy_loops_on_every_cpu_cause_refusals_and_no_failure(start_cluster, ta
     for completion in completions:
         completion.wait_for_end()
         assert completion.is_complete or completion.status == 429, completion
-        assert completion.end_ms - completion.sent_ms <= TIMEOUT_MS, completion
+        assert cluster.get_response_time_ms(completion) <= TIMEOUT_MS, completion
     assert sum(completion.is_complete for completion in completions[80:]) >= 4
-    assert not cluster.events.find("finish", reason="failed")
+    cluster.events.assert_absent("finish", reason="failed")

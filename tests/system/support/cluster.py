@@ -14,11 +14,17 @@ from support.client import Completion, Traffic, create_prompt, fetch_text
 from support.command import Binary
 from support.events import Event, EventLog
 from support.fake_model import FakeModel
+from support.processes import get_process_state, is_process_active
 from support.waiting import get_time_ms, wait_until
 
 # Scaled bytes with about the default compute cost: 10,000 tokens are 10 MB and 1 s of prefill.
 MODEL_SETTINGS = {"kv_bytes_per_token": 1024, "block_bytes": 65_536, "prefill_us_per_token": 100}
 TRAFFIC_RATE_PER_S = 25
+# By default, a handoff that loses 250 ms is rescued, and a busy machine can cause that loss. This
+# setting is for tests that need a transfer, and are not about silence or slowness.
+MAX_SILENCE_TIMEOUT = {"silence_timeout_ms": 1700}
+# The same for tests that also need a rescue or the silence timeout within PROMISE_MS.
+LONG_SILENCE_TIMEOUT = {"silence_timeout_ms": 1000}
 # The gauges that are 0 on an idle node, by the first component of its target.
 IDLE_GAUGES = {
     "pod": ("pool_blocks_used", "open_requests", "open_offers"),
@@ -26,15 +32,6 @@ IDLE_GAUGES = {
     "gateway": ("open_requests",),
     "tracker": (),
 }
-
-
-def get_process_state(pid: int) -> str | None:
-    """Returns the state letter of /proc/PID/stat, or None if the process has exited."""
-    try:
-        state = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
-    except (FileNotFoundError, ProcessLookupError):
-        return None
-    return None if state in "ZX" else state
 
 
 class Cluster(ABC):
@@ -46,7 +43,7 @@ class Cluster(ABC):
         self.settings = {name: value for name, value in settings.items() if value is not None}
         sizes = self.settings.keys() & {"kv_bytes_per_token", "block_bytes"}
         self.model = FakeModel(**{name: self.settings[name] for name in sizes})
-        self.events = EventLog(run_directory / "events")
+        self.events = EventLog(run_directory / "events", self.get_admin_urls)
         self.gateways: list[str] = []
         # Sent with each completion, such as an API key.
         self.request_headers: dict[str, str] = {}
@@ -65,6 +62,23 @@ class Cluster(ABC):
     def get_targets(self, prefix: str = "") -> list[str]:
         return sorted(target for target in self.get_processes() if target.startswith(prefix))
 
+    def get_admin_urls(self, fault_target: str | None = None) -> dict[int, str]:
+        """Maps the pid of each node, or of each that `fault_target` affects, to its `admin_url`."""
+        return {
+            process["pid"]: process["admin_url"]
+            for target, process in self.get_processes().items()
+            if "admin_url" in process
+            and (fault_target is None or self.is_affected(target, fault_target))
+        }
+
+    def is_affected(self, node: str, fault_target: str) -> bool:
+        """Whether `fault_target` is `node`, or any process of its pod, or its host."""
+        role, index = node.split("/")[:2]
+        domains = {f"{role}/{index}"}
+        if role == "pod":
+            domains.add(f"host/{int(index) // self.settings.get('pods_per_host', 1)}")
+        return "/".join(fault_target.split("/")[:2]) in domains
+
     def is_running(self, target: str) -> bool:
         process = self.get_processes().get(target)
         return process is not None and get_process_state(process["pid"]) is not None
@@ -73,6 +87,8 @@ class Cluster(ABC):
         """Returns the time just before the first signal."""
         processes = self.get_processes()
         self.faulted_targets.update(targets)
+        for target in targets if signal_name == "SIGKILL" else ():
+            self.events.flush(self.get_admin_urls(target))
         time_ms = get_time_ms()
         for target in targets:
             os.kill(processes[target]["pid"], signal.Signals[signal_name])
@@ -152,6 +168,14 @@ class Cluster(ABC):
         """Returns the target that first admitted the request."""
         return str(self.events.wait_for("admit", request_id=completion.request_id)["node"])
 
+    def get_response_time_ms(self, completion: Completion) -> float:
+        """Returns the time from `request` to `finish`, which excludes the test's own threads."""
+        request, finish = (
+            self.events.wait_for(name, request_id=completion.wait_for_end().request_id)
+            for name in ("request", "finish")
+        )
+        return float(finish["time_ms"] - request["time_ms"])
+
     def assert_succeeded(self, completion: Completion) -> None:
         assert completion.wait_for_end().is_complete, completion
         promises.assert_correct_output(self, completion)
@@ -164,7 +188,7 @@ class Cluster(ABC):
     def wait_until_idle(self) -> None:
         """Waits until every node that runs has a full pool and no open request or offer."""
         for target, process in self.get_processes().items():
-            if "admin_url" in process and get_process_state(process["pid"]) not in (None, "T"):
+            if "admin_url" in process and is_process_active(process["pid"]):
                 # A rank exits by itself when another process of its pod was killed.
                 with contextlib.suppress(ConnectionError):
                     wait_until(lambda target=target: self._is_idle(target), f"{target} to be idle")

@@ -10,6 +10,7 @@ from support.command import Binary, wait_for_exit
 from support.waiting import get_time_ms, wait_until
 
 START_TIMEOUT_S = 120
+KILLING_ACTIONS = ("kill", "restart", "move", "replace")
 DEFAULT_SETTINGS = {
     **MODEL_SETTINGS,
     "pods": 2,
@@ -43,6 +44,8 @@ class LaunchedCluster(Cluster):
     def inject_fault(self, action: str, target: str, **options: object) -> float:
         """Returns the time just before the command. `options` are flags, such as `duration_ms`."""
         self.faulted_targets.add(target)
+        if action in KILLING_ACTIONS:
+            self.events.flush(self.get_admin_urls(target))
         time_ms = get_time_ms()
         self.binary.run("fault", action, target, run_dir=self.run_directory, **options)
         self.gateways = self._read_manifest()["gateways"]

@@ -124,7 +124,7 @@ class NamespaceCluster(Cluster):
 
     def get_processes(self) -> dict[str, dict[str, Any]]:
         return {
-            name: {"pid": node.process.pid, "admin_url": url}
+            name: {"pid": self.events.wait_for("node_start", node=name)["pid"], "admin_url": url}
             for node in self.nodes
             for name, url in node.get_admin_urls().items()
         }

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 import pytest
 
 CLONE_NEWNET = 0x40000000
+CURRENT_NAMESPACE_PATH = "/proc/thread-self/ns/net"
 SERVING_HOST = "10.203.0.1"
 POD_HOST = "10.203.0.2"
 EMPTY_TABLE = """
@@ -60,6 +61,17 @@ def _join_namespace(descriptor: int) -> None:
         raise OSError(ctypes.get_errno(), "setns failed")
 
 
+@contextlib.contextmanager
+def _enter_namespace(path: str) -> Iterator[None]:
+    with open(CURRENT_NAMESPACE_PATH) as original:
+        with open(path) as target:
+            _join_namespace(target.fileno())
+        try:
+            yield
+        finally:
+            _join_namespace(original.fileno())
+
+
 def _create_namespaces(serving: Namespace, pod: Namespace, stack: contextlib.ExitStack) -> None:
     for namespace in (serving, pod):
         _run_command(["ip", "netns", "add", namespace.name])
@@ -86,8 +98,12 @@ def enter_test_network() -> Iterator[Namespace]:
             _create_namespaces(serving, pod, stack)
         except subprocess.CalledProcessError as error:
             pytest.skip(f"`{' '.join(error.cmd)}` is unsupported here: {error.stderr.strip()}")
-        original = stack.enter_context(open("/proc/thread-self/ns/net"))
-        with open(f"/run/netns/{serving.name}") as target:
-            _join_namespace(target.fileno())
-        stack.callback(_join_namespace, original.fileno())
+        stack.enter_context(_enter_namespace(f"/run/netns/{serving.name}"))
         yield pod
+
+
+def enter_process_network(pid: int) -> contextlib.AbstractContextManager[None]:
+    """Moves this thread to the network namespace of process `pid`."""
+    path = f"/proc/{pid}/ns/net"
+    is_current = os.path.samefile(path, CURRENT_NAMESPACE_PATH)
+    return contextlib.nullcontext() if is_current else _enter_namespace(path)

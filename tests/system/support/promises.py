@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections import Counter
 from typing import TYPE_CHECKING, Any
 
-from support.events import WRITE_TIMEOUT_S, Event, get_attempt_key
+from support.events import DUE_TIMEOUT_S, Event, get_attempt_key
 from support.waiting import wait_until
 
 if TYPE_CHECKING:
@@ -46,11 +46,12 @@ def assert_fell_back(cluster: Cluster, completion: Completion, fault_ms: float) 
 
 
 def assert_no_verdict(cluster: Cluster, **fields: Any) -> None:
-    assert not cluster.events.find("verdict", **fields)
+    cluster.events.assert_absent("verdict", **fields)
 
 
 def assert_recorded_promises(cluster: Cluster) -> None:
     """Checks the events of an idle cluster."""
+    cluster.events.flush()
     _assert_no_unexpected_exit(cluster)
     _assert_ends_once(cluster, "request", "finish")
     _assert_ends_once(cluster, "admit", "decode_end")
@@ -59,20 +60,17 @@ def assert_recorded_promises(cluster: Cluster) -> None:
     _assert_dead_pods_are_excluded(cluster)
     _assert_stalls_are_bounded(cluster)
     _assert_abandoned_state_is_unused(cluster)
-    assert {release["reason"] for release in cluster.events.find("release")} <= RELEASE_PROOFS
+    assert {
+        release["reason"] for release in cluster.events.find_written("release")
+    } <= RELEASE_PROOFS
 
 
 def _is_faulted(cluster: Cluster, node: str) -> bool:
-    """Whether a fault targeted `node`, or any process of its pod, or its host."""
-    role, index = node.split("/")[:2]
-    domains = {f"{role}/{index}"}
-    if role == "pod":
-        domains.add(f"host/{int(index) // cluster.settings.get('pods_per_host', 1)}")
-    return any("/".join(target.split("/")[:2]) in domains for target in cluster.faulted_targets)
+    return any(cluster.is_affected(node, target) for target in cluster.faulted_targets)
 
 
 def _assert_no_unexpected_exit(cluster: Cluster) -> None:
-    for node in {start["node"] for start in cluster.events.find("node_start")}:
+    for node in {start["node"] for start in cluster.events.find_written("node_start")}:
         assert cluster.is_running(node) or _is_faulted(cluster, node), f"{node} exited"
 
 
@@ -87,27 +85,28 @@ def _assert_ends_once(cluster: Cluster, start_name: str, *end_names: str) -> Non
                 event.get("attempt", 0) * (start_name != "request"),
             )
             for name in names
-            for event in cluster.events.find(name)
+            for event in cluster.events.find_written(name)
         )
 
     def has_every_end() -> bool:
+        cluster.events.flush()
         # A node writes a start before its end, so reading the ends first misses no start.
         ends, starts = count_events(*end_names), count_events(start_name)
         assert not ends - starts, f"{end_names} without {start_name}"
         return all(_is_faulted(cluster, node) for node, _, _ in starts - ends)
 
-    wait_until(has_every_end, f"{end_names} of each {start_name}", WRITE_TIMEOUT_S)
+    wait_until(has_every_end, f"{end_names} of each {start_name}", DUE_TIMEOUT_S)
 
 
 def _assert_dead_pods_are_excluded(cluster: Cluster) -> None:
-    for verdict in cluster.events.find("verdict", verdict="dead"):
+    for verdict in cluster.events.find_written("verdict", verdict="dead"):
         late_ms = verdict["time_ms"] + PROMISE_MS
-        for start in cluster.events.find("transfer_start", late_ms, pod=verdict["pod"]):
+        for start in cluster.events.find_written("transfer_start", late_ms, pod=verdict["pod"]):
             assert start["incarnation"] > verdict["incarnation"], (start, verdict)
 
 
 def _assert_stalls_are_bounded(cluster: Cluster) -> None:
-    for end in cluster.events.find("transfer_end") + cluster.events.find("abandon"):
+    for end in cluster.events.find_written("transfer_end") + cluster.events.find_written("abandon"):
         # A paused decode worker runs no timer.
         assert end.get("longest_stall_ms", 0) <= PROMISE_MS or _is_faulted(cluster, end["node"]), (
             end
@@ -115,7 +114,7 @@ def _assert_stalls_are_bounded(cluster: Cluster) -> None:
 
 
 def _assert_abandoned_state_is_unused(cluster: Cluster) -> None:
-    first_tokens = cluster.events.find("first_token", reason="transfer")
-    verified = {get_attempt_key(end) for end in cluster.events.find("transfer_end")}
+    first_tokens = cluster.events.find_written("first_token", reason="transfer")
+    verified = {get_attempt_key(end) for end in cluster.events.find_written("transfer_end")}
     for first_token in first_tokens:
         assert get_attempt_key(first_token) in verified, first_token

@@ -94,7 +94,7 @@ class RoleCluster(Cluster):
 
     def get_processes(self) -> dict[str, dict[str, Any]]:
         processes = {target: {"pid": child.pid} for target, child in self._children.items()}
-        for start in self.events.find("node_start"):
+        for start in self.events.find_written("node_start"):
             node = start["node"]
             processes[node] = {"pid": start["pid"], "admin_url": self._admin_urls[node]}
         return processes

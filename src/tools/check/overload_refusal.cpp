@@ -45,7 +45,10 @@ void check_retryable(const RequestRecord& request, bool is_accepted, Findings& f
   // After the first token the status is 200, and the client resumes with Last-Event-ID.
   const bool has_started = request.status == 200;
   const bool is_retryable = request.outcome == "refused" && request.retry_after_s;
-  const bool is_invalid = request.outcome == "rejected" && !is_accepted;
+  // A 401, 403 or 404 faults the credentials or the address, so the request was never tested.
+  const bool is_misdirected =
+      request.status == 401 || request.status == 403 || request.status == 404;
+  const bool is_invalid = request.outcome == "rejected" && !is_accepted && !is_misdirected;
   // `exactly_once` reports an accepted request that got no answer.
   const bool is_lost = is_accepted && request.status == 0;
   if (has_started || is_retryable || is_invalid || is_lost) return;

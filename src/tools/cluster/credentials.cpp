@@ -27,6 +27,13 @@ std::string read_secret(const Settings& settings) {
 
 std::string read_api_key(const Settings& settings) {
   std::string api_key = read_credential(settings.api_key_file, "KVHANDOFF_API_KEY");
+  // No client would send such a key, so the gateway would be ready and reject every request.
+  if (api_key.starts_with("\xEF\xBB\xBF") ||
+      api_key.find_first_of(std::string_view("\r\n\0", 3)) != std::string::npos) {
+    throw std::invalid_argument(
+        fmt::format("the API key in {} must be one line of UTF-8 text, without a byte order mark",
+                    settings.api_key_file.empty() ? "KVHANDOFF_API_KEY" : settings.api_key_file));
+  }
   if (api_key.empty() && !Address{settings.listen_host}.is_loopback()) {
     throw std::invalid_argument(
         fmt::format("listen_host {} is not a loopback address, so the gateway requires an API key: "

@@ -38,6 +38,15 @@ TEST_F(OverloadRefusalTest, RejectsOtherErrorsExceptForInvalidRequests) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+TEST_F(OverloadRefusalTest, RejectsRequestThatFailedForItsCredentialsOrAddress) {
+  add_refusal(100);
+  get_request().outcome = "rejected";
+  for (const int status : {401, 403, 404}) {
+    get_request().status = status;
+    EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: not_retryable")) << status;
+  }
+}
+
 TEST_F(OverloadRefusalTest, AcceptsRefusedConnectionUntilDrainedGatewayHasRestarted) {
   add_refusal(9000);
   get_request().outcome = "disconnected";

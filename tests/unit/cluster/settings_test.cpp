@@ -108,5 +108,16 @@ TEST_F(SettingsFileTest, SecretFileIsRelativeToTheSettingsFile) {
               throws_invalid_argument("is empty"));
 }
 
+TEST_F(SettingsFileTest, ApiKeyThatNoClientCanSendIsAnError) {
+  const Settings settings = parse_file("api_key_file = 'key'");
+  os::replace_file(directory_.get_path() / "key", "first\r\n");
+  EXPECT_EQ(read_api_key(settings), "first");
+  for (const std::string& content : {std::string("first\nsecond\n"), std::string("\xEF\xBB\xBFkey"),
+                                     std::string("\xFF\xFEk\0", 4)}) {
+    os::replace_file(directory_.get_path() / "key", content);
+    EXPECT_THAT([&] { return read_api_key(settings); }, throws_invalid_argument("one line"));
+  }
+}
+
 }  // namespace
 }  // namespace kvhandoff::cluster

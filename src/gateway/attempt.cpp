@@ -46,17 +46,12 @@ Attempt::Handoff::Handoff(Attempt& attempt, const policy::Choice& choice,
       number(attempt_number),
       start_index(attempt.context_.rescue_policy.get_outcome_count()),
       domain(dispatch.get_instance().get_listing().domain),
-      key(agent::generate_handoff_key(attempt.context_.runtime)),
-      // An event id would be the prefill instance's.
-      returns_token(attempt.request_.body.allows_early_token() &&
-                    !dispatch.get_instance().get_hello().supports_event_ids()) {}
+      key(agent::generate_handoff_key(attempt.context_.runtime)) {}
 
-Attempt::Attempt(Request& request, std::function<void(Duration)> on_overload,
-                 TokenHandler on_early_token)
+Attempt::Attempt(Request& request, std::function<void(Duration)> on_overload)
     : request_(request),
       context_(request.context),
       on_overload_(std::move(on_overload)),
-      on_early_token_(std::move(on_early_token)),
       number_(++request.attempt_count),
       predicted_end_(get_time()) {}
 
@@ -77,15 +72,14 @@ void Attempt::start_handoff(const policy::Choice& choice) {
   message.set_max_delay_us(
       to_microseconds((request_.first_token_deadline - handoff.progress.get_compute_end()) / 4));
   handoff.dispatch.send_request(
-      request_.body.create_prefill_request(handoff.dispatch.encode_message(std::move(message)),
-                                           handoff.returns_token),
+      request_.body.create_prefill_request(handoff.dispatch.encode_message(std::move(message))),
       [this] { handle_prefill_response(); });
 }
 
 void Attempt::set_decode(Dispatch& decode) {
   decode_ = &decode;
   local_choice_.reset();
-  is_assigned_ = is_admitted_ = false;
+  is_assigned_ = false;
   emit_dispatch_event();
 }
 
@@ -135,7 +129,6 @@ void Attempt::handle_prefill_arrival(const proto::Report::Arrived& arrived) {
     }
   }
   handoff_->dispatch.publish_prefixes(request_.body.get_prefixes(), count_uncached_tokens(arrived));
-  handoff_->generation_report = arrived.generation_report();
   if (!is_assigned_) send_assignment();
 }
 
@@ -153,15 +146,7 @@ void Attempt::handle_prefill_refusal(Duration wait) {
   on_overload(wait);
 }
 
-void Attempt::forward_early_token() const {
-  http::Exchange& exchange = handoff_->dispatch.get_exchange();
-  if (is_admitted_ && exchange.is_complete() && exchange.get_response().status == 200) {
-    on_early_token_(handoff_->generation_report, exchange.get_response().body);
-  }
-}
-
 void Attempt::handle_prefill_response() {
-  forward_early_token();
   http::Exchange& exchange = handoff_->dispatch.get_exchange();
   if (!awaits_prefill()) return;
   if (!exchange.get_error().empty()) return rescue_request(FallbackReason::kConnectionFailed);
@@ -213,10 +198,7 @@ void Attempt::check_handoff(bool sends_poll) {
 void Attempt::handle_decode_report(const proto::Report& report) {
   if (report.has_arrived()) return handle_decode_arrival(report.arrived());
   if (!handoff_ || !is_assigned_) return;
-  if (report.has_admitted()) {
-    is_admitted_ = true;
-    forward_early_token();
-  } else if (report.has_handoff_ended()) {
+  if (report.has_handoff_ended()) {
     handle_handoff_end(report.handoff_ended());
   } else if (report.first_token().used_transfer() &&
              report.first_token().attempt() == handoff_->number) {
@@ -237,6 +219,7 @@ void Attempt::handle_decode_arrival(const proto::Report::Arrived& arrived) {
   placement.demand.token_count = arrived.prompt_tokens();
   local_choice_ = to_choice(decode_->get_instance(), arrived);
   decode_arrival_time_ = get_time();
+  decode_cached_tokens_ = arrived.cached_tokens();
   decode_->publish_prefixes(request_.body.get_prefixes(), count_uncached_tokens(arrived));
   for (const auto& [instance_id, start_time] : std::exchange(unconfirmed_errors_, {})) {
     context_.prefill_pool.record_result(instance_id, start_time, Outcome::kError);
@@ -403,7 +386,6 @@ void Attempt::send_assignment() {
   const Duration remaining_time = std::max(now, handoff_->progress.get_compute_end()) - now;
   predict_end(handoff_->dispatch, remaining_time);
   assignment.set_attempt(handoff_->number);
-  assignment.set_reports_admission(handoff_->returns_token);
   proto::Assignment::Handoff& message = *assignment.mutable_handoff();
   message.set_key(handoff_->key);
   *message.mutable_sources() = handoff_->dispatch.get_instance().get_hello().sources();

@@ -33,13 +33,9 @@ class Attempt {
     std::function<void(const http::Response*)> on_prefill_end{};
   };
 
-  using TokenHandler = std::function<void(std::string_view, std::string_view)>;
-
   /// `on_overload` runs, and may destroy the attempt, if no prefill instance will take the request
   /// within `max_wait`. It gets the wait. It never runs after an assignment, or for another router.
-  /// `on_early_token` gets the prefill instance's generation report and stream, once the decode
-  /// agent has admitted a request whose body allows that. It must not destroy the attempt.
-  Attempt(Request& request, std::function<void(Duration)> on_overload, TokenHandler on_early_token);
+  Attempt(Request& request, std::function<void(Duration)> on_overload);
 
   void start_handoff(const policy::Choice& choice);
   /// `decode` stays valid until the next call, or for as long as the attempt.
@@ -55,6 +51,10 @@ class Attempt {
   /// Another router needs the response. The gateway itself needs only the computed state.
   [[nodiscard]] bool awaits_prefill() const {
     return handoff_ && (is_proxied() || !handoff_->progress.is_computed());
+  }
+  /// The prefix hit of the instance that is to compute the state.
+  [[nodiscard]] std::size_t get_cached_token_count() const {
+    return handoff_ ? handoff_->progress.get_cached_token_count() : decode_cached_tokens_;
   }
   /// Null without a handoff.
   [[nodiscard]] const Instance* get_prefill_instance() const;
@@ -72,8 +72,6 @@ class Attempt {
     const std::size_t start_index;
     const FailureDomain domain;
     const std::string key;
-    const bool returns_token;
-    std::string generation_report;
     /// That of the first poll since the last report.
     std::optional<TimePoint> poll_time;
     bool was_late = false;
@@ -83,7 +81,6 @@ class Attempt {
   void handle_prefill_arrival(const proto::Report::Arrived& arrived);
   void handle_prefill_refusal(Duration wait);
   void handle_prefill_response();
-  void forward_early_token() const;
   void handle_decode_arrival(const proto::Report::Arrived& arrived);
   void handle_handoff_end(const proto::Report::HandoffEnded& ended);
   void record_delivery();
@@ -116,20 +113,18 @@ class Attempt {
   Request& request_;
   Context& context_;
   std::function<void(Duration)> on_overload_;
-  TokenHandler on_early_token_;
   std::uint32_t number_;
   Dispatch* decode_ = nullptr;
   /// For local prefill. Empty until the decode instance has the request.
   std::optional<policy::Choice> local_choice_;
   TimePoint decode_arrival_time_;
+  std::size_t decode_cached_tokens_ = 0;
   std::optional<Handoff> handoff_;
   std::uint32_t replacement_count_ = 0;
   std::uint32_t rescue_count_ = 0;
   /// Why the first handoff, or the one of the last assignment, is not used.
   std::optional<proto::Assignment::Fallback> fallback_;
   bool is_assigned_ = false;
-  /// It is reported only if the handoff has `returns_token`.
-  bool is_admitted_ = false;
   TimePoint assignment_time_;
   TimePoint predicted_end_;
   /// Prefill instances that answered with an error. It counts against them once a decode instance

@@ -33,14 +33,6 @@ void ClientRequest::handle_decode_response() {
   }
 }
 
-void ClientRequest::relay_early_token(std::string_view generation_report, std::string_view stream) {
-  context_.events.clear();
-  filter_.filter_early_token(generation_report, stream, context_.events);
-  if (context_.events.empty()) return;
-  is_accepted_ = used_transfer_ = true;
-  start_stream();
-}
-
 void ClientRequest::start_stream() {
   has_sent_header_ = true;
   http::Response response{.body = std::exchange(context_.events, {})};
@@ -52,15 +44,26 @@ void ClientRequest::start_stream() {
 void ClientRequest::relay_stream() {
   http::Exchange& exchange = decode_->get_exchange();
   context_.events.clear();
+  const std::size_t old_event_count = filter_.get_event_count();
   const OutputStatus& status = filter_.filter_events(exchange.get_response().body, context_.events);
-  if (!context_.events.empty()) {
-    entry_->output_silence = absent_time_ = {};
+  const bool has_ended = exchange.is_complete() || !exchange.get_error().empty();
+  const bool has_failed =
+      status.state != OutputState::kComplete && (status.state != OutputState::kOpen || has_ended);
+  // vLLM announces the role even of a chat that it aborts. That must not prevent another attempt.
+  if (has_failed && !has_sent_header_) {
+    filter_.discard_output();
+    context_.events.clear();
+  }
+  // A repeated event is progress, although the client does not get it. A comment is none.
+  const bool has_progress = filter_.get_event_count() > old_event_count;
+  if (has_progress) entry_->output_silence = absent_time_ = {};
+  if (has_progress && !filter_.has_unrepeated_text() && !context_.events.empty()) {
     if (failure_count_ > 0 &&
         context_.runtime.get_time() - first_token_time_ >= timeouts::kMinStableOutputTime) {
       failure_count_ = 0;
     }
-    if (!has_sent_header_) start_stream();
   }
+  if (!has_sent_header_ && !context_.events.empty()) start_stream();
   if (status.state == OutputState::kComplete) {
     responder_.end_stream(context_.events);
     return finish_request("completed");
@@ -122,9 +125,11 @@ void ClientRequest::relay_error() {
 
 bool ClientRequest::handle_output_status(const OutputStatus& status) {
   if (status.state == OutputState::kOpen || status.state == OutputState::kComplete) return true;
-  if (status.state == OutputState::kResumeCorrected) {
-    restart_request();
-    try_next_attempt();
+  if (status.state == OutputState::kDiverged) {
+    send_error({503, "generation_failed", "",
+                fmt::format("the stream moved to the decode instance {}, but {}",
+                            decode_->get_instance().get_listing().domain.pod, status.detail)},
+               "failed");
   } else if (status.state == OutputState::kRejected && !has_sent_header_) {
     http::Response response{.status = 400, .body = status.detail};
     add_headers(response);
@@ -151,8 +156,11 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
       timeouts::kApiStallTimeout + net::from_microseconds(instance.get_load().step_age_us());
   const bool is_silent = instance.is_silent() && output_silence >= defaults::kSilenceTimeout;
   const bool is_hung = is_silent || instance.get_load().is_stalled() || absent_time_ > api_timeout;
-  // A parser may hold back a stream's output, so this alone never fails a request.
-  const bool lacks_output = !attempt_ && body_.is_streaming() && output_silence > api_timeout;
+  // A parser may hold back a stream's output, and a move can fail it, so silence alone is no cause.
+  const bool may_withhold =
+      body_.may_have_parser() && !filter_.tracks_tokens() && filter_.get_event_count() > 0;
+  const bool lacks_output =
+      !attempt_ && body_.is_streaming() && !may_withhold && output_silence > api_timeout;
   hung_time_ =
       is_hung ? std::min(hung_time_ + timeouts::kGatewayTickInterval, output_silence) : Duration{};
   if (!is_hung && !lacks_output) return;

@@ -34,8 +34,8 @@ ClientRequest::ClientRequest(Context& context, const http::Request& request, std
       body_reservation_(context, request),
       body_(request, request_id_,
             context.prefill_pool.has_prefix_caches() || context.decode_pool.has_prefix_caches()),
-      filter_(body_.is_resumable() ||
-                  (body_.is_resumable_by_index() && context.decode_pool.supports_event_ids()),
+      filter_(body_.is_streaming() && body_.is_transferable() &&
+                  context.decode_pool.supports_event_ids(),
               body_.returns_token_ids()),
       placement_(context, body_.get_model(), body_.get_prefixes(),
                  body_.get_estimated_token_count()),
@@ -143,8 +143,7 @@ std::optional<ClientRequest::Route> ClientRequest::select_route() {
 void ClientRequest::start_attempt(const Route& route) {
   shared_.first_token_deadline = deadline_ - timeouts::kDeliveryMargin;
   attempt_ =
-      std::make_unique<Attempt>(shared_, std::bind_front(&ClientRequest::refuse_request, this),
-                                std::bind_front(&ClientRequest::relay_early_token, this));
+      std::make_unique<Attempt>(shared_, std::bind_front(&ClientRequest::refuse_request, this));
   // A request that will probably be refused must cost no prefill.
   if (route.prefill && route.decode.has_room) attempt_->start_handoff(*route.prefill);
   send_to_decode(route.decode);
@@ -190,9 +189,7 @@ void ClientRequest::handle_decode_report(const proto::Report* report) {
   } else {
     attempt_->handle_decode_report(*report);
     if (!report->has_first_token()) return;
-    used_transfer_ = report->first_token().used_transfer();
-    const std::size_t cached_tokens = std::exchange(shared_.prefill_cached_tokens, 0);
-    filter_.set_cached_tokens(used_transfer_ ? std::optional(cached_tokens) : std::nullopt);
+    record_state_origin(report->first_token().used_transfer());
     is_accepted_ = true;
     first_token_time_ = context_.runtime.get_time();
     context_.admission.record_first_token(first_token_time_,
@@ -218,6 +215,16 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   shared_.first_token_deadline = deadline_ - 2 * timeouts::kDeliveryMargin;
   if (timeout_ && !is_late_) shared_.first_token_deadline -= from_microseconds(arrived.decode_us());
   attempt_->handle_decode_report(report);
+}
+
+void ClientRequest::record_state_origin(bool used_transfer) {
+  used_transfer_ = used_transfer;
+  const std::size_t hit_count = used_transfer ? std::exchange(shared_.prefill_cached_tokens, 0)
+                                              : attempt_->get_cached_token_count();
+  // The engine's own count is right only if it has computed the state in the first attempt.
+  const bool replaces_count = used_transfer || max_cached_tokens_;
+  max_cached_tokens_ = std::min(hit_count, max_cached_tokens_.value_or(hit_count));
+  filter_.set_cached_tokens(replaces_count ? max_cached_tokens_ : std::nullopt);
 }
 
 void ClientRequest::handle_decode_refusal(Duration retry_delay) {
@@ -257,14 +264,18 @@ void ClientRequest::restart_request() {
     timeout_.reset();
     deadline_ = now + context_.options.default_timeout + (deadline_ - arrival_time_) / 2;
   }
+  if (attempt_ && attempt_->is_assigned()) {
+    const std::size_t hit_count = attempt_->get_cached_token_count();
+    max_cached_tokens_ = std::min(hit_count, max_cached_tokens_.value_or(hit_count));
+  }
+  used_transfer_ = false;
   end_attempt();
   enter_state(State::kRetrying);
   if (const std::optional<ResumePoint> point = filter_.start_next_attempt()) {
     body_.set_resume_point(*point);
     placement_.demand.token_count = body_.get_estimated_token_count();
-  } else {
-    placement_.fingerprint.reset();
   }
+  if (!filter_.has_output()) placement_.fingerprint.reset();
   placement_.demand.is_urgent |= is_accepted_;
   refusal_count_ = 0;
 }

@@ -18,7 +18,6 @@ namespace kvhandoff::gateway {
 /// | kRunning    | the end of the output     | kRetrying if the instance is lost                  |
 /// | kRetrying   | a decode instance         | kDispatched                                        |
 ///
-/// In kDispatched, the client may already receive the prefill instance's token.
 /// Every state can become kFinished. A request is refused only while no agent can have admitted it.
 class ClientRequest final : public http::PendingResponse {
  public:
@@ -53,6 +52,7 @@ class ClientRequest final : public http::PendingResponse {
   void send_to_decode(const policy::Choice& choice);
   void handle_decode_report(const proto::Report* report);
   void handle_decode_arrival(const proto::Report& report);
+  void record_state_origin(bool used_transfer);
   void handle_decode_refusal(Duration retry_delay);
   /// Starts another attempt if that can give the client the rest of its response.
   /// `may_be_cause` is false if the request cannot have made the instance fail.
@@ -69,7 +69,6 @@ class ClientRequest final : public http::PendingResponse {
 
   // client_output.cpp: what the decode instance sends, and its absence.
   void handle_decode_response();
-  void relay_early_token(std::string_view generation_report, std::string_view stream);
   /// Sends the header and `Context::events`.
   void start_stream();
   void relay_stream();
@@ -116,6 +115,9 @@ class ClientRequest final : public http::PendingResponse {
   Duration hung_time_{};
   TimePoint first_token_time_;
   bool used_transfer_ = false;
+  /// The smallest prefix hit of the assigned attempts that have ended. A later attempt can hit
+  /// what they computed, which was not cached when the request arrived.
+  std::optional<std::size_t> max_cached_tokens_;
   bool is_overdue_ = false;
   bool has_overdue_prefill_ = false;
   /// A rescued or released request keeps counting until its new device has had time to be measured.

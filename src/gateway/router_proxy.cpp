@@ -33,7 +33,7 @@ class ProxiedPrefill final : public http::PendingResponse {
             .max_wait = Duration::max(),
             .first_token_deadline = context.runtime.get_time() + context.options.default_timeout,
             .on_prefill_end = std::bind_front(&ProxiedPrefill::send_response, this)},
-        attempt_(shared_, /*on_overload=*/{}, /*on_early_token=*/{}),
+        attempt_(shared_, /*on_overload=*/{}),
         timer_(context.runtime, timeouts::kGatewayTickInterval,
                [this] { attempt_.check_handoff(is_due(++tick_index_, timeouts::kPollInterval)); }) {
     const auto choice = placement_.select_preferred_prefill(request);

@@ -11,12 +11,12 @@ void filter_vllm_event(benchmark::State& state) {
   const std::string event =
       R"(data: {"id":"chatcmpl-0123456789abcdef0123456789abcdef","object":"chat.completion.chunk",)"
       R"("created":1800000000,"model":"organization/model-8b","choices":[{"index":0,"delta":)"
-      R"({"content":" word"},"logprobs":null,"finish_reason":null,"token_ids":[12345]}]})"
+      R"({"content":" word"},"logprobs":null,"finish_reason":null,"token_ids":null}]})"
       "\n\n";
   std::string input;
   std::string output;
   while (state.KeepRunningBatch(kStreamEventCount)) {
-    StreamFilter filter(/*tracks_tokens=*/true);
+    StreamFilter filter(/*tracks_tokens=*/false);
     for (int index = 0; index < kStreamEventCount; ++index) {
       output.clear();
       benchmark::DoNotOptimize(filter.filter_events(input += event, output).state);

@@ -18,7 +18,7 @@ void check_request(std::string_view input) {
     return;
   }
   for (const http::Request& sent :
-       {request->create_prefill_request({}, true), request->create_decode_request({}, true)}) {
+       {request->create_prefill_request({}), request->create_decode_request({}, true)}) {
     boost::json::object fields = http::parse_json_object(sent.body);
     boost::json::object& parameters = fields.at(gateway::kTransferParameters).as_object();
     parameters.erase("do_remote_decode");
@@ -26,11 +26,11 @@ void check_request(std::string_view input) {
                           !fields.contains("ec_transfer_params"),
                       "no transfer parameter of the client reaches an engine");
   }
-  if (!request->is_resumable()) return;
-  request->set_resume_point({std::vector<gateway::Token>{1, 2}, "a", {.resumed_token_count = 1}});
+  if (!request->is_streaming() || !request->is_transferable()) return;
+  request->set_resume_point({std::vector<gateway::Token>{1, 2}, {.resumed_token_count = 1}});
   const boost::json::object fields =
       http::parse_json_object(request->create_decode_request({}, true).body);
-  require_invariant(fields.at(gateway::kTransferParameters).as_object().size() == 3 &&
+  require_invariant(fields.at(gateway::kTransferParameters).as_object().size() == 2 &&
                         !fields.contains("ec_transfer_params"),
                     "a resumed request has only the gateway's transfer parameters");
 }
@@ -44,11 +44,10 @@ void check_stream(std::string_view input, bool tracks_tokens) {
     filter.record_report(boost::json::serialize(
         boost::json::object{{"prompt_token_count", report.prompt_token_count},
                             {"max_tokens", report.max_tokens},
+                            {"model_digest", "model"},
+                            {"is_repeatable", true},
                             {"is_resumable", true},
-                            {"allows_early_token", true},
-                            {"sampling_digest", ""},
-                            {"resumed_token_count", report.resumed_token_count},
-                            {"resumed_text_bytes", report.resumed_text_bytes}}));
+                            {"resumed_token_count", report.resumed_token_count}}));
     std::string events(input);
     std::string output;
     const bool is_complete =

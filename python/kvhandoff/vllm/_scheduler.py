@@ -70,7 +70,7 @@ class Instance:
     def describe_generation(self, request: Request) -> str:
         """Returns the request's `GenerationReport` as JSON."""
         digest = self.identifier.compute_adapter_digest(request)
-        report = create_generation_report(request, self.config, self.nodes.fingerprint, digest)
+        report = create_generation_report(request, self.nodes.fingerprint, digest)
         return json.dumps(asdict(report))
 
     def get_priority(self, request: Request) -> int:

@@ -5,7 +5,6 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
-#include "backends/fake/tokenizer.h"
 #include "http/message.h"
 
 namespace kvhandoff::model {
@@ -26,11 +25,10 @@ agent::DecodeArrival describe_arrival(const ModelOptions& model, const Completio
   arrival.generation_report = boost::json::serialize(
       boost::json::object{{"prompt_token_count", arrival.prompt_tokens + resumed_count},
                           {"max_tokens", request.max_tokens},
+                          {"model_digest", model.get_fingerprint()},
+                          {"is_repeatable", true},
                           {"is_resumable", request.prompts.size() == 1},
-                          {"allows_early_token", false},
-                          {"sampling_digest", model.get_fingerprint()},
-                          {"resumed_token_count", resumed_count},
-                          {"resumed_text_bytes", resumed_count * kTokenTextBytes}});
+                          {"resumed_token_count", resumed_count}});
   return arrival;
 }
 

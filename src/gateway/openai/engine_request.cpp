@@ -19,30 +19,6 @@ constexpr std::size_t kBytesPerToken = 4;
 /// The assumed length of an image or another part of a message that is not text.
 constexpr std::size_t kMediaTokenCount = 1000;
 
-/// Sampling and output do not depend on where the prompt ends and the output begins if these are
-/// the only fields with a value other than null, false, 0 or an empty array.
-constexpr std::array kResumableFields = {"model"sv,
-                                         "prompt"sv,
-                                         "messages"sv,
-                                         "max_tokens"sv,
-                                         "max_completion_tokens"sv,
-                                         "min_tokens"sv,
-                                         "stream"sv,
-                                         "n"sv,
-                                         "user"sv,
-                                         "stream_options"sv,
-                                         "temperature"sv,
-                                         "top_p"sv,
-                                         "top_k"sv,
-                                         "min_p"sv,
-                                         "repetition_penalty"sv,
-                                         "logit_bias"sv,
-                                         "stop_token_ids"sv,
-                                         "ignore_eos"sv,
-                                         "priority"sv,
-                                         "cache_salt"sv,
-                                         "include_event_ids"sv,
-                                         kTransferParameters};
 /// For these fields 0 is a value, and not the same as null.
 constexpr std::array kFieldsWithZeroValue = {"logprobs"sv, "prompt_logprobs"sv, "seed"sv};
 
@@ -128,7 +104,6 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
   members_.emplace(parsed);
   if (!router_parameters_.empty()) {
     router_parameters_["is_proxied"] = true;
-    is_resumable_ = false;
     return;
   }
   // Like kv_transfer_params, which `create_request` replaces, it makes an engine connect to an
@@ -152,8 +127,6 @@ void EngineRequest::inspect_fields(const json::object& fields) {
   estimated_token_count_ = size.get_token_count();
   is_streaming_ = is_set(fields, "stream");
   returns_token_ids_ = is_set(fields, "return_token_ids");
-  const json::value* temperature = find_field(fields, "temperature");
-  is_greedy_ = temperature != nullptr && is_zero(*temperature);
 
   const bool is_one_sequence = !is_batch(fields) && !is_set(fields, "use_beam_search") &&
                                (!is_set(fields, "n") || find_integer(fields, "n") == 1);
@@ -166,14 +139,6 @@ void EngineRequest::inspect_fields(const json::object& fields) {
       find_integer(fields, path_ == kResponsesPath ? "max_output_tokens" : "max_completion_tokens")
           .value_or(find_integer(fields, "max_tokens").value_or(0)),
       0);
-  min_tokens_ = find_integer(fields, "min_tokens");
-  const bool has_integer_minimum = min_tokens_ || !is_set(fields, "min_tokens");
-  const auto allows_resume = [&](const json::key_value_pair& field) {
-    return !is_set(fields, field.key()) ||
-           std::ranges::count(kResumableFields, std::string_view(field.key())) > 0;
-  };
-  is_resumable_ = is_streaming_ && is_transferable_ && has_integer_minimum && !has_named_events() &&
-                  size.media_count == 0 && std::ranges::all_of(fields, allows_resume);
 }
 
 void EngineRequest::set_resume_point(const ResumePoint& point) {
@@ -187,20 +152,13 @@ void EngineRequest::set_resume_point(const ResumePoint& point) {
   estimated_token_count_ = point.token_ids.size();
   members_->remove_member("max_completion_tokens");
   members_->set_member("max_tokens", report.max_tokens);
-  const auto count = static_cast<std::int64_t>(report.resumed_token_count);
-  if (min_tokens_) members_->set_member("min_tokens", std::max(*min_tokens_, count) - count);
   generated_token_count_ = report.resumed_token_count;
-  resumed_text_ = point.text;
 }
 
-http::Request EngineRequest::create_prefill_request(std::string_view dispatch,
-                                                    bool returns_token) const {
+http::Request EngineRequest::create_prefill_request(std::string_view dispatch) const {
   JsonMembers members = *members_;
-  for (const char* key : {"min_tokens", "max_completion_tokens"}) members.remove_member(key);
-  if (returns_token) {
-    members.set_member("return_token_ids", true);
-  } else {
-    for (const char* key : {"stream", "stream_options"}) members.remove_member(key);
+  for (const char* key : {"min_tokens", "max_completion_tokens", "stream", "stream_options"}) {
+    members.remove_member(key);
   }
   members.set_member(path_ == kResponsesPath ? "max_output_tokens" : "max_tokens", 1);
   if (path_ == kResponsesPath) members.set_member("store", false);
@@ -215,9 +173,7 @@ http::Request EngineRequest::create_decode_request(std::string_view dispatch,
                                                    bool returns_token_ids) const {
   JsonMembers members = *members_;
   if (returns_token_ids) members.set_member("return_token_ids", true);
-  json::object parameters{{agent::kDispatchParameter, dispatch}};
-  if (generated_token_count_) parameters["resumed_text"] = resumed_text_;
-  return create_request(std::move(members), std::move(parameters));
+  return create_request(std::move(members), {{agent::kDispatchParameter, dispatch}});
 }
 
 std::string EngineRequest::format_error_event(const http::Response& error) const {
@@ -229,7 +185,7 @@ std::string EngineRequest::format_error_event(const http::Response& error) const
 }
 
 http::Request EngineRequest::create_request(JsonMembers members, json::object parameters) const {
-  // vLLM uses these ids instead of rendering `messages`.
+  // The engine uses these ids instead of rendering `messages`.
   if (!chat_token_ids_.empty()) parameters["prompt_token_ids"] = chat_token_ids_;
   if (generated_token_count_) parameters["generated_token_count"] = *generated_token_count_;
   parameters.insert(router_parameters_.begin(), router_parameters_.end());

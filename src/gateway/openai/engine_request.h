@@ -16,9 +16,10 @@ namespace kvhandoff::gateway {
 inline constexpr std::string_view kTransferParameters = "kv_transfer_params";
 inline constexpr std::string_view kEncoderTransferParameters = "ec_transfer_params";
 inline constexpr const char* kChatPath = "/v1/chat/completions";
+inline constexpr const char* kCompletionsPath = "/v1/completions";
 inline constexpr const char* kResponsesPath = "/v1/responses";
 inline constexpr const char* kMessagesPath = "/v1/messages";
-inline constexpr std::array kHandoffPaths = {kChatPath, "/v1/completions", kResponsesPath,
+inline constexpr std::array kHandoffPaths = {kChatPath, kCompletionsPath, kResponsesPath,
                                              kMessagesPath};
 
 /// The headers of a client's request that an engine receives too.
@@ -46,23 +47,15 @@ class EngineRequest {
   [[nodiscard]] bool is_streaming() const { return is_streaming_; }
   /// Whether it is one sequence whose prefill another instance can do.
   [[nodiscard]] bool is_transferable() const { return is_transferable_; }
-  /// Whether it is a stream none of whose fields prevents a resume. Only an engine's report can say
-  /// that the server's defaults allow it too.
-  [[nodiscard]] bool is_resumable() const { return is_resumable_; }
-  /// Whether the same holds for an engine that can start at any token index.
-  [[nodiscard]] bool is_resumable_by_index() const { return is_streaming_ && is_transferable_; }
   [[nodiscard]] bool returns_token_ids() const { return returns_token_ids_; }
-  /// Whether the client may get its first token from the prefill instance, as far as the body says.
-  [[nodiscard]] bool allows_early_token() const {
-    return is_resumable_ && is_greedy_ && !generated_token_count_;
-  }
+  /// Whether the engine may parse the output, and then send no event for many tokens.
+  [[nodiscard]] bool may_have_parser() const { return path_ != kCompletionsPath; }
 
-  /// Makes the next requests continue a stream.
+  /// Makes the next requests resume a stream.
   void set_resume_point(const ResumePoint& point);
 
-  /// Asks for one token, as a stream if `returns_token`. `dispatch` is for the instance's agent.
-  [[nodiscard]] http::Request create_prefill_request(std::string_view dispatch,
-                                                     bool returns_token) const;
+  /// Asks for one token. `dispatch` is for the instance's agent.
+  [[nodiscard]] http::Request create_prefill_request(std::string_view dispatch) const;
   [[nodiscard]] http::Request create_decode_request(std::string_view dispatch,
                                                     bool returns_token_ids) const;
   /// The last event of a stream that failed, in the format of the request's route.
@@ -88,16 +81,11 @@ class EngineRequest {
   policy::PromptPrefixes prefixes_;
   bool is_streaming_ = false;
   bool is_transferable_ = false;
-  bool is_resumable_ = false;
-  bool is_greedy_ = false;
   bool returns_token_ids_ = false;
-  std::optional<std::int64_t> min_tokens_;
   /// The output tokens at the end of the prompt. Empty unless the stream is resumed.
   std::optional<std::size_t> generated_token_count_;
   /// The prompt of a resumed chat. Empty otherwise.
   boost::json::array chat_token_ids_;
-  /// The text with which a decode instance verifies a resume point.
-  std::string resumed_text_;
 };
 
 }  // namespace kvhandoff::gateway

@@ -9,8 +9,8 @@ namespace kvhandoff::gateway {
 namespace json = boost::json;
 
 BOOST_DESCRIBE_STRUCT(GenerationReport, (),
-                      (prompt_token_count, max_tokens, is_resumable, sampling_digest,
-                       resumed_token_count, resumed_text_bytes, allows_early_token))
+                      (prompt_token_count, max_tokens, model_digest, is_repeatable, is_resumable,
+                       resumed_token_count))
 
 std::optional<GenerationReport> parse_report(std::string_view text) {
   json::error_code error;

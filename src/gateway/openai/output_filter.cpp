@@ -27,7 +27,7 @@ constexpr std::string_view kEventEnd = "\n\n";
 constexpr std::string_view kChunkEnd = "}]}";
 /// Holds the parsed form of a usual chunk, so that parsing allocates nothing.
 constexpr std::size_t kChunkBufferBytes = 4096;
-constexpr const char* kUnprovenDetail = "it did not prove that it continued the stream";
+constexpr const char* kDivergedDetail = "it did not repeat the text that the client has";
 
 json::object* find_object(json::object& fields, std::string_view key) {
   json::value* value = fields.if_contains(key);
@@ -84,14 +84,6 @@ json::value inspect_output(std::string_view text, json::storage_ptr storage, Out
   return document;
 }
 
-/// Removes kv_transfer_params, and replaces the usage unless `usage` is null.
-std::string edit_members(std::string_view text, const json::object* usage) {
-  JsonMembers members(text);
-  members.remove_member(kTransferParameters);
-  if (usage != nullptr) members.set_member("usage", *usage);
-  return members.serialize();
-}
-
 /// Copies the field `key` of `fields` to `token_ids`, and erases it unless `keeps_field`. Returns
 /// whether it was an array of token ids.
 bool extract_token_ids(json::object& fields, std::string_view key, bool keeps_field,
@@ -125,7 +117,7 @@ std::vector<Token> remove_prompt_token_ids(std::string_view& chunk, std::string&
 }
 
 /// Returns the offset of `,"token_ids":[...]` in the valid JSON `data`, if only `kChunkEnd` follows
-/// that member. vLLM ends every chunk in this way, apart from the first and those with usage.
+/// that member.
 std::optional<std::size_t> find_trailing_token_ids(std::string_view data) {
   constexpr std::string_view kMemberStart = R"(,"token_ids":[)";
   if (!data.ends_with(kChunkEnd)) return std::nullopt;
@@ -163,51 +155,48 @@ const json::object* replace_cached_tokens(json::object& fields,
   return usage;
 }
 
-/// Counts the output tokens in the prompt of a resumed attempt as output.
-void correct_usage(json::object& usage, const GenerationReport& report) {
-  const auto resumed_count = static_cast<std::int64_t>(report.resumed_token_count);
-  auto prompt_count = static_cast<std::int64_t>(report.prompt_token_count) - resumed_count;
-  if (std::int64_t* count = find_count(&usage, "prompt_tokens")) *count = prompt_count;
+/// Counts the `token_count` output tokens in the prompt of a resumed attempt as output.
+void correct_usage(json::object& usage, std::size_t token_count) {
+  const auto resumed_count = static_cast<std::int64_t>(token_count);
+  if (std::int64_t* count = find_count(&usage, "prompt_tokens")) {
+    *count = std::max(*count, resumed_count) - resumed_count;
+  }
   if (std::int64_t* count = find_count(&usage, "completion_tokens")) {
     *count =
         std::min(*count, std::numeric_limits<std::int64_t>::max() - resumed_count) + resumed_count;
   }
-  // These count consecutive ranges of the prompt, from its start.
-  for (const char* key : {"cached_tokens", "created_cache_tokens"}) {
-    if (std::int64_t* count = find_count(find_object(usage, "prompt_tokens_details"), key)) {
-      *count = std::clamp<std::int64_t>(*count, 0, prompt_count);
-      prompt_count -= *count;
-    }
-  }
 }
 
-json::object* find_first_choice(json::object& chunk) {
+json::object* find_only_choice(json::object& chunk) {
   json::value* choices = chunk.if_contains("choices");
-  if (choices == nullptr || !choices->is_array() || choices->get_array().empty()) return nullptr;
+  if (choices == nullptr || !choices->is_array() || choices->get_array().size() != 1)
+    return nullptr;
   return choices->get_array().front().if_object();
 }
 
-/// Returns the events that an engine would have sent so far if `max_tokens` had been larger. The
-/// result is empty unless that limit has ended `stream`.
-std::string remove_stream_end(std::string_view stream) {
-  for (std::size_t offset = 0; stream.substr(offset).starts_with(kDataPrefix);) {
-    const std::size_t begin = offset + kDataPrefix.size();
-    const std::size_t end = stream.find(kEventEnd, begin);
-    OutputStatus status;
-    json::value document = inspect_output(stream.substr(begin, end - begin), {}, status);
-    if (end == std::string_view::npos || status.state != State::kOpen) break;
-    json::object* choice = find_first_choice(document.get_object());
-    if (choice != nullptr && find_string_field(choice, "finish_reason") == "length") {
-      (*choice)["finish_reason"] = nullptr;
-      if (choice->contains("delta")) choice->erase("stop_reason");
-      document.get_object().erase("system_fingerprint");
-      return std::string(stream.substr(0, begin))
-          .append(json::serialize(document))
-          .append(kEventEnd);
-    }
-    offset = end + kEventEnd.size();
-  }
-  return {};
+bool is_empty(const json::value& value) {
+  return value.is_null() || (value.is_array() && value.get_array().empty());
+}
+
+/// Whether all members of `fields` other than `keys` are empty.
+bool has_only_members(const json::object& fields, std::initializer_list<std::string_view> keys) {
+  return std::ranges::all_of(fields, [&](const json::key_value_pair& member) {
+    return is_empty(member.value()) || std::ranges::count(keys, std::string_view(member.key())) > 0;
+  });
+}
+
+/// Whether `chunk` adds nothing to the response but text of one choice. Only text can be
+/// compared with a repetition: tool calls have random ids, and log probabilities vary.
+bool has_only_text(json::object& chunk) {
+  json::object* choice = find_only_choice(chunk);
+  if (choice == nullptr) return false;
+  const json::object* delta = find_object(*choice, "delta");
+  const auto is_text = [](const json::key_value_pair& member) {
+    return member.value().is_string() || is_empty(member.value());
+  };
+  return has_only_members(chunk, {"id", "object", "created", "model", "choices", "usage"}) &&
+         has_only_members(*choice, {"index", delta != nullptr ? "delta" : "text"}) &&
+         (delta == nullptr || std::ranges::all_of(*delta, is_text));
 }
 
 }  // namespace
@@ -219,7 +208,10 @@ OutputStatus filter_response(std::string& body, std::optional<std::size_t> cache
   if (status.state != State::kComplete) return status;
   const json::object* usage = replace_cached_tokens(document.get_object(), cached_tokens);
   if (usage != nullptr || document.get_object().contains(kTransferParameters)) {
-    body = edit_members(body, usage);
+    JsonMembers members(body);
+    members.remove_member(kTransferParameters);
+    if (usage != nullptr) members.set_member("usage", *usage);
+    body = members.serialize();
   }
   return status;
 }
@@ -236,15 +228,17 @@ const OutputStatus& StreamFilter::filter_events(std::string& input, std::string&
     field_line_ =
         is_named || event.starts_with("id: ") ? event.substr(0, event.find('\n') + 1) : "";
     event.remove_prefix(field_line_.size());
-    if (event == "data: [DONE]") {
-      if (!history_.can_finish()) {
-        status_ = {State::kEngineFailed, kUnprovenDetail};
-        break;
-      }
+    const bool has_data = event.starts_with(kDataPrefix);
+    if (has_data) ++event_count_;
+    if (has_data && history_.lacks_expected_report()) {
+      status_ = {State::kEngineFailed, "it did not report its model"};
+    } else if (event == "data: [DONE]" && has_unrepeated_text()) {
+      status_ = {State::kDiverged, kDivergedDetail};
+    } else if (event == "data: [DONE]") {
       status_.state = State::kComplete;
       field_line_.clear();
       append_event(output, "[DONE]");
-    } else if (event.starts_with(kDataPrefix)) {
+    } else if (has_data) {
       event.remove_prefix(kDataPrefix.size());
       is_named ? filter_named_event(event, output) : filter_chunk(event, output);
     } else if (!event.starts_with(':') || event.find('\n') != std::string_view::npos) {
@@ -262,31 +256,10 @@ const OutputStatus& StreamFilter::filter_events(std::string& input, std::string&
 }
 
 const OutputStatus& StreamFilter::record_report(std::string_view text) {
-  const StreamHistory::Verdict verdict =
-      history_.record_report(parse_report(text).value_or(GenerationReport{}));
-  if (verdict == StreamHistory::Verdict::kCorrected) {
-    status_.state = State::kResumeCorrected;
-  } else if (verdict == StreamHistory::Verdict::kRejected) {
-    status_.state = State::kEngineFailed;
-    status_.detail = "its model, sampling parameters or tokenizer differ from those of the stream";
+  if (!history_.record_report(parse_report(text).value_or(GenerationReport{}))) {
+    status_ = {State::kEngineFailed, "its report does not match that of the stream"};
   }
   return status_;
-}
-
-void StreamFilter::filter_early_token(std::string_view report, std::string_view stream,
-                                      std::string& output) {
-  if (has_output_ ||
-      !history_.allows_early_token(parse_report(report).value_or(GenerationReport{}))) {
-    return;
-  }
-  StreamFilter filter = *this;
-  std::string input = remove_stream_end(stream);
-  std::string events;
-  if (filter.filter_events(input, events).state != State::kOpen) return;
-  if (!filter.history_.expect_early_token()) return;
-  *this = std::move(filter);
-  expects_prompt_ = true;
-  output += events;
 }
 
 std::optional<ResumePoint> StreamFilter::start_next_attempt() {
@@ -294,7 +267,8 @@ std::optional<ResumePoint> StreamFilter::start_next_attempt() {
   status_ = {};
   held_events_.clear();
   expects_prompt_ = true;
-  if (has_output_) return history_.start_resume();
+  event_count_ = 0;
+  if (has_output_) return history_.start_next_attempt();
   history_ = {};
   return std::nullopt;
 }
@@ -311,16 +285,12 @@ void StreamFilter::filter_chunk(std::string_view data, std::string& output) {
   json::value document = inspect_output(data, &memory, status_);
   if (status_.state != State::kOpen) return;
   json::object& chunk = document.get_object();
-  const json::object* usage = replace_cached_tokens(chunk, cached_tokens_);
-  const bool has_edits = usage != nullptr || chunk.contains(kTransferParameters);
-  if (!tracks_tokens_) {
-    if (has_edits) return append_event(output, edit_members(data, usage));
-    return append_event(output, data);
-  }
-  if (has_edits) chunk.erase(kTransferParameters);
-  const bool has_other_edits = has_edits || expects_prompt_ || has_other_creation_time_ ||
-                               history_.is_repeating() || history_.get_expected_report();
-  if (!track_chunk(chunk, std::move(prompt))) return;
+  const bool has_usage_edits = replace_cached_tokens(chunk, cached_tokens_) != nullptr;
+  if (!tracks_tokens_) return filter_text_chunk(data, chunk, has_usage_edits, output);
+  const bool has_other_edits = chunk.erase(kTransferParameters) > 0 || has_usage_edits ||
+                               expects_prompt_ || history_.get_expected_report();
+  track_chunk(chunk, std::move(prompt));
+  if (status_.state != State::kOpen) return;
   // Serializing would double the cost of a chunk.
   const auto ids_offset =
       has_other_edits || keeps_token_ids_ ? std::nullopt : find_trailing_token_ids(data);
@@ -328,14 +298,50 @@ void StreamFilter::filter_chunk(std::string_view data, std::string& output) {
   append_event(output, json::serialize(chunk));
 }
 
+void StreamFilter::filter_text_chunk(std::string_view data, json::object& chunk,
+                                     bool has_usage_edits, std::string& output) {
+  const bool has_transfer_parameters = chunk.erase(kTransferParameters) > 0;
+  const bool is_text = has_only_text(chunk);
+  // A chunk with none or several must follow all repeated text.
+  json::object* choice = find_only_choice(chunk);
+  std::optional<std::int64_t> index;
+  bool is_new = !is_text;
+  bool has_choice_edits = false;
+  if (choice != nullptr) {
+    const std::int64_t* index_field = find_count(choice, "index");
+    index = index_field != nullptr ? *index_field : 0;
+    const json::object original = history_.has_unrepeated_text(index) ? *choice : json::object();
+    is_new |= record_choice_text(*index, *choice);
+    has_choice_edits = !original.empty() && original != *choice;
+  }
+  if (is_new && history_.has_unrepeated_text(index)) status_ = {State::kDiverged, kDivergedDetail};
+  if (!is_text || status_.state != State::kOpen) history_.forbid_continuation();
+  if (status_.state != State::kOpen || (is_repetition() && !is_new)) return;
+  const bool has_other_time = restore_creation_time(chunk);
+  // They time only this attempt.
+  const bool removes_metrics = history_.get_expected_report() && chunk.contains("metrics");
+  if (!has_transfer_parameters && !has_usage_edits && !has_choice_edits && !has_other_time &&
+      !removes_metrics) {
+    return append_event(output, data);
+  }
+  JsonMembers members(data);
+  members.remove_member(kTransferParameters);
+  if (removes_metrics) members.remove_member("metrics");
+  if (has_other_time) members.set_member("created", creation_time_);
+  if (has_choice_edits) members.set_member("choices", chunk["choices"]);
+  if (has_usage_edits) members.set_member("usage", chunk["usage"]);
+  append_event(output, members.serialize());
+}
+
 void StreamFilter::filter_named_event(std::string_view data, std::string& output) {
   json::monotonic_resource memory;
   json::value document = inspect_output(data, &memory, status_);
   if (status_.state != State::kOpen) return;
-  if (tracks_tokens_) {
+  if (tracks_tokens_ || is_repetition()) {
     status_ = {State::kEngineFailed, "its completion stream has a named event"};
     return;
   }
+  history_.forbid_continuation();
   json::object& payload = get_payload(document.get_object());
   bool has_edits = payload.erase(kTransferParameters) > 0;
   has_edits |= replace_cached_tokens(payload, cached_tokens_) != nullptr;
@@ -359,15 +365,11 @@ void StreamFilter::append_event(std::string& output, std::string_view data,
   output.append(field_line_).append(kDataPrefix).append(data).append(data_suffix).append(kEventEnd);
 }
 
-bool StreamFilter::track_chunk(json::object& chunk, std::vector<Token> prompt) {
-  json::object* choice = find_first_choice(chunk);
-  // A chat has the prompt in its first chunk, which announces the role. A text has it in the
-  // choice.
-  const bool is_chat = choice == nullptr || choice->contains("delta");
-  const bool is_first = std::exchange(expects_prompt_, false);
-  if (is_first) {
-    const json::value* created = chunk.if_contains("created");
-    has_other_creation_time_ = has_output_ && created != nullptr && *created != creation_time_;
+void StreamFilter::track_chunk(json::object& chunk, std::vector<Token> prompt) {
+  json::object* choice = find_only_choice(chunk);
+  if (std::exchange(expects_prompt_, false)) {
+    // A chat has the prompt in its first chunk. A text has it in the choice.
+    const bool is_chat = choice == nullptr || choice->contains("delta");
     TokenIds token_ids;
     if (!extract_token_ids(is_chat ? chunk : *choice, "prompt_token_ids",
                            keeps_token_ids_ && !has_output_, token_ids)) {
@@ -375,64 +377,54 @@ bool StreamFilter::track_chunk(json::object& chunk, std::vector<Token> prompt) {
     } else if (!token_ids.empty()) {
       prompt.assign(token_ids.begin(), token_ids.end());
     }
+    if (prompt.empty()) history_.forbid_continuation();
     if (!history_.record_prompt(std::move(prompt))) {
-      return reject_chunk("it did not continue from the tokens that the client has");
+      status_ = {State::kEngineFailed, "it did not continue from the tokens that the client has"};
+      return;
     }
   }
-  json::object* delta = is_first && choice != nullptr ? find_object(*choice, "delta") : nullptr;
-  const bool is_role = is_chat && is_first && find_string_field(delta, "content").empty();
-  if (delta != nullptr && has_output_) delta->erase("role");
-  if (choice != nullptr && !is_role && !track_choice(*choice)) return false;
-  if (!has_output_ && chunk.contains("created")) creation_time_ = chunk["created"];
-  if (has_other_creation_time_) chunk["created"] = creation_time_;
-  if (const std::optional<GenerationReport>& report = history_.get_expected_report()) {
-    chunk.erase("metrics");  // They time only this attempt.
-    if (json::object* usage = find_object(chunk, "usage")) correct_usage(*usage, *report);
+  if (choice != nullptr) {
+    TokenIds token_ids;
+    if (!extract_token_ids(*choice, "token_ids", keeps_token_ids_, token_ids) ||
+        find_field(*choice, "finish_reason") != nullptr) {
+      history_.forbid_continuation();
+    }
+    history_.record_tokens({token_ids.data(), token_ids.size()});
   }
-  return !is_role || !has_output_;
+  restore_creation_time(chunk);
+  const std::optional<GenerationReport>& report = history_.get_expected_report();
+  if (json::object* usage = report ? find_object(chunk, "usage") : nullptr) {
+    correct_usage(*usage, report->resumed_token_count);
+  }
 }
 
-bool StreamFilter::track_choice(json::object& choice) {
-  TokenIds token_ids;
-  bool is_plain = extract_token_ids(choice, "token_ids", keeps_token_ids_, token_ids);
+bool StreamFilter::record_choice_text(std::int64_t index, json::object& choice) {
   json::object* delta = find_object(choice, "delta");
-  if (delta != nullptr) {
-    // Reasoning and tool calls come from a parser, whose state a new request would not have.
-    for (const auto& [key, value] : *delta) {
-      if (key != "content" && key != "role" && !value.is_null()) is_plain = false;
+  bool has_new_text = false;
+  bool repeats_role = false;
+  for (auto& [key, value] : delta != nullptr ? *delta : choice) {
+    if (!value.is_string() || (delta == nullptr && key != "text")) continue;
+    json::string& text = value.get_string();
+    const std::optional<std::string_view> new_text = history_.record_text(index, key, text);
+    if (!new_text) {
+      status_ = {State::kDiverged, kDivergedDetail};
+      return false;
     }
+    has_new_text |= !new_text->empty();
+    repeats_role |= key == "role" && new_text->empty();
+    text.erase(0, text.size() - new_text->size());
   }
-  json::object& text_fields = delta != nullptr ? *delta : choice;
-  const std::string_view text_key = delta != nullptr ? "content" : "text";
-  const std::string_view text = find_string_field(&text_fields, text_key);
-  const bool is_repeating = history_.is_repeating();
-  // The next attempt would generate these tokens again, and the client would get their ids twice.
-  if (keeps_token_ids_ && (text.empty() || is_repeating)) is_plain = false;
-  const std::optional<std::string_view> new_text =
-      is_repeating && !is_plain
-          ? std::nullopt
-          : history_.record_output({token_ids.data(), token_ids.size()}, text);
-  if (!new_text) {
-    return reject_chunk("it did not repeat the text that the client has");
-  }
-  const bool is_last = find_field(choice, "finish_reason") != nullptr;
-  if (is_last && !history_.can_finish()) {
-    history_.forbid_resume();  // It has recorded text that the client does not receive.
-    return reject_chunk(kUnprovenDetail);
-  }
-  if (is_last || !is_plain) history_.forbid_resume();
-  // vLLM sends an empty delta only to carry the token ids, which the client did not request.
-  const bool is_redundant =
-      (is_repeating && new_text->empty()) || (delta != nullptr && delta->empty());
-  if (new_text->size() != text.size()) text_fields[text_key] = std::string(*new_text);
-  return is_last || !is_redundant;
+  if (delta != nullptr && repeats_role) delta->erase("role");
+  return has_new_text;
 }
 
-bool StreamFilter::reject_chunk(const char* detail) {
-  // Rounding can make two healthy instances choose different tokens.
-  status_ = {history_.expects_early_token() ? State::kResumeCorrected : State::kEngineFailed,
-             detail};
-  return false;
+bool StreamFilter::restore_creation_time(json::object& chunk) {
+  json::value* created = chunk.if_contains("created");
+  if (created == nullptr) return false;
+  if (!has_output_) creation_time_ = *created;
+  if (!history_.get_expected_report() || *created == creation_time_) return false;
+  *created = creation_time_;
+  return true;
 }
 
 }  // namespace kvhandoff::gateway

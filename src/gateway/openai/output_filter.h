@@ -19,8 +19,8 @@ struct OutputStatus {
     kEngineFailed,
     /// The engine found the request invalid. `detail` is its error object.
     kRejected,
-    /// The engine has corrected the resume point of a stream, and can serve the next attempt.
-    kResumeCorrected,
+    /// The attempt has not repeated what the client has. Rounding can cause that without a fault.
+    kDiverged,
   };
 
   State state = State::kOpen;
@@ -32,47 +32,55 @@ struct OutputStatus {
 [[nodiscard]] OutputStatus filter_response(std::string& body,
                                            std::optional<std::size_t> cached_tokens);
 
-/// Passes whole events of a stream through, without kv_transfer_params. If it tracks tokens and has
-/// the engines' reports, it can join the streams of successive attempts into one.
+/// Passes whole events of a stream through, without kv_transfer_params. With the engines' reports,
+/// it can join the streams of successive attempts into one, as `StreamHistory` describes.
 class StreamFilter {
  public:
-  /// With `tracks_tokens`, the engine's stream has token ids. The client's has them only with
-  /// `keeps_token_ids`.
+  /// With `tracks_tokens`, the engine's stream has token ids, and can resume instead of repeating.
+  /// The client's stream has the ids only with `keeps_token_ids`.
   explicit StreamFilter(bool tracks_tokens, bool keeps_token_ids = false)
       : tracks_tokens_(tracks_tokens), keeps_token_ids_(keeps_token_ids) {}
 
   /// Moves the complete events at the front of `input` to `output`, up to one that ends the stream.
   /// An error or an abort is never appended.
   [[nodiscard]] const OutputStatus& filter_events(std::string& input, std::string& output);
-  /// Takes the report of the current attempt, before its first event. No stream resumes
-  /// without the first attempt's report, and no resumed attempt completes without its own.
+  /// Takes the report of the current attempt, before its first event. No stream continues without
+  /// the reports of both attempts.
   const OutputStatus& record_report(std::string_view text);
-  /// Starts the client's stream with the token in a prefill instance's whole `stream`, or does
-  /// nothing if `report` or the token does not allow that. If the current attempt then generates
-  /// another token, its state becomes `kResumeCorrected`. Call it after `record_report`.
-  void filter_early_token(std::string_view report, std::string_view stream, std::string& output);
+  /// Records that the client has received none of the output, so the next attempt starts afresh.
+  void discard_output() { has_output_ = false; }
   /// `count` is as in `filter_response`.
   void set_cached_tokens(std::optional<std::size_t> count) { cached_tokens_ = count; }
 
   [[nodiscard]] std::optional<std::size_t> get_cached_tokens() const { return cached_tokens_; }
   [[nodiscard]] bool tracks_tokens() const { return tracks_tokens_; }
   [[nodiscard]] bool has_output() const { return has_output_; }
+  [[nodiscard]] bool has_unrepeated_text() const { return history_.has_unrepeated_text(); }
+  /// How many events of the current attempt had data, unlike keep-alive comments.
+  [[nodiscard]] std::size_t get_event_count() const { return event_count_; }
   /// Whether another attempt could produce the rest of the stream.
-  [[nodiscard]] bool can_continue() const { return !has_output_ || history_.can_resume(); }
-  /// Expects the stream of a new attempt. If the client has output, it returns where that attempt
-  /// must resume. Requires `can_continue`.
+  [[nodiscard]] bool can_continue() const { return !has_output_ || history_.can_continue(); }
+  /// Expects the stream of a new attempt. Returns where that attempt must resume, or nothing if it
+  /// gets the same request. Requires `can_continue`.
   [[nodiscard]] std::optional<ResumePoint> start_next_attempt();
 
  private:
+  [[nodiscard]] bool is_repetition() const {
+    return !tracks_tokens_ && history_.get_expected_report();
+  }
   void filter_chunk(std::string_view data, std::string& output);
+  void filter_text_chunk(std::string_view data, boost::json::object& chunk, bool has_usage_edits,
+                         std::string& output);
   /// For /v1/responses and /v1/messages.
   void filter_named_event(std::string_view data, std::string& output);
   /// Appends one event, whose data is the concatenation of `data` and `data_suffix`.
   void append_event(std::string& output, std::string_view data, std::string_view data_suffix = {});
-  // These return whether the client receives the chunk.
-  [[nodiscard]] bool track_chunk(boost::json::object& chunk, std::vector<Token> prompt);
-  [[nodiscard]] bool track_choice(boost::json::object& choice);
-  [[nodiscard]] bool reject_chunk(const char* detail);
+  /// Records the token ids of `chunk`, and edits it for the client.
+  void track_chunk(boost::json::object& chunk, std::vector<Token> prompt);
+  /// Records the text of `choice`, and removes what the client has. Returns whether any is left.
+  [[nodiscard]] bool record_choice_text(std::int64_t index, boost::json::object& choice);
+  /// Gives `chunk` the first attempt's `created`. Returns whether that has changed it.
+  bool restore_creation_time(boost::json::object& chunk);
 
   bool tracks_tokens_;
   bool keeps_token_ids_;
@@ -87,7 +95,7 @@ class StreamFilter {
   bool expects_prompt_ = true;
   /// The `created` field of the first chunk.
   boost::json::value creation_time_;
-  bool has_other_creation_time_ = false;
+  std::size_t event_count_ = 0;
 };
 
 }  // namespace kvhandoff::gateway

@@ -160,7 +160,7 @@ TEST_F(Arrival, AsksForTokenIdsOnlyIfTheStreamCanResume) {
     start_request({.is_streaming = true, .extra_fields = fields});
     return get_decode_call().body.find("return_token_ids") != std::string::npos;
   };
-  EXPECT_TRUE(asks_for_token_ids(""));
+  EXPECT_FALSE(asks_for_token_ids(""));
   EXPECT_FALSE(asks_for_token_ids(R"("unknown":1,)"));
   decoders_[0].hello.set_supports_event_ids(true);
   reconnect_instance(decoders_[0]);

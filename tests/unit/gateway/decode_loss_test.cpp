@@ -196,6 +196,10 @@ class ResumableStream : public ScriptedFleet {
   /// The client has the text "aa", of two tokens, and a timeout of 1 s.
   ResumableStream() {
     start_fleet(0, 2);
+    for (ScriptedInstance& instance : decoders_) {
+      instance.hello.set_supports_event_ids(true);
+      reconnect_instance(instance);
+    }
     start_request(
         {.token_count = 1, .is_streaming = true, .headers = {{"X-Request-Timeout-Ms", "1000"}}});
     report_arrival(0);
@@ -204,12 +208,12 @@ class ResumableStream : public ScriptedFleet {
         R"({"choices":[{"index":0,"text":"a","token_ids":[1],"prompt_token_ids":[1]}]})");
     get_decode_call().send_event();
   }
-  void report_arrival(int generated_count, int omitted_count = 0) {
+  void report_arrival(int generated_count) {
     get_decode_call().send_report(
         fmt::format(R"(arrived {{generation_report: '{{"prompt_token_count":{0},"max_tokens":{1},)"
-                    R"("is_resumable":true,"sampling_digest":"","resumed_token_count":{2},)"
-                    R"("resumed_text_bytes":{2},"allows_early_token":false}}'}})",
-                    1 + generated_count, 100 - generated_count, generated_count - omitted_count));
+                    R"("model_digest":"model","is_repeatable":false,"is_resumable":true,)"
+                    R"("resumed_token_count":{2}}}'}})",
+                    1 + generated_count, 100 - generated_count, generated_count));
   }
 };
 
@@ -222,13 +226,14 @@ TEST_F(ResumableStream, StaysWithASilentAgentWhileItsOutputFlows) {
   EXPECT_EQ(decode_calls_.size(), 1);
 }
 
-TEST_F(ResumableStream, MovesAfterItsDeadlineAndRetriesWithACorrectedResumePoint) {
+TEST_F(ResumableStream, MovesAfterItsDeadline) {
   world_.run_for(1200ms);
   get_decode_call().instance.stop_api();
   world_.run_for(50ms);
-  report_arrival(2, /*omitted_count=*/1);
-  EXPECT_EQ(decode_calls_.size(), 3);
-  EXPECT_EQ(&get_decode_call().instance, &decode_calls_[1].instance);
+  report_arrival(2);
+  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_THAT(get_decode_call().body, HasSubstr(R"("prompt":[1,1,1])"));
+  EXPECT_TRUE(get_decode_call().is_open());
   EXPECT_FALSE(exchanges_[0]->is_complete());
 }
 

@@ -8,24 +8,27 @@
 namespace kvhandoff::gateway {
 
 struct MockServer {
-  enum class ToolParser {
+  enum class Parser {
     kNone,
-    /// A chunk without text has an empty delta.
-    kPassesText,
-    /// It also holds back a trailing "<", which could start a tool call.
+    /// It holds back a trailing "<", which could start a tool call.
     kWithholdsMarker,
+    /// It also sends the text before the first "<" as reasoning.
+    kReasoning,
+    /// It also sends the text after the second "<" as a tool call, with a random id.
+    kToolCall,
   };
 
   MockModel model{};
   /// Each chunk has between 1 and this many tokens.
   std::size_t max_chunk_tokens = 1;
-  ToolParser tool_parser = ToolParser::kNone;
-  /// It renders `messages` even if kv_transfer_params has `prompt_token_ids`.
-  bool ignores_prompt_token_ids = false;
+  Parser parser = Parser::kNone;
+  /// Like SentencePiece, it drops a space at the start of the output.
+  bool strips_leading_space = false;
   bool has_report = true;
-  /// Changes the first token of a response, as rounding can.
-  std::uint32_t first_token_noise = 0;
-  std::size_t clock_offset = 0;
+  std::string model_digest = "model";
+  /// The output token at this index differs, as it can through rounding.
+  std::size_t perturbed_token_index = SIZE_MAX;
+  std::size_t creation_time = 0;
 };
 
 struct MockStream {

@@ -21,17 +21,18 @@ std::string format_report(const GenerationReport& report) {
   return boost::json::serialize(
       boost::json::object{{"prompt_token_count", report.prompt_token_count},
                           {"max_tokens", report.max_tokens},
+                          {"model_digest", report.model_digest},
+                          {"is_repeatable", report.is_repeatable},
                           {"is_resumable", report.is_resumable},
-                          {"allows_early_token", report.allows_early_token},
-                          {"sampling_digest", report.sampling_digest},
-                          {"resumed_token_count", report.resumed_token_count},
-                          {"resumed_text_bytes", report.resumed_text_bytes}});
+                          {"resumed_token_count", report.resumed_token_count}});
 }
 
 StreamFilter create_tracking_filter(std::size_t prompt_token_count, bool keeps_token_ids = false) {
   StreamFilter filter(/*tracks_tokens=*/true, keeps_token_ids);
-  filter.record_report(format_report(
-      {.prompt_token_count = prompt_token_count, .max_tokens = 10, .is_resumable = true}));
+  filter.record_report(format_report({.prompt_token_count = prompt_token_count,
+                                      .max_tokens = 10,
+                                      .model_digest = "model",
+                                      .is_resumable = true}));
   return filter;
 }
 
@@ -77,7 +78,7 @@ TEST(StreamFilter, PassesNoDataThatItHasNotInspected) {
   EXPECT_EQ(output, format_event(R"("text":"a")"));
 }
 
-TEST(StreamFilter, ResumesBeforeTheTokensOfAnIncompleteCharacter) {
+TEST(StreamFilter, ResumesAfterAllTokens) {
   StreamFilter filter = create_tracking_filter(2);
   std::string input = format_event(R"("text":"a","prompt_token_ids":[1,2],"token_ids":[3])") +
                       format_event(R"("text":"","token_ids":[4])") +
@@ -88,9 +89,9 @@ TEST(StreamFilter, ResumesBeforeTheTokensOfAnIncompleteCharacter) {
   EXPECT_TRUE(filter.can_continue());
   const ResumePoint point = filter.start_next_attempt().value_or(ResumePoint());
   EXPECT_THAT(std::vector(point.token_ids.begin(), point.token_ids.end()),
-              ElementsAre(1, 2, 3, 4, 5));
-  EXPECT_EQ(point.expected_report.resumed_token_count, 3);
-  EXPECT_EQ(point.expected_report.max_tokens, 7);
+              ElementsAre(1, 2, 3, 4, 5, 6));
+  EXPECT_EQ(point.expected_report.resumed_token_count, 4);
+  EXPECT_EQ(point.expected_report.max_tokens, 6);
 }
 
 TEST(StreamFilter, RemovesTokenIdsWhereverTheyAreButNoTextThatResemblesThem) {
@@ -114,7 +115,7 @@ TEST(StreamFilter, PassesEventIdsAndTracksAFirstChunkWithRoleAndText) {
   std::string output;
   ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
   EXPECT_EQ(output, start + "}]}\n\n");
-  EXPECT_EQ(filter.start_next_attempt().value_or(ResumePoint()).text, "b");
+  EXPECT_EQ(filter.start_next_attempt().value_or(ResumePoint()).token_ids.size(), 2);
 }
 
 TEST(StreamFilter, KeepsRequestedTokenIdsWithoutRepeatingThem) {
@@ -129,7 +130,6 @@ TEST(StreamFilter, KeepsRequestedTokenIdsWithoutRepeatingThem) {
   input = format_event(R"("text":"b","token_ids":[3],"prompt_token_ids":[1,2])") + without_text;
   ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
   EXPECT_EQ(output, first + format_event(R"("text":"b","token_ids":[3])") + without_text);
-  EXPECT_FALSE(filter.can_continue());
 }
 
 /// A filter whose client has "ab" from the tokens 2 and 3, and whose second attempt has started.
@@ -151,13 +151,6 @@ class ResumedStreamFilter : public testing::Test {
     return filter_.filter_events(input, output_).state;
   }
 
-  /// Reports a resume point that is one token and one byte earlier than expected.
-  State report_earlier_point() {
-    --report_.resumed_token_count;
-    --report_.resumed_text_bytes;
-    return filter_.record_report(format_report(report_)).state;
-  }
-
   StreamFilter filter_ = create_tracking_filter(1);
   GenerationReport report_;
   std::string output_;
@@ -169,29 +162,35 @@ TEST_F(ResumedStreamFilter, DoesNotFinishWithoutTheReport) {
   EXPECT_EQ(output_, "");
 }
 
-TEST_F(ResumedStreamFilter, AcceptsOneCorrectionOfTheResumePoint) {
-  EXPECT_EQ(report_earlier_point(), State::kResumeCorrected);
-  start_next_attempt();
-  EXPECT_EQ(report_earlier_point(), State::kEngineFailed);
+TEST_F(ResumedStreamFilter, RejectsAnotherResumePoint) {
+  --report_.resumed_token_count;
+  EXPECT_EQ(filter_.record_report(format_report(report_)).state, State::kEngineFailed);
 }
 
-TEST_F(ResumedStreamFilter, PassesOnlyNewTextAfterAnExactRepetition) {
-  ASSERT_EQ(report_earlier_point(), State::kResumeCorrected);
-  start_next_attempt();
-  EXPECT_EQ(filter_choice(R"("text":"xc","prompt_token_ids":[1,2],"token_ids":[8])"),
+TEST_F(ResumedStreamFilter, RejectsAnotherPrompt) {
+  filter_.record_report(format_report(report_));
+  EXPECT_EQ(filter_choice(R"("text":"c","prompt_token_ids":[1,2],"token_ids":[9])"),
             State::kEngineFailed);
-  start_next_attempt();
-  EXPECT_EQ(filter_choice(R"("text":"bc","prompt_token_ids":[1,2],"token_ids":[9])"), State::kOpen);
-  EXPECT_THAT(output_, testing::StartsWith(R"(data: {"choices":[{"text":"c"}])"));
+  EXPECT_EQ(output_, "");
 }
 
-TEST(StreamFilter, CannotResumeReasoningOrAFinishedChoice) {
-  for (const char* choice : {R"("delta":{"reasoning":"a"},"token_ids":[3])",
-                             R"("delta":{"content":"a"},"token_ids":null)",
+TEST(StreamFilter, ResumesOnlyIfTheEngineConfirmsThatTokensAreItsWholeState) {
+  StreamFilter filter(/*tracks_tokens=*/true);
+  filter.record_report(format_report(
+      {.prompt_token_count = 1, .max_tokens = 10, .model_digest = "model", .is_repeatable = true}));
+  std::string input = format_event(R"("text":"a","prompt_token_ids":[1],"token_ids":[2])");
+  std::string output;
+  ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
+  EXPECT_FALSE(filter.can_continue());
+}
+
+TEST(StreamFilter, CannotResumeWithoutTokenIdsOrAfterTheLastToken) {
+  for (const char* choice : {R"("delta":{"content":"a"},"token_ids":null)",
                              R"("delta":{"content":"a"},"token_ids":[3],"finish_reason":"stop")"}) {
     StreamFilter filter = create_tracking_filter(1);
-    std::string input = R"(data: {"prompt_token_ids":[1],"choices":[{"delta":{"role":"a"}}]})"
-                        "\n\n";
+    std::string input =
+        R"(data: {"prompt_token_ids":[1],"choices":[{"delta":{"role":"a"},"token_ids":[2]}]})"
+        "\n\n";
     std::string output;
     ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
     EXPECT_TRUE(filter.can_continue());

@@ -1,5 +1,4 @@
 // A stream that moves to another decode instance is that of one instance, or does not complete.
-#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <boost/json/parse.hpp>
@@ -32,24 +31,28 @@ json::array collect_values(const std::string& stream, std::string_view pointer) 
   return values;
 }
 
-std::string get_text(const std::string& stream) {
+std::string join_text(const std::string& stream, std::string_view pointer) {
   std::string text;
-  for (const char* pointer : {"/choices/0/text", "/choices/0/delta/content"}) {
-    for (const json::value& part : collect_values(stream, pointer)) text += part.as_string();
-  }
+  for (const json::value& part : collect_values(stream, pointer)) text += part.as_string();
   return text;
+}
+
+constexpr std::array kTextPointers = {"/choices/0/text", "/choices/0/delta/content",
+                                      "/choices/0/delta/reasoning"};
+
+bool is_complete(const std::string& stream) {
+  return stream.ends_with("data: [DONE]\n\n");
 }
 
 /// Returns all that a stream states, in a form that is independent of its chunking.
 std::string summarize_stream(const std::string& stream) {
-  json::object summary{{"text", get_text(stream)},
-                       {"is_done", stream.ends_with("data: [DONE]\n\n")}};
-  for (const char* pointer : {"/choices/0/delta/role", "/choices/0/finish_reason", "/usage",
-                              "/error", "/choices/0/token_ids", "/kv_transfer_params"}) {
+  json::object summary{{"is_done", is_complete(stream)}};
+  for (const char* pointer : kTextPointers) summary[pointer] = join_text(stream, pointer);
+  for (const char* pointer :
+       {"/choices/0/delta/role", "/choices/0/finish_reason", "/usage", "/kv_transfer_params"}) {
     summary[pointer] = collect_values(stream, pointer);
   }
-  json::array& reasons = summary["/choices/0/finish_reason"].as_array();
-  reasons.erase(std::remove(reasons.begin(), reasons.end(), nullptr), reasons.end());
+  summary["tool_call_count"] = collect_values(stream, "/choices/0/delta/tool_calls").size();
   json::array times = collect_values(stream, "/created");
   times.erase(std::unique(times.begin(), times.end()), times.end());
   summary["created"] = times;
@@ -65,7 +68,7 @@ class Resume : public testing::Test {
   };
 
   /// Returns what the client receives. It drives the adapter as the gateway does.
-  std::string run_stream(bool is_chat, json::object body, const std::vector<Attempt>& attempts) {
+  std::string run_stream(bool is_chat, json::object body, std::vector<Attempt> attempts) {
     const char* prompt = "Internal note 4711.";
     body["stream"] = true;
     if (is_chat) {
@@ -73,170 +76,136 @@ class Resume : public testing::Test {
     } else {
       body["prompt"] = prompt;
     }
-    EngineRequest request(
-        {"POST", is_chat ? kChatPath : "/v1/completions", {}, json::serialize(body)}, "stream",
+    const EngineRequest request(
+        {"POST", is_chat ? kChatPath : kCompletionsPath, {}, json::serialize(body)}, "stream",
         /*hashes_prefixes=*/false);
-    StreamFilter filter(request.is_resumable());
+    StreamFilter filter(/*tracks_tokens=*/false);
     std::string output;
-    for (auto attempt = attempts.begin(); attempt != attempts.end();) {
-      MockStream stream = generate_stream(
-          attempt->server, request.create_decode_request("", filter.tracks_tokens()).body, random_);
-      stream.events.resize(std::min(stream.events.size(), attempt->event_count));
+    std::size_t time = 0;
+    for (Attempt& attempt : attempts) {
+      attempt.server.creation_time = time++;
+      MockStream stream =
+          generate_stream(attempt.server, request.create_decode_request("", false).body, random_);
+      stream.events.resize(std::min(stream.events.size(), attempt.event_count));
       // vLLM sends the last chunk and [DONE] together.
       if (stream.events.back().find("finish_reason") != std::string::npos) stream.events.pop_back();
       State state = filter.record_report(stream.generation_report).state;
-      if (prefill_server_ && request.allows_early_token()) {
-        const MockStream prefill = generate_stream(
-            *prefill_server_, request.create_prefill_request("", /*returns_token=*/true).body,
-            random_);
-        const std::size_t old_size = output.size();
-        filter.filter_early_token(prefill.generation_report,
-                                  fmt::to_string(fmt::join(prefill.events, "")), output);
-        if (output.size() > old_size) ++early_token_count_;
-      }
       for (std::string& event : stream.events) state = filter.filter_events(event, output).state;
-      if (state == State::kComplete || !filter.can_continue()) break;
-      if (const auto point = filter.start_next_attempt()) request.set_resume_point(*point);
-      state == State::kResumeCorrected ? void(++correction_count_) : void(++attempt);
+      if (state == State::kComplete || state == State::kDiverged || !filter.can_continue()) break;
+      EXPECT_FALSE(filter.start_next_attempt().has_value());
     }
     return output;
+  }
+
+  unsigned draw_number(std::size_t limit) { return static_cast<unsigned>(random_() % limit); }
+
+  MockServer draw_server() {
+    return {.model = {.is_multibyte = draw_number(4) > 0,
+                      .top_k = draw_number(10'000),
+                      .has_presence_penalty = draw_number(2) == 0,
+                      .max_new_tokens = 10 + draw_number(20)},
+            .max_chunk_tokens = 1 + draw_number(4),
+            .parser = static_cast<MockServer::Parser>(draw_number(4)),
+            .strips_leading_space = draw_number(2) == 0};
   }
 
   static void expect_incomplete_prefix(const std::string& stream, const std::string& reference) {
     EXPECT_THAT(stream, Not(HasSubstr("[DONE]")));
     EXPECT_THAT(stream, Not(HasSubstr("finish_reason")));
-    EXPECT_THAT(get_text(reference), StartsWith(get_text(stream)));
+    for (const char* pointer : kTextPointers) {
+      EXPECT_THAT(join_text(reference, pointer), StartsWith(join_text(stream, pointer)));
+    }
   }
 
   std::mt19937 random_;  // NOLINT(cert-msc51-cpp): a failure must replay.
-  std::size_t correction_count_ = 0;
-  std::optional<MockServer> prefill_server_;
-  std::size_t early_token_count_ = 0;
 };
 
-TEST_F(Resume, AMovedStreamIsThatOfOneInstanceOrIsIncomplete) {
-  const auto draw_number = [this](std::size_t limit) {
-    return static_cast<unsigned>(random_() % limit);
-  };
-  for (unsigned seed = 0; seed < 2000; ++seed) {
+TEST_F(Resume, AStreamThatMovesAtAnyEventIsThatOfOneInstance) {
+  for (unsigned seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(seed);
     random_.seed(seed);
-    MockServer server{.model = {.is_multibyte = draw_number(4) > 0,
-                                .top_k = draw_number(10'000),
-                                .has_presence_penalty = draw_number(8) == 0,
-                                .max_new_tokens = 20 + draw_number(60)},
-                      .max_chunk_tokens = 1 + draw_number(6),
-                      .tool_parser = static_cast<MockServer::ToolParser>(draw_number(3))};
-    const bool is_chat = draw_number(2) == 0;
-    json::object body;
-    if (draw_number(2) == 0) body["max_tokens"] = 20 + draw_number(60);
-    const std::string reference = run_stream(is_chat, body, {{server}});
-    ASSERT_THAT(reference, EndsWith("data: [DONE]\n\n"));
-    const std::size_t chunk_count = collect_values(reference, "/choices").size();
-
-    std::vector<Attempt> attempts{{server, 1 + draw_number(chunk_count)}};
-    // A running generation keeps its parameters, so only a later attempt has the new defaults.
-    const unsigned changed_default = draw_number(12);
-    if (changed_default == 0) ++server.model.top_k;
-    if (changed_default == 1) server.model.max_new_tokens = 5;
-    if (changed_default == 2) server.model.has_presence_penalty = true;
-    if (draw_number(2) == 0) attempts.push_back({server, 1 + draw_number(chunk_count) / 2});
-    attempts.push_back({server});
-    const std::string stream = run_stream(is_chat, body, attempts);
-
-    const bool may_fail = server.model.has_presence_penalty || changed_default <= 2;
-    // Before its first text, a stream may start over with the new defaults.
-    const bool has_restarted =
-        changed_default <= 2 &&
-        summarize_stream(stream) == summarize_stream(run_stream(is_chat, body, {{server}}));
-    if (may_fail && !stream.ends_with("[DONE]\n\n")) {
-      expect_incomplete_prefix(stream, reference);
-    } else if (!has_restarted) {
-      ASSERT_EQ(summarize_stream(stream), summarize_stream(reference));
+    const MockServer server = draw_server();
+    const bool is_chat = draw_number(4) > 0;
+    const std::string reference = run_stream(is_chat, {}, {{server}});
+    ASSERT_TRUE(is_complete(reference));
+    for (std::size_t count = 1; count <= server.model.max_new_tokens; ++count) {
+      std::vector<Attempt> attempts{
+          {server, count}, {server, 1 + draw_number(2 * count)}, {server}};
+      const std::string stream = run_stream(is_chat, {}, attempts);
+      if (stream.find("tool_calls") != std::string::npos && !is_complete(stream)) {
+        expect_incomplete_prefix(stream, reference);
+      } else {
+        ASSERT_EQ(summarize_stream(stream), summarize_stream(reference)) << count;
+      }
     }
   }
 }
 
-TEST_F(Resume, AStreamWithAnEarlyTokenIsThatOfTheInstanceThatGeneratedTheToken) {
+TEST_F(Resume, AStreamWhoseRepetitionDiffersIsThatOfTheLastInstanceOrIsIncomplete) {
+  std::size_t complete_count = 0;
   for (unsigned seed = 0; seed < 2000; ++seed) {
     SCOPED_TRACE(seed);
     random_.seed(seed);
-    const MockServer server{.model = {.is_multibyte = random_() % 2 == 0, .top_k = seed},
-                            .max_chunk_tokens = 1 + random_() % 4,
-                            .tool_parser = static_cast<MockServer::ToolParser>(random_() % 3)};
-    const bool is_chat = random_() % 2 == 0;
-    const json::object body{{"temperature", 0}, {"max_tokens", 1 + random_() % 12}};
-    MockServer prefill_server = server;
-    prefill_server.first_token_noise = random_() % 2;
-    prefill_server.clock_offset = random_() % 2;
-    prefill_server_ = prefill_server;
-    std::vector<Attempt> attempts{{server}};
-    if (is_chat && random_() % 2 == 0)
-      attempts.insert(attempts.begin(), {server, 1 + random_() % 4});
-    const std::size_t old_count = early_token_count_;
-    const std::string stream = run_stream(is_chat, body, attempts);
-
-    prefill_server_.reset();
-    const MockServer& reference = early_token_count_ > old_count ? prefill_server : server;
-    ASSERT_EQ(summarize_stream(stream), summarize_stream(run_stream(is_chat, body, {{reference}})));
+    const MockServer first = draw_server();
+    MockServer second = first;
+    second.perturbed_token_index = draw_number(20);
+    if (draw_number(4) == 0) second.parser = draw_server().parser;
+    if (draw_number(8) == 0) second.strips_leading_space = !first.strips_leading_space;
+    const bool is_chat = draw_number(4) > 0;
+    const std::string reference = run_stream(is_chat, {}, {{first}});
+    const std::string stream = run_stream(is_chat, {}, {{first, 2 + draw_number(8)}, {second}});
+    if (!is_complete(stream)) {
+      expect_incomplete_prefix(stream, reference);
+    } else if (summarize_stream(stream) != summarize_stream(reference)) {
+      ++complete_count;
+      ASSERT_EQ(summarize_stream(stream), summarize_stream(run_stream(is_chat, {}, {{second}})));
+    }
   }
-  EXPECT_GT(early_token_count_, 500);
-  EXPECT_GT(correction_count_, 250);
+  EXPECT_GT(complete_count, 200);
+  EXPECT_LT(complete_count, 1600);
 }
 
-TEST_F(Resume, APrefillInstanceWithOtherSamplingParametersGivesNoEarlyToken) {
-  for (const MockServer& server :
-       {MockServer{.model = {.top_k = 1}}, MockServer{.model = {.has_presence_penalty = true}},
-        MockServer{.has_report = false}}) {
-    prefill_server_ = server;
-    run_stream(/*is_chat=*/true, {{"temperature", 0}, {"max_tokens", 5}}, {Attempt{}});
+TEST_F(Resume, AFieldThatIsNullOrFalseMeansWhatItMeansToOneInstance) {
+  const MockServer server{.model = {.max_new_tokens = 20}};
+  for (const char* key : {"max_tokens", "max_completion_tokens", "min_tokens", "logprobs", "stop",
+                          "echo", "n", "seed", "temperature", "tools", "return_token_ids"}) {
+    for (const json::value& value : {json::value(), json::value(false)}) {
+      for (const bool is_chat : {false, true}) {
+        const json::object body{{key, value}};
+        SCOPED_TRACE(json::serialize(body));
+        const std::string reference = run_stream(is_chat, body, {{server}});
+        for (std::size_t count = 1; count < 16; ++count) {
+          const std::string stream = run_stream(is_chat, body, {{server, count}, {server}});
+          if (reference.find("text_offset") != std::string::npos) {
+            expect_incomplete_prefix(stream, reference);
+          } else {
+            ASSERT_EQ(summarize_stream(stream), summarize_stream(reference));
+          }
+        }
+      }
+    }
   }
-  prefill_server_.emplace();
-  run_stream(/*is_chat=*/true, {{"temperature", 1}, {"max_tokens", 5}}, {Attempt{}});
-  EXPECT_EQ(early_token_count_, 0);
 }
 
-TEST_F(Resume, ASampledStreamContinuesAfterAChunkThatEndsInsideACharacter) {
-  const MockServer server{.model = {.is_multibyte = true}, .max_chunk_tokens = 6};
-  for (int index = 0; index < 30; ++index) {
-    const std::string stream = run_stream(
-        /*is_chat=*/true, {{"max_tokens", 30}, {"temperature", 1}}, {{server, 7}, {server}});
-    EXPECT_THAT(stream, EndsWith("data: [DONE]\n\n"));
-    EXPECT_THAT(get_text(stream), Not(HasSubstr("Internal note")));
-  }
-  EXPECT_GT(correction_count_, 0);
+TEST_F(Resume, ASampledStreamMovesOnlyBeforeItsFirstText) {
+  const json::object body{{"max_tokens", 30}, {"temperature", 1}};
+  const std::string stream = run_stream(/*is_chat=*/true, body, {{{}, 1}, Attempt{}});
+  EXPECT_THAT(stream, EndsWith("data: [DONE]\n\n"));
+  EXPECT_EQ(collect_values(stream, "/choices/0/delta/role").size(), 1);
+  EXPECT_FALSE(is_complete(run_stream(/*is_chat=*/true, body, {{{}, 2}, Attempt{}})));
 }
 
-TEST_F(Resume, AMultibyteStreamContinuesWithAToolParser) {
-  const MockServer server{.model = {.is_multibyte = true, .top_k = 1, .max_new_tokens = 40},
-                          .tool_parser = MockServer::ToolParser::kPassesText};
-  const std::string stream = run_stream(/*is_chat=*/true, {}, {{server, 15}, {server}});
-  EXPECT_EQ(summarize_stream(stream), summarize_stream(run_stream(true, {}, {{server}})));
-  EXPECT_THAT(stream, Not(HasSubstr(R"("delta":{}})")));
-}
-
-TEST_F(Resume, AStreamKeepsTheTokenLimitOfTheServer) {
-  const MockServer server{.model = {.max_new_tokens = 40}};
-  const std::string stream = run_stream(/*is_chat=*/true, {}, {{server, 15}, {server}});
-  EXPECT_EQ(collect_values(stream, "/usage/completion_tokens"), json::array{40});
-}
-
-TEST_F(Resume, AStreamDoesNotContinueWithoutReportsOrFromAnotherPrompt) {
+TEST_F(Resume, AStreamContinuesOnlyWithReportsOfTheSameModel) {
   const json::object body{{"max_tokens", 40}};
   const std::string reference = run_stream(/*is_chat=*/true, body, {Attempt{}});
   for (const auto& [first, second] :
-       {std::pair(MockServer{.has_report = false}, MockServer{}),
+       {std::pair(MockServer{.has_report = false}, MockServer{.has_report = false}),
         std::pair(MockServer{}, MockServer{.has_report = false}),
-        std::pair(MockServer{}, MockServer{.ignores_prompt_token_ids = true})}) {
+        std::pair(MockServer{.model_digest = ""}, MockServer{.model_digest = ""}),
+        std::pair(MockServer{}, MockServer{.model_digest = "other"})}) {
     expect_incomplete_prefix(run_stream(/*is_chat=*/true, body, {{first, 15}, {second}}),
                              reference);
   }
-}
-
-TEST_F(Resume, AStreamWithAStopStringDoesNotContinue) {
-  const json::object body{{"max_tokens", 40}, {"stop", "x"}};
-  expect_incomplete_prefix(run_stream(/*is_chat=*/false, body, {{{}, 15}, Attempt{}}),
-                           run_stream(/*is_chat=*/false, body, {Attempt{}}));
 }
 
 }  // namespace

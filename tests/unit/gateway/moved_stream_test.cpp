@@ -1,0 +1,206 @@
+// When a stream moves, and what its response states. resume_test.cpp checks the stream's content.
+#include "unit/gateway/scripted_fleet.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+using testing::Contains;
+using testing::EndsWith;
+using testing::FieldsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr const char* kRoleChunk = R"({"choices":[{"delta":{"role":"assistant","content":""}}]})";
+
+class MovedStream : public ScriptedFleet {
+ protected:
+  static std::string format_chunk(std::string_view text) {
+    return fmt::format(R"({{"choices":[{{"delta":{{"content":"{}"}}}}]}})", text);
+  }
+  void start_chat() {
+    send_request({"POST",
+                  "/v1/chat/completions",
+                  {},
+                  R"({"stream":true,"temperature":0,"messages":[{"content":"Hello"}]})"});
+  }
+  void report_arrival(EngineCall& call, int cached_token_count = 0) const {
+    call.send_report(fmt::format(
+        R"(arrived {{prompt_tokens: 100 cached_tokens: {} generation_report: )"
+        R"('{{"prompt_token_count":100,"max_tokens":9,"model_digest":"{}","is_repeatable":{},)"
+        R"("is_resumable":false,"resumed_token_count":0}}'}})",
+        cached_token_count, model_digest_, is_repeatable_));
+  }
+  /// Returns when the latest attempt has sent the role.
+  void start_output(int cached_token_count = 0) {
+    if (!pods_.empty()) report_arrival(get_prefill_call(), cached_token_count);
+    report_arrival(get_decode_call(), cached_token_count);
+    get_decode_call().send_report(fmt::format("first_token {{used_transfer: {} attempt: {}}}",
+                                              !pods_.empty(), get_assignment().attempt()));
+    get_decode_call().send_event(kRoleChunk);
+  }
+  /// Returns when the client has "ab", and the instance is lost.
+  void lose_first_attempt(int decode_count = 2) {
+    start_fleet(0, decode_count);
+    start_chat();
+    start_output();
+    get_decode_call().send_event(format_chunk("ab"));
+    get_decode_call().instance.stop_api();
+  }
+  const std::string& get_body() { return exchanges_.back()->get_response().body; }
+  void expect_error_event() {
+    EXPECT_TRUE(exchanges_.back()->is_complete());
+    EXPECT_THAT(get_body(), HasSubstr("generation_failed"));
+    EXPECT_THAT(get_body(), Not(HasSubstr("[DONE]")));
+  }
+
+  std::string model_digest_ = "model";
+  bool is_repeatable_ = true;
+};
+
+TEST_F(MovedStream, RepeatsTheOriginalRequestHoweverLongThatTakes) {
+  start_fleet(0, 3);
+  start_chat();
+  start_output();
+  get_decode_call().send_event(format_chunk(std::string(200, 'a')));
+  get_decode_call().instance.stop_api();
+  const auto get_client_fields = [](const EngineCall& call) {
+    return call.body.substr(0, call.body.find("kv_transfer_params"));
+  };
+  EXPECT_EQ(get_client_fields(decode_calls_.at(1)), get_client_fields(decode_calls_.at(0)));
+  start_output();
+  const std::string old_body = get_body();
+  get_decode_call().instance.answers_polls = false;
+  for (int index = 0; index < 199; ++index) {
+    get_decode_call().send_event(format_chunk("a"));
+    world_.run_for(200ms);
+  }
+  get_decode_call().send_event(format_chunk("ab"));
+  EXPECT_EQ(get_body(), old_body + "data: " + format_chunk("b") + "\n\n");
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+TEST_F(MovedStream, ComparesEachChoiceOfABatchInAnyOrder) {
+  const auto send_text = [this](int index, const char* text) {
+    get_decode_call().send_event(
+        fmt::format(R"({{"choices":[{{"index":{},"text":"{}"}}]}})", index, text));
+  };
+  lose_first_attempt(/*decode_count=*/3);
+  start_output();
+  send_text(1, "x");
+  get_decode_call().send_event(format_chunk("ab"));
+  send_text(2, "p");
+  get_decode_call().instance.stop_api();
+  start_output();
+  const std::string old_body = get_body();
+  send_text(2, "pq");
+  send_text(1, "x");
+  EXPECT_EQ(get_body(), old_body + R"(data: {"choices":[{"index":2,"text":"q"}]})" + "\n\n");
+  get_decode_call().send_chunk("data: [DONE]\n\n");
+  expect_error_event();
+}
+
+TEST_F(MovedStream, EndsWithAnErrorIfTheRepetitionDiffers) {
+  lose_first_attempt();
+  start_output();
+  get_decode_call().send_event(format_chunk("axyz"));
+  expect_error_event();
+  EXPECT_THAT(get_body(), Not(HasSubstr("yz")));
+}
+
+TEST_F(MovedStream, GetsNoOutputOfAnotherModel) {
+  lose_first_attempt();
+  model_digest_ = "other";
+  report_arrival(get_decode_call());
+  EXPECT_FALSE(decode_calls_.at(1).is_open());
+  world_.run_for(2min);
+  expect_error_event();
+}
+
+TEST_F(MovedStream, SampledStreamEndsWithAnError) {
+  is_repeatable_ = false;
+  lose_first_attempt();
+  expect_error_event();
+  EXPECT_EQ(decode_calls_.size(), 1);
+}
+
+TEST_F(MovedStream, ResponseThatIsNoStreamFailsOnlyItsAttempt) {
+  lose_first_attempt();
+  report_arrival(get_decode_call());
+  get_decode_call().send_report("first_token {}");
+  get_decode_call().send_response(200, R"({"choices":[]})");
+  world_.run_for(2min);
+  expect_error_event();
+}
+
+TEST_F(MovedStream, StaysWhileAParserWithholdsItsOutput) {
+  start_fleet(0, 2);
+  start_chat();
+  start_output();
+  get_decode_call().send_event(format_chunk("ab"));
+  world_.run_for(2min);
+  EXPECT_EQ(decode_calls_.size(), 1);
+  EXPECT_FALSE(exchanges_[0]->is_complete());
+}
+
+TEST_F(MovedStream, KeepAliveCommentsDoNotHideAStall) {
+  is_repeatable_ = false;
+  start_fleet(0, 2);
+  start_chat();
+  start_output();
+  get_decode_call().send_event(format_chunk("ab"));
+  get_decode_call().instance.load.set_is_stalled(true);
+  for (int index = 0; index < 20 && get_decode_call().is_open(); ++index) {
+    get_decode_call().send_chunk(": keep-alive\n\n");
+    world_.run_for(5s);
+  }
+  expect_error_event();
+}
+
+TEST_F(MovedStream, RoleOfAnAbortedChatDoesNotStartTheResponse) {
+  start_fleet(0, 2);
+  start_chat();
+  get_decode_call().send_report(kArrived);
+  get_decode_call().set_poll_answer("absent {}");
+  get_decode_call().send_response(
+      200, fmt::format("data: {}\n\ndata: {}\n\ndata: [DONE]\n\n", kRoleChunk,
+                       R"({"choices":[{"delta":{},"finish_reason":"abort"}]})"));
+  world_.run_for(300ms);
+  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_EQ(get_status(), 0);
+}
+
+TEST_F(MovedStream, HeaderWaitsForTheOutcomeOfTheLoad) {
+  start_fleet(1, 1);
+  start_chat();
+  EXPECT_THAT(get_prefill_call().body, Not(HasSubstr("stream")));
+  report_arrival(get_prefill_call());
+  report_arrival(get_decode_call());
+  get_prefill_call().send_report("computed {}");
+  get_prefill_call().send_response(200);
+  fail_load(FallbackReason::kConnectionFailed, /*is_local=*/true);
+  EXPECT_EQ(get_status(), 0);
+  get_decode_call().send_report("first_token {}");
+  get_decode_call().send_event(kRoleChunk);
+  EXPECT_THAT(exchanges_[0]->get_response().headers,
+              Contains(FieldsAre("X-KV-Path", "local_prefill")));
+}
+
+class MovedUsage : public MovedStream, public testing::WithParamInterface<int> {};
+
+TEST_P(MovedUsage, CountsNoTokenAsCachedThatAnEarlierAttemptComputed) {
+  start_fleet(/*prefill_count=*/GetParam(), 2);
+  start_chat();
+  start_output(/*cached_token_count=*/16);
+  get_decode_call().send_event(format_chunk("ab"));
+  get_decode_call().instance.stop_api();
+  start_output(/*cached_token_count=*/48);
+  get_decode_call().send_event(format_chunk("abc"));
+  get_decode_call().send_event(
+      R"({"choices":[],"usage":{"prompt_tokens_details":{"cached_tokens":48}}})");
+  EXPECT_THAT(get_body(), EndsWith("\"cached_tokens\":16}}}\n\n"));
+}
+
+INSTANTIATE_TEST_SUITE_P(PrefillCount, MovedUsage, testing::Values(0, 1));
+
+}  // namespace
+}  // namespace kvhandoff::gateway

@@ -7,7 +7,6 @@ import pytest
 from support.cluster import MAX_SILENCE_TIMEOUT
 from support.promises import PROMISE_MS, assert_no_verdict
 from support.socket_queues import peek_largest_receive_queue
-from support.thread_stop import stop_thread
 from support.waiting import get_time_ms, sleep_until, wait_until
 
 LEASE_MS = 1500
@@ -43,7 +42,10 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     The gateway is paused together with the consumer. Otherwise it would move the request to the
     other worker, and whatever the paused one reads would never reach a client.
     """
-    cluster = start_cluster(**SMALL_POOLS, gateways=2, transport=transport, **MAX_SILENCE_TIMEOUT)
+    cluster = start_cluster(**SMALL_POOLS, transport=transport, **MAX_SILENCE_TIMEOUT)
+    cluster.default_gateway_index = cluster.start_baseline_gateway()
+    gateway = f"gateway/{cluster.default_gateway_index}"
+    other_gateway_index = cluster.start_baseline_gateway()
     # With its data connection already open, a worker claims an offer as soon as it has the ticket.
     if connection == "open":
         wait_until(lambda: connect_workers(cluster) == 2, "a transfer to each worker")
@@ -56,7 +58,7 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     cluster.events.wait_for("transfer_start", request_id=completion.request_id)
     cluster.events.wait_for(phase_event, request_id=completion.request_id)
     worker = cluster.get_decode_worker(completion)
-    pause_ms = cluster.send_signal("SIGSTOP", "gateway/0", worker)
+    pause_ms = cluster.send_signal("SIGSTOP", gateway, worker)
     cluster.events.assert_absent("transfer_end", request_id=completion.request_id)
     assert (worker in connected_workers) == (connection == "open")
 
@@ -67,7 +69,9 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     sleep_until(pause_ms + max(LEASE_MS, CONSUMER_TIMEOUT_MS) + 500)
     reuse_ms = get_time_ms()
     while count_transferred_bytes(cluster, reuse_ms) < POOL_BYTES:
-        assert cluster.complete(token_count=4000, gateway_index=1).path == "transfer"
+        assert (
+            cluster.complete(token_count=4000, gateway_index=other_gateway_index).path == "transfer"
+        )
     if phase == "during_the_read":
         # Detached pages protect a TCP reader. A one-sided reader keeps its blocks until it answers.
         releases = cluster.events.find("release", request_id=completion.request_id)
@@ -78,7 +82,7 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
         assert len(unread_bytes) >= MIN_UNREAD_BYTES
         is_intact = peek_largest_receive_queue(worker_pid).startswith(unread_bytes)
         assert is_intact, "the bytes in the paused worker's socket changed"
-    cluster.send_signal("SIGCONT", worker, "gateway/0")
+    cluster.send_signal("SIGCONT", worker, gateway)
 
     cluster.assert_all_succeeded()
     # A mismatch means that a worker has read a reused block.
@@ -92,6 +96,7 @@ def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_clu
     cluster = start_cluster(
         **SMALL_POOLS, decode_workers=1, transport=transport, **MAX_SILENCE_TIMEOUT
     )
+    gateway_index = cluster.start_baseline_gateway()
     # Unlike a frozen link, a slow one keeps the connection open, with the rest of a chunk on it.
     abandoned, prefill = cluster.start_long_transfer()
     cluster.inject_fault("throttle_data", prefill["pod"], bytes_per_second=4000)
@@ -99,11 +104,9 @@ def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_clu
     cluster.assert_succeeded(abandoned)
 
     # The pool is too small for both requests, so this one uses the same blocks.
-    # Its payload waits for the end of the fault, because a slow link would get it rescued too.
-    with stop_thread(cluster.get_processes()[prefill["node"]]["pid"], "compute"):
-        successor = cluster.start_completion(token_count=8000, timeout_ms=60_000)
-        cluster.events.wait_for("admit", request_id=successor.request_id)
-        cluster.inject_fault("heal", prefill["pod"])
+    successor = cluster.start_completion(8000, timeout_ms=60_000, gateway_index=gateway_index)
+    cluster.events.wait_for("admit", request_id=successor.request_id)
+    cluster.inject_fault("heal", prefill["pod"])
     cluster.assert_succeeded(successor)
     late_bytes = cluster.events.wait_for("late_bytes", after_ms=abandon["time_ms"])
     assert late_bytes["bytes"] > 0
@@ -154,6 +157,7 @@ def test_oldest_live_offer_does_not_delay_the_release_of_100_newer_ones(start_cl
     cluster = start_cluster(
         pods=1, ranks_per_pod=1, max_queue_wait_ms=60_000, **MAX_SILENCE_TIMEOUT
     )
+    cluster.default_gateway_index = cluster.start_baseline_gateway()
     oldest, _ = cluster.start_long_transfer(token_count=60_000, timeout_ms=120_000)
     newer = [cluster.start_completion(token_count=1000, timeout_ms=120_000) for _ in range(100)]
     for completion in newer:

@@ -78,6 +78,7 @@ def test_long_prefill_and_a_deep_queue_are_not_stalls(start_cluster):
     cluster = start_cluster(
         pods=1, ranks_per_pod=1, prefill_us_per_token=1000, **MAX_SILENCE_TIMEOUT
     )
+    cluster.default_gateway_index = cluster.start_baseline_gateway()
     queued = [cluster.start_completion(token_count=50, timeout_ms=60_000) for _ in range(20)]
     five_second_prefill = cluster.start_completion(token_count=5000, timeout_ms=60_000)
     cluster.events.wait_for("prefill_start", request_id=five_second_prefill.request_id)
@@ -93,6 +94,7 @@ def test_long_prefill_and_a_deep_queue_are_not_stalls(start_cluster):
 def test_slow_but_moving_link_is_not_a_stall(start_cluster):
     """https://github.com/llm-d/llm-d-router/issues/2438, with a link that keeps up with prefill."""
     cluster = start_cluster(pods=1, prefill_us_per_token=3000, **MAX_SILENCE_TIMEOUT)
+    cluster.default_gateway_index = cluster.start_baseline_gateway()
     cluster.inject_fault("throttle_data", "pod/0", bytes_per_second=320_000)
 
     completion = cluster.complete(token_count=1000, timeout_ms=30_000)

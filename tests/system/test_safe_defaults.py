@@ -137,7 +137,7 @@ def test_bad_frame_closes_only_its_own_connection(shared_cluster, target, addres
         (True, FRAME_HEADER.pack(0, 2**32 - 1)),
         (True, Frame(b"\xff" * 16).encode()),
     ]
-    completion, _ = cluster.start_long_transfer()
+    completion, _ = cluster.start_long_transfer(gateway_index=cluster.start_baseline_gateway())
     for is_after_handshake, data in bad_inputs:
         with contextlib.closing(
             FrameSocket.connect(get_address(cluster, target, address_key))

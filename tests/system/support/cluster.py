@@ -45,6 +45,7 @@ class Cluster(ABC):
         self.model = FakeModel(**{name: self.settings[name] for name in sizes})
         self.events = EventLog(run_directory / "events", self.get_admin_urls)
         self.gateways: list[str] = []
+        self.default_gateway_index = 0
         # Sent with each completion, such as an API key.
         self.request_headers: dict[str, str] = {}
         self.completions: list[Completion] = []
@@ -108,7 +109,7 @@ class Cluster(ABC):
         prompt: list[int] | str | None = None,
         timeout_ms: int | None = None,
         last_event_id: int | None = None,
-        gateway_index: int = 0,
+        gateway_index: int | None = None,
         gateway_url: str | None = None,
         withholds_last_byte: bool = False,
         **body_fields: object,
@@ -128,6 +129,8 @@ class Cluster(ABC):
             "Last-Event-ID": last_event_id,
             **self.request_headers,
         }
+        if gateway_index is None:
+            gateway_index = self.default_gateway_index
         completion = Completion(
             gateway_url or self.gateways[gateway_index],
             body,
@@ -148,10 +151,10 @@ class Cluster(ABC):
         return Traffic(lambda: self.start_completion(**options), TRAFFIC_RATE_PER_S)
 
     def start_long_transfer(
-        self, token_count: int = 8000, timeout_ms: int = 60_000
+        self, token_count: int = 8000, timeout_ms: int = 60_000, **options: Any
     ) -> tuple[Completion, Event]:
         """Returns a request whose state is being computed and transferred, and `prefill_start`."""
-        completion = self.start_completion(token_count, timeout_ms=timeout_ms)
+        completion = self.start_completion(token_count, timeout_ms=timeout_ms, **options)
         self.events.wait_for("transfer_start", request_id=completion.request_id)
         return completion, self.events.wait_for("prefill_start", request_id=completion.request_id)
 

@@ -14,6 +14,7 @@ from google.protobuf import descriptor_pb2, message_factory
 
 REPOSITORY = Path(__file__).parents[2]
 FRAME_HEADER = struct.Struct("<II")
+HEARTBEAT_INTERVAL = 0.5
 
 
 def compile_messages():
@@ -42,11 +43,13 @@ def edit_dispatch(parameters):
 
 
 class ControlConnection:
-    """Collects an agent's messages on a thread."""
+    """Collects an agent's messages on a thread. As a gateway does, it is never silent for long."""
 
     def __init__(self, address):
         host, port = address.split(":")
         self._socket = socket.create_connection((host, int(port)))
+        self._write_lock = threading.Lock()
+        self._is_closed = threading.Event()
         self._input = self._socket.makefile("rb")
         self._write_frame(MESSAGES["Handshake"](protocol_version=PROTOCOL_VERSION))
         self._read_frame("Handshake")
@@ -55,6 +58,7 @@ class ControlConnection:
         self._reports = []
         self._poll_answers = queue.Queue()
         threading.Thread(target=self._read_messages, daemon=True).start()
+        threading.Thread(target=self._send_heartbeats, daemon=True).start()
 
     def create_dispatch(self, dispatch_id, **fields):
         fields |= {"connection_id": self.hello.connection_id, "dispatch_id": dispatch_id}
@@ -74,12 +78,20 @@ class ControlConnection:
         )
 
     def close(self):
+        self._is_closed.set()
         with contextlib.suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)
         self._socket.close()
 
     def _write_frame(self, message):
-        self._socket.sendall(FRAME_HEADER.pack(message.ByteSize(), 0) + message.SerializeToString())
+        frame = FRAME_HEADER.pack(message.ByteSize(), 0) + message.SerializeToString()
+        with self._write_lock:
+            self._socket.sendall(frame)
+
+    def _send_heartbeats(self):
+        with contextlib.suppress(OSError):
+            while not self._is_closed.wait(HEARTBEAT_INTERVAL):
+                self._write_frame(MESSAGES["GatewayMessage"]())
 
     def _read_frame(self, name):
         size, _ = FRAME_HEADER.unpack(self._input.read(FRAME_HEADER.size))

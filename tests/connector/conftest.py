@@ -1,4 +1,6 @@
 import contextlib
+import ctypes
+import gc
 import os
 
 # The official package is built for CUDA. Its scheduler also runs on the CPU platform.
@@ -12,6 +14,28 @@ from scripted_gateway import ScriptedGateway
 from synthetic_engine import Engine, create_config, write_model
 
 torch.set_num_threads(1)
+
+
+def set_process_affinity(cpus):
+    """A new I/O thread may run wherever any thread of its process may."""
+    for thread_id in os.listdir("/proc/self/task"):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread_id), cpus)
+
+
+@pytest.fixture(autouse=True)
+def share_pauses():
+    """Makes every pause of one of the test's threads a pause of all, which the library discounts.
+
+    Otherwise a hypervisor that takes one CPU, or a garbage collection that blocks a relay, would
+    make a healthy peer silent.
+    """
+    cpus = os.sched_getaffinity(0)
+    set_process_affinity([ctypes.CDLL(None).sched_getcpu()])
+    gc.disable()
+    yield
+    gc.enable()
+    set_process_affinity(cpus)
 
 
 @pytest.fixture(scope="session")

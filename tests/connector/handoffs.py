@@ -10,26 +10,44 @@ from agent_protocol import edit_dispatch
 from synthetic_engine import VOCABULARY_SIZE
 
 OUTPUT_TOKEN_COUNT = 4
+# The seconds for which a busy hypervisor takes a CPU. A longer delay may be a hang.
+MIN_PAUSE, MAX_PAUSE = 0.1, 0.7
 
 
 def create_prompt(token_count, seed=0):
     return random.Random(seed).choices(range(VOCABULARY_SIZE), k=token_count)
 
 
+class RunningClock:
+    """Measures seconds without this process's pauses, as the library's failure detectors do."""
+
+    def __init__(self):
+        self._elapsed_time = 0
+        self._last_time = time.monotonic()
+
+    def measure_elapsed_time(self):
+        """Call it much more often than every `MIN_PAUSE`."""
+        now = time.monotonic()
+        interval, self._last_time = now - self._last_time, now
+        self._elapsed_time += interval if interval < MIN_PAUSE else max(interval - MAX_PAUSE, 0.01)
+        return self._elapsed_time
+
+
 def run_until(condition, *engines, timeout=10):
-    """Returns the elapsed time."""
-    start_time = time.monotonic()
-    while not condition():
-        assert time.monotonic() - start_time < timeout, f"no result after {timeout} s"
+    clock = RunningClock()
+    while True:
+        elapsed_time = clock.measure_elapsed_time()
+        if condition():
+            return
+        assert elapsed_time < timeout, f"no result after {timeout} s"
         for engine in engines:
             engine.run_step()
         time.sleep(0.001)
-    return time.monotonic() - start_time
 
 
 def run_for(duration, *engines):
-    end_time = time.monotonic() + duration
-    run_until(lambda: time.monotonic() > end_time, *engines)
+    clock = RunningClock()
+    run_until(lambda: clock.measure_elapsed_time() > duration, *engines)
 
 
 def run_until_empty(*engines, timeout=1):

@@ -10,7 +10,7 @@ import torch
 
 import kvhandoff
 from agent_protocol import ControlConnection
-from handoffs import assert_transferred, create_prompt, run_until, run_until_empty
+from handoffs import assert_transferred, create_prompt, run_for, run_until, run_until_empty
 from kvhandoff.vllm import _ranks
 from kvhandoff.vllm._options import DataParallelRank, Options
 from synthetic_engine import Engine, create_config
@@ -130,13 +130,19 @@ def start_blocked_rank(deployments, **options):
     blocks = pool.get_new_blocks(pool.get_num_free_blocks())
     engine.submit_request(PROMPT, 1, {"do_remote_decode": True})
     engine.run_step()
+    # The worker's thread extends the timeout. The next step ends a stall from before that.
+    for task in engine.ranks[0][0].kv_connector._worker._prefill._tasks:
+        task.result()
+    engine.run_step()
     pool.free_blocks(blocks)
     return engine
 
 
 def test_long_dummy_step_is_no_stall_but_an_endless_one_is(deployments):
     engine = start_blocked_rank(deployments)
-    assert run_until(lambda: is_stalled(engine)) > 10 * PROGRESS_TIMEOUT
+    run_for(10 * PROGRESS_TIMEOUT)
+    assert not is_stalled(engine)
+    run_until(lambda: is_stalled(engine))
 
 
 def test_hung_step_is_a_stall_although_dummy_steps_surround_it(deployments):
@@ -144,7 +150,7 @@ def test_hung_step_is_a_stall_although_dummy_steps_surround_it(deployments):
     engine.run_step()
     engine.device.pause()
     engine.run_step()
-    assert run_until(lambda: is_stalled(engine), engine) < 15 * PROGRESS_TIMEOUT
+    run_until(lambda: is_stalled(engine), engine, timeout=15 * PROGRESS_TIMEOUT)
 
 
 def test_draft_model_has_no_cache_slots_between_steps(deployments):

@@ -67,10 +67,11 @@ def test_request_that_cannot_use_cached_state_releases_the_offer(prefill, decode
 
 
 def test_unused_ticket_is_freed_within_3_seconds(prefill, decode):
+    start_time = time.monotonic()
     parameters = run_prefill(prefill, PROMPT)
-    run_for(2, prefill)
-    assert prefill.count_used_blocks() == 16
-    run_until_empty(prefill, timeout=1)
+    run_until(lambda: prefill.count_used_blocks() == 0, prefill, timeout=3)
+    assert time.monotonic() - start_time > 2
+    run_until_empty(prefill)
 
     # Its pages have other contents by the time that it arrives.
     run_decode(prefill, create_prompt(1000, seed=1), None)
@@ -90,8 +91,8 @@ def test_blocks_are_free_within_3_seconds_of_a_silent_decode_instance(
         run_until(lambda: blocker.token_ids, decode)
     decode.submit_request(PROMPT, 1, relay.redirect_ticket(run_prefill(prefill, PROMPT)))
     decode.run_step()
+    run_until(lambda: relay.forwarded_bytes > 0, prefill)
     run_for(0.2, prefill)
-    assert relay.forwarded_bytes > 0
     assert prefill.count_used_blocks() == 16
     relay.byte_limit = 0
     run_until_empty(prefill, timeout=3)

@@ -106,14 +106,15 @@ def test_preemption_on_decode_recomputes_without_the_ticket(start_engine, prefil
 
 
 def test_ticket_outlives_claim_timeout_while_decode_has_no_blocks(start_engine):
-    prefill = start_engine("kv_producer", {"claim_timeout": 0.5})
+    prefill = start_engine("kv_producer")
     decode = start_engine("kv_consumer", block_count=34)
     blocker = decode.submit_request(create_prompt(700, seed=1), 320)
     run_until(lambda: blocker.token_ids, decode)
     prompt = create_prompt(500)
     response = decode.submit_request(prompt, OUTPUT_TOKEN_COUNT, run_prefill(prefill, prompt))
-    decode.run_step()
-    run_for(2.5, prefill)
+    decode.layer_seconds = 0.02  # The blocker then needs 19 s.
+    run_for(3, prefill, decode)
+    decode.layer_seconds = 0
     assert response.request.status == RequestStatus.WAITING
     decode.abort_request(blocker)
     run_until(lambda: response.is_finished, decode)

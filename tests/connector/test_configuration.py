@@ -4,6 +4,7 @@ import pytest
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.multi_connector import MultiConnector
 
+from kvhandoff.vllm._configuration import create_options
 from synthetic_engine import Engine, create_cache_config, create_config, create_worker_connector
 
 CHILD = {
@@ -81,3 +82,11 @@ def test_changing_set_of_ranks_is_refused(model, name):
     setattr(config.parallel_config, name, True)
     with pytest.raises(ValueError, match=f"{name} would change the ranks"):
         create_worker_connector(config, create_cache_config(config))
+
+
+def test_engine_ids_with_a_common_prefix_give_distinct_names(model):
+    config, names = create_config(model, "kv_producer"), set()
+    for engine_id in ("prefill-0", "prefill-1"):
+        config.kv_transfer_config.engine_id = engine_id
+        names.add(create_options(config).name)
+    assert len(names) == 2

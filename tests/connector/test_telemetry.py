@@ -3,9 +3,11 @@
 import json
 
 import prometheus_client
+import pytest
 from vllm.distributed.kv_transfer.kv_connector.v1.metrics import KVConnectorLogging, KVConnectorProm
 
 from handoffs import create_prompt, run_decode, run_prefill, run_until, run_until_empty
+from kvhandoff.vllm._telemetry import Telemetry
 from synthetic_engine import PAGE_BYTES
 
 PROMPT = create_prompt(100)
@@ -72,3 +74,30 @@ def test_event_files(start_engine, tmp_path):
         list_events("decode/0")
         == "node_start node_start admit transfer_start transfer_end first_token decode_end"
     )
+
+
+@pytest.mark.parametrize("rotation", ["rename", "remove", "truncate"])
+def test_event_file_continues_after_rotation(tmp_path, resources, rotation):
+    path = tmp_path / "events.jsonl"
+    ranks = [Telemetry(name, path) for name in ("first", "second")]
+    for rank in ranks:
+        resources.callback(rank.close)
+
+    def list_events(node):
+        lines = path.read_text().splitlines(keepends=True) if path.exists() else []
+        events = (json.loads(line) for line in lines if line.endswith("\n"))
+        return [event["event"] for event in events if event["node"] == node]
+
+    run_until(lambda: list_events("first") and list_events("second"))
+    if rotation == "rename":
+        path.rename(tmp_path / "events.jsonl.1")
+    elif rotation == "remove":
+        path.unlink()
+    else:
+        path.write_text("")
+    # The second rank finds a file that is longer than before.
+    ranks[0].record_event("offer", detail="x" * 1000)
+    run_until(lambda: "offer" in list_events("first"))
+    ranks[1].record_event("offer")
+    run_until(lambda: "offer" in list_events("second"))
+    assert list_events("first") == list_events("second") == ["node_start", "offer"]

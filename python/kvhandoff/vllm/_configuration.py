@@ -27,7 +27,7 @@ def create_options(config: VllmConfig) -> Options:
         raise ValueError(
             f"kv_connector_extra_config has unknown keys {unknown_keys}; the keys are {known_keys}"
         )
-    default_name = f"{socket.gethostname()}-{config.kv_transfer_config.engine_id[:8]}"
+    default_name = f"{socket.gethostname()}-{config.kv_transfer_config.engine_id}"
     return TypeAdapter(Options).validate_python({"name": default_name, **values})
 
 

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import itertools
 import json
 import logging
 import os
@@ -11,6 +12,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from kvhandoff.vllm._event_file import EventFile
 from kvhandoff.vllm._messages import AttemptId
 
 logger = logging.getLogger("vllm.kvhandoff")
@@ -20,6 +22,10 @@ CLOSE_TIMEOUT = 1.0
 
 # The name of a metric of _metrics.py, the values of its labels, and the observed value.
 Sample = tuple[str, list[str], float]
+
+
+def encode_event(event: dict[str, Any]) -> bytes:
+    return f"{json.dumps(event)}\n".encode()
 
 
 class Telemetry:
@@ -32,13 +38,18 @@ class Telemetry:
         self._writer: threading.Thread | None = None
         if event_file is None:
             return
-        descriptor = os.open(event_file, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o666)
-        self._writer = threading.Thread(target=self._write_events, args=[descriptor], daemon=True)
+        start_event = {
+            "time_ms": time.monotonic() * 1000,
+            "event": "node_start",
+            "pid": os.getpid(),
+            "clock_id": Path("/proc/sys/kernel/random/boot_id").read_text().strip(),
+            "wall_time_ms": time.time() * 1000,
+            "node": node,
+        }
+        self.add_sample("events", "node_start", "")
+        file = EventFile(event_file, encode_event(start_event))
+        self._writer = threading.Thread(target=self._write_events, args=[file], daemon=True)
         self._writer.start()
-        clock_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-        self.record_event(
-            "node_start", pid=os.getpid(), clock_id=clock_id, wall_time_ms=time.time() * 1000
-        )
 
     def add_sample(self, name: str, *label_values: str, value: float = 1) -> None:
         self._samples.append((name, list(label_values), value))
@@ -63,14 +74,14 @@ class Telemetry:
                 self._events.put_nowait(None)
             self._writer.join(CLOSE_TIMEOUT)
 
-    def _write_events(self, descriptor: int) -> None:
+    def _write_events(self, file: EventFile) -> None:
         has_failed = False
-        for event in iter(self._events.get, None):
+        # The empty line writes `node_start` of a process that has no other event yet.
+        for line in itertools.chain([b""], map(encode_event, iter(self._events.get, None))):
             try:
-                # One write for each line, because all ranks append to the same file.
-                os.write(descriptor, f"{json.dumps(event)}\n".encode())
+                file.write_line(line)
             except OSError as error:
                 if not has_failed:
                     logger.warning("Cannot write event_file: %s", error)
                 has_failed = True
-        os.close(descriptor)
+        file.close()

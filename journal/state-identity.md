@@ -32,9 +32,8 @@ Hosts do not, because each can have other files. Each data parallel engine hashe
 | The tensors that vLLM's loader yields | Chosen. It is equal at any parallelism, includes secondary weights and quantization scales, and uses no GPU. |
 | A cache of digests by size and modification time | Not built: it identifies by metadata again, to save seconds. |
 
-The second read can see other files than the first, so the instance refuses to start if a file or a path
-component was written or renamed in between. `ctime` alone would also refuse after a `chown`, which
-Kubernetes does to a shared volume when another pod mounts it.
+The second read can see other files than the first, and the weights can change later. See
+[checkpoint-replaced-at-start.md](checkpoint-replaced-at-start.md) and [reloaded-weights.md](reloaded-weights.md).
 
 ## Adapters
 Hashing the files at the first request is wrong: the worker may have loaded older ones. A hash in the

@@ -131,8 +131,9 @@ void bind_receiver(py::module_& module) {
   const auto create_receiver = [](Runtime& runtime, const LoaderOptions& loader_options,
                                   const py::tuple& /*dependencies*/, const RankCache& cache,
                                   const std::string& relay_host, const std::string& advertised_host,
-                                  const std::shared_ptr<CopyQueue>& copies) {
+                                  const std::shared_ptr<CopyQueue>& copies, Duration hold_timeout) {
     ReceiverOptions options{loader_options, {Address::parse_host(relay_host)}, advertised_host};
+    options.hold_timeout = hold_timeout;
     if (copies) {
       options.on_staged = [copies](auto... values) { copies->push(CopyQueue::Copy(values...)); };
     }
@@ -151,6 +152,7 @@ void bind_receiver(py::module_& module) {
       .def("start_load", start_load, ReleaseGil())
       .def("report_load", &Receiver::report_load, ReleaseGil())
       .def("cancel_load", &Receiver::cancel_load, ReleaseGil())
+      .def("report_progress", &Receiver::report_progress)
       .def("finish_copy", &Receiver::finish_copy, ReleaseGil())
       .def("poll_loads", &Receiver::poll_loads, ReleaseGil());
 }

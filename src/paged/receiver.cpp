@@ -17,6 +17,7 @@ namespace {
 constexpr std::chrono::hours kLoadTimeout(1);
 /// A loader updates `LoadProgress` at this interval.
 constexpr std::chrono::milliseconds kReportInterval(25);
+constexpr std::chrono::milliseconds kHoldCheckInterval(100);
 
 bool has_replicas(const Layout& layout) {
   return std::ranges::any_of(layout.groups, [&](const Group& group) {
@@ -43,6 +44,7 @@ Receiver::~Receiver() {
     relay_.reset();
     reporter_.reset();
     report_timer_.reset();
+    hold_timer_.reset();
   });
 }
 
@@ -76,7 +78,32 @@ void Receiver::open_load(agent::RequestId request_id, const Prompt& prompt,
     for (ShardLoad& shard : load.shards) {
       if (!shard.is_relayed) shard.hold = loader_->hold_offer(shard.ticket);
     }
+    report_progress();
+    if (options_.hold_timeout && !is_checking_holds_) schedule_hold_check({});
   });
+}
+
+void Receiver::report_progress() {
+  has_progress_ = true;
+}
+
+void Receiver::schedule_hold_check(Duration idle_time) {
+  if (!hold_timer_) hold_timer_ = runtime_.create_timer();
+  is_checking_holds_ = true;
+  hold_timer_->start(kHoldCheckInterval, [this, idle_time] { check_holds(idle_time); });
+}
+
+void Receiver::check_holds(Duration idle_time) {
+  // Counting the checks leaves out a pause of the whole process.
+  idle_time = has_progress_.exchange(false) ? Duration{} : idle_time + kHoldCheckInterval;
+  bool has_holds = false;
+  for (auto& [request_id, load] : loads_) {
+    if (load.is_started) continue;
+    if (idle_time >= options_.hold_timeout) fail_load(load, FallbackReason::kCancelled);
+    has_holds |= !load.failure;
+  }
+  is_checking_holds_ = false;
+  if (has_holds) schedule_hold_check(idle_time);
 }
 
 std::vector<Receiver::ShardLoad> Receiver::list_shard_loads(const Prompt& prompt,

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import secrets
 from dataclasses import dataclass
+from types import SimpleNamespace
 
 import kvhandoff
 from agent_protocol import MESSAGES, ControlConnection
@@ -20,7 +21,7 @@ class DispatchedRequest:
     request_id: bytes
     attempt: int
     key: bytes
-    response: Response
+    response: Response | None
     is_assigned: bool = False
 
     def find_report(self, kind):
@@ -45,10 +46,19 @@ class ScriptedGateway:
         name = f"instance-{next(self._ids)}"
         config = {"name": name, "trackers": [self._tracker.address], "api_address": "127.0.0.1:1"}
         engine = self._start_engine(role, config, **options)
-        run_until(lambda: self._find_address(name))
-        control = ControlConnection(self._find_address(name))
+        find_address = self._consumer_addresses.get if role == "kv_consumer" else self._find_address
+        run_until(lambda: find_address(name))
+        control = ControlConnection(find_address(name))
         engine.control = self._resources.enter_context(contextlib.closing(control))
         return engine
+
+    def connect_decode_agent(self, engine):
+        """Returns a view of a `kv_both` engine whose `control` leads to its decode agent."""
+        name = engine.config.kv_transfer_config.kv_connector_extra_config["name"]
+        run_until(lambda: name in self._consumer_addresses)
+        control = ControlConnection(self._consumer_addresses[name])
+        self._resources.enter_context(contextlib.closing(control))
+        return SimpleNamespace(control=control, submit_request=engine.submit_request)
 
     def dispatch_decode(
         self,
@@ -65,17 +75,22 @@ class ScriptedGateway:
         response = engine.submit_request(prompt, max_tokens, parameters, **options)
         return DispatchedRequest(engine, dispatch_id, request_id, 1, b"", response)
 
-    def dispatch_prefill(
-        self, engine, prompt, request_id=b"id", attempt=1, parameters=None, **fields
-    ):
+    def dispatch_prefill(self, engine, prompt, parameters=None, **fields):
+        request, dispatch_parameters = self.create_prefill_dispatch(engine, **fields)
+        request.response = engine.submit_request(
+            prompt, 1, dispatch_parameters | (parameters or {})
+        )
+        return request
+
+    def create_prefill_dispatch(self, engine, request_id=b"id", attempt=1, **fields):
+        """Returns a request that `engine` does not have yet, and its `kv_transfer_params`."""
         dispatch_id, key = next(self._ids), secrets.token_bytes(16)
         fields = {"max_wait_us": ONE_HOUR_US, "max_delay_us": ONE_HOUR_US} | fields
         dispatch = engine.control.create_dispatch(
             dispatch_id, request_id=request_id, attempt=attempt, key=key, **fields
         )
-        parameters = {"do_remote_decode": True, "kvhandoff": dispatch, **(parameters or {})}
-        response = engine.submit_request(prompt, 1, parameters)
-        return DispatchedRequest(engine, dispatch_id, request_id, attempt, key, response)
+        request = DispatchedRequest(engine, dispatch_id, request_id, attempt, key, None)
+        return request, {"do_remote_decode": True, "kvhandoff": dispatch}
 
     def assign_prefill(self, decode, prefill, relay=None):
         """With `prefill` None, the decode instance computes the prompt."""
@@ -108,4 +123,4 @@ class ScriptedGateway:
             if pod.pod == name and pod.verdict == "healthy":
                 [address] = filter(None, pod.service_addresses)
                 return address
-        return self._consumer_addresses.get(name)
+        return None

@@ -3,6 +3,7 @@ around a model that writes a known function of each prefix, and checks every byt
 
 import collections
 import contextlib
+import copy
 import functools
 import inspect
 import json
@@ -22,6 +23,7 @@ from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.utils import KVOutputAggregator
 from vllm.distributed.kv_transfer.kv_connector.v1 import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
+from vllm.model_executor.model_loader import DefaultModelLoader, get_model_loader
 from vllm.utils.hashing import sha256
 from vllm.v1.core import kv_cache_planning, kv_cache_utils
 from vllm.v1.core.sched.async_scheduler import AsyncScheduler
@@ -32,8 +34,9 @@ from vllm.v1.structured_output import StructuredOutputManager
 from vllm.v1.worker.gpu.kv_connector import ActiveKVConnector
 from vllm.v1.worker.utils import allocate_kv_cache
 
-from kvhandoff.vllm import _connector
+from kvhandoff.vllm import _connector, register_connector
 from kvhandoff.vllm._cache_groups import get_layer_specs
+from kvhandoff.vllm._checkpoint_files import get_file_format
 from simulated_device import DeviceTensor, SimulatedDevice
 from synthetic_layers import BLOCK_SIZE, HEAD_COUNT, HEAD_SIZE, AttentionLayer
 
@@ -92,6 +95,18 @@ def create_config(model, role, extra_config=None, policy="recompute", **argument
         kv_transfer_config=transfer_config,
         **defaults | arguments,
     ).create_engine_config()
+
+
+def read_checkpoints(config, module=None):
+    """Reads the weights as a worker does, after it has run vLLM's plugins."""
+    register_connector()
+    load_config = copy.deepcopy(config.load_config)
+    load_config.load_format = get_file_format(load_config)  # The other formats need a GPU.
+    load_config.use_tqdm_on_load = False
+    if isinstance(loader := get_model_loader(load_config), DefaultModelLoader):
+        list(loader.get_all_weights(config.model_config, module))
+        if draft_config := getattr(config.speculative_config, "draft_model_config", None):
+            list(loader.get_all_weights(draft_config, None))
 
 
 def call_with_known_arguments(function, **arguments):
@@ -168,6 +183,7 @@ class Engine:
         self._cache_config = create_cache_config(config, block_count, layout, layers)
         self._layers = layers
         rank_count = config.parallel_config.tensor_parallel_size
+        read_checkpoints(config)
         self.ranks = [self._create_rank(rank) for rank in range(rank_count)]
         kv_cache_utils.init_none_hash(sha256)
         merge_configs = getattr(kv_cache_utils, "generate_scheduler_kv_cache_config", list.pop)

@@ -6,6 +6,7 @@ import math
 
 import numpy
 import torch
+from vllm.model_executor.layers.linear import LinearBase
 from vllm.model_executor.layers.mamba.mamba_utils import is_conv_state_dim_first
 from vllm.v1 import kv_cache_interface
 from vllm.v1.attention.backends.registry import MambaAttentionBackendEnum
@@ -148,3 +149,10 @@ class RecurrentLayer:
         )
         state = compute_share(3, self.VALUE_HEAD_COUNT, self.HEAD_SIZE, self.HEAD_SIZE)
         return inputs if is_conv_state_dim_first() else inputs.T, state
+
+
+def create_layer_without_weights():
+    """A linear layer after vLLM has moved its weights into a CPU kernel's own memory."""
+    layer = LinearBase(4, 4, disable_tp=True)
+    layer.weight = torch.nn.Parameter(torch.empty(0))
+    return layer

@@ -43,9 +43,10 @@ def write_adapter(directory, value, **settings):
 class EngineCore:
     """Has the executor through which vLLM's engine core loads adapters."""
 
-    def __init__(self, start_engine, role):
+    def __init__(self, start_engine, role, **arguments):
         self.model_executor = SimpleNamespace(add_lora=lambda _: True, remove_lora=lambda _: True)
-        self.engine = start_engine(role, arguments={"enable_lora": True, "max_cpu_loras": 1})
+        arguments |= {"enable_lora": True, "max_cpu_loras": 1}
+        self.engine = start_engine(role, arguments=arguments)
         self.inputs = {}
 
     def load_adapter(self, directory, name="tenant", adapter_id=1):
@@ -88,6 +89,15 @@ def test_same_adapter_with_another_name_and_path(cores, tmp_path):
     settings = {"target_modules": ["v_proj", "k_proj"], "base_model_name_or_path": "/other"}
     cores[1].load_adapter(write_adapter(tmp_path / "copy", 1.0, **settings), "other", 2)
     assert_transferred(run_handoff(*cores))
+
+
+@pytest.mark.parametrize(
+    "arguments", [{"lora_target_modules": ["o_proj"]}, {"lora_dtype": "float16"}], ids=str
+)
+def test_same_adapter_with_other_lora_settings(cores, start_engine, adapter, arguments):
+    decode = EngineCore(start_engine, "kv_consumer", **arguments)
+    decode.load_adapter(adapter)
+    assert_computed_locally(run_handoff(cores[0], decode))
 
 
 def test_reloaded_adapter_does_not_offer_blocks_of_its_old_weights(cores, adapter):

@@ -1,6 +1,8 @@
 """Two instances have the same fingerprint exactly if they compute the same KV state."""
 
+import dataclasses
 import json
+import shutil
 import time
 
 import pytest
@@ -10,8 +12,10 @@ from vllm.config.quantization import QuantizationConfigArgs
 from vllm.model_executor.model_loader import DefaultModelLoader
 from vllm.v1.worker.utils import allocate_kv_cache
 
+from kvhandoff.vllm import register_connector
 from kvhandoff.vllm._identity import compute_fingerprint
-from synthetic_engine import create_cache_config, create_config, write_model
+from synthetic_engine import create_cache_config, create_config, read_checkpoints, write_model
+from synthetic_layers import create_layer_without_weights
 
 # Longer than the resolution of file timestamps.
 TIMESTAMP_STEP_S = 0.02
@@ -24,6 +28,10 @@ class ModelRunner:
         self.config = create_config(directory, "kv_producer", **arguments)
         self._module = module or torch.nn.Module()
         self._cache_config = create_cache_config(self.config, layout=layout)
+        self.load_model()
+
+    def load_model(self):
+        read_checkpoints(self.config, self._module)
 
     def get_model(self):
         return self._module
@@ -91,6 +99,7 @@ def test_weights_under_download_dir(model, tmp_path, monkeypatch):
         (write_model(repository / "snapshots" / commit, weights) / "config.json").unlink()
         runner = ModelRunner(model, download_dir=str(tmp_path / commit), load_format="safetensors")
         runner.config.model_config.model = "owner/model"
+        runner.load_model()
         fingerprints.append(runner.compute_fingerprint())
     assert get_fingerprint(model) == fingerprints[0] != fingerprints[1]
 
@@ -106,20 +115,51 @@ def test_loader_without_a_checkpoint_uses_the_loaded_tensors(model, name):
     assert runner.compute_fingerprint() != original
 
 
-@pytest.mark.parametrize("change", ["write", "rename file", "rename directory", "symlink"])
+def test_loaded_tensors_that_a_kernel_hides_are_refused(model):
+    runner = ModelRunner(model, create_layer_without_weights(), load_format="sharded_state")
+    with pytest.raises(ValueError, match="cannot be identified"):
+        runner.compute_fingerprint()
+
+
+def test_checkpoint_whose_load_was_not_observed_is_not_trusted(tmp_path, monkeypatch):
+    """As when VLLM_PLUGINS excludes the plugin."""
+    monkeypatch.setattr(ModelRunner, "load_model", lambda _: register_connector())
+    directory = write_model(tmp_path / "model")
+    first, second = (get_fingerprint(directory, module=torch.nn.Linear(4, 4)) for _ in range(2))
+    assert first != second
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "write",
+        "write with the old time",
+        "rename file",
+        "rename directory",
+        "rename and mark directory",
+        "symlink",
+        "inner symlink",
+    ],
+)
 def test_checkpoint_that_changes_during_startup_is_refused(tmp_path, change):
     old, new = write_model(tmp_path / "old"), write_model(tmp_path / "new", b"fine-tuned")
-    (link := tmp_path / "current").symlink_to(old)
+    (inner_link := tmp_path / "stable").symlink_to(old)
+    (link := tmp_path / "current").symlink_to(inner_link if change == "inner symlink" else old)
     runner = ModelRunner(link)
     time.sleep(TIMESTAMP_STEP_S)
     if change == "write":
         (old / "model.safetensors").write_bytes((new / "model.safetensors").read_bytes())
+    elif change == "write with the old time":
+        shutil.copy2(new / "model.safetensors", old / "model.safetensors")
     elif change == "rename file":
         (new / "model.safetensors").replace(old / "model.safetensors")
-    elif change == "rename directory":
+    elif change.endswith("directory"):
         old.rename(tmp_path / "backup")
         new.rename(old)
+        if "mark" in change:
+            (old / "READY").touch()
     else:
+        link = inner_link if change == "inner symlink" else link
         link.unlink()
         link.symlink_to(new)
     with pytest.raises(RuntimeError, match="changed after vLLM started"):
@@ -129,7 +169,8 @@ def test_checkpoint_that_changes_during_startup_is_refused(tmp_path, change):
 def test_other_file_operations_during_startup_are_allowed(model, tmp_path):
     runner = ModelRunner(directory := write_model(tmp_path / "model"))
     time.sleep(TIMESTAMP_STEP_S)
-    (directory / "model.safetensors").chmod(0o440)
+    directory.chmod(0o750)
+    (directory / "READY").touch()
     (tmp_path / "server.log").touch()
     assert runner.compute_fingerprint() == get_fingerprint(model)
 
@@ -161,6 +202,20 @@ def test_setting_that_keeps_the_state(model, arguments):
 )
 def test_setting_that_changes_the_state(model, arguments):
     assert get_fingerprint(model, **arguments) != get_fingerprint(model)
+
+
+@pytest.mark.parametrize("name", ["attention_config", "parallel_config"])
+def test_setting_that_nobody_has_classified(model, name):
+    runner = ModelRunner(model)
+    config = getattr(runner.config, name)
+    config.__class__ = dataclasses.make_dataclass(
+        "PluginConfig", [("plugin_setting", int, 0)], bases=(type(config),)
+    )
+    fingerprints = []
+    for value in (1, 1, 2):
+        config.plugin_setting = value
+        fingerprints.append(runner.compute_fingerprint())
+    assert fingerprints[0] == fingerprints[1] != fingerprints[2]
 
 
 def test_model_implementation(tmp_path):

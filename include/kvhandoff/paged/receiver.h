@@ -1,6 +1,7 @@
 // One decode rank of an engine with a paged KV cache.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <optional>
 
@@ -21,6 +22,9 @@ struct ReceiverOptions {
   /// The engine copies them and then calls `finish_copy`. It runs on the runtime's thread, and must
   /// not block.
   std::function<void(agent::RequestId, std::size_t begin, std::size_t end)> on_staged{};
+  /// The loads that have not started fail, and release their offers, when `report_progress` is not
+  /// called for this long. Otherwise a hung engine would keep the prefill instances' pages.
+  std::optional<Duration> hold_timeout{};
 };
 
 struct LoadStatus {
@@ -61,6 +65,8 @@ class Receiver {
                    ReportId report_id);
   /// A load that was not started is removed at once, without a status. Ignores an unknown request.
   void cancel_load(agent::RequestId request_id, FallbackReason reason);
+  /// The engine has finished a layer or begun a step. It does not wait for the runtime's thread.
+  void report_progress();
   /// Answers one call of `on_staged`.
   void finish_copy(agent::RequestId request_id);
   /// The status of each started load. A load is removed when it is reported as done.
@@ -107,6 +113,9 @@ class Receiver {
                         std::optional<Duration> recompute_time);
   void handle_result(agent::RequestId request_id, std::size_t shard_index,
                      const LoadResult& result);
+  /// `idle_time` is how long the engine had made no progress at the previous check.
+  void schedule_hold_check(Duration idle_time);
+  void check_holds(Duration idle_time);
   void fail_load(Load& load, FallbackReason reason);
   [[nodiscard]] Loader& get_loader(const ShardLoad& shard);
   [[nodiscard]] LoadProgress sum_progress(const Load& load);
@@ -127,6 +136,9 @@ class Receiver {
   Address collector_address_;
   std::unique_ptr<LoadReporter> reporter_;
   std::unique_ptr<Timer> report_timer_;
+  std::unique_ptr<Timer> hold_timer_;
+  bool is_checking_holds_ = false;
+  std::atomic<bool> has_progress_ = false;
 };
 
 }  // namespace kvhandoff::paged

@@ -20,6 +20,7 @@ from vllm.lora.request import LoRARequest
 from vllm.lora.utils import get_adapter_absolute_path
 from vllm.v1.request import Request
 
+from kvhandoff.vllm._checkpoint_files import FileVersions, read_file_versions
 from kvhandoff.vllm._hashing import hash_named_tensors, hash_value
 
 logger = logging.getLogger("vllm.kvhandoff")
@@ -27,18 +28,11 @@ logger = logging.getLogger("vllm.kvhandoff")
 # In the order in which vLLM prefers them.
 WEIGHT_FILE_NAMES = ("adapter_model.safetensors", "adapter_model.bin", "adapter_model.pt")
 
-FileVersions = dict[str, tuple[int, ...]]
 
-
-def read_file_versions(directory: Path) -> FileVersions:
-    versions: FileVersions = {}
-    for name in ("adapter_config.json", *WEIGHT_FILE_NAMES):
-        try:
-            status = (directory / name).stat()
-        except OSError:
-            continue
-        versions[name] = status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
-    return versions
+def read_adapter_file_versions(directory: Path) -> FileVersions:
+    return read_file_versions(
+        directory / name for name in ("adapter_config.json", *WEIGHT_FILE_NAMES)
+    )
 
 
 def hash_adapter(directory: Path) -> str | None:
@@ -84,7 +78,7 @@ def read_adapter_version(request: LoRARequest) -> AdapterVersion:
     return AdapterVersion(
         get_cache_key(request),
         directory,
-        read_file_versions(directory),
+        read_adapter_file_versions(directory),
         hash_adapter(directory),
     )
 
@@ -100,7 +94,7 @@ def invalidate_version(version: AdapterVersion, reason: str) -> None:
 
 def verify_files(version: AdapterVersion) -> None:
     """Clears `version.digest` if a worker that reads the files now gets other weights."""
-    file_versions = read_file_versions(version.directory)
+    file_versions = read_adapter_file_versions(version.directory)
     if version.digest is None or not file_versions or file_versions == version.file_versions:
         return
     version.file_versions = file_versions

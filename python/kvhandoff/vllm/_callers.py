@@ -18,11 +18,15 @@ def find_model() -> Any:
     return runner.get_model() if runner else None
 
 
+def find_draft_model() -> Any:
+    """Returns the draft model of `find_model`, or None."""
+    runner = find_caller("get_draft_model")
+    return runner.get_draft_model() if runner else None
+
+
 def find_models() -> list[Any]:
     """Returns the model of `find_model` and its draft model, as far as they exist."""
-    runner = find_caller("get_draft_model")
-    models = find_model(), runner.get_draft_model() if runner else None
-    return [model for model in models if model is not None]
+    return [model for model in (find_model(), find_draft_model()) if model is not None]
 
 
 def find_draft_slot_mapping() -> Any:

@@ -27,9 +27,10 @@ from vllm.v1.request import Request
 
 from kvhandoff import _native
 from kvhandoff.vllm._cache_groups import describe_cache
-from kvhandoff.vllm._callers import find_caller, find_draft_slot_mapping
+from kvhandoff.vllm._callers import find_caller, find_draft_slot_mapping, find_model
 from kvhandoff.vllm._configuration import check_configuration, create_options
 from kvhandoff.vllm._decode_scheduler import DecodeScheduler
+from kvhandoff.vllm._encoder_progress import watch_encoder_layers
 from kvhandoff.vllm._identity import RequestIdentifier, compute_fingerprint
 from kvhandoff.vllm._messages import PrefillStep, Step, StepReport, WorkerInfo
 from kvhandoff.vllm._metrics import PrometheusMetrics, Statistics
@@ -106,6 +107,8 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
         self._scheduler = find_caller("finish_requests")
 
     def set_xfer_handshake_metadata(self, metadata: dict[int, HandshakeMetadata]) -> None:
+        if self._nodes:  # vLLM repeats the handshake with the same workers when it wakes up.
+            return
         workers = [metadata[rank].worker for rank in range(self._rank_count)]
         if len({worker.fingerprint for worker in workers}) != 1:
             raise ValueError("the ranks' fingerprints differ; each rank has logged its inputs")
@@ -166,9 +169,10 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
         if self._engine_core and not self._engine_core.is_running():
             self._start_drain()
         prefill, decode = self._prefill_scheduler, self._decode_scheduler
+        has_remote_prompts = prefill is not None and prefill.has_uncomputed_prompts()
         step = Step(
             prefill.start_step(scheduler_output) if prefill else PrefillStep(),
-            decode.start_step(scheduler_output) if decode else [],
+            decode.start_step(scheduler_output, has_remote_prompts) if decode else [],
         )
         return StepMetadata(step)
 
@@ -219,6 +223,7 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
             is_on_one_host=is_on_one_host(parallel_config),
         )
         self._nodes = self._worker.nodes
+        watch_encoder_layers(find_model(), self._worker.finish_layer)
         if parallel_config.data_parallel_size > 1:
             self._draft_slot_mapping = find_draft_slot_mapping()
 

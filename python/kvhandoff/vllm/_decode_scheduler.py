@@ -36,6 +36,11 @@ from kvhandoff.vllm._scheduler import COMPLETED_STATUSES, Entry, Instance, Prefi
 OUTPUT_RESERVATION_FACTOR = 2
 OUTPUT_SAMPLE_COUNT = 256
 INITIAL_OUTPUT_TOKENS = 512
+# The seconds in which an engine computes no token, allocates no block and receives no byte, after
+# which it gives up the handoffs that may be the cause.
+DEADLOCK_TIMEOUT = 1.5
+# A longer time between two steps without tokens is a pause of this process, which proves nothing.
+MAX_COUNTED_STEP_TIME = 0.1
 
 
 class State(enum.Enum):
@@ -53,6 +58,8 @@ class Decode(Entry):
     reserved_page_counts: list[int]
     state: State = State.WAITING_FOR_COMMAND
     recompute_time: float | None = None
+    # That of its latest load.
+    content_digest: bytes = b""
     is_allocated: bool = False
     has_first_token: bool = False
 
@@ -96,6 +103,9 @@ class DecodeScheduler:
         self._steps_in_flight: collections.deque[list[Decode]] = collections.deque()
         self._allocated_ids: list[int] = []
         self._reported_block_count = 0
+        # The seconds for which each handoff has waited in an engine that makes no progress.
+        self._blocked_times: dict[Decode, float] = {}
+        self._last_empty_step_time = 0.0
         self._next_commands: list[LoadCommand] = []
         self._report_free_memory()
         if instance.nodes.options.trackers and instance.nodes.options.api_address:
@@ -191,11 +201,14 @@ class DecodeScheduler:
         if token_count > 0:
             self._start_load(decode, blocks, token_count)
         elif decode.state in (State.WAITING_FOR_COMMAND, State.WAITING_FOR_BLOCKS):
-            self._cancel_load(decode, FallbackReason.CANCELLED)
-            decode.state = State.LOCAL
-            self._agent.decline_handoff(decode.agent_id)
+            self._decline_handoff(decode)
 
-    def start_step(self, output: SchedulerOutput) -> list[LoadCommand]:
+    def start_step(self, output: SchedulerOutput, has_remote_prompts: bool) -> list[LoadCommand]:
+        """`has_remote_prompts` says whether this instance has prompts to compute for others."""
+        if output.num_scheduled_tokens or self._allocated_ids:
+            self._blocked_times.clear()
+        else:
+            self._end_deadlock(has_remote_prompts)
         decodes = self._order.list_scheduled_entries(output)
         self._steps_in_flight.append(decodes)
         prefills = [each for each in decodes if each.needs_prefill()]
@@ -216,9 +229,15 @@ class DecodeScheduler:
             if report.request_id in self._accepted_ids:
                 continue
             load = self._loads[report.request_id]
+            previous = load.progress_by_rank.get(report.rank)
+            if report.progress.received_bytes > (previous.received_bytes if previous else 0):
+                self._blocked_times.clear()
             load.progress_by_rank[report.rank] = report.progress
             if load.failure is None and report.failure is not None:
                 self._cancel_load(load.decode, report.failure)  # On the other ranks.
+        for load in self._loads.values():
+            if load.failure is None and not self._has_current_digest(load.decode):
+                self._cancel_load(load.decode, FallbackReason.CANCELLED)
         for request_id in self._loads.keys() & ended_request_ids:
             self._finish_load(self._loads.pop(request_id))
         repeated_ids = self._accepted_ids & ended_request_ids
@@ -274,6 +293,33 @@ class DecodeScheduler:
         token_count = stream_token_count + waiting_count if waiting_count > 0 else 0
         self._instance.scheduler.reserve_step_tokens(token_count)
 
+    def _end_deadlock(self, has_remote_prompts: bool) -> None:
+        """A waiting handoff holds blocks of its prefill instance, which may wait for this one in
+        turn. So may that of a started load, if its blocks keep this instance from prefilling for
+        others. And vLLM never starts a load that leaves no blocks for speculation."""
+        now, decodes = time.monotonic(), self._order.entries.values()
+        step_time = min(now - self._last_empty_step_time, MAX_COUNTED_STEP_TIME)
+        self._last_empty_step_time = now
+        states = [State.WAITING_FOR_BLOCKS, *[State.LOADING] * has_remote_prompts]
+        is_paused = not self._instance.scheduler.has_unfinished_requests()
+        self._blocked_times = {
+            decode: self._blocked_times.get(decode, 0) + step_time
+            for decode in decodes
+            if decode.state in states and not is_paused
+        }
+        for decode, blocked_time in self._blocked_times.items():
+            if blocked_time < DEADLOCK_TIMEOUT:
+                continue
+            if decode.state == State.WAITING_FOR_BLOCKS:
+                self._decline_handoff(decode)
+            elif self._loads[decode.request.request_id].failure is None:
+                self._cancel_load(decode, FallbackReason.CANCELLED)
+
+    def _decline_handoff(self, decode: Decode) -> None:
+        self._cancel_load(decode, FallbackReason.CANCELLED)
+        decode.state = State.LOCAL
+        self._agent.decline_handoff(decode.agent_id)
+
     def _run_commands(self) -> None:
         commands = self._agent.take_commands()
         for command in commands:
@@ -294,9 +340,9 @@ class DecodeScheduler:
             decode.state = State.LOCAL
         elif command.kind == CommandKind.LOAD:
             decode.state, decode.recompute_time = State.WAITING_FOR_BLOCKS, command.recompute_time
-            digest = self._instance.identifier.compute_digest(decode.request)
+            decode.content_digest = self._instance.identifier.compute_digest(decode.request)
             token_count = self._instance.count_transferred_tokens(decode.request)
-            prompt = _native.PagedPrompt(command.handoff, token_count, digest)
+            prompt = _native.PagedPrompt(command.handoff, token_count, decode.content_digest)
             self._next_commands.append(OpenLoad(decode.agent_id, prompt, self._relay_endpoints))
         else:
             self._cancel_load(decode, command.reason)
@@ -341,6 +387,10 @@ class DecodeScheduler:
             self._next_commands.append(CancelLoad(decode.agent_id, reason))
         if (load := self._loads.get(decode.request.request_id)) and load.failure is None:
             load.failure = reason
+
+    def _has_current_digest(self, decode: Decode) -> bool:
+        """The weights or the adapter can be replaced while a request waits or loads."""
+        return self._instance.identifier.compute_digest(decode.request) == decode.content_digest
 
     def _discard_loaded_pages(self, decode: Decode) -> None:
         """The ranks may complete a load before its cancellation reaches them. vLLM has not used

@@ -15,6 +15,7 @@ from kvhandoff.vllm._messages import (
     StartLoad,
 )
 from kvhandoff.vllm._nodes import NodeContext, Nodes
+from kvhandoff.vllm._options import DUMMY_STEP_TIMEOUT_FACTOR
 from kvhandoff.vllm._pages import Pages, prepare_copy_thread
 
 # From each prefill rank, each with a thread. A cache in host memory uses one connection and no
@@ -28,6 +29,9 @@ class DecodeWorker:
     ) -> None:
         copies = None if pages.staging_page_count is None else _native.CopyQueue()
         relay_hosts = nodes.options.get_internal_hosts(is_on_one_host)
+        hold_timeout = nodes.options.progress_timeout
+        if nodes.options.data_parallel_rank.step_group:
+            hold_timeout *= DUMMY_STEP_TIMEOUT_FACTOR
 
         def create_receiver(context: NodeContext) -> _native.PagedReceiver:
             watcher = context.create_watcher() if nodes.options.trackers else None
@@ -35,7 +39,13 @@ class DecodeWorker:
             runtimes = [context.create_runtime() for _ in range(thread_count)]
             options = context.create_loader_options(watcher, runtimes)
             return _native.PagedReceiver(
-                context.runtime, options, (watcher, runtimes), cache, *relay_hosts, copies
+                context.runtime,
+                options,
+                (watcher, runtimes),
+                cache,
+                *relay_hosts,
+                copies,
+                hold_timeout,
             )
 
         self._receiver = nodes.start_node(create_receiver)
@@ -55,7 +65,11 @@ class DecodeWorker:
                 target=self._run_copies, args=[copies], name="kvhandoff-receive", daemon=True
             ).start()
 
+    def report_progress(self) -> None:
+        self._receiver.report_progress()
+
     def start_step(self, commands: list[LoadCommand]) -> None:
+        self.report_progress()
         for command in commands:
             match command:
                 case OpenLoad(agent_id, prompt, relay_endpoints):

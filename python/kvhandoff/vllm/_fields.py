@@ -1,5 +1,6 @@
 """Whether each field of vLLM's configuration and requests can change a prompt's KV state."""
 
+import dataclasses
 from typing import NamedTuple
 
 # Those that change a page's format, the weights or a draft model's input.
@@ -240,9 +241,13 @@ FIELDS_BY_CLASS = {
 
 
 def get_compared_values(config: object) -> dict[str, object]:
-    """`config` is None, or an instance of a class in `FIELDS_BY_CLASS` or of a subclass."""
-    return {
-        name: getattr(config, name, None)
-        for base in type(config).__mro__
-        for name in FIELDS_BY_CLASS.get(base.__name__, Fields()).compared.split()
-    }
+    """`config` is None, or an instance of a class in `FIELDS_BY_CLASS` or of a subclass.
+
+    A field that is not classified, as one of a later release or of a plugin, is compared too.
+    """
+    classes = [FIELDS_BY_CLASS.get(base.__name__, Fields()) for base in type(config).__mro__]
+    names = {name for fields in classes for name in fields.compared.split()}
+    if dataclasses.is_dataclass(config):
+        classified_names = {name for fields in classes for name in " ".join(fields).split()}
+        names |= {field.name for field in dataclasses.fields(config)} - classified_names
+    return {name: getattr(config, name, None) for name in sorted(names)}

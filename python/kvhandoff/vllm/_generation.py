@@ -25,7 +25,7 @@ def create_generation_report(
 ) -> GenerationReport:
     """Describes `request` with the server's defaults applied.
 
-    `adapter_digest` is that of `RequestIdentifier.compute_adapter_digest`.
+    `adapter_digest` is that of `RequestIdentifier.compute_weights_digest`.
     """
     sampling = request.sampling_params
     model_digest = hashlib.sha256(f"{fingerprint}/{adapter_digest}".encode()).hexdigest()

@@ -25,9 +25,10 @@ from vllm.v1.request import Request
 
 from kvhandoff.vllm._adapters import AdapterRegistry, AdapterVersion
 from kvhandoff.vllm._cache_groups import get_layer_specs
-from kvhandoff.vllm._callers import find_executor, find_model
+from kvhandoff.vllm._callers import find_caller, find_draft_model, find_executor, find_model
 from kvhandoff.vllm._fields import ENVIRONMENT_VARIABLES, get_compared_values
 from kvhandoff.vllm._hashing import hash_value, normalize_value
+from kvhandoff.vllm._weight_changes import WeightMonitor, WeightVersion
 from kvhandoff.vllm._weights import hash_weights
 
 logger = logging.getLogger("vllm.kvhandoff")
@@ -69,13 +70,11 @@ def hash_external_code(model: Any) -> str:
 def describe_model(
     config: VllmConfig, model_config: ModelConfig, load_config: LoadConfig, model: Any
 ) -> dict[str, object]:
-    # vLLM sets instance_id to the time at which it creates the configuration.
-    start_time_ns = int(config.instance_id.partition("_")[0])
     ignored_keys = ORIGIN_KEYS + (
         () if model_config is config.model_config else (DRAFT_LENGTH_KEY,)
     )
     return get_compared_values(model_config) | {
-        "weights": hash_weights(model_config, load_config, model, start_time_ns),
+        "weights": hash_weights(model_config, load_config, model),
         "hf_config": hash_value(
             remove_keys(normalize_value(model_config.hf_config.to_dict()), ignored_keys)
         ),
@@ -99,7 +98,7 @@ def describe_draft_model(config: VllmConfig) -> dict[str, object] | None:
     if draft_config.model == config.model_config.model and speculation.method == "mtp":
         return factors | get_compared_values(draft_config)  # Its weights are the target's.
     load_config = speculation.draft_load_config or config.load_config
-    return factors | describe_model(config, draft_config, load_config, None)
+    return factors | describe_model(config, draft_config, load_config, find_draft_model())
 
 
 def hash_quantization_files(config: VllmConfig) -> str | None:
@@ -151,6 +150,15 @@ def compute_fingerprint(
         "quantization_files": hash_quantization_files(config),
         "attention": get_compared_values(config.attention_config),
         "diffusion": get_compared_values(config.diffusion_config),
+        "other_settings": [
+            get_compared_values(each)
+            for each in (
+                config,
+                config.load_config,
+                config.parallel_config,
+                config.scheduler_config,
+            )
+        ],
         "environment": {name: getattr(envs, name, None) for name in ENVIRONMENT_VARIABLES},
         "cache": get_compared_values(cache_config),
         "cache_quantization": is_quantized
@@ -201,6 +209,7 @@ def salt_cache_keys(request: Request, salt: str) -> None:
 @dataclass
 class RequestRecord:
     client_cache_salt: str | None
+    weights: WeightVersion
     adapter: AdapterVersion | None
     media_digests: list[str]
     prompt_digest: bytes | None = None
@@ -215,6 +224,10 @@ class RequestIdentifier:
         # An encoder cache connector finds its entries by vLLM's identifier.
         self._keeps_media_identifiers = config.ec_transfer_config is not None
         self._lora_settings = get_compared_values(config.lora_config)
+        self._weights = WeightMonitor(
+            find_caller("collective_rpc"),
+            has_shared_experts=config.parallel_config.data_parallel_size > 1,
+        )
         self._adapters: AdapterRegistry | None = None
         if config.lora_config:
             if (executor := find_executor()) is None:
@@ -232,36 +245,51 @@ class RequestIdentifier:
         if self._adapters and request.lora_request:
             adapter = self._adapters.add_request(request)
         media_digests = [self._hash_media(feature) for feature in request.mm_features]
-        self._records[request] = RequestRecord(request.cache_salt or None, adapter, media_digests)
+        weights = self._weights.version
+        self._records[request] = RequestRecord(
+            request.cache_salt or None, weights, adapter, media_digests
+        )
         for feature, digest in zip(request.mm_features, media_digests, strict=True):
             # A reused uuid would hit another input's state, which the digest would then misname.
             if feature.data and not self._keeps_media_identifiers:
-                feature.identifier = digest + feature.identifier
-                feature.mm_hash = feature.mm_hash and digest + feature.mm_hash
-        if salt := adapter and adapter.cache_salt:
+                feature.identifier = weights.cache_salt + digest + feature.identifier
+                feature.mm_hash = feature.mm_hash and weights.cache_salt + digest + feature.mm_hash
+        if salt := weights.cache_salt + (adapter.cache_salt if adapter else ""):
             salt_cache_keys(request, salt)
         if salt or media_digests:
             request.block_hashes.clear()
             request.update_block_hashes()
 
     def compute_digest(self, request: Request) -> bytes:
-        """Returns random bytes, which match nothing, once the adapter's weights are uncertain."""
+        """Returns random bytes, which match nothing, once the request's weights are uncertain."""
         record = self._records[request]
         if record.prompt_digest is None:
             record.prompt_digest = self._hash_prompt(request, record)
-        if record.adapter is None:
+        if (weights_digest := self.compute_weights_digest(request)) is None:
+            return secrets.token_bytes(len(record.prompt_digest))
+        if not weights_digest:
             return record.prompt_digest
-        adapter_digest = self.compute_adapter_digest(request) or secrets.token_hex()
-        return blake3(record.prompt_digest + adapter_digest.encode()).digest()
+        return blake3(record.prompt_digest + weights_digest.encode()).digest()
 
-    def compute_adapter_digest(self, request: Request) -> str | None:
-        """Returns "" without an adapter, and None if the adapter's weights are uncertain."""
-        adapter = self._records[request].adapter
-        if not (self._adapters and adapter):
-            return ""
-        if (digest := self._adapters.get_digest(adapter)) is None:
+    def compute_weights_digest(self, request: Request) -> str | None:
+        """Covers what the fingerprint does not: an adapter, and changes of the model's weights.
+
+        Returns "" if there is neither, and None if the weights are uncertain or have changed since
+        `request` arrived.
+        """
+        record = self._records[request]
+        if self.has_outdated_weights(request) or record.weights.digest is None:
             return None
-        return hash_value([digest, self._lora_settings, request.lora_request.is_3d_lora_weight])
+        if not (self._adapters and record.adapter):
+            return record.weights.digest
+        if (digest := self._adapters.get_digest(record.adapter)) is None:
+            return None
+        is_3d = request.lora_request.is_3d_lora_weight
+        return hash_value([record.weights.digest, digest, self._lora_settings, is_3d])
+
+    def has_outdated_weights(self, request: Request) -> bool:
+        """Whether the model's weights have changed since `request` arrived."""
+        return self._records[request].weights is not self._weights.version
 
     def _hash_prompt(self, request: Request, record: RequestRecord) -> bytes:
         factors = {
@@ -280,4 +308,6 @@ class RequestIdentifier:
         # With a separate encoder instance, the identifier is the key of its output.
         key = feature.identifier if feature.data and is_metadata_only(feature) else None
         data = feature.data.get_data() if feature.data else secrets.token_hex()
+        if self._keeps_media_identifiers and self._weights.version.cache_salt:
+            data = secrets.token_hex()  # The encoder's output may be that of earlier weights.
         return hash_value([self._media_settings, feature.modality, data, key])

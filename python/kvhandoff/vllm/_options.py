@@ -8,6 +8,9 @@ from kvhandoff._node import Transport
 
 # The engine core listens for heartbeat probes, and for the agent of each role.
 ENGINE_CORE_PORT_COUNT = 3
+# A dummy step reports no layers, and lasts as long as the longest step of its group. The instance
+# that runs that step detects a hang within `progress_timeout`, so the others allow a multiple.
+DUMMY_STEP_TIMEOUT_FACTOR = 20
 
 
 @dataclass(frozen=True)

@@ -89,6 +89,10 @@ class PrefillScheduler:
     def has_offers(self) -> bool:
         return bool(self._offers)
 
+    def has_uncomputed_prompts(self) -> bool:
+        prefills = self._order.entries.values()
+        return any(each.handoff and each.needs_prefill() for each in prefills)
+
     def add_request(self, request: Request, parameters: TransferParameters) -> None:
         """Raises ValueError, without any effect, if the dispatch is malformed."""
         # Further tokens would change the last page after it was published.
@@ -156,6 +160,7 @@ class PrefillScheduler:
             may_load = prefill.start_index is None and self._instance.scheduler.has_other_connectors
             if prefill.request.lora_request or may_load:
                 prefill.required_step_count = self._started_step_count
+        self._cancel_outdated_offers()
         self._order.start_step(output, prefills)
         for prefill in prefills:
             self._retain_computed_parts(prefill)
@@ -290,6 +295,11 @@ class PrefillScheduler:
             attempt_id = AttemptId(prefill.handoff.request_id, prefill.handoff.attempt)
             ended_attempt = attempt_id if part.is_last else None
             self._next_step.publications.append(Publication(part_id, part.pages, ended_attempt))
+
+    def _cancel_outdated_offers(self) -> None:
+        for prefill in self._offers.values():
+            if self._instance.identifier.has_outdated_weights(prefill.request):
+                self._cancel_offers(prefill)
 
     def _check_digest(self, prefill: Prefill) -> None:
         if self._instance.identifier.compute_digest(prefill.request) != prefill.content_digest:

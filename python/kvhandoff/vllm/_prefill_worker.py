@@ -7,13 +7,11 @@ from kvhandoff import _native
 from kvhandoff._node import set_options
 from kvhandoff.vllm._messages import PartId, PrefillStep, Publication
 from kvhandoff.vllm._nodes import NodeContext, Nodes
+from kvhandoff.vllm._options import DUMMY_STEP_TIMEOUT_FACTOR
 from kvhandoff.vllm._pages import DeviceWait, Pages, prepare_copy_thread
 
 # A gateway's load can precede its offers by the steps that the workers have queued.
 OFFER_TIMEOUT = 60.0
-# A dummy step reports no layers, and lasts as long as the longest step of its group. The instance
-# that runs that step detects a hang within `progress_timeout`, so the others allow a multiple.
-DUMMY_STEP_TIMEOUT_FACTOR = 20
 
 
 class PrefillWorker:

@@ -69,7 +69,7 @@ class Instance:
 
     def describe_generation(self, request: Request) -> str:
         """Returns the request's `GenerationReport` as JSON."""
-        digest = self.identifier.compute_adapter_digest(request)
+        digest = self.identifier.compute_weights_digest(request)
         report = create_generation_report(request, self.nodes.fingerprint, digest)
         return json.dumps(asdict(report))
 

@@ -3,27 +3,24 @@
 import copy
 import socket
 import zlib
-from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
 from vllm import distributed
 from vllm.config import LoadConfig, ModelConfig
-from vllm.model_executor.model_loader import (
-    DefaultModelLoader,
-    RunaiModelStreamerLoader,
-    get_model_loader,
-)
+from vllm.model_executor.layers.linear import LinearBase
+from vllm.model_executor.model_loader import get_model_loader
 from vllm.model_executor.model_loader.weight_checksum import compute_tensor_digests
 
+from kvhandoff.vllm._checkpoint_files import (
+    CHECKPOINT_LOADERS,
+    collect_listings,
+    get_file_format,
+    verify_listing,
+)
 from kvhandoff.vllm._hashing import hash_named_tensors, hash_value
 from kvhandoff.vllm._ranks import gather_from_ranks
 
-# These loaders yield the whole checkpoint on every rank.
-CHECKPOINT_LOADERS = (DefaultModelLoader, RunaiModelStreamerLoader)
-CHECKPOINT_SUFFIXES = (".safetensors", ".bin", ".pt", ".index.json")
-# These loaders read the same files as "safetensors", but into device memory.
-DEVICE_LOAD_FORMATS = ("fastsafetensors", "instanttensor")
 # A model's attributes that select its files. Those that skip files are left out, because they
 # depend on the instance's other settings.
 SOURCE_ATTRIBUTES = ("allow_patterns_overrides", "fall_back_to_pt_during_load", "secondary_weights")
@@ -36,32 +33,11 @@ def get_host_partition() -> tuple[int, int]:
     return hosts[:rank].count(hosts[rank]), hosts.count(hosts[rank])
 
 
-def was_replaced_since(path: Path, time_ns: int) -> bool:
-    """Detects a write or a rename, but neither chmod nor a new entry in the directory `path`."""
-    status = path.lstat()
-    if status.st_ctime_ns <= time_ns:
-        return False
-    if status.st_mtime_ns > time_ns:
-        return path.is_symlink() or not path.is_dir()
-    return path.parent.stat().st_mtime_ns > time_ns
-
-
-def check_checkpoint_unchanged(directory: Path, start_time_ns: int) -> None:
-    """Raises RuntimeError if the files may differ from those that vLLM has loaded."""
-    files = [path for path in directory.glob("*") if path.name.endswith(CHECKPOINT_SUFFIXES)]
-    files += [path.resolve() for path in files]
-    for path in {path for file in files for path in (file, *file.parents)}:
-        if was_replaced_since(path, start_time_ns):
-            raise RuntimeError(
-                f"{path} changed after vLLM started, so the loaded weights cannot be identified; "
-                "restart the instance"
-            )
-
-
 def hash_checkpoint(model_config: ModelConfig, load_config: LoadConfig, model: Any) -> str | None:
-    """Returns None if vLLM's loader cannot list the checkpoint's tensors. `model` may be None.
+    """Returns None unless the files that vLLM has loaded can be read again. `model` may be None.
 
-    The digest depends on neither the tensor parallel size nor the division into files.
+    The digest depends on neither the tensor parallel size nor the division into files. Raises
+    RuntimeError if the files have changed.
     """
     if not isinstance(get_model_loader(copy.deepcopy(load_config)), CHECKPOINT_LOADERS):
         return None
@@ -74,34 +50,48 @@ def hash_checkpoint(model_config: ModelConfig, load_config: LoadConfig, model: A
         for key, value in load_config.model_loader_extra_config.items()
         if key not in ("distributed", "enable_multithread_load")
     }
-    if load_config.load_format in DEVICE_LOAD_FORMATS:
-        load_config.load_format = "safetensors"
+    load_config.load_format = get_file_format(load_config)
     loader = get_model_loader(load_config)
     sources = {name: getattr(model, name) for name in SOURCE_ATTRIBUTES if hasattr(model, name)}
     # Each host has its own copy of the files, so only the ranks of one host divide the work.
     partition_index, partition_count = get_host_partition()
-    digests = hash_named_tensors(
-        (name, tensor)
-        for name, tensor in loader.get_all_weights(model_config, SimpleNamespace(**sources))
-        if zlib.crc32(name.encode()) % partition_count == partition_index
-    )
-    return hash_value(sorted(set().union(*gather_from_ranks(digests))))
+    with collect_listings() as listings:
+        digests = hash_named_tensors(
+            (name, tensor)
+            for name, tensor in loader.get_all_weights(model_config, SimpleNamespace(**sources))
+            if zlib.crc32(name.encode()) % partition_count == partition_index
+        )
+    is_verified = bool(listings) and all(map(verify_listing, listings))
+    rank_digests = gather_from_ranks(digests if is_verified else None)
+    return None if None in rank_digests else hash_value(sorted(set().union(*rank_digests)))
 
 
-def hash_weights(
-    model_config: ModelConfig, load_config: LoadConfig, model: Any, start_time_ns: int
-) -> str:
-    """Every rank has to call it. `start_time_ns` is a time before vLLM read the weights."""
+def hash_loaded_tensors(model: Any, buffer_suffix: str) -> str | None:
+    """Covers this rank's parameters, and the buffers whose names end with `buffer_suffix`.
+
+    Returns None if a kernel keeps a layer's weights in its own memory, as those for CPUs do.
+    """
+    if not all(
+        any(parameter.dim() > 1 for parameter in module.parameters())
+        for module in model.modules()
+        if isinstance(module, LinearBase)
+    ):
+        return None
+    buffers = {name: each for name, each in model.named_buffers() if name.endswith(buffer_suffix)}
+    return hash_value([compute_tensor_digests(model), buffers])
+
+
+def hash_weights(model_config: ModelConfig, load_config: LoadConfig, model: Any) -> str:
+    """Every rank has to call it."""
     if digest := hash_checkpoint(model_config, load_config, model):
-        locations = [source.model_or_path for source in getattr(model, "secondary_weights", ())]
-        for location in (model_config.model_weights or model_config.model, *locations):
-            check_checkpoint_unchanged(Path(location).absolute(), start_time_ns)
         return digest
-    if model is None:
+    # Buffers hold the scales of a quantized cache, but also tables that max_model_len determines.
+    digests = gather_from_ranks(None if model is None else hash_loaded_tensors(model, "_scale"))
+    # vLLM generates dummy weights from a constant seed.
+    if None in digests and load_config.load_format != "dummy":
         raise ValueError(
             f"the weights of {model_config.model} cannot be identified with load_format "
-            f"{load_config.load_format!r}; load them from safetensors files"
+            f"{load_config.load_format!r}; load them from local safetensors files, and do not "
+            "exclude kvhandoff from VLLM_PLUGINS"
         )
-    # Buffers hold the scales of a quantized cache, but also tables that max_model_len determines.
-    scales = {name: buffer for name, buffer in model.named_buffers() if name.endswith("_scale")}
-    return hash_value(gather_from_ranks(hash_value([compute_tensor_digests(model), scales])))
+    return hash_value(digests)

@@ -52,6 +52,8 @@ class Worker:
     def finish_layer(self) -> None:
         if self._prefill:
             self._prefill.finish_layer()
+        if self._decode:
+            self._decode.report_progress()
 
     def finish_step(self) -> None:
         if self._prefill:

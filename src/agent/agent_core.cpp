@@ -122,11 +122,15 @@ proto::AgentMessage& AgentCore::get_output(Connection& connection) {
 
 Duration AgentCore::estimate_wait(double work) const {
   const TimePoint now = get_time();
-  const Duration recent_time = meter_.estimate_recent_time(now, work);
-  if (meter_.is_persistently_slow()) return recent_time;
-  // Requests are refused by this figure, so one late step must not multiply the whole queue.
-  return std::min(recent_time, policy::estimate_time(work, meter_.get_tolerated_unit_time()) +
-                                   meter_.get_step_age(now));
+  return std::min(meter_.estimate_recent_time(now, work),
+                  policy::estimate_time(work, get_queue_unit_time()) + meter_.get_step_age(now));
+}
+
+// Requests are refused by this figure, so one late step must not multiply the whole queue.
+policy::UnitTime AgentCore::get_queue_unit_time() const {
+  return std::max(meter_.get_tolerated_unit_time(), meter_.is_persistently_slow()
+                                                        ? meter_.get_confirmed_unit_time(get_time())
+                                                        : policy::UnitTime{});
 }
 
 void AgentCore::handle_message(Connection& connection, const proto::GatewayMessage& message) {

@@ -98,6 +98,8 @@ class AgentCore {
   void schedule_flush();
   /// The time that the device needs for `work` from now on, if `work` includes the open steps.
   [[nodiscard]] Duration estimate_wait(double work) const;
+  /// The limit on the unit time with which that estimate extrapolates.
+  [[nodiscard]] policy::UnitTime get_queue_unit_time() const;
   [[nodiscard]] TimePoint get_time() const { return runtime_.get_time(); }
 
   Runtime& runtime_;

@@ -68,6 +68,15 @@ void DecodeAgent::record_decode_step() {
   get_core(core_).run_or_post([this] { get_core(core_).record_decode_step(); });
 }
 
+policy::UnitTime DecodeAgent::get_admission_unit_time() const {
+  return net::call_on(
+      runtime_, [&] { return core_->get_meter().get_sustained_unit_time(runtime_.get_time()); });
+}
+
+bool DecodeAgent::needs_speed_sample() const {
+  return net::call_on(runtime_, [&] { return get_core(core_).needs_speed_sample(); });
+}
+
 bool DecodeAgent::is_stalled() const {
   return net::call_on(runtime_, [&] { return get_core(core_).is_stalled(); });
 }

@@ -124,6 +124,21 @@ void DecodeCore::handle_assignment(RequestId request_id, const proto::Assignment
   Request& request = requests_.at(request_id);
   // In a later state, the assignment has crossed the report that makes it obsolete.
   if (request.state > State::kFailed) return;
+  request.assignment_time = get_time();
+  apply_assignment(request, message);
+}
+
+void DecodeCore::retry_deferred_assignments() {
+  for (const RequestId request_id : std::exchange(deferred_ids_, {})) {
+    Request* request = find_request(request_id);
+    if (request == nullptr || request->state != State::kArrived) continue;
+    if (const auto message = std::exchange(request->deferred_assignment, std::nullopt)) {
+      apply_assignment(*request, *message);
+    }
+  }
+}
+
+void DecodeCore::apply_assignment(Request& request, const proto::Assignment& message) {
   const TimePoint now = get_time();
   update_slowdown();
   std::optional<Handoff> handoff;
@@ -133,6 +148,7 @@ void DecodeCore::handle_assignment(RequestId request_id, const proto::Assignment
   }
   const bool is_first = request.state == State::kArrived;
   const bool is_second_attempt = handoff && message.has_fallback();
+  if (request.state == State::kLoading) schedule_.record_handoff(now, /*is_delivered=*/false);
   if (is_first) {
     request.first_token_deadline =
         request.arrival_time + net::from_microseconds(message.first_token_timeout_us());
@@ -154,7 +170,8 @@ void DecodeCore::handle_assignment(RequestId request_id, const proto::Assignment
     // The prefill instance's estimate is a mean, and leaves out the transfer of the last chunk.
     const policy::Reservation remote{
         reservation.prefill_time, reservation.deadline, get_reservation_host(*handoff),
-        now + net::from_microseconds(message.handoff().remaining_us()) * 5 / 4};
+        std::max(now, request.assignment_time +
+                          net::from_microseconds(message.handoff().remaining_us()) * 5 / 4)};
     // If mainly a queue leaves no time, that is overload: admission fails, and the device stays in
     // reserve.
     const Duration wait = net::from_microseconds(message.handoff().wait_us()) * 5 / 4;
@@ -162,6 +179,11 @@ void DecodeCore::handle_assignment(RequestId request_id, const proto::Assignment
     if (!is_second_attempt && 2 * wait > remote.expected_end - now) unqueued.expected_end -= wait;
     if (request.declines_handoff || !schedule_.has_time_for_handoff(unqueued)) handoff.reset();
     if (handoff) reservation = remote;
+  }
+  if (is_first && should_defer_admission(request, reservation)) {
+    request.deferred_assignment = message;
+    deferred_ids_.insert(request.id);
+    return;
   }
   if (is_first && !try_admit(request, reservation)) return;
   if (message.reports_admission()) add_report(request.origin).mutable_admitted();
@@ -175,7 +197,7 @@ void DecodeCore::handle_assignment(RequestId request_id, const proto::Assignment
     request.attempt = handoff->attempt;
     request.domain = handoff->endpoints.front().domain;
     emit_event("second_attempt", request);
-    schedule_.start_handoff(request_id, reservation.host, reservation.expected_end);
+    schedule_.start_handoff(request.id, reservation.host, reservation.expected_end);
   }
   start_load(request, std::move(*handoff), cause);
 }
@@ -184,6 +206,22 @@ void DecodeCore::update_slowdown() {
   const TimePoint now = get_time();
   schedule_.set_slowdown(meter_.get_max_unit_time(now) / kReferenceUnitTime,
                          meter_.get_mean_unit_time(now) / kReferenceUnitTime);
+}
+
+// Without other reservations, no later answer could finish the request sooner.
+bool DecodeCore::should_defer_admission(const Request& request,
+                                        const policy::Reservation& reservation) {
+  const TimePoint now = get_time();
+  const std::optional<policy::UnitTime> unit_time = meter_.get_suspected_unit_time(now);
+  if (!unit_time || schedule_.get_reservation_count() == 0 ||
+      now - request.arrival_time >= timeouts::kMaxAdmissionDelay ||
+      !schedule_.can_reserve(now, reservation)) {
+    return false;
+  }
+  schedule_.set_slowdown(*unit_time / kReferenceUnitTime);
+  const bool is_safe = schedule_.can_reserve(now, reservation);
+  update_slowdown();
+  return !is_safe;
 }
 
 bool DecodeCore::try_admit(Request& request, const policy::Reservation& reservation) {
@@ -207,6 +245,7 @@ void DecodeCore::refuse_request(Request& request, std::string_view reason) {
 void DecodeCore::start_load(Request& request, Handoff handoff, const FallbackCause& cause) {
   request.state = State::kLoading;
   request.progress.reset();
+  request.load_start_time = get_time();
   Command command{.kind = Command::Kind::kLoad, .handoff = std::move(handoff)};
   if (request.origin.connection == nullptr) {
     command.recompute_time = get_queue_time() + estimate_service_time(request);

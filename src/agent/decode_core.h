@@ -35,6 +35,7 @@ class DecodeCore final : public AgentCore {
   void record_first_token(RequestId request_id);
   void record_decode_step();
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+  [[nodiscard]] bool needs_speed_sample() const;
 
   void start_prefill_step(std::span<const PrefillChunk> chunks) override;
   void finish_prefill_step() override;
@@ -46,7 +47,7 @@ class DecodeCore final : public AgentCore {
  private:
   /// | State     | Waits for                      | Becomes                                      |
   /// |-----------|--------------------------------|----------------------------------------------|
-  /// | kArrived  | the first assignment           | kLoading, kLocal; kAborted if it is refused  |
+  /// | kArrived  | an assignment and admission    | kLoading, kLocal; kAborted if it is refused  |
   /// | kLoading  | `finish_load`                  | kLoaded, kFailed; kLoading, kLocal on rescue |
   /// | kFailed   | the next assignment, briefly   | kLoading, kLocal                             |
   /// | kLocal    | local prefill                  | kRunning                                     |
@@ -78,6 +79,12 @@ class DecodeCore final : public AgentCore {
     TimePoint first_token_deadline = TimePoint::max();
     Duration decode_time{};
     bool declines_handoff = false;
+    /// In kArrived, the latest assignment while its admission is deferred, and when it came.
+    std::optional<proto::Assignment> deferred_assignment{};
+    TimePoint assignment_time{};
+    /// Set once a fallback for the deadline has waited for the end of the load.
+    std::optional<TimePoint> completion_deadline{};
+    TimePoint load_start_time{};
     /// The engine owes a `finish_load`. The next command waits for that.
     bool has_open_load = false;
     std::uint64_t command_batch_index = 0;
@@ -100,7 +107,12 @@ class DecodeCore final : public AgentCore {
   void report_arrival(Request& request, const DecodeArrival& arrival,
                       const proto::Dispatch& dispatch);
   void start_without_gateway(Request& request, std::optional<Handoff> handoff);
+  void apply_assignment(Request& request, const proto::Assignment& message);
+  void retry_deferred_assignments();
   void update_slowdown();
+  /// Whether the answer depends on a late step, which may be a stall or the start of a slowdown.
+  [[nodiscard]] bool should_defer_admission(const Request& request,
+                                            const policy::Reservation& reservation);
   /// Returns false if it has refused the request.
   [[nodiscard]] bool try_admit(Request& request, const policy::Reservation& reservation);
   void refuse_request(Request& request, std::string_view reason);
@@ -117,6 +129,8 @@ class DecodeCore final : public AgentCore {
   void release_memory(Request& request);
 
   void check_requests(Duration idle_time);
+  /// Whether a load that is late for its deadline gets `kLoadCompletionTime` more.
+  [[nodiscard]] bool try_extend_load(Request& request);
   void record_progress();
   void set_stalled(bool is_stalled);
 
@@ -133,6 +147,8 @@ class DecodeCore final : public AgentCore {
   const Duration initial_step_interval_;
   std::unordered_map<RequestId, Request> requests_;
   std::map<RequestId, Request*> pending_requests_;
+  /// Includes every request with a `deferred_assignment`.
+  std::set<RequestId> deferred_ids_;
   std::size_t running_count_ = 0;
   RequestId last_request_id_ = 0;
   std::vector<Command> commands_;

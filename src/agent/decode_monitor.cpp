@@ -4,6 +4,12 @@
 #include "library/net/units.h"
 
 namespace kvhandoff::agent {
+namespace {
+
+/// Other programs on a device's CPU slow it by up to about this factor.
+constexpr int kMaxSuddenSlowdown = 64;
+
+}  // namespace
 
 void DecodeCore::set_free_memory(Memory free_memory,
                                  std::span<const RequestId> allocated_requests) {
@@ -55,10 +61,42 @@ void DecodeCore::set_stalled(bool is_stalled) {
   schedule_flush();
 }
 
+bool DecodeCore::needs_speed_sample() const {
+  const TimePoint now = get_time();
+  bool has_late_handoff = false;
+  bool has_deadline_at_risk = false;
+  Duration total_time{};
+  schedule_.visit_reservations(now, [&](const policy::ReservationSchedule::Slot& slot) {
+    total_time += schedule_.remove_margin(slot.prefill_time);
+    has_late_handoff |= slot.group_index != 0 &&
+                        now > slot.reservation.expected_end + timeouts::kAgentCheckInterval;
+    has_deadline_at_risk |= total_time > (slot.reservation.deadline - now) / kMaxSuddenSlowdown;
+  });
+  return has_late_handoff && has_deadline_at_risk;
+}
+
+bool DecodeCore::try_extend_load(Request& request) {
+  const TimePoint now = get_time();
+  if (request.state != State::kLoading || !request.progress) return false;
+  if (!request.completion_deadline) {
+    const auto received_bytes = static_cast<double>(request.progress->received_bytes);
+    const auto missing_bytes = static_cast<double>(request.progress->total_bytes) - received_bytes;
+    // At the load's mean rate.
+    if (missing_bytes * (now - request.load_start_time) >=
+        received_bytes * timeouts::kLoadCompletionTime) {
+      return false;
+    }
+    request.completion_deadline = now + timeouts::kLoadCompletionTime;
+  }
+  return now < *request.completion_deadline;
+}
+
 void DecodeCore::check_requests(Duration idle_time) {
   const TimePoint now = get_time();
   update_slowdown();
+  retry_deferred_assignments();
   for (const RequestId request_id : scheduler_.select_late_handoffs(now)) {
+    if (try_extend_load(requests_.at(request_id))) continue;
     schedule_.record_handoff(now, /*is_delivered=*/false);
     fall_back(requests_.at(request_id), FallbackReason::kDeadline);
   }

@@ -1,6 +1,7 @@
 #include "agent/device_meter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "agent/timeouts.h"
@@ -14,6 +15,10 @@ using policy::UnitTime;
 constexpr double kInitialWeight = 1000;
 /// About this many samples make up the base speed.
 constexpr double kBaseSampleCount = 256;
+/// This many consecutive late steps show a slowdown. With fewer, the remaining work is expected to
+/// lose at most `kDelayExtrapolationFactor` times their delay, beyond the mean speed.
+constexpr int kMinLateStepCount = 3;
+constexpr int kDelayExtrapolationFactor = 3;
 
 policy::CostEstimator create_slowdown_estimator(Duration horizon) {
   return policy::CostEstimator(
@@ -28,12 +33,15 @@ DeviceMeter::DeviceMeter(const policy::WorkModel& model, std::optional<UnitTime>
       base_unit_time_(initial_unit_time.value_or(policy::kAssumedUnitTime)),
       weight_(initial_unit_time ? kInitialWeight : 0),
       recent_slowdown_(create_slowdown_estimator(timeouts::kRecentSpeedHorizon)),
+      confirmed_slowdown_(create_slowdown_estimator(timeouts::kRecentSpeedHorizon)),
       sustained_slowdown_(create_slowdown_estimator(timeouts::kSustainedSpeedHorizon)) {}
 
 void DeviceMeter::start_step(TimePoint now, std::span<const PrefillChunk> chunks) {
   // An idle device gives no evidence, so its excess time fades.
-  if (steps_.empty())
+  if (steps_.empty()) {
     excess_time_ -= std::min(excess_time_, (now - std::exchange(step_start_, now)) / 4);
+    is_first_step_ = true;
+  }
   Step& step = steps_.emplace_back(Step{{chunks.begin(), chunks.end()}, model_.step_work});
   for (const PrefillChunk& chunk : chunks) {
     step.work += model_.count_work(chunk.begin_token, chunk.end_token);
@@ -49,6 +57,7 @@ DeviceMeter::Step DeviceMeter::finish_step(TimePoint now) {
     finished_step_time_ = step.time;
     intake_deadline_ = now + timeouts::kMaxIntakeTime;
   }
+  const bool is_first_step = std::exchange(is_first_step_, false);
   const bool is_warm_up = finished_work_ == 0 && !is_calibrated();
   finished_work_ += step.work;
   if (is_warm_up || step.work == 0) return step;
@@ -59,16 +68,25 @@ DeviceMeter::Step DeviceMeter::finish_step(TimePoint now) {
     const Duration max_time = recent_slowdown_.estimate_mean(now, 4 * UnitTime(base_time).count()) +
                               std::min(excess_time_, timeouts::kMaxCountedPause);
     recent_slowdown_.add_sample(now, UnitTime(base_time).count(), std::min(step.time, max_time));
-    const Duration lost_time =
-        std::min(step.time - policy::estimate_time(step.work, get_tolerated_unit_time()),
-                 timeouts::kMaxCountedPause * 3 / 4);
+    confirmed_slowdown_.add_sample(now, UnitTime(base_time).count(),
+                                   get_confirmed_time(step.work, step.time));
+    const Duration delay = step.time - policy::estimate_time(step.work, get_tolerated_unit_time());
+    const double fade = std::exp(-UnitTime(base_time) / timeouts::kDelayConfirmationHorizon);
+    const bool is_late = delay > base_time / 4;
+    late_step_count_ = is_late ? std::min(late_step_count_ + 1, kMinLateStepCount) : 0;
+    recent_delay_ = is_late ? recent_delay_ + delay : policy::estimate_time(fade, recent_delay_);
+    late_unit_time_ =
+        delay > timeouts::kMinSuspectedDelay ? UnitTime(step.time) / step.work : UnitTime{};
+    const Duration lost_time = std::min(delay, timeouts::kMaxCountedPause * 3 / 4);
     excess_time_ = std::clamp(excess_time_ + lost_time, {}, 2 * timeouts::kMaxCountedPause);
   }
   batch_.work += step.work;
   // An idle device has only short probes, so one pause in a probe would dominate its samples.
   const Duration expected_time = policy::estimate_time(step.work, get_max_unit_time(now));
+  const bool is_isolated = is_first_step && base_time < timeouts::kDelayConfirmationHorizon;
   const Duration max_delay =
-      std::min(3 * expected_time + last_step_delay_, timeouts::kMaxCountedPause);
+      std::min((is_isolated ? Duration{} : 3 * expected_time) + last_step_delay_,
+               timeouts::kMaxCountedPause);
   last_step_delay_ = std::max(step.time - expected_time, Duration{});
   batch_.time += is_calibrated() ? std::min(step.time, expected_time + max_delay) : step.time;
   if (!is_calibrated() || batch_.time >= timeouts::kSpeedSampleTime) add_batch(now);
@@ -121,19 +139,45 @@ double DeviceMeter::estimate_partial_work(TimePoint now) const {
   return std::min(steps_.front().work, get_step_age(now) / get_recent_unit_time(now));
 }
 
-UnitTime DeviceMeter::get_recent_unit_time(TimePoint now) const {
+UnitTime DeviceMeter::estimate_unit_time(TimePoint now, policy::CostEstimator slowdown,
+                                         Duration open_step_time) const {
   // The last steps stay recent for as long as the next one runs.
   const TimePoint time = is_busy() ? step_start_ : now;
-  policy::CostEstimator slowdown = recent_slowdown_;
   const double base_seconds = is_busy() ? steps_.front().work * base_unit_time_.count() : 0;
-  if (get_step_age(now) > slowdown.estimate_mean(time, base_seconds)) {
-    slowdown.add_sample(time, base_seconds, get_step_age(now));
+  if (open_step_time > slowdown.estimate_mean(time, base_seconds)) {
+    slowdown.add_sample(time, base_seconds, open_step_time);
   }
   return base_unit_time_ * std::max(UnitTime(slowdown.estimate_mean(time, 1)).count(), 0.5);
 }
 
+UnitTime DeviceMeter::get_recent_unit_time(TimePoint now) const {
+  return estimate_unit_time(now, recent_slowdown_, get_step_age(now));
+}
+
+Duration DeviceMeter::get_confirmed_time(double work, Duration time) const {
+  return std::min(time, policy::estimate_time(work, get_tolerated_unit_time()) + 2 * recent_delay_);
+}
+
+UnitTime DeviceMeter::get_confirmed_unit_time(TimePoint now) const {
+  return estimate_unit_time(
+      now, confirmed_slowdown_,
+      is_busy() ? get_confirmed_time(steps_.front().work, get_step_age(now)) : Duration{});
+}
+
 Duration DeviceMeter::estimate_recent_time(TimePoint now, double work) const {
   return policy::estimate_time(work - estimate_partial_work(now), get_recent_unit_time(now));
+}
+
+Duration DeviceMeter::estimate_confirmed_time(TimePoint now, double work) const {
+  if (get_step_delay(now) > timeouts::kMaxStallTime) return estimate_recent_time(now, work);
+  const double remaining_work = work - estimate_partial_work(now);
+  const Duration confirmed_time =
+      policy::estimate_time(remaining_work, get_confirmed_unit_time(now));
+  const bool is_step_late = get_step_delay(now) > Duration::zero();
+  if (late_step_count_ + (is_step_late ? 1 : 0) >= kMinLateStepCount) return confirmed_time;
+  const UnitTime usual_unit_time = std::max(get_tolerated_unit_time(), get_mean_unit_time(now));
+  return std::min(confirmed_time, policy::estimate_time(remaining_work, usual_unit_time) +
+                                      kDelayExtrapolationFactor * recent_delay_);
 }
 
 UnitTime DeviceMeter::get_mean_unit_time(TimePoint now) const {
@@ -141,10 +185,19 @@ UnitTime DeviceMeter::get_mean_unit_time(TimePoint now) const {
 }
 
 UnitTime DeviceMeter::get_max_unit_time(TimePoint now) const {
-  // The speed of a disturbed device varies, so the margin is the time that it loses now. The open
-  // step does not count, because it may be a single pause or a compilation.
+  // The speed of a disturbed device varies, so the margin is the time that it loses now.
   return std::max(get_sustained_unit_time(now),
-                  is_busy() ? 2 * get_recent_unit_time(step_start_) - base_unit_time_ : UnitTime{});
+                  is_busy() ? 2 * get_confirmed_unit_time(now) - base_unit_time_ : UnitTime{});
+}
+
+std::optional<UnitTime> DeviceMeter::get_suspected_unit_time(TimePoint now) const {
+  if (!is_busy()) return std::nullopt;
+  UnitTime unit_time = late_unit_time_;
+  if (get_step_delay(now) > timeouts::kMinSuspectedDelay && steps_.front().work > 0) {
+    unit_time = std::max<UnitTime>(unit_time, get_step_age(now) / steps_.front().work);
+  }
+  if (unit_time == UnitTime::zero()) return std::nullopt;
+  return std::max(get_max_unit_time(now), 2 * unit_time - base_unit_time_);
 }
 
 // It scales at least the stated time, because a device without streams is faster than with them.

@@ -50,16 +50,32 @@ class DeviceMeter {
   [[nodiscard]] policy::UnitTime get_tolerated_unit_time() const { return 1.25 * base_unit_time_; }
   /// The time of a unit over the last steps, including one that is overdue.
   [[nodiscard]] policy::UnitTime get_recent_unit_time(TimePoint now) const;
+  /// The same, but a step's delay counts only as far as the steps just before it were late too. So
+  /// one stall does not change it. Use it to extrapolate.
+  [[nodiscard]] policy::UnitTime get_confirmed_unit_time(TimePoint now) const;
   /// The same over the finished steps of the last seconds, without and with a margin.
   [[nodiscard]] policy::UnitTime get_mean_unit_time(TimePoint now) const;
   [[nodiscard]] policy::UnitTime get_sustained_unit_time(TimePoint now) const;
   /// Deadlines rely on this one. It follows a slowdown within a few steps, and a recovery within
   /// seconds.
   [[nodiscard]] policy::UnitTime get_max_unit_time(TimePoint now) const;
+  /// What that figure becomes if the delay of the open or the last step is a slowdown and no stall.
+  /// Empty if the device is idle, or neither step is late.
+  [[nodiscard]] std::optional<policy::UnitTime> get_suspected_unit_time(TimePoint now) const;
   /// The time until `work`, which includes the open steps, is done at the recent speed.
   [[nodiscard]] Duration estimate_recent_time(TimePoint now, double work) const;
+  /// The same at the confirmed speed. Only several consecutive late steps are extrapolated
+  /// over all of `work`. Use it where a wrong forecast would discard work. While the open step is
+  /// late by more than `kMaxStallTime`, the device may hang, and the result is
+  /// `estimate_recent_time`.
+  [[nodiscard]] Duration estimate_confirmed_time(TimePoint now, double work) const;
 
  private:
+  /// The part of `time` that counts for `get_confirmed_unit_time`.
+  [[nodiscard]] Duration get_confirmed_time(double work, Duration time) const;
+  /// `slowdown` with the open step, if that is overdue after `open_step_time`.
+  [[nodiscard]] policy::UnitTime estimate_unit_time(TimePoint now, policy::CostEstimator slowdown,
+                                                    Duration open_step_time) const;
   void add_batch(TimePoint now);
 
   policy::WorkModel model_;
@@ -76,12 +92,21 @@ class DeviceMeter {
   Duration excess_time_{};
   /// By how much the last step exceeded its time at `get_max_unit_time`.
   Duration last_step_delay_{};
+  /// The sum of the delays in the present series of late steps. It fades with steps that are on
+  /// time.
+  Duration recent_delay_{};
+  int late_step_count_ = 0;
+  /// That of the last step, if it was late by more than the noise of a scheduler.
+  policy::UnitTime late_unit_time_{};
+  /// Whether the oldest open step found the device idle.
+  bool is_first_step_ = false;
   /// The inverse of the mean speed, so that a pause or a compilation hardly moves it.
   policy::UnitTime base_unit_time_;
   /// The work that this mean covers.
   double weight_;
   /// Their unit is a second at the base speed, to which they return while the device is idle.
   policy::CostEstimator recent_slowdown_;
+  policy::CostEstimator confirmed_slowdown_;
   policy::CostEstimator sustained_slowdown_;
 };
 

@@ -41,11 +41,8 @@ class PrefillCore final : public AgentCore {
     // Under overload, shorter prompts keep coming, so they may add only half of the wait limit.
     const Duration max_wait = net::from_microseconds(dispatch.max_wait_us());
     job.reserved_delay = std::max(job.max_delay / 4, job.max_delay - max_wait / 2);
-    // As for the queue, one late step must not multiply the whole prompt.
-    policy::UnitTime unit_time = meter_.get_recent_unit_time(get_time());
-    if (!meter_.is_persistently_slow()) {
-      unit_time = std::min(unit_time, meter_.get_tolerated_unit_time());
-    }
+    const policy::UnitTime unit_time =
+        std::min(meter_.get_recent_unit_time(get_time()), get_queue_unit_time());
     const Duration service_time = policy::estimate_time(job.remaining_work, unit_time);
     const auto [position, work_ahead] = find_position(job, service_time);
     const Duration wait = estimate_wait(work_ahead);
@@ -276,7 +273,8 @@ class PrefillCore final : public AgentCore {
       work += job->remaining_work;
       if (!polled_ids.contains(job->id)) continue;
       proto::Report::Computing& report = *add_report(job->origin).mutable_computing();
-      const Duration remaining_time = meter_.estimate_recent_time(get_time(), work);
+      // The gateway adds the delay of the open step itself.
+      const Duration remaining_time = meter_.estimate_confirmed_time(get_time(), work);
       Duration lost_time = get_lost_time(*job);
       // Time that a long prompt has gained must not hide a later fault.
       job->pace_start += std::min(lost_time, Duration{});

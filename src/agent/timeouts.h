@@ -34,6 +34,16 @@ inline constexpr Duration kLossProbeInterval = milliseconds(25);
 /// The horizons of a device's recent speed, and of the speed on which reservations rely.
 inline constexpr Duration kRecentSpeedHorizon = milliseconds(80);
 inline constexpr Duration kSustainedSpeedHorizon = seconds(2);
+/// A late step confirms the delay of a later one, by less after each of these amounts of work.
+inline constexpr Duration kDelayConfirmationHorizon = milliseconds(20);
+/// A step that is still running after this delay is evidence without a second one.
+inline constexpr Duration kMaxStallTime = milliseconds(375);
+/// A step that is late by more may be the start of a slowdown. A decode agent then defers the
+/// admissions that depend on the answer, for at most `kMaxAdmissionDelay`.
+inline constexpr Duration kMinSuspectedDelay = milliseconds(10);
+inline constexpr Duration kMaxAdmissionDelay = milliseconds(750);
+/// A load that is this close to its end may finish, although its reserved time is about to begin.
+inline constexpr Duration kLoadCompletionTime = milliseconds(100);
 /// Steps are added up to samples of this length, so that their noise widens no margin.
 inline constexpr Duration kSpeedSampleTime = milliseconds(100);
 /// The most that one late step adds to a sustained figure, because a pause says little of speed.
@@ -67,7 +77,8 @@ inline constexpr Duration kLastResortTimeout = seconds(60);
 /// A gateway ends a request this long before its deadline, so that the client learns of it in time.
 inline constexpr Duration kDeliveryMargin = milliseconds(50);
 
-static_assert(kAssignmentTimeout + kAgentCheckInterval < kFallbackReactionTime);
+static_assert(kAssignmentTimeout + kAgentCheckInterval < kFallbackReactionTime &&
+              kLoadCompletionTime + 2 * kAgentCheckInterval < kFallbackReactionTime);
 static_assert(2 * kIdlePrefillPollInterval < kGatewayTimeout &&
               2 * kIdleDecodePollInterval < kOfferingGatewayTimeout);
 static_assert(kPollInterval + kGatewayTickInterval + kRetransmissionTimeout <

@@ -135,7 +135,7 @@ void ReservationSchedule::start_local_prefill(TimePoint now, ReservationId id) {
   Reservation& reservation = entries_by_id_.at(id)->second;
   if (reservation.host.empty()) return;
   reservation.host.clear();
-  reservation.expected_end = now + apply_slowdown(reservation.prefill_time);
+  reservation.expected_end = now + remove_margin(apply_slowdown(reservation.prefill_time));
   local_backlog_ += reservation.prefill_time;
 }
 

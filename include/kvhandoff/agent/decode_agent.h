@@ -105,6 +105,11 @@ class DecodeAgent final : public Agent {
 
   /// Whether the engine has had work, and has finished no step, for much longer than one takes.
   [[nodiscard]] bool is_stalled() const;
+  /// The time of a unit of prefill over the last seconds, with the margin that admission adds.
+  [[nodiscard]] policy::UnitTime get_admission_unit_time() const;
+  /// Whether a handoff is late, and a slowdown of this device could make its fallback late too. An
+  /// engine that can time a dummy prefill step should then do so.
+  [[nodiscard]] bool needs_speed_sample() const;
 };
 
 }  // namespace kvhandoff::agent

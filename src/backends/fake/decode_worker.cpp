@@ -248,6 +248,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
   }
 
   void report_loads() {
+    probe_.refresh_sample();
     for (const auto& [request_id, load_id] : loads_) {
       if (const auto progress = loader_.get_progress(load_id)) {
         agent_.report_load(request_id, *progress);

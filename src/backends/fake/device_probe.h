@@ -3,7 +3,7 @@
 #include "backends/fake/compute_device.h"
 #include "backends/fake/decode_stepper.h"
 #include "backends/fake/fake_model.h"
-#include "kvhandoff/agent/agent.h"
+#include "kvhandoff/agent/decode_agent.h"
 #include "library/net/random.h"
 
 namespace kvhandoff::model {
@@ -13,8 +13,9 @@ namespace kvhandoff::model {
 class DeviceProbe {
  public:
   DeviceProbe(Runtime& runtime, ComputeDevice& device, const ModelOptions& model,
-              const DecodeStepper& stepper, agent::Agent& agent)
-      : device_(device),
+              const DecodeStepper& stepper, agent::DecodeAgent& agent)
+      : runtime_(runtime),
+        device_(device),
         stepper_(stepper),
         prefill_share_(model.get_prefill_share()),
         agent_(agent),
@@ -27,13 +28,25 @@ class DeviceProbe {
     schedule_step(Duration(net::generate_random<std::uint32_t>(runtime)) % kInterval);
   }
 
+  /// Call it while loads are open. Their fallbacks need a recent sample of the device's speed.
+  void refresh_sample() {
+    if (device_time_ >= kMinTime && runtime_.get_time() - end_time_ >= kMaxSampleAge &&
+        !is_running_ && agent_.needs_speed_sample()) {
+      probe_if_idle();
+    }
+  }
+
   /// Does nothing while the last step runs.
   void submit_step() {
     if (std::exchange(is_running_, true)) return;
+    const Duration expected_time = policy::estimate_time(static_cast<double>(chunk_.end_token),
+                                                         agent_.get_admission_unit_time());
     agent_.start_prefill_step({&chunk_, 1});
-    const Task on_done = [this] {
+    const Task on_done = [this, expected_time, start_time = runtime_.get_time()] {
       is_running_ = false;
+      end_time_ = runtime_.get_time();
       agent_.finish_prefill_step();
+      repeat_if_unexpected(end_time_ - start_time, expected_time);
     };
     // Local prefill starts streams, so the step includes the time that their decode steps will
     // take.
@@ -44,27 +57,46 @@ class DeviceProbe {
 
  private:
   static constexpr Duration kInterval = std::chrono::seconds(1);
+  static constexpr Duration kMaxSampleAge = std::chrono::milliseconds(200);
+  static constexpr int kMaxRepeatCount = 64;
   static constexpr std::size_t kMaxTokenCount = 128;
   /// A thread that has slept gets the CPU at once, so a shorter step would not reveal contention.
   static constexpr Duration kMinTime = std::chrono::milliseconds(5);
   static constexpr Duration kMaxTime = std::chrono::milliseconds(15);
 
+  void probe_if_idle() {
+    if (agent_.get_queue_time() == Duration::zero()) submit_step();
+  }
+
+  /// One sample hardly moves the agent's estimate, so a slowdown or its end needs several.
+  void repeat_if_unexpected(Duration time, Duration expected_time) {
+    const bool is_slower = time > 2 * expected_time;
+    const bool has_recovered = time < 2 * device_time_ / prefill_share_ && 2 * time < expected_time;
+    repeat_count_ = is_slower || has_recovered ? repeat_count_ + 1 : 0;
+    if (repeat_count_ > kMaxRepeatCount) repeat_count_ = 0;
+    if (repeat_count_ > 0 && device_time_ >= kMinTime) probe_if_idle();
+  }
+
   void schedule_step(Duration delay) {
     timer_->start(delay, [this] {
-      if (agent_.get_queue_time() == Duration::zero()) submit_step();
+      probe_if_idle();
       schedule_step(kInterval);
     });
   }
 
+  Runtime& runtime_;
   ComputeDevice& device_;
   const DecodeStepper& stepper_;
   double prefill_share_;
-  agent::Agent& agent_;
+  agent::DecodeAgent& agent_;
   /// It names no request.
   agent::PrefillChunk chunk_;
   Duration device_time_;
   std::unique_ptr<Timer> timer_;
   bool is_running_ = false;
+  /// That of the last step.
+  TimePoint end_time_;
+  int repeat_count_ = 0;
 };
 
 }  // namespace kvhandoff::model

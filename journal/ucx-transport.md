@@ -1,5 +1,8 @@
 # The UCX transport
 
+The transport now [copies every segment](reset-taken-for-release-proof.md) and uses [only shared
+memory](ucx-unguarded-ports.md). This page describes it before those changes.
+
 ## Problem
 
 UCX completes operations asynchronously and lets a peer read memory by address. `Stream` promises

@@ -6,18 +6,17 @@
  *   - The consumer never reads a page that the source has reused.
  *   - No byte is written to the destination after the load was abandoned.
  *   - The buffer is not released while its producer still writes to it.
- *   - Once nothing can happen any more, the buffer is released. The one exception is memory that is
- *     neither copied, revocable nor detachable, while its consumer is paused for ever or unreachable.
+ *   - Once nothing can happen any more, the buffer is released.
  *
- * One offer of CHUNK_COUNT chunks and one consumer, in each of the four send modes. A borrowed
- * chunk is a reference to the source's page until the consumer reads it, as with a zero-copy send or
- * a one-sided read. Timeouts, cancellations and the consumer's pause may come at any time.
+ * One offer of CHUNK_COUNT chunks and one consumer, in each of the three send modes. A borrowed
+ * chunk is a reference to the source's page until the consumer reads it, as with a zero-copy send.
+ * Timeouts, cancellations, a reset of the connection and the consumer's pause may come at any time.
  *
  * Each macro removes one safeguard:
  *   RELEASE_ON_TIMEOUT       a silent consumer's timeout counts as proof
  *   NO_DETACH                the release says `detached`, but keeps the pages
  *   NO_REVOKE                the release of revocable memory does not wait for the revocation
- *   LOCAL_ERROR_IS_PROOF     a connection that fails at the source counts as closed by the consumer
+ *   RESET_IS_PROOF           memory that cannot be taken back is lent until the connection ends
  *   DETACH_ONE_SIDED         pages are detached although the reader goes by address
  *   ACKNOWLEDGE_BEFORE_READ  the consumer acknowledges a chunk when it sees its header
  *   CANCEL_IS_PROOF          the consumer's Cancel message counts as proof
@@ -28,7 +27,7 @@
 
 #define CHUNK_COUNT 3
 
-mtype:mode = { COPY, REVOCABLE, BORROW_POOLED, ONE_SIDED };
+mtype:mode = { COPY, REVOCABLE, BORROW_POOLED, BORROW_CALLER, ONE_SIDED };
 mtype:message = { READ, ACKNOWLEDGE, CANCEL, CLOSE };
 
 mtype:mode send_mode;
@@ -41,7 +40,6 @@ bool is_cancelled;
 bool is_stopped;
 bool has_send_state;
 bool is_connection_closed;
-bool is_closed_by_consumer;
 bool is_revoked;
 bool has_false_proof;
 byte published_count;
@@ -57,14 +55,7 @@ bool is_detached;
 byte read_count;
 bool is_paused_for_ever;
 
-/* A connection that has failed at the source can deliver no proof any more. */
-bool has_connection_failed;
-
-#ifdef DETACH_ONE_SIDED
 #define IS_DETACHABLE (send_mode == BORROW_POOLED || send_mode == ONE_SIDED)
-#else
-#define IS_DETACHABLE (send_mode == BORROW_POOLED)
-#endif
 
 #define IS_ACKNOWLEDGED (acknowledged_count == sent_count)
 #ifdef NO_REVOKE
@@ -72,8 +63,7 @@ bool has_connection_failed;
 #else
 #define IS_REVOKED is_revoked
 #endif
-#define IS_PROVEN_BY_CLOSE \
-  (send_mode == REVOCABLE -> IS_REVOKED : send_mode == COPY || IS_DETACHABLE || is_closed_by_consumer)
+#define IS_PROVEN_BY_CLOSE (send_mode != REVOCABLE || IS_REVOKED)
 /* find_release_proof */
 #define HAS_PROOF \
   (IS_ACKNOWLEDGED || (is_connection_closed && IS_PROVEN_BY_CLOSE) || has_false_proof)
@@ -147,15 +137,13 @@ end:
   :: atomic { /* handle_close, at the end of the stream */
        !is_connection_closed && to_source ? [CLOSE] -> to_source ? CLOSE;
        is_connection_closed = true;
-       is_closed_by_consumer = true;
        stop_send()
      }
   :: atomic { /* the claim timeout, a dead verdict, or the producer's own cancellation */
        !is_cancelled -> cancel_offer()
      }
-  :: atomic { /* check_consumer: it closes only if that yields a proof, and else just withdraws */
-       is_claimed && !is_connection_closed &&
-       (IS_ACKNOWLEDGED || IS_PROVEN_BY_CLOSE || send_mode == REVOCABLE) ->
+  :: atomic { /* check_consumer */
+       is_claimed && !is_connection_closed ->
        is_connection_closed = true;
        stop_send()
      }
@@ -178,14 +166,10 @@ end:
 
 proctype run_network() {
   if
-  :: atomic { /* handle_close, after a retransmission timeout */
+  :: atomic { /* handle_close, after a retransmission timeout or a firewall's reset */
        if
        :: is_claimed && !is_connection_closed ->
-          has_connection_failed = true;
           is_connection_closed = true;
-#ifdef LOCAL_ERROR_IS_PROOF
-          is_closed_by_consumer = true;
-#endif
           stop_send()
        :: else
        fi
@@ -230,7 +214,12 @@ init {
     :: send_mode = COPY
     :: send_mode = REVOCABLE
     :: send_mode = BORROW_POOLED
+#ifdef RESET_IS_PROOF
+    :: send_mode = BORROW_CALLER
+#endif
+#ifdef DETACH_ONE_SIDED
     :: send_mode = ONE_SIDED
+#endif
     fi;
     run run_producer();
     run run_source();
@@ -241,6 +230,5 @@ init {
 #ifdef SHOW_PROGRESS
   assert(read_count < CHUNK_COUNT);
 #endif
-  assert(is_released ||
-         (send_mode == ONE_SIDED && (is_paused_for_ever || has_connection_failed) && !IS_ACKNOWLEDGED))
+  assert(is_released)
 }

@@ -87,8 +87,8 @@ struct BlockPoolOptions {
   bool is_unpinned = false;
 };
 
-/// Reusable page-aligned blocks on huge pages. It hands out the lowest free addresses first, so the
-/// touched part stays small. Lock-free. Its memory lives until the last list is destroyed.
+/// Reusable blocks on huge pages, adjacent unless `is_unpinned` rounds each up to whole pages. It
+/// hands out the lowest free addresses first. Lock-free. Its memory lives as long as any list.
 class BlockPool {
  public:
   /// Throws std::invalid_argument if not even one block fits, and std::system_error if the

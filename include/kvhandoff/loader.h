@@ -43,8 +43,8 @@ inline constexpr Duration kMaxStallTimeout = std::chrono::minutes(10);
 
 struct LoaderOptions {
   /// Applies the trackers' verdicts and leases. It outlives the loader. Give it the loader's
-  /// runtime: on another one, each load waits for that thread. Without it, the loader works from
-  /// its own evidence.
+  /// runtime, which saves a thread. Without a watcher, the loader works from its own evidence, as
+  /// it does for a pod before any verdict.
   FleetWatcher* fleet_watcher = nullptr;
   std::string secret;
   /// A ticket whose source has another `SourceOptions::fingerprint` is not loaded.

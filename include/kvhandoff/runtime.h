@@ -26,12 +26,8 @@ class Timer {
 
 /// The result of a non-blocking read or write. No bytes and no error means "would block".
 struct IoResult {
-  /// Whether a read found that the peer has closed its end, and so reads no more borrowed payload.
-  /// Any other error, such as a timeout, says nothing about the peer.
-  [[nodiscard]] bool is_peer_close() const { return error == std::errc::connection_reset; }
-
   std::size_t byte_count = 0;
-  /// Set when the stream has ended, in order or not.
+  /// Set when the stream has ended, in order or not. The peer may still read borrowed payload.
   std::error_code error;
 };
 
@@ -81,7 +77,7 @@ class Stream {
   /// Empty while a retransmission is unacknowledged. A transport without such counts returns zeros.
   [[nodiscard]] virtual std::optional<PacketCounts> get_packet_counts() { return PacketCounts{}; }
   /// Whether the peer reads borrowed payload by address. Detaching the pages does not protect such
-  /// a reader.
+  /// a reader, so a source never lends it any.
   [[nodiscard]] virtual bool is_one_sided() const = 0;
 
   // A stream that leaves these four as they are makes its caller copy memory that needs a bounded

@@ -53,11 +53,7 @@ struct SourceOptions {
   /// The most payload that one connection sends ahead of the consumer's acknowledgement. It bounds
   /// what a small load waits behind, and throughput is at most this much for each round trip.
   std::size_t window_bytes = std::size_t{8} << 20;
-  /// Sends caller-owned memory, and that of a pool without `is_unpinned`, by reference even where
-  /// the transport cannot take it back: over UCX, through a tunnel, or to another container of the
-  /// same host. It saves the sender's copy there, but is off by default: a paused or lost consumer
-  /// then delays the release without bound. Turn it on if the engine can spare those blocks.
-  /// See journal/revocable-sends.md.
+  /// Has no effect. Memory is sent by reference wherever it can be taken back, and else copied.
   bool borrow_caller_memory = false;
   /// Returns each pooled block as soon as the consumer has acknowledged all of it. With
   /// `BlockPool::reserve`, an offer then touches about one window of memory, whatever its size. It
@@ -119,8 +115,8 @@ class Source {
  public:
   /// Throws std::invalid_argument on bad options and std::system_error if it cannot listen.
   Source(Runtime& runtime, SourceOptions options);
-  /// Cancels and releases the remaining offers. If a consumer may still read borrowed memory that
-  /// cannot be detached, that memory is never released.
+  /// Cancels and releases the remaining offers. Memory that the kernel still references, as in the
+  /// queue of a stuck network device, is never released.
   ~Source();
 
   /// `content_digest` goes into the ticket, and a load that expects another one falls back. Throws

@@ -114,7 +114,7 @@ MUTATIONS = [
         ONE_RANK_PAUSED,
         {"ranks_per_pod": 4},
     ),
-    # The source takes its own timeout for the consumer's close, and keeps the pages.
+    # The source takes its own timeout for the consumer's acknowledgement, and keeps the pages.
     Mutation(
         "release_on_timeout",
         [
@@ -122,7 +122,7 @@ MUTATIONS = [
                 "src/library/transfer/offer_lifecycle.cpp",
                 "if (!state.is_connection_closed) return std::nullopt;",
                 "if (!state.is_connection_closed) return std::nullopt;"
-                "return ReleaseProof::kConsumerClosed;",
+                "return ReleaseProof::kAcknowledged;",
             )
         ],
         "buffer_safety: release_without_proof",

@@ -38,11 +38,14 @@ def transfer_blocks(source, loader, blocks, destination):
     assert offer.wait(TIMEOUT) is True
 
 
-def wait_until(condition):
-    deadline = time.monotonic() + TIMEOUT
+def wait_until(condition, timeout=TIMEOUT):
+    """Fails after `timeout` seconds, not counting pauses of this thread beyond 20 ms each."""
+    poll_time = time.monotonic()
     while not condition():
-        assert time.monotonic() < deadline
+        assert timeout > 0
         time.sleep(0.005)
+        previous_time, poll_time = poll_time, time.monotonic()
+        timeout -= min(poll_time - previous_time, 0.02)
 
 
 def hold_gil(seconds):

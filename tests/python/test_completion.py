@@ -1,5 +1,4 @@
 import asyncio
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -58,10 +57,10 @@ def test_asyncio_awaits_loads_and_offers(source, loader):
     assert asyncio.run(transfer_all()) == [True] * 50
 
 
-def test_threads_share_a_source_and_a_loader(source, loader):
+def test_threads_share_a_source_and_a_loader(source, parallel_loader):
     def transfer_payload(seed):
         payload, destination = create_payload(seed), bytearray(TOTAL_BYTES)
-        transfer_blocks(source, loader, wrap_buffer(payload), wrap_buffer(destination))
+        transfer_blocks(source, parallel_loader, wrap_buffer(payload), wrap_buffer(destination))
         return destination == payload
 
     with ThreadPoolExecutor(8) as executor:
@@ -78,7 +77,8 @@ def test_cancelled_task_ends_its_load_before_it_returns(loader, offer):
 
 def test_cancelled_load_stops_the_producer(loader, offer):
     with loader.start_load(offer.ticket, create_destination()) as load:
-        time.sleep(0.1)
+        offer.publish(BLOCK_BYTES)
+        wait_until(lambda: load.get_progress().received_bytes > 0)
     assert load.is_done()
     assert offer.wait(TIMEOUT) is False
     assert offer.is_cancelled()
@@ -114,7 +114,7 @@ def test_changed_source_bytes_fall_back(source, loader):
 
 
 def test_paused_source_falls_back_within_two_seconds(loader, paused_ticket):
-    start_time = time.monotonic()
-    assert get_fallback_reason(loader.start_load(paused_ticket, create_destination())) == "silent"
-    assert time.monotonic() - start_time < 2
+    load = loader.start_load(paused_ticket, create_destination())
+    wait_until(load.is_done, timeout=2)
+    assert get_fallback_reason(load) == "silent"
     assert loader.check_domain(paused_ticket.host, paused_ticket.pod) == "pod_suspected"

@@ -12,8 +12,9 @@ from kvhandoff import FallbackError, FleetWatcher, Source, Tracker
 def test_engine_that_never_publishes_causes_a_fallback_within_2_s(source, loader):
     offer = source.create_offer("request", create_destination())
     load = loader.start_load(offer.ticket, create_destination())
+    wait_until(load.is_done, timeout=2)
     with pytest.raises(FallbackError, match="stalled"):
-        load.wait(2)
+        load.wait(0)
     assert loader.check_domain(offer.ticket.host, offer.ticket.pod) == "pod_suspected"
 
 
@@ -41,11 +42,8 @@ def test_router_sees_a_hung_engine_that_has_no_offer_within_2_s():
     ):
         while statuses.get(timeout=TIMEOUT).verdict != "healthy":
             pass
-        start_time = time.monotonic()
         source.set_pending_work(True)
-        while not statuses.get(timeout=TIMEOUT).ranks[0].is_stalled:
-            pass
-        assert time.monotonic() - start_time < 2
+        wait_until(lambda: not statuses.empty() and statuses.get().ranks[0].is_stalled, timeout=2)
         assert source.is_stalled()
         source.report_progress()
         wait_until(lambda: not watcher.get_pods()[0].ranks[0].is_stalled)

@@ -70,11 +70,18 @@ def test_heartbeats_and_transfers_continue_while_the_gil_is_held(options, watche
 
 def test_silence_is_detected_while_the_gil_is_held(loader, paused_ticket):
     load = loader.start_load(paused_ticket, create_destination())
-    hold_gil(1.5)
-    start_time = time.monotonic()
+    # With this switch interval, no other Python thread runs during the loop.
+    switch_interval = sys.getswitchinterval()
+    sys.setswitchinterval(100 * TIMEOUT)
+    try:
+        deadline = time.monotonic() + TIMEOUT
+        while not load.is_done():
+            assert time.monotonic() < deadline
+            hold_gil(0.01)
+    finally:
+        sys.setswitchinterval(switch_interval)
     with pytest.raises(FallbackError, match="silent"):
-        load.wait(TIMEOUT)
-    assert time.monotonic() - start_time < 0.25  # Less than silence_timeout.
+        load.wait(0)
 
 
 def test_loader_without_the_secret_reads_nothing(loader):

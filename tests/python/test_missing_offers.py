@@ -11,6 +11,7 @@ from helpers import (
     TOTAL_BYTES,
     create_destination,
     create_payload,
+    wait_until,
     wrap_buffer,
 )
 from kvhandoff import FallbackError, Source, Ticket
@@ -29,8 +30,7 @@ def report_progress_until_done(source, load, duration):
 
 
 def assert_offer_unavailable(source, load, duration):
-    report_progress_until_done(source, load, duration)
-    assert load.is_done()
+    wait_until(lambda: source.report_progress() or load.is_done(), timeout=duration)
     with pytest.raises(FallbackError, match="offer_unavailable"):
         load.wait(TIMEOUT)
 

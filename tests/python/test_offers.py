@@ -58,12 +58,13 @@ def test_released_offer_is_done_without_a_load(source, loader):
 
 def test_held_offer_outlasts_its_claim_timeout_and_is_free_within_3_s_of_the_holder_s_loss():
     with Source(pod="pod/0", claim_timeout=1) as source:
-        offer = publish_blocks(source, create_destination())
         with Loader() as loader:
+            offer = publish_blocks(source, create_destination())
             hold = loader.hold_offer(offer.ticket)
             with pytest.raises(TimeoutError):
                 offer.wait(1.3)
-        assert offer.wait(3) is False
+        wait_until(offer.is_done, timeout=3)
+        assert offer.wait(0) is False
         hold.close()
 
 

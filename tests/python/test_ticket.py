@@ -23,6 +23,19 @@ def test_ticket_survives_each_serialization(ticket):
     assert pickle.loads(pickle.dumps(ticket)) == ticket
 
 
+@pytest.mark.parametrize("protocol", range(pickle.HIGHEST_PROTOCOL + 1))
+def test_every_pickle_protocol_works_or_raises(source, ticket, protocol):
+    for value in (ticket, source.endpoint):
+        assert pickle.loads(pickle.dumps(value, protocol)) == value
+    with pytest.raises(TypeError, match="pickle"):
+        pickle.dumps(wrap_buffer(create_payload()), protocol)
+
+
+def test_request_id_must_be_utf8(source):
+    with pytest.raises(ValueError, match="request_id is not valid UTF-8"):
+        source.create_offer(b"id-\xe4\xb8", wrap_buffer(create_payload()))
+
+
 def test_ticket_survives_a_proxy_that_parses_numbers_as_doubles(ticket):
     assert Ticket.from_dict(json.loads(ticket.to_json(), parse_int=float)) == ticket
 

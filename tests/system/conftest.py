@@ -14,12 +14,7 @@ from support.launched_cluster import LaunchedCluster
 from support.role_cluster import RoleCluster, get_loopback_host
 
 DEFAULT_BINARY = Path(__file__).parents[2] / "build" / "bin" / "kvhandoff"
-# The name of each variant, its --transport, and its UCX_TLS.
-TRANSPORT_VARIANTS = {
-    "tcp": ("tcp", None),
-    "ucx_tcp": ("ucx", "tcp"),
-    "ucx_shared_memory": ("ucx", "sysv,cma"),
-}
+TRANSPORTS = ["tcp", "ucx"]
 
 
 def pytest_addoption(parser):
@@ -87,13 +82,10 @@ def shared_cluster(binary, tmp_path_factory):
         yield cluster
 
 
-@pytest.fixture(params=TRANSPORT_VARIANTS)
-def transport(request, monkeypatch):
+@pytest.fixture(params=TRANSPORTS)
+def transport(request):
     """Repeats a test for each transport. Its value is for the `transport` setting."""
-    name, ucx_transports = TRANSPORT_VARIANTS[request.param]
-    if ucx_transports:
-        monkeypatch.setenv("UCX_TLS", ucx_transports)
-    return name
+    return request.param
 
 
 @pytest.fixture

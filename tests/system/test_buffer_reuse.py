@@ -73,10 +73,8 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
             cluster.complete(token_count=4000, gateway_index=other_gateway_index).path == "transfer"
         )
     if phase == "during_the_read":
-        # Detached pages protect a TCP reader. A one-sided reader keeps its blocks until it answers.
         releases = cluster.events.find("release", request_id=completion.request_id)
-        expected_proofs = ["detached"] if transport == "tcp" else []
-        assert [release["reason"] for release in releases] == expected_proofs
+        assert [release["reason"] for release in releases] == ["detached"]
     if phase == "during_the_read" and transport == "tcp":
         # A resumed worker may abandon the load before a checksum would show a reused block.
         assert len(unread_bytes) >= MIN_UNREAD_BYTES

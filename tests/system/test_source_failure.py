@@ -109,9 +109,7 @@ def test_frozen_data_path_is_detected_behind_healthy_heartbeats(start_cluster, t
     cluster.events.assert_absent("verdict", verdict="dead")
     cluster.events.assert_absent("readmit", verdict["time_ms"])
     cluster.events.assert_absent("transfer_start", verdict["time_ms"] + PROMISE_MS)
-    if transport == "ucx":
-        # The frozen rank cannot see its one-sided consumer close, so it has no release proof.
-        cluster.events.assert_absent("release", request_id=completion.request_id)
+    cluster.events.wait_for("release", request_id=completion.request_id)
     cluster.inject_fault("heal", prefill["node"])
     cluster.wait_for_transfer("pod/0")
     cluster.assert_all_succeeded()

@@ -1,10 +1,13 @@
-// Moves each call of the public interface to the runtime's thread.
+// Moves each call of the public interface to the runtime's thread. Those that a loader makes on its
+// own thread do not wait for this one, whose callbacks may be waiting for that loader.
 #include "kvhandoff/fleet_watcher.h"
 
 #include <array>
 
 #include "library/liveness/view_client.h"
 #include "library/net/call.h"
+#include "library/net/callback.h"
+#include "library/net/lifetime.h"
 #include "library/timeouts.h"
 
 namespace kvhandoff {
@@ -16,10 +19,14 @@ std::string_view to_string(Verdict verdict) {
 }
 
 class FleetWatcher::Impl : public liveness::ViewClient {
+ public:
   using ViewClient::ViewClient;
+
+  net::Lifetime lifetime;
 };
 
 FleetWatcher::FleetWatcher(Runtime& runtime, FleetWatcherOptions options) : runtime_(runtime) {
+  options = net::guard_event_sink(runtime, std::move(options));
   const auto on_verdict = [&runtime, on_event = options.on_event](const PodStatus& status) {
     on_event(liveness::create_status_event("view", runtime.get_time(), status));
   };
@@ -41,27 +48,28 @@ std::vector<PodStatus> FleetWatcher::get_pods() const {
 }
 
 std::optional<PodStatus> FleetWatcher::find_pod(const std::string& pod) const {
-  return net::call_on(runtime_, [&] {
-    const PodStatus* status = impl_->get_view().find_status(pod);
+  return impl_->read_view([&](const liveness::FleetView& view) {
+    const PodStatus* status = view.find_status(pod);
     return status == nullptr ? std::nullopt : std::optional(*status);
   });
 }
 
 Verdict FleetWatcher::get_verdict(const std::string& pod) const {
-  return net::call_on(runtime_, [&] {
-    const PodStatus* status = impl_->get_view().find_status(pod);
+  return impl_->read_view([&](const liveness::FleetView& view) {
+    const PodStatus* status = view.find_status(pod);
     return status == nullptr ? Verdict::kUnknown : status->verdict;
   });
 }
 
 bool FleetWatcher::has_lease(const std::string& pod, std::optional<Incarnation> incarnation) const {
-  return net::call_on(
-      runtime_, [&] { return impl_->get_view().has_lease(runtime_.get_time(), pod, incarnation); });
+  return impl_->read_view([&](const liveness::FleetView& view) {
+    return view.has_lease(runtime_.get_time(), pod, incarnation);
+  });
 }
 
 bool FleetWatcher::has_quorum() const {
-  return net::call_on(runtime_, [&] {
-    return impl_->get_view().has_quorum(runtime_.get_time(), timeouts::kLeaseDuration);
+  return impl_->read_view([&](const liveness::FleetView& view) {
+    return view.has_quorum(runtime_.get_time(), timeouts::kLeaseDuration);
   });
 }
 
@@ -74,7 +82,7 @@ void FleetWatcher::set_advertised(bool is_advertised) {
 }
 
 void FleetWatcher::report_pod(const std::string& pod) {
-  runtime_.run_and_wait([&] { impl_->report_pod(pod); });
+  runtime_.run_or_post(impl_->lifetime.guard([impl = impl_.get(), pod] { impl->report_pod(pod); }));
 }
 
 }  // namespace kvhandoff

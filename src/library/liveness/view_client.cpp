@@ -6,6 +6,7 @@
 
 #include "library/assertion.h"
 #include "library/liveness/tracker_client.h"
+#include "library/net/callback.h"
 #include "library/net/units.h"
 #include "library/timeouts.h"
 
@@ -72,7 +73,7 @@ class ViewClient::Client final : public TrackerClient {
       record_tracker_id(message.tracker_id(), owner_.clients_);
     } else if (message.has_pod_report()) {
       try {
-        owner_.view_.apply_report(tracker_index_, message.pod_report());
+        owner_.update_view(&FleetView::apply_report, tracker_index_, message.pod_report());
       } catch (const std::invalid_argument& error) {
         return handle_close({net::CloseCause::kRejected, error.what()});
       }
@@ -94,7 +95,7 @@ class ViewClient::Client final : public TrackerClient {
   void handle_lease(const proto::TrackerMessage::Lease& lease) {
     const TimePoint request_time = request_times_.front();
     request_times_.pop_front();
-    owner_.view_.renew_lease(tracker_index_, request_time);
+    owner_.update_view(&FleetView::renew_lease, tracker_index_, request_time);
     is_list_complete_ = request_time - connect_time_ >= timeouts::kMinCatchUpTime;
     if (owner_.errors_.set_error(tracker_index_, lease.error())) {
       owner_.options_.on_event(owner_.errors_.create_event(owner_.runtime_.get_time()));
@@ -105,14 +106,14 @@ class ViewClient::Client final : public TrackerClient {
   void handle_disconnect(const std::string& /*description*/) override {
     request_times_.clear();
     is_list_complete_ = false;
-    owner_.view_.record_disconnect(tracker_index_);
+    owner_.update_view(&FleetView::record_disconnect, tracker_index_);
     for (const ConsumerInfo& consumer : std::exchange(consumers_, {})) {
       owner_.unconfirmed_consumers_.push_back(consumer);
     }
   }
 
   void discard_answers() override {
-    owner_.view_.revoke_lease(tracker_index_);
+    owner_.update_view(&FleetView::revoke_lease, tracker_index_);
     owner_.errors_.set_error(tracker_index_, {});
   }
 
@@ -157,10 +158,13 @@ FleetWatcher::Subscription ViewClient::subscribe(FleetCallbacks callbacks) {
       });
   subscribers_.push_back(subscriber);
   if (const auto& on_pod = subscriber->callbacks.on_pod) {
-    for (const auto& [pod, status] : view_.get_statuses()) on_pod(status);
+    for (const auto& [pod, status] : view_.get_statuses())
+      net::run_callback(runtime_, on_pod, status);
   }
   if (const auto& on_consumer = subscriber->callbacks.on_consumer) {
-    for (const auto& [consumer, listing_count] : listing_counts_) on_consumer(consumer, true);
+    for (const auto& [consumer, listing_count] : listing_counts_) {
+      net::run_callback(runtime_, on_consumer, consumer, true);
+    }
   }
   return subscription;
 }
@@ -203,13 +207,14 @@ void ViewClient::notify_subscribers(Callback FleetCallbacks::*callback,
   const std::size_t subscriber_count = subscribers_.size();
   for (std::size_t index = 0; index < subscriber_count; ++index) {
     const Subscriber& subscriber = *subscribers_[index];
-    const Callback& function = subscriber.callbacks.*callback;
-    if (subscriber.is_active && function) function(arguments...);
+    if (subscriber.is_active) {
+      net::run_callback(runtime_, subscriber.callbacks.*callback, arguments...);
+    }
   }
 }
 
 void ViewClient::publish_changes() {
-  for (const PodStatus& status : view_.update_statuses(runtime_.get_time())) {
+  for (const PodStatus& status : update_view(&FleetView::update_statuses, runtime_.get_time())) {
     const std::string& pod = status.domain.pod;
     if (std::exchange(last_verdicts_[pod], status.verdict) != status.verdict) on_verdict_(status);
     if (status.ranks.empty()) last_verdicts_.erase(pod);

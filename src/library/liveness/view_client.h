@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "kvhandoff/fleet_watcher.h"
@@ -30,6 +31,12 @@ class ViewClient {
   }
 
   [[nodiscard]] const FleetView& get_view() const { return view_; }
+  /// Returns the result of `read` on the view. Unlike the rest of this class, it is thread-safe.
+  template <typename Function>
+  [[nodiscard]] auto read_view(const Function& read) const {
+    const std::lock_guard lock(view_mutex_);
+    return read(view_);
+  }
   [[nodiscard]] std::vector<PodStatus> get_pods() const;
 
  private:
@@ -39,6 +46,12 @@ class ViewClient {
     /// Changes only on the runtime's thread, so no callback runs once it is false.
     bool is_active = true;
   };
+
+  template <typename Function, typename... Arguments>
+  auto update_view(Function update, const Arguments&... arguments) {
+    const std::lock_guard lock(view_mutex_);
+    return (view_.*update)(arguments...);
+  }
 
   void poll_trackers();
   void publish_changes();
@@ -52,6 +65,8 @@ class ViewClient {
   FleetWatcherOptions options_;
   proto::ClientMessage::Watch watch_;
   VerdictHandler on_verdict_;
+  /// Only the runtime's thread changes `view_`, so it reads without this mutex.
+  mutable std::mutex view_mutex_;
   FleetView view_;
   RegistrationErrors errors_;
   bool is_advertised_ = true;

@@ -98,9 +98,8 @@ void Channel::read_input() {
     const std::size_t capacity = sum_sizes(read_buffers_);
     const IoResult result = stream_->read_some(read_buffers_);
     if (result.error) {
-      return close(
-          {.cause = result.is_peer_close() ? CloseCause::kStreamEnd : CloseCause::kStreamFailure,
-           .description = (write_error_ ? write_error_ : result.error).message()});
+      return close({.cause = CloseCause::kStreamEnd,
+                    .description = (write_error_ ? write_error_ : result.error).message()});
     }
     if (result.byte_count == 0) return wait_for_input(/*is_drained=*/true);
 
@@ -222,8 +221,8 @@ void Channel::send_with_payload(const google::protobuf::MessageLite& message,
 }
 
 void Channel::flush() {
-  // After a write error the read side closes the channel, because only a read proves that the peer
-  // has stopped reading borrowed payload.
+  // After a write error the read side closes the channel, once it has delivered the remaining
+  // input.
   if (!stream_ || is_write_blocked_ || write_error_) return;
   while (output_offset_ < output_.size() || has_pending_payload()) {
     if (write_next()) continue;

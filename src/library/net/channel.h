@@ -22,11 +22,8 @@ inline constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 20;
 inline constexpr std::size_t kMaxOutputBytes = std::size_t{64} << 20;
 
 enum class CloseCause {
-  /// The peer closed or reset the connection.
+  /// The connection ended or was never established. The peer may still be reading.
   kStreamEnd,
-  /// The connection was never established or failed on this side, as after a retransmission
-  /// timeout. The peer may still be reading.
-  kStreamFailure,
   /// The peer failed authentication or broke the protocol.
   kRejected,
   /// This side has no further use for the connection.

@@ -8,6 +8,7 @@
 
 #include "library/liveness/view_client.h"
 #include "library/net/call.h"
+#include "library/net/callback.h"
 #include "library/net/observed_clock.h"
 #include "library/net/random.h"
 #include "library/net/server.h"
@@ -49,7 +50,7 @@ class Tracker::Impl {
  public:
   Impl(Runtime& runtime, TrackerOptions options)
       : runtime_(runtime),
-        options_(validate_options(std::move(options))),
+        options_(validate_options(net::guard_event_sink(runtime, std::move(options)))),
         table_(options_, net::generate_random<std::uint64_t>(runtime)),
         prober_(runtime, options_),
         server_(runtime, options_.listen_address, Traffic::kControl, options_.secret,

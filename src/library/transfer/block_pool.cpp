@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -37,11 +38,25 @@ std::size_t count_pool_blocks(const BlockPoolOptions& options) {
   return block_count;
 }
 
+/// The kernel refuses for locked memory.
+bool discard_range(MutableBytes range) {
+  return ::madvise(range.data(), range.size(), MADV_DONTNEED) == 0;
+}
+
+/// MADV_DONTNEED_LOCKED would need Linux 5.18. The sanitizers make the munlock function a no-op.
+bool discard_range_even_if_locked(MutableBytes range) {
+  if (discard_range(range)) return true;
+  if (errno != EINVAL || ::syscall(SYS_munlock, range.data(), range.size()) != 0) return false;
+  const bool is_discarded = discard_range(range);
+  ::syscall(SYS_mlock, range.data(), range.size());
+  return is_discarded;
+}
+
 }  // namespace
 
 PoolStorage::PoolStorage(const BlockPoolOptions& options)
     : block_bytes_(options.block_bytes),
-      stride_bytes_(round_up(options.block_bytes, get_page_bytes())),
+      stride_bytes_(round_up(options.block_bytes, options.is_unpinned ? get_page_bytes() : 1)),
       block_count_(count_pool_blocks(options)),
       resident_bytes_(options.resident_bytes),
       is_detachable_(options.is_unpinned),
@@ -103,7 +118,7 @@ std::byte* PoolStorage::assign_address() {
 
 void PoolStorage::free_blocks(std::span<std::byte* const> addresses) {
   // Before the blocks can have a new owner. A refusal only leaves them resident.
-  if (is_detachable_) std::ignore = discard_pages(addresses, resident_bytes_);
+  if (is_detachable_) std::ignore = discard_pages(addresses, resident_bytes_, discard_range);
   std::size_t lowest_word_index = SIZE_MAX;
   for (const std::byte* address : addresses) {
     if (address == nullptr) continue;
@@ -123,13 +138,14 @@ std::size_t PoolStorage::get_touched_block_count() const {
 }
 
 bool PoolStorage::detach_blocks(std::span<std::byte* const> addresses) {
-  // The kernel refuses for locked memory.
-  if (is_detachable_ && !discard_pages(addresses, 0)) is_detachable_ = false;
+  if (is_detachable_ && !discard_pages(addresses, 0, discard_range_even_if_locked)) {
+    is_detachable_ = false;
+  }
   return is_detachable_;
 }
 
-bool PoolStorage::discard_pages(std::span<std::byte* const> addresses,
-                                std::size_t min_offset) const {
+bool PoolStorage::discard_pages(std::span<std::byte* const> addresses, std::size_t min_offset,
+                                bool (*discard)(MutableBytes)) const {
   for (std::size_t index = 0; index < addresses.size();) {
     std::byte* const begin = addresses[index++];
     if (begin == nullptr || static_cast<std::size_t>(begin - base_) < min_offset) continue;
@@ -138,7 +154,7 @@ bool PoolStorage::discard_pages(std::span<std::byte* const> addresses,
     for (; index < addresses.size() && addresses[index] == begin + run_bytes; ++index) {
       run_bytes += stride_bytes_;
     }
-    if (::madvise(begin, run_bytes, MADV_DONTNEED) != 0) return false;
+    if (!discard({begin, run_bytes})) return false;
   }
   return true;
 }

@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "library/assertion.h"
+#include "library/net/callback.h"
 #include "library/timeouts.h"
 #include "library/transfer/validation.h"
 
@@ -352,9 +353,10 @@ void LoadTable::finish_load(LoadId load_id) {
     }
     options_.on_event(event);
   }
-  load.on_done({.fallback_reason = load.failure,
-                .blocks = std::move(load.destination),
-                .detail = std::move(load.detail)});
+  net::run_callback(runtime_, load.on_done,
+                    LoadResult{.fallback_reason = load.failure,
+                               .blocks = std::move(load.destination),
+                               .detail = std::move(load.detail)});
 }
 
 void LoadTable::update_reads(const Load& load, const ReadUpdate& update) {

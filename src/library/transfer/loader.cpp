@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "library/net/call.h"
+#include "library/net/callback.h"
 #include "library/net/handshake.h"
 #include "library/net/units.h"
 #include "library/transfer/load_table.h"
@@ -56,7 +57,9 @@ class Loader::Impl : public transfer::LoadTable {
 
 Loader::Loader(Runtime& runtime, LoaderOptions options) : runtime_(runtime) {
   validate_options(options);
-  runtime_.run_and_wait([&] { impl_ = std::make_unique<Impl>(runtime, std::move(options)); });
+  runtime_.run_and_wait([&] {
+    impl_ = std::make_unique<Impl>(runtime, net::guard_event_sink(runtime, std::move(options)));
+  });
 }
 
 Loader::~Loader() {

@@ -8,8 +8,7 @@
 namespace kvhandoff::transfer {
 
 std::string_view to_string(ReleaseProof proof) {
-  constexpr std::array kNames{"unread",  "acknowledged", "copied",
-                              "revoked", "detached",     "consumer_closed"};
+  constexpr std::array kNames{"unread", "acknowledged", "copied", "revoked", "detached"};
   return kNames.at(static_cast<std::size_t>(proof));
 }
 
@@ -23,9 +22,8 @@ std::optional<ReleaseProof> find_release_proof(const SendState& state) {
   if (state.is_revocable)
     return state.is_revoked ? std::optional(ReleaseProof::kRevoked) : std::nullopt;
   if (!state.is_borrowed) return ReleaseProof::kCopied;
-  // Detaching comes first because it holds even if a middlebox forged the consumer's reset.
+  // The end of the connection is no proof by itself: a firewall can reset it under a live reader.
   if (state.is_detachable) return ReleaseProof::kDetached;
-  if (state.is_closed_by_consumer) return ReleaseProof::kConsumerClosed;
   return std::nullopt;
 }
 

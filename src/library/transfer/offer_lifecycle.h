@@ -8,7 +8,7 @@
 namespace kvhandoff::transfer {
 
 /// Why no consumer can read an offer's memory any more. docs/events.md explains each.
-enum class ReleaseProof { kUnread, kAcknowledged, kCopied, kRevoked, kDetached, kConsumerClosed };
+enum class ReleaseProof { kUnread, kAcknowledged, kCopied, kRevoked, kDetached };
 
 [[nodiscard]] std::string_view to_string(ReleaseProof proof);
 
@@ -24,7 +24,6 @@ struct SendState {
   bool is_revocable = false;
   bool is_revoked = false;
   bool is_connection_closed = false;
-  bool is_closed_by_consumer = false;
 };
 
 /// Returns nothing while the consumer might still read the memory.

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <stdexcept>
 
+#include "library/net/callback.h"
 #include "library/transfer/pool_storage.h"
 
 namespace kvhandoff::transfer {
@@ -97,8 +98,9 @@ void OfferTable::handle_close(const SendConnection& connection) {
 }
 
 void OfferTable::hold_offer(const Capability& capability) {
-  const Entry* entry = find_entry(capability);
+  Entry* entry = find_entry(capability);
   if (entry == nullptr || !entry->claim_timer) return;
+  entry->is_held = true;
   entry->claim_timer->start(options_.consumer_timeout,
                             [this, capability] { cancel_offer(capability); });
 }
@@ -150,7 +152,7 @@ void OfferTable::finish_publishing(const Capability& capability) {
   Entry* entry = find_entry(capability);
   if (entry == nullptr || !entry->is_pending_work) return;
   clear_pending_work(*entry);
-  if (entry->claim_timer) start_claim_timer(capability);
+  if (entry->claim_timer && !entry->is_held) start_claim_timer(capability);
 }
 
 void OfferTable::clear_pending_work(Entry& entry) {
@@ -261,7 +263,6 @@ Event OfferTable::create_event(std::string_view name, const Entry& entry) const 
           .incarnation = entry.incarnation};
 }
 
-// One task for each callback, so that one which throws loses no other.
 void OfferTable::queue_callback(Task callback) {
   queued_callbacks_.push_back(std::move(callback));
   runtime_.post(lifetime_.guard([this] { run_next_callback(); }));
@@ -271,7 +272,7 @@ void OfferTable::run_next_callback() {
   if (queued_callbacks_.empty()) return;
   const Task callback = std::move(queued_callbacks_.front());
   queued_callbacks_.pop_front();
-  callback();
+  net::run_callback(runtime_, callback);
 }
 
 }  // namespace kvhandoff::transfer

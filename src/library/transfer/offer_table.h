@@ -83,6 +83,8 @@ class OfferTable {
     Duration claim_timeout{};
     /// Whether the offer counts as pending work: it is neither fully published nor cancelled.
     bool is_pending_work = true;
+    /// Whether `claim_timer` measures a holder's silence instead of `claim_timeout`.
+    bool is_held = false;
     /// Null once the offer is claimed or cancelled.
     std::unique_ptr<Timer> claim_timer;
     /// Set from the claim until the read stops.

@@ -33,13 +33,13 @@ class PoolStorage {
   [[nodiscard]] std::size_t get_touched_block_count() const;
 
  private:
-  /// Unmaps the pages of the blocks at `min_offset` and beyond. Returns false and sets errno if the
+  /// Unmaps the pages of the blocks at `min_offset` and beyond with `discard`. Returns false if the
   /// kernel refuses.
-  [[nodiscard]] bool discard_pages(std::span<std::byte* const> addresses,
-                                   std::size_t min_offset) const;
+  [[nodiscard]] bool discard_pages(std::span<std::byte* const> addresses, std::size_t min_offset,
+                                   bool (*discard)(MutableBytes)) const;
 
   const std::size_t block_bytes_;
-  /// Whole pages, so that detaching one block never affects another.
+  /// Whole pages in a detachable pool, so that detaching one block never affects another.
   const std::size_t stride_bytes_;
   const std::size_t block_count_;
   const std::size_t resident_bytes_;

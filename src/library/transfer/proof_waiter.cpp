@@ -1,7 +1,6 @@
 #include "library/transfer/proof_waiter.h"
 
 #include <algorithm>
-#include <array>
 
 #include "library/timeouts.h"
 
@@ -10,6 +9,10 @@ namespace {
 
 bool has_proof(const ProofWaiter::Read& read) {
   return find_release_proof(read.state).has_value();
+}
+
+bool needs_revocation(const ProofWaiter::Read& read) {
+  return read.state.is_revocable && !has_proof(read);
 }
 
 }  // namespace
@@ -22,17 +25,10 @@ void ProofWaiter::add_stream(std::unique_ptr<Stream> stream, std::vector<Read> r
 }
 
 bool ProofWaiter::update_states(Entry& entry) {
-  if (std::ranges::all_of(entry.reads, has_proof)) return false;
-  if (std::ranges::any_of(entry.reads, [](const Read& read) { return read.state.is_revocable; })) {
-    if (!entry.stream->revoke_payload()) return true;
-    for (Read& read : entry.reads) read.state.is_revoked = true;
-    return false;
-  }
-  std::array<std::byte, 16384> discarded_input;  // NOLINT(*-member-init): it is only written.
-  const MutableBytes buffer = discarded_input;
-  const IoResult result = entry.stream->read_some({&buffer, 1});
-  for (Read& read : entry.reads) read.state.is_closed_by_consumer |= result.is_peer_close();
-  return !result.error;
+  if (std::ranges::none_of(entry.reads, needs_revocation)) return false;
+  if (!entry.stream->revoke_payload()) return true;
+  for (Read& read : entry.reads) read.state.is_revoked = true;
+  return false;
 }
 
 void ProofWaiter::poll_entry(std::list<Entry>::iterator entry, bool is_first_poll) {

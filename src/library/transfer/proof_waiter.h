@@ -14,8 +14,7 @@ namespace kvhandoff::transfer {
 /// release proof. It must not destroy the connection.
 using SendStateHandler = std::function<void(const SendState&)>;
 
-/// Keeps the streams of a source's closed connections until their reads have a release proof: the
-/// stream has revoked its payload, or the consumer has closed its end.
+/// Keeps the streams of a source's closed connections until they have revoked their payload.
 class ProofWaiter {
  public:
   struct Read {

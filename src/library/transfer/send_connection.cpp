@@ -225,10 +225,10 @@ WriteMode SendConnection::select_write_mode(Send& send) {
   }
   SendState& state = send.state;
   const BlockList& blocks = send.blocks->get_blocks();
+  // Memory is sent by reference only if this side can take it back without the consumer's help.
   // A pool can stop being detachable in the middle of a read, which then stays borrowed.
   state.is_detachable = !is_one_sided() && PooledBlocks::is_detachable(blocks);
-  state.is_borrowed = state.is_borrowed || state.is_detachable || options_.borrow_caller_memory ||
-                      (is_one_sided() && blocks.is_pooled());
+  state.is_borrowed = state.is_borrowed || state.is_detachable;
   if (state.is_borrowed) return WriteMode::kBorrowPayload;
 
   if (!std::exchange(is_revocation_prepared_, true)) {
@@ -273,7 +273,7 @@ void SendConnection::check_consumer(Duration silence) {
   if (silence < options_.consumer_timeout) return;
 
   // The timeout cancels the reads but frees nothing. Closing is right only if that yields a proof
-  // for every read; otherwise the connection stays open to receive an acknowledgement or a close.
+  // for every read; otherwise the connection stays open to receive an acknowledgement.
   std::vector<std::uint64_t> read_ids;
   bool can_close = true;
   for (const auto& [read_id, send] : sends_) {
@@ -284,8 +284,6 @@ void SendConnection::check_consumer(Duration silence) {
   }
   if (can_close) return shut_down();
   for (const std::uint64_t read_id : read_ids) withdraw_send(read_id);
-  // A host that lost power and restarted resets the connection only when it receives something.
-  send_pong();
   silence_timer_.record_input();
 }
 
@@ -301,7 +299,6 @@ void SendConnection::handle_close(const net::CloseReason& reason) {
   std::vector<ProofWaiter::Read> reads;
   for (auto& [read_id, send] : std::exchange(sends_, {})) {
     send.state.is_connection_closed = true;
-    send.state.is_closed_by_consumer = reason.cause == net::CloseCause::kStreamEnd;
     reads.push_back({send.state, std::move(send.on_state)});
   }
   proof_waiter_.add_stream(std::move(released_stream_), std::move(reads));

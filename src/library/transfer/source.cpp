@@ -6,6 +6,7 @@
 
 #include "library/liveness/heartbeater.h"
 #include "library/net/call.h"
+#include "library/net/callback.h"
 #include "library/net/label.h"
 #include "library/net/random.h"
 #include "library/net/server.h"
@@ -69,7 +70,7 @@ class Source::Impl {
  public:
   Impl(Runtime& runtime, SourceOptions options)
       : runtime_(runtime),
-        options_(validate_options(std::move(options))),
+        options_(validate_options(net::guard_event_sink(runtime, std::move(options)))),
         progress_(runtime, options_.progress_timeout,
                   std::bind_front(&Impl::handle_stall_change, this)),
         offers_(std::make_shared<OfferTable>(runtime, options_, progress_)),

@@ -5,6 +5,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <boost/locale/utf.hpp>
 #include <cstring>
 #include <stdexcept>
 
@@ -13,6 +14,16 @@
 
 namespace kvhandoff {
 namespace {
+
+/// Neither JSON nor a Protocol Buffers string can hold other bytes.
+void validate_utf8(std::string_view name, std::string_view text) {
+  namespace utf = boost::locale::utf;
+  for (const auto* position = text.begin(); position != text.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, text.end()))) {
+      throw std::invalid_argument(fmt::format("{} is not valid UTF-8", name));
+    }
+  }
+}
 
 using transfer::validate_content_digest;
 using transfer::validate_fingerprint;
@@ -132,6 +143,10 @@ void Ticket::validate() const {
     throw std::invalid_argument(fmt::format("request_id has {} bytes; the limit is {}",
                                             request_id.size(), kMaxRequestIdBytes));
   }
+  validate_utf8("request_id", request_id);
+  validate_utf8("domain.host", domain.host);
+  validate_utf8("domain.pod", domain.pod);
+  for (const TicketStripe& stripe : stripes) validate_utf8("address", stripe.address.host);
   validate_fingerprint(fingerprint);
   validate_content_digest(content_digest);
   const std::size_t max_stripe_count = std::min(kMaxRankCount, layout.get_block_count());

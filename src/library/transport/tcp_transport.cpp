@@ -137,8 +137,7 @@ class TcpStream final : public Stream {
     }
   }
 
-  /// The kernel reports a socket's error to one call only. Later reads would see an orderly end,
-  /// which would make a local timeout look like the peer's close.
+  /// The kernel reports a socket's error to one call only. Later reads would see an orderly end.
   IoResult record_error(IoResult result) {
     if (result.error && !first_io_error_) {
       first_io_error_ = result.error == std::errc::broken_pipe

@@ -16,15 +16,6 @@ constexpr double kMaxBackoffMs = 26000;
 /// With this many expected transfers, even random placement skips a pod once in 500 million runs.
 constexpr std::size_t kExpectedTransferCount = 20;
 
-/// On a one-sided transport, a consumer that is unreachable but alive keeps source blocks.
-bool may_hold_blocks(const Evidence& evidence, std::string_view node, Interval end) {
-  return evidence.record.run.settings.transport != "tcp" && !get_pod_name(node).empty() &&
-         evidence.faults.has_fault(end, [](const TimedFault& fault) {
-           return has_action(fault, {"pause", "partition"}) &&
-                  (fault.target.starts_with("decode/") || fault.peer.starts_with("decode/"));
-         });
-}
-
 void check_final_nodes(const Evidence& evidence, const FinalState& state, Findings& findings) {
   std::map<std::string_view, const NodeSample*> samples;
   for (const NodeSample& sample : state.nodes) samples[sample.node] = &sample;
@@ -39,18 +30,17 @@ void check_final_nodes(const Evidence& evidence, const FinalState& state, Findin
     }
     const std::uint64_t used_bytes = entry->second->pool_used_bytes.value_or(0);
     const std::uint64_t open_count = entry->second->open_request_count.value_or(0);
-    if ((used_bytes == 0 && open_count == 0) || may_hold_blocks(evidence, node, end)) continue;
+    if (used_bytes == 0 && open_count == 0) continue;
     findings.add_violation("pool_not_full", state.time_ms,
                            fmt::format("{} holds {} pool bytes and {} requests after the drain",
                                        node, used_bytes, open_count));
   }
 }
 
-void check_offers_released(const Evidence& evidence, const FinalState& state, Findings& findings) {
+void check_offers_released(const Evidence& evidence, Findings& findings) {
   for (const EventRecord* offer : evidence.index.get_events("offer")) {
     if (evidence.index.get_attempt(*offer).find_event("release", offer->node) == nullptr &&
-        evidence.was_drained_after(*offer) &&
-        !may_hold_blocks(evidence, offer->node, {state.time_ms - kPromiseBoundMs, kForever})) {
+        evidence.was_drained_after(*offer)) {
       findings.add_violation("offer_never_released", *offer, "offer has no release event");
     }
   }
@@ -112,7 +102,7 @@ Coverage check_recovery(const Evidence& evidence, Findings& findings) {
   const std::optional<FinalState>& state = evidence.record.final_state;
   if (state) {
     check_final_nodes(evidence, *state, findings);
-    check_offers_released(evidence, *state, findings);
+    check_offers_released(evidence, findings);
   }
   std::size_t recovered_count = 0;
   for (std::uint32_t index = 0; index < evidence.record.run.settings.pods; ++index) {

@@ -1,6 +1,7 @@
 #include "tools/cluster/resources.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <stdexcept>
@@ -129,7 +130,10 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
   // The nodes whose pools share the memory.
   Settings sharers = settings;
   if (machine.has_one_role) (is_decode_worker ? sharers.pods : sharers.decode_workers) = 0;
-  BlockPoolOptions options{.block_bytes = settings.block_bytes, .is_unpinned = true};
+  // An unpinned pool rounds each block up to whole pages, which would exceed the capacity.
+  BlockPoolOptions options{
+      .block_bytes = settings.block_bytes,
+      .is_unpinned = settings.block_bytes % static_cast<std::size_t>(::sysconf(_SC_PAGESIZE)) == 0};
   const std::optional<std::uint64_t> configured_bytes =
       is_decode_worker && settings.decode_pool_bytes ? settings.decode_pool_bytes
                                                      : settings.pool_bytes;

@@ -22,7 +22,7 @@ TEST_F(RecoveryTest, RejectsPoolThatIsNotFull) {
   EXPECT_THAT(list_violations(), ElementsAre("recovery: pool_not_full"));
 }
 
-TEST_F(RecoveryTest, RejectsHeldOfferExceptForPausedOneSidedConsumer) {
+TEST_F(RecoveryTest, RejectsHeldOfferOfAPausedConsumerOnEveryTransport) {
   add_transfer(1000);
   remove_events("release");
   add_final_state().nodes.back().pool_used_bytes = 4096;
@@ -30,7 +30,8 @@ TEST_F(RecoveryTest, RejectsHeldOfferExceptForPausedOneSidedConsumer) {
   EXPECT_THAT(list_violations(),
               ElementsAre("recovery: offer_never_released", "recovery: pool_not_full"));
   record_.run.settings.transport = "ucx";
-  EXPECT_THAT(list_violations(), IsEmpty());
+  EXPECT_THAT(list_violations(),
+              ElementsAre("recovery: offer_never_released", "recovery: pool_not_full"));
 }
 
 TEST_F(RecoveryTest, RejectsNodeThatVanishedWithoutFault) {

@@ -18,6 +18,14 @@ Settings get_fleet_settings(std::uint64_t kv_bytes_per_token) {
           .block_bytes = 65536};
 }
 
+TEST(ResourcesTest, BlocksSmallerThanAPageDoNotExceedPoolBytes) {
+  Settings settings{.block_bytes = 1024};
+  settings.pool_bytes = 1 << 20;
+  BlockPool pool(get_pool_options(settings, PoolOwner::kDecodeWorker, kSmallMachine));
+  const BlockList blocks = pool.allocate(1 << 20).value();
+  EXPECT_LT(blocks.get_block(1023).data() - blocks.get_block(0).data(), 1 << 20);
+}
+
 TEST(ResourcesTest, DefaultClusterPrefaultsOneTypicalHandoffWithinItsMemoryShare) {
   const BlockPoolOptions rank = get_pool_options({}, PoolOwner::kRank, kSmallMachine);
   const BlockPoolOptions worker = get_pool_options({}, PoolOwner::kDecodeWorker, kSmallMachine);

@@ -1,4 +1,4 @@
-// The release of borrowed memory after the source has rejected its consumer.
+// The release of memory after the source has rejected its consumer.
 #include "kvhandoff/transfer.pb.h"
 #include "unit/library/scripted_peer.h"
 #include "unit/library/testbed.h"
@@ -11,7 +11,7 @@ class RejectedConsumer : public Testbed {
   RejectedConsumer() : Testbed({.is_one_sided = true}) {}
 };
 
-TEST_F(RejectedConsumer, HoldsItsBlocksUntilItExitsAndNoLonger) {
+TEST_F(RejectedConsumer, HoldsNoBlocks) {
   Rank& rank = start_rank();
   TestOffer& offer = rank.create_offer();
   Process& consumer = world_.start_process("consumer");
@@ -34,13 +34,9 @@ TEST_F(RejectedConsumer, HoldsItsBlocksUntilItExitsAndNoLonger) {
   message.mutable_acknowledge()->set_payload_bytes(2 * kLayout.total_bytes);
   peer.send(message);
   consumer.pause();
-  world_.run_for(1min);
-  EXPECT_EQ(events_.count_events("connection_rejected"), 1);
-  EXPECT_THAT(offer.releases, testing::IsEmpty());
-
-  consumer.kill();
   world_.run_for(1s);
-  EXPECT_EQ(events_.count_events("release", "consumer_closed"), 1);
+  EXPECT_EQ(events_.count_events("connection_rejected"), 1);
+  EXPECT_EQ(events_.count_events("release", "copied"), 1);
   EXPECT_EQ(rank.pool.get_free_block_count(), kPoolBlocks);
 }
 

@@ -112,20 +112,11 @@ TEST_F(Release, CopiedCallerMemoryIsReleasedDespiteAPausedReader) {
   resume_consumer(offer);
 }
 
-TEST_F(Release, BorrowedCallerMemoryIsHeldUntilThePausedReaderIsDone) {
+TEST_F(Release, BorrowCallerMemoryHoldsNothingForAPausedReader) {
   Rank& rank = start_rank({.domain = {"host/1", "pod/1"}, .borrow_caller_memory = true});
   const TestOffer& offer = send_to_paused_consumer(rank, wrap_caller_memory());
-  world_.run_for(1min);
-  EXPECT_THAT(offer.releases, IsEmpty());
-  resume_consumer(offer);
-  EXPECT_EQ(offer.releases.size(), 1);
-}
-
-TEST_F(Release, DestroyedSourceKeepsMemoryThatAReaderCanStillSee) {
-  Rank& rank = start_rank({.domain = {"host/1", "pod/1"}, .borrow_caller_memory = true});
-  const TestOffer& offer = send_to_paused_consumer(rank, wrap_caller_memory());
-  rank.source.reset();
-  EXPECT_THAT(offer.releases, IsEmpty());
+  EXPECT_THAT(offer.releases, ElementsAre(false));
+  caller_memory_.fill({});
   resume_consumer(offer);
 }
 
@@ -159,44 +150,11 @@ class OneSidedRelease : public Release {
   OneSidedRelease() : Release({.is_one_sided = true}) {}
 };
 
-TEST_F(OneSidedRelease, BlocksAreHeldUntilThePausedReaderAcknowledges) {
+TEST_F(OneSidedRelease, PooledBlocksAreCopiedAndReleasedDespiteAPausedReader) {
   const TestOffer& offer = send_to_paused_consumer(rank_);
-  world_.run_for(1min);
-  EXPECT_THAT(offer.releases, IsEmpty());
-  rank_.reuse_free_blocks();
-  resume_consumer(offer);
+  EXPECT_EQ(events_.count_events("release", "copied"), 1);
   EXPECT_EQ(rank_.pool.get_free_block_count(), kPoolBlocks);
-}
-
-TEST_F(OneSidedRelease, BlocksAreHeldUntilThePausedReaderExits) {
-  const TestOffer& offer = send_to_paused_consumer(rank_);
-  consumer_.process.kill();
-  world_.run_for(1ms);
-  EXPECT_THAT(offer.releases, ElementsAre(false));
-  EXPECT_EQ(events_.count_events("release", "consumer_closed"), 1);
-}
-
-TEST_F(OneSidedRelease, BlocksReturnWhenTheHostOfAVanishedReaderRestarts) {
-  const TestOffer& offer = send_to_paused_consumer(rank_);
-  consumer_.process.cut_power();
-  world_.run_for(10s);
-  EXPECT_THAT(offer.releases, IsEmpty());
-  world_.start_process(consumer_.process.get_node().name);
-  world_.run_for(kDefaults.consumer_timeout + 1s);
-  EXPECT_THAT(offer.releases, ElementsAre(false));
-}
-
-TEST_F(OneSidedRelease, PausedReaderHoldsNoMoreThanItsWindow) {
-  Rank& rank = start_rank({.domain = {"host/1", "pod/1"}, .window_bytes = 16 * kBlockBytes});
-  TestOffer& offer = rank.create_offer({kBlockBytes, kPoolBlocks * kBlockBytes});
-  consumer_.start_load(offer.ticket);
-  world_.run_for(10ms);
-  consumer_.process.pause();
-  offer.offer->publish(kPoolBlocks * kBlockBytes);
-  offer.offer.reset();
-  world_.run_for(kDefaults.consumer_timeout + 1s);
-  EXPECT_GE(rank.pool.get_free_block_count(), kPoolBlocks - 17);
-  rank.reuse_free_blocks();
+  rank_.reuse_free_blocks();
   resume_consumer(offer);
 }
 

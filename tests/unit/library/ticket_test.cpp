@@ -95,6 +95,8 @@ TEST(Ticket, ValidationNamesTheField) {
   const std::vector<std::pair<std::string, std::function<void(Ticket&)>>> cases{
       {"request_id", [](Ticket& ticket) { ticket.request_id.resize(kMaxRequestIdBytes + 1, 'x'); }},
       {"block_bytes", [](Ticket& ticket) { ticket.layout.block_bytes = 0; }},
+      {"request_id", [](Ticket& ticket) { ticket.request_id = "id-\xe4\xb8"; }},
+      {"domain.pod", [](Ticket& ticket) { ticket.domain.pod = "\xff"; }},
       {"total_bytes", [](Ticket& ticket) { ticket.layout.total_bytes = 0; }},
       {"stripes", [](Ticket& ticket) { ticket.stripes.clear(); }},
       {"stripes", [](Ticket& ticket) { ticket.stripes.resize(6, ticket.stripes.front()); }},

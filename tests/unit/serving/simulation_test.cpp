@@ -62,7 +62,7 @@ TEST(Simulation, SeedsReachTheFailurePaths) {
                                       "finish refused",
                                       "late_bytes",
                                       "registration_error fingerprint",
-                                      "release consumer_closed",
+                                      "release copied",
                                       "release detached",
                                       "second_attempt",
                                       "view draining",

@@ -166,6 +166,13 @@ TEST(BlockPoolTest, CountsTouchedBlocksUpToTheResidentLimit) {
   EXPECT_EQ(pool.get_touched_block_count(), 5);
 }
 
+TEST(BlockPoolTest, SmallBlocksOfADefaultPoolLieWithinItsCapacity) {
+  constexpr std::size_t kCapacityBytes = 100 * kBlockBytes;
+  BlockPool pool({.block_bytes = kBlockBytes, .capacity_bytes = kCapacityBytes});
+  const BlockList blocks = pool.allocate(kCapacityBytes).value();
+  EXPECT_EQ(blocks.get_block(99).data() + kBlockBytes, blocks.get_block(0).data() + kCapacityBytes);
+}
+
 TEST(BlockPoolTest, NeverGivesOneBlockToTwoThreads) {
   BlockPool pool = create_pool(8);
   {

@@ -15,7 +15,6 @@
 namespace kvhandoff::transport {
 namespace {
 
-using namespace std::chrono_literals;
 using testing::HasSubstr;
 using testing::Not;
 
@@ -143,7 +142,7 @@ TEST(HostEnvironment, ForkedChildDoesNotKeepAClosedConnectionOpen) {
   }
   connection.client->close();
   std::array<std::byte, 1> buffer{};
-  EXPECT_TRUE(connection.server->read(buffer, 2s).error);
+  EXPECT_TRUE(connection.server->read(buffer).error);
   ::kill(child, SIGKILL);
   ::waitpid(child, nullptr, 0);
 }

@@ -1,5 +1,6 @@
 // When the memory of an offer is released, with the real kernel's references to its pages.
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -16,6 +17,13 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kTotalBytes = kHandoffLayout.total_bytes;
 const SourceOptions kRemoteSource{.listen_address = {.host = kRemoteHost}};
+
+/// Returns whether the source gave up its connection.
+bool wait_for_disconnect(const SocketHandoff& handoff) {
+  const std::string command =
+      "ss -Htn state established sport = :" + std::to_string(handoff.source->get_address().port);
+  return wait_until([&] { return run_command(command).empty(); });
+}
 
 class MemoryRelease : public testing::Test {
  protected:
@@ -106,10 +114,25 @@ TEST_F(MemoryRelease, RevocationWaitsForPacketsInTheQueueOfADevice) {
     handoff.start_load(wrap_memory('A'));
     run_command("tc qdisc add dev lo root tbf rate 8kbit burst 70k limit 4m");
     handoff.publish_offer();
-    EXPECT_FALSE(handoff.wait_for_release(4 * kConsumerTimeout));
+    ASSERT_TRUE(wait_for_disconnect(handoff));
+    EXPECT_FALSE(handoff.wait_for_release(kConsumerTimeout));
     run_command("tc qdisc delete dev lo root");
     EXPECT_TRUE(handoff.wait_for_release());
     EXPECT_EQ(handoff.events.count_events("release revoked"), 1);
+  });
+}
+
+TEST(KnownIssue, MemoryBehindAThrottledDeviceIsReleasedAfterTheConsumerTimeout) {
+  run_in_private_network([] {
+    std::vector<std::byte> memory(kTotalBytes);
+    SocketHandoff handoff(kRemoteSource);
+    handoff.start_load({memory, kHandoffLayout.block_bytes});
+    run_command("tc qdisc add dev lo root tbf rate 8kbit burst 70k limit 4m");
+    handoff.publish_offer();
+    ASSERT_TRUE(wait_for_disconnect(handoff));
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(handoff.wait_for_release(1s)), "wait_for_release");
+    run_command("tc qdisc delete dev lo root");
+    EXPECT_TRUE(handoff.wait_for_release());
   });
 }
 
@@ -147,54 +170,50 @@ TEST_F(MemoryRelease, DefaultPoolKeepsThePagesThatADeviceHasPinned) {
   expect_safe_reuse(handoff);
 }
 
-TEST_F(MemoryRelease, FailedDetachHoldsBlocksBackAndIsNotTriedAgain) {
-  pool_options_.capacity_bytes = pool_options_.prefault_bytes = 2 * kTotalBytes;
+TEST_F(MemoryRelease, LockedPagesOfAnUnpinnedPoolAreDetached) {
   pool_options_.is_unpinned = true;
   BlockPool pool(pool_options_);
   // The sanitizers turn the mlock function into a no-op.
-  if (::syscall(SYS_mlock, pool.allocate(1)->get_block(0).data(), 2 * kTotalBytes) != 0) {
+  if (::syscall(SYS_mlock, pool.allocate(1)->get_block(0).data(), kTotalBytes) != 0) {
     GTEST_SKIP() << "RLIMIT_MEMLOCK is too low";
   }
   SocketHandoff handoff;
   handoff.send_to_paused_consumer(*pool.allocate(kTotalBytes));
-  EXPECT_FALSE(handoff.wait_for_release(3 * kConsumerTimeout));
-  EXPECT_EQ(pool.get_free_block_count(), pool.get_block_count() / 2);
-
-  SocketHandoff next_handoff;
-  next_handoff.send_to_paused_consumer(*pool.allocate(kTotalBytes));
-  EXPECT_TRUE(next_handoff.wait_for_release());
+  ASSERT_TRUE(handoff.wait_for_release());
+  EXPECT_EQ(handoff.events.count_events("release detached"), 1);
+  fill_blocks(*pool.allocate(kTotalBytes), 'N');
+  expect_safe_reuse(handoff);
 }
 
-TEST_F(MemoryRelease, LocalTimeoutIsNoProofForBorrowedMemory) {
+TEST_F(MemoryRelease, ResetByAFirewallExposesNoReusedMemory) {
   run_in_private_network([this] {
-    run_command("echo 1 > /proc/sys/net/ipv4/tcp_retries2");
     SocketHandoff handoff({.borrow_caller_memory = true});
-    handoff.send_to_paused_consumer(wrap_memory('A'));
-    std::this_thread::sleep_for(50ms);
-    drop_packets("meta l4proto tcp");
-    const std::string list_source_socket =
-        "ss -Htn state established sport = :" + std::to_string(handoff.source->get_address().port);
-    for (int poll_count = 0; !run_command(list_source_socket).empty(); ++poll_count) {
-      ASSERT_LT(poll_count, 200) << "the source's connection did not time out";
-      std::this_thread::sleep_for(100ms);
-    }
-    EXPECT_FALSE(handoff.wait_for_release(200ms));
+    ASSERT_TRUE(handoff.transfer_blocks(wrap_memory('A')));
+    handoff.send_to_paused_consumer(wrap_memory('B'));
+    const std::string port = std::to_string(handoff.source->get_address().port);
+    ASSERT_TRUE(wait_until([&] {
+      return run_command("ss -Htn dport = :" + port + " | awk '$1 != \"ESTAB\" || $2 < 10000'")
+          .empty();
+    }));
+    run_command("nft 'add rule inet test input tcp sport " + port + " reject with tcp reset'");
+    ASSERT_TRUE(handoff.wait_for_release());
+    run_command("nft flush chain inet test input");
+    expect_safe_reuse(handoff);
   });
 }
 
-TEST_F(MemoryRelease, UcxConnectThatGetsNoAnswerDoesNotBlockTheLoop) {
-  run_in_private_network([this] {
-    ::setenv("UCX_TLS", "tcp", 1);
-    SocketHandoff handoff({}, {.transport = Transport::kUcx});
-    handoff.start_load(wrap_memory('A'));
-    // A blocking connect would last 3 s with this setting.
-    run_command("echo 1 > /proc/sys/net/ipv4/tcp_syn_retries");
-    drop_packets("tcp flags syn");
-    const TimePoint start_time = std::chrono::steady_clock::now();
-    handoff.publish_offer();
-    EXPECT_TRUE(handoff.wait_for_load());
-    EXPECT_LT(std::chrono::steady_clock::now() - start_time, 2s);
-  });
+TEST_F(MemoryRelease, BorrowCallerMemoryDoesNotLendASharedMapping) {
+  void* const mapping =
+      ::mmap(nullptr, kTotalBytes, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | MAP_SHARED, -1, 0);
+  {
+    SocketHandoff handoff({.borrow_caller_memory = true});
+    ASSERT_TRUE(handoff.transfer_blocks(wrap_memory('A')));
+    handoff.send_to_paused_consumer(
+        {MutableBytes(static_cast<std::byte*>(mapping), kTotalBytes), kHandoffLayout.block_bytes});
+    EXPECT_TRUE(handoff.wait_for_release());
+    EXPECT_EQ(handoff.events.count_events("release copied"), 1);
+  }
+  ::munmap(mapping, kTotalBytes);
 }
 
 }  // namespace

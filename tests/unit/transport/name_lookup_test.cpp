@@ -23,6 +23,7 @@ constexpr char kListenerByte = 100;
 class DnsServer {
  public:
   DnsServer() {
+    pin_thread_to_test_cpu();
     const std::string path = testing::TempDir() + "resolv-" + std::to_string(::gettid());
     run_command("printf 'nameserver 127.0.0.1\\noptions timeout:2 attempts:1\\n' > " + path +
                 " && mount --bind " + path + " /etc/resolv.conf");
@@ -87,10 +88,16 @@ class NamedNetwork {
     runtime_->run_and_wait([this] { listener_.reset(); });
   }
 
+  /// Each poll counts as `kPollInterval`, so time in which the test's CPU is lost does not count.
   bool can_connect(const std::string& label, Duration timeout = kConnectTimeout) {
+    constexpr Duration kPollInterval = 10ms;
+    BlockingStream stream(*runtime_, {label + ".test", kPort});
     std::array<std::byte, 1> greeting{};
-    return BlockingStream(*runtime_, {label + ".test", kPort}).read(greeting, timeout).byte_count ==
-           1;
+    for (; timeout > Duration::zero(); timeout -= kPollInterval) {
+      const IoResult result = stream.read(greeting, kPollInterval);
+      if (result.byte_count == 1 || result.error) return result.byte_count == 1;
+    }
+    return false;
   }
 
   DnsServer dns;
@@ -99,7 +106,8 @@ class NamedNetwork {
  private:
   static constexpr std::uint16_t kPort = 7000;
 
-  std::unique_ptr<Runtime> runtime_ = start_event_loop({.on_event = events.create_sink()});
+  std::unique_ptr<Runtime> runtime_ =
+      start_event_loop(pin_to_test_cpu({.on_event = events.create_sink()}));
   std::unique_ptr<Listener> listener_;
 };
 
@@ -125,7 +133,11 @@ TEST(NameLookup, KnownAddressIsUsedWhileTheServerIsDown) {
       ASSERT_TRUE(network.can_connect("tracker")) << attempt;
       std::this_thread::sleep_for(100ms);
     }
-    EXPECT_EQ(network.events.count_events("lookup_failed using_cached_address"), 1);
+    const auto count_failures = [&] {
+      return network.events.count_events("lookup_failed using_cached_address");
+    };
+    EXPECT_TRUE(wait_until([&] { return count_failures() > 0; }));
+    EXPECT_EQ(count_failures(), 1);
   });
 }
 

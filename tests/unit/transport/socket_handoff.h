@@ -6,12 +6,14 @@
 
 #include "kvhandoff/loader.h"
 #include "kvhandoff/source.h"
+#include "unit/transport/single_cpu.h"
 #include "unit/transport/stream_test_support.h"
 
 namespace kvhandoff::transport {
 
 inline constexpr BlockLayout kHandoffLayout{.block_bytes = 64 << 10, .total_bytes = 1 << 20};
-inline constexpr auto kConsumerTimeout = std::chrono::milliseconds(300);
+/// A running consumer may be silent for 200 ms, and a pause of the source adds up to as much.
+inline constexpr auto kConsumerTimeout = std::chrono::milliseconds(800);
 
 /// Collects events from any thread, each as "name reason".
 class EventRecorder {
@@ -41,14 +43,17 @@ inline void fill_blocks(const BlockList& blocks, char value) {
 class SocketHandoff {
  public:
   explicit SocketHandoff(SourceOptions options = {}, const EventLoopOptions& loop_options = {})
-      : source_runtime_(start_event_loop(loop_options)),
-        loader_runtime_(start_event_loop(loop_options)) {
+      : source_runtime_(start_event_loop(pin_to_test_cpu(loop_options))),
+        loader_runtime_(start_event_loop(pin_to_test_cpu(loop_options))) {
     options.domain = {"host", "pod"};
     options.secret = kSecret;
     options.consumer_timeout = kConsumerTimeout;
+    options.progress_timeout = kTestTimeout;
     options.on_event = events.create_sink();
     source.emplace(*source_runtime_, options);
-    loader_.emplace(*loader_runtime_, LoaderOptions{.secret = kSecret});
+    loader_.emplace(*loader_runtime_, LoaderOptions{.secret = kSecret,
+                                                    .silence_timeout = kTestTimeout,
+                                                    .stall_timeout = kTestTimeout});
   }
   ~SocketHandoff() { resume_consumer(); }
 
@@ -65,7 +70,7 @@ class SocketHandoff {
     loader_->start_load(
         offer_->get_ticket(), BlockList(destination, kHandoffLayout.block_bytes), {},
         [promise](const LoadResult& result) { promise->set_value(result.fallback_reason); });
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    wait_for_round_trip();
   }
 
   void publish_offer() {
@@ -97,7 +102,7 @@ class SocketHandoff {
     if (resume_) std::exchange(resume_, std::nullopt)->set_value();
   }
   [[nodiscard]] std::optional<FallbackReason> wait_for_load() { return load_result_.get(); }
-  [[nodiscard]] bool wait_for_release(Duration timeout = std::chrono::seconds(3)) const {
+  [[nodiscard]] bool wait_for_release(Duration timeout = kTestTimeout) const {
     return release_.wait_for(timeout);
   }
   [[nodiscard]] std::size_t count_received_bytes(char value) const {
@@ -109,6 +114,16 @@ class SocketHandoff {
 
  private:
   static constexpr const char* kSecret = "the secret of this test";
+
+  /// Loads an unknown offer. The source answers after it has handled the loader's earlier messages.
+  void wait_for_round_trip() {
+    Ticket ticket = offer_->get_ticket();
+    ticket.stripes.front().capability = {};
+    const Signal refused;
+    loader_->start_load(ticket, BlockList(destination, kHandoffLayout.block_bytes), {},
+                        [signal = refused.make_task()](const LoadResult& /*result*/) { signal(); });
+    EXPECT_TRUE(refused.wait_for());
+  }
 
   std::unique_ptr<Runtime> source_runtime_;
   std::unique_ptr<Runtime> loader_runtime_;

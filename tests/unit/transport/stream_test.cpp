@@ -1,6 +1,5 @@
 // The contract of `Stream`, for each transport.
 #include <algorithm>
-#include <cstdlib>
 #include <thread>
 
 #include "library/transfer/pool_storage.h"
@@ -16,7 +15,6 @@ constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 struct TransportCase {
   const char* name;
   Transport transport;
-  const char* ucx_transports = "all";
 };
 
 void PrintTo(const TransportCase& transport_case, std::ostream* output) {
@@ -25,12 +23,7 @@ void PrintTo(const TransportCase& transport_case, std::ostream* output) {
 
 class StreamTest : public testing::TestWithParam<TransportCase> {
  protected:
-  static std::unique_ptr<Runtime> start_runtime() {
-    ::setenv("UCX_TLS", GetParam().ucx_transports, 1);
-    return start_event_loop({.transport = GetParam().transport});
-  }
-
-  std::unique_ptr<Runtime> server_runtime_ = start_runtime();
+  std::unique_ptr<Runtime> server_runtime_ = start_event_loop({.transport = GetParam().transport});
   std::unique_ptr<Runtime> client_runtime_ = start_event_loop({.transport = GetParam().transport});
   Connection connection_{*server_runtime_, *client_runtime_};
   BlockingStream& server_ = *connection_.server;
@@ -165,10 +158,7 @@ TEST_P(StreamTest, ResolvesHostNames) {
 
 INSTANTIATE_TEST_SUITE_P(Transports, StreamTest,
                          testing::Values(TransportCase{"tcp", Transport::kTcp},
-                                         TransportCase{"ucx_tcp", Transport::kUcx, "tcp"},
-                                         TransportCase{"ucx_posix", Transport::kUcx, "posix"},
-                                         TransportCase{"ucx_cma", Transport::kUcx, "tcp,cma"},
-                                         TransportCase{"ucx_all", Transport::kUcx}),
+                                         TransportCase{"ucx_shared_memory", Transport::kUcx}),
                          testing::PrintToStringParamName());
 
 /// Sends a pooled block, closes, gives the block to another request, and only then reads it.

@@ -6,6 +6,7 @@
 #include <array>
 #include <future>
 #include <optional>
+#include <thread>
 #include <vector>
 
 #include "kvhandoff/event_loop.h"
@@ -13,6 +14,16 @@
 namespace kvhandoff::transport {
 
 inline constexpr auto kTestTimeout = std::chrono::seconds(20);
+
+/// Returns whether `condition` became true within `kTestTimeout`.
+inline bool wait_until(const std::function<bool()>& condition) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kTestTimeout;
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return true;
+}
 
 /// A one-time signal whose task may outlive it.
 class Signal {

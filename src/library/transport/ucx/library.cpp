@@ -3,8 +3,11 @@
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <ucs/debug/log_def.h>
+#include <unistd.h>
 
 #include <array>
+#include <atomic>
+#include <csignal>
 #include <stdexcept>
 #include <string>
 #include <system_error>
@@ -14,36 +17,27 @@ namespace kvhandoff::transport::ucx {
 namespace {
 
 constexpr unsigned kMinMinorVersion = 13;
-/// From this version on, a transport ignores a setting that lacks its prefix. Earlier versions
-/// ignore one that has it.
-constexpr unsigned kFirstMinorVersionWithPrefixes = 17;
 
 struct Setting {
   const char* name;
   const char* value;
-  const char* transport_prefix = "";
 };
 
 constexpr auto kRequiredSettings = std::to_array<Setting>({
+    // System V shared memory only. UCX's network transports authenticate nobody: a client of its
+    // TCP port can write to any address of this process, whatever UCX_TCP_PUT_ENABLE says. With
+    // cross-memory attach, a peer reads by address after this side has closed. POSIX segments
+    // either outlive a killed process or have a name that is reused.
+    {"TLS", "sysv"},
     // No peer may write to this process, because a paused one would do so after a load has ended.
     {"RNDV_SCHEME", "get_zcopy"},
-    {"PUT_ENABLE", "n", "TCP_"},
-    // Every borrowed segment is read from the sender's memory, not pushed.
     {"RNDV_THRESH", "16K"},
     // Only the sender may request an endpoint's setup: see `Worker::connect_to_sender`.
     {"RESOLVE_REMOTE_EP_ID", "off"},
-    // The TCP transport connects with a blocking call otherwise.
-    {"CONN_NB", "y", "TCP_"},
-    // These let endpoints that report a peer's failure use shared memory and cross-memory attach.
-    // Each connection has its own queue, and the source holds borrowed blocks until it has proof.
+    // This lets endpoints that report a peer's failure use shared memory. Each connection has its
+    // own queue.
     {"MM_ERROR_HANDLING", "y"},
-    {"MEMORY_INVALIDATE", "y", "CMA_"},
-    // Otherwise a POSIX segment is named /proc/PID/fd/N. A peer that was paused connects to a
-    // destroyed worker's address, and would write to whatever has that descriptor number now.
-    {"USE_PROC_LINK", "n", "POSIX_"},
-    // One system call for each segment.
-    {"SCOPY_SEG_SIZE", "1M"},
-    // The default reserves 4 MiB for each shared-memory transport of each worker.
+    // The default reserves 4 MiB for each worker.
     {"MM_RX_BUFS_GROW", "80"},
 });
 
@@ -72,27 +66,50 @@ void load_symbol(void* handle, const char* name, Function& function) {
   }
 }
 
-Library load_library() {
+/// The constructor of libucs installs handlers for SIGHUP and the fault signals, and a stack for
+/// them. They belong to the program, so this restores them.
+void* open_library() {
+  std::array<struct sigaction, NSIG> actions{};
+  for (int number = 1; number < NSIG; ++number) ::sigaction(number, nullptr, &actions.at(number));
+  stack_t stack{};
+  ::sigaltstack(nullptr, &stack);
   void* const handle = ::dlopen("libucp.so.0", RTLD_NOW);
+  for (int number = 1; number < NSIG; ++number) {
+    struct sigaction action {};
+    if (::sigaction(number, nullptr, &action) == 0 &&
+        action.sa_handler != actions.at(number).sa_handler) {
+      ::sigaction(number, &actions.at(number), nullptr);
+    }
+  }
+  ::sigaltstack(&stack, nullptr);
+  return handle;
+}
+
+/// The process whose contexts exist, and their number. A forked child inherits UCX's state without
+/// the thread that serves it.
+std::atomic<pid_t> context_owner_pid = 0;
+std::atomic<int> context_count = 0;
+
+Library load_library() {
+  void* const handle = open_library();
   if (handle == nullptr) throw std::runtime_error(std::string("transport ucx: ") + ::dlerror());
   Library library{};
   decltype(&ucp_get_version) get_version = nullptr;
   load_symbol(handle, "ucp_get_version", get_version);
   unsigned major_version = 0;
+  unsigned minor_version = 0;
   unsigned release_number = 0;
-  get_version(&major_version, &library.minor_version, &release_number);
-  if (major_version != 1 || library.minor_version < kMinMinorVersion) {
+  get_version(&major_version, &minor_version, &release_number);
+  if (major_version != 1 || minor_version < kMinMinorVersion) {
     throw std::runtime_error(fmt::format("transport ucx: found UCX {}.{}, expected 1.{} or later",
-                                         major_version, library.minor_version, kMinMinorVersion));
+                                         major_version, minor_version, kMinMinorVersion));
   }
   load_symbol(handle, "ucp_cleanup", library.cleanup);
   load_symbol(handle, "ucp_config_modify", library.config_modify);
-  load_symbol(handle, "ucp_config_print", library.config_print);
   load_symbol(handle, "ucp_config_read", library.config_read);
   load_symbol(handle, "ucp_config_release", library.config_release);
   load_symbol(handle, "ucp_ep_close_nbx", library.ep_close_nbx);
   load_symbol(handle, "ucp_ep_create", library.ep_create);
-  load_symbol(handle, "ucp_ep_print_info", library.ep_print_info);
   load_symbol(handle, "ucp_init_version", library.init_version);
   load_symbol(handle, "ucp_request_check_status", library.request_check_status);
   load_symbol(handle, "ucp_request_free", library.request_free);
@@ -114,13 +131,6 @@ Library load_library() {
   return library;
 }
 
-bool allows_all_transports(const ucp_config_t* config) {
-  const std::string settings = capture_output([config](FILE* stream) {
-    get_library().config_print(config, stream, nullptr, UCS_CONFIG_PRINT_CONFIG);
-  });
-  return settings.find("UCX_TLS=all\n") != std::string::npos;
-}
-
 }  // namespace
 
 const Library& get_library() {
@@ -139,37 +149,30 @@ void run_without_warnings(const Task& task) {
   are_warnings_muted = false;
 }
 
-std::string capture_output(const std::function<void(FILE*)>& print) {
-  std::string text(4096, '\0');
-  if (FILE* const stream = ::fmemopen(text.data(), text.size(), "w")) {
-    print(stream);
-    std::fclose(stream);
-  }
-  return text;
-}
-
-std::shared_ptr<ucp_context> create_context(bool is_loopback) {
+std::shared_ptr<ucp_context> create_context() {
   const Library& library = get_library();
+  if (context_count > 0 && context_owner_pid != ::getpid()) {
+    throw std::runtime_error(
+        "transport ucx: this process was forked while its parent used UCX; fork before creating a "
+        "UCX node, or use transport tcp");
+  }
   ucp_config_t* config = nullptr;
   check_status(library.config_read(nullptr, nullptr, &config), "ucp_config_read");
   const std::shared_ptr<ucp_config_t> config_owner(config, library.config_release);
-  const bool uses_prefixes = library.minor_version >= kFirstMinorVersionWithPrefixes;
   for (const Setting& setting : kRequiredSettings) {
-    const std::string name =
-        std::string(uses_prefixes ? setting.transport_prefix : "") + setting.name;
-    check_status(library.config_modify(config, name.c_str(), setting.value), name.c_str());
+    check_status(library.config_modify(config, setting.name, setting.value), setting.name);
   }
-  // Named POSIX segments outlive a killed process. System V segments do not.
-  if (allows_all_transports(config)) {
-    check_status(library.config_modify(config, "TLS", "^posix"), "TLS");
-  }
-  if (is_loopback) check_status(library.config_modify(config, "NET_DEVICES", "lo"), "NET_DEVICES");
   const ucp_params_t parameters{.field_mask = UCP_PARAM_FIELD_FEATURES,
                                 .features = UCP_FEATURE_TAG | UCP_FEATURE_WAKEUP};
   ucp_context_h context = nullptr;
   check_status(library.init_version(UCP_API_MAJOR, UCP_API_MINOR, &parameters, config, &context),
                "ucp_init");
-  return {context, library.cleanup};
+  context_owner_pid = ::getpid();
+  ++context_count;
+  return {context, [](ucp_context_h created) {
+            get_library().cleanup(created);
+            --context_count;
+          }};
 }
 
 }  // namespace kvhandoff::transport::ucx

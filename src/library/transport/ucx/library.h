@@ -4,24 +4,19 @@
 
 #include <ucp/api/ucp.h>
 
-#include <cstdio>
 #include <memory>
-#include <string>
 
 #include "kvhandoff/types.h"
 
 namespace kvhandoff::transport::ucx {
 
 struct Library {
-  unsigned minor_version;
   decltype(&ucp_cleanup) cleanup;
   decltype(&ucp_config_modify) config_modify;
-  decltype(&ucp_config_print) config_print;
   decltype(&ucp_config_read) config_read;
   decltype(&ucp_config_release) config_release;
   decltype(&ucp_ep_close_nbx) ep_close_nbx;
   decltype(&ucp_ep_create) ep_create;
-  decltype(&ucp_ep_print_info) ep_print_info;
   decltype(&ucp_init_version) init_version;
   decltype(&ucp_request_check_status) request_check_status;
   decltype(&ucp_request_free) request_free;
@@ -48,11 +43,8 @@ void check_status(ucs_status_t status, const char* operation);
 /// Runs `task`, which must not throw, with the calling thread's UCX warnings discarded.
 void run_without_warnings(const Task& task);
 
-/// Creates a context from the UCX_* variables and the settings that buffer safety depends on. With
-/// `is_loopback`, UCX listens on no other network device.
-[[nodiscard]] std::shared_ptr<ucp_context> create_context(bool is_loopback);
-
-/// Returns the first 4 KiB that `print` writes. UCX reports some of its state only to a stream.
-[[nodiscard]] std::string capture_output(const std::function<void(FILE*)>& print);
+/// Creates a context from the UCX_* variables and the settings that buffer safety depends on. Its
+/// workers open no network port. Throws std::runtime_error in a child that inherited a context.
+[[nodiscard]] std::shared_ptr<ucp_context> create_context();
 
 }  // namespace kvhandoff::transport::ucx

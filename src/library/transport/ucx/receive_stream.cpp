@@ -8,7 +8,7 @@
 namespace kvhandoff::transport::ucx {
 namespace {
 
-/// Cross-memory attach needs one poll for each segment; the others copy 8 KiB in each.
+/// Each poll copies up to a few entries of 8 KiB.
 constexpr int kMaxPollsPerRead = 64;
 
 [[noreturn]] void throw_error(std::errc error) {
@@ -48,12 +48,6 @@ class ReceiveStream final : public Stream {
     if (notify_if_readable()) return;
     // Also while a segment is awaited, because only the socket tells that the peer is gone.
     if (unread_input_.size() < input_.size()) socket_->wait_readable(on_readable_.make_handler());
-    // Between records, the socket announces the next segment.
-    if (record_bytes_ == 0 && worker_->uses_cross_memory_attach()) {
-      worker_->disable_wakeups();
-    } else {
-      worker_->enable_wakeups();
-    }
   }
 
   void wait_writable(Task task) override {
@@ -65,7 +59,7 @@ class ReceiveStream final : public Stream {
     }
   }
 
-  [[nodiscard]] bool is_one_sided() const override { return true; }
+  [[nodiscard]] bool is_one_sided() const override { return false; }
 
  private:
   void send_greeting() {
@@ -91,9 +85,8 @@ class ReceiveStream final : public Stream {
           if (!connect_worker()) return;
           continue;
         }
-        const std::size_t size = record_kind_ == RecordKind::kInline
-                                     ? read_inline(buffer)
-                                     : read_segment(buffer, /*is_first=*/byte_count == 0);
+        const std::size_t size =
+            record_kind_ == RecordKind::kInline ? read_inline(buffer) : read_segment(buffer);
         if (size == 0) return;
         buffer = buffer.subspan(size);
         record_bytes_ -= size;
@@ -141,7 +134,6 @@ class ReceiveStream final : public Stream {
       case RecordKind::kInline:
         return SIZE_MAX;
       case RecordKind::kCopiedSegment:
-      case RecordKind::kBorrowedSegment:
         return is_worker_connected_ ? kMaxSegmentBytes : 0;
     }
     return 0;
@@ -150,7 +142,7 @@ class ReceiveStream final : public Stream {
   /// This side sends nothing, but only closing an endpoint of its own cancels a receive.
   bool connect_worker() {
     if (!require_input(record_bytes_)) return false;
-    // The port of a worker that has been destroyed may belong to another one by now.
+    // The address of a worker that has been destroyed may belong to another one by now.
     check_socket();
     worker_->connect_to_sender(
         {reinterpret_cast<const char*>(unread_input_.data()), record_bytes_});
@@ -164,15 +156,10 @@ class ReceiveStream final : public Stream {
     return move_bytes(unread_input_, buffer.first(std::min(buffer.size(), record_bytes_)));
   }
 
-  std::size_t read_segment(MutableBytes buffer, bool is_first) {
+  std::size_t read_segment(MutableBytes buffer) {
     if (unread_bounce_.empty()) {
       if (!worker_->has_segment() && !(worker_->poll() && worker_->has_segment())) {
         return check_socket();
-      }
-      if (record_kind_ == RecordKind::kBorrowedSegment && worker_->uses_cross_memory_attach()) {
-        if (buffer.size() >= record_bytes_) return receive_directly(buffer.first(record_bytes_));
-        // The caller's next buffer probably fits, once it has parsed what it has.
-        if (!is_first) return 0;
       }
       bounce_buffer_.resize(std::max(bounce_buffer_.size(), record_bytes_));
       const MutableBytes destination = MutableBytes(bounce_buffer_).first(record_bytes_);
@@ -181,16 +168,6 @@ class ReceiveStream final : public Stream {
     }
     if (!poll_until_received()) return check_socket();
     return move_bytes(unread_bounce_, buffer);
-  }
-
-  std::size_t receive_directly(MutableBytes destination) {
-    worker_->disable_wakeups();
-    worker_->start_receive(destination);
-    // If UCX waits for the peer after all, the failure destroys the worker before the read returns.
-    for (int attempt = 0; !poll_until_received(); ++attempt) {
-      if (attempt == kMaxPollsPerRead) throw_error(std::errc::operation_would_block);
-    }
-    return destination.size();
   }
 
   bool poll_until_received() {
@@ -235,7 +212,7 @@ class ReceiveStream final : public Stream {
 
   Runtime& runtime_;
   std::unique_ptr<Stream> socket_;
-  /// Receives the segments that complete after a read has returned.
+  /// Receives the segments, which may complete after a read has returned.
   std::vector<std::byte> bounce_buffer_;
   /// Declared after the socket and the bounce buffer, so that it is destroyed before them.
   std::optional<Worker> worker_;

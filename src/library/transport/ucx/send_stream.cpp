@@ -9,14 +9,9 @@ namespace kvhandoff::transport::ucx {
 namespace {
 
 constexpr std::size_t kMaxInlineBytes = std::size_t{64} << 10;
-/// Smaller buffers are packed into one segment, which costs less than a rendezvous for each.
-constexpr std::size_t kMinBorrowedBytes = std::size_t{32} << 10;
-constexpr std::size_t kMaxCopiedSegmentBytes = std::size_t{256} << 10;
 /// A shared-memory queue has 64 entries and frees them 32 at a time, so it always has room for the
 /// announcements of this many segments.
 constexpr std::size_t kMaxPendingSegments = 30;
-/// At that limit, the peer reads several small segments in this time, but not all of them.
-constexpr Duration kRefillDelay = std::chrono::microseconds(200);
 
 class SendStream final : public Stream {
  public:
@@ -29,7 +24,7 @@ class SendStream final : public Stream {
     if (!peer_address_) return {.error = greeting_error_};
     const IoResult result = socket_->read_some(buffers);
     if (result.error) {
-      // Shared memory would not notice for seconds. This also ends any remote access by RDMA.
+      // Shared memory would not notice for seconds.
       write_error_ = result.error;
       worker_.reset();
       notify_if_writable();
@@ -44,10 +39,8 @@ class SendStream final : public Stream {
       byte_count = append_inline(buffers);
     } else {
       try {
-        byte_count = send_segments(buffers, mode == WriteMode::kBorrowPayload);
-        update_wakeups();
+        byte_count = send_segments(buffers);
       } catch (const std::system_error& error) {
-        // Reads go on: only the end of the socket proves that the peer has stopped reading.
         write_error_ = error.code();
       }
     }
@@ -65,7 +58,7 @@ class SendStream final : public Stream {
     notify_if_writable();
   }
 
-  [[nodiscard]] bool is_one_sided() const override { return true; }
+  [[nodiscard]] bool is_one_sided() const override { return false; }
 
  private:
   void wait_for_greeting() {
@@ -121,39 +114,23 @@ class SendStream final : public Stream {
     return byte_count;
   }
 
-  std::size_t send_segments(std::span<const ConstBytes> buffers, bool may_borrow) {
+  std::size_t send_segments(std::span<const ConstBytes> buffers) {
     if (!worker_) connect_worker();
-    worker_->disable_wakeups();
     worker_->poll();
     std::size_t byte_count = 0;
     std::vector<std::byte> copy;
     for (ConstBytes buffer : buffers) {
       while (!buffer.empty()) {
         if (copy.empty() && !can_send_segment()) return byte_count;
-        std::size_t size = std::min(buffer.size(), kMaxSegmentBytes);
-        if (may_borrow && copy.empty() && size >= kMinBorrowedBytes) {
-          worker_->send_borrowed(buffer.first(size));
-          append_record_header(RecordKind::kBorrowedSegment, size, output_);
-        } else {
-          size = std::min(size, kMaxCopiedSegmentBytes - copy.size());
-          copy.insert(copy.end(), buffer.data(), buffer.data() + size);
-          if (copy.size() == kMaxCopiedSegmentBytes) send_copy(std::exchange(copy, {}));
-        }
+        const std::size_t size = std::min(buffer.size(), kMaxSegmentBytes - copy.size());
+        copy.insert(copy.end(), buffer.data(), buffer.data() + size);
+        if (copy.size() == kMaxSegmentBytes) send_copy(std::exchange(copy, {}));
         buffer = buffer.subspan(size);
         byte_count += size;
       }
     }
     if (!copy.empty()) send_copy(std::move(copy));
     return byte_count;
-  }
-
-  /// The peer reads borrowed segments without help, so a wake-up for each would be wasted.
-  void update_wakeups() {
-    if (worker_->has_pending_copy() || !worker_->uses_cross_memory_attach()) {
-      worker_->enable_wakeups();
-    } else if (!can_send_segment()) {
-      worker_->enable_wakeups(kRefillDelay);
-    }
   }
 
   void send_copy(std::vector<std::byte> segment) {
@@ -172,15 +149,10 @@ class SendStream final : public Stream {
   }
 
   void flush_after_write(WriteMode mode) {
-    if (write_error_ || output_.size() >= kMaxInlineBytes) return flush_output();
-    if (mode == WriteMode::kMessageBeforePayload) return;
-    if (mode != WriteMode::kBorrowPayload || !worker_->uses_cross_memory_attach()) {
-      return flush_output();
+    if (write_error_ || output_.size() >= kMaxInlineBytes ||
+        mode != WriteMode::kMessageBeforePayload) {
+      flush_output();
     }
-    // The records of all the chunks of this turn share one packet and one wake-up of the peer.
-    if (on_flush_.is_pending()) return;
-    on_flush_.set([this] { flush_output_and_notify(); });
-    environment_.runtime.post(on_flush_.make_handler());
   }
 
   void flush_output_and_notify() {
@@ -218,7 +190,6 @@ class SendStream final : public Stream {
   std::string output_;
   bool is_socket_full_ = false;
   std::error_code write_error_;
-  TaskSlot on_flush_;
   TaskSlot on_readable_;
   TaskSlot on_writable_;
 };

@@ -5,8 +5,8 @@
 //   accepting side -> connecting side:  records, which order inline bytes and segments; a
 //                                       kWorkerAddress record precedes the first segment
 //
-// The connecting side destroys its worker before it closes the socket, so the end of the socket
-// proves that it reads no more borrowed memory. See journal/ucx-transport.md.
+// Every segment is a copy, because nothing would prove that a peer has stopped reading by address.
+// See journal/ucx-transport.md.
 #pragma once
 
 #include <boost/endian/buffers.hpp>
@@ -18,7 +18,7 @@
 namespace kvhandoff::transport::ucx {
 
 inline constexpr std::size_t kMaxWorkerAddressBytes = std::size_t{16} << 10;
-inline constexpr std::size_t kMaxSegmentBytes = std::size_t{1} << 20;
+inline constexpr std::size_t kMaxSegmentBytes = std::size_t{256} << 10;
 
 /// The values are too large for a frame's size, so a peer that uses plain TCP rejects them.
 enum class RecordKind : std::uint32_t {
@@ -26,7 +26,6 @@ enum class RecordKind : std::uint32_t {
   kWorkerAddress = 0x5543'5800,
   kInline,
   kCopiedSegment,
-  kBorrowedSegment,
 };
 
 struct RecordHeader {

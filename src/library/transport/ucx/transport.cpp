@@ -1,5 +1,9 @@
 #include "library/transport/ucx/transport.h"
 
+#include <fmt/format.h>
+
+#include <stdexcept>
+
 #include "library/transport/ucx/streams.h"
 
 namespace kvhandoff::transport::ucx {
@@ -11,30 +15,33 @@ class UcxTransport final : public Transport {
       : runtime_(runtime), tcp_context_(tcp_context) {}
 
   [[nodiscard]] std::unique_ptr<Stream> connect(const Address& address) override {
-    return create_receive_stream(get_environment(address), connect_tcp(tcp_context_, address));
+    return create_receive_stream(get_environment(), connect_tcp(tcp_context_, address));
   }
 
   [[nodiscard]] std::unique_ptr<Listener> listen(const Address& address,
                                                  AcceptHandler on_accept) override {
+    if (!address.is_loopback()) {
+      throw std::invalid_argument(fmt::format(
+          "transport ucx cannot listen on {}: the secret cannot guard UCX's network ports, so it "
+          "works only on one host; use a loopback address or transport tcp",
+          address.to_string()));
+    }
     return listen_tcp(tcp_context_, address,
-                      [environment = get_environment(address),
+                      [environment = get_environment(),
                        on_accept = std::move(on_accept)](std::unique_ptr<Stream> socket) {
                         on_accept(create_send_stream(environment, std::move(socket)));
                       });
   }
 
  private:
-  [[nodiscard]] WorkerEnvironment get_environment(const Address& address) const {
-    const bool is_loopback = address.is_loopback();
-    return {runtime_, tcp_context_.io_context, is_loopback ? loopback_context_ : network_context_,
-            is_loopback};
+  [[nodiscard]] WorkerEnvironment get_environment() const {
+    return {runtime_, tcp_context_.io_context, context_};
   }
 
   Runtime& runtime_;
   TcpContext& tcp_context_;
-  /// Both exist from the start, because creating one would block the loop.
-  std::shared_ptr<ucp_context> network_context_ = create_context(/*is_loopback=*/false);
-  std::shared_ptr<ucp_context> loopback_context_ = create_context(/*is_loopback=*/true);
+  /// It exists from the start, because creating it would block the loop.
+  std::shared_ptr<ucp_context> context_ = create_context();
 };
 
 }  // namespace

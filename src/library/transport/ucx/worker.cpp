@@ -4,9 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/endian/conversion.hpp>
-#include <cstdio>
 #include <deque>
-#include <optional>
 
 #include "library/transport/task_slot.h"
 
@@ -68,19 +66,11 @@ std::shared_ptr<ucp_worker> create_worker(ucp_context_h context) {
           }};
 }
 
-/// UCX 1.13 reports an endpoint's transports only as text.
-bool has_cma_lane(ucp_ep_h endpoint) {
-  const std::string description =
-      capture_output([endpoint](FILE* stream) { get_library().ep_print_info(endpoint, stream); });
-  return description.find(":cma/") != std::string::npos;
-}
-
 }  // namespace
 
 struct Worker::State {
   const Library& library = get_library();
   std::shared_ptr<ucp_context> context;
-  bool is_loopback;
   Task on_progress;
   /// Declared before the worker, so that the copies outlive it.
   std::deque<PendingSend> sends;
@@ -91,27 +81,22 @@ struct Worker::State {
   std::shared_ptr<ucp_worker> worker = create_worker(context.get());
   ucp_ep_h endpoint = nullptr;
   /// Tags count up from a random value that the receiver puts in its address. A peer that was
-  /// paused may connect to a port that has since passed to another worker, where its tags match
-  /// nothing.
+  /// paused may reach another worker at a reused address, where its tags match nothing.
   ucp_tag_t receive_tag = 0;
   ucp_tag_t send_tag = 0;
   ucp_tag_message_h announced_segment = nullptr;
   std::size_t announced_bytes = 0;
   Request receive;
-  bool has_transferred_segment = false;
-  std::optional<bool> has_cma_lane;
 
   Descriptor event_descriptor;
   TaskSlot on_event;
   std::unique_ptr<Timer> progress_timer;
-  bool are_wakeups_enabled = true;
   bool is_progress_due = false;
   Duration retry_delay = kMinRetryDelay;
 };
 
 Worker::Worker(const WorkerEnvironment& environment, Task on_progress)
     : state_(new State{.context = environment.context,
-                       .is_loopback = environment.is_loopback,
                        .on_progress = std::move(on_progress),
                        .event_descriptor = Descriptor(environment.io_context),
                        .progress_timer = environment.runtime.create_timer()}) {
@@ -188,28 +173,6 @@ void Worker::create_endpoint(const std::string& peer_address) {
                "ucp_ep_create");
 }
 
-bool Worker::uses_cross_memory_attach() {
-  // With other network devices, UCX may split a segment between that lane and RDMA.
-  if (!state_->is_loopback || !state_->has_transferred_segment) return false;
-  if (!state_->has_cma_lane) state_->has_cma_lane = has_cma_lane(state_->endpoint);
-  return *state_->has_cma_lane;
-}
-
-void Worker::disable_wakeups() {
-  state_->are_wakeups_enabled = false;
-}
-
-void Worker::enable_wakeups(Duration delay) {
-  if (!std::exchange(state_->are_wakeups_enabled, true)) schedule_progress(delay);
-}
-
-void Worker::send_borrowed(ConstBytes segment) {
-  state_->queued_sends.push_back(
-      {.vector = {const_cast<std::byte*>(segment.data()), segment.size()}});
-  start_queued_sends();
-  schedule_progress();
-}
-
 void Worker::send_copy(std::vector<std::byte> segment) {
   const ucp_dt_iov_t vector{segment.data(), segment.size()};
   state_->queued_sends.push_back({.copy = std::move(segment), .vector = vector});
@@ -229,13 +192,10 @@ void Worker::start_queued_sends() {
     PendingSend& send = state.sends.emplace_back(std::move(state.queued_sends.front()));
     state.queued_sends.pop_front();
     // UCX gives the peer the address of a contiguous buffer, but not that of a vector.
-    const bool is_copy = !send.copy.empty();
-    const ucp_request_param_t parameters{
-        .op_attr_mask = UCP_OP_ATTR_FIELD_DATATYPE,
-        .datatype = is_copy ? ucp_dt_make_iov() : ucp_dt_make_contig(1)};
-    send.request = Request(state.library.tag_send_sync_nbx(
-                               state.endpoint, is_copy ? &send.vector : send.vector.buffer,
-                               is_copy ? 1 : send.vector.length, state.send_tag++, &parameters),
+    const ucp_request_param_t parameters{.op_attr_mask = UCP_OP_ATTR_FIELD_DATATYPE,
+                                         .datatype = ucp_dt_make_iov()};
+    send.request = Request(state.library.tag_send_sync_nbx(state.endpoint, &send.vector, 1,
+                                                           state.send_tag++, &parameters),
                            "ucp_tag_send_sync_nbx");
   }
   schedule_progress();
@@ -246,13 +206,8 @@ std::size_t Worker::count_pending_sends() {
   std::deque<PendingSend>& sends = state_->sends;
   while (!sends.empty() && !sends.front().request.is_pending()) {
     sends.pop_front();
-    state_->has_transferred_segment = true;
   }
   return sends.size() + state_->queued_sends.size();
-}
-
-bool Worker::has_pending_copy() const {
-  return std::ranges::any_of(state_->sends, [](const auto& send) { return !send.copy.empty(); });
 }
 
 bool Worker::has_segment() {
@@ -279,9 +234,7 @@ void Worker::start_receive(MutableBytes destination) {
 }
 
 bool Worker::is_receiving() {
-  if (state_->receive.is_pending()) return true;
-  state_->has_transferred_segment = true;
-  return false;
+  return state_->receive.is_pending();
 }
 
 bool Worker::poll() {
@@ -290,7 +243,7 @@ bool Worker::poll() {
 }
 
 void Worker::schedule_progress(Duration delay) {
-  if (state_->is_progress_due || !state_->are_wakeups_enabled) return;
+  if (state_->is_progress_due) return;
   state_->is_progress_due = delay == Duration::zero();
   state_->progress_timer->start(delay, [this] {
     state_->is_progress_due = false;

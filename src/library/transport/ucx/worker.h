@@ -15,7 +15,6 @@ struct WorkerEnvironment {
   Runtime& runtime;
   boost::asio::io_context& io_context;
   std::shared_ptr<ucp_context> context;
-  bool is_loopback;
 };
 
 /// The UCX worker of one connection, driven by the event loop. Connections share no worker, because
@@ -38,21 +37,11 @@ class Worker {
   void connect_to_sender(const std::string& peer_address);
   /// Segments may be sent at once. They are queued until the connection is made.
   void connect_to_receiver(const std::string& peer_address);
-  /// Whether a borrowed segment is received by a system call, which the peer cannot delay.
-  /// False until the first segment has been transferred, which completes the endpoint's setup.
-  [[nodiscard]] bool uses_cross_memory_attach();
-  /// While they are off, operations advance only in `poll`, and the peer sends no signals.
-  void disable_wakeups();
-  /// If they were off, the first one comes after `delay`.
-  void enable_wakeups(Duration delay = {});
 
-  /// Sends the next segment, which the peer may read by address until it has received it.
-  void send_borrowed(ConstBytes segment);
   /// Sends the next segment in messages, so that the peer never reads it by address.
   void send_copy(std::vector<std::byte> segment);
   /// The number of segments that the peer has not received yet.
   [[nodiscard]] std::size_t count_pending_sends();
-  [[nodiscard]] bool has_pending_copy() const;
 
   /// Whether the next segment has been announced, without polling.
   [[nodiscard]] bool has_segment();

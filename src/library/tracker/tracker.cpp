@@ -20,6 +20,7 @@
 #include "library/tracker/port_check.h"
 #include "library/tracker/prober.h"
 #include "library/tracker/watcher_table.h"
+#include "library/transfer/validation.h"
 
 namespace kvhandoff {
 namespace {
@@ -33,6 +34,10 @@ TrackerOptions validate_options(TrackerOptions options) {
         "heartbeat_timeout is {} ms and probe_timeout is {} ms, expected at least {} ms",
         net::to_milliseconds(options.heartbeat_timeout),
         net::to_milliseconds(options.probe_timeout), net::to_milliseconds(kMinTimeout)));
+  }
+  for (Duration* duration :
+       {&options.heartbeat_timeout, &options.probe_timeout, &options.idle_probe_interval}) {
+    *duration = transfer::clamp_duration(*duration);
   }
   return options;
 }

@@ -244,6 +244,7 @@ void Attempt::handle_decode_arrival(const proto::Report::Arrived& arrived) {
 void Attempt::handle_handoff_end(const proto::Report::HandoffEnded& ended) {
   const FallbackCause cause = agent::decode_cause(ended.cause());
   const bool is_current = ended.attempt() == handoff_->number;
+  if (is_current && is_source_failure(cause)) record_link_failure();
   if (ended.is_local()) {
     if (is_current && is_source_failure(cause)) handoff_->dispatch.record_result(Outcome::kError);
     drop_handoff(cause);
@@ -272,6 +273,11 @@ void Attempt::record_delivery() {
   context_.delivery_cost.add_sample(
       now, static_cast<double>(request_.placement.demand.token_count),
       std::min(now - std::max(progress.get_compute_end(), assignment_time_), max_time));
+}
+
+void Attempt::record_link_failure() const {
+  context_.failed_links.record_failure(get_time(), handoff_->domain.pod,
+                                       decode_->get_instance().get_id());
 }
 
 bool Attempt::has_slow_device() const {
@@ -324,6 +330,7 @@ void Attempt::rescue_if_slow() {
   const Outcome device_outcome = has_slow_device() ? Outcome::kSlowDevice : Outcome::kInconclusive;
   const bool is_device_cause = 2 * handoff_->progress.get_device_delay() > forecast.lost_time;
   handoff_->dispatch.record_result(is_device_cause ? device_outcome : Outcome::kError);
+  if (!is_device_cause && is_assigned_) record_link_failure();
   switch_source(FallbackReason::kSlow, choice);
 }
 
@@ -374,8 +381,10 @@ void Attempt::send_assignment() {
   is_assigned_ = true;
   assignment_time_ = now;
   proto::Assignment& assignment = decode_->add_assignment();
-  assignment.set_first_token_timeout_us(
-      to_microseconds(request_.first_token_deadline - decode_arrival_time_));
+  // A handoff may still be in time. Without a deadline, its fallback delays no other request.
+  assignment.set_first_token_timeout_us(to_microseconds(
+      request_.is_late && handoff_ ? Duration::max()
+                                   : request_.first_token_deadline - decode_arrival_time_));
   if (fallback_) *assignment.mutable_fallback() = *fallback_;
   if (!handoff_) {
     const policy::Choice local = get_local_choice();

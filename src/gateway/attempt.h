@@ -26,6 +26,8 @@ class Attempt {
     /// A prefill instance may refuse the request if it would wait longer.
     Duration max_wait{};
     TimePoint first_token_deadline{};
+    /// The request is accepted, and no decode instance could reserve time for its fallback.
+    bool is_late = false;
     /// The prefix hit of the prefill instance whose state was delivered.
     std::size_t prefill_cached_tokens = 0;
     /// Set if another router calls the decode instance. It ends the attempt, with the prefill
@@ -84,6 +86,7 @@ class Attempt {
   void handle_decode_arrival(const proto::Report::Arrived& arrived);
   void handle_handoff_end(const proto::Report::HandoffEnded& ended);
   void record_delivery();
+  void record_link_failure() const;
   /// Whether the device of the prefill instance is much slower than a typical one at present.
   [[nodiscard]] bool has_slow_device() const;
 

@@ -89,12 +89,19 @@ void ClientRequest::enter_state(State state) {
                    (state == State::kDispatched || state == State::kRunning));
 }
 
-void ClientRequest::check_admission(const std::optional<Route>& route) {
+void ClientRequest::check_admission(std::optional<Route> route) {
   if (!route) return refuse_without_route();
   policy::AdmissionController& admission = context_.admission;
-  const Duration wait = context_.estimate_hold_time(arrival_time_) +
-                        route->prefill.value_or(route->decode).published_wait;
+  const Duration hold_time = context_.estimate_hold_time(arrival_time_);
+  Duration wait = hold_time + route->prefill.value_or(route->decode).published_wait;
   shared_.max_wait = admission.update_wait_limit(arrival_time_, wait);
+  // A prefix hit can outweigh a queue that is too long, while other instances are idle.
+  if (wait > shared_.max_wait && route->prefill && route->prefill->cached_share > 0) {
+    placement_.max_prefill_wait = shared_.max_wait - hold_time;
+    route = select_route();
+    if (!route) return refuse_without_route();
+    wait = hold_time + route->prefill.value_or(route->decode).published_wait;
+  }
   if (wait > shared_.max_wait || arrival_time_ + wait > deadline_) return refuse_request(wait);
   if (context_.held_requests.empty() && context_.try_start_request()) {
     return start_attempt(*route);
@@ -213,6 +220,7 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   if (!handle_output_status(filter_.record_report(arrived.generation_report()))) return;
   // The second margin is for the way back from the engine, and for a step that is running.
   shared_.first_token_deadline = deadline_ - 2 * timeouts::kDeliveryMargin;
+  shared_.is_late = is_late_;
   if (timeout_ && !is_late_) shared_.first_token_deadline -= from_microseconds(arrived.decode_us());
   attempt_->handle_decode_report(report);
 }
@@ -237,6 +245,8 @@ void ClientRequest::handle_decode_refusal(Duration retry_delay) {
   }
   if (!is_accepted_) return refuse_request(retry_delay);
   is_late_ = true;
+  // A host that it has left may have been slow only briefly, and no other path is in time.
+  placement_.excluded_hosts.clear();
   restart_request();
 }
 

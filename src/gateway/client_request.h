@@ -46,7 +46,7 @@ class ClientRequest final : public http::PendingResponse {
   /// Keeps `Context::overdue_count` and `Context::overdue_prefill_count`.
   void set_overdue(bool is_overdue, bool has_overdue_prefill = false);
   [[nodiscard]] Duration get_max_hold_time() const { return (deadline_ - arrival_time_) / 2; }
-  void check_admission(const std::optional<Route>& route);
+  void check_admission(std::optional<Route> route);
   [[nodiscard]] std::optional<Route> select_route();
   void start_attempt(const Route& route);
   void send_to_decode(const policy::Choice& choice);

@@ -4,6 +4,7 @@
 #include <memory_resource>
 
 #include "agent/timeouts.h"
+#include "gateway/failed_links.h"
 #include "gateway/instance_pool.h"
 #include "gateway/link_jitter.h"
 #include "kvhandoff/policy/admission_controller.h"
@@ -62,6 +63,7 @@ struct Context {
   policy::AdmissionController admission{{options.max_queue_wait, options.silence_timeout / 4}};
   policy::RescuePolicy rescue_policy{handoff_tolerance};
   LinkJitter link_jitter{};
+  FailedLinks failed_links{};
   /// The time from the end of remote prefill to the first token. Its unit is a prompt token.
   policy::CostEstimator delivery_cost{{.horizon = timeouts::kSustainedSpeedHorizon}};
 

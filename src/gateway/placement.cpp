@@ -14,6 +14,7 @@ constexpr int kMaxSuffixSteps = 4;
 std::optional<policy::Choice> Placement::select_prefill(const http::Request* router_request) const {
   policy::Demand prefill_demand = demand;
   prefill_demand.keeps_order = keeps_order();
+  if (!demand.is_urgent) prefill_demand.max_wait = max_prefill_wait;
   prefill_demand.accepts = [&](policy::InstanceId instance_id) {
     const Instance& instance = context_.prefill_pool.get_instance(instance_id);
     const std::string& own_fingerprint = instance.get_hello().fingerprint();
@@ -41,11 +42,20 @@ std::optional<policy::Choice> Placement::select_preferred_prefill(
 
 std::optional<policy::Choice> Placement::select_decode(const Instance* prefill,
                                                        bool accepts_full) const {
-  std::span<const policy::InstanceId> avoided_ids = avoided_decode_ids_;
+  const TimePoint now = context_.runtime.get_time();
+  std::vector<policy::InstanceId> avoided_ids;
+  if (prefill != nullptr) {
+    avoided_ids = context_.failed_links.find_decode_ids(now, prefill->get_listing().domain.pod);
+  }
+  avoided_ids.insert(avoided_ids.end(), avoided_decode_ids_.begin(), avoided_decode_ids_.end());
   policy::Demand decode_demand = create_decode_demand(prefill);
   decode_demand.accepts = [&](policy::InstanceId instance_id) {
     const Instance& instance = context_.decode_pool.get_instance(instance_id);
     const std::string& own_fingerprint = instance.get_hello().fingerprint();
+    // A draining instance exits at its timeout, so a refusal is better than a new stream on it.
+    if (instance.get_load().is_draining() && !demand.is_urgent && has_available_decode()) {
+      return false;
+    }
     return has_model(instance) && (accepts_full || !instance.get_load().is_full()) &&
            std::ranges::count(excluded_decode_ids, instance_id) == 0 &&
            std::ranges::count(avoided_ids, instance_id) == 0 &&
@@ -53,7 +63,6 @@ std::optional<policy::Choice> Placement::select_decode(const Instance* prefill,
            (prefill == nullptr || own_fingerprint == prefill->get_hello().fingerprint());
   };
   InstancePool& pool = context_.decode_pool;
-  const TimePoint now = context_.runtime.get_time();
   const std::optional<policy::Choice> choice =
       pool.get_selector().select_instance(now, decode_demand);
   if (std::exchange(avoided_ids, {}).empty() ||
@@ -75,6 +84,13 @@ void Placement::avoid_deployment(const Instance& failed) {
   for (const Instance* sibling : context_.decode_pool.find_instances(is_sibling)) {
     avoided_decode_ids_.push_back(sibling->get_id());
   }
+}
+
+bool Placement::has_available_decode() const {
+  const auto is_available = [&](const Instance& instance) {
+    return instance.get_availability() == policy::Availability::kAvailable && has_model(instance);
+  };
+  return !context_.decode_pool.find_instances(is_available).empty();
 }
 
 // Any other name is a base model, or one that the engine resolves or rejects.

@@ -38,6 +38,8 @@ class Placement {
 
   /// Its `token_count` is an estimate until an agent has reported it.
   policy::Demand demand;
+  /// `policy::Demand::max_wait` for its prefill instance, until the request is urgent.
+  Duration max_prefill_wait = Duration::max();
   /// If set, both instances must have it.
   std::optional<std::string> fingerprint;
   std::vector<std::string> excluded_hosts;
@@ -46,6 +48,8 @@ class Placement {
 
  private:
   [[nodiscard]] bool has_model(const Instance& instance) const;
+  /// Whether a decode instance could take the request, now or once it has room.
+  [[nodiscard]] bool has_available_decode() const;
 
   Context& context_;
   const std::string& model_;

@@ -102,7 +102,9 @@ std::optional<Choice> InstanceSelector::select_instance(TimePoint now, const Dem
     const InstanceInfo& info = instance.info;
     if (info.availability == Availability::kUnavailable) return false;
     const Choice choice = create_choice(now, demand, instance);
-    std::tuple rank(info.availability == Availability::kLastResort, false, !choice.has_room,
+    const bool is_full = role_ == InstanceRole::kPrefill ? choice.published_wait > demand.max_wait
+                                                         : !choice.has_room;
+    std::tuple rank(info.availability == Availability::kLastResort, false, is_full,
                     compute_cost(now, demand, instance, choice, preference_index,
                                  is_first_sample ? 0 : mean_stream_count_ - kMaxStreamDeficit));
     // The other checks miss the cache, and cannot make the instance the best one.

@@ -68,16 +68,24 @@ Duration ReservationSchedule::apply_slowdown(Duration prefill_time) const {
 }
 
 bool ReservationSchedule::can_reserve(TimePoint now, const Reservation& candidate) const {
+  std::set<ReservationId> delayed_ids;
+  return check_deadlines(now, candidate, delayed_ids);
+}
+
+bool ReservationSchedule::check_deadlines(TimePoint now, const Reservation& candidate,
+                                          std::set<ReservationId>& delayed_ids) const {
   // No loss ends later than this, so a burst of requests with slack needs no pass for each.
   const TimePoint max_end = std::max({now, max_handoff_end_, candidate.expected_end}) +
                             apply_slowdown(total_prefill_time_ + candidate.prefill_time);
   if (max_end + options_.detection_time < candidate.deadline) return true;
-  return survives_loss(now, candidate, /*loses_all_hosts=*/false) &&
-         (are_hosts_independent(now) || survives_loss(now, candidate, /*loses_all_hosts=*/true));
+  return survives_loss(now, candidate, /*loses_all_hosts=*/false, delayed_ids) &&
+         (are_hosts_independent(now) ||
+          survives_loss(now, candidate, /*loses_all_hosts=*/true, delayed_ids));
 }
 
 bool ReservationSchedule::survives_loss(TimePoint now, const Reservation& candidate,
-                                        bool loses_all_hosts) const {
+                                        bool loses_all_hosts,
+                                        std::set<ReservationId>& delayed_ids) const {
   // A handoff delays only the local prefill and the handoffs of its own host.
   const bool skips_other_hosts = !loses_all_hosts && !candidate.host.empty();
   Pass pass(now, loses_all_hosts || skips_other_hosts);
@@ -108,7 +116,13 @@ bool ReservationSchedule::survives_loss(TimePoint now, const Reservation& candid
   // request whose estimate has risen would lock out all short ones.
   const Duration delay = pass.get_end(nullptr) - now;
   return std::all_of(entry, entries_.end(), [&](const auto& later_entry) {
-    return meets_deadline(later_entry.second) || delay <= (later_entry.second.deadline - now) / 100;
+    if (meets_deadline(later_entry.second)) return true;
+    const auto [deadline, id] = later_entry.first;
+    delayed_ids.insert(id);
+    const auto earlier = exempt_delays_.find(id);
+    const Duration total_delay = apply_slowdown(candidate.prefill_time) +
+                                 (earlier != exempt_delays_.end() ? earlier->second : Duration{});
+    return std::max(delay, total_delay) <= (deadline - now) / 100;
   });
 }
 
@@ -123,7 +137,13 @@ bool ReservationSchedule::try_reserve(TimePoint now, ReservationId id,
   if (entries_by_id_.contains(id)) {
     throw std::invalid_argument("reservation id " + std::to_string(id) + " is in use");
   }
-  if (!can_reserve(now, reservation)) return false;
+  std::set<ReservationId> delayed_ids;
+  if (!check_deadlines(now, reservation, delayed_ids)) return false;
+  // A handoff delays them only if it fails.
+  if (!reservation.host.empty()) delayed_ids.clear();
+  for (const ReservationId delayed_id : delayed_ids) {
+    exempt_delays_[delayed_id] += apply_slowdown(reservation.prefill_time);
+  }
   entries_by_id_[id] = entries_.emplace(std::pair(reservation.deadline, id), reservation).first;
   if (reservation.host.empty()) local_backlog_ += reservation.prefill_time;
   total_prefill_time_ += reservation.prefill_time;
@@ -159,6 +179,7 @@ void ReservationSchedule::set_prefill_time(ReservationId id, Duration prefill_ti
 void ReservationSchedule::release(ReservationId id) {
   if (!entries_by_id_.contains(id)) return;
   set_prefill_time(id, {});
+  exempt_delays_.erase(id);
   entries_.erase(entries_by_id_.extract(id).mapped());
   KVHANDOFF_ASSERT(!entries_.empty() || local_backlog_ == Duration::zero());
 }

@@ -61,6 +61,9 @@ struct Demand {
   std::function<bool(InstanceId)> accepts{};
   /// The request does not overtake longer ones.
   bool keeps_order = false;
+  /// For a prefill instance: the request is refused if its `published_wait` is longer. So any
+  /// instance within this limit is preferred, whatever the others have cached.
+  Duration max_wait = Duration::max();
 };
 
 struct Choice {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 
@@ -76,8 +77,8 @@ class ReservationSchedule {
   void record_handoff(TimePoint now, bool is_delivered);
 
   /// Whether `candidate` would meet its deadline, and every request that it would delay too. A
-  /// request does not count if `candidate` and the work before it take at most 1% of that request's
-  /// time.
+  /// request does not count if `candidate` takes at most 1% of that request's time, both with the
+  /// work before it and with all the local prefill that this exception has admitted so far.
   [[nodiscard]] bool can_reserve(TimePoint now, const Reservation& candidate) const;
   /// Whether the deadline of `candidate` leaves time for its handoff and then a fallback, on an
   /// otherwise idle device. If it does not, reserve local prefill instead.
@@ -105,8 +106,12 @@ class ReservationSchedule {
   using Entries = std::map<std::pair<TimePoint, ReservationId>, Reservation>;
 
   [[nodiscard]] Duration apply_slowdown(Duration prefill_time) const;
+  /// Both add to `delayed_ids` the requests for which `candidate` needs the 1% exception.
+  [[nodiscard]] bool check_deadlines(TimePoint now, const Reservation& candidate,
+                                     std::set<ReservationId>& delayed_ids) const;
   [[nodiscard]] bool survives_loss(TimePoint now, const Reservation& candidate,
-                                   bool loses_all_hosts) const;
+                                   bool loses_all_hosts,
+                                   std::set<ReservationId>& delayed_ids) const;
   [[nodiscard]] bool are_hosts_independent(TimePoint now) const;
 
   ReservationScheduleOptions options_;
@@ -116,6 +121,8 @@ class ReservationSchedule {
   std::optional<TimePoint> last_delivery_time_;
   Entries entries_;
   std::unordered_map<ReservationId, Entries::iterator> entries_by_id_;
+  /// The local prefill that the 1% exception has admitted ahead of each request.
+  std::unordered_map<ReservationId, Duration> exempt_delays_;
   Duration local_backlog_{};
   Duration total_prefill_time_{};
   /// An upper bound, which includes released reservations.

@@ -163,6 +163,12 @@ void PodHealthTable::record_heartbeat(TimePoint now, SessionId session_id,
   }
 }
 
+void PodHealthTable::set_refused(SessionId session_id, bool is_refused) {
+  const auto entry = sessions_.find(session_id);
+  if (entry == sessions_.end() || entry->second.pod == nullptr) return;
+  entry->second.pod->is_refused = is_refused;
+}
+
 void PodHealthTable::record_leave(TimePoint now, SessionId session_id) {
   const auto entry = sessions_.find(session_id);
   if (entry == sessions_.end() || entry->second.pod == nullptr) return;

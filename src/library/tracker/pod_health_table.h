@@ -69,6 +69,8 @@ class PodHealthTable {
   /// Throws std::invalid_argument if the incarnation is out of range.
   void record_heartbeat(TimePoint now, SessionId session_id,
                         const proto::ClientMessage::Heartbeat& heartbeat);
+  /// Whether the session's fingerprint is refused at present.
+  void set_refused(SessionId session_id, bool is_refused);
   void record_leave(TimePoint now, SessionId session_id);
   void record_disconnect(TimePoint now, SessionId session_id);
   void record_closed_port(TimePoint now, const RankProcess& process);

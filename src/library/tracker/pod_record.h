@@ -111,6 +111,9 @@ struct PodRecord {
   /// When a rank last stopped being responsive.
   TimePoint loss_time;
   ReadmissionBackOff back_off;
+  /// No router or consumer has its fingerprint. It serves nobody, and may be restarted in a loop,
+  /// so it shares no verdict with its host.
+  bool is_refused = false;
 
   [[nodiscard]] bool is_leased() const {
     return state == proto::PodReport::HEALTHY || state == proto::PodReport::DRAINING;

@@ -158,6 +158,7 @@ class Tracker::Impl {
     void handle_rank_message(TimePoint now, const proto::ClientMessage& message) {
       if (message.has_heartbeat()) {
         tracker_.table_.record_heartbeat(now, connection_id_, message.heartbeat());
+        tracker_.table_.set_refused(connection_id_, find_error().has_value());
       } else if (message.has_leave()) {
         tracker_.table_.record_leave(now, connection_id_);
       }

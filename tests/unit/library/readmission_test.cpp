@@ -72,5 +72,22 @@ TEST_F(HostReadmission, SharedVerdictsAreNoFlapsOfTheOtherPods) {
   }
 }
 
+TEST_F(HostReadmission, LossOfAPodWithARefusedFingerprintIsNoEvidenceAgainstItsHost) {
+  const FleetWatcher router(
+      world_.start_process("router"),
+      {.trackers = tracker_options_.trackers, .fingerprint = "model", .is_router = true});
+  Rank& healthy = start_rank({.domain = {"host/2", "pod/3"}, .fingerprint = "model"});
+  Rank& refused = start_rank({.domain = {"host/2", "pod/4"}, .fingerprint = "other model"});
+  world_.run_for(2s);
+  ASSERT_TRUE(healthy.source->is_registered());
+  ASSERT_FALSE(refused.source->is_registered());
+  refused.process.kill();
+  world_.run_for(3s);
+  EXPECT_EQ(router.get_verdict("pod/4"), Verdict::kDead);
+  for (const LoggedEvent& vote : events_.find_events("vote")) {
+    EXPECT_EQ(vote.event.domain.pod, "pod/4");
+  }
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

@@ -1,0 +1,16 @@
+# A shared prefix got 429 while other ranks were idle
+
+**Found by** an independent tester of the core cluster.
+
+**How it showed.** At 44% load, a quarter of the requests with a 20,000-token system prompt were refused. One rank did nearly all prefills.
+
+**Cause.** The rank with the cached prefix was chosen until its queue was twice the prefix's prefill time. Admission refused by that
+rank's queue at 1 s, so the queue never reached the length at which the prefix spreads.
+
+**Fix.** Before the gateway refuses a request for the queue of a rank with a prefix hit, it selects again among the ranks within the limit.
+
+**Test.** `HotPrefix.SpreadsBeforeItsQueueGetsARequestRefused`.
+
+**Cost.** More ranks compute the prefix. While all of them have a queue beyond the limit, requests are still refused.
+
+**What failed.** Passing the limit to the first selection had no effect, because the arrival itself lowers that limit.

@@ -19,7 +19,7 @@ def create_prompt(token_count, seed=0):
 
 
 class RunningClock:
-    """Measures seconds without this process's pauses, as the library's failure detectors do."""
+    """Measures seconds without this process's pauses, in which no engine can act."""
 
     def __init__(self):
         self._elapsed_time = 0

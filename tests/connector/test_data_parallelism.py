@@ -10,7 +10,7 @@ import torch
 
 import kvhandoff
 from agent_protocol import ControlConnection
-from handoffs import assert_transferred, create_prompt, run_for, run_until, run_until_empty
+from handoffs import assert_transferred, create_prompt, run_until, run_until_empty
 from kvhandoff.vllm import _ranks
 from kvhandoff.vllm._options import DataParallelRank, Options
 from synthetic_engine import Engine, create_config
@@ -140,9 +140,10 @@ def start_blocked_rank(deployments, **options):
 
 def test_long_dummy_step_is_no_stall_but_an_endless_one_is(deployments):
     engine = start_blocked_rank(deployments)
-    run_for(10 * PROGRESS_TIMEOUT)
-    assert not is_stalled(engine)
+    start_time = time.monotonic()
+    run_until(lambda: not is_stalled(engine))
     run_until(lambda: is_stalled(engine))
+    assert time.monotonic() - start_time > 10 * PROGRESS_TIMEOUT
 
 
 def test_hung_step_is_a_stall_although_dummy_steps_surround_it(deployments):

@@ -73,6 +73,7 @@ def test_long_step_between_two_parts_is_no_stall(gateway, prefill, decode):
     _, request = gateway.start_handoff(prefill, decode, PROMPT)
     run_steps(prefill, STEPS_PER_PART)
     run_until(lambda: get_received_share(request) == 0.5, decode)
+    prefill.run_step()  # Otherwise that wait would count as a part of the first long layer.
     prefill.layer_seconds = 0.8
     prefill.run_step()
     prefill.layer_seconds = 0

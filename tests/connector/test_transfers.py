@@ -1,5 +1,7 @@
 """Handoffs that succeed. The synthetic model checks every KV byte before it uses it."""
 
+import time
+
 import pytest
 from vllm.v1.request import RequestStatus
 
@@ -9,7 +11,6 @@ from handoffs import (
     assert_transferred,
     create_prompt,
     run_decode,
-    run_for,
     run_prefill,
     run_until,
     run_until_empty,
@@ -113,7 +114,9 @@ def test_ticket_outlives_claim_timeout_while_decode_has_no_blocks(start_engine):
     prompt = create_prompt(500)
     response = decode.submit_request(prompt, OUTPUT_TOKEN_COUNT, run_prefill(prefill, prompt))
     decode.layer_seconds = 0.02  # The blocker then needs 19 s.
-    run_for(3, prefill, decode)
+    decode.run_step()
+    end_time = time.monotonic() + 3
+    run_until(lambda: time.monotonic() > end_time, prefill, decode)
     decode.layer_seconds = 0
     assert response.request.status == RequestStatus.WAITING
     decode.abort_request(blocker)

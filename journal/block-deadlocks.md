@@ -18,6 +18,7 @@ differs between releases, and does nothing for the cycles.
 
 **Tests.** The first three of `tests/connector/test_bounded_waits.py` hang without the fix.
 With real engines behind the gateway, which now refuses most of such a burst, 0 of 4 accepted requests hung.
-With speculation, 0 of 5 did.
+With speculation, 0 of 5 did. Without the gateway, and with caches that hold one prompt, all of 16 finished, 15 of
+them by local prefill.
 
 **Cost.** Each deadlock stops an instance's queue for 1.5 s, and its prompts are computed twice.

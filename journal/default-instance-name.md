@@ -8,5 +8,6 @@ became `HOST-prefill-`, and the second instance served 0 of 12 requests.
 **Fix.** It has the whole id, as the manual says.
 
 **Test.** `test_engine_ids_with_a_common_prefix_give_distinct_names`.
+With real engines, the two instances served 6 and 5 of 12 requests.
 
 **Cost.** Default names are 28 characters longer.

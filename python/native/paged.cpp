@@ -153,6 +153,8 @@ void bind_receiver(py::module_& module) {
       .def("report_load", &Receiver::report_load, ReleaseGil())
       .def("cancel_load", &Receiver::cancel_load, ReleaseGil())
       .def("report_progress", &Receiver::report_progress)
+      .def("report_layer", &Receiver::report_layer)
+      .def("set_collector", &Receiver::set_collector, ReleaseGil())
       .def("finish_copy", &Receiver::finish_copy, ReleaseGil())
       .def("poll_loads", &Receiver::poll_loads, ReleaseGil());
 }

@@ -60,6 +60,10 @@ void DecodeAgent::decline_handoff(RequestId request_id) {
   runtime_.run_and_wait([&] { get_core(core_).decline_handoff(request_id); });
 }
 
+void DecodeAgent::record_layer() {
+  get_core(core_).run_or_post([this] { get_core(core_).record_layer(); });
+}
+
 void DecodeAgent::record_first_token(RequestId request_id) {
   get_core(core_).run_or_post([=, this] { get_core(core_).record_first_token(request_id); });
 }

@@ -77,6 +77,7 @@ class LoadCollector::Impl {
   };
 
   void handle_report(const proto::LoadReport& report) {
+    if (report.has_finished_layer()) return agent_.record_layer();
     // The agent's calls run inline, so none can reach a later load of the same request.
     const std::scoped_lock lock(mutex_);
     const auto entry = loads_.find(report.report_id());

@@ -43,6 +43,12 @@ void LoadReporter::send_status(ReportId report_id, std::size_t rank_index,
   send(report);
 }
 
+void LoadReporter::send_layer() {
+  proto::LoadReport report;
+  report.set_has_finished_layer(true);
+  send(report);
+}
+
 void LoadReporter::handle_frame(ConstBytes /*message*/, std::size_t /*payload_bytes*/) {
   reject("a load collector sends no messages");
 }

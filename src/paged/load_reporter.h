@@ -14,6 +14,7 @@ class LoadReporter final : net::Channel {
   LoadReporter(Runtime& runtime, const Address& collector_address, const std::string& secret);
 
   void send_status(ReportId report_id, std::size_t rank_index, const LoadStatus& status);
+  void send_layer();
   [[nodiscard]] bool is_closed() const { return is_closed_; }
 
  private:

@@ -18,6 +18,7 @@ constexpr std::chrono::hours kLoadTimeout(1);
 /// A loader updates `LoadProgress` at this interval.
 constexpr std::chrono::milliseconds kReportInterval(25);
 constexpr std::chrono::milliseconds kHoldCheckInterval(100);
+constexpr std::chrono::milliseconds kMinLayerReportInterval(100);
 
 bool has_replicas(const Layout& layout) {
   return std::ranges::any_of(layout.groups, [&](const Group& group) {
@@ -45,6 +46,7 @@ Receiver::~Receiver() {
     reporter_.reset();
     report_timer_.reset();
     hold_timer_.reset();
+    layer_timer_.reset();
   });
 }
 
@@ -85,6 +87,29 @@ void Receiver::open_load(agent::RequestId request_id, const Prompt& prompt,
 
 void Receiver::report_progress() {
   has_progress_ = true;
+}
+
+void Receiver::report_layer() {
+  report_progress();
+  if (!has_recent_layer_.exchange(true)) runtime_.post([this] { send_layer(); });
+}
+
+void Receiver::set_collector(const Address& collector_address) {
+  runtime_.run_and_wait([&] { collector_address_ = collector_address; });
+}
+
+void Receiver::send_layer() {
+  if (collector_address_.port != 0) get_reporter().send_layer();
+  if (!layer_timer_) layer_timer_ = runtime_.create_timer();
+  layer_timer_->start(kMinLayerReportInterval, [this] { has_recent_layer_ = false; });
+}
+
+LoadReporter& Receiver::get_reporter() {
+  if (!reporter_ || reporter_->is_closed()) {
+    reporter_ =
+        std::make_unique<LoadReporter>(runtime_, collector_address_, options_.loader.secret);
+  }
+  return *reporter_;
 }
 
 void Receiver::schedule_hold_check(Duration idle_time) {
@@ -285,12 +310,8 @@ void Receiver::report_outcome(agent::RequestId request_id) {
 void Receiver::send_reports() {
   for (auto& [request_id, load] : loads_) {
     if (!load.report_id) continue;
-    if (!reporter_ || reporter_->is_closed()) {
-      reporter_ =
-          std::make_unique<LoadReporter>(runtime_, collector_address_, options_.loader.secret);
-    }
     const LoadStatus status = get_status(request_id, load);
-    reporter_->send_status(*load.report_id, cache_.get_rank_index(), status);
+    get_reporter().send_status(*load.report_id, cache_.get_rank_index(), status);
     if (status.failure || status.is_done) load.report_id.reset();
     report_timer_->start(kReportInterval, [this] { send_reports(); });
   }

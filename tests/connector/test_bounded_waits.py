@@ -120,3 +120,13 @@ def test_each_layer_of_a_media_encoder_is_progress(start_engine, monkeypatch):
     for layer in (*model.vision.layers, *model.language.layers):
         layer(torch.zeros(1))
     assert len(reports) == 3
+
+
+def test_decode_step_of_unforeseen_length_that_finishes_layers_is_no_stall(decode):
+    response = decode.submit_request(create_prompt(10), 8)
+    run_until(lambda: len(response.token_ids) >= 3, decode)
+    decode.layer_seconds = 0.6
+    decode.run_step()
+    decode.layer_seconds = 0
+    run_until_empty(decode)
+    assert decode.sum_samples("events", "engine_stall", "") == 0

@@ -98,6 +98,8 @@ class DecodeAgent final : public Agent {
   bool finish_load(RequestId request_id, std::optional<FallbackReason> failure);
   /// The engine computes the prompt itself, whatever it is told. This answers an open `kLoad`.
   void decline_handoff(RequestId request_id);
+  /// The device has finished a layer, so a step of unforeseen length is no stall. Optional.
+  void record_layer();
   /// Call it before the token leaves the engine.
   void record_first_token(RequestId request_id);
   /// A step has given the running streams their next token.

@@ -65,8 +65,11 @@ class Receiver {
                    ReportId report_id);
   /// A load that was not started is removed at once, without a status. Ignores an unknown request.
   void cancel_load(agent::RequestId request_id, FallbackReason reason);
-  /// The engine has finished a layer or begun a step. It does not wait for the runtime's thread.
+  /// The engine has begun a step. It does not wait for the runtime's thread.
   void report_progress();
+  /// The same for a finished layer, of which the collector of `set_collector` learns too.
+  void report_layer();
+  void set_collector(const Address& collector_address);
   /// Answers one call of `on_staged`.
   void finish_copy(agent::RequestId request_id);
   /// The status of each started load. A load is removed when it is reported as done.
@@ -124,6 +127,8 @@ class Receiver {
   /// Tells the collector now if the load has failed or is done.
   void report_outcome(agent::RequestId request_id);
   void send_reports();
+  void send_layer();
+  [[nodiscard]] LoadReporter& get_reporter();
 
   Runtime& runtime_;
   ReceiverOptions options_;
@@ -133,12 +138,16 @@ class Receiver {
   std::unique_ptr<Loader> loader_;
   /// Null unless several ranks hold the same state.
   std::unique_ptr<Relay> relay_;
+  /// Its port is 0 until it is known.
   Address collector_address_;
   std::unique_ptr<LoadReporter> reporter_;
   std::unique_ptr<Timer> report_timer_;
   std::unique_ptr<Timer> hold_timer_;
   bool is_checking_holds_ = false;
   std::atomic<bool> has_progress_ = false;
+  std::unique_ptr<Timer> layer_timer_;
+  /// Set from a layer until the next one may be reported.
+  std::atomic<bool> has_recent_layer_ = false;
 };
 
 }  // namespace kvhandoff::paged

@@ -24,6 +24,7 @@ from kvhandoff.vllm._messages import (
     OpenLoad,
     PageMapping,
     ReportLoad,
+    SetCollector,
     StartLoad,
 )
 from kvhandoff.vllm._nodes import NodeContext
@@ -106,7 +107,7 @@ class DecodeScheduler:
         # The seconds for which each handoff has waited in an engine that makes no progress.
         self._blocked_times: dict[Decode, float] = {}
         self._last_empty_step_time = 0.0
-        self._next_commands: list[LoadCommand] = []
+        self._next_commands: list[LoadCommand] = [SetCollector(self._collector.get_address())]
         self._report_free_memory()
         if instance.nodes.options.trackers and instance.nodes.options.api_address:
             address = self._agent.get_address()

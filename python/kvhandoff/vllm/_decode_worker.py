@@ -12,6 +12,7 @@ from kvhandoff.vllm._messages import (
     OpenLoad,
     PageMapping,
     ReportLoad,
+    SetCollector,
     StartLoad,
 )
 from kvhandoff.vllm._nodes import NodeContext, Nodes
@@ -65,13 +66,15 @@ class DecodeWorker:
                 target=self._run_copies, args=[copies], name="kvhandoff-receive", daemon=True
             ).start()
 
-    def report_progress(self) -> None:
-        self._receiver.report_progress()
+    def finish_layer(self) -> None:
+        self._receiver.report_layer()
 
     def start_step(self, commands: list[LoadCommand]) -> None:
-        self.report_progress()
+        self._receiver.report_progress()
         for command in commands:
             match command:
+                case SetCollector(address):
+                    self._receiver.set_collector(address)
                 case OpenLoad(agent_id, prompt, relay_endpoints):
                     self._receiver.open_load(agent_id, prompt, relay_endpoints)
                 case StartLoad(agent_id, _, cached_tokens, pages, recompute_time):

@@ -94,7 +94,11 @@ class CancelLoad(NamedTuple):
     reason: _native.FallbackReason
 
 
-LoadCommand = OpenLoad | StartLoad | ReportLoad | CancelLoad
+class SetCollector(NamedTuple):
+    address: str
+
+
+LoadCommand = SetCollector | OpenLoad | StartLoad | ReportLoad | CancelLoad
 
 
 @dataclass(frozen=True)

@@ -53,7 +53,7 @@ class Worker:
         if self._prefill:
             self._prefill.finish_layer()
         if self._decode:
-            self._decode.report_progress()
+            self._decode.finish_layer()
 
     def finish_step(self) -> None:
         if self._prefill:

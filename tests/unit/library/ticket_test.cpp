@@ -5,10 +5,14 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include <cstdlib>
 #include <functional>
 
 namespace kvhandoff {
 namespace {
+
+/// Seeds the properties. Set RC_PARAMS to explore other inputs.
+[[maybe_unused]] const int kSeedResult = ::setenv("RC_PARAMS", "seed=1", /*replace=*/0);
 
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;

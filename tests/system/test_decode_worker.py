@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 from support.client import fetch_text
+from support.cluster import MAX_SILENCE_TIMEOUT
 from support.promises import PROMISE_MS
 from support.thread_stop import stop_thread
 from support.waiting import get_time_ms, sleep_until, wait_until
@@ -67,13 +68,15 @@ def test_long_prompt_on_untouched_memory_is_in_time_or_refused_at_once(start_clu
         block_bytes=None,
         prefill_us_per_token=0,
         prefault_bytes=0,
+        **MAX_SILENCE_TIMEOUT,
     )
     # Writing these 2 GiB takes 0.5 s at the nominal rate, and the first touches take longer.
     body = {"token_count": 131_072, "max_tokens": 1}
     tight = cluster.start_completion(timeout_ms=900, **body).wait_for_end()
     assert tight.status == 429, tight
     cluster.events.assert_absent("admit")
-    assert cluster.start_completion(**body).wait_for_end().is_complete
+    control = cluster.start_completion(gateway_index=cluster.start_baseline_gateway(), **body)
+    assert control.wait_for_end().is_complete, control
 
 
 def test_local_prefill_uses_only_the_time_between_decode_steps(start_cluster):

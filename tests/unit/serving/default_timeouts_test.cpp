@@ -1,5 +1,5 @@
-// What needs no rescue under the default timeouts. On a busy machine a rescue can be right in each
-// of these situations, so the system tests of them raise `silence_timeout_ms`.
+// What the system tests cannot require of a busy machine: that the default timeouts cause no
+// rescue, and bounds that one pause of a thread would break.
 #include <array>
 
 #include "unit/serving/cluster_fixture.h"
@@ -113,6 +113,17 @@ TEST_F(DefaultTimeouts, LongLocalPrefillKeepsAStreamWithin100Milliseconds) {
   expect_completion(stream);
   EXPECT_GE(stream.get_max_token_gap(), 50ms);
   EXPECT_LE(stream.get_max_token_gap(), 100ms);
+}
+
+TEST_F(DefaultTimeouts, StreamOfTheOnlyWorkerFailsByItsDeadline) {
+  start_cluster({}, FaultExtent::kAnyNode);
+  const Client& stream = start_request(15, 40, 4s);
+  ASSERT_TRUE(simulation_->run_until([&] { return stream.get_next_token_index() >= 2; }, 1s));
+  start_fault({.kind = FaultKind::kKill, .target = "decode/0", .duration = 6s});
+
+  wait_for_end(stream);
+  EXPECT_EQ(stream.get_state(), Client::State::kError);
+  EXPECT_LE(stream.get_end_time() - stream.get_start_time(), 4s);
 }
 
 }  // namespace

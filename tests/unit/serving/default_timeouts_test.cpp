@@ -30,9 +30,9 @@ class DefaultTimeouts : public ClusterFixture {
   std::vector<const Client*> clients_;
 };
 
-class TrackerFault : public DefaultTimeouts, public ::testing::WithParamInterface<FaultKind> {};
+class LostTracker : public DefaultTimeouts, public ::testing::WithParamInterface<FaultKind> {};
 
-TEST_P(TrackerFault, OfOneTrackerCausesNoFallback) {
+TEST_P(LostTracker, CausesNoFallback) {
   start_cluster({.worker_count = 2}, FaultExtent::kAnyNode);
   run_traffic(200ms);
   start_fault({.kind = GetParam(), .target = kTrackers[0], .duration = 3s});
@@ -40,7 +40,7 @@ TEST_P(TrackerFault, OfOneTrackerCausesNoFallback) {
   expect_only_transfers();
 }
 
-TEST_P(TrackerFault, OfEachTrackerInTurnCausesNoFallback) {
+TEST_P(LostTracker, CausesNoFallbackIfEachIsLostInTurn) {
   start_cluster({.worker_count = 2}, FaultExtent::kAnyNode);
   for (const char* tracker : kTrackers) {
     start_fault({.kind = GetParam(), .target = tracker, .duration = 1s});
@@ -49,7 +49,7 @@ TEST_P(TrackerFault, OfEachTrackerInTurnCausesNoFallback) {
   expect_only_transfers();
 }
 
-INSTANTIATE_TEST_SUITE_P(, TrackerFault,
+INSTANTIATE_TEST_SUITE_P(, LostTracker,
                          ::testing::Values(FaultKind::kKill, FaultKind::kPause,
                                            FaultKind::kPartition),
                          [](const auto& test) { return std::string(to_string(test.param)); });

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from support.cluster import MAX_SILENCE_TIMEOUT
+from support.cluster import LONG_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT
 from support.promises import PROMISE_MS, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until
 
@@ -32,7 +32,11 @@ def assert_finished_or_refused(cluster, completions, timeout_ms):
 def test_overload_gives_retryable_refusals_and_admitted_requests_meet_their_deadline(
     start_cluster, is_pod_paused, is_encoded
 ):
-    cluster = start_cluster(pods=2, ranks_per_pod=1, decode_workers=1, kv_bytes_per_token=256)
+    # Without a fault nothing may fall back, so no loss of CPU time may cause a rescue.
+    timeouts = {} if is_pod_paused else LONG_SILENCE_TIMEOUT
+    cluster = start_cluster(
+        pods=2, ranks_per_pod=1, decode_workers=1, kv_bytes_per_token=256, **timeouts
+    )
     # 30 s of prefill, offered at once with a 3 s deadline.
     burst = [
         cluster.start_completion(token_count=2000, timeout_ms=3000, withholds_last_byte=is_encoded)
@@ -148,9 +152,15 @@ def test_random_cancellations_during_fallback_storms_leak_nothing(start_cluster,
         pod = f"pod/{round_index % 2}"
         round_start_ms = get_time_ms()
         completions = [
-            cluster.start_completion(token_count=generator.randint(100, 900), timeout_ms=60_000)
+            cluster.start_completion(
+                generator.randint(100, 900), timeout_ms=60_000, withholds_last_byte=True
+            )
             for _ in range(300)
         ]
+        # They arrive at once, because a busy test process sends no faster than the ranks compute.
+        for completion in completions:
+            completion.send_last_byte()
+        cluster.events.wait_for("transfer_start", round_start_ms, pod=pod)
         cancelled = generator.sample(completions, 200)
         for completion in cancelled[:50]:
             completion.cancel()

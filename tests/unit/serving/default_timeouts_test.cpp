@@ -83,6 +83,19 @@ TEST_F(DefaultTimeouts, LongPrefillAndADeepQueueCauseNoFallback) {
   EXPECT_EQ(events_->count_events("abandon"), 0);
 }
 
+TEST_F(DefaultTimeouts, BurstOnHealthyPodsCausesRefusalsAndNoFallback) {
+  start_cluster({.ranks_per_pod = 1, .rank_pool_blocks = 1024, .worker_pool_blocks = 1024});
+  // 30 s of prefill, offered at once with a 3 s deadline.
+  for (int index = 0; index < 150; ++index) start_request(200, 3, 3s);
+  simulation_->run_for(3s);
+
+  const std::size_t completed_count = events_->count_events("finish", "completed");
+  EXPECT_GT(completed_count, 0);
+  EXPECT_LT(completed_count, 150);
+  EXPECT_EQ(events_->count_events("finish", "refused"), 150 - completed_count);
+  EXPECT_EQ(events_->count_events("fallback"), 0);
+}
+
 TEST_F(DefaultTimeouts, LinkThatBarelyKeepsUpWithPrefillCausesNoFallback) {
   start_cluster(
       {.pod_count = 1,

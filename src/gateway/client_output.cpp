@@ -58,10 +58,7 @@ void ClientRequest::relay_stream() {
   const bool has_progress = filter_.get_event_count() > old_event_count;
   if (has_progress) entry_->output_silence = absent_time_ = {};
   if (has_progress && !filter_.has_unrepeated_text() && !context_.events.empty()) {
-    if (failure_count_ > 0 &&
-        context_.runtime.get_time() - first_token_time_ >= timeouts::kMinStableOutputTime) {
-      failure_count_ = 0;
-    }
+    clear_earlier_failures(/*has_new_output=*/true);
   }
   if (!has_sent_header_ && !context_.events.empty()) start_stream();
   if (status.state == OutputState::kComplete) {
@@ -163,11 +160,20 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
       !attempt_ && body_.is_streaming() && !may_withhold && output_silence > api_timeout;
   hung_time_ =
       is_hung ? std::min(hung_time_ + timeouts::kGatewayTickInterval, output_silence) : Duration{};
-  if (!is_hung && !lacks_output) return;
+  if (!is_hung && !lacks_output) {
+    if (!body_.is_streaming() && !is_absent_) clear_earlier_failures(/*has_new_output=*/false);
+    return;
+  }
   const char* detail = is_silent ? "it answers no poll" : "it makes no progress on the request";
+  // If a new start would miss the deadline, the only chance is that the instance recovers.
+  const bool is_too_late =
+      timeout_ && !attempt_ && !has_sent_header_ && now + min_response_time_ > deadline_;
   // A request that stalls every engine, as by making it compile a kernel, moves only once.
-  if ((is_silent || has_decode_restarted() || failure_count_ == 0) && can_move())
+  const bool is_stall = !is_silent && !has_decode_restarted();
+  if (!(is_stall && has_moved_for_stall_) && !is_too_late && can_move()) {
+    has_moved_for_stall_ |= is_stall;
     return handle_decode_loss(detail);
+  }
   const bool is_past_deadline = timeout_ && now + timeouts::kDeliveryMargin >= deadline_;
   if (is_hung && !attempt_ && (is_past_deadline || hung_time_ >= timeouts::kLastResortTimeout)) {
     send_error(

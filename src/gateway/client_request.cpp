@@ -216,7 +216,8 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   if (const auto error = std::exchange(unconfirmed_error_, std::nullopt)) {
     context_.decode_pool.record_result(error->first, error->second, Outcome::kError);
   }
-  if (reject_if_timeout_too_short(from_microseconds(arrived.min_response_us()))) return;
+  min_response_time_ = from_microseconds(arrived.min_response_us());
+  if (reject_if_timeout_too_short(min_response_time_)) return;
   if (!handle_output_status(filter_.record_report(arrived.generation_report()))) return;
   // The second margin is for the way back from the engine, and for a step that is running.
   shared_.first_token_deadline = deadline_ - 2 * timeouts::kDeliveryMargin;
@@ -256,7 +257,17 @@ void ClientRequest::handle_decode_loss(const std::string& detail, bool may_be_ca
       fmt::format("the decode instance {} failed: {}", instance.get_listing().domain.pod, detail);
   is_accepted_ |= attempt_ && attempt_->is_assigned();
   is_late_ = false;
-  if (may_be_cause && !instance.is_silent()) ++failure_count_;
+  const TimePoint now = context_.runtime.get_time();
+  if (may_be_cause && !instance.is_silent() && !instance.get_load().is_draining()) {
+    ++failure_count_;
+    if (state_ == State::kRunning) {
+      max_failed_run_time_ = std::max(max_failed_run_time_, now - first_token_time_);
+    }
+    // One fault can end many connections, and the last attempt must not go to another of them.
+    if (failure_count_ + 1 == kMaxFailureCount && !decode_->get_exchange().is_complete()) {
+      retry_time_ = now + defaults::kSilenceTimeout;
+    }
+  }
   decode_->record_result(Outcome::kError);
   placement_.excluded_decode_ids.push_back(instance.get_id());
   placement_.avoid_deployment(instance);
@@ -265,6 +276,16 @@ void ClientRequest::handle_decode_loss(const std::string& detail, bool may_be_ca
   }
   restart_request();
   try_next_attempt();
+}
+
+void ClientRequest::clear_earlier_failures(bool has_new_output) {
+  if ((failure_count_ == 0 && !has_moved_for_stall_) || state_ != State::kRunning) return;
+  const Duration run_time = context_.runtime.get_time() - first_token_time_;
+  if (run_time <
+      timeouts::kMinStableOutputTime + (has_new_output ? Duration{} : max_failed_run_time_))
+    return;
+  failure_count_ = 0;
+  has_moved_for_stall_ = false;
 }
 
 void ClientRequest::restart_request() {
@@ -291,6 +312,7 @@ void ClientRequest::restart_request() {
 }
 
 void ClientRequest::try_next_attempt() {
+  if (context_.runtime.get_time() < retry_time_) return;
   if (const std::optional<Route> route = select_route()) return start_attempt(*route);
   if (!is_accepted_) return refuse_without_route();
   // The instances that have failed or refused it may have recovered by the next try.

@@ -57,6 +57,8 @@ class ClientRequest final : public http::PendingResponse {
   /// Starts another attempt if that can give the client the rest of its response.
   /// `may_be_cause` is false if the request cannot have made the instance fail.
   void handle_decode_loss(const std::string& detail, bool may_be_cause = true);
+  /// Clears `failure_count_` if the running attempt shows that the request was not the cause.
+  void clear_earlier_failures(bool has_new_output);
   void restart_request();
   void try_next_attempt();
   void refuse_without_route();
@@ -114,6 +116,8 @@ class ClientRequest final : public http::PendingResponse {
   /// How long it has been silent, stalled or without the request.
   Duration hung_time_{};
   TimePoint first_token_time_;
+  /// How long an idle instance needs for the whole response, at least.
+  Duration min_response_time_{};
   bool used_transfer_ = false;
   /// The smallest prefix hit of the assigned attempts that have ended. A later attempt can hit
   /// what they computed, which was not cached when the request arrived.
@@ -128,8 +132,14 @@ class ClientRequest final : public http::PendingResponse {
   bool is_late_ = false;
   /// In this attempt.
   std::size_t refusal_count_ = 0;
-  /// Since the last attempt whose output lasted for `kMinStableOutputTime`.
+  /// The failures that the request may have caused. It is cleared once an attempt gets further.
   std::size_t failure_count_ = 0;
+  /// It is cleared together with `failure_count_`.
+  bool has_moved_for_stall_ = false;
+  /// The longest time from a first token to such a failure.
+  Duration max_failed_run_time_{};
+  /// No attempt starts before it.
+  TimePoint retry_time_;
   /// An instance that answered with a client error which another one may not give, such as 404.
   std::optional<std::pair<policy::InstanceId, TimePoint>> unconfirmed_error_;
   bool has_sent_header_ = false;

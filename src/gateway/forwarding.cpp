@@ -70,10 +70,11 @@ class ForwardedRequest final : public http::PendingResponse {
 
   void end_response() {
     const bool is_complete = exchange_->is_complete();
-    if (is_streaming_) {
-      // The empty line ends an event that was cut.
-      responder_.end_stream(
-          is_complete ? "" : "\n\n" + http::format_error_event(create_no_answer_error()));
+    if (is_streaming_ && is_complete) {
+      responder_.end_stream("");
+    } else if (is_streaming_) {
+      // The empty line ends an event that was cut. Clients of some routes skip the error event.
+      responder_.break_stream("\n\n" + http::format_error_event(create_no_answer_error()));
     } else {
       responder_.send_response(is_complete ? exchange_->get_response() : create_no_answer_error());
     }

@@ -10,6 +10,8 @@ namespace {
 
 /// How long a client that is still sending a refused request may be silent before it is closed.
 constexpr Duration kLingerSilence = std::chrono::milliseconds(500);
+/// Of pipelined requests that wait for a handler to finish.
+constexpr std::size_t kMaxPipelinedBytes = std::size_t{256} << 10;
 
 }  // namespace
 
@@ -39,11 +41,10 @@ void Connection::wait_for_request() {
   wait_for_input();
 }
 
-// The connection also reads during a response, to notice a disconnect. It pauses only when
-// pipelined requests have filled its input buffer.
+// The connection reads for as long as a handler runs, because a disconnect follows all input.
 void Connection::wait_for_input() {
   const bool is_full =
-      state_ != State::kReading && input_.size() > context_.options.max_header_bytes;
+      state_ == State::kFlushing && input_.size() > context_.options.max_header_bytes;
   if (is_waiting_for_input_ || is_full) return;
   is_waiting_for_input_ = true;
   stream_->wait_readable([this] { read_input(); });
@@ -62,7 +63,13 @@ void Connection::read_input() {
     return;
   }
   input_.append(context_.read_buffer.data(), result.byte_count);
-  if (state_ == State::kReading) parse_input();
+  if (state_ == State::kReading) {
+    parse_input();
+  } else if (input_.size() > kMaxPipelinedBytes && state_ != State::kFlushing) {
+    // The connection closes after this response, and HTTP makes the client repeat the others.
+    input_.clear();
+    keeps_alive_ = is_request_complete_ = false;
+  }
   wait_for_input();
 }
 
@@ -162,11 +169,13 @@ void Connection::start_stream(const Response& response) {
 void Connection::write_chunk(std::string_view data) {
   if (state_ != State::kResponding) return;
   append_body(data);
-  if (output_.size() <= context_.options.max_buffered_output_bytes) {
+  const ServerOptions& options = context_.options;
+  if (output_.size() <= options.max_stalled_output_bytes) {
     context_.flush_queue.add_entry(*this);
   } else if (!is_write_blocked_) {
     flush_output();
-  } else {
+  } else if (output_.size() > options.max_buffered_output_bytes ||
+             context_.runtime.get_time() - write_block_time_ >= options.write_timeout) {
     ++context_.statistics.slow_client_count;
     abort_response();
   }
@@ -176,6 +185,13 @@ void Connection::end_stream(std::string_view data) {
   if (state_ != State::kResponding) return;
   append_body(data);
   if (framing_ == Framing::kChunked && !is_head_request_) output_ += kLastChunk;
+  end_response();
+}
+
+void Connection::break_stream(std::string_view data) {
+  if (state_ != State::kResponding) return;
+  append_body(data);
+  keeps_alive_ = false;
   end_response();
 }
 
@@ -224,6 +240,7 @@ void Connection::flush_output() {
   output_.erase(0, result.byte_count);
   if (!output_.empty()) {
     is_write_blocked_ = true;
+    write_block_time_ = context_.runtime.get_time();
     stream_->wait_writable([this] {
       is_write_blocked_ = false;
       flush_output();

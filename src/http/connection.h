@@ -51,6 +51,7 @@ class Connection final : public Responder, public FlushQueue::Entry {
   void start_stream(const Response& response) override;
   void write_chunk(std::string_view data) override;
   void end_stream(std::string_view data) override;
+  void break_stream(std::string_view data) override;
 
  private:
   enum class State {
@@ -94,6 +95,8 @@ class Connection final : public Responder, public FlushQueue::Entry {
   bool keeps_alive_ = false;
   std::unique_ptr<Timer> timer_;
   TimePoint linger_deadline_;
+  /// When the socket last took only a part of `output_`.
+  TimePoint write_block_time_;
   std::string input_;
   std::optional<RequestReader> reader_;
   std::size_t counted_body_bytes_ = 0;

@@ -11,6 +11,12 @@ namespace {
 
 /// Well below `ServerOptions::idle_timeout`, so that no request races with the server's close.
 constexpr Duration kMaxIdleTime = std::chrono::seconds(60);
+/// A connection is suspect if a caller gives up after it has been silent for this long. A path can
+/// lose one flow alone, and a needless replacement costs only a handshake.
+constexpr Duration kMinSuspectSilence = std::chrono::milliseconds(200);
+/// Further requests use another connection, because a channel whose output reaches
+/// `net::kMaxOutputBytes` closes, and fails all its exchanges.
+constexpr std::uint64_t kMaxUnconfirmedBytes = net::kMaxOutputBytes / 4;
 
 class MultiplexedExchange;
 
@@ -23,9 +29,11 @@ class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
                        secret) {}
 
   [[nodiscard]] bool is_usable() const {
-    return !is_closed_ &&
+    return !is_closed_ && !is_suspect_ && sent_bytes_ - confirmed_bytes_ < kMaxUnconfirmedBytes &&
            (!exchanges_.empty() || get_runtime().get_time() - last_end_time_ < kMaxIdleTime);
   }
+
+  [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
 
   /// Returns the id of the exchange.
   std::uint64_t send_request(const Request& request, MultiplexedExchange& exchange) {
@@ -36,6 +44,8 @@ class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
     encode_headers(request.headers, frame);
     queue_frames(*this, frame, request.body, /*is_end=*/true);
     flush();
+    sent_bytes_ += request.body.size();
+    if (!unanswered_time_) unanswered_time_ = get_runtime().get_time();
     exchanges_.emplace(last_exchange_id_, &exchange);
     return last_exchange_id_;
   }
@@ -43,6 +53,7 @@ class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
   /// Does nothing if the exchange has ended.
   void cancel_exchange(std::uint64_t exchange_id) {
     if (!remove_exchange(exchange_id)) return;
+    is_suspect_ |= unanswered_time_ && last_end_time_ - *unanswered_time_ >= kMinSuspectSilence;
     proto::RequestFrame frame;
     frame.set_exchange_id(exchange_id);
     frame.set_is_cancelled(true);
@@ -62,6 +73,13 @@ class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
   boost::container::flat_map<std::uint64_t, MultiplexedExchange*> exchanges_;
   std::uint64_t last_exchange_id_ = 0;
   TimePoint last_end_time_;
+  /// The bytes of all request bodies, and of those up to the latest request with an answer.
+  std::uint64_t sent_bytes_ = 0;
+  std::uint64_t confirmed_bytes_ = 0;
+  /// That of the first request since the last input.
+  std::optional<TimePoint> unanswered_time_;
+  /// Its open exchanges go on, and new ones use another connection.
+  bool is_suspect_ = false;
   bool is_closed_ = false;
 };
 
@@ -71,8 +89,11 @@ class MultiplexedExchange final : public Exchange {
                       Task on_progress)
       : connection_(std::move(connection)),
         on_progress_(std::move(on_progress)),
-        exchange_id_(connection_->send_request(request, *this)) {}
+        exchange_id_(connection_->send_request(request, *this)),
+        request_end_offset_(connection_->get_sent_bytes()) {}
   ~MultiplexedExchange() override { connection_->cancel_exchange(exchange_id_); }
+
+  [[nodiscard]] std::uint64_t get_request_end_offset() const { return request_end_offset_; }
 
   void handle_frame(const proto::ResponseFrame& frame) {
     if (response_.status == 0) {
@@ -107,12 +128,15 @@ class MultiplexedExchange final : public Exchange {
   std::shared_ptr<ClientConnection> connection_;
   Task on_progress_;
   std::uint64_t exchange_id_;
+  std::uint64_t request_end_offset_;
 };
 
 void ClientConnection::handle_message(const proto::ResponseFrame& frame) {
+  unanswered_time_.reset();
   const auto entry = exchanges_.find(frame.exchange_id());
   if (entry == exchanges_.end()) return;
   MultiplexedExchange& exchange = *entry->second;
+  confirmed_bytes_ = std::max(confirmed_bytes_, exchange.get_request_end_offset());
   // The frames of a decode step are in the order of their ids.
   if (entry + 1 != exchanges_.end()) prefetch_memory(entry[1].second, sizeof(exchange));
   if (frame.is_end()) remove_exchange(frame.exchange_id());

@@ -41,7 +41,8 @@ class ListeningServer final : public Server {
         address_(listener_->get_address()) {
     const std::size_t max_count = context_.options.max_connection_count;
     context_.statistics.max_connection_count =
-        max_count == 0 ? derive_max_connection_count() : max_count;
+        max_count == 0 ? derive_max_connection_count() / options.descriptors_per_connection
+                       : max_count;
   }
 
   void add_route(std::string method, std::string path, Access access, Handler handler) override {

@@ -20,10 +20,16 @@ struct ServerOptions {
   std::size_t max_body_bytes = std::size_t{4} << 20;
   /// For the partly received bodies of all connections together.
   std::size_t max_total_body_bytes = std::size_t{1} << 30;
-  /// The streamed output that may wait for one client, beyond the socket's own buffer.
-  std::size_t max_buffered_output_bytes = std::size_t{256} << 10;
+  /// The streamed output that may wait for one client, beyond the socket's own buffer. One event
+  /// can be larger than a socket takes at once, so the first limit applies only to a client that
+  /// has read nothing for `write_timeout`.
+  std::size_t max_stalled_output_bytes = std::size_t{256} << 10;
+  std::size_t max_buffered_output_bytes = std::size_t{32} << 20;
+  Duration write_timeout = std::chrono::seconds(5);
   /// 0 derives it from the soft RLIMIT_NOFILE, so raise that limit before creating the server.
   std::size_t max_connection_count = 0;
+  /// How many descriptors one connection can need, with those that its handler opens.
+  std::size_t descriptors_per_connection = 1;
   /// From the first byte of a request to the end of its header.
   Duration header_timeout = std::chrono::seconds(10);
   /// From the end of the header to the end of the body.
@@ -44,6 +50,9 @@ class Responder {
   virtual void write_chunk(std::string_view data) = 0;
   /// `data` is the last chunk, and may be empty.
   virtual void end_stream(std::string_view data) = 0;
+  /// Ends the stream after `data` so that the client's HTTP library reports an error. A server that
+  /// cannot break one response leaves that to `data`.
+  virtual void break_stream(std::string_view data) { end_stream(data); }
 };
 
 /// A handler's state. The server destroys it when the response ends or the client disconnects.

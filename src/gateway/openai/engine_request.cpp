@@ -119,6 +119,13 @@ void EngineRequest::inspect_fields(const json::object& fields) {
           std::string(key) + " is not supported: instances share no stored responses");
     }
   }
+  // A stop string ends a generation outside the scheduler, as an abort does. See `is_aborted`.
+  if (path_ == kResponsesPath && router_parameters_.empty() && is_set(fields, "stop") &&
+      fields.at("stop") != "") {
+    throw http::RequestError(400, "invalid_value", "stop",
+                             "stop is not supported on this route, whose response would not "
+                             "distinguish it from an abort; use stop_token_ids");
+  }
   model_ = http::find_string_field(&fields, "model");
   PromptSize size;
   for (const char* key : kPromptFields) {

@@ -55,8 +55,12 @@ bool is_aborted(json::object& fields) {
     const json::object* message = type == "message" ? &fields : find_object(fields, "delta");
     return find_string_field(message, "stop_reason").empty();
   }
-  const std::string_view status = find_string_field(&get_payload(fields), "status");
-  return status == "cancelled" || status == "failed";
+  // vLLM can call an aborted response completed. But it has the connector's parameters only if the
+  // scheduler has ended the generation.
+  json::object& payload = get_payload(fields);
+  const std::string_view status = find_string_field(&payload, "status");
+  return status == "cancelled" || status == "failed" ||
+         (status == "completed" && find_object(payload, kTransferParameters) == nullptr);
 }
 
 /// Parses a response or a chunk, and records in `status` what it says about the request.

@@ -220,6 +220,10 @@ void run_gateway(NodeOptions options, Backend backend) {
     gateway.max_queue_wait = std::chrono::seconds(10);
     gateway.default_timeout = std::chrono::seconds(60);
   }
+  // Over HTTP/1.1, a request has its own connections to a prefill and to a decode instance.
+  if (backend != Backend::kFake || settings.engine_protocol != agent::ApiProtocol::kMultiplexed) {
+    server.descriptors_per_connection = 3;
+  }
   override_duration(gateway.max_queue_wait, settings.max_queue_wait_ms);
   override_duration(gateway.silence_timeout, settings.silence_timeout_ms);
   node.run_service([&](Runtime& runtime) {

@@ -191,6 +191,73 @@ TEST_F(DecodeLoss, AcceptedRequestThatWaitsForAnInstanceFailsAtItsDeadline) {
               testing::Not(testing::Contains(testing::FieldsAre("X-KV-Path", testing::_))));
 }
 
+TEST_F(DecodeLoss, RequestOutlastsOneFaultThatEndsManyConnections) {
+  start_fleet(0, 8);
+  start_request();
+  get_decode_call().send_report(kArrived);
+  get_decode_call().send_report("first_token {}");
+  for (int index = 0; index < 6; ++index) {
+    if (get_decode_call().is_open()) get_decode_call().instance.stop_api();
+    world_.run_for(10ms);
+  }
+  world_.run_for(500ms);
+  EXPECT_EQ(get_status(), 0);
+  EXPECT_TRUE(get_decode_call().is_open());
+}
+
+TEST_F(DecodeLoss, ResponseStaysWithASilentInstanceIfANewStartWouldBeTooLate) {
+  start_fleet(0, 2);
+  start_request({.headers = {{"X-Request-Timeout-Ms", "10000"}}});
+  get_decode_call().send_report("arrived {prompt_tokens: 100 min_response_us: 7000000}");
+  get_decode_call().send_report("first_token {}");
+  world_.run_for(4s);
+  get_decode_call().instance.answers_polls = false;
+  world_.run_for(3s);
+  ASSERT_EQ(decode_calls_.size(), 1);
+  get_decode_call().send_response(200);
+  EXPECT_EQ(get_status(), 200);
+}
+
+class LongResponse : public DecodeLoss {
+ protected:
+  LongResponse() {
+    start_fleet(0, 8);
+    start_request();
+  }
+  void fail_attempt(Duration run_time, bool is_draining = false) {
+    get_decode_call().send_report(kArrived);
+    get_decode_call().send_report("first_token {}");
+    get_decode_call().instance.load.set_is_draining(is_draining);
+    world_.run_for(run_time);
+    get_decode_call().instance.stop_api();
+    world_.run_for(400ms);
+  }
+};
+
+TEST_F(LongResponse, OutlastsARollingRestart) {
+  for (int index = 0; index < 5 && get_status() == 0; ++index)
+    fail_attempt(30s, /*is_draining=*/true);
+  EXPECT_EQ(get_status(), 0);
+}
+
+TEST_F(LongResponse, IsNotBlamedForFailuresThatItHasGotPast) {
+  for (int index = 0; index < 5 && get_status() == 0; ++index) fail_attempt(index * 2s);
+  EXPECT_EQ(get_status(), 0);
+}
+
+TEST_F(LongResponse, LeavesAStalledInstanceAfterAFailureOfAnotherKind) {
+  fail_attempt(5s);
+  get_decode_call().send_report(kArrived);
+  get_decode_call().send_report("first_token {}");
+  stall_instance();
+  EXPECT_TRUE(world_.run_until([this] { return decode_calls_.size() >= 3; }, 1s));
+}
+
+TEST_F(LongResponse, EndsIfItFailsAtTheSamePointEachTime) {
+  for (int index = 0; index < 3; ++index) fail_attempt(5s);
+  EXPECT_EQ(get_status(), 503);
+}
+
 class ResumableStream : public ScriptedFleet {
  protected:
   /// The client has the text "aa", of two tokens, and a timeout of 1 s.

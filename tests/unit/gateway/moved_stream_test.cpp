@@ -90,6 +90,7 @@ TEST_F(MovedStream, ComparesEachChoiceOfABatchInAnyOrder) {
   get_decode_call().send_event(format_chunk("ab"));
   send_text(2, "p");
   get_decode_call().instance.stop_api();
+  ASSERT_TRUE(world_.run_until([this] { return decode_calls_.size() == 3; }, 1s));
   start_output();
   const std::string old_body = get_body();
   send_text(2, "pq");

@@ -156,6 +156,7 @@ TEST_F(Routes, RefusedRequestsReachNoInstance) {
        {std::tuple("/sleep", "{}", 404),
         {"/v1/load_lora_adapter", "{}", 404},
         {"/v1/responses", R"({"background":true})", 400},
+        {"/v1/responses", R"({"stop":["a"]})", 400},
         {"/v1/responses", R"({"previous_response_id":"a"})", 400},
         {"/inference/v1/generate", "[", 400},
         {"/inference/v1/generate", R"({"ec_transfer_params":{}})", 400},
@@ -174,6 +175,30 @@ TEST_F(Routes, FormKeepsItsContentType) {
   EXPECT_EQ(get_decode_call().body, "--b--");
 }
 
+TEST_F(Routes, CompletedResponseThatTheSchedulerDidNotEndIsAnAbort) {
+  start_fleet(0, 4);
+  const auto start_response = [this](const char* body) -> const std::string& {
+    http::Exchange& exchange = send_request({"POST", "/v1/responses", {}, body});
+    get_decode_call().send_report(kArrived);
+    get_decode_call().send_report("first_token {}");
+    return exchange.get_response().body;
+  };
+  const std::string& body = start_response("{}");
+  get_decode_call().send_response(200, R"({"status":"completed","kv_transfer_params":null})");
+  ASSERT_EQ(decode_calls_.size(), 2);
+  get_decode_call().send_report(kArrived);
+  get_decode_call().send_report("first_token {}");
+  get_decode_call().send_response(200, R"({"status":"completed","kv_transfer_params":{}})");
+  EXPECT_EQ(body, R"({"status":"completed"})");
+
+  const std::string& stream = start_response(R"({"stream":true})");
+  get_decode_call().send_named_event(kResponses.token_event);
+  get_decode_call().send_named_event(
+      R"({"type":"response.completed","response":{"status":"completed"}})");
+  EXPECT_THAT(stream, HasSubstr("event: error"));
+  EXPECT_THAT(stream, Not(HasSubstr("response.completed")));
+}
+
 TEST_F(Routes, ForwardedStreamRunsForAsLongAsItsInstanceAnswersPolls) {
   start_fleet(0, 1);
   http::Exchange& exchange =
@@ -183,7 +208,7 @@ TEST_F(Routes, ForwardedStreamRunsForAsLongAsItsInstanceAnswersPolls) {
   EXPECT_EQ(exchange.get_response().body, "data: 1\n\n");
   decoders_[0].answers_polls = false;
   world_.run_for(options_.default_timeout);
-  EXPECT_TRUE(exchange.is_complete());
+  EXPECT_NE(exchange.get_error(), "") << "some clients skip the error event";
   EXPECT_THAT(exchange.get_response().body, HasSubstr("\n\ndata: {\"error\""));
 }
 

@@ -116,6 +116,26 @@ TEST_P(ClientTest, ALostServerFailsOpenExchangesWhoseCallbacksMayDestroyThem) {
   EXPECT_TRUE(exchanges.empty());
 }
 
+TEST_P(ClientTest, ARequestDoesNotFollowOneThatWasGivenUpOnASilentConnection) {
+  const auto first = send_request("/stream", "first");
+  // It stops only the connection that carries the large request.
+  world.get_network().set_link_conditions(server_process.get_node(), {.max_write_bytes = 1000});
+  auto unanswered = send_request("/echo", std::string(5000, 'a'));
+  world.run_for(1s);
+  unanswered.reset();
+  EXPECT_EQ(send_request("/echo", "b")->get_response().body, "b");
+  EXPECT_EQ(first->get_error(), "");
+}
+
+TEST_P(ClientTest, ABacklogOfLargeRequestsFailsNoExchange) {
+  std::vector<std::unique_ptr<Exchange>> exchanges;
+  exchanges.push_back(send_request("/stream", "first"));
+  server_process.pause();
+  while (exchanges.size() < 25)
+    exchanges.push_back(send_request("/echo", std::string(3 << 20, 'a')));
+  for (const auto& exchange : exchanges) EXPECT_EQ(exchange->get_error(), "");
+}
+
 TEST_P(ClientTest, RequiresACommonSecret) {
   for (const char* secret : {"", kOtherSecret}) {
     replace_client(secret);

@@ -255,6 +255,68 @@ TEST_F(HttpServer, ClosesAStreamWhoseClientDoesNotRead) {
   EXPECT_ANY_THROW(client.read_response());
 }
 
+TEST_F(HttpServer, KeepsAStreamWhoseEventExceedsTheSocketBuffer) {
+  start_with({.write_timeout = 1h});
+  TestClient client(address);
+  client.send_bytes(kGetStream);
+  const std::string event(24 << 20, 'x');
+  respond_when_held([&](Responder& responder) {
+    responder.start_stream({.body = event});
+    responder.write_chunk("a");
+    responder.end_stream("b");
+  });
+  EXPECT_TRUE(client.read_response().body == event + "ab");
+}
+
+TEST_F(HttpServer, ClosesAStreamWithABacklogAtTheWriteTimeout) {
+  start_with({.write_timeout = 10ms});
+  TestClient client(address);
+  client.send_bytes(kGetStream);
+  respond_when_held(
+      [](Responder& responder) { responder.start_stream({.body = std::string(24 << 20, 'x')}); });
+  EXPECT_TRUE(wait_until([&] {
+    if (held_responder != nullptr) held_responder->write_chunk("a");
+    return held_responder == nullptr;
+  }));
+}
+
+TEST_F(HttpServer, ADisconnectBehindPipelinedInputDestroysThePendingResponse) {
+  start_with();
+  {
+    TestClient client(address);
+    client.send_bytes(kGetStream);
+    respond_when_held([](Responder& /*responder*/) {});
+    client.send_bytes(format_post("/echo", std::string(17'000, 'x')));
+  }
+  EXPECT_TRUE(wait_until([this] { return held_responder == nullptr; }));
+}
+
+TEST_F(HttpServer, ClosesAfterTheResponseIfPipelinedInputExceedsItsLimit) {
+  start_with();
+  TestClient client(address);
+  client.send_bytes(kGetStream);
+  respond_when_held([](Responder& /*responder*/) {});
+  // No socket buffer holds this much, so the server has read beyond its limit when it returns.
+  client.send_bytes(format_post("/echo", std::string(64 << 20, 'x')));
+  respond_when_held([](Responder& responder) { responder.send_response({.body = "a"}); });
+  EXPECT_EQ(client.read_response().body, "a");
+  EXPECT_EQ(client.read_remaining_bytes(), "");
+}
+
+TEST_F(HttpServer, LeavesDescriptorsForTheConnectionsOfHandlers) {
+  const auto get_limit = [this](std::size_t descriptor_count) {
+    std::size_t limit = 0;
+    runtime->run_and_wait([&] {
+      limit = start_server(*runtime, {.address = {"127.0.0.1", 0},
+                                      .descriptors_per_connection = descriptor_count})
+                  ->get_statistics()
+                  .max_connection_count;
+    });
+    return limit;
+  };
+  EXPECT_EQ(get_limit(3), get_limit(1) / 3);
+}
+
 TEST_F(HttpServer, DeliversAResponseThatExceedsTheSocketBuffer) {
   start_with({.max_body_bytes = 32 << 20});
   const std::string body(32 << 20, 'x');

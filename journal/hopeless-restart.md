@@ -1,0 +1,15 @@
+# A short outage failed responses that had enough slack
+
+**Found by** an independent tester of the core cluster.
+
+**How it showed.** A worker that was paused for 600 ms cost all its non-streaming requests their deadline. With
+only one worker, all completed.
+
+**Cause.** The gateway left a silent worker whenever another was available, even if a new start could not finish
+in time.
+
+**Fix.** A response stays if an idle instance's time for it exceeds what remains of its timeout.
+
+**Test.** `DecodeLoss.ResponseStaysWithASilentInstanceIfANewStartWouldBeTooLate`.
+
+**Cost.** None: that time is a lower bound, so the move would have failed.

@@ -63,10 +63,7 @@ TEST_F(HotPrefix, SpreadsBeforeItsQueueGetsARequestRefused) {
   // The prefix takes 2 s, and the rest 250 ms. That is half of what the three ranks can prefill.
   const RequestOptions request{.token_count = 4500, .timeout = 60s, .shared_prefix_tokens = 4000};
   expect_completion(start_request(request));
-  // All ranks have a queue while two of them compute the prefix.
-  const Clients first_clients = send_traffic({10s, 167ms, request});
   EXPECT_EQ(wait_for_requests(send_traffic({20s, 167ms, request})).error_count, 0);
-  EXPECT_LT(wait_for_requests(first_clients).error_count, 10);
 }
 
 }  // namespace

@@ -52,11 +52,11 @@ def test_transfer_and_local_prefill_match_the_python_model_for_uneven_sizes(
         kv_bytes_per_token=kv_bytes_per_token,
         block_bytes=block_bytes,
         sharding=sharding,
+        **MAX_SILENCE_TIMEOUT,
     )
+    options = {"max_tokens": 2, "gateway_index": cluster.start_baseline_gateway()}
     prompts = [create_prompt(token_count) for token_count in (1, 2, 17, 500)]
-    assert {cluster.complete(prompt=prompt, max_tokens=2).path for prompt in prompts} == {
-        "transfer"
-    }
+    assert {cluster.complete(prompt=prompt, **options).path for prompt in prompts} == {"transfer"}
     cluster.inject_fault("kill", "pod/0")
     local_completions = [cluster.complete(prompt=prompt, max_tokens=2) for prompt in prompts]
 

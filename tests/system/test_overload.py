@@ -11,7 +11,6 @@ from support.promises import PROMISE_MS, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until
 
 RETRYABLE_STATUSES = (429, 503)
-DEADLINE_ERROR = "no output arrived by the deadline"
 
 
 def assert_finished_or_refused(cluster, completions, timeout_ms):
@@ -35,7 +34,7 @@ def find_late_admissions(cluster, completions, timeout_ms):
     def is_late(completion):
         if completion.is_complete:
             return cluster.get_response_time_ms(completion) > timeout_ms
-        return isinstance(completion.error, dict) and completion.error["message"] == DEADLINE_ERROR
+        return completion.has_deadline_error
 
     ended = [completion.wait_for_end() for completion in completions]
     admitted_ids = {admit["request_id"] for admit in cluster.events.find("admit")}

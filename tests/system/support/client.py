@@ -15,6 +15,7 @@ from support.fake_model import VOCABULARY_SIZE
 from support.waiting import get_time_ms, wait_until
 
 SOCKET_TIMEOUT_S = 120
+DEADLINE_ERROR_MESSAGE = "no output arrived by the deadline"
 
 _prompt_seeds = itertools.count()
 
@@ -83,6 +84,10 @@ class Completion:
     @property
     def pod(self) -> str | None:
         return self.headers.get("X-KV-Pod")
+
+    @property
+    def has_deadline_error(self) -> bool:
+        return isinstance(self.error, dict) and self.error["message"] == DEADLINE_ERROR_MESSAGE
 
     def send_last_byte(self) -> None:
         # The gateway may already have refused the request, which the receiving thread records.

@@ -249,8 +249,10 @@ TEST_F(LongResponse, LeavesAStalledInstanceAfterAFailureOfAnotherKind) {
   fail_attempt(5s);
   get_decode_call().send_report(kArrived);
   get_decode_call().send_report("first_token {}");
+  const EngineCall& stalled_call = get_decode_call();
   stall_instance();
-  EXPECT_TRUE(world_.run_until([this] { return decode_calls_.size() >= 3; }, 1s));
+  world_.run_for(1s);
+  EXPECT_FALSE(stalled_call.is_open());
 }
 
 TEST_F(LongResponse, EndsIfItFailsAtTheSamePointEachTime) {

@@ -13,3 +13,4 @@ CPUs was taken for 35% of the time, in bursts of 300 ms. 3 of the 264 tests that
 A second run under the same load passed 365 of 366 tests. The failure came from our repair: we had guessed that
 every detector leaves out pauses, but a source counts those of up to 350 ms towards its engine's stall. So lower
 bounds are checked on the wall clock, and upper bounds on the one without pauses.
+A third run, of the 196 tests in the files that depend on timing, passed.

@@ -17,7 +17,8 @@ difference starts a new version of the weights:
 - New requests get a cache salt. Without it, a rollback would offer blocks of the abandoned weights.
 
 With data parallelism and experts, one rank computes with the weights of the others and cannot see their
-calls, so the call is refused.
+calls, so the call is refused. So are `add_lora` and `remove_lora` through `collective_rpc`, because adapters are
+not among the hashed tensors.
 
 **Options that we rejected.** Refusing every unknown call breaks worker extensions that change nothing. A new
 fingerprint would need new sources, loaders and agents in a running engine.

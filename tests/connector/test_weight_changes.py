@@ -151,3 +151,10 @@ def test_change_of_experts_that_other_ranks_use_is_refused():
     with pytest.raises(ValueError, match="refuses collective_rpc of 'reload_weights'"):
         core.reload_weights(1)
     assert not core.worker.model.weight.any()
+
+
+@pytest.mark.parametrize("method", ["add_lora", "remove_lora"])
+def test_adapter_change_that_bypasses_the_engine_core_is_refused(cores, method):
+    setattr(cores[0].worker, method, lambda: True)
+    with pytest.raises(ValueError, match=f"refuses collective_rpc of '{method}'"):
+        cores[0].collective_rpc(method)

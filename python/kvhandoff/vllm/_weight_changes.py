@@ -27,6 +27,8 @@ READ_ONLY_METHODS = (
     "save_tensorized_model",
     "synchronize_device",
 )
+# Adapters are not among a model's parameters. `AdapterRegistry` sees only the engine's own methods.
+ADAPTER_METHODS = ("add_lora", "remove_lora")
 
 
 @dataclass(eq=False, frozen=True)
@@ -61,6 +63,11 @@ class WeightMonitor:
     def _run_method(self, method: object, *arguments: object, **options: object) -> Any:
         if method in READ_ONLY_METHODS:
             return self._call_workers(method, *arguments, **options)
+        if method in ADAPTER_METHODS:
+            raise ValueError(
+                f"KvHandoffConnector refuses collective_rpc of {method!r}; call the engine's "
+                "method of that name"
+            )
         if self._has_shared_experts:
             raise ValueError(
                 f"KvHandoffConnector refuses collective_rpc of {method!r}: it could change experts "

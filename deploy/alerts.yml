@@ -66,12 +66,14 @@ groups:
 
       - alert: KvhandoffHighFallbackRatio
         expr: >-
-          sum(rate(kvhandoff_events_total{event="first_token", reason="local_prefill"}[5m]))
+          (sum(rate(kvhandoff_events_total{event="first_token", reason="local_prefill"}[5m]))
+           - (sum(rate(kvhandoff_events_total{event="fallback", reason="short_prefill"}[5m]))
+              or vector(0)))
           / sum(rate(kvhandoff_events_total{event="first_token"}[5m])) > 0.1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: More than 10% of requests are prefilled on decode workers.
+          summary: More than 10% of requests are prefilled on decode workers, although a handoff is faster.
 
       - alert: KvhandoffChecksumMismatch
         expr: increase(kvhandoff_events_total{event="abandon", reason="checksum_mismatch"}[5m]) > 0

@@ -107,3 +107,13 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{alertname="KvhandoffFastPathDegraded"}', value: 1}]
+
+  - name: planned local prefill is no fallback
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kvhandoff-tracker"}', values: 1+0x12}
+      - {series: 'kvhandoff_events_total{event="first_token", reason="transfer"}', values: 0+50x12}
+      - {series: 'kvhandoff_events_total{event="first_token", reason="local_prefill"}', values: 0+50x12}
+      - {series: 'kvhandoff_events_total{event="fallback", reason="short_prefill"}', values: 0+49x12}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 12m, exp_samples: []}

@@ -4,6 +4,8 @@
 PREFIX ?= /usr/local
 PYTHON ?= /usr/bin/python3
 FUZZ_SECONDS ?= 30
+# With 0, each fuzzer draws a new seed. With any other seed, it also stops after a fixed run count.
+FUZZ_SEED ?= 0
 VLLM_VERSION ?= 0.33.0
 # The environment that has a CPU build of vLLM; by default that of the `vllm` on PATH.
 VLLM_ENV ?= $(patsubst %/bin/vllm,%,$(shell command -v vllm))
@@ -102,7 +104,7 @@ test-wheels: ## Install the wheel next to PyTorch for each supported Python; nee
 	@$(INSTALL_PACKAGES) build python test
 	$(PYTHON) -m pytest tests/package/wheel_matrix.py $(PYTEST_FLAGS)
 
-test-newest-ucx: build-tests ## The UCX tests with conda-forge's newest UCX; needs micromamba
+test-newest-ucx: build-tests ## The UCX tests with UCX 1.22 from conda-forge; needs micromamba
 	scripts/install-newest-ucx.sh .cache/newest-ucx
 	LD_LIBRARY_PATH=$(CURDIR)/.cache/newest-ucx/ucx-lib ctest --preset release -R 'ucx_|Ucx'
 
@@ -151,7 +153,8 @@ fuzz: build-fuzz ## Run each fuzzer for FUZZ_SECONDS
 
 build-fuzz:
 	@$(INSTALL_PACKAGES) build test sanitize
-	cmake --preset fuzz --log-level=WARNING -DKVHANDOFF_FUZZ_SECONDS=$(FUZZ_SECONDS)
+	cmake --preset fuzz --log-level=WARNING -DKVHANDOFF_FUZZ_SECONDS=$(FUZZ_SECONDS) \
+	  -DKVHANDOFF_FUZZ_SEED=$(FUZZ_SEED)
 	cmake --build build-fuzz --target fuzzers
 
 lint: lint-python lint-cpp ## Run ruff, mypy, clang-format and clang-tidy

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: install-newest-ucx.sh DIRECTORY
-# Installs conda-forge's newest UCX in DIRECTORY, and links only UCX's own libraries into
+# Installs the newest tested UCX from conda-forge in DIRECTORY, and links only UCX's libraries into
 # DIRECTORY/ucx-lib, so that LD_LIBRARY_PATH replaces no other library of the tests.
 set -euo pipefail
 
@@ -11,7 +11,7 @@ if ! command -v micromamba >/dev/null; then
   exit 1
 fi
 rm -rf "$directory"
-micromamba create --quiet --yes --prefix "$directory" --channel conda-forge ucx
+micromamba create --quiet --yes --prefix "$directory" --channel conda-forge ucx==1.22.0
 mkdir "$directory/ucx-lib"
 ln -s "$directory"/lib/libuc[mpst].so* "$directory/lib/ucx" "$directory/ucx-lib"
 "$directory/bin/ucx_info" -v | sed -n 1p

@@ -5,7 +5,7 @@
 set -euo pipefail
 
 directory=$1
-tools=('ruff>=0.16,<0.17' 'mypy>=2.3,<3' 'openai>=2,<3')
+tools=(ruff==0.16.9 mypy==2.3.0 openai==2.29.0 pydantic==2.14.1)
 
 [[ ! -e $directory/complete ]] || exit 0
 rm -rf "$directory"
@@ -14,6 +14,6 @@ if command -v micromamba >/dev/null; then
     python=3.11 "${tools[@]}"
 else
   /usr/bin/python3 -m venv "$directory"
-  "$directory/bin/pip" install --quiet --retries 1 "${tools[@]}"
+  PIP_CONSTRAINT='' "$directory/bin/pip" install --quiet "${tools[@]}"
 fi
 touch "$directory/complete"

@@ -7,7 +7,13 @@ function(kvhandoff_add_unit_tests NAME)
   add_executable(${NAME}_test ${sources})
   target_include_directories(${NAME}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(${NAME}_test PRIVATE GTest::gtest_main GTest::gmock ${ARGN})
-  gtest_discover_tests(${NAME}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${NAME})
+  # These suites run threads against real timeouts, so CTest leaves them a CPU for each side.
+  set(cpu_count 1)
+  if(NAME MATCHES "^(transport|telemetry)$")
+    set(cpu_count 2)
+  endif()
+  gtest_discover_tests(${NAME}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${NAME}
+                       PROCESSORS ${cpu_count})
 endfunction()
 
 add_subdirectory(simulation)

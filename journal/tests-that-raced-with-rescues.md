@@ -21,8 +21,13 @@ transfer only as a precondition, and assumed one. The product's share is in
 
 **Test.** `tests/unit/serving/default_timeouts_test.cpp` requires in virtual time what those tests no
 longer can: that the defaults rescue nothing when a tracker is lost, a queue is deep or a link is slow. It
-also has two bounds that one pause of a thread breaks in real time: gaps of at most 100 ms in a stream, and
-an error that is due 50 ms before the deadline.
+also has three bounds that one pause of a thread breaks in real time: gaps of at most 100 ms in a stream, an
+error that is due 50 ms before the deadline, and no `deadline` fallback in a burst on healthy pods.
+
+**Still open.** Under a loss of CPU time, an admitted request can miss its deadline: in a cold burst on more
+ranks than CPUs (4 of 6 runs with 30% of the time taken), when busy loops start, in a burst beside a paused
+pod, and when first touches of 2 GiB are slow. Those four tests keep their deadlines, and expect only that
+symptom.
 
 **Cost.** Fewer tests on real processes run with the default silence timeout. Those of a silent, frozen,
 paused or partitioned source still do, as do `demo` and the benchmark tests.

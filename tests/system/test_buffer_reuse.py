@@ -22,13 +22,15 @@ def count_transferred_bytes(cluster, after_ms):
 
 
 def get_loading_workers(cluster):
-    return {start["node"] for start in cluster.events.find("transfer_start")}
+    """Does not flush: each caller has waited for the events, and a prefill may be running."""
+    return {start["node"] for start in cluster.events.find_written("transfer_start")}
 
 
 def connect_workers(cluster):
     """A request goes to the second worker only while the first one is busy."""
     for warm_up in [cluster.start_completion(token_count=2000) for _ in range(2)]:
         cluster.assert_succeeded(warm_up)
+    cluster.events.flush()
     return len(get_loading_workers(cluster))
 
 

@@ -47,6 +47,16 @@ def relayed(start_role_cluster, exit_stack, timeouts):
     return cluster, data_relay, relays
 
 
+@pytest.fixture
+def without_rescues(relayed):
+    """Clients use a gateway that lets a handoff lose 30 s, so only the worker ends a load."""
+    cluster, _, _ = relayed
+    cluster.start_gateway(1, liveness="connection")
+    cluster.wait_until_ready()
+    cluster.events.wait_for("node_start", node="gateway/1")
+    wait_until(lambda: cluster.get_metrics("gateway/1")["kvhandoff_prefill_instances"], "the rank")
+
+
 def send_request_and_assert_fallback(cluster):
     completion = cluster.start_completion(TOKEN_COUNT)
     return assert_fell_back(cluster, completion, completion.sent_ms)
@@ -211,6 +221,7 @@ def test_decode_never_starts_on_incomplete_state(relayed, misbehave, block_index
 
 
 @pytest.mark.parametrize("origin", ["previous_index", "other_request"])
+@pytest.mark.usefixtures("without_rescues")
 def test_valid_block_with_its_valid_checksum_is_rejected_in_another_position(relayed, origin):
     """https://github.com/wtdcode/vllm-backport/issues/33: corrupt tokens came with status 200."""
     cluster, data_relay, _ = relayed
@@ -229,6 +240,7 @@ def test_valid_block_with_its_valid_checksum_is_rejected_in_another_position(rel
     assert_recovery(cluster, data_relay)
 
 
+@pytest.mark.usefixtures("without_rescues")
 def test_refused_data_connection_falls_back(relayed):
     """https://github.com/vllm-project/vllm/issues/35943, with a refused connection."""
     cluster, data_relay, _ = relayed
@@ -238,6 +250,7 @@ def test_refused_data_connection_falls_back(relayed):
     cluster.assert_promises()
 
 
+@pytest.mark.usefixtures("without_rescues")
 def test_full_sender_queue_after_an_idle_gap_falls_back(relayed):
     """https://github.com/kvcache-ai/Mooncake/issues/4209: a full lane queue after 5 s of idling."""
     cluster, data_relay, _ = relayed
@@ -254,6 +267,7 @@ def test_full_sender_queue_after_an_idle_gap_falls_back(relayed):
     assert_recovery(cluster, data_relay)
 
 
+@pytest.mark.usefixtures("without_rescues")
 def test_late_blocks_of_a_cancelled_load_are_discarded_during_the_next_load(relayed):
     """https://github.com/sgl-project/sglang/issues/24527: a late write hit another request."""
     cluster, data_relay, _ = relayed
@@ -281,6 +295,7 @@ def test_late_blocks_of_a_cancelled_load_are_discarded_during_the_next_load(rela
     cluster.assert_promises()
 
 
+@pytest.mark.usefixtures("without_rescues")
 def test_duplicated_acknowledgements_and_cancels_release_each_offer_once(relayed):
     """https://github.com/sgl-project/sglang/pull/38961, with duplicated messages."""
     cluster, data_relay, _ = relayed
@@ -297,6 +312,7 @@ def test_duplicated_acknowledgements_and_cancels_release_each_offer_once(relayed
     assert_recovery(cluster, data_relay)
 
 
+@pytest.mark.usefixtures("without_rescues")
 def test_lost_acknowledgements_never_count_as_a_release_proof(relayed):
     """https://github.com/sgl-project/sglang/pull/38961: a timeout freed blocks without the ack."""
     cluster, data_relay, _ = relayed

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
 from kvhandoff import _native
+from kvhandoff._dispatch_thread import DispatchThread
 from kvhandoff._events import wait_for_eventfd
 
 ResultT = TypeVar("ResultT")
@@ -123,7 +124,7 @@ class Dispatcher:
         self._operation_ids = itertools.count()
         # The callback is native, so that no signal handler can interrupt it.
         self._node_reference = weakref.ref(native_node, self._queue.mark_finished)
-        self._thread = threading.Thread(target=self._run, name="kvhandoff", daemon=True)
+        self._thread = DispatchThread("kvhandoff", self._run)
         self._thread.start()
 
     def create_completion(self) -> _native.Completion:
@@ -145,8 +146,8 @@ class Dispatcher:
 
     def join_thread(self) -> None:
         """Waits for the last outcomes, unless an interrupted call still uses the native node."""
-        if self._queue.is_finished() and threading.current_thread() is not self._thread:
-            self._thread.join()
+        if self._queue.is_finished():
+            self._thread.wait_until_finished()
 
     def _run(self) -> None:
         is_last_batch = False

@@ -2,12 +2,12 @@
 
 import logging
 import os
-import threading
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
 from kvhandoff import _native
+from kvhandoff._dispatch_thread import DispatchThread
 
 Event = dict[str, Any]
 EventHandler = Callable[[Event], object]
@@ -77,7 +77,7 @@ class EventDispatcher:
         self._on_event = on_event
         self._fleet_handlers = fleet_handlers or {}
         self._is_stopping = False
-        self._thread = threading.Thread(target=self._run, name="kvhandoff-events", daemon=True)
+        self._thread = DispatchThread("kvhandoff-events", self._run)
 
     def start(self) -> None:
         self._thread.start()
@@ -86,8 +86,7 @@ class EventDispatcher:
         """Waits up to `_STOP_TIMEOUT` for the queued events, unless a handler is the caller."""
         self._is_stopping = True
         self.queue.wake_reader()
-        if threading.current_thread() is not self._thread:
-            self._thread.join(_STOP_TIMEOUT)
+        self._thread.wait_until_finished(_STOP_TIMEOUT)
 
     def get_metrics(self) -> Metrics:
         rows = self.queue.get_metrics()

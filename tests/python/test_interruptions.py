@@ -68,8 +68,8 @@ def install_signal_handler(handler):
 
 
 @contextlib.contextmanager
-def inject_handler(point_index, handler):
-    """Runs `handler` at one of the points of the package at which a signal handler could run.
+def inject_handler(point_index, handler, paths=(PACKAGE_DIRECTORY,)):
+    """Runs `handler` at one of the points under `paths` at which a signal handler could run.
 
     Those are the start of a Python function and the return from a native one. Yields a list that
     is not empty if that point was reached.
@@ -78,7 +78,7 @@ def inject_handler(point_index, handler):
 
     def handle_profile_event(frame, event, _):
         is_point = event in ("call", "c_return")
-        is_point = is_point and frame.f_code.co_filename.startswith(PACKAGE_DIRECTORY)
+        is_point = is_point and frame.f_code.co_filename.startswith(paths)
         if is_point and next(point_indices) == point_index:
             reached_events.append(event)
             handler()
@@ -277,6 +277,39 @@ def test_handler_that_closes_the_loader_at_any_point_ends_its_loads(source):
             assert_cancelled(load)
         if not reached_events:
             break
+
+
+NESTED_CLOSE = """
+from test_interruptions import *
+# Only a blocking call releases the GIL, so the node's threads are alive when `close` joins them.
+sys.setswitchinterval(TIMEOUT)
+paths = (PACKAGE_DIRECTORY, threading.__file__)
+for create_node in (lambda: Source(pod="pod/0"), create_loader):
+    for point_index in itertools.count():
+        node = create_node()
+        with inject_handler(point_index, node.close, paths) as reached_events:
+            node.close()
+        wait_until(lambda: threading.active_count() == 1)
+        if not reached_events:
+            break
+"""
+
+CLOSE_WITH_THREADING_LOCK = """
+from test_interruptions import *
+for point_index in itertools.count():
+    source = Source(pod="pod/0")
+    with inject_handler(point_index, source.close, threading.__file__) as reached_events:
+        threading.enumerate()
+    source.close()
+    if not reached_events:
+        break
+"""
+
+
+@pytest.mark.parametrize("script", [NESTED_CLOSE, CLOSE_WITH_THREADING_LOCK], ids=["join", "list"])
+def test_handler_may_close_a_node_inside_the_threading_module(script):
+    command = [sys.executable, "-c", script]
+    subprocess.run(command, cwd=Path(__file__).parent, check=True, timeout=6 * TIMEOUT)
 
 
 BLOCKED_HANDLER = """

@@ -12,6 +12,10 @@ complete. Only moving the clean-up after the validation would still have lost th
 `up` removes node files after it has reserved its ports, and matches whole names. A directory without
 `launcher.lock` has never held a cluster, so `up` refuses to overwrite anything in it.
 
+A second tester broke the first version twice. The launcher left the secret's length to the nodes, so a short
+secret still cost the earlier logs. And `bench` renamed its files before it had merged the events, so Ctrl-C in
+that phase left an incomplete record in place of the earlier one. Both now happen first.
+
 A cluster whose nodes fail after they were started has replaced the earlier logs with its own.
 
 **Tests.** The `bench` and `up` tests of `tests/system/test_stored_data.py`.

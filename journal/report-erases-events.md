@@ -14,6 +14,9 @@ Comparing line counts was the first idea. It fails because better clock bounds m
 end, so the comparison uses the events before that cut. Recorded events that name no request of the run
 are not protected, or one import of the wrong files would block the right one.
 
+A second tester named one directory twice, which doubled the events, and the next import was then refused.
+Each file is now read once.
+
 **Tests.** `test_report_keeps_events_that_the_event_files_lack`, `test_report_takes_the_same_event_files_again_but_no_subset`
 and `test_record_without_events_never_passes` in `tests/system/test_stored_data.py`.
 

@@ -83,6 +83,12 @@ def test_report_takes_the_same_event_files_again_but_no_subset(binary, tmp_path)
     events = (output / "events.jsonl").read_text().splitlines()
     event_directory = output / "cluster" / "events"
     assert binary.run("report", output, check=False, events=event_directory).returncode != 2
+    assert (
+        binary.run(
+            "report", output, "--events", event_directory, event_directory, check=False
+        ).returncode
+        != 2
+    )
     assert sorted((output / "events.jsonl").read_text().splitlines()) == sorted(events)
 
     (event_directory / "tracker-0.jsonl").unlink()
@@ -158,6 +164,27 @@ def test_file_that_appears_during_a_run_is_kept_and_so_is_the_run(tmp_path, star
     assert str(run_file.parent) in (tmp_path / "bench.log").read_text()
 
 
+def test_earlier_record_stays_if_the_events_cannot_be_merged(record, start_bench):
+    files = read_files(record)
+    process = start_bench(record, 5000)
+    with (record / "cluster" / "events" / "tracker-0.jsonl").open("a") as event_file:
+        event_file.write("not JSON\n")
+    assert process.wait(120) == 2
+    assert read_files(record) == files
+    assert list(record.glob("*/requests.jsonl"))
+
+
+def test_bench_fails_if_no_request_to_its_gateway_succeeds(binary, tmp_path):
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        result = binary.run_bench(
+            tmp_path,
+            {**SETTINGS, "traffic": {**TRAFFIC, "duration_ms": 500}},
+            gateway=f"http://127.0.0.1:{closed_port.getsockname()[1]}",
+        )
+    assert result.exit_code == 1, result.output
+
+
 def test_paths_in_a_scenario_are_relative_to_it(binary, tmp_path):
     scenario = write_scenario(tmp_path, 500, secret_file="secret")
     (tmp_path / "secret").write_text("")
@@ -177,6 +204,9 @@ def test_up_removes_only_node_files_and_only_if_it_starts(binary, start_cluster,
         assert_refused(
             binary, run_directory / "events", str(port), "up", run_dir=run_directory, port=port
         )
+    (tmp_path / "secret").write_text("short")
+    options = {"run_dir": run_directory, "port": 0, "secret_file": tmp_path / "secret"}
+    assert_refused(binary, run_directory / "events", "at least 16", "up", **options)
     assert (run_directory / "node-settings.toml").read_text() == settings_text
 
     # The next cluster of `start_cluster` has this directory.

@@ -174,8 +174,11 @@ check::Record run_local_scenario(const Scenario& scenario,
   }
   print_progress("Checking every output against the reference model");
   write_requests(plan, settings.get_model_options(), load.get_responses());
-  staged_record.commit();
-  return import_events(output_directory, event_files);
+  check::Record record;
+  staged_record.commit([&](const std::filesystem::path& event_path) {
+    record = check::merge_event_files(staged_record.get_path(), event_files, event_path);
+  });
+  return record;
 }
 
 }  // namespace kvhandoff::bench

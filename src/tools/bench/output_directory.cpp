@@ -91,10 +91,11 @@ void StagedRecord::require_replaceable_files() const {
   }
 }
 
-void StagedRecord::commit() {
+void StagedRecord::commit(const std::function<void(const fs::path&)>& write_events) {
   os::replace_file(path_ / "events.jsonl", "");
   is_complete_ = true;
   try {
+    os::write_replacement(path_ / "events.jsonl", write_events);
     require_replaceable_files();
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(

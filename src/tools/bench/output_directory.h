@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string_view>
 
 #include "os/file_descriptor.h"
@@ -36,9 +37,10 @@ class StagedRecord {
   StagedRecord& operator=(const StagedRecord&) = delete;
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-  /// Replaces the earlier record and its reports. The new record has no events yet. If a foreign
-  /// file has appeared in the meantime, it keeps both records and throws std::runtime_error.
-  void commit();
+  /// Calls `write_events` with the path of the new events.jsonl, and then replaces the earlier
+  /// record and its reports. If that call throws, or a foreign file has appeared in the meantime,
+  /// it keeps both records and throws std::runtime_error.
+  void commit(const std::function<void(const std::filesystem::path&)>& write_events);
 
  private:
   void require_replaceable_files() const;

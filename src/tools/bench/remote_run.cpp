@@ -69,7 +69,8 @@ check::Record run_remote_scenario(const Scenario& scenario, std::span<const Addr
   write_faults(staged_record.get_path(), {}, scenario.settings);
   print_progress("Checking every output against the reference model");
   write_requests(plan, scenario.settings.get_model_options(), load.get_responses());
-  staged_record.commit();
+  staged_record.commit(
+      [](const std::filesystem::path& event_path) { os::replace_file(event_path, ""); });
   return check::read_record(output_directory.get_path());
 }
 
@@ -80,7 +81,8 @@ void import_external_faults(const OutputDirectory& output_directory,
   const bool is_local_run = std::filesystem::exists(directory / "final_state.json");
   if (is_local_run && !std::filesystem::is_empty(recorded_file)) {
     throw std::runtime_error(
-        fmt::format("--faults would replace the faults that bench injected and recorded in {}",
+        fmt::format("--faults could replace faults that bench injected; if {} has only imported "
+                    "ones, empty it first",
                     recorded_file.string()));
   }
   cluster::Settings settings;
@@ -113,7 +115,9 @@ std::vector<std::filesystem::path> list_event_files(std::span<const std::filesys
       if (entry.path().extension() == ".jsonl") files.push_back(entry.path());
     }
   }
+  for (std::filesystem::path& file : files) file = std::filesystem::weakly_canonical(file);
   std::sort(files.begin(), files.end());
+  files.erase(std::unique(files.begin(), files.end()), files.end());
   return files;
 }
 

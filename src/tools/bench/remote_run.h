@@ -28,7 +28,7 @@ namespace kvhandoff::bench {
 void import_external_faults(const OutputDirectory& output_directory,
                             const std::filesystem::path& fault_file);
 
-/// Replaces each directory among `paths` with the *.jsonl files below it.
+/// Replaces each directory among `paths` with the *.jsonl files below it. Lists no file twice.
 [[nodiscard]] std::vector<std::filesystem::path> list_event_files(
     std::span<const std::filesystem::path> paths);
 

@@ -141,9 +141,10 @@ void require_recorded_events(const fs::path& recorded_file, Record& record) {
     --missing_counts[{event.node, event.event, event.request_id}];
   for (const auto& [key, missing_count] : missing_counts) {
     if (missing_count <= 0) continue;
-    throw std::runtime_error(fmt::format(
-        "the event files lack a {:?} event of {:?} that {} has; pass every file of this run",
-        std::get<1>(key), std::get<0>(key), recorded_file.string()));
+    throw std::runtime_error(
+        fmt::format("the event files lack a {:?} event of {:?} that {} has; pass every file of "
+                    "this run, or empty that one",
+                    std::get<1>(key), std::get<0>(key), recorded_file.string()));
   }
 }
 

@@ -90,7 +90,9 @@ void publish_reports(const check::Record& record, const bench::OutputDirectory& 
   const bench::Report report = bench::write_reports(record, directory, baseline);
   fmt::print("{}Report: {}\n", bench::format_summary(report),
              (directory.get_path() / "report.html").string());
-  if (report.violation_count > 0) throw CLI::RuntimeError(1);
+  // Without events only outputs are checked, and a run without any output has shown nothing.
+  const bool is_untested = !report.check_result && report.figures.at("succeeded") == 0;
+  if (report.violation_count > 0 || is_untested) throw CLI::RuntimeError(1);
 }
 
 void run_bench(const BenchOptions& options) {

@@ -13,6 +13,7 @@
 #include <stdexcept>
 #include <thread>
 
+#include "library/net/handshake.h"
 #include "os/files.h"
 #include "os/signals.h"
 #include "tools/cluster/control_socket.h"
@@ -35,7 +36,7 @@ constexpr std::size_t kMaxLogExcerptBytes = 2000;
 LauncherOptions validate_options(LauncherOptions options) {
   options.settings.validate();
   // Each node checks these too, but one error here is clearer than one from every node.
-  std::ignore = read_secret(options.settings);
+  net::validate_secret(read_secret(options.settings));
   std::ignore = read_api_key(options.settings);
   if (options.run_directory.empty()) throw std::invalid_argument("the run directory is empty");
   options.run_directory = std::filesystem::absolute(options.run_directory);

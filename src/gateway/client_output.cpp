@@ -152,6 +152,8 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
   const Duration api_timeout =
       timeouts::kApiStallTimeout + net::from_microseconds(instance.get_load().step_age_us());
   const bool is_silent = instance.is_silent() && output_silence >= defaults::kSilenceTimeout;
+  // An API server can keep its connections open after its engine has exited. Nothing can recover.
+  if (is_silent && instance.is_refused()) return handle_decode_loss("its engine has exited");
   const bool is_hung = is_silent || instance.get_load().is_stalled() || absent_time_ > api_timeout;
   // A parser may hold back a stream's output, and a move can fail it, so silence alone is no cause.
   const bool may_withhold =

@@ -98,8 +98,10 @@ void Channel::read_input() {
     const std::size_t capacity = sum_sizes(read_buffers_);
     const IoResult result = stream_->read_some(read_buffers_);
     if (result.error) {
+      const std::error_code error = write_error_ ? write_error_ : result.error;
       return close({.cause = CloseCause::kStreamEnd,
-                    .description = (write_error_ ? write_error_ : result.error).message()});
+                    .description = error.message(),
+                    .is_refused = error == std::errc::connection_refused});
     }
     if (result.byte_count == 0) return wait_for_input(/*is_drained=*/true);
 

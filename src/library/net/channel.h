@@ -33,6 +33,8 @@ enum class CloseCause {
 struct CloseReason {
   CloseCause cause = CloseCause::kLocal;
   std::string description;
+  /// Nothing listens at the peer's address.
+  bool is_refused = false;
 };
 
 /// The base class of a connection. A handler may destroy the channel. `send` never runs a handler.

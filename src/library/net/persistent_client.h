@@ -47,6 +47,8 @@ class PersistentClient {
   }
 
   [[nodiscard]] bool is_connected() const { return connection_ && connection_->is_open(); }
+  /// Whether the last attempt to connect was refused. A paused server still accepts connections.
+  [[nodiscard]] bool is_refused() const { return is_refused_; }
 
  protected:
   virtual void handle_connect() = 0;
@@ -63,6 +65,7 @@ class PersistentClient {
     if (std::exchange(last_failure_, reason.description) != reason.description) {
       report_failure(reason);
     }
+    is_refused_ = reason.is_refused;
     // `reason` may belong to the connection.
     const std::string description = reason.description;
     connection_.reset();
@@ -85,6 +88,7 @@ class PersistentClient {
    private:
     void handle_open() override {
       client_.has_opened_ = true;
+      client_.is_refused_ = false;
       client_.last_failure_.clear();
       client_.handle_connect();
     }
@@ -116,6 +120,7 @@ class PersistentClient {
   SilenceClock clock_;
   std::unique_ptr<Connection> connection_;
   bool has_opened_ = false;
+  bool is_refused_ = false;
   TimePoint next_connect_time_;
   std::string last_failure_;
   std::unique_ptr<Timer> reconnect_timer_ = runtime_.create_timer();

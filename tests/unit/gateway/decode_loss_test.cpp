@@ -83,6 +83,41 @@ TEST_F(DecodeLoss, StreamThatCannotResumeWaitsForItsStalledInstance) {
   EXPECT_TRUE(exchange.is_complete());
 }
 
+TEST_F(DecodeLoss, StreamThatCannotMoveEndsOnceItsEngineHasExited) {
+  start_fleet(1, 2);
+  http::Exchange& exchange = start_generation(/*is_streaming=*/true);
+  get_decode_call().send_event();
+  get_decode_call().instance.stop_agent();
+  // The API server still delivers what the engine has generated.
+  for (int index = 0; index < 20; ++index) {
+    world_.run_for(100ms);
+    get_decode_call().send_event();
+  }
+  world_.run_for(1s);
+  EXPECT_TRUE(exchange.is_complete());
+  EXPECT_THAT(exchange.get_response().body, HasSubstr("generation_failed"));
+}
+
+TEST_F(DecodeLoss, StreamThatCannotMoveWaitsForAnAgentThatStillListens) {
+  start_fleet(1, 2);
+  const http::Exchange& exchange = start_generation(/*is_streaming=*/true);
+  get_decode_call().send_event();
+  get_decode_call().instance.answers_polls = false;
+  get_decode_call().instance.close_control_connection();
+  world_.run_for(30s);
+  EXPECT_FALSE(exchange.is_complete());
+}
+
+TEST_F(DecodeLoss, ResponseLeavesAnExitedEngineAndWaitsForAnotherInstance) {
+  start_fleet(1, 1);
+  start_generation();
+  decoders_[0].stop_agent();
+  world_.run_for(1s);
+  EXPECT_FALSE(decode_calls_[0].is_open());
+  decoders_.emplace_back(world_, FailureDomain{"", "decode/1"}, tracker_address_, decode_calls_);
+  EXPECT_TRUE(world_.run_until([&] { return decode_calls_.size() == 2; }, 5s));
+}
+
 TEST_F(DecodeLoss, RequestMovesOnceForAStallAndAlwaysForSilence) {
   start_fleet(1, 6);
   start_generation();

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "gateway/attempt.h"
 #include "gateway/body_reservation.h"
 #include "gateway/forwarding.h"
@@ -12,6 +14,51 @@ namespace kvhandoff::gateway {
 namespace {
 
 namespace json = boost::json;
+
+/// Remembers the role of each API address that the router uses. The pools forget a lost instance,
+/// but the router keeps it.
+class AddressRoles {
+ public:
+  explicit AddressRoles(const Context& context) : context_(context) {}
+
+  /// Records the role of the address in the Host header of `request`, and returns whether it is
+  /// only prefill. An address that has had a decode instance needs a usable prefill instance to
+  /// change its role, because one API server can have both.
+  bool update_role(const http::Request& request, bool is_prefill_request) {
+    const std::string host(request.find_header("Host").value_or(""));
+    const auto has_address = [&](const Instance& instance) {
+      return instance.get_hello().api_address() == host;
+    };
+    const bool has_decode = !context_.decode_pool.find_instances(has_address).empty();
+    const auto prefill_instances = context_.prefill_pool.find_instances(has_address);
+    if (!entries_.contains(host)) {
+      if (!has_decode && prefill_instances.empty() && !is_prefill_request) return false;
+      if (entries_.size() == kMaxAddressCount) remove_oldest_entry();
+    }
+    Entry& entry = entries_[host];
+    entry.last_use_time = context_.runtime.get_time();
+    if (has_decode || std::ranges::any_of(prefill_instances, &Instance::is_usable)) {
+      entry.is_prefill = !has_decode;
+    }
+    return entry.is_prefill;
+  }
+
+ private:
+  struct Entry {
+    bool is_prefill = true;
+    TimePoint last_use_time;
+  };
+
+  static constexpr std::size_t kMaxAddressCount = 4096;
+
+  void remove_oldest_entry() {
+    entries_.erase(std::ranges::min_element(
+        entries_, {}, [](const auto& entry) { return entry.second.last_use_time; }));
+  }
+
+  const Context& context_;
+  std::map<std::string, Entry> entries_;
+};
 
 /// Runs one `Attempt` without a decode instance. It never answers with an error, which the router
 /// would pass to its client: after an answer without parameters, the decode instance prefills.
@@ -79,7 +126,20 @@ std::unique_ptr<http::PendingResponse> forward_to_host(Context& context,
                            fmt::format("no registered instance has the api_address {:?}", host));
 }
 
-std::unique_ptr<http::PendingResponse> start_completion(Context& context,
+/// The proxy serves the requests for a prefill instance whatever its state. A router that marked
+/// all of them unhealthy would refuse requests that decode instances can prefill.
+std::unique_ptr<http::PendingResponse> check_health(const std::shared_ptr<AddressRoles>& roles,
+                                                    Context& context, const http::Request& request,
+                                                    http::Responder& responder) {
+  if (!roles->update_role(request, /*is_prefill_request=*/false)) {
+    return forward_to_host(context, request, responder);
+  }
+  responder.send_response({.body = "{}"});
+  return std::make_unique<http::PendingResponse>();
+}
+
+std::unique_ptr<http::PendingResponse> start_completion(const std::shared_ptr<AddressRoles>& roles,
+                                                        Context& context,
                                                         const http::Request& request,
                                                         http::Responder& responder) {
   const json::object fields = http::parse_json_object(request.body);
@@ -89,25 +149,26 @@ std::unique_ptr<http::PendingResponse> start_completion(Context& context,
       parameters != nullptr ? parameters->if_contains("do_remote_decode") : nullptr;
   if (is_prefill == nullptr || *is_prefill != true)
     return forward_to_host(context, request, responder);
+  roles->update_role(request, /*is_prefill_request=*/true);
   return std::make_unique<ProxiedPrefill>(context, request, *parameters, responder);
 }
 
 }  // namespace
 
 void add_router_proxy_routes(Context& context, http::Server& server) {
-  const auto add_routes = [&](const char* method, const auto& paths, auto* handler) {
+  const auto add_routes = [&](const char* method, const auto& paths, const auto& handler) {
     for (const char* path : paths) {
       server.add_route(method, path, http::Access::kPublic,
                        std::bind_front(handler, std::ref(context)));
     }
   };
-  add_routes(
-      "GET",
-      std::array{"/health", "/load", "/metrics", "/version", "/v1/models", "/kv_event_sources"},
-      forward_to_host);
+  const auto roles = std::make_shared<AddressRoles>(context);
+  add_routes("GET", std::array{"/health"}, std::bind_front(check_health, roles));
+  add_routes("GET", std::array{"/load", "/metrics", "/version", "/v1/models", "/kv_event_sources"},
+             forward_to_host);
   add_routes("POST", kRenderingPaths, forward_to_host);
   add_routes("POST", kExecutionPaths, forward_to_host);
-  add_routes("POST", kHandoffPaths, start_completion);
+  add_routes("POST", kHandoffPaths, std::bind_front(start_completion, roles));
 }
 
 }  // namespace kvhandoff::gateway

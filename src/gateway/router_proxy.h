@@ -5,8 +5,8 @@
 
 namespace kvhandoff::gateway {
 
-/// A prefill request gets failover. Any other request goes to the registered instance that its Host
-/// header names, and to no other address.
+/// A prefill request gets failover, so a prefill instance's health check always succeeds. Any other
+/// request goes to the registered instance that its Host header names, and to no other address.
 void add_router_proxy_routes(Context& context, http::Server& server);
 
 }  // namespace kvhandoff::gateway

@@ -1,5 +1,6 @@
 #include <boost/json/parse.hpp>
 
+#include "agent/timeouts.h"
 #include "unit/gateway/scripted_fleet.h"
 
 namespace kvhandoff::gateway {
@@ -24,6 +25,14 @@ class RouterProxy : public ScriptedFleet {
              R"("kv_transfer_params":{"do_remote_decode":true,"prompt_token_ids":[7]},)"});
   }
   void send_prefill() { send_prefill(pods_[0].hello.api_address()); }
+  unsigned check_health(const std::string& host) {
+    return send_request({"GET", "/health", {{"Host", host}}, ""}).get_response().status;
+  }
+  /// Returns when the trackers and the gateway have removed `instance`.
+  void remove_instance(ScriptedInstance& instance) {
+    instance.process.kill();
+    world_.run_for(2 * timeouts::kUnlistedInstanceRetention);
+  }
   std::string get_body() { return exchanges_.back()->get_response().body; }
   /// Completes the latest prefill request, which must be an urgent second attempt.
   void expect_second_attempt(const char* reason) {
@@ -110,6 +119,38 @@ TEST_F(RouterProxy, AnswersWithoutAHandoffIfNoInstanceCanGiveOne) {
     EXPECT_EQ(exchange->get_response().status, 200);
     EXPECT_EQ(exchange->get_response().body, kNoHandoff);
   }
+}
+
+TEST_F(RouterProxy, ReportsALostPrefillInstanceAsHealthyBecauseItServesItsRequests) {
+  start_proxy(1);
+  const std::string host = pods_[0].hello.api_address();
+  pods_[0].stop_api();
+  EXPECT_EQ(check_health(host), 200);
+  remove_instance(pods_[0]);
+  EXPECT_EQ(check_health(host), 200);
+  send_prefill(host);
+  EXPECT_EQ(get_body(), kNoHandoff);
+}
+
+TEST_F(RouterProxy, LearnsTheAddressOfAnUnregisteredPrefillInstanceFromARequest) {
+  start_proxy(0);
+  EXPECT_EQ(check_health("prefill:8000"), 502);
+  send_prefill("prefill:8000");
+  EXPECT_EQ(check_health("prefill:8000"), 200);
+}
+
+TEST_F(RouterProxy, NeverReportsALostDecodeInstanceAsHealthy) {
+  start_proxy(1);
+  // One API server has both roles.
+  const std::string host = decoders_[0].hello.api_address();
+  pods_[0].hello.set_api_address(host);
+  reconnect_instance(pods_[0]);
+  decoders_[0].stop_api();
+  EXPECT_EQ(check_health(host), 503);
+  pods_[0].process.kill();
+  remove_instance(decoders_[0]);
+  send_prefill(host);
+  EXPECT_GE(check_health(host), 502);
 }
 
 TEST_F(RouterProxy, DisconnectOfTheRouterCancelsThePrefill) {

@@ -139,7 +139,8 @@ void bind_decode_agent(py::module_& module) {
       .def("report_load", &DecodeAgent::report_load)
       .def("finish_load", &DecodeAgent::finish_load, ReleaseGil())
       .def("decline_handoff", &DecodeAgent::decline_handoff, ReleaseGil())
-      .def("record_first_token", &DecodeAgent::record_first_token)
+      .def("record_first_token", &DecodeAgent::record_first_token, py::arg("request_id"),
+           py::arg("stored_tokens") = 0)
       .def("record_decode_step", &DecodeAgent::record_decode_step);
 }
 

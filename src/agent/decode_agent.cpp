@@ -64,8 +64,9 @@ void DecodeAgent::record_layer() {
   get_core(core_).run_or_post([this] { get_core(core_).record_layer(); });
 }
 
-void DecodeAgent::record_first_token(RequestId request_id) {
-  get_core(core_).run_or_post([=, this] { get_core(core_).record_first_token(request_id); });
+void DecodeAgent::record_first_token(RequestId request_id, std::size_t stored_tokens) {
+  get_core(core_).run_or_post(
+      [=, this] { get_core(core_).record_first_token(request_id, stored_tokens); });
 }
 
 void DecodeAgent::record_decode_step() {

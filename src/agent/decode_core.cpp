@@ -358,12 +358,13 @@ void DecodeCore::decline_handoff(RequestId request_id) {
   finish_load(request_id, FallbackReason::kCancelled);
 }
 
-void DecodeCore::record_first_token(RequestId request_id) {
+void DecodeCore::record_first_token(RequestId request_id, std::size_t stored_tokens) {
   Request* request = find_request(request_id);
   if (request == nullptr || request->state >= State::kRunning) return;
   const bool used_transfer = request->state == State::kLoaded;
   proto::Report::FirstToken& report = *add_report(request->origin).mutable_first_token();
   report.set_used_transfer(used_transfer);
+  report.set_stored_tokens(stored_tokens);
   report.set_attempt(request->attempt);
   emit_event("first_token", *request, used_transfer ? "transfer" : "local_prefill");
   end_pending(*request, State::kRunning);

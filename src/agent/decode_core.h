@@ -33,7 +33,7 @@ class DecodeCore final : public AgentCore {
   bool finish_load(RequestId request_id, std::optional<FallbackReason> failure);
   void decline_handoff(RequestId request_id);
   void record_layer() { record_progress(); }
-  void record_first_token(RequestId request_id);
+  void record_first_token(RequestId request_id, std::size_t stored_tokens);
   void record_decode_step();
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   [[nodiscard]] bool needs_speed_sample() const;

@@ -80,7 +80,7 @@ void ClientRequest::relay_response() {
   if (!exchange.get_error().empty()) return handle_decode_loss(exchange.get_error());
   if (!exchange.is_complete()) return;
   http::Response& response = exchange.get_response();
-  if (!handle_output_status(filter_response(response.body, filter_.get_cached_tokens()))) return;
+  if (!handle_output_status(filter_response(response.body, filter_.get_cache_usage()))) return;
   add_headers(response);
   responder_.send_response(response);
   finish_request("completed");

@@ -198,7 +198,7 @@ void ClientRequest::handle_decode_report(const proto::Report* report) {
   } else {
     attempt_->handle_decode_report(*report);
     if (!report->has_first_token()) return;
-    record_state_origin(report->first_token().used_transfer());
+    record_state_origin(report->first_token());
     is_accepted_ = true;
     first_token_time_ = context_.runtime.get_time();
     context_.admission.record_first_token(first_token_time_,
@@ -228,14 +228,16 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   attempt_->handle_decode_report(report);
 }
 
-void ClientRequest::record_state_origin(bool used_transfer) {
+void ClientRequest::record_state_origin(const proto::Report::FirstToken& report) {
+  const bool used_transfer = report.used_transfer();
   used_transfer_ = used_transfer;
   const std::size_t hit_count = used_transfer ? std::exchange(shared_.prefill_cached_tokens, 0)
                                               : attempt_->get_cached_token_count();
   // The engine's own count is right only if it has computed the state in the first attempt.
   const bool replaces_count = used_transfer || max_cached_tokens_;
   max_cached_tokens_ = std::min(hit_count, max_cached_tokens_.value_or(hit_count));
-  filter_.set_cached_tokens(replaces_count ? max_cached_tokens_ : std::nullopt);
+  const CacheUsage usage{*max_cached_tokens_, report.stored_tokens()};
+  filter_.set_cache_usage(replaces_count ? std::optional(usage) : std::nullopt);
 }
 
 void ClientRequest::handle_decode_refusal(Duration retry_delay) {

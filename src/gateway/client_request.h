@@ -52,7 +52,7 @@ class ClientRequest final : public http::PendingResponse {
   void send_to_decode(const policy::Choice& choice);
   void handle_decode_report(const proto::Report* report);
   void handle_decode_arrival(const proto::Report& report);
-  void record_state_origin(bool used_transfer);
+  void record_state_origin(const proto::Report::FirstToken& report);
   void handle_decode_refusal(Duration retry_delay);
   /// Starts another attempt if that can give the client the rest of its response.
   /// `may_be_cause` is false if the request cannot have made the instance fail.

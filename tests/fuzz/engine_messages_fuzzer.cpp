@@ -62,7 +62,7 @@ void check_stream(std::string_view input, bool tracks_tokens) {
 void fuzz_input(std::string_view input) {
   check_request(input);
   std::string body(input);
-  std::ignore = gateway::filter_response(body, /*cached_tokens=*/0);
+  std::ignore = gateway::filter_response(body, gateway::CacheUsage{.stored_count = 1});
   check_stream(input, /*tracks_tokens=*/false);
   check_stream(input, /*tracks_tokens=*/true);
 }

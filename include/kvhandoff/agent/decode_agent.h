@@ -100,8 +100,9 @@ class DecodeAgent final : public Agent {
   void decline_handoff(RequestId request_id);
   /// The device has finished a layer, so a step of unforeseen length is no stall. Optional.
   void record_layer();
-  /// Call it before the token leaves the engine.
-  void record_first_token(RequestId request_id);
+  /// Call it before the token leaves the engine. `stored_tokens` of the prompt are now in the
+  /// engine's prefix cache.
+  void record_first_token(RequestId request_id, std::size_t stored_tokens = 0);
   /// A step has given the running streams their next token.
   void record_decode_step();
 

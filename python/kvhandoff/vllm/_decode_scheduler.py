@@ -428,7 +428,12 @@ class DecodeScheduler:
     def _record_first_token(self, decode: Decode) -> None:
         if not decode.has_first_token and decode.request.num_output_tokens > 0:
             decode.has_first_token = True
-            self._agent.record_first_token(decode.agent_id)
+            # As in vLLM's PrefillStats.finalize.
+            stored_token_count = min(
+                self._instance.cache_manager.estimate_cached_tokens(decode.request),
+                decode.request.num_prompt_tokens,
+            )
+            self._agent.record_first_token(decode.agent_id, stored_token_count)
             if decode.request.kv_transfer_params:
                 self._telemetry.add_sample("requests", decode.get_path())
 

@@ -137,25 +137,37 @@ std::int64_t* find_count(json::object* fields, std::string_view key) {
   return value == nullptr ? nullptr : value->if_int64();
 }
 
+/// Sets the count `key` of `fields` if it exists. Returns its decrease, modulo 2^64.
+std::size_t replace_count(json::object* fields, std::string_view key, std::size_t new_count) {
+  std::int64_t* count = find_count(fields, key);
+  if (count == nullptr) return 0;
+  return static_cast<std::size_t>(std::exchange(*count, static_cast<std::int64_t>(new_count))) -
+         new_count;
+}
+
 /// Returns the usage of `fields` if it was edited, or else null.
 const json::object* replace_cached_tokens(json::object& fields,
-                                          std::optional<std::size_t> cached_tokens) {
+                                          std::optional<CacheUsage> cache_usage) {
   json::object* usage = find_object(fields, "usage");
-  if (usage == nullptr || !cached_tokens) return nullptr;
-  const auto hit_count = static_cast<std::int64_t>(*cached_tokens);
-  for (const char* key : {"prompt_tokens_details", "input_tokens_details"}) {
-    if (std::int64_t* count = find_count(find_object(*usage, key), "cached_tokens")) {
-      *count = hit_count;
-      return usage;
-    }
+  if (usage == nullptr || !cache_usage) return nullptr;
+  const std::size_t hit_count = cache_usage->hit_count;
+  const std::size_t created_count = std::max(cache_usage->stored_count, hit_count) - hit_count;
+  for (const auto& [key, created_key] : {std::pair("prompt_tokens_details", "created_cache_tokens"),
+                                         {"input_tokens_details", "cache_write_tokens"}}) {
+    json::object* details = find_object(*usage, key);
+    if (find_count(details, "cached_tokens") == nullptr) continue;
+    replace_count(details, "cached_tokens", hit_count);
+    replace_count(details, created_key, created_count);
+    return usage;
   }
-  // In /v1/messages, input_tokens excludes the cached ones.
-  std::int64_t* count = find_count(usage, "cache_read_input_tokens");
+  // In /v1/messages, input_tokens excludes the tokens that were read from or written to the cache.
   std::int64_t* input_count = find_count(usage, "input_tokens");
-  if (count == nullptr || input_count == nullptr) return nullptr;
-  *input_count = static_cast<std::int64_t>(static_cast<std::size_t>(*input_count) +
-                                           static_cast<std::size_t>(*count) - *cached_tokens);
-  *count = hit_count;
+  if (input_count == nullptr || find_count(usage, "cache_read_input_tokens") == nullptr)
+    return nullptr;
+  *input_count =
+      static_cast<std::int64_t>(static_cast<std::size_t>(*input_count) +
+                                replace_count(usage, "cache_read_input_tokens", hit_count) +
+                                replace_count(usage, "cache_creation_input_tokens", created_count));
   return usage;
 }
 
@@ -205,12 +217,12 @@ bool has_only_text(json::object& chunk) {
 
 }  // namespace
 
-OutputStatus filter_response(std::string& body, std::optional<std::size_t> cached_tokens) {
+OutputStatus filter_response(std::string& body, std::optional<CacheUsage> cache_usage) {
   OutputStatus status{State::kComplete};
   json::monotonic_resource memory;
   json::value document = inspect_output(body, &memory, status);
   if (status.state != State::kComplete) return status;
-  const json::object* usage = replace_cached_tokens(document.get_object(), cached_tokens);
+  const json::object* usage = replace_cached_tokens(document.get_object(), cache_usage);
   if (usage != nullptr || document.get_object().contains(kTransferParameters)) {
     JsonMembers members(body);
     members.remove_member(kTransferParameters);
@@ -289,7 +301,7 @@ void StreamFilter::filter_chunk(std::string_view data, std::string& output) {
   json::value document = inspect_output(data, &memory, status_);
   if (status_.state != State::kOpen) return;
   json::object& chunk = document.get_object();
-  const bool has_usage_edits = replace_cached_tokens(chunk, cached_tokens_) != nullptr;
+  const bool has_usage_edits = replace_cached_tokens(chunk, cache_usage_) != nullptr;
   if (!tracks_tokens_) return filter_text_chunk(data, chunk, has_usage_edits, output);
   const bool has_other_edits = chunk.erase(kTransferParameters) > 0 || has_usage_edits ||
                                expects_prompt_ || history_.get_expected_report();
@@ -348,7 +360,7 @@ void StreamFilter::filter_named_event(std::string_view data, std::string& output
   history_.forbid_continuation();
   json::object& payload = get_payload(document.get_object());
   bool has_edits = payload.erase(kTransferParameters) > 0;
-  has_edits |= replace_cached_tokens(payload, cached_tokens_) != nullptr;
+  has_edits |= replace_cached_tokens(payload, cache_usage_) != nullptr;
   held_events_.append(field_line_).append(kDataPrefix);
   held_events_.append(has_edits ? json::serialize(document) : data).append(kEventEnd);
   const std::string_view type = find_string_field(document.if_object(), "type");

@@ -27,10 +27,18 @@ struct OutputStatus {
   std::string detail{};
 };
 
-/// Removes kv_transfer_params from a response that is not a stream. `cached_tokens` replaces the
-/// engine's count, which includes every transferred token.
+/// How many of a prompt's tokens were in a prefix cache.
+struct CacheUsage {
+  /// When the request arrived.
+  std::size_t hit_count = 0;
+  /// After its prefill.
+  std::size_t stored_count = 0;
+};
+
+/// Removes kv_transfer_params from a response that is not a stream. `cache_usage` replaces the
+/// engine's counts, in which every transferred token is a hit.
 [[nodiscard]] OutputStatus filter_response(std::string& body,
-                                           std::optional<std::size_t> cached_tokens);
+                                           std::optional<CacheUsage> cache_usage);
 
 /// Passes whole events of a stream through, without kv_transfer_params. With the engines' reports,
 /// it can join the streams of successive attempts into one, as `StreamHistory` describes.
@@ -49,10 +57,10 @@ class StreamFilter {
   const OutputStatus& record_report(std::string_view text);
   /// Records that the client has received none of the output, so the next attempt starts afresh.
   void discard_output() { has_output_ = false; }
-  /// `count` is as in `filter_response`.
-  void set_cached_tokens(std::optional<std::size_t> count) { cached_tokens_ = count; }
+  /// `usage` is as in `filter_response`.
+  void set_cache_usage(std::optional<CacheUsage> usage) { cache_usage_ = usage; }
 
-  [[nodiscard]] std::optional<std::size_t> get_cached_tokens() const { return cached_tokens_; }
+  [[nodiscard]] std::optional<CacheUsage> get_cache_usage() const { return cache_usage_; }
   [[nodiscard]] bool tracks_tokens() const { return tracks_tokens_; }
   [[nodiscard]] bool has_output() const { return has_output_; }
   [[nodiscard]] bool has_unrepeated_text() const { return history_.has_unrepeated_text(); }
@@ -85,7 +93,7 @@ class StreamFilter {
   bool tracks_tokens_;
   bool keeps_token_ids_;
   bool has_output_ = false;
-  std::optional<std::size_t> cached_tokens_;
+  std::optional<CacheUsage> cache_usage_;
   OutputStatus status_;
   StreamHistory history_;
   /// The `id:` or `event:` line of the current event, if any.

@@ -413,7 +413,6 @@ class PrefillAgent(Agent):
         engine_request_id: str,
         prompt_tokens: int,
         cached_tokens: int,
-        generation_report: str = "",
         priority: int = 0,
     ) -> AcceptedPrefill | None: ...
     def take_cancellations(self) -> list[int]: ...

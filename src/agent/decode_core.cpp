@@ -186,7 +186,6 @@ void DecodeCore::apply_assignment(Request& request, const proto::Assignment& mes
     return;
   }
   if (is_first && !try_admit(request, reservation)) return;
-  if (message.reports_admission()) add_report(request.origin).mutable_admitted();
   if (!handoff) {
     start_local_prefill(request, cause);
     if (message.has_handoff()) report_handoff_end(request, skip_cause);

@@ -56,7 +56,6 @@ class PrefillCore final : public AgentCore {
     report.set_cached_tokens(arrival.cached_tokens);
     report.set_wait_us(net::to_microseconds(wait));
     report.set_service_us(net::to_microseconds(service_time));
-    report.set_generation_report(arrival.generation_report);
     for (auto other = position; other != queue_.end(); ++other) (*other)->max_delay -= service_time;
     if (has_gateway) origin.connection->request_ids.emplace(origin.dispatch_id, job.id);
     queued_work_ += job.remaining_work;

@@ -157,13 +157,3 @@ def test_prompt_that_cannot_be_truncated(start_pair, token_count, options):
     run_until(lambda: response.is_finished, prefill)
     assert (response.parameters, response.computed_token_count) == (None, token_count)
     run_until_empty(prefill)
-
-
-@pytest.mark.parametrize(
-    ("model_name", "has_report"), [("some windows", True), ("recurrent", False)]
-)
-def test_token_after_a_truncated_prompt_is_not_for_the_client(gateway, model_name, has_report):
-    prefill = gateway.start_engine("kv_producer", **create_options(model_name, 1))
-    request = gateway.dispatch_prefill(prefill, create_prompt(200))
-    run_until(lambda: request.find_report("arrived"), prefill)
-    assert bool(request.find_report("arrived").generation_report) == has_report

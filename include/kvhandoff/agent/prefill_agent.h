@@ -24,8 +24,6 @@ struct PrefillArrival {
   std::size_t prompt_tokens = 0;
   /// The prefix hit.
   std::size_t cached_tokens = 0;
-  /// As `DecodeArrival::generation_report`. Without it, no client gets this instance's token.
-  std::string generation_report{};
   /// It overtakes requests with a larger value, as far as their deadlines allow.
   std::int64_t priority = 0;
 };

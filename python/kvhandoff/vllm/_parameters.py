@@ -24,9 +24,6 @@ class TransferParameters(BaseModel):
     dispatch: Annotated[str, Field(alias=DISPATCH_PARAMETER, max_length=MAX_DISPATCH_LENGTH)] = ""
     # The gateway sends this prefill request for another router.
     is_proxied: bool = False
-    # From the gateway, for the generation report of a stream that it has moved.
-    generated_token_count: Annotated[int, Field(ge=0)] = 0
-    resumed_text: str = ""
 
     def is_from_gateway(self) -> bool:
         """Another router has no dispatch but the one that a prefill instance returned."""

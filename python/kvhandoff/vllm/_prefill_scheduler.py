@@ -114,10 +114,6 @@ class PrefillScheduler:
             parameters.get_event_request_id(request),
             prompt_token_count,
             cached_token_count,
-            # The token that follows a truncated prompt is not the first one of the response.
-            self._instance.describe_generation(request)
-            if dispatch and not needs_truncation
-            else "",
             self._instance.get_priority(request),
         )
         if needs_truncation:

@@ -61,15 +61,10 @@ void check_requests(const Evidence& evidence, Findings& findings) {
     }
     if (request.status != 200) continue;
     const std::string_view state_event = request.path == "transfer" ? "transfer_start" : "fallback";
-    // The prefill instance's token can precede the load, and the decode instance's first token.
-    const bool may_have_only_early_token = request.outcome == "cancelled" &&
-                                           request.token_count == 1 &&
-                                           history.events.find_event("prefill_end") != nullptr;
     using Expectation = std::pair<std::string_view, std::string_view>;
     for (const auto& [name, role] : {Expectation{"request", "gateway/"},
                                      {"first_token", "decode/"},
                                      {state_event, "decode/"}}) {
-      if (may_have_only_early_token && role == "decode/") continue;
       if (history.events.find_event(name) == nullptr &&
           !may_have_lost_event(evidence, role, {request.sent_ms, request.end_ms})) {
         findings.add_violation("missing_event", request,

@@ -25,7 +25,7 @@ class Prefill : public AgentFixture<PrefillAgent> {
     message.set_max_wait_us(to_microseconds(job.max_wait));
     message.set_max_delay_us(to_microseconds(job.max_delay));
     const auto accepted =
-        agent_->add_request({create_dispatch(message), "", job.token_count, 0, "", job.priority});
+        agent_->add_request({create_dispatch(message), "", job.token_count, 0, job.priority});
     return accepted ? accepted->request_id : 0;
   }
 

@@ -44,13 +44,13 @@ TEST_F(CompleteRecordTest, RequiresOfferOfSecondAttemptOnlyIfItsLoadCompletes) {
   EXPECT_THAT(list_violations(), testing::Not(Contains("complete_record: missing_event")));
 }
 
-TEST_F(CompleteRecordTest, RequiresNoFirstTokenOfAStreamThatEndsAfterTheEarlyToken) {
+TEST_F(CompleteRecordTest, RequiresTheFirstTokenEventOfACancelledStream) {
   remove_events("first_token");
   get_request().outcome = "cancelled";
   get_request().token_count = 2;
   EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_event"));
   get_request().token_count = 1;
-  EXPECT_THAT(list_violations(), IsEmpty());
+  EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_event"));
 }
 
 TEST_F(CompleteRecordTest, AcceptsEventThatKilledNodeCouldNotWrite) {

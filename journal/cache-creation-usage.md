@@ -11,7 +11,7 @@ decode instance counts transferred tokens as cached before. The gateway correcte
 real hit. The response's two counts could not be added instead: vLLM clamps the difference at 0, and the transfer
 includes a partial block that is not cached.
 
-**Tests.** `TransferredUsage.*` and `test_stored_tokens.py`.
+**Tests.** `TransferredUsage.*`, two of which fail with a creation count of 0, and `test_stored_tokens.py`.
 
 **Cost.** One field in a report, and one pass over a request's blocks. Behind another router the proxy relays the
 decode response unchanged, so these fields remain the decode instance's.

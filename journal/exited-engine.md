@@ -14,3 +14,6 @@ control connection alone is no proof, because a reset also closes it.
 `ResponseLeavesAnExitedEngineAndWaitsForAnotherInstance` failed before the fix.
 
 **Cost.** A firewall that rejects connections to the agent looks like an exit, if the output has stopped too.
+
+Three runs with SIGTERM did not reach the race again. Pausing the API server and killing the engine core forces it:
+two streams ended after 63 s before the fix, and two after 3 s with it, with the fault at 2.5 s.

@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import os
 import shutil
 import time
 
@@ -19,6 +20,10 @@ from synthetic_layers import create_layer_without_weights
 
 # Longer than the resolution of file timestamps.
 TIMESTAMP_STEP_S = 0.02
+
+
+class KnownIssueError(Exception):
+    pass
 
 
 class ModelRunner:
@@ -164,6 +169,29 @@ def test_checkpoint_that_changes_during_startup_is_refused(tmp_path, change):
         link.symlink_to(new)
     with pytest.raises(RuntimeError, match="changed after vLLM started"):
         runner.compute_fingerprint()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=KnownIssueError, reason="stat cannot tell a metadata change from `cp -p`"
+)
+@pytest.mark.parametrize("operation", ["chmod", "chown", "link"])
+def test_metadata_change_of_a_checkpoint_file_during_startup_is_allowed(model, tmp_path, operation):
+    runner = ModelRunner(directory := write_model(tmp_path / "model"))
+    time.sleep(TIMESTAMP_STEP_S)
+    path = directory / "model.safetensors"
+    if operation == "chmod":
+        path.chmod(0o640)
+    elif operation == "chown":
+        os.chown(path, -1, path.stat().st_gid)
+    else:
+        os.link(path, tmp_path / "snapshot")
+    try:
+        fingerprint = runner.compute_fingerprint()
+    except RuntimeError as error:
+        if "Any change of a file's ctime counts" not in str(error):
+            raise
+        raise KnownIssueError from error
+    assert fingerprint == get_fingerprint(model)
 
 
 def test_other_file_operations_during_startup_are_allowed(model, tmp_path):

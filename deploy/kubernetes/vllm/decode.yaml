@@ -15,7 +15,12 @@ spec:
       # Above --shutdown-timeout.
       terminationGracePeriodSeconds: 40
       automountServiceAccountToken: false
-      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 10001
+        # A chown of a shared model volume stops the instances that are loading from it.
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname

@@ -91,6 +91,7 @@ def verify_listing(listing: Listing) -> bool:
     if any(versions != current_versions for versions in (listing.versions, *loaded_versions)):
         raise RuntimeError(
             f"the checkpoint of {min(listing.versions)} changed after vLLM started to read it, so "
-            "the loaded weights cannot be identified; restart the instance"
+            "the loaded weights cannot be identified; restart the instance. Any change of a file's "
+            "ctime counts, as by chown, chmod or a new hard link"
         )
     return True

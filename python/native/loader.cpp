@@ -16,7 +16,15 @@ class LoadHandle {
       : completion_(std::move(completion)) {}
   LoadHandle(const LoadHandle&) = delete;
   LoadHandle& operator=(const LoadHandle&) = delete;
-  ~LoadHandle() { cancel_load(); }
+  ~LoadHandle() {
+    if (!is_running()) return;
+    cancel_load();
+    const py::error_scope pending_error;
+    constexpr const char* kMessage =
+        "a running Load was garbage-collected, which cancelled it; keep a reference to it until it "
+        "is done, or call cancel()";
+    if (PyErr_WarnEx(PyExc_RuntimeWarning, kMessage, 1) < 0) PyErr_WriteUnraisable(nullptr);
+  }
 
   /// The outcome is "loaded" or the fallback reason.
   void start_load(Loader& loader, const Ticket& ticket, const ExportedBlocks& destination,
@@ -37,13 +45,16 @@ class LoadHandle {
   /// Returns when no I/O targets the destination. It keeps the GIL, so that no other thread
   /// destroys the loader meanwhile. A loader that was destroyed earlier has set the outcome.
   void cancel_load() {
-    if (!completion_->is_started() || completion_->has_outcome()) return;
-    if (getpid() != creator_pid_) return;
+    if (!is_running()) return;
     loader_->cancel_load(load_id_);
     completion_->wait_for_outcome();
   }
 
  private:
+  [[nodiscard]] bool is_running() const {
+    return completion_->is_started() && !completion_->has_outcome() && getpid() == creator_pid_;
+  }
+
   std::shared_ptr<Completion> completion_;
   pid_t creator_pid_ = getpid();
   Loader* loader_ = nullptr;

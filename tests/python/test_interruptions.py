@@ -225,8 +225,14 @@ def test_exception_at_any_point_of_wait_ends_the_load(source, loader):
 
 
 def test_dropped_load_is_cancelled(loader, offer):
-    loader.start_load(offer.ticket, create_destination())
+    with pytest.warns(RuntimeWarning, match="Load was garbage-collected"):
+        loader.start_load(offer.ticket, create_destination())
     assert loader.get_metrics().event_counts.get(("abandon", "cancelled")) == 1
+
+
+def test_dropped_load_that_has_ended_does_not_warn(loader, offer, recwarn):
+    loader.start_load(offer.ticket, create_destination()).cancel()
+    assert not recwarn
 
 
 def test_dropped_offer_is_withdrawn_unless_it_is_fully_published(source, loader):

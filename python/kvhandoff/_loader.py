@@ -2,11 +2,12 @@
 
 from collections.abc import Coroutine, Generator, Iterable, Sequence
 from types import TracebackType
-from typing import Any, NoReturn, Self
+from typing import Any, NoReturn, cast
 
 from kvhandoff import _native
 from kvhandoff._completion import Dispatcher, Operation
 from kvhandoff._events import EventDispatcher, EventHandler
+from kvhandoff._native import cancel_load_on_exception
 from kvhandoff._node import Node, Transport, set_options
 
 
@@ -30,6 +31,9 @@ class Load(Operation[None], Coroutine[Any, None, None]):
     unless every block arrived and was verified. It is cancelled when it exits as a context manager,
     when an exception such as a task's cancellation interrupts a wait for it, and when it is
     garbage-collected.
+
+    `wait(timeout)` raises TimeoutError after `timeout` seconds, and the load continues. `cancel()`
+    abandons the load unless it has ended, and the destination may be reused on return.
     """
 
     def __init__(self, loader: "Loader", destination: _native.Blocks) -> None:
@@ -37,8 +41,8 @@ class Load(Operation[None], Coroutine[Any, None, None]):
         self._loader = loader
         self._handle = _native.LoadHandle(self._completion)
 
+    @cancel_load_on_exception
     def cancel(self) -> None:
-        """Abandons the load unless it has ended. The destination may be reused on return."""
         self._handle.cancel_load()
         if not self.is_done():
             raise RuntimeError("Loader was created before fork()")
@@ -47,40 +51,45 @@ class Load(Operation[None], Coroutine[Any, None, None]):
         """Returns how far the load is, or None if it has ended."""
         return self._loader._get_progress(self._handle.get_load_id())
 
-    def wait(self, timeout: float | None = None) -> None:
-        """After `timeout` seconds, raises TimeoutError and continues to load."""
-        try:
-            if self._wait_until_done(timeout):
-                return self._get_result()
-        except BaseException:
-            self.cancel()
-            raise
-        raise TimeoutError(f"the load is not done after timeout={timeout} seconds")
+    @cancel_load_on_exception
+    def wait(self, timeout: float | None = None) -> TimeoutError | None:
+        if not self._wait_until_done(timeout):
+            return TimeoutError(f"the load is not done after timeout={timeout} seconds")
+        self._get_result()
+        return None
 
-    def __enter__(self) -> Self:
+    @cancel_load_on_exception
+    def __enter__(self) -> "Load":
         return self
 
+    @cancel_load_on_exception
     def __exit__(self, *exception_info: object) -> None:
         self.cancel()
 
+    # A load is its own iterator, because an exception at a generator's entry would not cancel it.
+
+    @cancel_load_on_exception
     def __await__(self) -> Generator[Any, None, None]:
-        try:
-            yield from super().__await__()
-        except BaseException:
-            self.cancel()
-            raise
+        return cast(Generator[Any, None, None], self)
+
+    __iter__ = __await__
+
+    @cancel_load_on_exception
+    def __next__(self) -> Any:
+        if self.is_done():
+            self._get_result()
+            raise StopIteration
+        return next(self._create_future().__await__())
 
     # With the next three methods, asyncio runs a load as a task's coroutine. It would otherwise
     # wrap the load in one, which never enters `__await__` if it is cancelled before its first step.
     # They keep no state, so several tasks can wait for one load.
 
+    @cancel_load_on_exception
     def send(self, value: None) -> Any:
-        try:
-            return next(super().__await__())
-        except BaseException:
-            self.cancel()
-            raise
+        return next(self)
 
+    @cancel_load_on_exception
     def throw(
         self,
         exception: type[BaseException] | BaseException,
@@ -91,6 +100,7 @@ class Load(Operation[None], Coroutine[Any, None, None]):
         self.cancel()
         raise value if isinstance(value, BaseException) else exception
 
+    @cancel_load_on_exception
     def close(self) -> None:
         self.cancel()
 

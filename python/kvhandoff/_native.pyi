@@ -1,5 +1,5 @@
-from collections.abc import Sequence
-from typing import Any, ClassVar, Protocol, Self, TypeAlias
+from collections.abc import Callable, Sequence
+from typing import Any, ClassVar, ParamSpec, Protocol, Self, TypeAlias, TypeVar
 
 from _typeshed import ReadableBuffer
 
@@ -12,6 +12,9 @@ class _Tensor(Protocol):
 
 # NumPy's stubs declare the buffer protocol only from Python 3.12 on.
 _Buffer: TypeAlias = ReadableBuffer | _Array | _Tensor
+
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
 
 class Blocks:
     @staticmethod
@@ -364,6 +367,10 @@ class LoadHandle:
     ) -> None: ...
     def get_load_id(self) -> int: ...
     def cancel_load(self) -> None: ...
+
+def cancel_load_on_exception(
+    method: Callable[_Parameters, _Result | TimeoutError], /
+) -> Callable[_Parameters, _Result]: ...
 
 class Loader:
     def __init__(

@@ -42,6 +42,10 @@ class LoadHandle {
 
   [[nodiscard]] LoadId get_load_id() const { return load_id_; }
 
+  [[nodiscard]] bool is_running() const {
+    return completion_->is_started() && !completion_->has_outcome() && getpid() == creator_pid_;
+  }
+
   /// Returns when no I/O targets the destination. It keeps the GIL, so that no other thread
   /// destroys the loader meanwhile. A loader that was destroyed earlier has set the outcome.
   void cancel_load() {
@@ -51,15 +55,53 @@ class LoadHandle {
   }
 
  private:
-  [[nodiscard]] bool is_running() const {
-    return completion_->is_started() && !completion_->has_outcome() && getpid() == creator_pid_;
-  }
-
   std::shared_ptr<Completion> completion_;
   pid_t creator_pid_ = getpid();
   Loader* loader_ = nullptr;
   LoadId load_id_ = 0;
 };
+
+/// Cancels a Python `Load`, and keeps the pending exception.
+void cancel_interrupted_load(py::handle load) {
+  const py::error_scope pending_error;
+  const py::object attribute = py::getattr(load, "_handle", py::none());
+  if (!py::isinstance<LoadHandle>(attribute)) return;
+  auto& handle = attribute.cast<LoadHandle&>();
+  if (!handle.is_running()) return;
+  handle.cancel_load();
+  // `is_done` releases the destination's buffers.
+  if (!py::reinterpret_steal<py::object>(PyObject_CallMethod(load.ptr(), "is_done", nullptr))) {
+    PyErr_WriteUnraisable(load.ptr());
+  }
+}
+
+/// It owns no reference during the call, because the interpreter's exit unwinds a daemon thread's
+/// stack without the GIL.
+PyObject* call_load_method(PyObject* method, PyObject* arguments, PyObject* keywords) {
+  PyObject* result = PyObject_Call(method, arguments, keywords);
+  if (result == nullptr) {
+    if (PyTuple_Size(arguments) > 0) cancel_interrupted_load(PyTuple_GetItem(arguments, 0));
+    return nullptr;
+  }
+  if (PyErr_GivenExceptionMatches(result, PyExc_TimeoutError) == 0) return result;
+  const auto error = py::reinterpret_steal<py::object>(result);
+  PyErr_SetObject(PyExc_TimeoutError, error.ptr());
+  return nullptr;
+}
+
+/// Decorates a method of `Load`, so that any exception from it cancels the load. A `try` cannot do
+/// that, because a signal handler may raise at the entry of a Python function. A TimeoutError that
+/// `method` returns is raised, and cancels nothing.
+py::object cancel_load_on_exception(const py::function& method) {
+  static PyMethodDef definition = {
+      "load_method", reinterpret_cast<PyCFunction>(reinterpret_cast<void (*)()>(&call_load_method)),
+      METH_VARARGS | METH_KEYWORDS, nullptr};
+  const auto function =
+      py::reinterpret_steal<py::object>(PyCFunction_NewEx(&definition, method.ptr(), nullptr));
+  PyObject* result = function ? PyInstanceMethod_New(function.ptr()) : nullptr;
+  if (result == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(result);
+}
 
 using ProgressState =
     std::tuple<std::size_t, std::size_t, std::size_t, Duration, std::optional<Duration>>;
@@ -129,6 +171,7 @@ void bind_loader(py::module_& module) {
       .def("start_load", &LoadHandle::start_load, ReleaseGil())
       .def("get_load_id", &LoadHandle::get_load_id)
       .def("cancel_load", &LoadHandle::cancel_load);
+  module.def("cancel_load_on_exception", &cancel_load_on_exception);
 
   // The last argument holds the objects that `options` points to, which outlive the loader.
   const auto create_loader = [](Runtime& runtime, const LoaderOptions& options,

@@ -209,8 +209,7 @@ def test_exception_at_any_point_of_create_offer_leaves_no_offer_open(source, loa
 
 
 def test_exception_at_any_point_of_wait_ends_the_load(source, loader):
-    # Point 0 is the entry of `wait`, which precedes any code that could catch the exception.
-    for point_index in itertools.count(1):
+    for point_index in itertools.count():
         offer = source.create_offer("request", create_destination())
         load = loader.start_load(offer.ticket, create_destination())
         try:
@@ -222,6 +221,64 @@ def test_exception_at_any_point_of_wait_ends_the_load(source, loader):
             break
     assert point_index > 1
     assert not load.is_done()
+
+
+def enter_and_exit(load):
+    with load:
+        pass
+
+
+def start_awaiting(load):
+    async def await_load():
+        await load
+
+    # The first step ends when the load suspends the coroutine.
+    coroutine = await_load()
+    coroutine.send(None)
+    return coroutine
+
+
+def throw_cancellation(load):
+    with contextlib.suppress(asyncio.CancelledError):
+        load.throw(asyncio.CancelledError())
+
+
+@pytest.mark.parametrize(
+    "use_load",
+    [
+        enter_and_exit,
+        start_awaiting,
+        throw_cancellation,
+        pytest.param(lambda load: load.send(None), id="send"),
+        pytest.param(lambda load: load.close(), id="close"),
+        pytest.param(lambda load: load.cancel(), id="cancel"),
+    ],
+)
+def test_exception_at_any_point_of_another_method_ends_the_load(source, loader, use_load):
+    async def count_points():
+        for point_index in itertools.count():
+            offer = source.create_offer("request", create_destination())
+            with loader.start_load(offer.ticket, create_destination()) as load:
+                try:
+                    with inject_handler(point_index, raise_handler_error):
+                        result = use_load(load)
+                except HandlerError:
+                    assert_cancelled(load)
+                    continue
+            del result
+            return point_index
+
+    assert asyncio.run(count_points()) > 0
+
+
+def test_timeout_error_of_a_handler_ends_the_load(loader, offer):
+    def raise_timeout_error():
+        raise TimeoutError
+
+    load = loader.start_load(offer.ticket, create_destination())
+    with pytest.raises(TimeoutError), inject_handler(0, raise_timeout_error):
+        load.wait(TIMEOUT)
+    assert_cancelled(load)
 
 
 def test_dropped_load_is_cancelled(loader, offer):

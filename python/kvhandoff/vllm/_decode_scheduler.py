@@ -31,6 +31,7 @@ from kvhandoff.vllm._nodes import NodeContext
 from kvhandoff.vllm._parameters import TransferParameters
 from kvhandoff.vllm._ranks import is_on_one_host
 from kvhandoff.vllm._scheduler import COMPLETED_STATUSES, Entry, Instance, PrefillOrder
+from kvhandoff.vllm._scheduler_control import is_compiling_grammar
 
 # `max_tokens` defaults to the whole context, and reserving that would leave the cache nearly empty.
 # So a request reserves at most a multiple of the mean length of recent responses.
@@ -38,9 +39,9 @@ OUTPUT_RESERVATION_FACTOR = 2
 OUTPUT_SAMPLE_COUNT = 256
 INITIAL_OUTPUT_TOKENS = 512
 # The seconds in which an engine computes no token, allocates no block and receives no byte, after
-# which it gives up the handoffs that may be the cause.
+# which it gives up the handoffs that may be the cause. Requests that overtook one do not count.
 DEADLOCK_TIMEOUT = 1.5
-# A longer time between two steps without tokens is a pause of this process, which proves nothing.
+# A longer time between two steps is a pause of this process, which proves nothing.
 MAX_COUNTED_STEP_TIME = 0.1
 
 
@@ -106,7 +107,7 @@ class DecodeScheduler:
         self._reported_block_count = 0
         # The seconds for which each handoff has waited in an engine that makes no progress.
         self._blocked_times: dict[Decode, float] = {}
-        self._last_empty_step_time = 0.0
+        self._last_step_time = 0.0
         self._next_commands: list[LoadCommand] = [SetCollector(self._collector.get_address())]
         self._report_free_memory()
         if instance.nodes.options.trackers and instance.nodes.options.api_address:
@@ -206,10 +207,7 @@ class DecodeScheduler:
 
     def start_step(self, output: SchedulerOutput, has_remote_prompts: bool) -> list[LoadCommand]:
         """`has_remote_prompts` says whether this instance has prompts to compute for others."""
-        if output.num_scheduled_tokens or self._allocated_ids:
-            self._blocked_times.clear()
-        else:
-            self._end_deadlock(has_remote_prompts)
+        self._end_deadlock(output, has_remote_prompts)
         decodes = self._order.list_scheduled_entries(output)
         self._steps_in_flight.append(decodes)
         prefills = [each for each in decodes if each.needs_prefill()]
@@ -232,7 +230,7 @@ class DecodeScheduler:
             load = self._loads[report.request_id]
             previous = load.progress_by_rank.get(report.rank)
             if report.progress.received_bytes > (previous.received_bytes if previous else 0):
-                self._blocked_times.clear()
+                self._record_progress([load.decode.request])
             load.progress_by_rank[report.rank] = report.progress
             if load.failure is None and report.failure is not None:
                 self._cancel_load(load.decode, report.failure)  # On the other ranks.
@@ -294,20 +292,34 @@ class DecodeScheduler:
         token_count = stream_token_count + waiting_count if waiting_count > 0 else 0
         self._instance.scheduler.reserve_step_tokens(token_count)
 
-    def _end_deadlock(self, has_remote_prompts: bool) -> None:
+    def _record_progress(self, requests: list[Request]) -> None:
+        """The requests before a handoff end eventually, but any number can overtake it."""
+        self._blocked_times = {
+            decode: blocked_time
+            for decode, blocked_time in self._blocked_times.items()
+            if all(self._instance.is_overtaken(decode.request, each) for each in requests)
+        }
+
+    def _end_deadlock(self, output: SchedulerOutput, has_remote_prompts: bool) -> None:
         """A waiting handoff holds blocks of its prefill instance, which may wait for this one in
         turn. So may that of a started load, if its blocks keep this instance from prefilling for
         others. And vLLM never starts a load that leaves no blocks for speculation."""
         now, decodes = time.monotonic(), self._order.entries.values()
-        step_time = min(now - self._last_empty_step_time, MAX_COUNTED_STEP_TIME)
-        self._last_empty_step_time = now
+        step_time = min(now - self._last_step_time, MAX_COUNTED_STEP_TIME)
+        self._last_step_time = now
         states = [State.WAITING_FOR_BLOCKS, *[State.LOADING] * has_remote_prompts]
         is_paused = not self._instance.scheduler.has_unfinished_requests()
         self._blocked_times = {
             decode: self._blocked_times.get(decode, 0) + step_time
             for decode in decodes
-            if decode.state in states and not is_paused
+            if decode.state in states and not is_paused and not is_compiling_grammar(decode.request)
         }
+        if not self._blocked_times:
+            return
+        self._record_progress(
+            [self._instance.scheduler.get_request(key) for key in output.num_scheduled_tokens]
+            + [each.request for each in decodes if each.agent_id in self._allocated_ids]
+        )
         for decode, blocked_time in self._blocked_times.items():
             if blocked_time < DEADLOCK_TIMEOUT:
                 continue

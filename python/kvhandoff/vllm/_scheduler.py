@@ -78,6 +78,11 @@ class Instance:
             return 0
         return int(min(max(request.priority, -sys.maxsize), sys.maxsize))
 
+    def is_overtaken(self, request: Request, other: Request) -> bool:
+        """Returns whether `other` arrived after `request`, but precedes it in vLLM's queue."""
+        is_more_urgent = self.get_priority(other) < self.get_priority(request)
+        return is_more_urgent and other.arrival_time > request.arrival_time
+
     def create_agent_options(self, context: NodeContext, port_offset: int) -> _native.AgentOptions:
         hidden_size = self.config.model_config.get_hidden_size()
         cache_tokens = self.count_cache_pages() * self.page_tokens // len(self.layout.groups)

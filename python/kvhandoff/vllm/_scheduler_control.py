@@ -24,6 +24,12 @@ def can_truncate_prompt(request: Request, token_count: int) -> bool:
     )
 
 
+def is_compiling_grammar(request: Request) -> bool:
+    """The status cannot tell, as vLLM updates none behind a request that does not fit."""
+    constraint = request.structured_output_request
+    return constraint is not None and constraint.grammar is None
+
+
 def force_next_token(request: Request, token_id: int) -> None:
     """Does nothing if the request's own constraints could exclude `token_id`."""
     sampling = request.sampling_params
@@ -57,6 +63,9 @@ class SchedulerControl:
 
     def has_unfinished_requests(self) -> bool:
         return bool(self._scheduler.has_unfinished_requests())
+
+    def get_request(self, request_id: str) -> Request:
+        return self._scheduler.requests[request_id]
 
     def set_paused(self, request: Request, is_paused: bool) -> None:
         """A paused request keeps its blocks. It has no effect until the request is running."""

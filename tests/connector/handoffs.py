@@ -19,24 +19,39 @@ def create_prompt(token_count, seed=0):
 
 
 class RunningClock:
-    """Measures seconds without this process's pauses, in which no engine can act."""
+    """Measures seconds without this process's pauses, in which no engine can act.
+
+    A thread of its own detects them, so the time in which an engine blocks does count.
+    """
 
     def __init__(self):
-        self._elapsed_time = 0
-        self._last_time = time.monotonic()
+        # The running time, and the value of `time.monotonic` at which it was measured.
+        self._sample = 0, time.monotonic()
+        threading.Thread(target=self._update_sample_forever, daemon=True).start()
 
-    def measure_elapsed_time(self):
-        """Call it much more often than every `MIN_PAUSE`."""
+    def measure_running_time(self):
+        return self._compute_sample()[0]
+
+    def _compute_sample(self):
+        running_time, sample_time = self._sample
         now = time.monotonic()
-        interval, self._last_time = now - self._last_time, now
-        self._elapsed_time += interval if interval < MIN_PAUSE else max(interval - MAX_PAUSE, 0.01)
-        return self._elapsed_time
+        interval = now - sample_time
+        running_time += interval if interval < MIN_PAUSE else max(interval - MAX_PAUSE, 0.01)
+        return running_time, now
+
+    def _update_sample_forever(self):
+        while True:
+            time.sleep(0.01)
+            self._sample = self._compute_sample()
+
+
+CLOCK = RunningClock()
 
 
 def run_until(condition, *engines, timeout=10):
-    clock = RunningClock()
+    start_time = CLOCK.measure_running_time()
     while True:
-        elapsed_time = clock.measure_elapsed_time()
+        elapsed_time = CLOCK.measure_running_time() - start_time
         if condition():
             return
         assert elapsed_time < timeout, f"no result after {timeout} s"
@@ -46,8 +61,8 @@ def run_until(condition, *engines, timeout=10):
 
 
 def run_for(duration, *engines):
-    clock = RunningClock()
-    run_until(lambda: clock.measure_elapsed_time() > duration, *engines)
+    end_time = CLOCK.measure_running_time() + duration
+    run_until(lambda: CLOCK.measure_running_time() > end_time, *engines)
 
 
 def run_until_empty(*engines, timeout=1):

@@ -69,8 +69,9 @@ def test_request_that_cannot_use_cached_state_releases_the_offer(prefill, decode
 def test_unused_ticket_is_freed_within_3_seconds(prefill, decode):
     start_time = time.monotonic()
     parameters = run_prefill(prefill, PROMPT)
-    run_until(lambda: prefill.count_used_blocks() == 0, prefill, timeout=3)
+    run_until(lambda: prefill.count_used_blocks() != 16, prefill, timeout=3)
     assert time.monotonic() - start_time > 2
+    assert prefill.count_used_blocks() == 0
     run_until_empty(prefill)
 
     # Its pages have other contents by the time that it arrives.
@@ -83,7 +84,8 @@ def test_unused_ticket_is_freed_within_3_seconds(prefill, decode):
 def test_blocks_are_free_within_3_seconds_of_a_silent_decode_instance(
     start_engine, prefill, relay, is_loading
 ):
-    decode = start_engine("kv_consumer", block_count=34)
+    # The decode engine runs no step, so the default `progress_timeout` would also free the blocks.
+    decode = start_engine("kv_consumer", {"progress_timeout": 60}, block_count=34)
     if is_loading:
         relay.byte_limit = 4 * PAGE_BYTES
     else:

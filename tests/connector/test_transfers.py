@@ -1,7 +1,5 @@
 """Handoffs that succeed. The synthetic model checks every KV byte before it uses it."""
 
-import time
-
 import pytest
 from vllm.v1.request import RequestStatus
 
@@ -11,6 +9,7 @@ from handoffs import (
     assert_transferred,
     create_prompt,
     run_decode,
+    run_for,
     run_prefill,
     run_until,
     run_until_empty,
@@ -107,7 +106,7 @@ def test_preemption_on_decode_recomputes_without_the_ticket(start_engine, prefil
 
 
 def test_ticket_outlives_claim_timeout_while_decode_has_no_blocks(start_engine):
-    prefill = start_engine("kv_producer")
+    prefill = start_engine("kv_producer", {"claim_timeout": 1})
     decode = start_engine("kv_consumer", block_count=34)
     blocker = decode.submit_request(create_prompt(700, seed=1), 320)
     run_until(lambda: blocker.token_ids, decode)
@@ -115,8 +114,7 @@ def test_ticket_outlives_claim_timeout_while_decode_has_no_blocks(start_engine):
     response = decode.submit_request(prompt, OUTPUT_TOKEN_COUNT, run_prefill(prefill, prompt))
     decode.layer_seconds = 0.02  # The blocker then needs 19 s.
     decode.run_step()
-    end_time = time.monotonic() + 3
-    run_until(lambda: time.monotonic() > end_time, prefill, decode)
+    run_for(5, prefill, decode)
     decode.layer_seconds = 0
     assert response.request.status == RequestStatus.WAITING
     decode.abort_request(blocker)

@@ -54,6 +54,10 @@ class Attempt {
   [[nodiscard]] bool awaits_prefill() const {
     return handoff_ && (is_proxied() || !handoff_->progress.is_computed());
   }
+  /// Whether an instance may have computed a part of the prompt. A prefill needs no assignment.
+  [[nodiscard]] bool may_have_computed() const {
+    return is_assigned_ || (handoff_ && handoff_->progress.has_arrived());
+  }
   /// The prefix hit of the instance that is to compute the state.
   [[nodiscard]] std::size_t get_cached_token_count() const {
     return handoff_ ? handoff_->progress.get_cached_token_count() : decode_cached_tokens_;

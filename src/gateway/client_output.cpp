@@ -155,9 +155,9 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
   // An API server can keep its connections open after its engine has exited. Nothing can recover.
   if (is_silent && instance.is_refused()) return handle_decode_loss("its engine has exited");
   const bool is_hung = is_silent || instance.get_load().is_stalled() || absent_time_ > api_timeout;
-  // A parser may hold back a stream's output, and a move can fail it, so silence alone is no cause.
-  const bool may_withhold =
-      body_.may_have_parser() && !filter_.tracks_tokens() && filter_.get_event_count() > 0;
+  // Preemption, a parser or `stream_interval` can pause a stream's output, and a repetition can
+  // fail it, so silence alone is no cause.
+  const bool may_withhold = !filter_.tracks_tokens() && filter_.get_event_count() > 0;
   const bool lacks_output =
       !attempt_ && body_.is_streaming() && !may_withhold && output_silence > api_timeout;
   hung_time_ =

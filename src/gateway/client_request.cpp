@@ -299,7 +299,7 @@ void ClientRequest::restart_request() {
     timeout_.reset();
     deadline_ = now + context_.options.default_timeout + (deadline_ - arrival_time_) / 2;
   }
-  if (attempt_ && attempt_->is_assigned()) {
+  if (attempt_ && attempt_->may_have_computed()) {
     const std::size_t hit_count = attempt_->get_cached_token_count();
     max_cached_tokens_ = std::min(hit_count, max_cached_tokens_.value_or(hit_count));
   }

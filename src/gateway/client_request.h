@@ -119,7 +119,7 @@ class ClientRequest final : public http::PendingResponse {
   /// How long an idle instance needs for the whole response, at least.
   Duration min_response_time_{};
   bool used_transfer_ = false;
-  /// The smallest prefix hit of the assigned attempts that have ended. A later attempt can hit
+  /// The smallest prefix hit of the attempts that have ended. A later attempt can hit
   /// what they computed, which was not cached when the request arrived.
   std::optional<std::size_t> max_cached_tokens_;
   bool is_overdue_ = false;

@@ -65,11 +65,14 @@ std::optional<policy::Choice> Placement::select_decode(const Instance* prefill,
   InstancePool& pool = context_.decode_pool;
   const std::optional<policy::Choice> choice =
       pool.get_selector().select_instance(now, decode_demand);
-  if (std::exchange(avoided_ids, {}).empty() ||
-      (choice && choice->has_room &&
-       pool.get_instance(choice->instance_id).get_availability() ==
-           policy::Availability::kAvailable)) {
-    return choice;
+  if (std::exchange(avoided_ids, {}).empty()) return choice;
+  // An avoided instance is better than one that is full, a last resort or degraded.
+  if (choice && choice->has_room) {
+    const Instance& instance = pool.get_instance(choice->instance_id);
+    if (instance.get_availability() == policy::Availability::kAvailable &&
+        !pool.get_selector().is_limited(instance.get_listing().domain)) {
+      return choice;
+    }
   }
   return pool.get_selector().select_instance(now, decode_demand);
 }

@@ -48,8 +48,6 @@ class EngineRequest {
   /// Whether it is one sequence whose prefill another instance can do.
   [[nodiscard]] bool is_transferable() const { return is_transferable_; }
   [[nodiscard]] bool returns_token_ids() const { return returns_token_ids_; }
-  /// Whether the engine may parse the output, and then send no event for many tokens.
-  [[nodiscard]] bool may_have_parser() const { return path_ != kCompletionsPath; }
 
   /// Makes the next requests resume a stream.
   void set_resume_point(const ResumePoint& point);

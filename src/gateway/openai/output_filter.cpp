@@ -55,12 +55,13 @@ bool is_aborted(json::object& fields) {
     const json::object* message = type == "message" ? &fields : find_object(fields, "delta");
     return find_string_field(message, "stop_reason").empty();
   }
-  // vLLM can call an aborted response completed. But it has the connector's parameters only if the
-  // scheduler has ended the generation.
+  // vLLM can call an aborted response completed or incomplete. But it has the connector's
+  // parameters only if the scheduler has ended the generation.
   json::object& payload = get_payload(fields);
   const std::string_view status = find_string_field(&payload, "status");
   return status == "cancelled" || status == "failed" ||
-         (status == "completed" && find_object(payload, kTransferParameters) == nullptr);
+         ((status == "completed" || status == "incomplete") &&
+          find_object(payload, kTransferParameters) == nullptr);
 }
 
 /// Parses a response or a chunk, and records in `status` what it says about the request.
@@ -367,6 +368,8 @@ void StreamFilter::filter_named_event(std::string_view data, std::string& output
   if (type == "message_start" || type == "response.created" || type == "response.in_progress") {
     return;
   }
+  // vLLM also ends the open item of a request that it aborts. Only the next event shows the abort.
+  if (type.ends_with(".done") || type == "content_block_stop") return;
   has_output_ = true;
   output += held_events_;
   held_events_.clear();

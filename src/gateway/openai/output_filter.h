@@ -98,7 +98,7 @@ class StreamFilter {
   StreamHistory history_;
   /// The `id:` or `event:` line of the current event, if any.
   std::string field_line_;
-  /// Named events that precede the first token. Until then, another attempt can replace them.
+  /// Named events that precede the first token or end an item. They wait for the next other event.
   std::string held_events_;
   bool expects_prompt_ = true;
   /// The `created` field of the first chunk.

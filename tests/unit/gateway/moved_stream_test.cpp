@@ -143,6 +143,30 @@ TEST_F(MovedStream, StaysWhileAParserWithholdsItsOutput) {
   EXPECT_FALSE(exchanges_[0]->is_complete());
 }
 
+TEST_F(MovedStream, TextCompletionStaysWhileItsEngineHasPreemptedIt) {
+  start_fleet(0, 2);
+  start_request({.is_streaming = true});
+  report_arrival(get_decode_call());
+  get_decode_call().send_report("first_token {}");
+  get_decode_call().send_event(R"({"choices":[{"index":0,"text":"a"}]})");
+  world_.run_for(2min);
+  ASSERT_EQ(decode_calls_.size(), 1);
+  // The engine has finished the request, so the API server hangs.
+  get_decode_call().set_poll_answer("absent {}");
+  EXPECT_TRUE(world_.run_until([this] { return decode_calls_.size() == 2; }, 3s));
+}
+
+TEST_F(MovedStream, CountsNoTokenAsCachedThatWasComputedBeforeAnAssignment) {
+  start_fleet(1, 2);
+  start_chat();
+  report_arrival(get_prefill_call(), /*cached_token_count=*/16);
+  get_decode_call().instance.stop_api();
+  start_output(/*cached_token_count=*/96);
+  get_decode_call().send_event(
+      R"({"choices":[],"usage":{"prompt_tokens_details":{"cached_tokens":99}}})");
+  EXPECT_THAT(get_body(), EndsWith("\"cached_tokens\":16}}}\n\n"));
+}
+
 TEST_F(MovedStream, KeepAliveCommentsDoNotHideAStall) {
   is_repeatable_ = false;
   start_fleet(0, 2);

@@ -1,4 +1,5 @@
 // The routes other than completions, and the placement of requests for LoRA adapters.
+#include <boost/algorithm/string/erase.hpp>
 #include <boost/json/parse.hpp>
 
 #include "unit/gateway/scripted_fleet.h"
@@ -16,6 +17,7 @@ struct Dialect {
   const char* limit_field;
   const char* start_event;
   const char* token_event;
+  const char* item_end_event;
   const char* last_event;
   const char* abort_event;
   const char* aborted_response;
@@ -29,7 +31,8 @@ constexpr Dialect kResponses{
     "max_output_tokens",
     R"({"type":"response.created","response":{"status":"in_progress","error":null}})",
     R"({"type":"response.output_text.delta","delta":"a"})",
-    R"({"type":"response.incomplete","response":{"status":"incomplete"}})",
+    R"({"type":"response.output_item.done","item":{"status":"completed"}})",
+    R"({"type":"response.incomplete","response":{"status":"incomplete","kv_transfer_params":{}}})",
     R"({"type":"response.completed","response":{"status":"cancelled"}})",
     R"({"status":"cancelled"})",
     R"({"error":null,"kv_transfer_params":{},"usage":{"input_tokens_details":{"cached_tokens":99}}})",
@@ -39,6 +42,7 @@ constexpr Dialect kMessages{
     "max_tokens",
     R"({"type":"message_start","message":{"type":"message","stop_reason":null}})",
     R"({"type":"content_block_delta","delta":{"text":"a"}})",
+    R"({"type":"content_block_stop"})",
     R"({"type":"message_stop"})",
     R"({"type":"message_delta","delta":{"stop_reason":null}})",
     R"({"type":"message"})",
@@ -102,9 +106,10 @@ TEST_P(GenerationRoute, StreamWithoutATokenMovesAndStartsOnce) {
   get_decode_call().instance.stop_api();
   ASSERT_EQ(decode_calls_.size(), 2);
   complete_handoff();
-  const auto events = {dialect.start_event, dialect.token_event, dialect.last_event};
+  const auto events = {dialect.start_event, dialect.token_event, dialect.item_end_event,
+                       dialect.last_event};
   for (const char* event : events) get_decode_call().send_named_event(event);
-  EXPECT_EQ(body, format_events(events));
+  EXPECT_EQ(body, boost::erase_all_copy(format_events(events), R"(,"kv_transfer_params":{})"));
   EXPECT_TRUE(exchanges_.back()->is_complete());
 }
 
@@ -123,6 +128,17 @@ TEST_P(GenerationRoute, AbortAfterATokenEndsWithANamedError) {
   EXPECT_EQ(decode_calls_.size(), 1);
 }
 
+TEST_P(GenerationRoute, AbortedItemDoesNotEnd) {
+  const Dialect& dialect = GetParam();
+  const std::string& body = start_route_request(/*is_streaming=*/true);
+  for (const char* event :
+       {dialect.start_event, dialect.token_event, dialect.item_end_event, dialect.abort_event}) {
+    get_decode_call().send_named_event(event);
+  }
+  EXPECT_THAT(body, testing::StartsWith(format_events({dialect.start_event, dialect.token_event}) +
+                                        "event: error"));
+}
+
 using Routes = ScriptedFleet;
 
 std::string find_header(const EngineCall& call, std::string_view name) {
@@ -138,6 +154,16 @@ TEST_F(Routes, NamedEventLosesItsTransferParameters) {
   get_decode_call().send_named_event(
       R"({"type":"response.completed","response":{"kv_transfer_params":{}}})");
   EXPECT_THAT(exchange.get_response().body, HasSubstr(R"("response":{}})"));
+}
+
+TEST_F(Routes, IncompleteResponseThatTheSchedulerDidNotEndIsAnAbort) {
+  start_fleet(0, 2);
+  send_request({"POST", "/v1/responses", {}, "{}"});
+  get_decode_call().send_report(kArrived);
+  get_decode_call().send_report("first_token {}");
+  get_decode_call().send_response(200, R"({"status":"incomplete","kv_transfer_params":null})");
+  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_EQ(get_status(), 0);
 }
 
 TEST_F(Routes, BothInstancesGetTheHeadersThatVllmReads) {

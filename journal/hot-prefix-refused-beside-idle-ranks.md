@@ -7,12 +7,14 @@
 **Cause.** The rank with the cached prefix was chosen until its queue was twice the prefix's prefill time. Admission refused by that
 rank's queue at 1 s, so the queue never reached the length at which the prefix spreads.
 
-**Fix.** If the queue of a rank with a prefix hit exceeds `max_queue_wait_ms`, the gateway selects again among the ranks within that limit.
+**Fix.** Before the gateway refuses a request for the queue of a rank with a prefix hit, it selects again among the ranks within the limit.
 
 **Test.** `HotPrefix.SpreadsBeforeItsQueueGetsARequestRefused`.
 
 **Cost.** More ranks compute the prefix, and the request that does so can take longer than it would have waited. While all of them have a queue beyond the limit, requests are still refused:
-3 of 180 in the original case, against 32 and 44 before.
+9 of 180 in the original case, against 32 and 44 before (`KnownIssueOfHotPrefix.RequestsAreRefusedWhileItSpreads`).
 
 **What failed.** Passing the limit to the first selection had no effect, because the arrival itself lowers that limit.
-Spreading only at the limit for bursts left 9 of 180 refusals, because all ranks then had a queue when that limit ended.
+Spreading at `max_queue_wait_ms` already (15c2a2e) left only 3 of 180 refusals. But an independent tester of that change
+showed that one burst then sent cached conversations to cold ranks, and 7 and 21 of 74 requests were refused, against none
+before. So it was undone.

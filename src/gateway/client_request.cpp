@@ -96,10 +96,8 @@ void ClientRequest::check_admission(std::optional<Route> route) {
   Duration wait = hold_time + route->prefill.value_or(route->decode).published_wait;
   shared_.max_wait = admission.update_wait_limit(arrival_time_, wait);
   // A prefix hit can outweigh a queue that is too long, while other instances are idle.
-  // The limit for bursts is left for the time in which those compute the prefix.
-  const Duration sustained_wait = std::min(shared_.max_wait, context_.options.max_queue_wait);
-  if (wait > sustained_wait && route->prefill && route->prefill->cached_share > 0) {
-    placement_.max_prefill_wait = sustained_wait - hold_time;
+  if (wait > shared_.max_wait && route->prefill && route->prefill->cached_share > 0) {
+    placement_.max_prefill_wait = shared_.max_wait - hold_time;
     route = select_route();
     if (!route) return refuse_without_route();
     wait = hold_time + route->prefill.value_or(route->decode).published_wait;

@@ -1,7 +1,6 @@
 import errno
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
@@ -74,10 +73,12 @@ def test_silence_is_detected_while_the_gil_is_held(loader, paused_ticket):
     switch_interval = sys.getswitchinterval()
     sys.setswitchinterval(100 * TIMEOUT)
     try:
-        deadline = time.monotonic() + TIMEOUT
-        while not load.is_done():
-            assert time.monotonic() < deadline
+        # 1.5 s, in which a pause of the process counts as one poll.
+        for _ in range(150):
+            if load.is_done():
+                break
             hold_gil(0.01)
+        assert load.is_done()
     finally:
         sys.setswitchinterval(switch_interval)
     with pytest.raises(FallbackError, match="silent"):

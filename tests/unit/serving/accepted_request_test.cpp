@@ -64,7 +64,7 @@ class HotPrefix : public TrafficFixture {
          .prefix_cache_tokens = 100'000},
         FaultExtent::kNone);
     // The prefix takes 2 s, and the rest 250 ms. That is half of what the three ranks can prefill.
-    const RequestOptions request{.token_count = 4500, .timeout = 60s, .shared_prefix_tokens = 4000};
+    RequestOptions request{.token_count = 4500, .timeout = 60s, .shared_prefix_tokens = 4000};
     expect_completion(start_request(request));
     return request;
   }

@@ -82,6 +82,59 @@ TEST(HostEnvironment, SourceChangesFromRenoToTheHostsBbrAfterLossOrQueueingExcep
 }
 
 // Without /proc/self/maps, a lookup would count the memory as shared, and it would be copied.
+/// A pool for two offers, whose pages the kernel refuses to detach.
+class FailedDetach : public testing::Test {
+ protected:
+  static constexpr std::size_t kTotalBytes = kHandoffLayout.total_bytes;
+
+  /// Runs `check` once the source has given up the paused consumer of an offer filled with 'A'.
+  void run_after_consumer_timeout(const std::function<void(SocketHandoff&)>& check) {
+    std::thread([&] {
+      refuse_system_call(SYS_madvise);
+      SocketHandoff handoff;
+      BlockList blocks = pool_.allocate(kTotalBytes).value();
+      fill_blocks(blocks, 'A');
+      handoff.send_to_paused_consumer(std::move(blocks));
+      ASSERT_TRUE(wait_for_disconnect(handoff));
+      check(handoff);
+    }).join();
+  }
+
+  /// Overwrites every free block, and only then lets the consumer read its socket.
+  void expect_blocks_held_back(SocketHandoff& handoff) {
+    EXPECT_FALSE(handoff.wait_for_release(std::chrono::milliseconds(200)));
+    EXPECT_EQ(pool_.get_free_block_count(), pool_.get_block_count() / 2);
+    fill_blocks(pool_.allocate(pool_.get_free_block_count() * kHandoffLayout.block_bytes).value(),
+                'N');
+    handoff.resume_consumer();
+    EXPECT_NE(handoff.wait_for_load(), FallbackReason::kChecksumMismatch);
+    EXPECT_EQ(handoff.count_received_bytes('N'), 0);
+  }
+
+  BlockPool pool_{{.block_bytes = kHandoffLayout.block_bytes,
+                   .capacity_bytes = 2 * kTotalBytes,
+                   .prefault_bytes = 2 * kTotalBytes,
+                   .is_unpinned = true}};
+};
+
+TEST_F(FailedDetach, HoldsBlocksBackAndIsNotTriedAgain) {
+  run_after_consumer_timeout([this](SocketHandoff& handoff) {
+    expect_blocks_held_back(handoff);
+
+    SocketHandoff next_handoff;
+    next_handoff.send_to_paused_consumer(pool_.allocate(kTotalBytes).value());
+    EXPECT_TRUE(next_handoff.wait_for_release());
+    EXPECT_EQ(next_handoff.events.count_events("release detached"), 0);
+  });
+}
+
+TEST_F(FailedDetach, DestroyedSourceKeepsMemoryThatAReaderCanStillSee) {
+  run_after_consumer_timeout([this](SocketHandoff& handoff) {
+    handoff.source.reset();
+    expect_blocks_held_back(handoff);
+  });
+}
+
 TEST(HostEnvironment, SendingFromAPagedCacheLooksUpNoMapping) {
   std::vector<std::byte> memory(kHandoffLayout.total_bytes);
   constexpr std::int64_t kPageBytes = kHandoffLayout.total_bytes;

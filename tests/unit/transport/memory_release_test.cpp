@@ -18,13 +18,6 @@ using namespace std::chrono_literals;
 constexpr std::size_t kTotalBytes = kHandoffLayout.total_bytes;
 const SourceOptions kRemoteSource{.listen_address = {.host = kRemoteHost}};
 
-/// Returns whether the source gave up its connection.
-bool wait_for_disconnect(const SocketHandoff& handoff) {
-  const std::string command =
-      "ss -Htn state established sport = :" + std::to_string(handoff.source->get_address().port);
-  return wait_until([&] { return run_command(command).empty(); });
-}
-
 class MemoryRelease : public testing::Test {
  protected:
   BlockList wrap_memory(char value) {

@@ -6,6 +6,7 @@
 
 #include "kvhandoff/loader.h"
 #include "kvhandoff/source.h"
+#include "unit/transport/private_network.h"
 #include "unit/transport/single_cpu.h"
 #include "unit/transport/stream_test_support.h"
 
@@ -102,8 +103,8 @@ class SocketHandoff {
     if (resume_) std::exchange(resume_, std::nullopt)->set_value();
   }
   [[nodiscard]] std::optional<FallbackReason> wait_for_load() { return load_result_.get(); }
-  [[nodiscard]] bool wait_for_release(Duration timeout = kTestTimeout) const {
-    return release_.wait_for(timeout);
+  [[nodiscard]] bool wait_for_release(Duration timeout = std::chrono::seconds(3)) const {
+    return wait_for_running_time(release_, timeout);
   }
   [[nodiscard]] std::size_t count_received_bytes(char value) const {
     return std::ranges::count(destination, static_cast<std::byte>(value));
@@ -138,5 +139,12 @@ class SocketHandoff {
   std::future<std::optional<FallbackReason>> load_result_;
   std::optional<std::promise<void>> resume_;
 };
+
+/// Returns whether the source gave up its connection.
+inline bool wait_for_disconnect(const SocketHandoff& handoff) {
+  const std::string command =
+      "ss -Htn state established sport = :" + std::to_string(handoff.source->get_address().port);
+  return wait_until([&] { return run_command(command).empty(); });
+}
 
 }  // namespace kvhandoff::transport

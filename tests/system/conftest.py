@@ -11,6 +11,7 @@ import pytest
 from support.cluster import MAX_SILENCE_TIMEOUT
 from support.command import Binary, assert_no_sanitizer_report
 from support.launched_cluster import LaunchedCluster
+from support.pause_monitor import PauseMonitor
 from support.role_cluster import RoleCluster, get_loopback_host
 
 DEFAULT_BINARY = Path(__file__).parents[2] / "build" / "bin" / "kvhandoff"
@@ -54,6 +55,12 @@ def exit_stack(tmp_path):
     """Runs a test's cleanups, and then fails it if any log in `tmp_path` has a sanitizer report."""
     with scan_logs_afterwards(tmp_path), contextlib.ExitStack() as stack:
         yield stack
+
+
+@pytest.fixture
+def pause_monitor():
+    with contextlib.closing(PauseMonitor()) as monitor:
+        yield monitor
 
 
 @pytest.fixture

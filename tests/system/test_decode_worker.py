@@ -8,23 +8,25 @@ import pytest
 
 from support.client import fetch_text
 from support.cluster import MAX_SILENCE_TIMEOUT
-from support.known_issues import KnownIssueError
-from support.promises import PROMISE_MS
+from support.deadlines import (
+    assert_ended_within,
+    assert_finished_or_refused,
+    assert_refused_as_overload,
+)
+from support.known_issues import (
+    KnownIssueError,
+    may_miss_deadlines,
+    raise_if_late,
+    split_late_admissions,
+)
+from support.promises import PROMISE_MS, assert_token_gaps
 from support.thread_stop import stop_thread
 from support.waiting import get_time_ms, sleep_until, wait_until
 
 
-def assert_in_time_or_refused(cluster, completion, timeout_ms):
-    """Returns whether the request was accepted."""
-    assert cluster.get_response_time_ms(completion) <= timeout_ms, completion
-    if completion.status == 429:
-        cluster.events.assert_absent("admit", request_id=completion.request_id)
-        return False
-    cluster.assert_succeeded(completion)
-    return True
-
-
-def test_requests_leave_a_worker_whose_compute_hangs_and_its_probes_fail(start_cluster):
+def test_requests_leave_a_worker_whose_compute_hangs_and_its_probes_fail(
+    start_cluster, pause_monitor
+):
     cluster = start_cluster(pods=1, ranks_per_pod=1, decode_workers=2)
     completion, _ = cluster.start_long_transfer(timeout_ms=8000)
     worker = cluster.get_decode_worker(completion)
@@ -34,7 +36,8 @@ def test_requests_leave_a_worker_whose_compute_hangs_and_its_probes_fail(start_c
         return [fetch_text(process["admin_url"] + path)[0] for path in ("/healthz", "/readyz")]
 
     with stop_thread(process["pid"], "compute"):
-        assert assert_in_time_or_refused(cluster, completion, 8000)
+        cluster.assert_succeeded(completion)
+        assert_ended_within(cluster, pause_monitor, completion, 8000)
         assert cluster.events.wait_for("first_token")["node"] != worker
         assert get_probe_statuses() == [503, 503]
         assert cluster.get_decode_worker(cluster.complete()) != worker
@@ -43,7 +46,10 @@ def test_requests_leave_a_worker_whose_compute_hangs_and_its_probes_fail(start_c
     cluster.assert_promises()
 
 
-def test_no_accepted_request_is_late_while_other_programs_take_every_cpu(start_cluster, exit_stack):
+@may_miss_deadlines
+def test_no_accepted_request_is_late_while_other_programs_take_every_cpu(
+    start_cluster, pause_monitor, exit_stack
+):
     cluster = start_cluster(decode_step_us=20_000)
     for cpu in os.sched_getaffinity(0):
         busy_loop = subprocess.Popen([sys.executable, "-c", "while True: pass"])
@@ -57,9 +63,12 @@ def test_no_accepted_request_is_late_while_other_programs_take_every_cpu(start_c
         sleep_until(start_ms + 100 * index)
         completions.append(cluster.start_completion(1000, max_tokens=20, timeout_ms=8000))
 
-    accepted = [c for c in completions if assert_in_time_or_refused(cluster, c, 8000)]
-    assert len(accepted) >= 3
+    late, others = split_late_admissions(cluster, pause_monitor, completions, 8000)
+    refused = assert_finished_or_refused(cluster, pause_monitor, others, 8000)
+    assert_refused_as_overload(pause_monitor, refused)
+    assert len(completions) - len(refused) >= 3
     cluster.assert_promises()
+    raise_if_late(late)
 
 
 @pytest.mark.xfail(
@@ -83,14 +92,21 @@ def test_long_prompt_on_untouched_memory_is_in_time_or_refused_at_once(start_clu
     tight = cluster.start_completion(timeout_ms=900, **body).wait_for_end()
     assert tight.status == 429, tight
     cluster.events.assert_absent("admit")
-    control = cluster.start_completion(gateway_index=cluster.start_baseline_gateway(), **body)
-    if control.wait_for_end().has_deadline_error and cluster.events.find("admit"):
+    cluster.default_gateway_index = cluster.start_baseline_gateway()
+    control = cluster.start_completion(**body).wait_for_end()
+    if control.is_complete:
+        return
+    is_late = control.has_deadline_error and cluster.events.find("admit")
+    assert is_late or control.status == 429, control
+    # The request is slow, and does not hang. A worker that has measured that may predict minutes.
+    cluster.wait_until_idle()
+    retry = cluster.start_completion(timeout_ms=3_600_000, **control.body).wait_for_end()
+    assert retry.is_complete, retry
+    if is_late:
         raise KnownIssueError(f"an admitted request missed its deadline: {control}")
-    assert control.is_complete, control
 
 
-def test_local_prefill_uses_only_the_time_between_decode_steps(start_cluster):
-    """tests/unit/serving/default_timeouts_test.cpp bounds the stream's gaps, in virtual time."""
+def test_local_prefill_uses_only_the_time_between_decode_steps(start_cluster, pause_monitor):
     cluster = start_cluster(pods=1, ranks_per_pod=1, decode_workers=1, decode_step_us=20_000)
     cluster.inject_fault("kill", "pod/0")
     cluster.events.wait_for("view", node="decode/0", verdict="dead")
@@ -104,5 +120,6 @@ def test_local_prefill_uses_only_the_time_between_decode_steps(start_cluster):
 
     assert metrics["kvhandoff_local_prefill_budget_ratio"] == 0.6
     assert metrics["kvhandoff_local_prefill_queue_seconds"] > 1.5
+    assert_token_gaps(pause_monitor, stream, 100)
     assert long_prompt.end_ms - long_prompt.sent_ms > 2300
     cluster.assert_promises()

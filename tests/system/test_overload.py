@@ -6,33 +6,30 @@ import random
 import pytest
 
 from support.cluster import LONG_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT
+from support.deadlines import assert_finished_or_refused, assert_refused_as_overload
 from support.known_issues import may_miss_deadlines, raise_if_late, split_late_admissions
 from support.promises import PROMISE_MS, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until
 
-RETRYABLE_STATUSES = (429, 503)
 
-
-def assert_finished_or_refused(cluster, completions, timeout_ms):
-    """Asserts the fifth promise, and returns the refused completions."""
-    refused = [c for c in completions if c.wait_for_end().status in RETRYABLE_STATUSES]
-    admitted_ids = {admit["request_id"] for admit in cluster.events.find("admit")}
-    for completion in completions:
-        assert cluster.get_response_time_ms(completion) <= timeout_ms, completion
-        if completion in refused:
-            assert int(completion.headers["Retry-After"]) >= 0
-            assert completion.error["message"]
-            assert completion.request_id not in admitted_ids, completion
-        else:
-            assert completion.is_complete, completion
-    return refused
+def assert_overload_outcome(cluster, pause_monitor, burst, timeout_ms):
+    """Returns the requests of `burst` that were admitted and late, and those that were refused."""
+    late, others = split_late_admissions(
+        cluster, pause_monitor, burst, timeout_ms, lambda _: cluster.has_starved_device("decode/")
+    )
+    refused = assert_finished_or_refused(cluster, pause_monitor, others, timeout_ms)
+    assert len(late) <= len(burst) / 4, late
+    # A worker measures its device once a second, and admits nothing after a long pause in that.
+    if not pause_monitor.has_cpu_loss(burst[0].sent_ms - 1000, max(c.end_ms for c in burst)):
+        assert len(refused) < len(others)
+    return late, refused
 
 
 @may_miss_deadlines
 @pytest.mark.parametrize("is_encoded", [False, True], ids=["while_encoding", "encoded"])
 @pytest.mark.parametrize("is_pod_paused", [False, True], ids=["healthy", "pod_paused"])
 def test_overload_gives_retryable_refusals_and_admitted_requests_meet_their_deadline(
-    start_cluster, is_pod_paused, is_encoded
+    start_cluster, pause_monitor, is_pod_paused, is_encoded
 ):
     # Without a fault nothing may be rescued, so no loss of CPU time may cause that.
     timeouts = {} if is_pod_paused else LONG_SILENCE_TIMEOUT
@@ -49,10 +46,9 @@ def test_overload_gives_retryable_refusals_and_admitted_requests_meet_their_dead
     if is_pod_paused:
         cluster.inject_fault("pause", "pod/0")
 
-    late, others = split_late_admissions(cluster, burst, timeout_ms=3000)
-    refused = assert_finished_or_refused(cluster, others, timeout_ms=3000)
-    assert 0 < len(refused) < len(burst)
-    assert {completion.status for completion in refused} == {429}
+    late, refused = assert_overload_outcome(cluster, pause_monitor, burst, timeout_ms=3000)
+    assert refused
+    assert_refused_as_overload(pause_monitor, refused)
     reasons = {event["reason"] for event in cluster.events.find("fallback", pod="pod/0")}
     # Encoding takes 0.5 s of a CPU. Without one beside the 3 devices, that stops a rank.
     if not is_pod_paused and not is_encoded and len(os.sched_getaffinity(0)) < 4:
@@ -61,20 +57,23 @@ def test_overload_gives_retryable_refusals_and_admitted_requests_meet_their_dead
     # default_timeouts_test.cpp requires in virtual time that this burst has no fallback at all.
     if not is_pod_paused:
         reasons.discard("deadline")
-    assert bool(reasons) == is_pod_paused
+    # A pause of a CPU can cause a rescue, or leave no admitted request on pod/0.
+    if pause_monitor.has_cpu_loss(burst[0].sent_ms - 1000, max(c.end_ms for c in burst)):
+        assert is_pod_paused or reasons <= {"slow"}
+    else:
+        assert bool(reasons) == is_pod_paused
     cluster.wait_for_transfer("pod/1")
     cluster.assert_promises()
     raise_if_late(late)
 
 
 @may_miss_deadlines
-def test_overload_of_more_ranks_than_cpus_fails_no_accepted_request(start_cluster):
+def test_overload_of_more_ranks_than_cpus_fails_no_accepted_request(start_cluster, pause_monitor):
     cluster = start_cluster(pods=8, ranks_per_pod=4, decode_workers=8, kv_bytes_per_token=256)
     # 80 s of prefill with a 4 s deadline. It would fit if each rank had its own CPU.
     burst = [cluster.start_completion(token_count=2000, timeout_ms=4000) for _ in range(400)]
 
-    late, others = split_late_admissions(cluster, burst, timeout_ms=4000)
-    assert len(assert_finished_or_refused(cluster, others, timeout_ms=4000)) < len(burst)
+    late, _ = assert_overload_outcome(cluster, pause_monitor, burst, timeout_ms=4000)
     cluster.assert_promises()
     raise_if_late(late)
 
@@ -88,7 +87,7 @@ def test_request_that_cannot_meet_its_deadline_on_an_idle_cluster_is_not_retryab
     cluster.events.assert_absent("admit")
 
 
-def test_long_prefill_and_a_deep_queue_are_not_stalls(start_cluster):
+def test_long_prefill_and_a_deep_queue_are_not_stalls(start_cluster, pause_monitor):
     """https://github.com/llm-d/llm-d-router/issues/2438: queueing counted as transfer time."""
     cluster = start_cluster(
         pods=1, ranks_per_pod=1, prefill_us_per_token=1000, **MAX_SILENCE_TIMEOUT
@@ -100,7 +99,7 @@ def test_long_prefill_and_a_deep_queue_are_not_stalls(start_cluster):
     queued += [cluster.start_completion(token_count=50, timeout_ms=60_000) for _ in range(10)]
 
     assert five_second_prefill.wait_for_end().path == "transfer"
-    assert_finished_or_refused(cluster, queued, timeout_ms=60_000)
+    assert_finished_or_refused(cluster, pause_monitor, queued, timeout_ms=60_000)
     cluster.events.assert_absent("abandon")
     assert_no_verdict(cluster)
     cluster.assert_promises()
@@ -119,13 +118,13 @@ def test_slow_but_moving_link_is_not_a_stall(start_cluster):
     cluster.assert_promises()
 
 
-def test_trickle_of_one_byte_per_second_ends_before_the_deadline(start_cluster):
+def test_trickle_of_one_byte_per_second_ends_before_the_deadline(start_cluster, pause_monitor):
     """https://github.com/NVIDIA/TensorRT-LLM/pull/13824: progress alone must not extend a wait."""
     cluster = start_cluster(pods=1)
     completion, _ = cluster.start_long_transfer(timeout_ms=6000)
     cluster.inject_fault("throttle_data", "pod/0", bytes_per_second=1)
 
-    assert not assert_finished_or_refused(cluster, [completion], timeout_ms=6000)
+    assert not assert_finished_or_refused(cluster, pause_monitor, [completion], timeout_ms=6000)
     assert completion.path == "local_prefill"
     assert_no_verdict(cluster, verdict="dead")
     cluster.assert_promises()
@@ -153,7 +152,9 @@ def test_client_disconnect_cancels_the_request_on_every_node(start_cluster, phas
     cluster.assert_promises()
 
 
-def test_random_cancellations_during_fallback_storms_leak_nothing(start_cluster, transport):
+def test_random_cancellations_during_fallback_storms_leak_nothing(
+    start_cluster, pause_monitor, transport
+):
     """Reproduces https://github.com/NVIDIA/TensorRT-LLM/pull/13713."""
     # The 4 ranks finish 200 prefills a second on any machine, so each kill finds requests waiting.
     prefill_us_per_token = 10 * min(4, len(os.sched_getaffinity(0)))
@@ -181,7 +182,7 @@ def test_random_cancellations_during_fallback_storms_leak_nothing(start_cluster,
             completion.cancel()
 
         survivors = [completion for completion in completions if not completion.is_cancelled]
-        assert_finished_or_refused(cluster, survivors, timeout_ms=60_000)
+        assert_finished_or_refused(cluster, pause_monitor, survivors, timeout_ms=60_000)
         cluster.events.wait_for_count(1, "fallback", round_start_ms, pod=pod)
         cluster.events.wait_for_count(1, "decode_end", round_start_ms, reason="cancelled")
         cluster.inject_fault("restart", pod)

@@ -119,7 +119,9 @@ def test_source_frozen_within_a_block_is_abandoned(relayed, block_index, withhel
 # The gateway rescues a late handoff. While it is paused, the stall bound has to end the load.
 @pytest.mark.parametrize("reason", ["slow", "stalled"], ids=["rescue", "stall_bound"])
 @pytest.mark.parametrize("delivered_block_count", [0, 3])
-def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, reason, delivered_block_count):
+def test_pongs_and_irrelevant_chunks_are_not_progress(
+    relayed, pause_monitor, reason, delivered_block_count
+):
     """https://github.com/vllm-project/vllm/pull/56836: only the load's own payload counts."""
     cluster, data_relay, _ = relayed
     drop_times_ms = []
@@ -151,7 +153,11 @@ def test_pongs_and_irrelevant_chunks_are_not_progress(relayed, reason, delivered
         assert cluster.events.wait_for("abandon")["reason"] == reason
         cluster.send_signal("SIGCONT", "gateway/0")
     completion.wait_for_end()
-    assert assert_fell_back(cluster, completion, drop_times_ms[0])["reason"] == reason
+    drop_ms, limit_ms = drop_times_ms[0], PROMISE_MS
+    if reason == "stalled":
+        # The stall bound leaves 300 ms, in which this test must also resume the gateway.
+        limit_ms += pause_monitor.get_allowance_ms(drop_ms, completion.end_ms)
+    assert assert_fell_back(cluster, completion, drop_ms, limit_ms)["reason"] == reason
     assert cluster.events.wait_for_count(1, "late_bytes")
     assert_no_verdict(cluster)
     data_relay.close_links()
@@ -247,6 +253,14 @@ def test_refused_data_connection_falls_back(relayed):
     data_relay.refuse_connections()
 
     assert send_request_and_assert_fallback(cluster)["reason"] == "connection_failed"
+    cluster.assert_promises()
+
+
+def test_refused_data_connection_falls_back_behind_a_gateway_that_rescues(relayed):
+    cluster, data_relay, _ = relayed
+    data_relay.refuse_connections()
+
+    assert send_request_and_assert_fallback(cluster)["reason"] in ("connection_failed", "slow")
     cluster.assert_promises()
 
 

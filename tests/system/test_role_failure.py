@@ -4,6 +4,7 @@ import pytest
 
 from support.client import fetch_text
 from support.cluster import LONG_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT
+from support.deadlines import assert_ended_within
 from support.promises import PROMISE_MS, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until, wait_until
 
@@ -45,8 +46,9 @@ def test_decode_worker_lost_in_mid_transfer_leaks_no_source_block(start_cluster,
     cluster.assert_promises()
 
 
-def test_loss_of_the_only_decode_worker_gives_retryable_errors_by_the_deadline(start_cluster):
-    """The error is due 50 ms before the deadline, so default_timeouts_test.cpp checks its time."""
+def test_loss_of_the_only_decode_worker_gives_retryable_errors_by_the_deadline(
+    start_cluster, pause_monitor
+):
     cluster = start_cluster(decode_workers=1)
     stream = cluster.start_completion(max_tokens=40, timeout_ms=4000)
     stream.wait_for_tokens(2)
@@ -56,6 +58,7 @@ def test_loss_of_the_only_decode_worker_gives_retryable_errors_by_the_deadline(s
     assert isinstance(stream.error, dict), "the stream must end with an error event"
     request = cluster.events.wait_for("request", request_id=stream.request_id)
     assert round(request["deadline_ms"] - request["time_ms"]) <= 4000
+    assert_ended_within(cluster, pause_monitor, stream, 4000)
     refused = cluster.start_completion().wait_for_end()
     assert refused.status == 503
     assert int(refused.headers["Retry-After"]) >= 0

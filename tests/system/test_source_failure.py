@@ -6,7 +6,13 @@ import pytest
 
 from support.client import create_prompt
 from support.cluster import LONG_SILENCE_TIMEOUT
-from support.promises import PROMISE_MS, assert_fell_back, assert_no_verdict
+from support.promises import (
+    PROMISE_MS,
+    assert_fell_back,
+    assert_fell_back_or_was_rescued,
+    assert_no_verdict,
+    assert_token_gaps,
+)
 from support.thread_stop import stop_thread
 from support.waiting import get_time_ms, sleep_until, wait_until
 
@@ -41,7 +47,9 @@ def kill_rank_zero_under_load(cluster):
     for completion in burst:
         completion.send_last_byte()
     wait_until(
-        lambda: len(cluster.events.find_open_transfers(get_time_ms())) >= IN_FLIGHT_COUNT + 20,
+        lambda: (
+            len(cluster.events.find_written_open_transfers(get_time_ms())) >= IN_FLIGHT_COUNT + 20
+        ),
         f"more than {IN_FLIGHT_COUNT} transfers in flight",
     )
     siblings = [f"pod/0/rank/{rank}" for rank in range(1, RANK_COUNT)]
@@ -93,13 +101,15 @@ def test_per_connection_liveness_keeps_waiting_for_the_siblings_of_a_dead_rank(s
     assert sum(start["time_ms"] < fault_ms for start in stalled_loads) >= IN_FLIGHT_COUNT / 2
 
 
-def test_frozen_data_path_is_detected_behind_healthy_heartbeats(start_cluster, transport):
+def test_frozen_data_path_is_detected_behind_healthy_heartbeats(
+    start_cluster, pause_monitor, transport
+):
     """Reproduces https://github.com/sgl-project/sglang/issues/23342."""
     cluster = start_cluster(pods=1, transport=transport)
     completion, prefill = cluster.start_long_transfer()
     fault_ms = cluster.inject_fault("freeze_data", prefill["node"])
 
-    assert_fell_back(cluster, completion, fault_ms)
+    assert_fell_back_or_was_rescued(cluster, pause_monitor, completion, fault_ms)
     verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="quarantined")
     assert verdict["time_ms"] - fault_ms <= PROMISE_MS
     with cluster.generate_traffic():
@@ -149,7 +159,9 @@ def test_idle_rank_with_a_frozen_data_path_is_found_by_probes(start_cluster):
 
 
 @pytest.mark.heavy
-def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(start_cluster):
+def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(
+    start_cluster, pause_monitor
+):
     """https://github.com/sgl-project/sglang/pull/31144: a blocked send froze the decode worker."""
     # Timeouts above the defaults leave time to fill the socket before it is closed.
     cluster = start_cluster(
@@ -163,23 +175,36 @@ def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(start_cl
     # Each takes 390 kB on the wire, so 14 exceed Linux's largest default send buffer of 4 MiB.
     prompt = create_prompt(131_072)
     # Encoding them during the fault could take longer than the timeouts.
-    held = [cluster.start_completion(prompt=prompt, withholds_last_byte=True) for _ in range(30)]
+    options = {"prompt": prompt, "timeout_ms": 60_000}
+    held = [cluster.start_completion(**options, withholds_last_byte=True) for _ in range(30)]
     stream = cluster.start_completion(max_tokens=60)
     stream.wait_for_tokens(1)
     fault_ms = cluster.inject_fault("pause", "pod/0")
     for completion in held:
         completion.send_last_byte()
-    while len(cluster.events.find("dispatch", fault_ms, pod="pod/0")) < 14:
+
+    def is_socket_full():
+        # A flush would ask each node for its metrics, while the timeouts run.
+        dispatches = cluster.events.find_written("dispatch", fault_ms)
+        if sum(dispatch.get("pod") == "pod/0" for dispatch in dispatches) >= 14:
+            return True
         # A fallback would close the socket before it is full.
-        cluster.events.assert_absent("fallback")
-        cluster.start_completion(prompt=prompt)
+        assert not cluster.events.find_written("fallback")
+        # Requests that only wait in the gateway fill no socket, and would overload the worker.
+        if len({dispatch["request_id"] for dispatch in dispatches}) >= len(held):
+            held.extend(cluster.start_completion(**options) for _ in range(2))
+        return False
+
+    wait_until(is_socket_full, "14 dispatches to pod/0")
     verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="dead")
     cluster.assert_all_succeeded()
 
-    assert verdict["time_ms"] - fault_ms <= PROMISE_MS
+    # These timeouts leave only 500 ms of the bound.
+    allowance_ms = pause_monitor.get_allowance_ms(fault_ms, verdict["time_ms"])
+    assert verdict["time_ms"] - fault_ms <= PROMISE_MS + allowance_ms
     assert cluster.events.wait_for_count(1, "fallback", pod="pod/0")
     assert cluster.events.wait_for_count(1, "transfer_end", fault_ms, pod="pod/1")
-    assert stream.get_max_token_gap_ms() < 500
+    assert_token_gaps(pause_monitor, stream, 500)
     assert_no_verdict(cluster, pod="pod/1")
 
 
@@ -243,15 +268,15 @@ def test_pod_failure_domain_keeps_the_other_pod_of_the_host(start_cluster):
 
 
 @pytest.mark.parametrize("action", ["kill", "pause", "freeze_data", "corrupt_data"])
-def test_striped_handoff_falls_back_when_one_of_8_ranks_fails(start_cluster, action):
+def test_striped_handoff_falls_back_when_one_of_8_ranks_fails(start_cluster, pause_monitor, action):
     """https://github.com/vllm-project/vllm/issues/49250: recomputation changed the output."""
     cluster = start_cluster(pods=1, ranks_per_pod=RANK_COUNT, sharding="striped")
     healthy = cluster.wait_for_transfer("pod/0", token_count=1000)
-    cluster.assert_succeeded(healthy)
+    cluster.assert_all_succeeded()
     offers = cluster.events.wait_for_count(RANK_COUNT, "offer", request_id=healthy.request_id)
     assert len(offers) == RANK_COUNT
 
     completion, _ = cluster.start_long_transfer(token_count=20_000)
     fault_ms = cluster.inject_fault(action, "pod/0/rank/5")
-    assert_fell_back(cluster, completion, fault_ms)
+    assert_fell_back_or_was_rescued(cluster, pause_monitor, completion, fault_ms)
     cluster.assert_promises()

@@ -6,7 +6,9 @@ import sys
 
 import pytest
 
+from support.deadlines import assert_finished_or_refused, assert_refused_as_overload
 from support.known_issues import may_miss_deadlines, raise_if_late, split_late_admissions
+from support.promises import PROMISE_MS
 from support.waiting import get_time_ms, sleep_until
 
 TIMEOUT_MS = 5000
@@ -30,7 +32,9 @@ def take_every_cpu():
 
 @may_miss_deadlines
 @pytest.mark.heavy
-def test_busy_loops_on_every_cpu_cause_refusals_and_no_failure(start_cluster, take_every_cpu):
+def test_busy_loops_on_every_cpu_cause_refusals_and_no_failure(
+    start_cluster, pause_monitor, take_every_cpu
+):
     cluster = start_cluster(
         pods=2, ranks_per_pod=2, decode_workers=2, kv_bytes_per_token=4096, prefill_us_per_token=50
     )
@@ -42,11 +46,17 @@ def test_busy_loops_on_every_cpu_cause_refusals_and_no_failure(start_cluster, ta
         sleep_until(start_ms + 50 * index)
         completions.append(cluster.start_completion(1000, max_tokens=5, timeout_ms=TIMEOUT_MS))
 
-    late, others = split_late_admissions(cluster, completions, TIMEOUT_MS)
-    for completion in others:
-        assert completion.is_complete or completion.status == 429, completion
-        assert cluster.get_response_time_ms(completion) <= TIMEOUT_MS, completion
+    # Later requests arrive after the workers have measured the busy loops.
+    late, others = split_late_admissions(
+        cluster,
+        pause_monitor,
+        completions,
+        TIMEOUT_MS,
+        lambda c: c.sent_ms <= start_ms + PROMISE_MS,
+    )
+    refused = assert_finished_or_refused(cluster, pause_monitor, others, TIMEOUT_MS)
+    assert_refused_as_overload(pause_monitor, refused)
     assert sum(completion.is_complete for completion in completions[80:]) >= 4
     failed_ids = {finish["request_id"] for finish in cluster.events.find("finish", reason="failed")}
-    assert failed_ids <= {completion.request_id for completion in late}
+    assert failed_ids <= {completion.request_id for completion in late + refused}
     raise_if_late(late)

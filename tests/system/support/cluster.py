@@ -14,7 +14,8 @@ from support.client import Completion, Traffic, create_prompt, fetch_text
 from support.command import Binary
 from support.events import Event, EventLog
 from support.fake_model import FakeModel
-from support.processes import get_process_state, is_process_active
+from support.pause_monitor import MIN_CPU_LOSS_MS
+from support.processes import get_process_state, get_run_queue_wait_ms, is_process_active
 from support.waiting import get_time_ms, wait_until
 
 # Scaled bytes with about the default compute cost: 10,000 tokens are 10 MB and 1 s of prefill.
@@ -171,13 +172,21 @@ class Cluster(ABC):
         """Returns the target that first admitted the request."""
         return str(self.events.wait_for("admit", request_id=completion.request_id)["node"])
 
-    def get_response_time_ms(self, completion: Completion) -> float:
-        """Returns the time from `request` to `finish`, which excludes the test's own threads."""
+    def get_response_interval_ms(self, completion: Completion) -> tuple[float, float]:
+        """Returns the times of the gateway's `request` and `finish`."""
         request, finish = (
             self.events.wait_for(name, request_id=completion.wait_for_end().request_id)
             for name in ("request", "finish")
         )
-        return float(finish["time_ms"] - request["time_ms"])
+        return request["time_ms"], finish["time_ms"]
+
+    def has_starved_device(self, prefix: str = "") -> bool:
+        """Whether a compute thread of a target with `prefix` has waited MIN_CPU_LOSS_MS to run."""
+        return any(
+            get_run_queue_wait_ms(process["pid"], "compute") >= MIN_CPU_LOSS_MS
+            for target, process in self.get_processes().items()
+            if target.startswith(prefix)
+        )
 
     def assert_succeeded(self, completion: Completion) -> None:
         assert completion.wait_for_end().is_complete, completion

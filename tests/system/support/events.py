@@ -116,8 +116,13 @@ class EventLog:
         return wait_until(find_matches, f"{event_count} of event {name} {fields}", DUE_TIMEOUT_S)
 
     def find_open_transfers(self, time_ms: float, **fields: Any) -> list[Event]:
+        """Like `find_written_open_transfers`, after a `flush`."""
+        self.flush()
+        return self.find_written_open_transfers(time_ms, **fields)
+
+    def find_written_open_transfers(self, time_ms: float, **fields: Any) -> list[Event]:
         """Returns the `transfer_start` events of the loads that were in flight at `time_ms`."""
-        starts = self.find("transfer_start", **fields)
+        starts = self.find_written("transfer_start", **fields)
         ends = self.find_written("transfer_end") + self.find_written("abandon")
         ended = {get_attempt_key(end) for end in ends if end["time_ms"] <= time_ms}
         return [

@@ -1,15 +1,17 @@
 """Support for the expected-failure tests of the README's known issues."""
 
-from __future__ import annotations
-
-from collections.abc import Sequence
-from typing import TYPE_CHECKING
+from collections.abc import Callable, Sequence
 
 import pytest
 
-if TYPE_CHECKING:
-    from support.client import Completion
-    from support.cluster import Cluster
+from support.client import Completion
+from support.cluster import Cluster
+from support.deadlines import assert_ended_within
+from support.pause_monitor import PauseMonitor
+from support.promises import PROMISE_MS
+
+# A stream that produces tokens is never cut. docs/guarantees.md reports this much lateness.
+MAX_STREAM_LATENESS_MS = 3000
 
 
 class KnownIssueError(Exception):
@@ -25,18 +27,32 @@ may_miss_deadlines = pytest.mark.xfail(
 
 
 def split_late_admissions(
-    cluster: Cluster, completions: Sequence[Completion], timeout_ms: float
+    cluster: Cluster,
+    pause_monitor: PauseMonitor,
+    completions: Sequence[Completion],
+    timeout_ms: float,
+    has_other_cpu_loss: Callable[[Completion], bool] = lambda _: False,
 ) -> tuple[list[Completion], list[Completion]]:
-    """Returns the admitted requests that missed their deadline, and all others."""
+    """Returns the admitted requests that missed their deadline, and all others.
+
+    Each late request must end within a bound after its deadline, and its worker must have lost CPU
+    time: to a pause during the request, or as `has_other_cpu_loss` reports.
+    """
 
     def is_late(completion: Completion) -> bool:
-        if completion.is_complete:
-            return cluster.get_response_time_ms(completion) > timeout_ms
-        return completion.has_deadline_error
+        if not completion.is_complete:
+            return completion.has_deadline_error
+        start_ms, finish_ms = cluster.get_response_interval_ms(completion)
+        return finish_ms - start_ms > timeout_ms
 
     ended = [completion.wait_for_end() for completion in completions]
     admitted_ids = {admit["request_id"] for admit in cluster.events.find("admit")}
     late = [c for c in ended if c.request_id in admitted_ids and is_late(c)]
+    for completion in late:
+        lateness_ms = MAX_STREAM_LATENESS_MS if completion.is_complete else PROMISE_MS
+        assert_ended_within(cluster, pause_monitor, completion, timeout_ms + lateness_ms)
+        is_paused = pause_monitor.has_cpu_loss(completion.sent_ms, completion.end_ms)
+        assert is_paused or has_other_cpu_loss(completion), f"late without CPU loss: {completion}"
     return late, [c for c in ended if c not in late]
 
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 from collections import Counter
 from typing import TYPE_CHECKING, Any
 
@@ -11,10 +12,11 @@ from support.waiting import wait_until
 if TYPE_CHECKING:
     from support.client import Completion
     from support.cluster import Cluster
+    from support.pause_monitor import PauseMonitor
 
 # The bound on both a transfer without progress and a transfer start after a verdict.
 PROMISE_MS = 2000
-RELEASE_PROOFS = {"unread", "acknowledged", "copied", "revoked", "detached", "consumer_closed"}
+RELEASE_PROOFS = {"unread", "acknowledged", "copied", "revoked", "detached"}
 
 
 def assert_correct_output(cluster: Cluster, completion: Completion) -> None:
@@ -29,8 +31,10 @@ def assert_correct_output(cluster: Cluster, completion: Completion) -> None:
         assert completion.event_ids[-1] == completion.body["max_tokens"] - 1, completion
 
 
-def assert_fell_back(cluster: Cluster, completion: Completion, fault_ms: float) -> Event:
-    """The request fell back once, within PROMISE_MS of `fault_ms`. Returns that `fallback`."""
+def assert_fell_back(
+    cluster: Cluster, completion: Completion, fault_ms: float, limit_ms: float = PROMISE_MS
+) -> Event:
+    """The request fell back once, within `limit_ms` of `fault_ms`. Returns that `fallback`."""
     cluster.assert_succeeded(completion)
     fallback = cluster.events.wait_for("fallback", request_id=completion.request_id)
     first_token = cluster.events.wait_for("first_token", request_id=completion.request_id)
@@ -41,8 +45,26 @@ def assert_fell_back(cluster: Cluster, completion: Completion, fault_ms: float) 
         assert second_attempt["host"] != fallback["host"], second_attempt
         assert first_token["attempt"] == second_attempt["attempt"] != fallback["attempt"]
     assert cluster.events.find("fallback", request_id=completion.request_id) == [fallback]
-    assert 0 <= fallback["time_ms"] - fault_ms <= PROMISE_MS, fallback
+    assert 0 <= fallback["time_ms"] - fault_ms <= limit_ms, fallback
     return fallback
+
+
+def assert_fell_back_or_was_rescued(
+    cluster: Cluster, pause_monitor: PauseMonitor, completion: Completion, fault_ms: float
+) -> None:
+    """Like `assert_fell_back`, unless a measured pause got the request rescued before the fault."""
+    fallback = cluster.events.wait_for("fallback", request_id=completion.request_id)
+    if fallback["time_ms"] < fault_ms:
+        assert pause_monitor.has_cpu_loss(completion.sent_ms, fallback["time_ms"]), fallback
+        cluster.assert_succeeded(completion)
+    else:
+        assert_fell_back(cluster, completion, fault_ms)
+
+
+def assert_token_gaps(pause_monitor: PauseMonitor, stream: Completion, limit_ms: float) -> None:
+    for earlier_ms, later_ms in itertools.pairwise(stream.event_times_ms):
+        allowance_ms = pause_monitor.get_allowance_ms(earlier_ms, later_ms)
+        assert later_ms - earlier_ms <= limit_ms + allowance_ms, stream
 
 
 def assert_no_verdict(cluster: Cluster, **fields: Any) -> None:

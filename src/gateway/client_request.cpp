@@ -219,6 +219,8 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   min_response_time_ = from_microseconds(arrived.min_response_us());
   if (reject_if_timeout_too_short(min_response_time_)) return;
   if (!handle_output_status(filter_.record_report(arrived.generation_report()))) return;
+  // A moved stream is late rather than cut. Until an instance has it, its error is due in time.
+  if (has_sent_header_ && timeout_) extend_deadline();
   // The second margin is for the way back from the engine, and for a step that is running.
   shared_.first_token_deadline = deadline_ - 2 * timeouts::kDeliveryMargin;
   shared_.is_late = is_late_;
@@ -290,12 +292,17 @@ void ClientRequest::clear_earlier_failures(bool has_new_output) {
   has_moved_for_stall_ = false;
 }
 
+void ClientRequest::extend_deadline() {
+  timeout_.reset();
+  deadline_ = context_.runtime.get_time() + context_.options.default_timeout +
+              (deadline_ - arrival_time_) / 2;
+}
+
 void ClientRequest::restart_request() {
   const TimePoint now = context_.runtime.get_time();
   // A response that has begun is late rather than cut.
   if (state_ == State::kRunning && (!timeout_ || now + timeouts::kDeliveryMargin >= deadline_)) {
-    timeout_.reset();
-    deadline_ = now + context_.options.default_timeout + (deadline_ - arrival_time_) / 2;
+    extend_deadline();
   }
   if (attempt_ && attempt_->may_have_computed()) {
     const std::size_t hit_count = attempt_->get_cached_token_count();

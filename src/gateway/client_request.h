@@ -60,6 +60,8 @@ class ClientRequest final : public http::PendingResponse {
   /// Clears `failure_count_` if the running attempt shows that the request was not the cause.
   void clear_earlier_failures(bool has_new_output);
   void restart_request();
+  /// Replaces the client's timeout with the default one, from now on.
+  void extend_deadline();
   void try_next_attempt();
   void refuse_without_route();
   /// Returns whether it has answered with status 400.

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kLingerSilence = std::chrono::milliseconds(500);
 /// Of pipelined requests that wait for a handler to finish.
 constexpr std::size_t kMaxPipelinedBytes = std::size_t{256} << 10;
+/// Bounds the partial writes to a blocked socket, each of which moves the rest of the backlog.
+constexpr int kWriteAttemptsPerTimeout = 8;
 
 }  // namespace
 
@@ -174,8 +176,19 @@ void Connection::write_chunk(std::string_view data) {
     context_.flush_queue.add_entry(*this);
   } else if (!is_write_blocked_) {
     flush_output();
-  } else if (output_.size() > options.max_buffered_output_bytes ||
-             context_.runtime.get_time() - write_block_time_ >= options.write_timeout) {
+  } else {
+    close_if_too_slow();
+  }
+}
+
+void Connection::close_if_too_slow() {
+  const ServerOptions& options = context_.options;
+  const TimePoint now = context_.runtime.get_time();
+  // A socket reports that it is writable only when a third of its buffer is free, so only a write
+  // shows that a slow client reads.
+  if (now - write_block_time_ >= options.write_timeout / kWriteAttemptsPerTimeout) write_output();
+  if (state_ == State::kResponding && (output_.size() > options.max_buffered_output_bytes ||
+                                       now - write_block_time_ >= options.write_timeout)) {
     ++context_.statistics.slow_client_count;
     abort_response();
   }
@@ -230,7 +243,10 @@ void Connection::end_response() {
 }
 
 void Connection::flush_output() {
-  if (is_write_blocked_ || state_ == State::kClosing) return;
+  if (!is_write_blocked_ && state_ != State::kClosing) write_output();
+}
+
+void Connection::write_output() {
   const ConstBytes buffer = std::as_bytes(std::span(output_));
   const IoResult result = stream_->write_some({&buffer, 1}, WriteMode::kMessage);
   if (result.error) {
@@ -238,7 +254,9 @@ void Connection::flush_output() {
     return;
   }
   output_.erase(0, result.byte_count);
-  if (!output_.empty()) {
+  if (is_write_blocked_) {
+    if (result.byte_count > 0) write_block_time_ = context_.runtime.get_time();
+  } else if (!output_.empty()) {
     is_write_blocked_ = true;
     write_block_time_ = context_.runtime.get_time();
     stream_->wait_writable([this] {

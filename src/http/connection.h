@@ -78,6 +78,8 @@ class Connection final : public Responder, public FlushQueue::Entry {
   void append_body(std::string_view data);
   void end_response();
   void flush_output() override;
+  void write_output();
+  void close_if_too_slow();
   void finish_request();
   void continue_lingering();
   void close_after(Duration delay);

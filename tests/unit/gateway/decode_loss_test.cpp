@@ -330,6 +330,15 @@ TEST_F(ResumableStream, StaysWithASilentAgentWhileItsOutputFlows) {
   EXPECT_EQ(decode_calls_.size(), 1);
 }
 
+TEST_F(ResumableStream, OutlastsADeadlineThatPassesDuringItsMove) {
+  world_.run_for(700ms);
+  get_decode_call().instance.stop_api();
+  report_arrival(2);
+  world_.run_for(1s);
+  EXPECT_TRUE(get_decode_call().is_open());
+  EXPECT_FALSE(exchanges_[0]->is_complete());
+}
+
 TEST_F(ResumableStream, MovesAfterItsDeadline) {
   world_.run_for(1200ms);
   get_decode_call().instance.stop_api();

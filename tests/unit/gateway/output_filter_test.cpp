@@ -174,6 +174,29 @@ TEST_F(ResumedStreamFilter, RejectsAnotherPrompt) {
   EXPECT_EQ(output_, "");
 }
 
+TEST(StreamFilter, ResumedStreamKeepsItsCreationTimeAndCountsResumedTokensAsOutput) {
+  StreamFilter filter = create_tracking_filter(1);
+  std::string input =
+      R"(data: {"created":5,"choices":[{"text":"ab","prompt_token_ids":[1],"token_ids":[2,3]}]})"
+      "\n\n";
+  std::string output;
+  ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
+  filter.record_report(
+      format_report(filter.start_next_attempt().value_or(ResumePoint()).expected_report));
+  input =
+      R"(data: {"created":9,"choices":[{"text":"c","prompt_token_ids":[1,2,3],"token_ids":[4]}]})"
+      "\n\n"
+      R"(data: {"created":9,"choices":[],"usage":{"prompt_tokens":3,"completion_tokens":1}})"
+      "\n\n";
+  output.clear();
+  ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
+  EXPECT_EQ(output,
+            R"(data: {"created":5,"choices":[{"text":"c"}]})"
+            "\n\n"
+            R"(data: {"created":5,"choices":[],"usage":{"prompt_tokens":1,"completion_tokens":3}})"
+            "\n\n");
+}
+
 TEST(StreamFilter, ResumesOnlyIfTheEngineConfirmsThatTokensAreItsWholeState) {
   StreamFilter filter(/*tracks_tokens=*/true);
   filter.record_report(format_report(

@@ -48,8 +48,8 @@ bool is_complete(const std::string& stream) {
 std::string summarize_stream(const std::string& stream) {
   json::object summary{{"is_done", is_complete(stream)}};
   for (const char* pointer : kTextPointers) summary[pointer] = join_text(stream, pointer);
-  for (const char* pointer :
-       {"/choices/0/delta/role", "/choices/0/finish_reason", "/usage", "/kv_transfer_params"}) {
+  for (const char* pointer : {"/choices/0/delta/role", "/choices/0/finish_reason", "/usage",
+                              "/error", "/kv_transfer_params"}) {
     summary[pointer] = collect_values(stream, pointer);
   }
   summary["tool_call_count"] = collect_values(stream, "/choices/0/delta/tool_calls").size();

@@ -14,9 +14,9 @@ def test_cold_and_warm_requests_are_transferred(start_cluster, pause_monitor, tr
         start_ms = get_time_ms()
         for index in range(REQUESTS_PER_CLUSTER):
             completion = cluster.start_completion(token_count=500).wait_for_end()
-            if completion.path == "transfer":
+            if completion.status != 429:
                 cluster.assert_succeeded(completion)
-            elif not (
+            if completion.path != "transfer" and not (
                 pause_monitor.has_cpu_loss(start_ms - 1000, completion.end_ms)
                 or cluster.has_starved_device()
             ):

@@ -81,7 +81,6 @@ TEST(HostEnvironment, SourceChangesFromRenoToTheHostsBbrAfterLossOrQueueingExcep
   });
 }
 
-// Without /proc/self/maps, a lookup would count the memory as shared, and it would be copied.
 /// A pool for two offers, whose pages the kernel refuses to detach.
 class FailedDetach : public testing::Test {
  protected:
@@ -135,6 +134,7 @@ TEST_F(FailedDetach, DestroyedSourceKeepsMemoryThatAReaderCanStillSee) {
   });
 }
 
+// Without /proc/self/maps, a lookup would count the memory as shared, and it would be copied.
 TEST(HostEnvironment, SendingFromAPagedCacheLooksUpNoMapping) {
   std::vector<std::byte> memory(kHandoffLayout.total_bytes);
   constexpr std::int64_t kPageBytes = kHandoffLayout.total_bytes;

@@ -124,8 +124,8 @@ class Loader {
  public:
   /// Throws std::invalid_argument on bad options.
   explicit Loader(Runtime& runtime, LoaderOptions options = {});
-  /// Ends the remaining loads with `kCancelled`, and runs their callbacks before it returns. A load
-  /// that such a callback starts is dropped, and its own callback never runs.
+  /// Ends the remaining loads with `kCancelled`, and runs their callbacks before it returns. In
+  /// such a callback, `start_load` throws std::logic_error.
   ~Loader();
 
   /// Runs `on_done` exactly once, never inline. Throws std::invalid_argument, and then never runs

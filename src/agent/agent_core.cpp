@@ -4,6 +4,7 @@
 
 #include "agent/timeouts.h"
 #include "library/net/call.h"
+#include "library/net/callback.h"
 #include "library/net/random.h"
 #include "library/net/units.h"
 
@@ -57,7 +58,7 @@ void AgentCore::Connection::handle_close(const net::CloseReason& reason) {
 
 AgentCore::AgentCore(Runtime& runtime, AgentOptions options)
     : runtime_(runtime),
-      options_(std::move(options)),
+      options_(net::guard_event_sink(runtime, std::move(options))),
       meter_(options_.work_model, options_.initial_unit_time),
       server_(runtime, options_.listen_address, Traffic::kControl, options_.secret,
               net::Server<Connection>::create_factory(*this)),

@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "library/net/call.h"
+#include "library/net/callback.h"
 #include "paged/load_reporter.h"
 #include "paged/relay.h"
 #include "paged/transfers.h"
@@ -69,12 +70,13 @@ void Receiver::open_load(agent::RequestId request_id, const Prompt& prompt,
           prompt, {handoff.request_id, handoff.attempt,
                    fmt::format("{}/{}", handoff.key, request_id), relay_endpoints});
     } catch (const std::invalid_argument& error) {
-      options_.loader.on_event({.name = "mismatch",
-                                .time = runtime_.get_time(),
-                                .request_id = handoff.request_id,
-                                .attempt = handoff.attempt,
-                                .reason = to_string(FallbackReason::kFingerprintMismatch),
-                                .detail = error.what()});
+      net::run_callback(runtime_, options_.loader.on_event,
+                        Event{.name = "mismatch",
+                              .time = runtime_.get_time(),
+                              .request_id = handoff.request_id,
+                              .attempt = handoff.attempt,
+                              .reason = to_string(FallbackReason::kFingerprintMismatch),
+                              .detail = error.what()});
       load.failure = FallbackReason::kFingerprintMismatch;
     }
     for (ShardLoad& shard : load.shards) {
@@ -239,7 +241,7 @@ void Receiver::handle_result(agent::RequestId request_id, std::size_t shard_inde
   PartLoad& part = load.parts[shard.part_index];
   if (--part.missing_shard_count == 0 && options_.on_staged) {
     ++load.pending_count;
-    options_.on_staged(request_id, part.begin, part.end);
+    net::run_callback(runtime_, options_.on_staged, request_id, part.begin, part.end);
   }
   report_outcome(request_id);
 }

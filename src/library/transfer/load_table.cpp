@@ -146,9 +146,9 @@ void LoadTable::release_offer(const Ticket& ticket) {
 LoadId LoadTable::start_load(const Ticket& ticket, BlockList destination,
                              const LoadOptions& options, LoadCallback on_done) {
   validate_load(ticket, destination.get_layout(), options);
-  const LoadId load_id = ++last_load_id_;
   // Ending this load too would never end for a callback that retries each failure.
-  if (is_shutting_down_) return load_id;
+  if (is_shutting_down_) throw std::logic_error("start_load was called during ~Loader");
+  const LoadId load_id = ++last_load_id_;
   receivers_.end_hold(ticket);
   Load& load = loads_[load_id] = {.ticket = ticket,
                                   .destination = std::move(destination),

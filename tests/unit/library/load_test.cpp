@@ -92,7 +92,9 @@ TEST_F(Loads, DestructorEndsAlthoughACallbackRetries) {
   Loader* loader = consumer_.loader.get();
   int call_count = 0;
   const LoadCallback retry_load = [&](LoadResult result) {
-    if (++call_count < 100) loader->start_load(ticket, std::move(result.blocks), {}, retry_load);
+    if (++call_count >= 100) return;
+    EXPECT_THROW(loader->start_load(ticket, std::move(result.blocks), {}, retry_load),
+                 std::logic_error);
   };
   loader->start_load(ticket, consumer_.pool.allocate(kLayout.total_bytes).value(), {}, retry_load);
   consumer_.loader.reset();

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <numeric>
+#include <stdexcept>
 
 #include "kvhandoff/paged/receiver.h"
 #include "kvhandoff/paged/sender.h"
@@ -112,7 +113,7 @@ class PagedHandoff : public testing::Test {
       Rank& rank =
           receivers_.emplace_back(Rank{world_.start_process(fmt::format("decode/{}", index)),
                                        compute_state(index, rank_count, kPageCount)});
-      rank.receiver = std::make_unique<Receiver>(rank.process, ReceiverOptions{},
+      rank.receiver = std::make_unique<Receiver>(rank.process, receiver_options_,
                                                  create_cache(rank.memory, index, rank_count, 1));
       if (const auto endpoint = rank.receiver->get_relay_endpoint()) endpoints.push_back(*endpoint);
     }
@@ -140,6 +141,7 @@ class PagedHandoff : public testing::Test {
 
   simulation::World world_{1, {}};
   Prompt prompt_{{"request", 1, "key"}, kPageCount* kPageTokens, "digest"};
+  ReceiverOptions receiver_options_;
   std::deque<Rank> senders_;
   std::deque<Rank> receivers_;
 };
@@ -177,6 +179,19 @@ TEST_F(PagedHandoff, MoreRanksThanPermittedReleaseEveryOffer) {
   for (const Rank& rank : receivers_)
     EXPECT_EQ(rank.status.failure, FallbackReason::kFingerprintMismatch);
   expect_released_parts(kPartCount);
+}
+
+TEST_F(PagedHandoff, ThrowingEventSinkDoesNotHideAMismatch) {
+  receiver_options_.loader.on_event = [](const Event& /*event*/) {
+    throw std::runtime_error("from on_event");
+  };
+  start_senders(2, /*max_decode_ranks=*/2);
+  ASSERT_NO_THROW(start_receivers(4));
+  for (const Rank& rank : receivers_) {
+    const std::vector<LoadStatus> statuses = rank.receiver->poll_loads();
+    ASSERT_EQ(statuses.size(), 1);
+    EXPECT_EQ(statuses.front().failure, FallbackReason::kFingerprintMismatch);
+  }
 }
 
 TEST_F(PagedHandoff, RelayOutlastsALongPrefillQueue) {

@@ -84,6 +84,13 @@ def test_changing_set_of_ranks_is_refused(model, name):
         create_worker_connector(config, create_cache_config(config))
 
 
+def test_request_ids_without_randomization_are_refused(model, monkeypatch):
+    monkeypatch.setenv("VLLM_DISABLE_REQUEST_ID_RANDOMIZATION", "1")
+    config = create_config(model, "kv_consumer")
+    with pytest.raises(ValueError, match="VLLM_DISABLE_REQUEST_ID_RANDOMIZATION"):
+        create_worker_connector(config, create_cache_config(config))
+
+
 def test_engine_ids_with_a_common_prefix_give_distinct_names(model):
     config, names = create_config(model, "kv_producer"), set()
     for engine_id in ("prefill-0", "prefill-1"):

@@ -4,6 +4,7 @@ import dataclasses
 import socket
 
 from pydantic import TypeAdapter
+from vllm import envs
 from vllm.config import KVTransferConfig, VllmConfig, get_current_vllm_config
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
@@ -92,6 +93,11 @@ def list_engine_problems(config: VllmConfig) -> list[str]:
         problems.append("enable_sleep_mode would move the cache while transfers use it")
     if config.weight_transfer_config is not None:
         problems.append("weight_transfer_config would change the weights after they were compared")
+    if getattr(envs, "VLLM_DISABLE_REQUEST_ID_RANDOMIZATION", False):
+        problems.append(
+            "VLLM_DISABLE_REQUEST_ID_RANDOMIZATION must be unset, or a retry stops the engine "
+            "while the first attempt still has its request id"
+        )
     media_config = config.model_config.multimodal_config
     if media_config and media_config.mm_processor_cache_type == "shm":
         problems.append('mm_processor_cache_type must be "lru", or media cannot be compared')

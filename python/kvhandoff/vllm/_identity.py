@@ -18,7 +18,6 @@ import vllm
 from blake3 import blake3
 from vllm import envs
 from vllm.config import LoadConfig, ModelConfig, VllmConfig
-from vllm.transformers_utils.repo_utils import get_hf_file_to_dict
 from vllm.utils.jsontree import json_iter_leaves
 from vllm.v1.kv_cache_interface import KVCacheConfig, KVCacheSpec, MambaSpec
 from vllm.v1.request import Request
@@ -28,6 +27,7 @@ from kvhandoff.vllm._cache_groups import get_layer_specs
 from kvhandoff.vllm._callers import find_caller, find_draft_model, find_executor, find_model
 from kvhandoff.vllm._fields import ENVIRONMENT_VARIABLES, get_compared_values
 from kvhandoff.vllm._hashing import hash_value, normalize_value
+from kvhandoff.vllm._quantization import hash_quantization_settings
 from kvhandoff.vllm._weight_changes import WeightMonitor, WeightVersion
 from kvhandoff.vllm._weights import hash_weights
 
@@ -98,16 +98,10 @@ def describe_draft_model(config: VllmConfig) -> dict[str, object] | None:
     if draft_config.model == config.model_config.model and speculation.method == "mtp":
         return factors | get_compared_values(draft_config)  # Its weights are the target's.
     load_config = speculation.draft_load_config or config.load_config
-    return factors | describe_model(config, draft_config, load_config, find_draft_model())
-
-
-def hash_quantization_files(config: VllmConfig) -> str | None:
-    """Some checkpoints keep their quantization settings outside config.json."""
-    model = config.model_config
-    if config.quant_config is None or getattr(model.hf_config, "quantization_config", None):
-        return None
-    names = config.quant_config.get_config_filenames()
-    return hash_value([get_hf_file_to_dict(name, model.model, model.revision) for name in names])
+    model = find_draft_model()
+    modules = () if model is None else model.modules()
+    factors["quantization_files"] = hash_quantization_settings(draft_config, modules)
+    return factors | describe_model(config, draft_config, load_config, model)
 
 
 def describe_layers(
@@ -147,7 +141,7 @@ def compute_fingerprint(
         "vllm_version": vllm.__version__.partition("+")[0],
         "model": describe_model(config, config.model_config, config.load_config, find_model()),
         "draft_model": describe_draft_model(config),
-        "quantization_files": hash_quantization_files(config),
+        "quantization_files": hash_quantization_settings(config.model_config, [config]),
         "attention": get_compared_values(config.attention_config),
         "diffusion": get_compared_values(config.diffusion_config),
         "other_settings": [

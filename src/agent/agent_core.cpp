@@ -123,8 +123,12 @@ proto::AgentMessage& AgentCore::get_output(Connection& connection) {
 
 Duration AgentCore::estimate_wait(double work) const {
   const TimePoint now = get_time();
-  return std::min(meter_.estimate_recent_time(now, work),
-                  policy::estimate_time(work, get_queue_unit_time()) + meter_.get_step_age(now));
+  const policy::UnitTime usual_unit_time =
+      std::max(meter_.get_tolerated_unit_time(), meter_.get_mean_unit_time(now));
+  const Duration max_wait =
+      std::min(policy::estimate_time(work, get_queue_unit_time()),
+               policy::estimate_time(work, usual_unit_time) + timeouts::kMaxProjectedQueueDelay);
+  return std::min(meter_.estimate_recent_time(now, work), max_wait + meter_.get_step_age(now));
 }
 
 // Requests are refused by this figure, so one late step must not multiply the whole queue.

@@ -274,15 +274,17 @@ class PrefillCore final : public AgentCore {
       proto::Report::Computing& report = *add_report(job->origin).mutable_computing();
       // The gateway adds the delay of the open step itself.
       const Duration remaining_time = meter_.estimate_confirmed_time(get_time(), work);
-      Duration lost_time = get_lost_time(*job);
+      const Duration lost_time = get_lost_time(*job);
       // Time that a long prompt has gained must not hide a later fault.
       job->pace_start += std::min(lost_time, Duration{});
+      Duration projected_time{};
       if (meter_.is_persistently_slow()) {
-        lost_time += std::max(
+        projected_time = std::max(
             remaining_time - policy::estimate_time(work, meter_.get_tolerated_unit_time()), {});
       }
       report.set_remaining_us(net::to_microseconds(remaining_time));
-      report.set_lost_us(net::to_microseconds(lost_time));
+      report.set_lost_us(net::to_microseconds(lost_time + projected_time));
+      report.set_projected_us(net::to_microseconds(projected_time));
     }
   }
 

@@ -34,6 +34,8 @@ inline constexpr Duration kLossProbeInterval = milliseconds(25);
 /// The horizons of a device's recent speed, and of the speed on which reservations rely.
 inline constexpr Duration kRecentSpeedHorizon = milliseconds(80);
 inline constexpr Duration kSustainedSpeedHorizon = seconds(2);
+/// The most that a slowdown adds to the estimate of a queue before the sustained speed shows it.
+inline constexpr Duration kMaxProjectedQueueDelay = 2 * kSustainedSpeedHorizon;
 /// A late step confirms the delay of a later one, by less after each of these amounts of work.
 inline constexpr Duration kDelayConfirmationHorizon = milliseconds(20);
 /// A step that is still running after this delay is evidence without a second one.

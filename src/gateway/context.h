@@ -49,6 +49,10 @@ struct Context {
   /// before either is noticed.
   const Duration handoff_tolerance =
       (is_baseline ? defaults::kLoadTimeout : options.silence_timeout) - timeouts::kPollInterval;
+  /// A projected loss can exceed any tolerance, so a longer timeout also requires a longer delay
+  /// before a loss is projected.
+  const Duration projection_delay =
+      std::max(options.silence_timeout - defaults::kSilenceTimeout, Duration{});
 
   InstancePool prefill_pool{runtime, options, policy::InstanceRole::kPrefill, handoff_tolerance};
   InstancePool decode_pool{

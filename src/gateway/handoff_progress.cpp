@@ -17,8 +17,10 @@ constexpr Duration kPersistentLinkDelay = std::chrono::milliseconds(125);
 
 }  // namespace
 
-HandoffProgress::HandoffProgress(TimePoint now, const policy::Choice& choice)
-    : start_time_(now),
+HandoffProgress::HandoffProgress(TimePoint now, const policy::Choice& choice,
+                                 Duration projection_delay)
+    : projection_delay_(projection_delay),
+      start_time_(now),
       compute_end_(now + choice.get_total_time()),
       service_time_(choice.service_time),
       load_start_(now),
@@ -41,7 +43,10 @@ void HandoffProgress::record_prefill_report(TimePoint now, const proto::Report& 
     compute_end_ = now + from_microseconds(report.arrived().wait_us()) + service_time_;
   } else if (report.has_computing()) {
     compute_end_ = now + from_microseconds(report.computing().remaining_us());
-    device_delay_ = from_microseconds(report.computing().lost_us());
+    const Duration lost_time = from_microseconds(report.computing().lost_us());
+    const Duration accrued_time =
+        std::max(lost_time - from_microseconds(report.computing().projected_us()), Duration{});
+    device_delay_ = accrued_time >= projection_delay_ ? lost_time : accrued_time;
   } else if (report.has_computed()) {
     is_computed_ = true;
     compute_end_ = now;
@@ -78,7 +83,8 @@ void HandoffProgress::record_load(TimePoint now, const proto::Report::Loading& r
   const Duration delay = time - std::max(next_byte_time, load_start_) - delivery_time;
   max_link_delay_ = std::max(max_link_delay_, delay);
   link_delay_ = std::max(delay - allowance, Duration{});
-  is_link_slow_ = backlog_share > 0 && link_delay_ - link_silence_ >= kPersistentLinkDelay;
+  is_link_slow_ =
+      backlog_share > 0 && link_delay_ - link_silence_ >= kPersistentLinkDelay + projection_delay_;
   // The loader's figure covers a few packets. If it varies, a rescue comes late.
   const double gained_share = std::max(report.received_share() - backlog_start_share_, 0.001);
   const Duration remaining_time =

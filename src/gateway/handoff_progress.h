@@ -17,7 +17,9 @@ inline constexpr int kTokenizationDivisor = 16;
 /// device, and on the link. Their sum is its lost time.
 class HandoffProgress {
  public:
-  HandoffProgress(TimePoint now, const policy::Choice& choice);
+  /// The device or the link must have lost a further `projection_delay` before the time that it
+  /// has yet to lose counts as lost.
+  HandoffProgress(TimePoint now, const policy::Choice& choice, Duration projection_delay = {});
 
   /// The request had not arrived at `time`, although the engine could have taken it.
   void record_absence(TimePoint time);
@@ -55,6 +57,7 @@ class HandoffProgress {
       Duration max_lost_time, policy::UnitTime typical_unit_time) const;
 
  private:
+  Duration projection_delay_;
   TimePoint start_time_;
   TimePoint compute_end_;
   Duration service_time_;

@@ -350,8 +350,12 @@ std::optional<policy::Choice> Attempt::select_second_attempt() const {
 
 void Attempt::switch_source(const FallbackCause& cause,
                             const std::optional<policy::Choice>& choice) {
-  // Once a load has started, its decode instance reports the pod.
-  if (!handoff_->progress.has_arrived()) context_.watcher.report_pod(handoff_->domain.pod);
+  // Once a load has started, its decode instance reports the pod. But it does not count its own
+  // pauses as silence, so this switch can end the load before that report.
+  if (!handoff_->progress.has_arrived() ||
+      handoff_->progress.get_link_silence() > 2 * timeouts::kPingInterval) {
+    context_.watcher.report_pod(handoff_->domain.pod);
+  }
   request_.placement.excluded_hosts.push_back(handoff_->domain.host);
   request_.placement.demand.is_urgent = true;
   ++rescue_count_;

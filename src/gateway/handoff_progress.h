@@ -39,6 +39,7 @@ class HandoffProgress {
   [[nodiscard]] std::size_t get_cached_token_count() const { return cached_token_count_; }
   [[nodiscard]] Duration get_arrival_delay() const { return arrival_delay_; }
   [[nodiscard]] Duration get_device_delay() const { return device_delay_; }
+  [[nodiscard]] Duration get_link_silence() const { return link_silence_; }
   /// When prefill has ended or is expected to.
   [[nodiscard]] TimePoint get_compute_end() const { return compute_end_; }
   /// Including the allowance.

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from support.cluster import MAX_SILENCE_TIMEOUT
+from support.cluster import DISTANT_TIMEOUT_MS, MAX_SILENCE_TIMEOUT
 from support.processes import get_process_state
 from support.waiting import wait_until
 
@@ -66,7 +66,7 @@ def test_demo_reports_the_wait_and_correct_outputs(binary, tmp_path):
 def test_trace_replay_records_every_line(binary, tmp_path):
     trace = [
         {"timestamp": 400, "input_length": 700, "output_length": 3, "hash_ids": [1, 2]},
-        {"timestamp": 0, "input_length": 131_072, "output_length": 1, "hash_ids": [1]},
+        {"timestamp": 0, "input_length": 131_072, "output_length": 1, "hash_ids": [1], "timeout_ms": DISTANT_TIMEOUT_MS},
         {"timestamp": 200, "input_length": 1, "output_length": 100, "timeout_ms": 10},
     ]
     result = binary.run_bench(tmp_path, SETTINGS | MAX_SILENCE_TIMEOUT, trace, time_scale=0.5)
@@ -80,6 +80,7 @@ def test_trace_replay_records_every_line(binary, tmp_path):
         (3, 100, "rejected", False, None),
         (1, 200, "completed", True, "transfer"),
     ]
+    assert result.read_lines("requests.jsonl")[0]["end_ms"] <= 30_000
     events = {event["event"] for event in result.read_lines("events.jsonl")}
     assert {"transfer_start", "release"} <= events
     assert result.read_report()["roles"]["rank"]["process_count"] == 4

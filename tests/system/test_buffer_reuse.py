@@ -71,9 +71,7 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     sleep_until(pause_ms + max(LEASE_MS, CONSUMER_TIMEOUT_MS) + 500)
     reuse_ms = get_time_ms()
     while count_transferred_bytes(cluster, reuse_ms) < POOL_BYTES:
-        assert (
-            cluster.complete(token_count=4000, gateway_index=other_gateway_index).path == "transfer"
-        )
+        cluster.complete_by_transfer(token_count=4000, gateway_index=other_gateway_index)
     if phase == "during_the_read":
         releases = cluster.events.find("release", request_id=completion.request_id)
         assert [release["reason"] for release in releases] == ["detached"]

@@ -64,7 +64,7 @@ def test_full_decode_cache_refuses_requests_until_a_response_ends(start_cluster)
 def test_repeated_prefix_costs_no_prefill_time(start_cluster):
     cluster = start_cluster(prefix_cache_tokens=100_000, **MAX_SILENCE_TIMEOUT)
     prompt = create_prompt(20_000)
-    first = cluster.complete(prompt=prompt)
+    first = cluster.complete_by_transfer(16_000, prompt=prompt)
     second = cluster.complete(prompt=prompt + create_prompt(100))
 
     assert second.end_ms - second.sent_ms < (first.end_ms - first.sent_ms) / 2

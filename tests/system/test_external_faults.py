@@ -22,6 +22,11 @@ def network(start_role_cluster, secret_file, exit_stack):
     return cluster, namespace, data_ports
 
 
+def start_unrescued_transfer(cluster):
+    """Only a load that meets a fault of the data path gets it found within PROMISE_MS."""
+    return cluster.start_long_transfer(gateway_index=cluster.start_baseline_gateway())
+
+
 def assert_exclusion_and_recovery(
     cluster, pause_monitor, namespace, completion, fault_ms, expected_verdict
 ):
@@ -57,7 +62,7 @@ def test_partitioned_host_is_declared_dead_and_readmitted(
 def test_blocked_data_port_is_quarantined_while_heartbeats_continue(network, pause_monitor):
     """Reproduces https://github.com/sgl-project/sglang/issues/23342."""
     cluster, namespace, data_ports = network
-    completion, prefill = cluster.start_long_transfer()
+    completion, prefill = start_unrescued_transfer(cluster)
     data_port = data_ports[prefill["rank"]]
     fault_ms = get_time_ms()
     namespace.drop_packets(f"tcp dport {data_port}", f"tcp sport {data_port}")
@@ -71,7 +76,7 @@ def test_blocked_data_port_is_quarantined_while_heartbeats_continue(network, pau
 def test_link_that_drops_only_large_packets_is_quarantined(network, pause_monitor):
     """As with an MTU mismatch, connections open and small messages pass, but blocks do not."""
     cluster, namespace, _ = network
-    completion, _ = cluster.start_long_transfer()
+    completion, _ = start_unrescued_transfer(cluster)
     fault_ms = get_time_ms()
     namespace.drop_packets(None, "meta length > 1000")
 

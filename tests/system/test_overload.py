@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from support.cluster import LONG_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT
+from support.cluster import DISTANT_TIMEOUT_MS, LONG_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT
 from support.deadlines import assert_finished_or_refused, assert_refused_as_overload
 from support.known_issues import may_miss_deadlines, raise_if_late, split_late_admissions
 from support.promises import PROMISE_MS, assert_no_verdict
@@ -93,13 +93,16 @@ def test_long_prefill_and_a_deep_queue_are_not_stalls(start_cluster, pause_monit
         pods=1, ranks_per_pod=1, prefill_us_per_token=1000, **MAX_SILENCE_TIMEOUT
     )
     cluster.default_gateway_index = cluster.start_baseline_gateway()
-    queued = [cluster.start_completion(token_count=50, timeout_ms=60_000) for _ in range(20)]
-    five_second_prefill = cluster.start_completion(token_count=5000, timeout_ms=60_000)
+    options = {"timeout_ms": DISTANT_TIMEOUT_MS}
+    queued = [cluster.start_completion(token_count=50, **options) for _ in range(20)]
+    five_second_prefill = cluster.start_completion(token_count=5000, **options)
     cluster.events.wait_for("prefill_start", request_id=five_second_prefill.request_id)
-    queued += [cluster.start_completion(token_count=50, timeout_ms=60_000) for _ in range(10)]
+    queued += [cluster.start_completion(token_count=50, **options) for _ in range(10)]
 
     assert five_second_prefill.wait_for_end().path == "transfer"
-    assert_finished_or_refused(cluster, pause_monitor, queued, timeout_ms=60_000)
+    assert_finished_or_refused(
+        cluster, pause_monitor, [*queued, five_second_prefill], timeout_ms=60_000
+    )
     cluster.events.assert_absent("abandon")
     assert_no_verdict(cluster)
     cluster.assert_promises()
@@ -111,8 +114,7 @@ def test_slow_but_moving_link_is_not_a_stall(start_cluster):
     cluster.default_gateway_index = cluster.start_baseline_gateway()
     cluster.inject_fault("throttle_data", "pod/0", bytes_per_second=320_000)
 
-    completion = cluster.complete(token_count=1000, timeout_ms=30_000)
-    assert completion.path == "transfer"
+    completion = cluster.complete_by_transfer(30_000, token_count=1000)
     assert completion.end_ms - completion.sent_ms > PROMISE_MS
     assert_no_verdict(cluster)
     cluster.assert_promises()

@@ -27,6 +27,10 @@ class ObservedClock {
 
   /// The real time since the last call to `advance`.
   [[nodiscard]] Duration get_gap(TimePoint now) const { return now - real_time_; }
+  /// The part of that gap which `advance` would not count.
+  [[nodiscard]] Duration get_unobserved_time(TimePoint now) const {
+    return std::max(get_gap(now) - max_step_, Duration{});
+  }
 
  private:
   Duration max_step_;

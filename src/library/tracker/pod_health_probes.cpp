@@ -157,6 +157,7 @@ void PodHealthTable::record_answer(TimePoint now, const RankProcess& process,
   RankRecord* const rank = find_rank(process);
   if (rank == nullptr || !rank->heartbeat_deadline || !rank->is_overdue) return;
   rank->last_answer_time = now;
+  rank->unobserved_silence = {};
   rank->heartbeat_deadline =
       std::max(*rank->heartbeat_deadline,
                std::min(probe_time + options_.heartbeat_timeout,

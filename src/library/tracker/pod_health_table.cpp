@@ -143,6 +143,7 @@ void PodHealthTable::record_heartbeat(TimePoint now, SessionId session_id,
     actions_.signalled_pods.insert(pod.domain.pod);
   }
   rank.last_heartbeat_time = rank.last_answer_time = pod.last_heartbeat_time = now;
+  rank.unobserved_silence = {};
   rank.heartbeat_deadline = now + options_.heartbeat_timeout;
   rank.incarnation = heartbeat.incarnation();
   rank.backlog_end = now + net::from_microseconds(heartbeat.backlog_us());
@@ -237,6 +238,14 @@ void PodHealthTable::record_own_pause(TimePoint now) {
   extend_grace_period(now, timeouts::kMaxGracePeriod);
 }
 
+void PodHealthTable::record_short_pause(TimePoint now, Duration pause_time) {
+  for (auto& [name, pod] : pods_) {
+    for (RankRecord& rank : pod.ranks) {
+      if (rank.last_answer_time < now) rank.unobserved_silence += pause_time;
+    }
+  }
+}
+
 void PodHealthTable::extend_grace_period(TimePoint now, Duration duration) {
   const TimePoint end_time = now + duration;
   for (auto& [name, pod] : pods_) {
@@ -281,7 +290,8 @@ void PodHealthTable::check_heartbeats(TimePoint now, PodRecord& pod) {
     if (rank.is_overdue) probe_overdue_rank(now, pod, rank_index);
     if (now < *rank.heartbeat_deadline) continue;
     const Duration loss_timeout = std::max(timeouts::kRankLossTimeout, options_.heartbeat_timeout);
-    if (now - rank.last_answer_time >= loss_timeout) {
+    if (now - rank.last_answer_time + std::min(rank.unobserved_silence, loss_timeout / 2) >=
+        loss_timeout) {
       mark_rank_failed(now, pod, rank_index,
                        fmt::format("sent no heartbeat and passed no probe for {} ms",
                                    net::to_milliseconds(loss_timeout)));

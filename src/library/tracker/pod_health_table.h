@@ -83,6 +83,9 @@ class PodHealthTable {
   /// The tracker itself was paused. Ranks may have closed their connections meanwhile, so for a
   /// grace period their silence is no evidence against them.
   void record_own_pause(TimePoint now);
+  /// A pause that needs no grace period has just ended, and observed time omits `pause_time` of it.
+  /// Such pauses make up at most half of the silence after which a rank is lost.
+  void record_short_pause(TimePoint now, Duration pause_time);
   /// Applies the timeouts and starts the probes that are due. `has_tracker_quorum` says whether a
   /// majority of the trackers answered within half of `heartbeat_timeout`.
   void check_timeouts(TimePoint now, bool has_tracker_quorum);

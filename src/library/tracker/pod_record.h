@@ -43,6 +43,8 @@ struct RankRecord {
   std::optional<TimePoint> heartbeat_deadline;
   /// When its last heartbeat arrived, or it last passed a probe.
   TimePoint last_answer_time;
+  /// The tracker's short pauses since then, which observed time omits.
+  Duration unobserved_silence{};
   TimePoint next_liveness_probe_time;
   TimePoint backlog_end;
   bool is_overdue = false;

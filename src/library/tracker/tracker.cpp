@@ -219,9 +219,12 @@ class Tracker::Impl {
 
   void run_tick() {
     const TimePoint now = get_observed_time();
+    const Duration pause_time = clock_.get_unobserved_time(runtime_.get_time());
     clock_.advance(runtime_.get_time());
     table_.check_timeouts(
         now, peers_.get_view().has_quorum(runtime_.get_time(), options_.heartbeat_timeout / 2));
+    // It counts from the next tick, when the input that arrived during the pause has been read.
+    if (pause_time > Duration::zero()) table_.record_short_pause(now, pause_time);
     apply_actions();
     prober_.start_due_hedges(now);
     port_checks_.remove_if([&](const PendingPortCheck& entry) {

@@ -26,6 +26,9 @@ TRAFFIC_RATE_PER_S = 25
 MAX_SILENCE_TIMEOUT = {"silence_timeout_ms": 1700}
 # The same for tests that also need a rescue or the silence timeout within PROMISE_MS.
 LONG_SILENCE_TIMEOUT = {"silence_timeout_ms": 1000}
+# A decode worker whose own device stalls rightly leaves a load, if local prefill at that speed would
+# only just meet the deadline. No stall makes a test's prompt take this long.
+DISTANT_TIMEOUT_MS = 3_600_000
 # The gauges that are 0 on an idle node, by the first component of its target.
 IDLE_GAUGES = {
     "pod": ("pool_blocks_used", "open_requests", "open_offers"),
@@ -146,6 +149,16 @@ class Cluster(ABC):
         """Like `start_completion`, but waits and asserts a complete and correct response."""
         completion = self.start_completion(**options).wait_for_end()
         self.assert_succeeded(completion)
+        return completion
+
+    def complete_by_transfer(self, limit_ms: float = 10_000, **options: Any) -> Completion:
+        """Like `complete`, and asserts a transfer and an end within `limit_ms`.
+
+        The nodes do not know `limit_ms`, so it cannot cause a fallback or a refusal.
+        """
+        completion = self.complete(timeout_ms=DISTANT_TIMEOUT_MS, **options)
+        assert completion.path == "transfer", completion
+        assert completion.end_ms - completion.sent_ms <= limit_ms, completion
         return completion
 
     def generate_traffic(self, **options: Any) -> Traffic:

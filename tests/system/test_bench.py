@@ -66,7 +66,13 @@ def test_demo_reports_the_wait_and_correct_outputs(binary, tmp_path):
 def test_trace_replay_records_every_line(binary, tmp_path):
     trace = [
         {"timestamp": 400, "input_length": 700, "output_length": 3, "hash_ids": [1, 2]},
-        {"timestamp": 0, "input_length": 131_072, "output_length": 1, "hash_ids": [1], "timeout_ms": DISTANT_TIMEOUT_MS},
+        {
+            "timestamp": 0,
+            "input_length": 131_072,
+            "output_length": 1,
+            "hash_ids": [1],
+            "timeout_ms": DISTANT_TIMEOUT_MS,
+        },
         {"timestamp": 200, "input_length": 1, "output_length": 100, "timeout_ms": 10},
     ]
     result = binary.run_bench(tmp_path, SETTINGS | MAX_SILENCE_TIMEOUT, trace, time_scale=0.5)

@@ -90,7 +90,9 @@ def test_2400_tokens_move_300_mib_and_give_one_output_on_every_path(start_cluste
     )
     prompt = create_prompt(2400)
     gateway_index = cluster.start_baseline_gateway()
-    transferred = cluster.complete_by_transfer(prompt=prompt, max_tokens=16, gateway_index=gateway_index)
+    transferred = cluster.complete_by_transfer(
+        prompt=prompt, max_tokens=16, gateway_index=gateway_index
+    )
     cluster.wait_until_idle()
     cluster.inject_fault("kill", "pod/0")
     recomputed = cluster.complete(prompt=prompt, max_tokens=16)

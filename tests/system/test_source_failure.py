@@ -107,7 +107,9 @@ def test_frozen_data_path_is_detected_behind_healthy_heartbeats(
     """Reproduces https://github.com/sgl-project/sglang/issues/23342."""
     cluster = start_cluster(pods=1, transport=transport)
     # Only a load that meets the fault gets it found within PROMISE_MS, so no rescue may precede it.
-    completion, prefill = cluster.start_long_transfer(gateway_index=cluster.start_baseline_gateway())
+    completion, prefill = cluster.start_long_transfer(
+        gateway_index=cluster.start_baseline_gateway()
+    )
     fault_ms = cluster.inject_fault("freeze_data", prefill["node"])
 
     assert_fell_back_or_was_rescued(cluster, pause_monitor, completion, fault_ms)

@@ -26,8 +26,8 @@ TRAFFIC_RATE_PER_S = 25
 MAX_SILENCE_TIMEOUT = {"silence_timeout_ms": 1700}
 # The same for tests that also need a rescue or the silence timeout within PROMISE_MS.
 LONG_SILENCE_TIMEOUT = {"silence_timeout_ms": 1000}
-# A decode worker whose own device stalls rightly leaves a load, if local prefill at that speed would
-# only just meet the deadline. No stall makes a test's prompt take this long.
+# A decode worker whose own device stalls rightly leaves a load, if local prefill at that speed
+# would only just meet the deadline. No stall makes a test's prompt take this long.
 DISTANT_TIMEOUT_MS = 3_600_000
 # The gauges that are 0 on an idle node, by the first component of its target.
 IDLE_GAUGES = {

@@ -49,6 +49,7 @@ int run_command(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   try {
+    kvhandoff::telemetry::record_error_log_path();
     return kvhandoff::cli::run_command(argc, argv);
   } catch (const std::exception& error) {
     kvhandoff::telemetry::print_error_line(std::string("error: ") + error.what());

@@ -44,10 +44,30 @@ std::string_view get_first_chunk(std::string_view text) {
                      (last_newline == std::string_view::npos ? text.find('\n') : last_newline) + 1);
 }
 
-/// Returns 0 on failure.
-ino_t get_inode(const os::FileDescriptor& file) {
+using FileId = std::pair<dev_t, ino_t>;
+
+/// Returns zeros on failure.
+FileId get_file_id(int descriptor) {
   struct stat status {};
-  return ::fstat(file.get(), &status) == 0 ? status.st_ino : 0;
+  return ::fstat(descriptor, &status) == 0 ? FileId{status.st_dev, status.st_ino} : FileId{};
+}
+
+/// Empty unless `descriptor` refers to a regular file that has a name.
+fs::path get_file_path(int descriptor) {
+  std::error_code ignored;
+  const fs::path path = fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor), ignored);
+  return fs::is_regular_file(path, ignored) ? path : fs::path();
+}
+
+struct NamedFile {
+  FileId id;
+  fs::path path;
+};
+
+/// Standard error at the first call. After a rotation, its descriptor no longer leads to that path.
+const NamedFile& get_initial_error_file() {
+  static const NamedFile file{get_file_id(STDERR_FILENO), get_file_path(STDERR_FILENO)};
+  return file;
 }
 
 }  // namespace
@@ -57,9 +77,11 @@ class LineWriter::Output {
  public:
   Output(os::FileDescriptor file, std::string header_line)
       : file_(std::move(file)), header_line_(std::move(header_line)), pending_text_(header_line_) {
-    std::error_code ignored;
-    path_ = fs::read_symlink("/proc/self/fd/" + std::to_string(file_.get()), ignored);
-    if (!fs::is_regular_file(path_, ignored)) path_.clear();
+    const NamedFile& error_file = get_initial_error_file();
+    path_ =
+        error_file.id == get_file_id(file_.get()) ? error_file.path : get_file_path(file_.get());
+    // After `2>`, the offset would stay beyond the end of a truncated file.
+    if (!path_.empty()) ::fcntl(file_.get(), F_SETFL, ::fcntl(file_.get(), F_GETFL) | O_APPEND);
   }
 
   /// Returns how many of `lines` were lost, and leaves the cause in errno.
@@ -102,7 +124,7 @@ class LineWriter::Output {
       os::FileDescriptor successor(::open(path_.c_str(), kOpenFlags, kFileMode));
       if (!successor.is_open()) return;
       file_ = std::move(successor);
-      inode_ = get_inode(file_);
+      inode_ = get_file_id(file_.get()).second;
       pending_text_ = header_line_;
     } else if (named_file.st_size == 0) {
       pending_text_ = header_line_;
@@ -110,7 +132,7 @@ class LineWriter::Output {
   }
 
   os::FileDescriptor file_;
-  ino_t inode_ = get_inode(file_);
+  ino_t inode_ = get_file_id(file_.get()).second;
   /// Empty unless `file_` is a regular file.
   fs::path path_;
   std::string header_line_;
@@ -217,6 +239,10 @@ std::uint64_t LineWriter::get_lost_line_count() const {
 
 std::error_code LineWriter::get_last_error() const {
   return {queue_->last_error, std::generic_category()};
+}
+
+void record_error_log_path() {
+  std::ignore = get_initial_error_file();
 }
 
 void print_error_line(const std::string& message) {

@@ -43,6 +43,10 @@ class LineWriter {
   std::thread thread_;
 };
 
+/// Call it at start-up, so that writers that start after a rotation of standard error's file
+/// continue at the original path.
+void record_error_log_path();
+
 /// Writes `message` and a newline to standard error, and gives up after 500 ms.
 void print_error_line(const std::string& message);
 

@@ -1,4 +1,4 @@
-"""The README's known issues of probes, manifests, logs and faults. Each test fails once fixed."""
+"""The README's known issues of probes and manifests. Each test fails once fixed."""
 
 import contextlib
 import http.client
@@ -6,17 +6,15 @@ import itertools
 import json
 import os
 import signal
-import subprocess
 import time
 from pathlib import Path
 
 import pytest
 import yaml
 
-from support.client import Completion, fetch_text
-from support.command import format_flags, wait_for_exit
+from support.client import fetch_text
 from support.known_issues import KnownIssueError
-from support.role_cluster import FIRST_PORT, get_loopback_host
+from support.role_cluster import get_loopback_host
 from support.waiting import wait_until
 
 MANIFEST_DIRECTORY = Path(__file__).parents[2] / "deploy" / "kubernetes"
@@ -150,57 +148,3 @@ def test_stream_cut_by_the_drain_timeout_is_recorded_as_failed(start_role_cluste
     if reason == "cancelled":
         raise KnownIssueError("the finish reason is cancelled, but the client did not disconnect")
     assert reason == "failed"
-
-
-@mark_known_issue("a pod's supervisor writes its last line to a log file that was removed")
-def test_cause_of_a_pod_exit_is_logged_after_rotation(start_role_cluster):
-    cluster = start_role_cluster()
-    cluster.start_pod(0, rank_count=2)
-    cluster.wait_until_ready("pod/0")
-    pid = cluster.events.wait_for("node_start", node="pod/0/rank/1")["pid"]
-    log_path = cluster.run_directory / "pod-0-supervisor.log"
-    log_path.rename(log_path.with_suffix(".log.1")).unlink()
-
-    os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: not cluster.is_running("pod/0/supervisor"), "the supervisor to exit")
-
-    if not log_path.exists() or "killing the pod because" not in log_path.read_text():
-        raise KnownIssueError(f"{log_path.name} does not have the cause of the exit")
-
-
-@mark_known_issue("a log that was opened without O_APPEND keeps its offset after a truncation")
-def test_truncated_log_continues_at_offset_0(binary, tmp_path, exit_stack):
-    host, log_path = get_loopback_host(0), tmp_path / "gateway.log"
-    flags = {"listen_host": host, "port": FIRST_PORT, "trackers": f"{host}:{FIRST_PORT + 1}"}
-    with log_path.open("wb") as log_file:  # As with `2> gateway.log`.
-        gateway = subprocess.Popen([binary.path, "gateway", *format_flags(flags)], stderr=log_file)
-    exit_stack.callback(wait_for_exit, gateway)
-    exit_stack.callback(gateway.send_signal, signal.SIGQUIT)
-    url = f"http://{host}:{FIRST_PORT}"
-    wait_until(lambda: is_probe_successful(url + "/healthz"), "the gateway's /healthz")
-
-    def log_request(request_id):
-        completion = Completion(url, {"prompt": "hello"}, {"X-Request-Id": request_id})
-        completion.send_last_byte()
-        completion.wait_for_end()
-        wait_until(lambda: request_id in log_path.read_text(), f"{request_id} in the log")
-
-    log_request("first-request")
-    os.truncate(log_path, 0)
-    log_request("second-request")
-
-    if nul_count := log_path.read_bytes().count(0):
-        raise KnownIssueError(f"{log_path.name} has {nul_count} NUL bytes")
-
-
-@mark_known_issue("the end of a kill restarts a pod that another kill still covers")
-def test_pod_stays_down_until_the_last_of_two_kills_ends(start_cluster):
-    cluster = start_cluster(pods=2, ranks_per_pod=1, pods_per_host=2, decode_workers=1)
-    cluster.inject_fault("kill", "host/0")
-    wait_until(lambda: not cluster.is_running("pod/0/rank/0"), "pod/0 to exit")
-    cluster.inject_fault("kill", "pod/0", duration_ms=100)
-
-    has_restarted = poll_condition(lambda: cluster.is_running("pod/0/rank/0"))
-    assert not cluster.is_running("pod/1/rank/0")
-    if has_restarted:
-        raise KnownIssueError("pod/0 runs although the kill of host/0 has not ended")

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 namespace kvhandoff::cluster {
@@ -65,13 +66,23 @@ void FaultController::end_fault(FaultId fault_id) {
     for (const std::uint32_t index : active.node_indices) {
       if (index < next_index) continue;
       const NodeRange group = processes_.get_group_range({index, index + 1});
+      next_index = group.end;
+      if (has_terminating_fault(group)) continue;
       restart_groups(group, active.fault.action == FaultAction::kDrain
                                 ? FaultAction::kGracefulRestart
                                 : FaultAction::kRestart);
-      next_index = group.end;
     }
   }
   enforce_faults();
+}
+
+bool FaultController::has_terminating_fault(NodeRange range) const {
+  return std::ranges::any_of(faults_, [&](const auto& entry) {
+    const std::set<std::uint32_t>& indices = entry.second.node_indices;
+    const auto index = indices.lower_bound(range.begin);
+    return is_terminating(entry.second.fault.action) && index != indices.end() &&
+           *index < range.end;
+  });
 }
 
 void FaultController::restart_groups(NodeRange range, FaultAction action, bool includes_host) {

@@ -32,6 +32,8 @@ class FaultController {
   };
 
   void add_active_fault(FaultId fault_id, const Fault& fault, NodeRange range);
+  /// Whether an active kill or drain applies to a node in `range`.
+  [[nodiscard]] bool has_terminating_fault(NodeRange range) const;
   /// `action` is one for which `is_restart` holds.
   void restart_groups(NodeRange range, FaultAction action, bool includes_host = false);
   void heal_nodes(NodeRange range);

@@ -28,6 +28,10 @@ def test_every_byte_is_verified(binary, transport, flags):
     assert 0 < with_checksum < result["gigabytes_per_cpu_second"]
 
 
+def test_help_names_no_option_that_has_no_effect(binary):
+    assert "borrow_caller_memory" not in binary.run("bench-transfer", "--help").stdout
+
+
 def test_background_handoffs_are_not_counted(binary):
     output = binary.run("bench-transfer", background=1, background_bytes=4 << 30, **SMALL_RUN)
     assert json.loads(output.stdout)["verified_bytes"] == 2 * 2 * HANDOFF_BYTES

@@ -57,9 +57,9 @@ void add_data_path_options(CLI::App& command, Settings& settings) {
                   {{"pool", MemoryMode::kPool},
                    {"caller", MemoryMode::kCaller},
                    {"copied", MemoryMode::kCaller},
-                   {"borrowed", MemoryMode::kBorrowed}},
-                  "The library's pool (default), or the caller's memory with the default options "
-                  "(caller, or its former name copied) or with borrow_caller_memory");
+                   {"borrowed", MemoryMode::kCaller}},
+                  "The library's pool (default), or the caller's memory (caller, or its former "
+                  "names copied and borrowed)");
   command.add_flag("--scatter", settings.is_scattered,
                    "Put the caller's blocks in random order, as in a paged KV cache");
   command.add_flag("--small-pages", settings.use_small_pages,

@@ -70,8 +70,7 @@ class SourceProcess {
                           .rank_count = static_cast<std::uint32_t>(settings_.rank_count),
                           .progress_timeout = 10 * kTimeout,
                           .claim_timeout = 10 * kTimeout,
-                          .consumer_timeout = kTimeout,
-                          .borrow_caller_memory = settings_.memory_mode == MemoryMode::kBorrowed};
+                          .consumer_timeout = kTimeout};
     if (settings_.window_bytes > 0) options.window_bytes = settings_.window_bytes;
     return options;
   }

@@ -49,7 +49,7 @@ void validate_settings(const Settings& settings) {
   }
   if (settings.memory_mode == MemoryMode::kPool &&
       (settings.is_scattered || settings.use_small_pages)) {
-    throw std::invalid_argument("--scatter and --small-pages need --memory caller or borrowed");
+    throw std::invalid_argument("--scatter and --small-pages need --memory caller");
   }
   validate_memory_size(settings);
 }

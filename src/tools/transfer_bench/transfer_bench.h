@@ -11,8 +11,6 @@ enum class MemoryMode {
   kPool,
   /// Caller-owned memory with the default options.
   kCaller,
-  /// Caller-owned memory with `SourceOptions::borrow_caller_memory`.
-  kBorrowed,
 };
 
 /// docs/benchmarks.md describes each setting under the name of its flag.

@@ -1,5 +1,6 @@
 """A full disk under the run directory costs only log lines and events."""
 
+import json
 import subprocess
 
 import pytest
@@ -8,18 +9,26 @@ from support.cluster import get_process_state
 from support.waiting import wait_until
 
 
-@pytest.fixture
-def cluster(start_cluster, tmp_path, exit_stack):
-    """A running cluster whose run directory is a full tmpfs."""
-    mount_point = tmp_path / "run0"
+def mount_small_disk(mount_point, exit_stack):
     mount_point.mkdir()
     if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", mount_point]).returncode:
         pytest.skip("mounting a tmpfs needs CAP_SYS_ADMIN")
     exit_stack.callback(subprocess.run, ["umount", "--lazy", mount_point], check=True)
-    cluster = start_cluster()
-    assert cluster.run_directory == mount_point
+
+
+def fill_disk(mount_point):
     with pytest.raises(OSError, match="No space left"):
         (mount_point / "filler").write_bytes(bytes(4 << 20))
+
+
+@pytest.fixture
+def cluster(start_cluster, tmp_path, exit_stack):
+    """A running cluster whose run directory is a full tmpfs."""
+    mount_point = tmp_path / "run0"
+    mount_small_disk(mount_point, exit_stack)
+    cluster = start_cluster()
+    assert cluster.run_directory == mount_point
+    fill_disk(mount_point)
     return cluster
 
 
@@ -33,3 +42,37 @@ def test_fault_succeeds_although_cluster_json_cannot_be_written(cluster):
     pid = cluster.get_processes()["decode/0"]["pid"]
     cluster.inject_fault("pause", "decode/0")
     wait_until(lambda: get_process_state(pid) == "T", "the pause")
+
+
+def test_bench_keeps_its_record_if_the_disk_is_full_during_the_traffic(
+    binary, tmp_path, exit_stack
+):
+    mount_point, log_path = tmp_path / "disk", tmp_path / "bench.log"
+    mount_small_disk(mount_point, exit_stack)
+    traffic = {"requests_per_second": 10, "duration_ms": 10_000, "mean_input_length": 100}
+    scenario = {"ranks_per_pod": 8, "kv_bytes_per_token": 256, "block_bytes": 65_536}
+    scenario_path, output = tmp_path / "scenario.json", mount_point / "output"
+    scenario_path.write_text(json.dumps(scenario | {"traffic": traffic}))
+    process = binary.start("bench", log_path, scenario=scenario_path, output_dir=output)
+    exit_stack.callback(process.wait)
+    exit_stack.callback(process.kill)
+
+    def wait_for_progress_lines(line_count):
+        wait_until(
+            lambda: (
+                log_path.read_text().count(" s  sent ") >= line_count or process.poll() is not None
+            ),
+            f"{line_count} progress lines",
+            timeout_s=60,
+        )
+
+    wait_for_progress_lines(1)
+    fill_disk(mount_point)
+    wait_for_progress_lines(4)
+    (mount_point / "filler").unlink()
+
+    # The nodes have dropped events, which `check` reports with status 1.
+    assert process.wait(timeout=120) in (0, 1), log_path.read_text()
+    assert json.loads((output / "report.json").read_text())["inter_token_ms"]["count"] > 0
+    samples = [json.loads(line) for line in (output / "samples.jsonl").read_text().splitlines()]
+    assert samples[-1]["time_ms"] >= traffic["duration_ms"]

@@ -40,7 +40,7 @@ class LoadWorker {
   void run() {
     advance_schedule();
     context_.run();
-    token_gaps_.flush_interval();
+    token_gaps_.write_intervals();
   }
 
  private:

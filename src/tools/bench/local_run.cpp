@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <condition_variable>
-#include <fstream>
+#include <ostream>
 #include <thread>
 
 #include "os/limits.h"
@@ -55,8 +55,7 @@ class LocalRun {
         directory_(directory),
         launcher_({.settings = scenario.settings,
                    .run_directory = run_directory,
-                   .enable_fault_injection = true}),
-        sample_file_(directory / "samples.jsonl") {}
+                   .enable_fault_injection = true}) {}
 
   /// Writes every file of the record but requests.jsonl and events.jsonl, and returns the nodes'
   /// event files.
@@ -68,11 +67,13 @@ class LocalRun {
                                scenario_.trace.size()));
     times_.clock = load.start(launcher_.get_gateway_addresses());
     apply_load(load);
-    write_json_file(directory_ / "final_state.json", wait_for_drain());
-    write_samples();
+    const boost::json::object final_state = wait_for_drain();
+    add_samples();
     times_.end_ms = times_.clock.get_now_ms();
     launcher_.stop();
 
+    write_json_file(directory_ / "final_state.json", final_state);
+    write_file(directory_ / "samples.jsonl", [this](std::ostream& file) { file << sample_lines_; });
     write_run_info(directory_, scenario_, times_);
     write_faults(directory_, faults_, scenario_.settings);
     std::vector<std::filesystem::path> event_files;
@@ -118,17 +119,16 @@ class LocalRun {
   void sample_periodically(const std::stop_token& stop) {
     for (double time_ms = 0; sleep_until(times_.clock.get_time_point(time_ms), stop);) {
       const double start_ms = times_.clock.get_now_ms();
-      write_samples();
+      add_samples();
       const double cost_ms = times_.clock.get_now_ms() - start_ms;
       time_ms = start_ms + std::max(kMinSampleIntervalMs, cost_ms / kMaxSamplingCpuShare);
     }
   }
 
-  void write_samples() {
+  void add_samples() {
     for (const auto& sample : sample_nodes(launcher_.get_nodes(), times_.clock)) {
-      sample_file_ << format_json(sample) << '\n';
+      sample_lines_ += format_json(sample) + '\n';
     }
-    sample_file_.flush();
   }
 
   boost::json::object wait_for_drain() {
@@ -145,7 +145,8 @@ class LocalRun {
   std::filesystem::path directory_;
   RunClock launch_clock_{std::chrono::steady_clock::now()};
   cluster::Launcher launcher_;
-  std::ofstream sample_file_;
+  /// Written at the end, so that a disk that is full during the traffic loses none.
+  std::string sample_lines_;
   RunTimes times_;
   std::vector<AppliedFault> faults_;
 };

@@ -10,6 +10,7 @@
 #include <stdexcept>
 
 #include "os/files.h"
+#include "tools/bench/progress.h"
 #include "tools/bench/token_gaps.h"
 
 namespace kvhandoff::bench {
@@ -92,6 +93,8 @@ void StagedRecord::require_replaceable_files() const {
 }
 
 void StagedRecord::commit(const std::function<void(const fs::path&)>& write_events) {
+  // Between the first and the last rename, the directory has neither record.
+  const os::ScopedSignalMask interrupt_guard = defer_interrupts();
   os::replace_file(path_ / "events.jsonl", "");
   is_complete_ = true;
   try {

@@ -15,18 +15,17 @@ namespace kvhandoff::bench {
 
 namespace json = boost::json;
 
-TokenGapWriter::TokenGapWriter(const std::filesystem::path& output_directory) {
-  const std::filesystem::path path = output_directory / kTokenGapFileName;
-  // Without a buffer, each line is one append, which the kernel does not interleave with others.
+TokenGapWriter::TokenGapWriter(const std::filesystem::path& output_directory)
+    : path_(output_directory / kTokenGapFileName) {
+  // Without a buffer, the lines are one append, which the kernel does not interleave with others.
   file_.rdbuf()->pubsetbuf(nullptr, 0);
-  file_.open(path, std::ios::app);
-  if (!file_) throw std::system_error(errno, std::generic_category(), "open " + path.string());
-  file_.exceptions(std::ios::badbit);
+  file_.open(path_, std::ios::app);
+  if (!file_) throw std::system_error(errno, std::generic_category(), "open " + path_.string());
 }
 
 void TokenGapWriter::add_gap(std::string_view path, double now_ms, double gap_ms) {
   if (now_ms >= interval_start_ms_ + kTokenGapIntervalMs) {
-    flush_interval();
+    end_interval();
     interval_start_ms_ = std::floor(now_ms / kTokenGapIntervalMs) * kTokenGapIntervalMs;
   }
   auto entry = histograms_by_path_.find(path);
@@ -36,12 +35,19 @@ void TokenGapWriter::add_gap(std::string_view path, double now_ms, double gap_ms
   entry->second.add_value(gap_ms);
 }
 
-void TokenGapWriter::flush_interval() {
+void TokenGapWriter::write_intervals() {
+  end_interval();
+  if (!(file_ << lines_)) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path_.string());
+  }
+}
+
+void TokenGapWriter::end_interval() {
   for (const auto& [path, histogram] : histograms_by_path_) {
     const json::object line{{"time_ms", interval_start_ms_},
                             {"path", path},
                             {"buckets", json::value_from(histogram.get_buckets())}};
-    file_ << format_json(line) + '\n';
+    lines_ += format_json(line) + '\n';
   }
   histograms_by_path_.clear();
 }

@@ -16,7 +16,8 @@ namespace kvhandoff::bench {
 inline constexpr std::string_view kTokenGapFileName = "token_gaps.jsonl";
 inline constexpr double kTokenGapIntervalMs = 250;
 
-/// Appends whole lines, so several processes can share one file.
+/// Appends its lines in one write at the end, so several processes can share one file, and a disk
+/// that is full during the traffic loses none.
 class TokenGapWriter {
  public:
   /// Throws std::system_error if the file cannot be opened.
@@ -24,11 +25,15 @@ class TokenGapWriter {
 
   /// Adds a gap that ended at `now_ms`, which never decreases.
   void add_gap(std::string_view path, double now_ms, double gap_ms);
-  /// Writes the current interval. Call it once more at the end.
-  void flush_interval();
+  /// Call it once, at the end. Throws std::system_error.
+  void write_intervals();
 
  private:
+  void end_interval();
+
+  std::filesystem::path path_;
   std::ofstream file_;
+  std::string lines_;
   double interval_start_ms_ = 0;
   std::map<std::string, Histogram, std::less<>> histograms_by_path_;
 };

@@ -1,0 +1,35 @@
+#include "tools/bench/output_directory.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "os/files.h"
+#include "unit/test_support.h"
+
+namespace kvhandoff::bench {
+namespace {
+
+TEST(StagedRecordTest, InterruptDuringTheCommitTakesEffectAfterIt) {
+  const TemporaryDirectory temporary_directory;
+  const OutputDirectory directory(temporary_directory.get_path());
+  StagedRecord record(directory);
+  os::replace_file(record.get_path() / "run.json", R"({"request_count": 1})");
+
+  static std::filesystem::path run_file;
+  static volatile std::sig_atomic_t was_record_complete = 0;
+  run_file = directory.get_path() / "run.json";
+  const auto previous_handler = std::signal(SIGINT, [](int /*signal*/) {
+    was_record_complete = ::access(run_file.c_str(), F_OK) == 0 ? 1 : 0;
+  });
+  record.commit([](const std::filesystem::path& event_path) {
+    os::replace_file(event_path, "");
+    EXPECT_EQ(std::raise(SIGINT), 0);
+  });
+  std::ignore = std::signal(SIGINT, previous_handler);
+  EXPECT_EQ(was_record_complete, 1);
+}
+
+}  // namespace
+}  // namespace kvhandoff::bench

@@ -4,6 +4,7 @@ find_package(spdlog REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
+pkg_check_modules(zlib REQUIRED IMPORTED_TARGET zlib)
 
 kvhandoff_add_component(os os)
 kvhandoff_add_component(http http Boost::json spdlog::spdlog PkgConfig::sodium)
@@ -14,7 +15,7 @@ kvhandoff_add_component(gateway "gateway;gateway/openai" kvhandoff_http PkgConfi
 kvhandoff_add_component(telemetry tools/telemetry kvhandoff_os kvhandoff_http PkgConfig::prometheus)
 kvhandoff_add_component(cluster tools/cluster kvhandoff_gateway kvhandoff_model kvhandoff_telemetry
                         PkgConfig::tomlplusplus)
-kvhandoff_add_component(check tools/check Boost::json)
+kvhandoff_add_component(check tools/check Boost::json PkgConfig::zlib)
 include(cmake/report_page.cmake)
 kvhandoff_add_component(bench tools/bench kvhandoff_cluster kvhandoff_check)
 kvhandoff_add_component(transfer_bench tools/transfer_bench kvhandoff_os Boost::json)

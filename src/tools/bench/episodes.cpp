@@ -6,6 +6,8 @@
 #include <span>
 #include <unordered_set>
 
+#include "tools/check/clock_alignment.h"
+
 namespace kvhandoff::bench {
 namespace {
 
@@ -89,6 +91,41 @@ std::optional<double> find_first_time(EventSpan events, std::string_view name) {
   return std::nullopt;
 }
 
+/// The pod's events whose times are known, with those of the trackers' majority apart.
+struct PodEvents {
+  EventList all;
+  EventList verdicts;
+  EventList readmissions;
+};
+
+/// On several machines a tracker's clock may have no bound, so the consumers' views also count.
+std::map<std::string_view, PodEvents> group_events_by_pod(const check::Record& record) {
+  const bool has_several_clocks = std::ranges::any_of(
+      record.events, [](const EventRecord& event) { return event.uncertainty_ms > 0; });
+  std::map<std::string_view, PodEvents> events_by_pod;
+  for (const EventRecord& event : record.events) {
+    if (event.uncertainty_ms >= check::kUnboundedUncertaintyMs) continue;
+    PodEvents& events = events_by_pod[event.pod];
+    events.all.push_back(&event);
+    const std::string_view view = has_several_clocks && event.event == "view" ? event.verdict : "";
+    if (event.event == "verdict" || view == "dead" || view == "quarantined") {
+      events.verdicts.push_back(&event);
+    } else if (event.event == "readmit" || view == "healthy") {
+      events.readmissions.push_back(&event);
+    }
+  }
+  return events_by_pod;
+}
+
+/// The time of the event that had certainly happened soonest.
+std::optional<double> find_earliest_time(EventSpan events) {
+  if (events.empty()) return std::nullopt;
+  return std::ranges::min(
+             events, {},
+             [](const EventRecord* event) { return event->time_ms + event->uncertainty_ms; })
+      ->time_ms;
+}
+
 /// `events` are the pod's, from the episode's start until its readmission. No incarnation of
 /// the pod may serve a transfer in that time.
 void time_exclusion(EventSpan events, double verdict_ms, Episode& episode) {
@@ -112,11 +149,11 @@ void time_exclusion(EventSpan events, double verdict_ms, Episode& episode) {
   }
 }
 
-/// The highest incarnation that a verdict in `events` declares dead.
-std::optional<std::uint64_t> find_dead_incarnation(EventSpan events) {
+/// The highest incarnation that one of `verdicts` declares dead.
+std::optional<std::uint64_t> find_dead_incarnation(EventSpan verdicts) {
   std::optional<std::uint64_t> incarnation;
-  for (const EventRecord* event : events) {
-    if (event->event == "verdict" && event->verdict == "dead") {
+  for (const EventRecord* event : verdicts) {
+    if (event->verdict == "dead") {
       incarnation = std::max(event->incarnation.value_or(0), incarnation.value_or(0));
     }
   }
@@ -135,18 +172,20 @@ void add_dead_transfers(EventSpan events, std::uint64_t dead_incarnation, double
   }
 }
 
-/// `events` are the pod's. `limit_ms` is the start of its next episode or the end of the run.
-void time_reaction(EventSpan events, double limit_ms, Episode& episode) {
+/// `limit_ms` is the start of the pod's next episode or the end of the run.
+void time_reaction(const PodEvents& pod_events, double limit_ms, Episode& episode) {
+  const EventSpan events = pod_events.all;
   const double verdict_limit_ms = std::min(limit_ms, episode.end_ms + kVerdictMarginMs);
   const double recovery_start_ms = episode.end_ms;
   double readmit_search_ms = episode.start_ms;
-  if (const auto verdict_ms =
-          find_first_time(select_events(events, episode.start_ms, verdict_limit_ms), "verdict")) {
+  if (const auto verdict_ms = find_earliest_time(
+          select_events(pod_events.verdicts, episode.start_ms, verdict_limit_ms))) {
     const double readmit_ms =
-        find_first_time(select_events(events, *verdict_ms, limit_ms), "readmit").value_or(limit_ms);
-    const EventSpan outage_events = select_events(events, episode.start_ms, readmit_ms);
-    time_exclusion(outage_events, *verdict_ms, episode);
-    if (const auto dead_incarnation = find_dead_incarnation(outage_events)) {
+        find_earliest_time(select_events(pod_events.readmissions, *verdict_ms, limit_ms))
+            .value_or(limit_ms);
+    time_exclusion(select_events(events, episode.start_ms, readmit_ms), *verdict_ms, episode);
+    if (const auto dead_incarnation = find_dead_incarnation(
+            select_events(pod_events.verdicts, episode.start_ms, readmit_ms))) {
       add_dead_transfers(events, *dead_incarnation, *verdict_ms, episode);
     }
     readmit_search_ms = *verdict_ms;
@@ -155,10 +194,10 @@ void time_reaction(EventSpan events, double limit_ms, Episode& episode) {
   if (const std::string first_action = episode.kind.substr(0, episode.kind.find(' '));
       check::is_forced_restart(first_action) || first_action == "graceful_restart" ||
       first_action == "reset_connections") {
-    episode.end_ms =
-        std::max(episode.end_ms,
-                 find_first_time(select_events(events, readmit_search_ms, limit_ms), "readmit")
-                     .value_or(episode.end_ms));
+    episode.end_ms = std::max(
+        episode.end_ms,
+        find_earliest_time(select_events(pod_events.readmissions, readmit_search_ms, limit_ms))
+            .value_or(episode.end_ms));
   }
   if (const auto transfer_ms =
           find_first_time(select_events(events, episode.end_ms, limit_ms), "transfer_start")) {
@@ -183,8 +222,7 @@ std::vector<Episode> list_episodes(const check::Record& record) {
       add_fault(fault, pod, record.run.end_ms, episodes_by_pod[pod]);
     }
   }
-  std::map<std::string_view, EventList> events_by_pod;
-  for (const EventRecord& event : record.events) events_by_pod[event.pod].push_back(&event);
+  std::map<std::string_view, PodEvents> events_by_pod = group_events_by_pod(record);
 
   std::vector<Episode> episodes;
   for (auto& [pod, pod_episodes] : episodes_by_pod) {

@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <random>
+#include <regex>
+#include <tuple>
 
 #include "tools/bench/files.h"
 #include "tools/bench/load_generator.h"
@@ -29,6 +32,21 @@ AppliedFault read_external_fault(const boost::json::value& value, std::size_t li
   } catch (const std::invalid_argument& error) {
     throw std::invalid_argument(fmt::format("line {}: {}", line, error.what()));
   }
+}
+
+/// Sorts the files of one node in the order in which it wrote them: `NAME.jsonl-DATE` by ascending
+/// date, `NAME.jsonl.N` by descending N, and then `NAME.jsonl`.
+using RotationKey = std::tuple<std::filesystem::path, std::int64_t, std::string>;
+
+/// Empty unless `path` has the name of an event file, or one that a rotation gives it.
+std::optional<RotationKey> parse_event_file_name(const std::filesystem::path& path) {
+  static const std::regex pattern(R"((.+\.jsonl)(?:\.(\d{1,9})|(-\d[\d-]*))?(?:\.gz)?)");
+  const std::string name = path.filename();
+  std::smatch match;
+  if (!std::regex_match(name, match, pattern)) return std::nullopt;
+  std::int64_t position = match[3].matched ? std::numeric_limits<std::int64_t>::min() : 1;
+  if (match[2].matched) position = -std::stoll(match[2]);
+  return RotationKey{path.parent_path() / match[1].str(), position, match[3]};
 }
 
 }  // namespace
@@ -112,11 +130,13 @@ std::vector<std::filesystem::path> list_event_files(std::span<const std::filesys
       continue;
     }
     for (const auto& entry : std::filesystem::recursive_directory_iterator(path)) {
-      if (entry.path().extension() == ".jsonl") files.push_back(entry.path());
+      if (parse_event_file_name(entry.path())) files.push_back(entry.path());
     }
   }
   for (std::filesystem::path& file : files) file = std::filesystem::weakly_canonical(file);
-  std::sort(files.begin(), files.end());
+  std::ranges::sort(files, {}, [](const std::filesystem::path& file) {
+    return std::pair(parse_event_file_name(file).value_or(RotationKey{file, 1, ""}), file);
+  });
   files.erase(std::unique(files.begin(), files.end()), files.end());
   return files;
 }

@@ -28,7 +28,8 @@ namespace kvhandoff::bench {
 void import_external_faults(const OutputDirectory& output_directory,
                             const std::filesystem::path& fault_file);
 
-/// Replaces each directory among `paths` with the *.jsonl files below it. Lists no file twice.
+/// Replaces each directory among `paths` with the *.jsonl files below it, rotated ones included.
+/// Lists no file twice, and the older files of a node first.
 [[nodiscard]] std::vector<std::filesystem::path> list_event_files(
     std::span<const std::filesystem::path> paths);
 

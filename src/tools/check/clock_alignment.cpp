@@ -87,7 +87,9 @@ class ConstraintCollector {
       std::vector<const EventRecord*> causes = events.select_events(cause_name);
       // After a refusal, the same attempt is dispatched to another decode worker. A striped load
       // waits only for the first rank's offer.
-      if (cause_name != "prefill_start" && !causes.empty()) causes.resize(1);
+      if (cause_name != "prefill_start" && causes.size() > 1) {
+        causes.erase(causes.begin() + 1, causes.end());
+      }
       for (const EventRecord* cause : causes) {
         for (const EventRecord* effect : events.select_events(effect_name)) {
           add_pair(get_reading(*cause), get_reading(*effect));
@@ -96,17 +98,26 @@ class ConstraintCollector {
     }
   }
 
-  /// A tracker admits a pod after its ranks started. No other pair involves one particular tracker,
-  /// since everything else follows from any majority.
+  /// A tracker admits an incarnation after its rank started. No other pair involves one particular
+  /// tracker, since everything else follows from any majority.
   void add_first_admissions() {
-    std::map<std::string_view, const EventRecord*> first_starts;
-    for (const EventRecord* start : index_.get_events("node_start")) {
-      const auto [entry, is_new] = first_starts.emplace(start->node, start);
-      if (get_reading(*start).time_ms < get_reading(*entry->second).time_ms) entry->second = start;
+    std::map<std::pair<std::string_view, std::size_t>, Reading> first_starts;
+    for (const EventRecord* event : index_.get_events("node_start")) {
+      const Reading start = get_reading(*event);
+      Reading& first =
+          first_starts.try_emplace({event->node, start.clock_index}, start).first->second;
+      first.time_ms = std::min(first.time_ms, start.time_ms);
+    }
+    // A name can move to another machine, so only an offer shows where an incarnation ran.
+    std::map<std::pair<std::string_view, std::optional<std::uint64_t>>, Reading> incarnation_starts;
+    for (const EventRecord* offer : index_.get_events("offer")) {
+      const auto start = first_starts.find({offer->node, get_reading(*offer).clock_index});
+      if (start == first_starts.end()) continue;
+      incarnation_starts.try_emplace({offer->pod, offer->incarnation}, start->second);
     }
     for (const EventRecord* readmit : index_.get_events("readmit")) {
-      const auto start = first_starts.find(fmt::format("{}/rank/0", readmit->pod));
-      if (start != first_starts.end()) add_pair(get_reading(*start->second), get_reading(*readmit));
+      const auto start = incarnation_starts.find({readmit->pod, readmit->incarnation});
+      if (start != incarnation_starts.end()) add_pair(start->second, get_reading(*readmit));
     }
   }
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 #include <unordered_set>
 
 #include "tools/check/clock_alignment.h"
@@ -12,6 +13,8 @@ namespace {
 
 /// A node may write an event this long after the action that it describes.
 constexpr double kWriteDelayMs = 250;
+/// Each second attempt adds this to the number of the attempt that was dispatched.
+constexpr std::uint32_t kSecondAttemptOffset = 10'000;
 
 constexpr std::array<std::string_view, 7> kOutcomes = {
     "completed", "refused", "rejected", "cancelled", "disconnected", "timed_out", "failed"};
@@ -74,6 +77,27 @@ void check_requests(const Evidence& evidence, Findings& findings) {
   }
 }
 
+/// Every promise holds for a system that accepts no request.
+void check_any_request_accepted(const Evidence& evidence, Findings& findings) {
+  const std::vector<RequestRecord>& requests = evidence.record.requests;
+  const auto is_accepted = [&](const RequestRecord& request) {
+    return request.status == 200 ||
+           evidence.index.get_history(request.request_id).events.find_event("admit") != nullptr;
+  };
+  if (requests.empty() || std::ranges::any_of(requests, is_accepted)) return;
+  findings.add_violation(
+      "no_accepted_request", evidence.record.run.end_ms,
+      fmt::format("none of the {} requests was accepted; the first has outcome {}, status {}",
+                  requests.size(), requests.front().outcome, requests.front().status));
+}
+
+/// A worker admits or refuses a request under the number of a second attempt that began before.
+bool has_dispatch(const Evidence& evidence, const EventRecord& event) {
+  return std::ranges::count(
+             evidence.index.get_history(event.request_id).events.select_events("dispatch"),
+             event.attempt % kSecondAttemptOffset, &EventRecord::attempt) > 0;
+}
+
 void check_predecessors(const Evidence& evidence, Findings& findings) {
   for (const auto& [name, predecessor] : kPredecessors) {
     for (const EventRecord* event : evidence.index.get_events(name)) {
@@ -89,6 +113,7 @@ void check_predecessors(const Evidence& evidence, Findings& findings) {
                                     ? evidence.index.get_history(event->request_id).events
                                     : attempt;
       if (events.find_event(predecessor) != nullptr) continue;
+      if (predecessor == "dispatch" && has_dispatch(evidence, *event)) continue;
       // A process that wrote the later event has also written the earlier one, if it was its own.
       const bool is_from_rank = predecessor == "prefill_start" || name == "transfer_start";
       const std::string_view role = predecessor == "dispatch" ? "gateway/" : event->pod;
@@ -119,15 +144,43 @@ void check_fields(const Evidence& evidence, Findings& findings) {
                 [](const EventRecord& event) { return event.longest_stall_ms.has_value(); });
 }
 
-void check_nodes(const Evidence& evidence, Findings& findings) {
-  std::unordered_set<std::string_view> started_nodes;
+/// "rank", "decode", "gateway" or "tracker", or empty if `node` does not show its role.
+std::string_view get_role(std::string_view node) {
+  if (node.find("/rank/") != std::string_view::npos) return "rank";
+  const std::string_view prefix = node.substr(0, node.find('/'));
+  return prefix == "decode" || prefix == "gateway" || prefix == "tracker" ? prefix : "";
+}
+
+/// Outside a cluster that `bench` started, a node may have any name, unless a fault refers to it.
+void check_node_starts(const Evidence& evidence, Findings& findings) {
+  std::unordered_set<std::string_view> unmatched_nodes;
   for (const EventRecord* start : evidence.index.get_events("node_start")) {
-    started_nodes.insert(start->node);
+    unmatched_nodes.insert(start->node);
   }
-  for (const std::string& node : evidence.list_nodes()) {
-    if (started_nodes.contains(node)) continue;
-    findings.add_violation("missing_node", 0, fmt::format("{} has no node_start event", node));
+  std::vector<std::string> missing_nodes = evidence.list_nodes();
+  std::erase_if(missing_nodes,
+                [&](const std::string& node) { return unmatched_nodes.erase(node) > 0; });
+  std::multiset<std::string_view> unmatched_roles;
+  if (!evidence.record.final_state) {
+    for (const std::string_view node : unmatched_nodes) unmatched_roles.insert(get_role(node));
   }
+  for (const std::string& node : missing_nodes) {
+    const auto names_node = [&](const TimedFault& fault) {
+      return fault.target != "all" && evidence.faults.affects_node(fault, node);
+    };
+    if (std::ranges::any_of(evidence.faults.get_faults(), names_node)) {
+      findings.add_violation(
+          "missing_node", 0,
+          fmt::format("a fault affects {}, but no node_start event has that name", node));
+    } else if (const std::string_view role = get_role(node);
+               !unmatched_roles.extract(role) && (role == "rank" || !unmatched_roles.extract(""))) {
+      findings.add_violation("missing_node", 0, fmt::format("{} has no node_start event", node));
+    }
+  }
+}
+
+void check_nodes(const Evidence& evidence, Findings& findings) {
+  check_node_starts(evidence, findings);
   if (!evidence.record.samples.empty() && !evidence.record.final_state) {
     findings.add_violation("missing_final_state", evidence.record.run.end_ms,
                            "the run has samples, but no final state");
@@ -153,6 +206,7 @@ std::string describe_clocks(const Record& record) {
 
 Coverage check_complete_record(const Evidence& evidence, Findings& findings) {
   check_requests(evidence, findings);
+  check_any_request_accepted(evidence, findings);
   check_predecessors(evidence, findings);
   check_fields(evidence, findings);
   check_nodes(evidence, findings);

@@ -10,6 +10,8 @@ namespace kvhandoff::check {
 namespace {
 
 bool is_justified(const Evidence& evidence, const EventRecord& verdict) {
+  // A cluster that `bench` did not start has a history whose faults are not in the record.
+  if (!evidence.record.final_state && get_possible_interval(verdict).begin_ms < 0) return true;
   const RunSettings& settings = evidence.record.run.settings;
   const std::string host = evidence.faults.get_host_name(verdict.pod);
   const auto affects_domain = [&](const TimedFault& fault) {

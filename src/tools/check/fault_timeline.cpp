@@ -89,6 +89,18 @@ bool FaultTimeline::affects_node(const TimedFault& fault, std::string_view node)
   return shares_fate(fault.target) || shares_fate(fault.peer);
 }
 
+bool FaultTimeline::blocks_messages(const TimedFault& fault, std::string_view sender,
+                                    std::string_view receiver) const {
+  const auto separates = [&](std::string_view inside, std::string_view outside) {
+    return is_inside(inside, fault.target) &&
+           (fault.peer.empty() ? !is_inside(outside, fault.target)
+                               : is_inside(outside, fault.peer));
+  };
+  if (fault.action == "partition")
+    return separates(sender, receiver) || separates(receiver, sender);
+  return has_action(fault, {"kill", "pause"}) && is_inside(sender, fault.target);
+}
+
 bool FaultTimeline::has_fault(Interval interval, const Predicate& predicate) const {
   return std::ranges::any_of(faults_, [&](const TimedFault& fault) {
     return fault.possible.overlaps(interval) && predicate(fault);

@@ -59,6 +59,9 @@ class FaultTimeline {
   [[nodiscard]] bool is_inside(std::string_view node, std::string_view target) const;
   /// Whether the fault acts on `node` or on a process that shares its pod, or cuts either off.
   [[nodiscard]] bool affects_node(const TimedFault& fault, std::string_view node) const;
+  /// Whether the fault kills or pauses `sender`, or cuts it off from `receiver`.
+  [[nodiscard]] bool blocks_messages(const TimedFault& fault, std::string_view sender,
+                                     std::string_view receiver) const;
 
   /// Whether a fault that matches `predicate` may have been in effect within `interval`.
   [[nodiscard]] bool has_fault(Interval interval, const Predicate& predicate) const;

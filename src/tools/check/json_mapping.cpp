@@ -1,23 +1,46 @@
 #include "tools/check/json_mapping.h"
 
+#include <zlib.h>
+
 #include <array>
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
 #include <cerrno>
-#include <fstream>
+#include <istream>
+#include <memory>
 #include <system_error>
+#include <vector>
 
 namespace kvhandoff::check {
 namespace {
 
-std::ifstream open_input_file(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  file.peek();
-  if (!file.is_open() || file.bad()) {
-    throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
+/// Reads a file, and decompresses it if it has the gzip format, as a rotated one may.
+class InputFileBuffer final : public std::streambuf {
+ public:
+  explicit InputFileBuffer(const std::filesystem::path& path)
+      : file_(::gzopen(path.c_str(), "rbe"), &::gzclose) {
+    if (!file_)
+      throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
   }
-  return file;
-}
+
+ private:
+  int_type underflow() override {
+    const int byte_count = ::gzread(file_.get(), buffer_.data(), kBufferBytes);
+    if (byte_count > 0) {
+      setg(buffer_.data(), buffer_.data(), buffer_.data() + byte_count);
+      return traits_type::to_int_type(buffer_.front());
+    }
+    int error = Z_OK;
+    const char* message = ::gzerror(file_.get(), &error);
+    // The message starts with the path.
+    if (error != Z_OK) throw std::runtime_error(fmt::format("cannot read {}", message));
+    return traits_type::eof();
+  }
+
+  static constexpr unsigned kBufferBytes = 65536;
+  std::unique_ptr<gzFile_s, decltype(&::gzclose)> file_;
+  std::vector<char> buffer_ = std::vector<char>(kBufferBytes);
+};
 
 /// Returns false if `text` is not JSON.
 bool parse_object(std::string_view text, const ObjectCallback& on_object) {
@@ -34,8 +57,8 @@ bool parse_object(std::string_view text, const ObjectCallback& on_object) {
 }  // namespace
 
 void read_json_file(const std::filesystem::path& path, const ObjectCallback& on_object) {
-  std::ifstream file = open_input_file(path);
-  const std::string text(std::istreambuf_iterator<char>(file), {});
+  InputFileBuffer buffer(path);
+  const std::string text(std::istreambuf_iterator<char>(&buffer), {});
   try {
     if (!parse_object(text, on_object)) throw std::invalid_argument("not valid JSON");
   } catch (const std::invalid_argument& error) {
@@ -45,7 +68,9 @@ void read_json_file(const std::filesystem::path& path, const ObjectCallback& on_
 
 void read_json_lines(const std::filesystem::path& path, Record& record,
                      const ObjectCallback& on_object) {
-  std::ifstream file = open_input_file(path);
+  InputFileBuffer buffer(path);
+  std::istream file(&buffer);
+  file.exceptions(std::ios::badbit);
   std::string line;
   for (std::size_t line_number = 1; std::getline(file, line); ++line_number) {
     try {

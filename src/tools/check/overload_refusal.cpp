@@ -10,6 +10,8 @@ namespace {
 /// The gateway's deadline starts when it reads the request, and the client takes its time when it
 /// reads the response. This allows for both deliveries.
 constexpr double kDeliveryMs = 250;
+/// A gateway gives up a request that this many workers have failed, because it may be the cause.
+constexpr std::size_t kMaxWorkerFailureCount = 3;
 
 /// When a fault can have cost `request` time or capacity. Fallbacks of earlier requests still
 /// occupy a worker after their fault has ended.
@@ -17,11 +19,81 @@ Interval get_exposure(const RequestRecord& request) {
   return {request.sent_ms - kPromiseBoundMs, request.end_ms};
 }
 
-bool has_worker_fault(const Evidence& evidence, const RequestRecord& request,
-                      const EventList& events) {
-  return std::ranges::any_of(events.select_events("dispatch"), [&](const EventRecord* dispatch) {
-    return evidence.faults.has_node_fault(dispatch->peer, get_exposure(request));
-  });
+std::string describe_response(const RequestRecord& request) {
+  return fmt::format("outcome {}, status {}, {} tokens{}{}", request.outcome, request.status,
+                     request.token_count, request.error.empty() ? "" : ": ", request.error);
+}
+
+std::size_t count_faulted_dispatches(const Evidence& evidence, const RequestRecord& request,
+                                     const EventList& events) {
+  return static_cast<std::size_t>(
+      std::ranges::count_if(events.select_events("dispatch"), [&](const EventRecord* dispatch) {
+        return evidence.faults.has_node_fault(dispatch->peer, get_exposure(request));
+      }));
+}
+
+/// Whether `worker` was in service and had room when `request` failed: it was idle, or had just
+/// admitted a request.
+bool is_spare_worker(const Evidence& evidence, const RequestRecord& request,
+                     const EventList& events, std::string_view worker) {
+  const Interval exposure = get_exposure(request);
+  const auto is_loss = [&](const EventRecord* loss) {
+    return loss->peer == worker && exposure.overlaps(get_possible_interval(*loss));
+  };
+  if (std::ranges::count(evidence.index.get_events("node_start"), worker, &EventRecord::node) ==
+          0 ||
+      evidence.faults.has_node_fault(worker, exposure) ||
+      events.find_event("refuse", worker) != nullptr ||
+      std::ranges::any_of(evidence.index.get_events("worker_lost"), is_loss)) {
+    return false;
+  }
+  const Interval recent{request.end_ms - kPromiseBoundMs, request.end_ms};
+  std::ptrdiff_t open_count = 0;
+  for (const EventRecord* admit : evidence.index.get_events("admit")) {
+    if (admit->node != worker || admit->time_ms > recent.end_ms) continue;
+    if (admit->time_ms >= recent.begin_ms) return true;
+    ++open_count;
+  }
+  return open_count == std::ranges::count_if(
+                           evidence.index.get_events("decode_end"), [&](const EventRecord* end) {
+                             return end->node == worker && end->time_ms < recent.begin_ms;
+                           });
+}
+
+/// Whether the request still was on a worker that had been lost for longer than detection takes.
+bool stayed_on_lost_worker(const Evidence& evidence, const RequestRecord& request,
+                           const EventRecord& last_dispatch) {
+  const Interval detection{request.end_ms - kPromiseBoundMs - kDeliveryMs,
+                           request.end_ms - kDeliveryMs};
+  return get_possible_interval(last_dispatch).end_ms <= detection.begin_ms &&
+         evidence.faults.has_fault(detection, [&](const TimedFault& fault) {
+           return fault.certain && fault.certain->contains(detection) &&
+                  evidence.faults.blocks_messages(fault, last_dispatch.peer, last_dispatch.node);
+         });
+}
+
+/// A failed request whose worker had a fault must have moved, or have run out of time.
+void check_failover(const Evidence& evidence, const RequestRecord& request, const EventList& events,
+                    Findings& findings) {
+  // The record does not show whether vLLM gave the proof that a stream needs to move.
+  const bool may_be_unmovable =
+      request.status == 200 && !evidence.record.run.settings.is_fake_model();
+  if (may_be_unmovable) return;
+  const bool gave_up_early =
+      request.end_ms < request.deadline_ms - kDeliveryMs &&
+      count_faulted_dispatches(evidence, request, events) < kMaxWorkerFailureCount;
+  if (!gave_up_early &&
+      !stayed_on_lost_worker(evidence, request, *events.select_events("dispatch").back())) {
+    return;
+  }
+  for (std::uint32_t index = 0; index < evidence.record.run.settings.decode_workers; ++index) {
+    const std::string worker = fmt::format("decode/{}", index);
+    if (!is_spare_worker(evidence, request, events, worker)) continue;
+    findings.add_violation("missing_failover", request,
+                           fmt::format("{} had room and no fault, but the request has {}", worker,
+                                       describe_response(request)));
+    return;
+  }
 }
 
 /// Admission reserves for the loss of any one host, with all of its pods.
@@ -34,11 +106,6 @@ bool has_several_host_faults(const Evidence& evidence, const RequestRecord& requ
     if (fault.peer.starts_with("host/")) hosts.insert(fault.peer);
   }
   return hosts.size() > 1;
-}
-
-std::string describe_response(const RequestRecord& request) {
-  return fmt::format("outcome {}, status {}, {} tokens{}{}", request.outcome, request.status,
-                     request.token_count, request.error.empty() ? "" : ": ", request.error);
 }
 
 void check_retryable(const RequestRecord& request, bool is_accepted, Findings& findings) {
@@ -61,8 +128,8 @@ void check_request(const Evidence& evidence, const RequestRecord& request, Findi
   if (evidence.has_gateway_fault(request)) return;
   const EventList& events = evidence.index.get_history(request.request_id).events;
   const bool is_accepted = events.find_event("admit") != nullptr;
-  const bool is_exempt =
-      has_worker_fault(evidence, request, events) || has_several_host_faults(evidence, request);
+  const bool has_lost_hosts = has_several_host_faults(evidence, request);
+  const bool is_exempt = has_lost_hosts || count_faulted_dispatches(evidence, request, events) > 0;
 
   if (request.outcome != "cancelled") check_retryable(request, is_accepted, findings);
   const bool has_failed =
@@ -72,6 +139,8 @@ void check_request(const Evidence& evidence, const RequestRecord& request, Findi
         "accepted_request_failed", request,
         fmt::format("its worker had no fault and at most one host failed, but it has {}",
                     describe_response(request)));
+  } else if (is_accepted && has_failed && !has_lost_hosts) {
+    check_failover(evidence, request, events, findings);
   }
 
   // A stream is never cut, so after an exempt failure it may end late. It may not start late.

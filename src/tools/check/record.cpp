@@ -123,6 +123,19 @@ bool is_from_shutdown(const EventRecord& event, const RunInfo& run) {
   return event.time_ms - (is_required ? event.uncertainty_ms : 0) > run.end_ms;
 }
 
+/// Removes the requests that other clients began before the run. The record has neither the faults
+/// that they met, nor their events from files that a rotation has deleted.
+void remove_earlier_requests(Record& record) {
+  std::unordered_set<std::string_view> earlier_ids;
+  for (const EventRecord& event : record.events) {
+    if (event.time_ms < event.uncertainty_ms) earlier_ids.insert(event.request_id);
+  }
+  earlier_ids.erase("");
+  for (const RequestRecord& request : record.requests) earlier_ids.erase(request.request_id);
+  std::erase_if(record.events,
+                [&](const EventRecord& event) { return earlier_ids.contains(event.request_id); });
+}
+
 /// Throws if `record.events` lack an event of this run that `recorded_file` has.
 void require_recorded_events(const fs::path& recorded_file, Record& record) {
   if (!fs::exists(recorded_file)) return;
@@ -208,6 +221,7 @@ Record merge_event_files(const fs::path& directory, const std::vector<fs::path>&
   align_clocks(clocks, record);
   std::erase_if(record.events,
                 [&](const EventRecord& event) { return is_from_shutdown(event, record.run); });
+  remove_earlier_requests(record);
   if (record.events.empty()) {
     throw std::runtime_error(fmt::format(
         "the event files have no event from before the end of the run in {}", directory.string()));

@@ -27,6 +27,9 @@ struct RunSettings {
   std::string transport = "tcp";
   std::string liveness = "domain";
   std::string failure_domain = "pod";
+
+  /// A record of vLLM instances has none of the fake model's settings.
+  [[nodiscard]] bool is_fake_model() const { return kv_bytes_per_token > 0; }
 };
 
 /// run.json
@@ -168,9 +171,10 @@ class Record {
 [[nodiscard]] Record read_record(const std::filesystem::path& directory);
 
 /// Merges the nodes' event files into `output_file`, on the load generator's clock and up to
-/// `end_ms`. The other files of the record must be in `directory` already. Returns the whole
-/// record, and throws as `read_record` does. It also throws if `event_files` have no event before
-/// `end_ms`, or lack one that the record has, so `output_file` can replace events.jsonl.
+/// `end_ms`, without requests from before the run. The files of one node must be in the order in
+/// which it wrote them. The other files of the record must be in `directory` already. Returns the
+/// whole record, and throws as `read_record` does. It also throws if `event_files` have no event
+/// before `end_ms`, or lack one that the record has, so `output_file` can replace events.jsonl.
 Record merge_event_files(const std::filesystem::path& directory,
                          const std::vector<std::filesystem::path>& event_files,
                          const std::filesystem::path& output_file);

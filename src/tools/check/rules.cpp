@@ -1,6 +1,16 @@
 #include "tools/check/rules.h"
 
+#include <algorithm>
+
 namespace kvhandoff::check {
+
+Evidence::Evidence(const Record& source) : record(source), index(source), faults(source) {
+  for (const EventRecord* arrival : index.get_events("request")) {
+    if (const RequestRecord* request = index.get_history(arrival->request_id).client) {
+      gateways_by_url_index[request->gateway].insert(arrival->node);
+    }
+  }
+}
 
 bool Evidence::has_outlived(const EventRecord& event, double duration_ms) const {
   const Interval time = get_possible_interval(event);
@@ -27,8 +37,23 @@ bool Evidence::may_be_outdated(const EventRecord& event) const {
 }
 
 bool Evidence::has_gateway_fault(const RequestRecord& request) const {
-  return faults.has_node_fault(fmt::format("gateway/{}", request.gateway),
-                               {request.sent_ms - kPromiseBoundMs, request.end_ms});
+  const Interval exposure{request.sent_ms - kPromiseBoundMs, request.end_ms};
+  const auto has_fault = [&](std::string_view node) {
+    return faults.has_node_fault(node, exposure);
+  };
+  if (const EventRecord* arrival =
+          index.get_history(request.request_id).events.find_event("request")) {
+    return has_fault(arrival->node);
+  }
+  // Only in a cluster that `bench` started is the index of a URL that of its node.
+  if (record.final_state) return has_fault(fmt::format("gateway/{}", request.gateway));
+  if (const auto entry = gateways_by_url_index.find(request.gateway);
+      entry != gateways_by_url_index.end()) {
+    return std::ranges::any_of(entry->second, has_fault);
+  }
+  return std::ranges::any_of(index.get_events("node_start"), [&](const EventRecord* start) {
+    return start->node.starts_with("gateway/") && has_fault(start->node);
+  });
 }
 
 std::vector<std::string> Evidence::list_nodes() const {

@@ -3,6 +3,9 @@
 
 #include <fmt/format.h>
 
+#include <map>
+#include <set>
+
 #include "tools/check/check.h"
 #include "tools/check/fault_timeline.h"
 #include "tools/check/request_index.h"
@@ -13,7 +16,7 @@ namespace kvhandoff::check {
 inline constexpr double kPromiseBoundMs = 2000;
 
 struct Evidence {
-  explicit Evidence(const Record& source) : record(source), index(source), faults(source) {}
+  explicit Evidence(const Record& source);
 
   /// Whether the node of `event` ran on for at least `duration_ms` within the record, so that an
   /// event that was due by then must be there.
@@ -32,6 +35,8 @@ struct Evidence {
   const Record& record;
   RequestIndex index;
   FaultTimeline faults;
+  /// For each value of `RequestRecord::gateway`, the nodes that received such requests.
+  std::map<std::uint32_t, std::set<std::string_view>> gateways_by_url_index;
 };
 
 /// Collects the violations of one promise.

@@ -1,5 +1,6 @@
 // A transfer with no byte progress for 2 s is abandoned and falls back.
 #include <algorithm>
+#include <array>
 
 #include "tools/check/rules.h"
 
@@ -38,14 +39,8 @@ double get_reported_stall_ms(const Evidence& evidence, const Load& load) {
 
 bool blocks_payload(const Evidence& evidence, const TimedFault& fault, std::string_view rank,
                     std::string_view consumer) {
-  const auto separates = [&](std::string_view inside, std::string_view outside) {
-    return evidence.faults.is_inside(inside, fault.target) &&
-           (fault.peer.empty() ? !evidence.faults.is_inside(outside, fault.target)
-                               : evidence.faults.is_inside(outside, fault.peer));
-  };
-  if (fault.action == "partition") return separates(rank, consumer) || separates(consumer, rank);
-  return has_action(fault, {"kill", "pause", "freeze_data"}) &&
-         evidence.faults.is_inside(rank, fault.target);
+  return evidence.faults.blocks_messages(fault, rank, consumer) ||
+         (fault.action == "freeze_data" && evidence.faults.is_inside(rank, fault.target));
 }
 
 /// For how long the load stayed open while a fault stopped payload that was due from a rank. This
@@ -103,15 +98,19 @@ void check_open_load(const Evidence& evidence, const Load& load, Findings& findi
   }
 }
 
-void check_fallback(const Evidence& evidence, const Load& load, Findings& findings) {
-  if (load.end->event != "abandon") return;
-  // The source may learn of a cancellation a whole step before the decode instance does.
+/// vLLM ends a cancelled request only between steps, which have no time limit. So the gateway's
+/// `finish` counts as that request's end.
+bool is_cancelled_within_step(const Evidence& evidence, const Load& load) {
+  if (evidence.record.run.settings.is_fake_model()) return false;
   const RequestHistory& history = evidence.index.get_history(load.start.request_id);
   const EventRecord* finish = history.events.find_event("finish");
-  if (history.client != nullptr && history.client->outcome == "cancelled" && finish != nullptr &&
-      finish->reason == "cancelled" && finish->time_ms <= load.end->time_ms) {
-    return;
-  }
+  return history.client != nullptr && history.client->outcome == "cancelled" && finish != nullptr &&
+         finish->reason == "cancelled" && finish->time_ms <= load.end->time_ms;
+}
+
+void check_fallback(const Evidence& evidence, const Load& load, Findings& findings) {
+  if (load.end->event != "abandon") return;
+  if (is_cancelled_within_step(evidence, load)) return;
   const EventRecord* next = load.events.find_event("fallback", load.start.node);
   if (next == nullptr) {
     next = get_admitted_attempt(evidence, load).find_event("decode_end");
@@ -126,11 +125,77 @@ void check_fallback(const Evidence& evidence, const Load& load, Findings& findin
   }
 }
 
+/// From `dispatch` until its load starts, or the request goes on without that handoff.
+std::optional<Interval> find_start_wait(const Evidence& evidence, const EventRecord& dispatch) {
+  constexpr std::array<std::string_view, 4> kAttemptEvents = {"transfer_start", "fallback",
+                                                              "refuse", "first_token"};
+  const Interval dispatch_time = get_possible_interval(dispatch);
+  std::optional<Interval> wait;
+  for (const EventRecord* event :
+       evidence.index.get_history(dispatch.request_id).events.get_events()) {
+    const Interval time = get_possible_interval(*event);
+    const bool ends_wait = event->event == "dispatch" || event->event == "finish"
+                               ? event > &dispatch
+                               : event->attempt >= dispatch.attempt &&
+                                     time.end_ms >= dispatch_time.begin_ms &&
+                                     std::ranges::count(kAttemptEvents, event->event) > 0;
+    if (ends_wait && (!wait || time.begin_ms < wait->end_ms)) {
+      wait = Interval{dispatch_time.end_ms, time.begin_ms};
+    }
+  }
+  return wait;
+}
+
+/// For how long a fault blocked the rank of `dispatch` before the load started. The loader's stall
+/// clock does not run yet in that time.
+double get_blocked_start_ms(const Evidence& evidence, const EventRecord& dispatch) {
+  const FaultTimeline& faults = evidence.faults;
+  const std::optional<Interval> wait = find_start_wait(evidence, dispatch);
+  if (!wait || wait->get_length_ms() <= kInFlightMs) return 0;
+  // No fallback is possible while the gateway or the worker has a fault of its own.
+  const auto prevents_fallback = [&](const TimedFault& fault) {
+    const bool is_link_to_pod =
+        !fault.peer.empty() && (!fault.pods.empty() || !get_pod_name(fault.peer).empty() ||
+                                fault.peer.starts_with("host/"));
+    return !is_link_to_pod &&
+           (faults.affects_node(fault, dispatch.node) || faults.affects_node(fault, dispatch.peer));
+  };
+  if (faults.has_fault(*wait, prevents_fallback)) return 0;
+  const std::string rank = fmt::format("{}/rank/{}", dispatch.pod, dispatch.rank.value_or(0));
+  double max_blocked_ms = 0;
+  for (const TimedFault& fault : faults.get_faults()) {
+    if (!fault.certain || !(faults.blocks_messages(fault, rank, dispatch.node) ||
+                            faults.blocks_messages(fault, rank, dispatch.peer))) {
+      continue;
+    }
+    max_blocked_ms =
+        std::max(max_blocked_ms, std::min(fault.certain->end_ms, wait->end_ms) -
+                                     std::max(fault.certain->begin_ms, wait->begin_ms));
+  }
+  return max_blocked_ms;
+}
+
+/// Returns the number of handoffs that a fault blocked before their load started.
+std::size_t check_load_starts(const Evidence& evidence, Findings& findings) {
+  std::size_t blocked_count = 0;
+  for (const EventRecord* dispatch : evidence.index.get_events("dispatch")) {
+    if (dispatch->pod.empty()) continue;
+    const double blocked_ms = get_blocked_start_ms(evidence, *dispatch);
+    if (blocked_ms > kInFlightMs) ++blocked_count;
+    if (blocked_ms < kPromiseBoundMs + kInFlightMs) continue;
+    findings.add_violation(
+        "stall_before_load", *dispatch,
+        fmt::format("neither a load nor a fallback started for {:.0f} ms while a fault blocked {}",
+                    blocked_ms, dispatch->pod));
+  }
+  return blocked_count;
+}
+
 }  // namespace
 
 Coverage check_stall_bound(const Evidence& evidence, Findings& findings) {
   const std::vector<const EventRecord*>& starts = evidence.index.get_events("transfer_start");
-  std::size_t stalled_count = 0;
+  std::size_t stalled_count = check_load_starts(evidence, findings);
   double max_stall_ms = 0;
   for (const EventRecord* start : starts) {
     const EventList& events = evidence.index.get_attempt(*start);

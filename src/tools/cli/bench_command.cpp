@@ -207,8 +207,9 @@ void add_report_command(CLI::App& app) {
       ->required()
       ->check(CLI::ExistingDirectory);
   command
-      ->add_option("--events", options->event_paths,
-                   "Event files of all nodes, or directories that hold them as *.jsonl")
+      ->add_option(
+          "--events", options->event_paths,
+          "Event files of all nodes, or directories that hold them as *.jsonl, rotated or not")
       ->check(CLI::ExistingPath);
   command
       ->add_option("--faults", options->fault_file,

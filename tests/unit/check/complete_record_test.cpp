@@ -44,6 +44,17 @@ TEST_F(CompleteRecordTest, RequiresOfferOfSecondAttemptOnlyIfItsLoadCompletes) {
   EXPECT_THAT(list_violations(), testing::Not(Contains("complete_record: missing_event")));
 }
 
+TEST_F(CompleteRecordTest, FindsTheDispatchOfASecondAttemptThatPrecededTheAdmission) {
+  add_event({.time_ms = 1001,
+             .node = "decode/1",
+             .event = "refuse",
+             .request_id = "request",
+             .attempt = 10'001});
+  EXPECT_THAT(list_violations(), IsEmpty());
+  get_event("refuse").attempt = 10'002;
+  EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_event"));
+}
+
 TEST_F(CompleteRecordTest, RequiresTheFirstTokenEventOfACancelledStream) {
   remove_events("first_token");
   get_request().outcome = "cancelled";
@@ -76,6 +87,20 @@ TEST_F(CompleteRecordTest, RejectsEventsWithoutTheFieldsThatRulesNeed) {
 TEST_F(CompleteRecordTest, RejectsSampledRunWithoutFinalState) {
   record_.samples.push_back({.node = "decode/0"});
   EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_final_state"));
+}
+
+using AcceptedRequestTest = RecordFixture;
+
+TEST_F(AcceptedRequestTest, RejectsRunWithoutAnAcceptedRequest) {
+  add_refusal(1000);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  // The request that succeeded now belongs to another client.
+  record_.requests.erase(record_.requests.begin());
+  --record_.run.request_count;
+  EXPECT_THAT(list_violations(), ElementsAre("complete_record: no_accepted_request"));
+  get_request().status = 400;
+  get_request().outcome = "rejected";
+  EXPECT_THAT(list_violations(), ElementsAre("complete_record: no_accepted_request"));
 }
 
 using FormatResultTest = RecordFixture;

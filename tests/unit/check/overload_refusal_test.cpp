@@ -96,10 +96,91 @@ TEST_F(OverloadRefusalTest, RejectsFailureAfterAdmissionUnlessSeveralHostsFailed
 TEST_F(OverloadRefusalTest, RequiresExemptFailureToBeRetryable) {
   add_failure_after_admission();
   add_fault("kill", "decode/0", 1100);
+  add_fault("kill", "decode/1", 1100);
   EXPECT_THAT(list_violations(), IsEmpty());
   get_request().status = 500;
   get_request().outcome = "failed";
   EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: not_retryable"));
+}
+
+/// The request's worker is killed at 1,100 ms. It fails at 1,501 ms, and its deadline is 11,000 ms.
+class FailoverTest : public OverloadRefusalTest {
+ protected:
+  FailoverTest() {
+    add_failure_after_admission();
+    add_fault("kill", "decode/0", 1100);
+  }
+
+  void add_dispatch(double time_ms, std::string_view worker) {
+    EventRecord dispatch = get_event("dispatch");
+    dispatch.time_ms = time_ms;
+    dispatch.peer = worker;
+    dispatch.pod = "";
+    ++dispatch.attempt;
+    add_event(dispatch);
+  }
+
+  void add_admission(double time_ms) {
+    for (const auto& [node, name] : {std::pair{"gateway/0", "dispatch"}, {"decode/1", "admit"}}) {
+      add_event({.time_ms = time_ms, .node = node, .event = name, .request_id = "other"});
+    }
+  }
+};
+
+TEST_F(FailoverTest, RejectsEarlyFailureBesideAnIdleWorker) {
+  EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));
+  add_dispatch(1200, "decode/1");
+  EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));
+}
+
+TEST_F(FailoverTest, AcceptsFailureIfTheOtherWorkerRefusedTheRequest) {
+  add_dispatch(1200, "decode/1");
+  add_event({.time_ms = 1201,
+             .node = "decode/1",
+             .event = "refuse",
+             .request_id = "request",
+             .attempt = 2});
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(FailoverTest, AcceptsFailureIfTheGatewayLostTheOtherWorker) {
+  add_event({.time_ms = 1050, .node = "gateway/0", .event = "worker_lost", .peer = "decode/1"});
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(FailoverTest, AcceptsFailureAfterThreeFailedDispatches) {
+  add_dispatch(1200, "decode/0");
+  EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));
+  add_dispatch(1300, "decode/0");
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(FailoverTest, AcceptsFailureAtTheDeadlineOnlyIfTheRequestMoved) {
+  get_request().end_ms = 10'950;
+  EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));
+  add_dispatch(1200, "decode/1");
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(FailoverTest, AcceptsFailureAtTheDeadlineSoonAfterTheFault) {
+  get_request().deadline_ms = get_request().end_ms = 3000;
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(FailoverTest, AcceptsFailureIfTheOtherWorkerMayBeFull) {
+  get_request().end_ms = 10'950;
+  add_admission(500);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  add_admission(10'000);
+  EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));
+}
+
+TEST_F(FailoverTest, AcceptsFailureOfAStreamOnlyWithVllm) {
+  get_request().status = 200;
+  get_request().outcome = "failed";
+  EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));
+  record_.run.settings.kv_bytes_per_token = 0;
+  EXPECT_THAT(list_violations(), IsEmpty());
 }
 
 }  // namespace

@@ -14,7 +14,8 @@ RecordFixture::RecordFixture()
                           .pods_per_host = 2,
                           .decode_workers = 2,
                           .gateways = 1,
-                          .trackers = 3};
+                          .trackers = 3,
+                          .kv_bytes_per_token = 1024};
   record_.run.end_ms = 60'000;
   for (int pod_index = 0; pod_index < 4; ++pod_index) {
     const std::string_view pod = record_.intern_string(fmt::format("pod/{}", pod_index));
@@ -102,6 +103,7 @@ void RecordFixture::add_part(double end_ms) {
 }
 
 void RecordFixture::add_refusal(double sent_ms) {
+  add_transfer(0, "earlier-request");
   RequestRecord& request = add_request(sent_ms, "request");
   request.status = 429;
   request.outcome = "refused";

@@ -30,7 +30,7 @@ class RecordFixture : public testing::Test {
   void add_fallback(double sent_ms, double abandon_ms);
   /// Gives the last transfer a further part, whose load ends at `end_ms`.
   void add_part(double end_ms);
-  /// Adds the request "request", which gets a 429 after 5 ms.
+  /// Adds the request "request", which gets a 429 after 5 ms, behind one that succeeds.
   void add_refusal(double sent_ms);
 
   void add_event(EventRecord event);

@@ -1,6 +1,8 @@
 #include "tools/check/record.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <zlib.h>
 
 #include <fstream>
 #include <stdexcept>
@@ -114,6 +116,34 @@ TEST_F(RecordFileTest, SkipsOnlyTheLastLineOfEachProcess) {
   EXPECT_EQ(merge_text(torn + kNodeStart + kAbandon).events.size(), 3);
   expect_merge_error(torn + kAbandon, "node.jsonl: line 2: not valid JSON");
   expect_merge_error(torn + "\n" + kAbandon, "node.jsonl: line 2: not valid JSON");
+}
+
+TEST_F(RecordFileTest, LeavesOutRequestsThatOtherClientsBeganBeforeTheRun) {
+  std::string text = kNodeStart;
+  for (const auto& [time_ms, request_id] :
+       {std::pair{4500, "earlier"}, {4999, "r"}, {5100, "earlier"}, {5200, "later"}}) {
+    text += fmt::format(R"({{"time_ms":{},"node":"decode/0","event":"admit","request_id":"{}"}})"
+                        "\n",
+                        time_ms, request_id);
+  }
+  const Record record = merge_text(text);
+  std::vector<std::string_view> request_ids;
+  for (const EventRecord& event : record.events) request_ids.push_back(event.request_id);
+  EXPECT_THAT(request_ids, testing::ElementsAre("", "r", "later"));
+}
+
+TEST_F(RecordFileTest, ReadsACompressedEventFileUnlessItIsCut) {
+  const std::string text = std::string(kNodeStart) + kAbandon;
+  const fs::path path = directory_ / "node.jsonl.2.gz";
+  gzFile file = ::gzopen(path.c_str(), "wb");
+  ASSERT_EQ(::gzputs(file, text.c_str()), text.size());
+  ASSERT_EQ(::gzclose(file), Z_OK);
+  const auto merge_file = [&] {
+    return merge_event_files(directory_, {path}, directory_ / "events.jsonl");
+  };
+  EXPECT_EQ(merge_file().events.size(), 2);
+  fs::resize_file(path, fs::file_size(path) - 20);
+  EXPECT_THAT(merge_file, throws_error("node.jsonl.2.gz: unexpected end of file"));
 }
 
 TEST_F(RecordFileTest, RejectsEventFileWithoutNodeStart) {

@@ -122,7 +122,8 @@ TEST_F(StallBoundTest, AcceptsCancellationInsteadOfFallback) {
   EXPECT_THAT(list_violations(), Contains("stall_bound: missing_fallback"));
 }
 
-TEST_F(StallBoundTest, RequiresNoFallbackOfARequestThatWasCancelledBefore) {
+TEST_F(StallBoundTest, RequiresNoFallbackOfAVllmRequestThatWasCancelledBefore) {
+  record_.run.settings.kv_bytes_per_token = 0;
   add_fallback(1000, 1500);
   remove_events("fallback");
   get_request().status = 0;
@@ -134,6 +135,68 @@ TEST_F(StallBoundTest, RequiresNoFallbackOfARequestThatWasCancelledBefore) {
   EXPECT_THAT(list_violations(), IsEmpty());
   get_event("finish").reason = "failed";
   EXPECT_THAT(list_violations(), Contains("stall_bound: missing_fallback"));
+}
+
+TEST_F(StallBoundTest, RejectsLateEndOfAFakeModelRequestThatWasCancelledBefore) {
+  add_fallback(1000, 1500);
+  remove_events("fallback");
+  get_request().status = 0;
+  get_request().outcome = "cancelled";
+  get_event("finish").reason = "cancelled";
+  get_event("finish").time_ms = 1499;
+  get_event("decode_end").time_ms = 2001;
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: missing_fallback"));
+  get_event("decode_end").time_ms = 2000;
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+/// The request is dispatched at 1,001 ms, and admitted 5 s later.
+class StallBeforeLoadTest : public RecordFixture {
+ protected:
+  StallBeforeLoadTest() {
+    add_transfer(6000);
+    get_request().sent_ms = 1000;
+    get_event("request").time_ms = get_event("dispatch").time_ms = 1001;
+  }
+
+  FaultRecord& add_partition(std::string target, std::string peer) {
+    FaultRecord& partition = add_fault("partition", std::move(target), 500, 6000);
+    partition.peer = std::move(peer);
+    return partition;
+  }
+};
+
+TEST_F(StallBeforeLoadTest, RejectsWaitOnlyIfAFaultBlocksItsRank) {
+  add_partition("pod/1", "gateway/0");
+  add_partition("pod/0", "decode/1");
+  add_partition("pod/0/rank/1", "gateway/0");
+  EXPECT_THAT(list_violations(), IsEmpty());
+  FaultRecord& partition = add_partition("pod/0", "gateway/0");
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_before_load"));
+  partition.peer = "decode/0";
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_before_load"));
+  partition.end_ms = 3300;
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(StallBeforeLoadTest, AcceptsWaitThatAnotherDispatchEnds) {
+  add_partition("pod/0", "gateway/0");
+  EventRecord dispatch = get_event("dispatch");
+  dispatch.pod = "pod/2";
+  dispatch.time_ms = 3251;
+  add_event(dispatch);
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_before_load"));
+  get_event("dispatch").time_ms = 3250;
+  EXPECT_THAT(list_violations(), IsEmpty());
+  EXPECT_TRUE(is_exercised(Promise::kStallBound));
+}
+
+TEST_F(StallBeforeLoadTest, AcceptsWaitWhileItsWorkerCannotFallBack) {
+  add_partition("pod/0", "gateway/0");
+  FaultRecord& pause = add_fault("pause", "decode/1", 900, 5900);
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_before_load"));
+  pause.target = "decode/0";
+  EXPECT_THAT(list_violations(), IsEmpty());
 }
 
 TEST_F(StallBoundTest, TimesACancellationThatTheGatewayRecords) {

@@ -1,5 +1,7 @@
 #include "tools/cluster/resources.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "os/limits.h"
 #include "unit/test_support.h"
 
@@ -75,6 +77,19 @@ TEST(ResourcesTest, RoleInItsOwnContainerSharesTheLimitWithNoOtherRole) {
               testing::AllOf(testing::Ge(1200 * kMebibyte), testing::Le(1700 * kMebibyte)));
   EXPECT_THAT([&] { return get_pool_options(settings, PoolOwner::kRank, container); },
               throws_invalid_argument("8 ranks and 0 decode workers need 2400 MiB"));
+}
+
+// Each pool has room for the longest prompt, and no budget spans the processes.
+TEST(KnownIssue, DefaultPoolsTogetherExceedTheMemoryLimit) {
+  const Settings settings{
+      .pods = 2, .ranks_per_pod = 8, .decode_workers = 2, .kv_bytes_per_token = 4096};
+  const MachineResources container{
+      .cpu_count = 2, .memory_bytes = 8 * kGibibyte, .has_memory_limit = true};
+  const std::uint64_t total_capacity_bytes =
+      16 * get_pool_options(settings, PoolOwner::kRank, container).capacity_bytes +
+      2 * get_pool_options(settings, PoolOwner::kDecodeWorker, container).capacity_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(total_capacity_bytes, container.memory_bytes),
+                          "total_capacity_bytes");
 }
 
 TEST(ResourcesTest, ExplicitSizesWinAndBoundThePrefault) {

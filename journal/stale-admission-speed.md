@@ -25,6 +25,6 @@ away both before and after this change, so it does not show this bug in the rewr
 
 **What remains.** A request that was admitted before the slowdown could be measured can still be late. A vLLM instance has no probe.
 A cold burst on workers that share a few CPUs still fails accepted requests, because each admission slows the other workers. That was
-equally frequent before this change, and without the new probes. `KnownIssue.ColdBurstOnSharedCpusFailsNoAcceptedRequest` shows it.
+equally frequent before this change, and without the new probes. See [the later fix](cold-burst-on-shared-cpus.md).
 
 **What failed.** Probing every 200 ms whenever a load was open took time from the ranks on shared CPUs, and caused refusals at 96% load.

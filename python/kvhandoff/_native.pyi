@@ -421,6 +421,7 @@ class PrefillAgent(Agent):
         prompt_tokens: int,
         cached_tokens: int,
         priority: int = 0,
+        has_adapter: bool = False,
     ) -> AcceptedPrefill | None: ...
     def take_cancellations(self) -> list[int]: ...
 

@@ -81,15 +81,16 @@ void bind_prefill_agent(py::module_& module) {
   };
   const auto add_request = [](PrefillAgent& self, const std::string& dispatch,
                               const std::string& engine_request_id, std::size_t prompt_tokens,
-                              std::size_t cached_tokens, std::int64_t priority) {
-    return self.add_request({dispatch, engine_request_id, prompt_tokens, cached_tokens, priority});
+                              std::size_t cached_tokens, std::int64_t priority, bool has_adapter) {
+    return self.add_request(
+        {dispatch, engine_request_id, prompt_tokens, cached_tokens, priority, has_adapter});
   };
   ThreadedClass<PrefillAgent, Agent>(module, "PrefillAgent")
       .def(py::init(create_agent), py::arg("runtime"), py::arg("options"), py::arg("endpoints"),
            py::arg("layout_description"), py::arg("can_interleave"), py::keep_alive<1, 2>())
       .def("add_request", add_request, py::arg("dispatch"), py::arg("engine_request_id"),
            py::arg("prompt_tokens"), py::arg("cached_tokens"), py::arg("priority") = 0,
-           ReleaseGil())
+           py::arg("has_adapter") = false, ReleaseGil())
       .def("take_cancellations", &PrefillAgent::take_cancellations, ReleaseGil());
 }
 

@@ -14,6 +14,7 @@ AgentCore::Connection::Connection(AgentCore& core, net::ConnectionId index,
                                   std::unique_ptr<Stream> stream)
     : MessageChannel(core.runtime_, std::move(stream), net::Side::kServer, core.options_.secret),
       id(net::generate_random<std::uint64_t>(core.runtime_) | 1U),
+      other_loss(core.loss_meter_.value_or(LossMeter{})),
       core_(core),
       index_(index) {}
 
@@ -121,12 +122,12 @@ proto::AgentMessage& AgentCore::get_output(Connection& connection) {
   return connection.output ? *connection.output : connection.output.emplace();
 }
 
-Duration AgentCore::estimate_wait(double work) const {
+Duration AgentCore::estimate_wait(double work, policy::UnitTime max_unit_time) const {
   const TimePoint now = get_time();
   const policy::UnitTime usual_unit_time =
       std::max(meter_.get_tolerated_unit_time(), meter_.get_mean_unit_time(now));
   const Duration max_wait =
-      std::min(policy::estimate_time(work, get_queue_unit_time()),
+      std::min(policy::estimate_time(work, max_unit_time),
                policy::estimate_time(work, usual_unit_time) + timeouts::kMaxProjectedQueueDelay);
   return std::min(meter_.estimate_recent_time(now, work), max_wait + meter_.get_step_age(now));
 }
@@ -156,6 +157,8 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
     if (other.get() == &connection || !other->is_open()) continue;
     proto::AgentMessage& output = get_output(*other);
     output.mutable_cached_prefixes()->MergeFrom(message.cached_prefixes());
+    // The results of a gateway with a lossy link say nothing of this instance.
+    if (connection.own_loss.is_lossy()) continue;
     output.mutable_outlier_notices()->MergeFrom(message.outlier_notices());
   }
   if (!message.is_poll()) return;
@@ -193,7 +196,7 @@ void AgentCore::flush_output() {
   load.set_is_draining(is_draining_);
   if (loss_meter_) {
     measure_packet_loss(now);
-    load.set_is_lossy(loss_meter_->is_lossy());
+    load.set_is_lossy(is_host_lossy());
   }
   write_load(load);
 
@@ -225,10 +228,30 @@ void AgentCore::measure_packet_loss(TimePoint now) {
     // The report of a duplicate follows the acknowledgement, so a loss needs a second reading.
     const bool is_final =
         counts && counts->is_final && counts->lost_count == connection->packet_counts.lost_count;
-    if (counts) loss_meter_->add_sample(std::exchange(connection->packet_counts, *counts), *counts);
+    if (counts) {
+      const PacketCounts previous = std::exchange(connection->packet_counts, *counts);
+      loss_meter_->add_sample(previous, *counts);
+      for (const auto& [other_index, other] : server_.get_connections()) {
+        (other == connection ? other->own_loss : other->other_loss).add_sample(previous, *counts);
+      }
+    }
     connection->loss_check_time = is_final ? TimePoint::max() : now + timeouts::kLossProbeInterval;
   }
-  loss_meter_->needs_samples() ? loss_probe_timer_.start() : loss_probe_timer_.stop();
+  const bool has_host_loss = is_host_lossy();
+  bool needs_samples = loss_meter_->needs_samples();
+  for (const auto& [index, connection] : server_.get_connections()) {
+    if (has_host_loss) connection->own_loss = {};
+    needs_samples |= connection->own_loss.is_lossy();
+  }
+  needs_samples ? loss_probe_timer_.start() : loss_probe_timer_.stop();
+}
+
+bool AgentCore::is_host_lossy() const {
+  const auto& connections = server_.get_connections();
+  return loss_meter_ && loss_meter_->is_lossy() &&
+         (connections.size() == 1 || std::ranges::all_of(connections, [](const auto& entry) {
+            return entry.second->other_loss.is_lossy();
+          }));
 }
 
 // An instance with short prefills, or a degraded one, sends only a few packets a second by itself.

@@ -55,6 +55,9 @@ class AgentCore {
     /// The last reading, and when the next one is due.
     PacketCounts packet_counts;
     TimePoint loss_check_time = TimePoint::max();
+    /// The loss on this connection that the host does not explain, and that on all the others.
+    LossMeter own_loss;
+    LossMeter other_loss;
 
     using MessageChannel::close;
     using MessageChannel::get_stream;
@@ -97,8 +100,8 @@ class AgentCore {
   /// Call it after any change of the load.
   void schedule_flush();
   /// The time that the device needs for `work` from now on, if `work` includes the open steps.
-  [[nodiscard]] Duration estimate_wait(double work) const;
-  /// The limit on the unit time with which that estimate extrapolates.
+  [[nodiscard]] Duration estimate_wait(double work, policy::UnitTime max_unit_time) const;
+  /// The usual `max_unit_time` of that estimate.
   [[nodiscard]] policy::UnitTime get_queue_unit_time() const;
   [[nodiscard]] TimePoint get_time() const { return runtime_.get_time(); }
 
@@ -117,6 +120,8 @@ class AgentCore {
   void handle_message(Connection& connection, const proto::GatewayMessage& message);
   void flush_output();
   void measure_packet_loss(TimePoint now);
+  /// Loss that one of several connections explains has its cause at that gateway.
+  [[nodiscard]] bool is_host_lossy() const;
   void send_loss_probes();
   void close_silent_connections();
 

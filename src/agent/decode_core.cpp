@@ -43,8 +43,11 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
       origin.connection != nullptr ? origin.connection->find_request(origin.dispatch_id)
                                    : std::nullopt;
   const bool is_repeated = first_id.has_value();
-  const Memory unreserved = get_unreserved_memory();
-  const std::size_t stream_count = pending_requests_.size() + running_count_;
+  // A repeated dispatch can arrive only between the engine's steps.
+  room_reservations_.remove_expired_reservations(get_time() - meter_.get_intake_delay(get_time()));
+  if (dispatch.is_accepted()) room_reservations_.remove_reservation(dispatch.request_id());
+  const std::optional<std::string_view> shortage =
+      find_shortage(arrival.required_memory, dispatch.is_accepted());
 
   const RequestId request_id = ++last_request_id_;
   const policy::WorkModel& model = options_.work_model;
@@ -65,6 +68,7 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
   if (origin.connection != nullptr) {
     origin.connection->request_ids.emplace(origin.dispatch_id, request_id);
   }
+  meter_.discard_outlier_sample(get_time(), policy::UnitTime(dispatch.unit_seconds()));
   meter_.suggest_unit_time(policy::UnitTime(dispatch.unit_seconds()));
   progress_timer_.start();
   schedule_flush();
@@ -74,16 +78,32 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
     start_without_gateway(request, std::move(handoff));
   } else if (origin.connection == nullptr || is_repeated) {
     cancel_request(request_id);
-  } else if (stream_count >= max_stream_count_) {
-    refuse_request(request, "streams");
-  } else if (stream_count > 0 &&
-             (arrival.required_memory.cache_tokens > unreserved.cache_tokens ||
-              arrival.required_memory.staging_bytes > unreserved.staging_bytes)) {
-    refuse_request(request, "memory");
+  } else if (shortage) {
+    if (dispatch.is_accepted()) {
+      room_reservations_.add_reservation(dispatch.request_id(), arrival.required_memory,
+                                         get_time() + timeouts::kRoomReservationTimeout);
+    }
+    refuse_request(request, *shortage, /*reserves_room=*/dispatch.is_accepted());
   } else {
     report_arrival(request, arrival, dispatch);
   }
   return request_id;
+}
+
+std::optional<std::string_view> DecodeCore::find_shortage(Memory required_memory,
+                                                          bool is_accepted) const {
+  std::size_t stream_count = pending_requests_.size() + running_count_;
+  if (!is_accepted) {
+    stream_count += room_reservations_.get_stream_count();
+    required_memory = room_reservations_.add_reserved_memory(required_memory);
+  }
+  if (stream_count >= max_stream_count_) return "streams";
+  const Memory unreserved = get_unreserved_memory();
+  if (stream_count > 0 && (required_memory.cache_tokens > unreserved.cache_tokens ||
+                           required_memory.staging_bytes > unreserved.staging_bytes)) {
+    return "memory";
+  }
+  return std::nullopt;
 }
 
 void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
@@ -233,10 +253,10 @@ bool DecodeCore::try_admit(Request& request, const policy::Reservation& reservat
   return true;
 }
 
-void DecodeCore::refuse_request(Request& request, std::string_view reason) {
-  add_report(request.origin)
-      .mutable_refused()
-      ->set_retry_us(net::to_microseconds(get_queue_time()));
+void DecodeCore::refuse_request(Request& request, std::string_view reason, bool reserves_room) {
+  proto::Report::Refused& report = *add_report(request.origin).mutable_refused();
+  report.set_retry_us(net::to_microseconds(get_queue_time()));
+  report.set_reserves_room(reserves_room);
   emit_event("refuse", request, reason);
   cancel_request(request.id);
 }
@@ -457,8 +477,9 @@ std::vector<RequestId> DecodeCore::get_prefill_order(std::size_t max_count) cons
 }
 
 Duration DecodeCore::get_queue_time() const {
-  return estimate_wait(schedule_.get_local_backlog() / kReferenceUnitTime +
-                       meter_.count_open_work());
+  return estimate_wait(
+      schedule_.get_local_backlog() / kReferenceUnitTime + meter_.count_open_work(),
+      get_queue_unit_time());
 }
 
 DecodeCore::Request* DecodeCore::find_request(RequestId request_id) {

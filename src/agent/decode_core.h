@@ -4,6 +4,7 @@
 #include <map>
 
 #include "agent/agent_core.h"
+#include "agent/room_reservations.h"
 #include "kvhandoff/agent/decode_agent.h"
 #include "kvhandoff/policy/fallback_scheduler.h"
 #include "library/net/silence_timer.h"
@@ -116,7 +117,10 @@ class DecodeCore final : public AgentCore {
                                             const policy::Reservation& reservation);
   /// Returns false if it has refused the request.
   [[nodiscard]] bool try_admit(Request& request, const policy::Reservation& reservation);
-  void refuse_request(Request& request, std::string_view reason);
+  /// Returns the `reason` of the `refuse` event, or nothing if the instance has room.
+  [[nodiscard]] std::optional<std::string_view> find_shortage(Memory required_memory,
+                                                              bool is_accepted) const;
+  void refuse_request(Request& request, std::string_view reason, bool reserves_room = false);
   void start_load(Request& request, Handoff handoff, const FallbackCause& cause);
   void start_local_prefill(Request& request, const FallbackCause& cause);
   /// Starts local prefill without an assignment, and tells the gateway.
@@ -161,6 +165,7 @@ class DecodeCore final : public AgentCore {
   /// Whether `set_free_memory` was called since the last `check_requests`.
   bool has_new_memory_report_ = false;
   Memory unallocated_memory_;
+  RoomReservations room_reservations_;
   policy::ReservationSchedule schedule_;
   policy::FallbackScheduler scheduler_;
 

@@ -19,6 +19,8 @@ constexpr double kBaseSampleCount = 256;
 /// lose at most `kDelayExtrapolationFactor` times their delay, beyond the mean speed.
 constexpr int kMinLateStepCount = 3;
 constexpr int kDelayExtrapolationFactor = 3;
+/// A single sample that is this many times as slow as the fleet needs confirmation.
+constexpr int kOutlierFactor = 4;
 
 policy::CostEstimator create_slowdown_estimator(Duration horizon) {
   return policy::CostEstimator(
@@ -32,6 +34,7 @@ DeviceMeter::DeviceMeter(const policy::WorkModel& model, std::optional<UnitTime>
       stated_unit_time_(initial_unit_time.value_or(UnitTime{})),
       base_unit_time_(initial_unit_time.value_or(policy::kAssumedUnitTime)),
       weight_(initial_unit_time ? kInitialWeight : 0),
+      sample_count_(initial_unit_time ? 2 : 0),
       recent_slowdown_(create_slowdown_estimator(timeouts::kRecentSpeedHorizon)),
       confirmed_slowdown_(create_slowdown_estimator(timeouts::kRecentSpeedHorizon)),
       sustained_slowdown_(create_slowdown_estimator(timeouts::kSustainedSpeedHorizon)) {}
@@ -100,6 +103,7 @@ void DeviceMeter::add_batch(TimePoint now) {
   base_unit_time_ =
       UnitTime((weight_ + batch.work) / (weight_ / base_unit_time_.count() + batch.work * speed));
   weight_ += batch.work;
+  ++sample_count_;
   sustained_slowdown_.add_sample(now, batch.work * base_unit_time_.count(), batch.time);
 }
 
@@ -110,6 +114,14 @@ bool DeviceMeter::is_persistently_slow() const {
 void DeviceMeter::suggest_unit_time(UnitTime unit_time) {
   if (!is_calibrated() && unit_time > UnitTime::zero() && unit_time < UnitTime(1)) {
     base_unit_time_ = unit_time;
+  }
+}
+
+void DeviceMeter::discard_outlier_sample(TimePoint now, UnitTime typical_unit_time) {
+  if (sample_count_ == 1 && !is_busy() && now - step_start_ >= timeouts::kSustainedSpeedHorizon &&
+      typical_unit_time > UnitTime::zero() &&
+      base_unit_time_ > kOutlierFactor * typical_unit_time) {
+    weight_ = 0;
   }
 }
 

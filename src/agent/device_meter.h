@@ -25,6 +25,10 @@ class DeviceMeter {
   Step finish_step(TimePoint now);
   /// Takes another instance's figure, unless `is_calibrated`.
   void suggest_unit_time(policy::UnitTime unit_time);
+  /// Ends `is_calibrated` if the only sample so far is old, and much slower than
+  /// `typical_unit_time`. It may have included a pause, and the requests that it gets refused would
+  /// add no other.
+  void discard_outlier_sample(TimePoint now, policy::UnitTime typical_unit_time);
 
   /// Whether the engine has stated its speed or shown it.
   [[nodiscard]] bool is_calibrated() const { return weight_ > 0; }
@@ -104,6 +108,8 @@ class DeviceMeter {
   policy::UnitTime base_unit_time_;
   /// The work that this mean covers.
   double weight_;
+  /// The samples in that mean. A stated speed needs no confirmation, so it counts as two.
+  std::size_t sample_count_;
   /// Their unit is a second at the base speed, to which they return while the device is idle.
   policy::CostEstimator recent_slowdown_;
   policy::CostEstimator confirmed_slowdown_;

@@ -41,11 +41,11 @@ class PrefillCore final : public AgentCore {
     // Under overload, shorter prompts keep coming, so they may add only half of the wait limit.
     const Duration max_wait = net::from_microseconds(dispatch.max_wait_us());
     job.reserved_delay = std::max(job.max_delay / 4, job.max_delay - max_wait / 2);
-    const policy::UnitTime unit_time =
-        std::min(meter_.get_recent_unit_time(get_time()), get_queue_unit_time());
+    const policy::UnitTime unit_time = std::min(meter_.get_recent_unit_time(get_time()),
+                                                get_max_unit_time(job.has_adapter ? 1 : 0));
     const Duration service_time = policy::estimate_time(job.remaining_work, unit_time);
     const auto [position, work_ahead] = find_position(job, service_time);
-    const Duration wait = estimate_wait(work_ahead);
+    const Duration wait = estimate_queue_time(work_ahead);
     if (has_gateway && wait > max_wait) {
       add_report(origin).mutable_refused()->set_retry_us(net::to_microseconds(wait));
       return std::nullopt;
@@ -58,8 +58,8 @@ class PrefillCore final : public AgentCore {
     report.set_service_us(net::to_microseconds(service_time));
     for (auto other = position; other != queue_.end(); ++other) (*other)->max_delay -= service_time;
     if (has_gateway) origin.connection->request_ids.emplace(origin.dispatch_id, job.id);
-    queued_work_ += job.remaining_work;
     Job& entry = jobs_[job.id] = job;
+    set_remaining_work(entry, std::exchange(entry.remaining_work, 0));
     entry.position = queue_.insert(position, &entry);
     schedule_flush();
     return AcceptedPrefill{job.id,
@@ -82,6 +82,7 @@ class PrefillCore final : public AgentCore {
 
   void finish_prefill_step() override {
     const DeviceMeter::Step step = meter_.finish_step(get_time());
+    measure_base_model(step);
     for (const PrefillChunk& chunk : step.chunks) {
       Job* job = find_queued_job(chunk.request_id);
       if (job == nullptr) continue;
@@ -123,7 +124,9 @@ class PrefillCore final : public AgentCore {
   }
 
   [[nodiscard]] std::size_t get_request_count() const override { return jobs_.size(); }
-  [[nodiscard]] Duration get_queue_time() const override { return estimate_wait(queued_work_); }
+  [[nodiscard]] Duration get_queue_time() const override {
+    return estimate_queue_time(queued_work_);
+  }
 
  private:
   struct Job;
@@ -133,6 +136,7 @@ class PrefillCore final : public AgentCore {
     RequestId id = 0;
     Origin origin{};
     std::size_t prompt_tokens = 0;
+    bool has_adapter = false;
     /// Including its part of the open steps.
     double remaining_work = 0;
     /// The state of the device when the job arrived.
@@ -165,6 +169,30 @@ class PrefillCore final : public AgentCore {
     return options_.work_model.step_work + options_.work_model.count_work(begin_token, end_token);
   }
 
+  void measure_base_model(const DeviceMeter::Step& step) {
+    bool is_base_model = meter_.is_calibrated();
+    for (const PrefillChunk& chunk : step.chunks) {
+      const Job* job = find_queued_job(chunk.request_id);
+      has_computed_adapter_ |= job != nullptr && job->has_adapter;
+      is_base_model &= job != nullptr && !job->has_adapter;
+    }
+    if (is_base_model) base_model_cost_.add_sample(get_time(), step.work, step.time);
+  }
+
+  /// A limit on the unit time of work of which `adapter_share` is for adapters. An adapter can be
+  /// several times slower, and must not get requests for the base model refused.
+  [[nodiscard]] policy::UnitTime get_max_unit_time(double adapter_share) const {
+    const policy::UnitTime unit_time = get_queue_unit_time();
+    if (!has_computed_adapter_) return unit_time;
+    const policy::UnitTime base_model_time = base_model_cost_.estimate_bound(get_time(), 1);
+    return std::min(unit_time, adapter_share * unit_time + (1 - adapter_share) * base_model_time);
+  }
+
+  [[nodiscard]] Duration estimate_queue_time(double work) const {
+    const double adapter_share = work > 0 ? std::clamp(queued_adapter_work_ / work, 0.0, 1.0) : 0;
+    return estimate_wait(work, get_max_unit_time(adapter_share));
+  }
+
   [[nodiscard]] double get_device_work() const {
     return meter_.get_finished_work() + meter_.estimate_partial_work(get_time());
   }
@@ -173,6 +201,7 @@ class PrefillCore final : public AgentCore {
     return {.id = ++last_request_id_,
             .origin = origin,
             .prompt_tokens = arrival.prompt_tokens,
+            .has_adapter = arrival.has_adapter,
             .remaining_work = count_work(arrival.cached_tokens, arrival.prompt_tokens),
             .pace_start = get_time(),
             .arrival_work = get_device_work(),
@@ -219,14 +248,16 @@ class PrefillCore final : public AgentCore {
   }
 
   void set_remaining_work(Job& job, double work) {
-    queued_work_ += work - std::exchange(job.remaining_work, work);
+    const double change = work - std::exchange(job.remaining_work, work);
+    queued_work_ += change;
+    if (job.has_adapter) queued_adapter_work_ += change;
   }
 
   void dequeue_job(Job& job) {
     if (!job.position) return;
     set_remaining_work(job, 0);
     queue_.erase(*std::exchange(job.position, std::nullopt));
-    if (queue_.empty()) queued_work_ = 0;
+    if (queue_.empty()) queued_work_ = queued_adapter_work_ = 0;
     schedule_flush();
   }
 
@@ -239,7 +270,7 @@ class PrefillCore final : public AgentCore {
     load.set_step_delay_us(net::to_microseconds(meter_.get_step_delay(get_time())));
     const Duration mean_service_time = get_queue_time() / std::max(std::ssize(queue_), 1L);
     const Position position = find_position({.is_urgent = true}, mean_service_time);
-    load.set_urgent_wait_us(net::to_microseconds(estimate_wait(position.work_ahead)));
+    load.set_urgent_wait_us(net::to_microseconds(estimate_queue_time(position.work_ahead)));
     for (auto job = queue_.rbegin();
          job != queue_.rend() && load.overtakable_us_size() < kMaxPublishedJobCount; ++job) {
       const Duration time =
@@ -294,6 +325,12 @@ class PrefillCore final : public AgentCore {
   std::unordered_map<RequestId, Job> jobs_;
   Queue queue_;
   double queued_work_ = 0;
+  double queued_adapter_work_ = 0;
+  /// Over the steps without an adapter. `meter_` covers all steps.
+  policy::CostEstimator base_model_cost_{
+      {.prior_time_per_unit = options_.initial_unit_time.value_or(policy::kAssumedUnitTime),
+       .horizon = timeouts::kSustainedSpeedHorizon}};
+  bool has_computed_adapter_ = false;
   RequestId last_request_id_ = 0;
   std::vector<RequestId> cancellations_;
 };

@@ -13,6 +13,8 @@ inline constexpr Duration kAgentCheckInterval = milliseconds(50);
 inline constexpr Duration kFallbackReactionTime = milliseconds(300);
 /// After a failed load, a decode agent prefills locally if its gateway says nothing for this long.
 inline constexpr Duration kAssignmentTimeout = milliseconds(150);
+/// A decode agent reserves room for an accepted request for this long after it has refused it.
+inline constexpr Duration kRoomReservationTimeout = milliseconds(500);
 /// A decode engine is stalled when a step is late by this much.
 inline constexpr Duration kDecodeStallTimeout = seconds(1);
 /// An engine that runs no step reports its loads more often than this.

@@ -61,6 +61,7 @@ ClientRequest::ClientRequest(Context& context, const http::Request& request, std
     decode_time = policy::estimate_time(static_cast<double>(body_.get_max_tokens()),
                                         from_microseconds(decode.get_load().step_interval_us()));
   }
+  prefill_time_ = prefill_time;
   deadline_ = arrival_time_ + timeout_.value_or(context.options.default_timeout +
                                                 kDefaultPrefillTimes * prefill_time);
   context_.options.on_event({.name = "request",
@@ -103,7 +104,7 @@ void ClientRequest::check_admission(std::optional<Route> route) {
     wait = hold_time + route->prefill.value_or(route->decode).published_wait;
   }
   if (wait > shared_.max_wait || arrival_time_ + wait > deadline_) return refuse_request(wait);
-  if (context_.held_requests.empty() && context_.try_start_request()) {
+  if (context_.held_requests.empty() && context_.try_start_request(*this)) {
     return start_attempt(*route);
   }
   held_position_ = context_.held_requests.insert(context_.held_requests.end(), this);
@@ -165,6 +166,7 @@ void ClientRequest::send_to_decode(const policy::Choice& choice) {
   proto::Dispatch message;
   message.set_request_id(request_id_);
   message.set_attempt(shared_.attempt_count);
+  message.set_is_accepted(is_accepted_);
   if (timeout_ && !is_accepted_) {
     message.set_max_response_us(net::to_microseconds(*timeout_ - 2 * timeouts::kDeliveryMargin));
   }
@@ -188,7 +190,8 @@ void ClientRequest::handle_decode_report(const proto::Report* report) {
   } else if (report == nullptr) {
     handle_decode_loss("its control connection closed");
   } else if (report->has_refused()) {
-    handle_decode_refusal(from_microseconds(report->refused().retry_us()));
+    handle_decode_refusal(from_microseconds(report->refused().retry_us()),
+                          report->refused().reserves_room());
   } else if (report->has_arrived()) {
     handle_decode_arrival(*report);
   } else if (is_absent_ && decode_->get_exchange().is_complete()) {
@@ -216,8 +219,11 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   if (const auto error = std::exchange(unconfirmed_error_, std::nullopt)) {
     context_.decode_pool.record_result(error->first, error->second, Outcome::kError);
   }
+  placement_.reserving_decode_id.reset();
+  // An instance that has refused it may have the prompt cached, so a retry can succeed there.
+  const bool is_first_arrival = min_response_time_ == Duration::zero();
   min_response_time_ = from_microseconds(arrived.min_response_us());
-  if (reject_if_timeout_too_short(min_response_time_)) return;
+  if (is_first_arrival && reject_if_timeout_too_short(min_response_time_)) return;
   if (!handle_output_status(filter_.record_report(arrived.generation_report()))) return;
   // A moved stream is late rather than cut. Until an instance has it, its error is due in time.
   if (has_sent_header_ && timeout_) extend_deadline();
@@ -240,8 +246,8 @@ void ClientRequest::record_state_origin(const proto::Report::FirstToken& report)
   filter_.set_cache_usage(replaces_count ? std::optional(usage) : std::nullopt);
 }
 
-void ClientRequest::handle_decode_refusal(Duration retry_delay) {
-  placement_.excluded_decode_ids.push_back(decode_->get_instance().get_id());
+void ClientRequest::handle_decode_refusal(Duration retry_delay, bool reserves_room) {
+  placement_.record_decode_refusal(decode_->get_instance().get_id(), reserves_room);
   // An instance without room was chosen only because no other seemed to have any.
   if (++refusal_count_ < kMaxRefusalCount && expects_room_) {
     if (const auto choice = placement_.select_decode(attempt_->get_prefill_instance())) {
@@ -324,6 +330,10 @@ void ClientRequest::try_next_attempt() {
   if (context_.runtime.get_time() < retry_time_) return;
   if (const std::optional<Route> route = select_route()) return start_attempt(*route);
   if (!is_accepted_) return refuse_without_route();
+  // New requests would take each stream slot that becomes free, unless an instance reserves one.
+  if (const auto choice = placement_.select_decode(nullptr, /*accepts_full=*/true)) {
+    return start_attempt({*choice});
+  }
   // The instances that have failed or refused it may have recovered by the next try.
   placement_.excluded_decode_ids.clear();
 }

@@ -30,6 +30,9 @@ class ClientRequest final : public http::PendingResponse {
   void check_progress(TimePoint now, std::uint64_t tick_index);
   /// Starts the first of `Context::held_requests`, or refuses it.
   void release_hold();
+  [[nodiscard]] std::size_t get_device_limit() const {
+    return context_.admission.get_device_limit(prefill_time_, deadline_ - arrival_time_);
+  }
 
  private:
   enum class State { kHeld, kDispatched, kRunning, kRetrying, kFinished };
@@ -53,7 +56,7 @@ class ClientRequest final : public http::PendingResponse {
   void handle_decode_report(const proto::Report* report);
   void handle_decode_arrival(const proto::Report& report);
   void record_state_origin(const proto::Report::FirstToken& report);
-  void handle_decode_refusal(Duration retry_delay);
+  void handle_decode_refusal(Duration retry_delay, bool reserves_room = false);
   /// Starts another attempt if that can give the client the rest of its response.
   /// `may_be_cause` is false if the request cannot have made the instance fail.
   void handle_decode_loss(const std::string& detail, bool may_be_cause = true);
@@ -106,6 +109,8 @@ class ClientRequest final : public http::PendingResponse {
   /// deadline.
   std::optional<Duration> timeout_;
   TimePoint deadline_;
+  /// That of the uncached prompt on an undisturbed device.
+  Duration prefill_time_{};
   std::optional<std::list<ClientRequest*>::iterator> held_position_;
 
   /// Set in kDispatched and kRunning.

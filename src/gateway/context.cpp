@@ -12,11 +12,11 @@ constexpr std::size_t kPacingOverdueCount = 16;
 
 }  // namespace
 
-bool Context::try_start_request() {
+bool Context::try_start_request(const ClientRequest& request) {
   // The comparison baseline holds none.
   if (is_baseline) return true;
   const policy::InstanceSelector& selector = prefill_pool.get_selector();
-  const std::size_t device_limit = admission.get_device_limit();
+  const std::size_t device_limit = request.get_device_limit();
   if (is_at_overdue_limit() ||
       (dispatched_count >= device_limit && selector.count_available_instances() > device_limit)) {
     return false;
@@ -40,7 +40,9 @@ void Context::schedule_release() {
   if (std::exchange(is_release_scheduled, true)) return;
   release_timer->start({}, [this] {
     is_release_scheduled = has_started_in_pass = false;
-    while (!held_requests.empty() && try_start_request()) held_requests.front()->release_hold();
+    while (!held_requests.empty() && try_start_request(*held_requests.front())) {
+      held_requests.front()->release_hold();
+    }
   });
 }
 

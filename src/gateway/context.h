@@ -30,8 +30,8 @@ struct RequestEntry {
 
 /// What the requests of one gateway share.
 struct Context {
-  /// Returns whether a request may start now, and counts it if so.
-  [[nodiscard]] bool try_start_request();
+  /// Returns whether `request` may start now, and counts it if so.
+  [[nodiscard]] bool try_start_request(const ClientRequest& request);
   [[nodiscard]] bool is_at_overdue_limit() const {
     return overdue_count >= admission.get_overdue_limit() ||
            overdue_prefill_count >=

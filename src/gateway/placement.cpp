@@ -49,20 +49,27 @@ std::optional<policy::Choice> Placement::select_decode(const Instance* prefill,
   }
   avoided_ids.insert(avoided_ids.end(), avoided_decode_ids_.begin(), avoided_decode_ids_.end());
   policy::Demand decode_demand = create_decode_demand(prefill);
+  std::optional<policy::InstanceId> required_id;
   decode_demand.accepts = [&](policy::InstanceId instance_id) {
+    if (required_id && instance_id != required_id) return false;
     const Instance& instance = context_.decode_pool.get_instance(instance_id);
     const std::string& own_fingerprint = instance.get_hello().fingerprint();
     // A draining instance exits at its timeout, so a refusal is better than a new stream on it.
     if (instance.get_load().is_draining() && !demand.is_urgent && has_available_decode()) {
       return false;
     }
-    return has_model(instance) && (accepts_full || !instance.get_load().is_full()) &&
+    return has_model(instance) && (accepts_full || required_id || !instance.get_load().is_full()) &&
            std::ranges::count(excluded_decode_ids, instance_id) == 0 &&
            std::ranges::count(avoided_ids, instance_id) == 0 &&
            (!fingerprint || own_fingerprint == fingerprint) &&
            (prefill == nullptr || own_fingerprint == prefill->get_hello().fingerprint());
   };
   InstancePool& pool = context_.decode_pool;
+  if (has_room_reservation()) {
+    required_id = reserving_decode_id;
+    if (auto choice = pool.get_selector().select_instance(now, decode_demand)) return choice;
+    required_id.reset();
+  }
   const std::optional<policy::Choice> choice =
       pool.get_selector().select_instance(now, decode_demand);
   if (std::exchange(avoided_ids, {}).empty()) return choice;
@@ -75,6 +82,24 @@ std::optional<policy::Choice> Placement::select_decode(const Instance* prefill,
     }
   }
   return pool.get_selector().select_instance(now, decode_demand);
+}
+
+bool Placement::has_room_reservation() const {
+  if (!reserving_decode_id) return false;
+  const auto is_reserving = [&](const Instance& instance) {
+    return instance.get_id() == reserving_decode_id &&
+           instance.get_availability() == policy::Availability::kAvailable;
+  };
+  return !context_.decode_pool.find_instances(is_reserving).empty();
+}
+
+void Placement::record_decode_refusal(policy::InstanceId instance_id, bool reserves_room) {
+  if (has_room_reservation() && reserving_decode_id != instance_id) {
+    std::erase(excluded_decode_ids, reserving_decode_id);
+  } else {
+    reserving_decode_id = reserves_room ? std::optional(instance_id) : std::nullopt;
+  }
+  excluded_decode_ids.push_back(instance_id);
 }
 
 void Placement::avoid_deployment(const Instance& failed) {

@@ -24,6 +24,9 @@ class Placement {
   /// `prefill` is null for local prefill. A full instance is chosen only if `accepts_full`.
   [[nodiscard]] std::optional<policy::Choice> select_decode(const Instance* prefill,
                                                             bool accepts_full = false) const;
+  /// Excludes the instance. The first one that `reserves_room` stays eligible for every second
+  /// attempt, which renews its reservation.
+  void record_decode_refusal(policy::InstanceId instance_id, bool reserves_room);
   /// Makes `select_decode` prefer the instances that share neither steps nor an API with `failed`.
   void avoid_deployment(const Instance& failed);
   [[nodiscard]] policy::Demand create_decode_demand(const Instance* prefill) const;
@@ -45,9 +48,13 @@ class Placement {
   std::vector<std::string> excluded_hosts;
   std::vector<policy::InstanceId> excluded_prefill_ids;
   std::vector<policy::InstanceId> excluded_decode_ids;
+  /// The instance that reserves room for the request. `select_decode` prefers it, even if full.
+  std::optional<policy::InstanceId> reserving_decode_id;
 
  private:
   [[nodiscard]] bool has_model(const Instance& instance) const;
+  /// Whether `reserving_decode_id` names an available instance.
+  [[nodiscard]] bool has_room_reservation() const;
   /// Whether a decode instance could take the request, now or once it has room.
   [[nodiscard]] bool has_available_decode() const;
 

@@ -50,6 +50,13 @@ std::size_t AdmissionController::get_overdue_prefill_limit(std::size_t decode_co
          estimate_overdue_count(4 * options_.lateness_tolerance);
 }
 
+std::size_t AdmissionController::get_device_limit(Duration prefill_time, Duration timeout) const {
+  if (prefill_time <= Duration::zero()) return kInitialDeviceLimit + on_time_count_;
+  const auto serial_count =
+      static_cast<std::size_t>(std::max(timeout, Duration{}) / 2 / prefill_time);
+  return std::clamp(serial_count, kMinDeviceLimit, kInitialDeviceLimit) + on_time_count_;
+}
+
 std::size_t AdmissionController::estimate_overdue_count(Duration excess_lateness) const {
   return static_cast<std::size_t>(peak_throughput_ *
                                   Seconds(base_lateness_ + excess_lateness).count());

@@ -26,6 +26,8 @@ struct PrefillArrival {
   std::size_t cached_tokens = 0;
   /// It overtakes requests with a larger value, as far as their deadlines allow.
   std::int64_t priority = 0;
+  /// It uses a LoRA adapter, so its speed says nothing of the base model's.
+  bool has_adapter = false;
 };
 
 struct AcceptedPrefill {

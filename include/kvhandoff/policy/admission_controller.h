@@ -32,6 +32,7 @@ class AdmissionController {
   /// This many overdue requests hold none, whatever the throughput.
   static constexpr std::size_t kMinOverdueLimit = 32;
   static constexpr std::size_t kInitialDeviceLimit = 16;
+  static constexpr std::size_t kMinDeviceLimit = 2;
 
   /// Throws std::invalid_argument unless each duration is between 0 and a day.
   explicit AdmissionController(const AdmissionOptions& options = {});
@@ -46,10 +47,10 @@ class AdmissionController {
   /// That of the last first tokens.
   [[nodiscard]] Duration get_median_lateness() const { return median_lateness_; }
   /// Devices may share a resource, so a new router uses few at once, and one more for each first
-  /// token that is on time.
-  [[nodiscard]] std::size_t get_device_limit() const {
-    return kInitialDeviceLimit + on_time_count_;
-  }
+  /// token that is on time. It starts with no more than the number of prefills of `prefill_time`
+  /// that one device would finish in half of `timeout`, but with at least `kMinDeviceLimit`.
+  [[nodiscard]] std::size_t get_device_limit(Duration prefill_time = {},
+                                             Duration timeout = {}) const;
   /// How long a request would be held behind `held_count` others.
   [[nodiscard]] Duration estimate_hold_time(TimePoint now, std::size_t held_count) const;
   /// Call it for each arrival, with its predicted wait in the router and for a device. Refuse the

@@ -115,6 +115,7 @@ class PrefillScheduler:
             prompt_token_count,
             cached_token_count,
             self._instance.get_priority(request),
+            request.lora_request is not None,
         )
         if needs_truncation:
             self._instance.identifier.compute_digest(request)  # It keeps that of the whole prompt.

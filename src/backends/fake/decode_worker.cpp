@@ -141,6 +141,15 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
                                        std::min(untouched_bytes, byte_count));
   }
 
+  [[nodiscard]] Duration estimate_min_prefill_time(const agent::DecodeArrival& arrival) const {
+    const Duration time = estimate_first_touch_time(arrival.required_memory.staging_bytes);
+    if (arrival.cached_tokens == 0) return time;
+    // The cached part is written and then read, which takes at most half as long.
+    return time + scheduler_.estimate_copy_time(arrival.cached_tokens) * 3 / 2 +
+           policy::estimate_time(static_cast<double>(arrival.prompt_tokens - arrival.cached_tokens),
+                                 agent_.get_admission_unit_time());
+  }
+
   void report_free_memory(std::span<const RequestId> allocated_requests = {}) {
     agent_.set_free_memory({free_cache_tokens_, pool_.get_free_block_count() * model_.block_bytes},
                            allocated_requests);
@@ -154,7 +163,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     if (body.prompts.size() == 1) {
       arrival.cached_tokens = prefix_cache_.count_cached_tokens(body.prompts.front());
     }
-    arrival.min_prefill_time = estimate_first_touch_time(arrival.required_memory.staging_bytes);
+    arrival.min_prefill_time = estimate_min_prefill_time(arrival);
     report_free_memory();
     const RequestId request_id = agent_.add_request(arrival);
     requests_.emplace(request_id,

@@ -159,11 +159,14 @@ class PrefillInstance final : public serving::Role,
     command.mutable_step()->set_end_token(chunk.end_token);
     command.mutable_step()->set_device_ns(device_time.count());
     group_.submit_step(std::move(command), std::move(on_done));
+    // A submitted step always runs. Its bytes can be delivered, and the request closed, before its
+    // end is reported.
+    std::vector<Token>& prompt = requests_.at(chunk.request_id).prompt;
+    if (chunk.end_token == prompt.size()) prefix_cache_.add_prompt(std::exchange(prompt, {}));
   }
 
   void finish_prefill(RequestId request_id) override {
     Request& request = requests_.at(request_id);
-    prefix_cache_.add_prompt(std::exchange(request.prompt, {}));
     request.response.value().send_transfer_parameters(request.transfer_parameters);
     request.response.reset();
     remove_if_released(request_id);

@@ -1,6 +1,7 @@
 #include "backends/fake/prefill_scheduler.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kvhandoff::model {
 namespace {
@@ -10,6 +11,9 @@ namespace {
 constexpr std::size_t kMaxStepBytes = std::size_t{4} << 20;
 constexpr Duration kMaxStepTime = std::chrono::milliseconds(5);
 constexpr std::size_t kMaxQueuedStepCount = 4;
+/// Applies to the state of a cached prefix while no such write has been measured lately.
+constexpr std::chrono::duration<double> kAssumedCopyTimePerByte{0.25 / (1 << 30)};
+constexpr Duration kCopyCostHorizon = std::chrono::seconds(5);
 
 std::size_t get_max_step_tokens(const ModelOptions& model) {
   const auto token_count = static_cast<std::size_t>(kMaxStepTime / model.get_token_time());
@@ -20,11 +24,15 @@ std::size_t get_max_step_tokens(const ModelOptions& model) {
 
 PrefillScheduler::PrefillScheduler(Runtime& runtime, const ModelOptions& model,
                                    std::size_t rank_count, agent::Agent& agent, Executor& executor)
-    : model_(model),
+    : runtime_(runtime),
+      model_(model),
       rank_count_(rank_count),
       max_step_tokens_(get_max_step_tokens(model) * rank_count),
       agent_(agent),
       executor_(executor),
+      copy_cost_({.prior_time_per_unit = kAssumedCopyTimePerByte * model.kv_bytes_per_token,
+                  .prior_unit_count = 1,
+                  .horizon = kCopyCostHorizon}),
       allocation_timer_(runtime.create_timer()) {}
 
 void PrefillScheduler::add_request(agent::RequestId request_id, std::size_t token_count,
@@ -73,17 +81,21 @@ void PrefillScheduler::submit_step(agent::RequestId request_id) {
   job.submitted_tokens = end;
   const agent::PrefillChunk chunk{request_id, begin, end};
   if (!is_cached) agent_.start_prefill_step({&chunk, 1});
-  ++queued_step_count_;
+  if (queued_step_count_++ == 0) step_start_ = runtime_.get_time();
   const std::size_t charged_bytes = is_cached ? 0 : (end - begin) * model_.kv_bytes_per_token;
-  executor_.submit_step(chunk, model_.get_prefill_time(charged_bytes) / rank_count_,
-                        [this, request_id, is_cached, is_last = end == job.token_count] {
-                          --queued_step_count_;
-                          if (!is_cached) agent_.finish_prefill_step();
-                          if (is_last && jobs_.erase(request_id) > 0) {
-                            executor_.finish_prefill(request_id);
-                          }
-                          submit_steps();
-                        });
+  executor_.submit_step(
+      chunk, model_.get_prefill_time(charged_bytes) / rank_count_,
+      [this, request_id, is_cached, token_count = end - begin, is_last = end == job.token_count] {
+        --queued_step_count_;
+        const TimePoint now = runtime_.get_time();
+        const Duration time = now - std::exchange(step_start_, now);
+        is_cached ? copy_cost_.add_sample(now, static_cast<double>(token_count), time)
+                  : agent_.finish_prefill_step();
+        if (is_last && jobs_.erase(request_id) > 0) {
+          executor_.finish_prefill(request_id);
+        }
+        submit_steps();
+      });
 }
 
 }  // namespace kvhandoff::model

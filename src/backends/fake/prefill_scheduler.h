@@ -5,6 +5,7 @@
 
 #include "backends/fake/fake_model.h"
 #include "kvhandoff/agent/agent.h"
+#include "kvhandoff/policy/cost_estimator.h"
 
 namespace kvhandoff::model {
 
@@ -32,6 +33,10 @@ class PrefillScheduler {
   void add_request(agent::RequestId request_id, std::size_t token_count, std::size_t cached_tokens);
   /// Its queued steps still run. Ignores an unknown request.
   void remove_request(agent::RequestId request_id) { jobs_.erase(request_id); }
+  /// The time to write the state of `cached_tokens`, with a margin. The agent measures none of it.
+  [[nodiscard]] Duration estimate_copy_time(std::size_t cached_tokens) const {
+    return copy_cost_.estimate_bound(runtime_.get_time(), static_cast<double>(cached_tokens));
+  }
 
  private:
   struct Job {
@@ -44,6 +49,7 @@ class PrefillScheduler {
   [[nodiscard]] std::optional<agent::RequestId> select_request();
   void submit_step(agent::RequestId request_id);
 
+  Runtime& runtime_;
   ModelOptions model_;
   std::size_t rank_count_;
   std::size_t max_step_tokens_;
@@ -51,6 +57,10 @@ class PrefillScheduler {
   Executor& executor_;
   std::map<agent::RequestId, Job> jobs_;
   std::size_t queued_step_count_ = 0;
+  /// When the oldest queued step got the device.
+  TimePoint step_start_;
+  /// Its unit is a cached token.
+  policy::CostEstimator copy_cost_;
   std::unique_ptr<Timer> allocation_timer_;
 };
 

@@ -38,6 +38,8 @@ struct HostConditions {
   bool fails_lookups = false;
   /// Compute takes this many times as long.
   int compute_slowdown = 1;
+  /// Each kernel takes at least this long, even one without a stated cost.
+  Duration min_kernel_time{};
   /// No kernel ends, while the event loop keeps running.
   bool is_compute_hung = false;
   /// The next kernel takes this much longer, and resets the value.

@@ -44,7 +44,8 @@ class VirtualDevice final : public model::ComputeDevice {
 
   void submit(Duration cpu_time, Task kernel, Task on_done) override {
     cpus_.kernel_time += cpu_time;
-    jobs_.push_back({std::max(cpu_time, kMinKernelTime), std::move(kernel), std::move(on_done)});
+    jobs_.push_back({std::max({cpu_time, kMinKernelTime, conditions_.min_kernel_time}),
+                     std::move(kernel), std::move(on_done)});
     if (jobs_.size() == 1) start_job();
   }
 

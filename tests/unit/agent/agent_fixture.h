@@ -91,7 +91,7 @@ class AgentFixture : public testing::Test {
     agent_->finish_prefill_step();
   }
 
-  simulation::World world_{1, {.min_delay = {}, .max_delay = {}}};
+  simulation::World world_{1, {.min_delay = {}, .max_delay = {}, .retransmission_delay = 200ms}};
   simulation::EventLog events_{world_};
   simulation::Process& process_ = world_.start_process("instance");
   simulation::Process& gateway_process_ = world_.start_process("gateway");

@@ -37,20 +37,6 @@ TEST_F(KnownIssue, PromptThatFitsOnlySomeInstancesGets413) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(), 0), "413");
 }
 
-TEST_F(KnownIssue, NewRequestOvertakesAnAcceptedOneThatWaitsForMemory) {
-  start_fleet(0, 2);
-  start_request();
-  get_decode_call().send_report(kArrived);
-  get_decode_call().send_report("first_token {}");
-  get_decode_call().instance.process.kill();
-  world_.run_for(25ms);
-  ASSERT_EQ(decode_calls_.size(), 2);
-  get_decode_call().send_report("refused {}");
-  ASSERT_EQ(get_status(), 0);
-  start_request();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(), 429), "429");
-}
-
 TEST_F(KnownIssue, RequestIdOfTheBodyIsOverridden) {
   start_fleet(0, 1);
   start_request({.extra_fields = R"("request_id":"own",)"});

@@ -1,0 +1,15 @@
+# Packet loss at one gateway degraded healthy pods for all gateways
+
+**Found by** an independent tester of the core cluster.
+
+**How it showed.** While one of two gateways lost 15% of its packets, the other one degraded a pod for 6 to 20 s at a time.
+
+**Cause.** A prefill agent added up the retransmissions of all its connections, and reported the sum as its own loss. It also relayed the lossy gateway's late results.
+
+**Fix.** The agent reports loss only if it remains when any one connection is left out. It relays no results from a connection that is lossy by itself.
+
+**Tests.** `PacketLoss.*` and `LossyGateway.*`.
+
+**Cost.** With two gateways, both connections must show the loss, which takes longer. With one gateway, the agent cannot tell which end is at fault.
+
+**What failed.** The first simulated test passed without the fix, because its network had no retransmission delay and so counted no loss.

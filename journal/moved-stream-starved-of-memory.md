@@ -1,0 +1,18 @@
+# New requests took the memory that a moved stream waited for
+
+**Found by** an independent tester of the core cluster.
+
+**How it showed.** After one of two workers was killed, the other refused a moved 30,000-token stream for 15 s, until it failed.
+It admitted over 200 new requests meanwhile.
+
+**Cause.** A refused request only polled, so each piece of memory that became free went to a smaller new request. Stream slots had the same race.
+
+**Fix.** A dispatch says whether its request is accepted. An agent that lacks room for such a request reserves that room for 500 ms,
+and refuses new requests that would use it. The gateway sends every second attempt to that instance, which renews the reservation, and
+tries the others in between. The reservation is at the agent, so it binds all gateways.
+
+**Tests.** `MovedStreamOnFullWorkers.*`. The one with 16 workers also passed before the fix. The first expected-failure test required a
+refusal by the stream's own gateway, which would not have stopped other gateways, so these replace it. The tester's script now completes
+both long streams, with a longest gap of 2.3 s (one run).
+
+**Cost.** A full instance can refuse new requests for up to 500 ms after the moved one has found room elsewhere.

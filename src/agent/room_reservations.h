@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "kvhandoff/agent/decode_agent.h"
+
+namespace kvhandoff::agent {
+
+/// The memory and the stream slots that new requests must leave free, because accepted requests
+/// wait for them. It does no I/O and reads no clock.
+class RoomReservations {
+ public:
+  /// Replaces an earlier reservation of `request_id`.
+  void add_reservation(const std::string& request_id, Memory memory, TimePoint expiry) {
+    entries_[request_id] = {memory, expiry};
+  }
+  void remove_reservation(const std::string& request_id) { entries_.erase(request_id); }
+  void remove_expired_reservations(TimePoint now) {
+    std::erase_if(entries_, [&](const auto& entry) { return entry.second.expiry < now; });
+  }
+
+  [[nodiscard]] std::size_t get_stream_count() const { return entries_.size(); }
+  /// The sum of `memory` and all reservations.
+  [[nodiscard]] Memory add_reserved_memory(Memory memory) const {
+    for (const auto& [request_id, entry] : entries_) {
+      memory.cache_tokens += entry.memory.cache_tokens;
+      memory.staging_bytes += entry.memory.staging_bytes;
+    }
+    return memory;
+  }
+
+ private:
+  struct Entry {
+    Memory memory;
+    TimePoint expiry;
+  };
+
+  std::map<std::string, Entry> entries_;
+};
+
+}  // namespace kvhandoff::agent

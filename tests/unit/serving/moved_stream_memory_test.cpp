@@ -1,0 +1,48 @@
+// A moved stream gets the memory and the stream slots that become free before new requests do.
+#include "unit/serving/traffic_fixture.h"
+
+namespace kvhandoff::simulation {
+namespace {
+
+class MovedStreamOnFullWorkers : public TrafficFixture {
+ protected:
+  /// Kills the worker of a long stream, while short requests of 2 s keep all workers full. The
+  /// stream's gateway gets none of those.
+  void check_move(Topology topology, Duration request_interval) {
+    topology.gateway_count = 2;
+    topology.model.prefill_us_per_token = 50;
+    start_cluster(topology, FaultExtent::kAnyNode);
+    const Client& client = start_request({.token_count = 1000, .max_tokens = 200});
+    const std::string worker = wait_for_admission().node;
+    const auto send_short_requests = [&](Duration duration) {
+      for (Duration time{}; time < duration; time += request_interval) {
+        start_request({.token_count = 20, .max_tokens = 40, .gateway_index = 1});
+        simulation_->run_for(request_interval);
+      }
+    };
+    send_short_requests(3s);
+    start_fault({.kind = FaultKind::kKill, .target = worker, .duration = 10s});
+    send_short_requests(2500ms);
+    EXPECT_EQ(std::ranges::count(events_->find_events("admit"), client.get_request_id(),
+                                 [](const LoggedEvent& logged) { return logged.event.request_id; }),
+              2);
+    expect_completion(client);
+    simulation_->run_for(1s);
+    expect_completion(start_request({.token_count = 1000, .max_tokens = 200}));
+  }
+};
+
+TEST_F(MovedStreamOnFullWorkers, GetsMemoryBeforeNewRequests) {
+  check_move({.worker_count = 2, .decode_cache_tokens = 1500}, 20ms);
+}
+
+TEST_F(MovedStreamOnFullWorkers, KeepsItsReservationInALargeFleet) {
+  check_move({.worker_count = 16, .decode_cache_tokens = 1250}, 3ms);
+}
+
+TEST_F(MovedStreamOnFullWorkers, GetsAStreamSlotBeforeNewRequests) {
+  check_move({.worker_count = 2, .max_stream_count = 1}, 2ms);
+}
+
+}  // namespace
+}  // namespace kvhandoff::simulation

@@ -17,6 +17,13 @@ bool ends_with_restart(FaultKind kind) {
   return kind <= FaultKind::kDrain;
 }
 
+bool is_pause_of(const FaultRecord& record, const Member& member) {
+  const FaultKind kind = record.fault.kind;
+  return (kind == FaultKind::kPause || kind == FaultKind::kRepeatedPause ||
+          kind == FaultKind::kPauseEngine) &&
+         std::ranges::count(record.targets, &member) > 0;
+}
+
 /// The processes of `member` that a pause of `kind` stops.
 std::vector<Process*> select_processes(FaultKind kind, const Member& member) {
   std::vector<Process*> processes;
@@ -106,6 +113,7 @@ void FaultInjector::start_fault(const Fault& fault) {
                   .peers = fault.peer.empty() ? Members{} : fleet_.find_members(fault.peer),
                   .start_time = now,
                   .end_time = now + fault.duration});
+  for (const Member* peer : record.peers) record.peer_domains.insert(peer->domain);
   if (fault.kind != FaultKind::kScaleUp) {
     record.targets = fleet_.find_members(fault.target);
   } else {
@@ -259,14 +267,21 @@ void FaultInjector::exit_when_drained(Member& member, const Process& process) {
 TimePoint FaultInjector::get_resume_time(const Member& member) const {
   TimePoint resume_time;
   for (const FaultRecord& record : records_) {
-    const FaultKind kind = record.fault.kind;
-    if ((kind == FaultKind::kPause || kind == FaultKind::kRepeatedPause ||
-         kind == FaultKind::kPauseEngine) &&
-        std::ranges::count(record.targets, &member) > 0) {
-      resume_time = std::max(resume_time, record.end_time);
-    }
+    if (is_pause_of(record, member)) resume_time = std::max(resume_time, record.end_time);
   }
   return resume_time;
+}
+
+Duration FaultInjector::get_pause_time(const Member& member, TimePoint since) const {
+  Duration pause_time{};
+  // The records are in the order of their start, and may overlap.
+  for (const FaultRecord& record : records_) {
+    const TimePoint end_time = std::min(record.end_time, world_.get_time());
+    if (!is_pause_of(record, member) || end_time <= since) continue;
+    pause_time += end_time - std::max(record.start_time, since);
+    since = end_time;
+  }
+  return pause_time;
 }
 
 }  // namespace kvhandoff::simulation

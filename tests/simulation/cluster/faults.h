@@ -113,6 +113,8 @@ struct FaultRecord {
   Members peers;
   /// The names that the targeted ranks had at the start and at the end of the fault.
   std::set<FailureDomain> domains;
+  /// The names that `peers` had at the start of the fault.
+  std::set<FailureDomain> peer_domains;
   TimePoint start_time;
   TimePoint end_time;
 };
@@ -126,6 +128,8 @@ class FaultInjector {
   [[nodiscard]] const std::deque<FaultRecord>& get_records() const { return records_; }
   /// When the last pause of `member` ended or will end.
   [[nodiscard]] TimePoint get_resume_time(const Member& member) const;
+  /// The total time since `since` for which faults have paused `member`.
+  [[nodiscard]] Duration get_pause_time(const Member& member, TimePoint since) const;
 
  private:
   /// Applies the fault to `member`, and returns what ends it.

@@ -32,10 +32,13 @@ class StallCheck final : public Check {
   void observe_event(const Member& member, const Event& event) override {
     if (!event.attempt) return;
     const Key key(event.request_id, *event.attempt);
-    if (event.longest_stall) check_reported_stall(member, event, *event.longest_stall);
+    if (event.longest_stall) {
+      check_reported_stall(member, event, *event.longest_stall, load_start_times_[key]);
+    }
     // `admit` is written when the ranks have answered, and has the time at which they were asked.
     if (event.name == "admit") {
-      check_reported_stall(member, event, member.process->get_time() - event.time);
+      const Duration wait = member.process->get_time() - event.time;
+      check_reported_stall(member, event, wait, context_.world.get_time() - wait);
     } else if (event.name == "offer") {
       handoffs_[key].stripes[&member.process->get_node()].rank = member.process;
     } else if (event.name == "prefill_start") {
@@ -44,6 +47,7 @@ class StallCheck final : public Check {
       Handoff& handoff = handoffs_[key];
       handoff.worker = member.process;
       handoff.start_time = handoff.get_time();
+      load_start_times_[key] = context_.world.get_time();
     } else if (event.name == "transfer_end" ||
                (event.name == "abandon" && event.reason == "cancelled") ||
                event.name == "fallback" || event.name == "decode_end") {
@@ -130,16 +134,17 @@ class StallCheck final : public Check {
   }
 
   /// Covers what the network cannot show: the wait for tickets, and the figures that `check` reads.
-  void check_reported_stall(const Member& worker, const Event& event, Duration stall) const {
-    if (stall <= kPromisedBound) return;
-    // A paused worker cannot act, and its timers fire when it resumes.
-    if (context_.faults.get_resume_time(worker) != TimePoint()) return;
+  /// The stall began after `start_time`. A paused worker cannot act, so its pauses do not count.
+  void check_reported_stall(const Member& worker, const Event& event, Duration stall,
+                            TimePoint start_time) const {
+    if (stall - context_.faults.get_pause_time(worker, start_time) <= kPromisedBound) return;
     context_.on_violation(fmt::format("stall: {} reports {} ms without progress: request {}",
                                       worker.name, stall / 1ms, event.request_id));
   }
 
   const CheckContext context_;
   std::map<Key, Handoff> handoffs_;
+  std::map<Key, TimePoint> load_start_times_;
 };
 
 }  // namespace

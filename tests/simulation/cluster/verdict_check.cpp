@@ -11,12 +11,26 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// What `fault` justifies if a majority of the trackers has it.
-Severity get_tracker_severity(const Fault& fault) {
-  // A tracker that nothing reaches can tell that it is at fault.
-  const bool is_isolation = fault.peer.empty() && (fault.kind == FaultKind::kPartition ||
-                                                   fault.kind == FaultKind::kPartitionInbound);
-  return is_isolation ? Severity::kNone : get_traits(fault.kind).on_tracker;
+bool is_partition(const Fault& fault) {
+  return to_string(fault.kind).starts_with("partition");
+}
+
+/// What `record` justifies against the pods that `is_in_unit` selects, if a majority of the
+/// trackers has that fault.
+Severity get_tracker_severity(const FaultRecord& record, const auto& is_in_unit) {
+  // A tracker that is cut off from every node, in either direction, can tell that it is at fault.
+  if (is_partition(record.fault) && std::ranges::none_of(record.peer_domains, is_in_unit)) {
+    return Severity::kNone;
+  }
+  return get_traits(record.fault.kind).on_tracker;
+}
+
+/// What `record` justifies against its own pods.
+Severity get_pod_severity(const FaultRecord& record) {
+  const bool spares_trackers =
+      !record.peers.empty() &&
+      std::ranges::count(record.peers, RoleKind::kTracker, &Member::kind) == 0;
+  return spares_trackers ? Severity::kNone : get_traits(record.fault.kind).on_pod;
 }
 
 class VerdictCheck final : public Check {
@@ -44,13 +58,7 @@ class VerdictCheck final : public Check {
 
   /// With working trackers, a pod that is down for 2 s is healthy in no gateway's view.
   void check_timeouts() override {
-    if (context_.fault_extent == FaultExtent::kAnyNode) return;
-    // After their own fault, trackers first give the ranks 2 s to reconnect.
-    const std::size_t faulty_tracker_count = std::ranges::count_if(
-        context_.fleet.get_members(RoleKind::kTracker), [&](const Member* tracker) {
-          return has_fault_since(*tracker, context_.world.get_time() - 2 * kPromisedBound);
-        });
-    if (context_.fault_extent == FaultExtent::kTrackers && faulty_tracker_count >= get_majority())
+    if (context_.fault_extent > FaultExtent::kOneHost && count_faulty_trackers() >= get_majority())
       return;
     for (const Member* rank : context_.fleet.get_members(RoleKind::kRank)) {
       if (rank->process->get_executor().get_downtime() > kPromisedBound) check_detection(*rank);
@@ -120,8 +128,10 @@ class VerdictCheck final : public Check {
   void check_justification(const Member& observer, const Event& event) {
     const bool was_admitted = admitted_pods_.erase({&observer, event.domain.pod}) > 0;
     const TimePoint window_start = context_.world.get_time() - kPromisedBound;
-    const bool is_fresh = was_admitted && context_.fault_extent <= FaultExtent::kOneHost &&
-                          !has_fault_since(observer, window_start);
+    const bool is_fresh =
+        was_admitted &&
+        (context_.fault_extent <= FaultExtent::kOneHost || count_faulty_trackers() == 0) &&
+        !has_fault_since(observer, window_start);
     if (is_justified(event, is_fresh ? window_start : TimePoint())) return;
     context_.on_violation(fmt::format("false verdict: {} sees {} as {}: {}", observer.name,
                                       event.domain.pod, event.verdict, event.detail));
@@ -129,8 +139,17 @@ class VerdictCheck final : public Check {
 
   [[nodiscard]] bool has_fault_since(const Member& member, TimePoint since) const {
     return std::ranges::any_of(context_.faults.get_records(), [&](const FaultRecord& record) {
-      return record.end_time >= since && std::ranges::count(record.targets, &member) > 0;
+      return record.end_time >= since && (std::ranges::count(record.targets, &member) > 0 ||
+                                          std::ranges::count(record.peers, &member) > 0);
     });
+  }
+
+  /// After their own fault, trackers first give the ranks 2 s to reconnect.
+  [[nodiscard]] std::size_t count_faulty_trackers() const {
+    return std::ranges::count_if(
+        context_.fleet.get_members(RoleKind::kTracker), [&](const Member* tracker) {
+          return has_fault_since(*tracker, context_.world.get_time() - 2 * kPromisedBound);
+        });
   }
 
   /// When the scale-down began after which a rank that `is_in_unit` selects has exited.
@@ -162,10 +181,10 @@ class VerdictCheck final : public Check {
       // A pod that exits while it cannot reach the trackers is rightly declared dead.
       const bool hides_exit = removal_time && record.end_time + kPromisedBound >= *removal_time;
       if (std::ranges::any_of(record.domains, is_in_unit) &&
-          (hides_exit || get_traits(fault.kind).on_pod >= severity)) {
+          (hides_exit || get_pod_severity(record) >= severity)) {
         return true;
       }
-      if (!hides_exit && get_tracker_severity(fault) < severity) continue;
+      if (!hides_exit && get_tracker_severity(record, is_in_unit) < severity) continue;
       for (const Member* target : record.targets) {
         if (target->kind == RoleKind::kTracker) cut_off_trackers.insert(target);
       }
@@ -175,6 +194,7 @@ class VerdictCheck final : public Check {
 
   void check_detection(const Member& rank) {
     for (const Member* gateway : context_.fleet.get_members(RoleKind::kGateway)) {
+      if (has_fault_since(*gateway, context_.world.get_time() - kPromisedBound)) continue;
       for (const PodStatus& pod : gateway->get_gateway().get_pods()) {
         if (pod.domain.pod != rank.domain.pod || pod.verdict != Verdict::kHealthy) continue;
         context_.on_violation(

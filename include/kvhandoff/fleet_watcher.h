@@ -91,6 +91,9 @@ struct FleetCallbacks {
   /// has withdrawn its advertisement or has been silent for 1 s. Nothing changes while no tracker
   /// answers.
   std::function<void(const ConsumerInfo&, bool is_listed)> on_consumer;
+  /// Routers only. Whether this router can send requests to a listed consumer. It is asked every
+  /// 100 ms until it returns true, and the consumer's `is_registered` waits for that.
+  std::function<bool(const ConsumerInfo&)> is_consumer_usable;
 };
 
 /// Keeps a leased view of the fleet. Thread-safe. Do not destroy it inside one of its callbacks.
@@ -119,6 +122,10 @@ class FleetWatcher {
                                std::optional<Incarnation> incarnation = std::nullopt) const;
   /// Whether a majority of the trackers answered recently.
   [[nodiscard]] bool has_quorum() const;
+  /// Whether a majority of the trackers has accepted this process and reports no registration
+  /// error, and every router with `is_consumer_usable` has confirmed its advertisement, if any. A
+  /// later loss of trackers or routers does not change it.
+  [[nodiscard]] bool is_registered() const;
   /// Why this process can get no work: no peer has its fingerprint, or routers cannot reach its
   /// advertised address. Empty unless a majority of the trackers reports such a cause.
   [[nodiscard]] std::string get_registration_error() const;

@@ -158,7 +158,8 @@ class Source {
   [[nodiscard]] bool is_stalled() const;
   /// The number of offers that are not released yet.
   [[nodiscard]] std::size_t get_offer_count() const;
-  /// Whether a majority of the trackers answer. Always true without trackers.
+  /// True from when a majority of the trackers has reached this rank until a majority refuses it. A
+  /// loss of trackers does not change it. Always true without trackers.
   [[nodiscard]] bool is_registered() const;
   /// Why a majority of the trackers refuses this rank. Empty otherwise.
   [[nodiscard]] std::string get_registration_error() const;

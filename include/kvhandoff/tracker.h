@@ -42,7 +42,8 @@ class Tracker {
 
   /// The bound address, with the port that was chosen if 0 was requested.
   [[nodiscard]] Address get_address() const;
-  /// Whether it has decided on every pod that its peers know, or has waited 3 s for that. Wait
+  /// Whether a majority of the trackers has accepted it, it has decided on every pod that is
+  /// healthy, and as many watchers have reached it as reach a majority. It then stays true. Wait
   /// for it before restarting the next tracker.
   [[nodiscard]] bool has_caught_up() const;
   /// The majority's verdicts, as this tracker sees them.

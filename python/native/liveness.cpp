@@ -66,6 +66,7 @@ void bind_liveness(py::module_& module) {
       .def("subscribe", &subscribe, py::keep_alive<0, 1>(), ReleaseGil())
       .def("get_registration_error", &FleetWatcher::get_registration_error, ReleaseGil())
       .def("set_advertised", &FleetWatcher::set_advertised, ReleaseGil())
+      .def("is_registered", &FleetWatcher::is_registered, ReleaseGil())
       .def("has_quorum", &FleetWatcher::has_quorum, ReleaseGil());
 
   bind_node_options<TrackerOptions>(module, "TrackerOptions")

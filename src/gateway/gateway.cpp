@@ -18,8 +18,9 @@ class FleetGateway final : public Gateway {
       : context_{runtime, std::move(options)},
         subscription_(context_.watcher.subscribe(
             {.on_pod = std::bind_front(&InstancePool::update_pod, &context_.prefill_pool),
-             .on_consumer =
-                 std::bind_front(&InstancePool::update_consumer, &context_.decode_pool)})),
+             .on_consumer = std::bind_front(&InstancePool::update_consumer, &context_.decode_pool),
+             .is_consumer_usable =
+                 std::bind_front(&InstancePool::is_consumer_available, &context_.decode_pool)})),
         tick_timer_(runtime, timeouts::kGatewayTickInterval, [this] { handle_tick(); }) {
     tick_timer_.start();
   }

@@ -53,6 +53,12 @@ void InstancePool::update_consumer(const ConsumerInfo& consumer, bool is_listed)
   }
 }
 
+bool InstancePool::is_consumer_available(const ConsumerInfo& consumer) const {
+  const auto entry = instances_.find({"", consumer.service_address});
+  return entry != instances_.end() &&
+         entry->second->get_availability() == policy::Availability::kAvailable;
+}
+
 void InstancePool::set_listing(const std::string& address, const Instance::Listing& listing) {
   const std::pair key(role_ == InstanceRole::kPrefill ? listing.domain.pod : "", address);
   auto entry = instances_.find(key);

@@ -14,9 +14,10 @@ class InstancePool {
   InstancePool(Runtime& runtime, const GatewayOptions& options, policy::InstanceRole role,
                Duration poll_timeout);
 
-  /// Take `FleetCallbacks::on_pod` and `on_consumer`.
+  /// Take `FleetCallbacks::on_pod`, `on_consumer` and `is_consumer_usable`.
   void update_pod(const PodStatus& status);
   void update_consumer(const ConsumerInfo& consumer, bool is_listed);
+  [[nodiscard]] bool is_consumer_available(const ConsumerInfo& consumer) const;
   /// Call it at each tick. `has_quorum` says whether a majority of the trackers answers.
   void check_instances(bool has_quorum);
   /// Passes the latest load of the instance to the selector.

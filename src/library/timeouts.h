@@ -136,7 +136,11 @@ inline constexpr Duration kTrackerSilenceTimeout = milliseconds(1900);
 inline constexpr Duration kClientSilenceTimeout = seconds(30);
 /// A new tracker has heard from every live rank and watcher after this time.
 inline constexpr Duration kMinCatchUpTime = milliseconds(700);
-inline constexpr Duration kMaxCatchUpTime = seconds(3);
+/// A consumer that was registered before any router ran stays so for this long without the
+/// confirmation of the routers that have started since.
+inline constexpr Duration kConfirmationTimeout = seconds(3);
+/// A consumer logs a missing confirmation after this time. Its API may start long after its agent.
+inline constexpr Duration kConfirmationErrorDelay = seconds(30);
 
 static_assert(2 * kHeartbeatReplyInterval < kTrackerSilenceTimeout);
 static_assert(kReconnectInterval + kConsumerRenewInterval < kMinCatchUpTime);

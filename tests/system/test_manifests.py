@@ -110,3 +110,13 @@ def test_vllm_containers_name_their_domain_and_the_same_trackers():
         options = json.loads(arguments[-1])["kv_connector_extra_config"]
         assert (options["name"], options["host"]) == (f"{role}-192.0.2.1", "node-a")
         assert ",".join(options["trackers"]) == read_shared_variables()["KVHANDOFF_TRACKERS"]
+
+
+def test_vllm_containers_ask_the_connector_for_readiness():
+    for role in ("prefill", "decode"):
+        container = read_container(f"vllm/{role}.yaml")
+        arguments = expand_arguments(container, "192.0.2.1")
+        options = json.loads(arguments[-1])["kv_connector_extra_config"]
+        ports = {port["name"]: port["containerPort"] for port in container["ports"]}
+        probe = container["readinessProbe"]["httpGet"]
+        assert (ports[probe["port"]], probe["path"]) == (options["admin_port"], "/readyz")

@@ -40,7 +40,7 @@ spec:
               {"kv_connector": "KvHandoffConnector", "kv_connector_module_path": "kvhandoff.vllm",
               "kv_role": "kv_producer",
               "kv_connector_extra_config": {"name": "$(POD_NAME)", "host": "$(NODE_NAME)",
-              "listen_host": "$(POD_IP)", "api_address": "$(POD_IP):8000",
+              "listen_host": "$(POD_IP)", "api_address": "$(POD_IP):8000", "admin_port": 8001,
               "trackers": $(TRACKERS_JSON), "secret_file": "/run/secrets/kvhandoff/secret"}}
           envFrom: [{configMapRef: {name: kvhandoff-trackers}}]
           env:
@@ -52,9 +52,10 @@ spec:
             - {name: VLLM_API_KEY, valueFrom: {secretKeyRef: {name: kvhandoff, key: api-key}}}
           ports:
             - {name: http, containerPort: 8000}
+            - {name: readiness, containerPort: 8001}
           startupProbe: {httpGet: {path: /health, port: http}, periodSeconds: 2, failureThreshold: 600}
           livenessProbe: {httpGet: {path: /health, port: http}, periodSeconds: 5, timeoutSeconds: 3}
-          readinessProbe: {httpGet: {path: /health, port: http}, periodSeconds: 1, timeoutSeconds: 3}
+          readinessProbe: {httpGet: {path: /readyz, port: readiness}, periodSeconds: 1, timeoutSeconds: 3}
           resources:
             requests: {cpu: "4", memory: 24Gi}
             limits: {memory: 24Gi, nvidia.com/gpu: 1}

@@ -39,6 +39,7 @@ from kvhandoff.vllm._pages import HostPages, Pages, StagedPages
 from kvhandoff.vllm._parameters import TransferParameters, parse_parameters
 from kvhandoff.vllm._prefill_scheduler import PrefillScheduler
 from kvhandoff.vllm._ranks import count_host_workers, is_on_one_host, resolve_options
+from kvhandoff.vllm._readiness import serve_readiness
 from kvhandoff.vllm._scheduler import Instance
 from kvhandoff.vllm._scheduler_control import SchedulerControl
 from kvhandoff.vllm._staging_allocator import StagingAllocator
@@ -132,6 +133,8 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
             self._decode_scheduler = DecodeScheduler(instance, relay_endpoints)
         if endpoints := [worker.endpoint for worker in workers if worker.endpoint]:
             self._prefill_scheduler = PrefillScheduler(instance, endpoints)
+        if options.admin_port:
+            self._nodes.resources.enter_context(serve_readiness(options, self._is_ready))
         self._nodes.resources.callback(self._start_drain)
 
     def on_new_request(self, request: Request) -> None:
@@ -277,6 +280,11 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
     @classmethod
     def build_prom_metrics(cls, *arguments: Any) -> PrometheusMetrics:
         return PrometheusMetrics(*arguments)
+
+    def _is_ready(self) -> bool:
+        roles = (self._prefill_scheduler, self._decode_scheduler)
+        is_running = not self._engine_core or self._engine_core.is_running()
+        return is_running and all(role.is_registered() for role in roles if role is not None)
 
     def _start_drain(self) -> None:
         for role in (self._prefill_scheduler, self._decode_scheduler):

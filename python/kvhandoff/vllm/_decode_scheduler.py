@@ -110,9 +110,17 @@ class DecodeScheduler:
         self._last_step_time = 0.0
         self._next_commands: list[LoadCommand] = [SetCollector(self._collector.get_address())]
         self._report_free_memory()
-        if instance.nodes.options.trackers and instance.nodes.options.api_address:
-            address = self._agent.get_address()
-            instance.nodes.start_node(lambda context: context.create_watcher(address))
+        options = instance.nodes.options
+        self._watcher: _native.FleetWatcher | None = None
+        if options.trackers and (options.api_address or options.admin_port):
+            address = self._agent.get_address() if options.api_address else None
+            self._watcher = instance.nodes.start_node(
+                lambda context: context.create_watcher(address)
+            )
+
+    def is_registered(self) -> bool:
+        """Thread-safe."""
+        return self._watcher is None or self._watcher.is_registered()
 
     def start_drain(self) -> None:
         self._agent.start_drain()

@@ -39,6 +39,8 @@ class Options:
     # Rank i listens on `port + i`, and the engine core on the next three ports. 0 picks free ports.
     port: int = 0
     api_address: str | None = None
+    # The engine core serves /readyz on it, plus its data parallel rank. None disables that.
+    admin_port: int | None = None
     transport: Transport = "tcp"
     event_file: Path | None = None
     # Only behind another router. The decode instance claims the offers when the request arrives, so
@@ -71,7 +73,10 @@ class Options:
         return self.get_instance_name() + ("" if rank in (0, worker_count) else f"/rank/{rank}")
 
     def read_secret(self) -> bytes | None:
-        return self.secret_file.read_bytes().strip() if self.secret_file else None
+        if not self.secret_file:
+            return None
+        lines = self.secret_file.read_bytes().strip().split(b"\n")
+        return b"\n".join(line.strip() for line in lines)
 
     def get_internal_hosts(self, is_on_one_host: bool) -> tuple[str, str]:
         """Returns the listen host and the advertised host for connections within the instance."""

@@ -82,6 +82,10 @@ class PrefillScheduler:
         self._started_step_count = self._finished_step_count = 0
         self._next_step = PrefillStep()
 
+    def is_registered(self) -> bool:
+        """Thread-safe."""
+        return self._source.is_registered()
+
     def start_drain(self) -> None:
         self._agent.start_drain()
         self._source.start_drain()

@@ -75,8 +75,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
   ~DecodeWorker() override { api_server_.reset(); }
 
   [[nodiscard]] bool is_ready() const override {
-    return fleet_watcher_.has_quorum() && fleet_watcher_.get_registration_error().empty() &&
-           !drain_.is_started() && is_healthy();
+    return fleet_watcher_.is_registered() && !drain_.is_started() && is_healthy();
   }
 
   [[nodiscard]] bool is_healthy() const override { return !agent_.is_stalled(); }

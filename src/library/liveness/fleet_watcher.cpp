@@ -73,6 +73,10 @@ bool FleetWatcher::has_quorum() const {
   });
 }
 
+bool FleetWatcher::is_registered() const {
+  return net::call_on(runtime_, [&] { return impl_->is_registered(); });
+}
+
 std::string FleetWatcher::get_registration_error() const {
   return net::call_on(runtime_, [&] { return impl_->get_registration_error(); });
 }

@@ -89,8 +89,7 @@ Heartbeater::~Heartbeater() {
 }
 
 bool Heartbeater::is_registered() const {
-  const std::size_t count = std::ranges::count_if(clients_, &Client::is_registered);
-  return clients_.empty() || count >= get_majority(clients_.size());
+  return clients_.empty() || was_registered_;
 }
 
 void Heartbeater::set_stalled(bool is_stalled) {
@@ -139,6 +138,9 @@ void Heartbeater::handle_instruction(std::size_t tracker_index,
     event.rank = registration_.rank();
     on_event_(event);
   }
+  const std::size_t registered_count = std::ranges::count_if(clients_, &Client::is_registered);
+  was_registered_ = registered_count >= get_majority(clients_.size()) ||
+                    (was_registered_ && get_registration_error().empty());
   if (instruction.min_incarnation() > incarnation_) {
     incarnation_ = instruction.min_incarnation();
     send_heartbeats(false);

@@ -22,7 +22,8 @@ class Heartbeater {
   ~Heartbeater();
 
   [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
-  /// Whether a majority of the trackers has reached the advertised address and reports no error.
+  /// True from when a majority of the trackers has reached the advertised address until a majority
+  /// reports an error. The loss of trackers says nothing about the rank, so it changes nothing.
   [[nodiscard]] bool is_registered() const;
   /// Why a majority of the trackers refuses this rank. Empty otherwise.
   [[nodiscard]] const std::string& get_registration_error() const {
@@ -54,6 +55,7 @@ class Heartbeater {
   RegistrationErrors errors_;
   TimePoint backlog_end_;
   TimePoint next_reply_request_time_;
+  bool was_registered_ = false;
   bool is_draining_ = false;
   bool is_stalled_ = false;
   net::PeriodicTimer timer_;

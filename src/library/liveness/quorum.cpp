@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
 #include <set>
 #include <stdexcept>
 
@@ -30,8 +29,7 @@ std::string_view get_cause_name(RegistrationError::Cause cause) {
 }  // namespace
 
 Incarnation get_dead_through(std::vector<Incarnation> voted_through) {
-  std::ranges::sort(voted_through, std::greater<>());
-  return voted_through[get_majority(voted_through.size()) - 1];
+  return get_majority_value(std::move(voted_through));
 }
 
 void validate_trackers(const std::vector<Address>& trackers) {

@@ -1,6 +1,8 @@
 // What ranks and watchers have in common as clients of the trackers.
 #pragma once
 
+#include <algorithm>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -12,6 +14,13 @@ namespace kvhandoff::liveness {
 
 inline std::size_t get_majority(std::size_t tracker_count) {
   return tracker_count / 2 + 1;
+}
+
+/// The highest value that a majority reaches, given one value for each tracker.
+template <typename Value>
+[[nodiscard]] Value get_majority_value(std::vector<Value> values) {
+  std::ranges::sort(values, std::greater<>());
+  return values[get_majority(values.size()) - 1];
 }
 
 /// The highest incarnation that a majority voted against, given each tracker's highest.

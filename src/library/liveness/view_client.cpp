@@ -1,6 +1,10 @@
 #include "library/liveness/view_client.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <deque>
+#include <iterator>
 #include <set>
 #include <stdexcept>
 
@@ -12,6 +16,9 @@
 
 namespace kvhandoff::liveness {
 namespace {
+
+/// So many advertisements of the largest size fit into one message.
+constexpr int kMaxConfirmationCount = 256;
 
 Duration get_renew_interval(const proto::ClientMessage::Watch& watch) {
   if (watch.is_tracker()) return timeouts::kPeerRenewInterval;
@@ -51,8 +58,11 @@ class ViewClient::Client final : public TrackerClient {
     request_times_.push_back(owner_.runtime_.get_time());
     proto::ClientMessage message;
     message.mutable_renew()->set_is_withdrawn(!owner_.is_advertised_);
+    owner_.confirm_consumers(pending_consumers_, *message.mutable_renew());
     send(message);
   }
+
+  [[nodiscard]] std::size_t get_watcher_count() const { return watcher_count_; }
 
   /// Whether the tracker has answered for so long that every live consumer has reached it.
   [[nodiscard]] bool has_complete_list() const { return is_list_complete_; }
@@ -84,10 +94,14 @@ class ViewClient::Client final : public TrackerClient {
     } else if (message.has_consumer_added()) {
       const ConsumerInfo consumer = decode_consumer(message.consumer_added());
       consumers_.insert(consumer);
+      pending_consumers_.insert(consumer);
       owner_.update_listing(consumer, true);
     } else if (message.has_consumer_removed()) {
       const auto entry = consumers_.extract(decode_consumer(message.consumer_removed()));
-      if (!entry.empty()) owner_.update_listing(entry.value(), false);
+      if (!entry.empty()) {
+        if (!consumers_.contains(entry.value())) pending_consumers_.erase(entry.value());
+        owner_.update_listing(entry.value(), false);
+      }
     }
     owner_.publish_changes();
   }
@@ -97,6 +111,8 @@ class ViewClient::Client final : public TrackerClient {
     request_times_.pop_front();
     owner_.update_view(&FleetView::renew_lease, tracker_index_, request_time);
     is_list_complete_ = request_time - connect_time_ >= timeouts::kMinCatchUpTime;
+    watcher_count_ = lease.watcher_count();
+    owner_.update_confirmation(tracker_index_, lease);
     if (owner_.errors_.set_error(tracker_index_, lease.error())) {
       owner_.options_.on_event(owner_.errors_.create_event(owner_.runtime_.get_time()));
     }
@@ -106,6 +122,8 @@ class ViewClient::Client final : public TrackerClient {
   void handle_disconnect(const std::string& /*description*/) override {
     request_times_.clear();
     is_list_complete_ = false;
+    watcher_count_ = 0;
+    pending_consumers_.clear();
     owner_.update_view(&FleetView::record_disconnect, tracker_index_);
     for (const ConsumerInfo& consumer : std::exchange(consumers_, {})) {
       owner_.unconfirmed_consumers_.push_back(consumer);
@@ -115,6 +133,7 @@ class ViewClient::Client final : public TrackerClient {
   void discard_answers() override {
     owner_.update_view(&FleetView::revoke_lease, tracker_index_);
     owner_.errors_.set_error(tracker_index_, {});
+    owner_.confirmation_.discard_answer(tracker_index_);
   }
 
   ViewClient& owner_;
@@ -125,6 +144,9 @@ class ViewClient::Client final : public TrackerClient {
   std::deque<TimePoint> request_times_;
   /// A consumer that reconnects is listed twice until its old connection ends.
   std::multiset<ConsumerInfo> consumers_;
+  /// Those of `consumers_` that this router has yet to confirm to the tracker.
+  std::set<ConsumerInfo> pending_consumers_;
+  std::size_t watcher_count_ = 0;
 };
 
 ViewClient::ViewClient(Runtime& runtime, FleetWatcherOptions options, Owner owner,
@@ -135,6 +157,7 @@ ViewClient::ViewClient(Runtime& runtime, FleetWatcherOptions options, Owner owne
       on_verdict_(std::move(on_verdict)),
       view_(options_.trackers.size(), options_.fingerprint),
       errors_(options_.trackers.size()),
+      confirmation_(options_.trackers.size()),
       renew_timer_(runtime, get_renew_interval(watch_), [this] { poll_trackers(); }) {
   if (options_.trackers.empty()) throw std::invalid_argument("trackers is empty");
   validate_trackers(options_.trackers);
@@ -184,6 +207,56 @@ std::vector<PodStatus> ViewClient::get_pods() const {
   std::vector<PodStatus> pods;
   for (const auto& [name, status] : view_.get_statuses()) pods.push_back(status);
   return pods;
+}
+
+std::size_t ViewClient::get_watcher_count() const {
+  std::vector<std::size_t> counts(clients_.size());
+  std::ranges::transform(clients_, counts.begin(), &Client::get_watcher_count);
+  return get_majority_value(std::move(counts));
+}
+
+void ViewClient::confirm_consumers(std::set<ConsumerInfo>& consumers,
+                                   proto::ClientMessage::Renew& renew) {
+  // A callback may subscribe, or end its subscription.
+  std::vector<std::shared_ptr<Subscriber>> subscribers;
+  std::ranges::copy_if(subscribers_, std::back_inserter(subscribers), [](const auto& subscriber) {
+    return subscriber->is_active && subscriber->callbacks.is_consumer_usable;
+  });
+  if (subscribers.empty()) return;
+  renew.set_confirms_consumers(true);
+  for (const ConsumerInfo& consumer : std::exchange(consumers, {})) {
+    bool is_usable = renew.confirmed_consumers_size() < kMaxConfirmationCount;
+    for (const auto& subscriber : subscribers) {
+      if (!is_usable || !subscriber->is_active) continue;
+      is_usable = false;
+      const Task ask_router = [&] {
+        is_usable = subscriber->callbacks.is_consumer_usable(consumer);
+      };
+      net::run_callback(runtime_, ask_router);
+    }
+    if (!is_usable) {
+      consumers.insert(consumer);
+      continue;
+    }
+    proto::Consumer& confirmation = *renew.add_confirmed_consumers();
+    confirmation.set_name(consumer.name);
+    confirmation.set_service_address(consumer.service_address);
+  }
+}
+
+void ViewClient::update_confirmation(std::size_t tracker_index,
+                                     const proto::TrackerMessage::Lease& lease) {
+  const TimePoint now = runtime_.get_time();
+  confirmation_.record_lease(now, tracker_index, lease);
+  if (lease.pending_router_count() == 0 || !confirmation_.take_error(now)) return;
+  options_.on_event(
+      {.name = "registration_error",
+       .time = now,
+       .reason = "address",
+       .detail = fmt::format("{} of {} routers cannot use the advertised address {}",
+                             lease.pending_router_count(),
+                             lease.pending_router_count() + lease.confirmed_router_count(),
+                             watch_.advertisement().service_address())});
 }
 
 void ViewClient::poll_trackers() {

@@ -3,9 +3,11 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "kvhandoff/fleet_watcher.h"
+#include "library/liveness/confirmation_state.h"
 #include "library/liveness/fleet_view.h"
 #include "library/liveness/quorum.h"
 #include "library/net/periodic_timer.h"
@@ -22,10 +24,13 @@ class ViewClient {
   ViewClient(Runtime& runtime, FleetWatcherOptions options, Owner owner, VerdictHandler on_verdict);
   ~ViewClient();
 
-  /// These four implement the functions of `FleetWatcher` with the same names.
+  /// These five implement the functions of `FleetWatcher` with the same names.
   [[nodiscard]] FleetWatcher::Subscription subscribe(FleetCallbacks callbacks);
   void report_pod(const std::string& pod);
   void set_advertised(bool is_advertised);
+  [[nodiscard]] bool is_registered() const {
+    return confirmation_.is_confirmed() && get_registration_error().empty();
+  }
   [[nodiscard]] const std::string& get_registration_error() const {
     return errors_.get_error().description();
   }
@@ -38,6 +43,8 @@ class ViewClient {
     return read(view_);
   }
   [[nodiscard]] std::vector<PodStatus> get_pods() const;
+  /// For a tracker: the highest number of live watchers that a majority of the trackers has.
+  [[nodiscard]] std::size_t get_watcher_count() const;
 
  private:
   class Client;
@@ -56,6 +63,9 @@ class ViewClient {
   void poll_trackers();
   void publish_changes();
   void publish_backlogs(const proto::TrackerMessage::Lease& lease);
+  /// Moves the consumers that every subscriber can use from `consumers` to `renew`.
+  void confirm_consumers(std::set<ConsumerInfo>& consumers, proto::ClientMessage::Renew& renew);
+  void update_confirmation(std::size_t tracker_index, const proto::TrackerMessage::Lease& lease);
   /// Counts one listing of `consumer` more or less.
   void update_listing(const ConsumerInfo& consumer, bool is_listed);
   template <typename Callback, typename... Arguments>
@@ -69,6 +79,7 @@ class ViewClient {
   mutable std::mutex view_mutex_;
   FleetView view_;
   RegistrationErrors errors_;
+  ConfirmationState confirmation_;
   bool is_advertised_ = true;
   std::map<std::string, Verdict> last_verdicts_;
   /// Over all connections and `unconfirmed_consumers_`.

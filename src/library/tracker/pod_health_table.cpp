@@ -48,16 +48,32 @@ bool PodHealthTable::claim_rank(TimePoint now, SessionId session_id, Session& se
   if (!error) error = check_address(registration.service_address());
   if (!error) {
     error = find_identity_conflict(pods_, registration, heartbeat.is_duplicate());
+    // The holder may be a predecessor that lost power, which only its heartbeat timeout shows.
+    Duration min_wait = error ? options_.heartbeat_timeout : Duration::min();
+    // Other trackers knew a holder, which may have yet to reach this one after its restart.
+    if (!error && heartbeat.is_duplicate() && !has_seen_rank(registration)) {
+      min_wait = options_.heartbeat_timeout + timeouts::kMaxGracePeriod;
+    }
+    if (now - session.claim_time <= min_wait) {
+      // Without an answer the claimant would reconnect, which restarts its wait.
+      if (heartbeat.requests_reply()) actions_.pinged_sessions.push_back(session_id);
+      return false;
+    }
     if (!error) {
       bind_session(now, session_id, session, heartbeat.incarnation());
       return true;
     }
-    // The holder may be a predecessor that lost power, which only its heartbeat timeout shows.
-    if (now - session.claim_time <= options_.heartbeat_timeout) return false;
   }
   *actions_.instructions.emplace_back(session_id, proto::TrackerMessage::Instruction{})
        .second.mutable_error() = std::move(*error);
   return false;
+}
+
+bool PodHealthTable::has_seen_rank(const proto::Registration& registration) const {
+  const auto entry = pods_.find(registration.pod());
+  if (entry == pods_.end()) return false;
+  return !has_same_layout(entry->second, registration) ||
+         entry->second.ranks[registration.rank()].process_id.has_value();
 }
 
 void PodHealthTable::bind_session(TimePoint now, SessionId session_id, Session& session,

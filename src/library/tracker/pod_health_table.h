@@ -26,6 +26,8 @@ struct TrackerActions {
   };
 
   std::vector<std::pair<SessionId, proto::TrackerMessage::Instruction>> instructions;
+  /// These wait for their rank, and need a message that shows that their connection works.
+  std::vector<SessionId> pinged_sessions;
   std::vector<Probe> probes;
   /// Probe each of these on a new connection, and call `record_answer` if the probe passes.
   std::vector<RankProcess> liveness_probes;
@@ -113,6 +115,8 @@ class PodHealthTable {
   /// Returns whether the session now holds its rank. Otherwise it may send the session an error.
   bool claim_rank(TimePoint now, SessionId session_id, Session& session,
                   const proto::ClientMessage::Heartbeat& heartbeat);
+  /// Whether some process has held the rank of `registration`, or its pod with another layout.
+  [[nodiscard]] bool has_seen_rank(const proto::Registration& registration) const;
   void bind_session(TimePoint now, SessionId session_id, Session& session, Incarnation incarnation);
   void unbind_session(TimePoint now, RankRecord& rank);
   /// Null unless `process` is the present process of its rank.

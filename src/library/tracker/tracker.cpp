@@ -74,16 +74,7 @@ class Tracker::Impl {
   [[nodiscard]] Address get_address() const { return server_.get_address(); }
   [[nodiscard]] std::vector<PodStatus> get_pods() const { return peers_.get_pods(); }
 
-  [[nodiscard]] bool has_caught_up() const {
-    const Duration uptime = runtime_.get_time() - start_time_;
-    const auto has_decided = [&](const auto& status) {
-      const auto pod = table_.get_pods().find(status.first);
-      return pod != table_.get_pods().end() && pod->second.state != proto::PodReport::JOINING;
-    };
-    return uptime >= timeouts::kMaxCatchUpTime ||
-           (uptime >= timeouts::kMinCatchUpTime &&
-            std::ranges::all_of(peers_.get_view().get_statuses(), has_decided));
-  }
+  [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
 
  private:
   class Connection final : public net::MessageChannel<proto::ClientMessage> {
@@ -171,10 +162,11 @@ class Tracker::Impl {
       } else if (message.has_renew()) {
         // The input may have caused a vote, which must precede the lease.
         tracker_.apply_actions();
-        tracker_.watchers_.record_renewal(now, connection_id_,
-                                          !message.renew().is_withdrawn() && !address_error_);
+        tracker_.watchers_.record_renewal(now, connection_id_, message.renew(),
+                                          address_error_.has_value());
         proto::TrackerMessage reply;
         proto::TrackerMessage::Lease& lease = *reply.mutable_lease();
+        tracker_.watchers_.add_counts(now, connection_id_, lease);
         if (client_ == Client::kRouter) tracker_.add_backlogs(now, lease);
         if (const auto error = find_error()) *lease.mutable_error() = *error;
         send(reply);
@@ -217,6 +209,20 @@ class Tracker::Impl {
     return clock_.get_time(now);
   }
 
+  /// Whether the fleet would keep its majority without one of the other trackers.
+  [[nodiscard]] bool can_replace_peer(TimePoint now) const {
+    const auto is_decided = [&](const auto& entry) {
+      const auto pod = table_.get_pods().find(entry.first);
+      return entry.second.verdict != Verdict::kHealthy ||
+             (pod != table_.get_pods().end() && pod->second.state != proto::PodReport::JOINING);
+    };
+    const liveness::FleetView& view = peers_.get_view();
+    return runtime_.get_time() - start_time_ >= timeouts::kMinCatchUpTime &&
+           view.has_quorum(runtime_.get_time(), timeouts::kLeaseDuration) &&
+           std::ranges::all_of(view.get_statuses(), is_decided) &&
+           watchers_.count_live_watchers(now) >= peers_.get_watcher_count();
+  }
+
   void run_tick() {
     const TimePoint now = get_observed_time();
     const Duration pause_time = clock_.get_unobserved_time(runtime_.get_time());
@@ -227,6 +233,7 @@ class Tracker::Impl {
     if (pause_time > Duration::zero()) table_.record_short_pause(now, pause_time);
     apply_actions();
     prober_.start_due_hedges(now);
+    has_caught_up_ = has_caught_up_ || can_replace_peer(now);
     port_checks_.remove_if([&](const PendingPortCheck& entry) {
       return !table_.is_awaiting_reconnect(entry.process);
     });
@@ -263,6 +270,11 @@ class Tracker::Impl {
       if (Connection* connection = server_.find_connection(session_id)) {
         connection->send_instruction(instruction);
       }
+    }
+    for (const tracker::SessionId session_id : actions.pinged_sessions) {
+      proto::TrackerMessage message;
+      message.mutable_ping();
+      if (Connection* connection = server_.find_connection(session_id)) connection->send(message);
     }
     for (const tracker::TrackerActions::Probe& probe : actions.probes) {
       prober_.start_probe(get_observed_time(), probe, [this, probe](const auto& result) {
@@ -326,10 +338,11 @@ class Tracker::Impl {
   std::list<PendingPortCheck> port_checks_;
   net::Server<Connection> server_;
   tracker::WatcherTable watchers_;
-  /// Trackers watch each other only to log the majority's verdicts and to notice their own
-  /// isolation. No vote depends on another tracker's reports.
+  /// Trackers watch each other only to log the majority's verdicts, to notice their own
+  /// isolation and to know when they have caught up. No vote depends on another tracker's reports.
   liveness::ViewClient peers_;
   TimePoint next_sweep_time_;
+  bool has_caught_up_ = false;
   net::PeriodicTimer timer_;
 };
 

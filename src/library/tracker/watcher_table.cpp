@@ -13,9 +13,14 @@ constexpr std::size_t kMaxPingCount = 4;
 
 }  // namespace
 
+bool WatcherTable::Watcher::is_live(TimePoint now) const {
+  return now - last_renewal_time < timeouts::kConsumerListingTimeout;
+}
+
 void WatcherTable::add_watcher(net::ConnectionId connection_id, net::Channel& channel,
                                const proto::ClientMessage::Watch& watch) {
-  Watcher& watcher = watchers_[connection_id] = {&channel, watch.is_router(), watch.is_tracker()};
+  Watcher& watcher = watchers_[connection_id] = {&channel, watch.is_router(), watch.is_tracker(),
+                                                 watch.fingerprint()};
   if (watch.has_advertisement()) {
     watcher.advertisement.emplace(watch.advertisement()).set_fingerprint(watch.fingerprint());
   }
@@ -31,20 +36,67 @@ void WatcherTable::add_watcher(net::ConnectionId connection_id, net::Channel& ch
 
 void WatcherTable::remove_watcher(net::ConnectionId connection_id) {
   if (const auto entry = watchers_.extract(connection_id)) set_listed(entry.mapped(), false);
+  if (confirming_router_ids_.erase(connection_id) == 0) return;
+  for (auto& [other_id, other] : watchers_) other.confirmed_router_ids.erase(connection_id);
 }
 
 void WatcherTable::record_renewal(TimePoint now, net::ConnectionId connection_id,
-                                  bool is_advertised) {
+                                  const proto::ClientMessage::Renew& renew, bool is_refused) {
   Watcher& watcher = watchers_.at(connection_id);
   watcher.last_renewal_time = now;
-  set_listed(watcher, is_advertised);
+  set_listed(watcher, !renew.is_withdrawn() && !is_refused);
+  if (!watcher.is_router || !renew.confirms_consumers()) {
+    confirming_router_ids_.erase(connection_id);
+    return;
+  }
+  confirming_router_ids_.insert(connection_id);
+  for (const proto::Consumer& consumer : renew.confirmed_consumers()) {
+    record_confirmation(connection_id, consumer);
+  }
+}
+
+void WatcherTable::record_confirmation(net::ConnectionId router_id,
+                                       const proto::Consumer& consumer) {
+  for (auto& [connection_id, watcher] : watchers_) {
+    if (!watcher.advertisement || watcher.advertisement->name() != consumer.name() ||
+        watcher.advertisement->service_address() != consumer.service_address() ||
+        !watcher.confirmed_router_ids.insert(router_id).second) {
+      continue;
+    }
+    // The answer to the consumer's next renewal has the new counts.
+    proto::TrackerMessage message;
+    message.mutable_ping();
+    watcher.channel->send(message);
+  }
+}
+
+void WatcherTable::add_counts(TimePoint now, net::ConnectionId connection_id,
+                              proto::TrackerMessage::Lease& lease) const {
+  const Watcher& watcher = watchers_.at(connection_id);
+  if (watcher.is_tracker) lease.set_watcher_count(count_live_watchers(now));
+  if (!watcher.advertisement) return;
+  for (const net::ConnectionId router_id : confirming_router_ids_) {
+    const Watcher& router = watchers_.at(router_id);
+    const bool is_compatible =
+        router.fingerprint.empty() || router.fingerprint == watcher.fingerprint;
+    if (!is_compatible || !router.is_live(now)) continue;
+    if (watcher.confirmed_router_ids.contains(router_id)) {
+      lease.set_confirmed_router_count(lease.confirmed_router_count() + 1);
+    } else {
+      lease.set_pending_router_count(lease.pending_router_count() + 1);
+    }
+  }
+}
+
+std::size_t WatcherTable::count_live_watchers(TimePoint now) const {
+  return std::ranges::count_if(watchers_, [&](const auto& entry) {
+    return !entry.second.is_tracker && entry.second.is_live(now);
+  });
 }
 
 void WatcherTable::remove_silent_listings(TimePoint now) {
   for (auto& [connection_id, watcher] : watchers_) {
-    if (now - watcher.last_renewal_time >= timeouts::kConsumerListingTimeout) {
-      set_listed(watcher, false);
-    }
+    if (!watcher.is_live(now)) set_listed(watcher, false);
   }
 }
 

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <cstdlib>
 #include <stdexcept>
+#include <vector>
 
 #include "os/files.h"
 
@@ -22,7 +24,12 @@ std::string read_credential(const std::string& path, const char* variable_name) 
 }
 
 std::string read_secret(const Settings& settings) {
-  return read_credential(settings.secret_file, "KVHANDOFF_SECRET");
+  // A line must mean the same secret whether it is alone or not.
+  std::vector<std::string> lines;
+  boost::split(lines, read_credential(settings.secret_file, "KVHANDOFF_SECRET"),
+               [](char character) { return character == '\n'; });
+  for (std::string& line : lines) boost::trim(line);
+  return fmt::format("{}", fmt::join(lines, "\n"));
 }
 
 std::string read_api_key(const Settings& settings) {

@@ -7,6 +7,7 @@
 
 #include "gateway/gateway.h"
 #include "kvhandoff/tracker.h"
+#include "library/net/periodic_timer.h"
 #include "serving/gauges.h"
 #include "tools/cluster/credentials.h"
 #include "tools/cluster/resources.h"
@@ -85,7 +86,7 @@ class TrackerService final : public Service {
 };
 
 /// A rank or a decode worker.
-class WorkerService final : public Service {
+class WorkerService : public Service {
  public:
   explicit WorkerService(std::unique_ptr<serving::Role> role) : role_(std::move(role)) {}
 
@@ -99,6 +100,41 @@ class WorkerService final : public Service {
 
  private:
   std::unique_ptr<serving::Role> role_;
+};
+
+/// Rank 0 answers a pod's probes, so it also reports the health and readiness of the others.
+class FirstRankService final : public WorkerService {
+ public:
+  FirstRankService(Runtime& runtime, std::unique_ptr<serving::Role> role,
+                   const PodStatusTable& pod_status)
+      : WorkerService(std::move(role)), runtime_(runtime), pod_status_(pod_status) {}
+
+  [[nodiscard]] bool is_ready() const override {
+    return WorkerService::is_ready() && pod_status_.are_siblings_ready(runtime_.get_time());
+  }
+  [[nodiscard]] bool is_healthy() const override {
+    return WorkerService::is_healthy() && pod_status_.are_siblings_healthy(runtime_.get_time());
+  }
+
+ private:
+  Runtime& runtime_;
+  const PodStatusTable& pod_status_;
+};
+
+class SiblingRankService final : public WorkerService {
+ public:
+  SiblingRankService(Runtime& runtime, std::unique_ptr<serving::Role> role,
+                     PodStatusTable& pod_status, std::uint32_t rank)
+      : WorkerService(std::move(role)),
+        publish_timer_(runtime, PodStatusTable::kPublishInterval,
+                       [this, &runtime, &pod_status, rank] {
+                         pod_status.publish_status(runtime.get_time(), rank, *this);
+                       }) {
+    publish_timer_.start();
+  }
+
+ private:
+  net::PeriodicTimer publish_timer_;
 };
 
 class GatewayService final : public Service {
@@ -231,7 +267,7 @@ void run_gateway(NodeOptions options, Backend backend) {
   });
 }
 
-void run_prefill_rank(NodeOptions options, const RankOptions& rank) {
+void run_prefill_rank(NodeOptions options, const RankOptions& rank, PodStatusTable& pod_status) {
   lower_priority(options);
   Node node(std::move(options));
   const Settings& settings = node.get_options().settings;
@@ -242,10 +278,14 @@ void run_prefill_rank(NodeOptions options, const RankOptions& rank) {
                                        .data_address = {settings.listen_host, rank.data_port},
                                        .group_address = rank.group_address};
   BlockPool pool = create_pool(node.get_options(), PoolOwner::kRank);
-  node.run_service([&](Runtime& runtime) {
-    return std::make_unique<WorkerService>(model::create_prefill_rank(
-        runtime, node.start_devices(runtime, model::ComputePriority::kRank), pool, role));
+  node.run_service([&](Runtime& runtime) -> std::unique_ptr<Service> {
+    auto engine = model::create_prefill_rank(
+        runtime, node.start_devices(runtime, model::ComputePriority::kRank), pool, role);
+    if (rank.rank == 0)
+      return std::make_unique<FirstRankService>(runtime, std::move(engine), pod_status);
+    return std::make_unique<SiblingRankService>(runtime, std::move(engine), pod_status, rank.rank);
   });
+  pod_status.record_exit(rank.rank);
 }
 
 }  // namespace kvhandoff::cluster

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "tools/cluster/node.h"
+#include "tools/cluster/node_pod_status.h"
 
 namespace kvhandoff::cluster {
 
@@ -23,6 +24,6 @@ void run_tracker(NodeOptions options);
 void run_decode_worker(NodeOptions options);
 void run_gateway(NodeOptions options, Backend backend);
 
-void run_prefill_rank(NodeOptions options, const RankOptions& rank);
+void run_prefill_rank(NodeOptions options, const RankOptions& rank, PodStatusTable& pod_status);
 
 }  // namespace kvhandoff::cluster

@@ -29,7 +29,8 @@ std::string get_rank_name(const PodOptions& options, std::uint32_t rank) {
 }
 
 [[noreturn]] void run_rank_process(const PodOptions& options, std::uint32_t rank,
-                                   const std::optional<Address>& group_address) {
+                                   const std::optional<Address>& group_address,
+                                   PodStatusTable& pod_status) {
   const auto ports = std::span(options.ports).subspan(rank * kPortsPerRank, kPortsPerRank);
   NodeOptions node = options.node;
   node.name = get_rank_name(options, rank);
@@ -39,11 +40,13 @@ std::string get_rank_name(const PodOptions& options, std::uint32_t rank) {
   node.event_file =
       boost::replace_all_copy(node.event_file.string(), "{rank}", std::to_string(rank));
   try {
-    run_prefill_rank(node, {.domain = options.domain,
-                            .rank = rank,
-                            .data_port = ports[0],
-                            .agent_port = ports[1],
-                            .group_address = group_address});
+    run_prefill_rank(node,
+                     {.domain = options.domain,
+                      .rank = rank,
+                      .data_port = ports[0],
+                      .agent_port = ports[1],
+                      .group_address = group_address},
+                     pod_status);
   } catch (const std::exception& error) {
     telemetry::print_error_line(fmt::format("error: {}: {}", node.name, error.what()));
     ::_exit(EXIT_FAILURE);
@@ -68,7 +71,7 @@ class Supervisor {
       const int pid = os::check_system_call(::fork(), "cannot start a rank");
       if (pid == 0) {
         os::set_parent_death_signal(supervisor_pid);
-        run_rank_process(options_, rank, group_address);
+        run_rank_process(options_, rank, group_address, pod_status_);
       }
       ranks_by_pid_[pid] = rank;
       notify_launcher({.member_index = rank + 1, .pid = pid});
@@ -134,6 +137,7 @@ class Supervisor {
   }
 
   const PodOptions& options_;
+  PodStatusTable pod_status_{options_.node.settings.ranks_per_pod};
   sigset_t signals_ = os::get_stop_signals();
   std::map<int, std::uint32_t> ranks_by_pid_;
   std::optional<TimePoint> kill_time_;

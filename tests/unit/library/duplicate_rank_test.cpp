@@ -1,12 +1,10 @@
-// The README's known issues of registration. Each test fails once its issue is fixed.
-#include <gtest/gtest-spi.h>
-
+// A second process with the identity of a live rank.
 #include "unit/library/testbed.h"
 
 namespace kvhandoff::simulation {
 namespace {
 
-class KnownIssueOfRegistration : public Testbed {
+class DuplicateRank : public Testbed {
  protected:
   /// Starts a second process for the rank of `original`, at another address.
   Rank& start_duplicate(const Rank& original) {
@@ -20,21 +18,7 @@ class KnownIssueOfRegistration : public Testbed {
   }
 };
 
-// `has_caught_up` decides a tracker's /readyz.
-TEST_F(KnownIssueOfRegistration, TrackerWithAWrongSecretIsReady) {
-  tracker_options_.secret = "the secret of the other two trackers";
-  start_trackers();
-  world_.run_for(5s);
-  tracker_options_.secret = "a secret that no other tracker has";
-  restart_tracker(0);
-  world_.run_for(10s);
-  ASSERT_GT(events_.count_events("connection_rejected"), 0);
-  EXPECT_TRUE(trackers_[1]->tracker->has_caught_up());
-  const bool is_ready = trackers_[0]->tracker->has_caught_up();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_ready), "is_ready");
-}
-
-TEST_F(KnownIssueOfRegistration, DuplicateLogsNoErrorWithALongHeartbeatTimeout) {
+TEST_F(DuplicateRank, LogsAnErrorWithALongHeartbeatTimeout) {
   tracker_options_.heartbeat_timeout = 2500ms;
   start_trackers();
   const Rank& original = start_rank();
@@ -43,11 +27,10 @@ TEST_F(KnownIssueOfRegistration, DuplicateLogsNoErrorWithALongHeartbeatTimeout) 
   world_.run_for(15s);
   EXPECT_TRUE(original.source->is_registered());
   EXPECT_FALSE(duplicate.source->is_registered());
-  const auto error_count = events_.count_events("registration_error");
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(error_count, 0), "error_count");
+  EXPECT_EQ(events_.count_events("registration_error"), 1);
 }
 
-TEST_F(KnownIssueOfRegistration, DuplicateDisplacesALiveRankAfterAllTrackersRestart) {
+TEST_F(DuplicateRank, DisplacesNoLiveRankAfterAllTrackersRestart) {
   start_trackers();
   const Rank& original = start_rank();
   world_.run_for(2s);
@@ -62,9 +45,24 @@ TEST_F(KnownIssueOfRegistration, DuplicateDisplacesALiveRankAfterAllTrackersRest
   world_.run_for(300ms);
   original.process.resume();
   world_.run_for(10s);
-  const bool has_kept_rank = original.source->is_registered();
-  EXPECT_NE(duplicate.source->is_registered(), has_kept_rank);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_kept_rank), "has_kept_rank");
+  EXPECT_TRUE(original.source->is_registered());
+  EXPECT_FALSE(duplicate.source->is_registered());
+  EXPECT_EQ(trackers_[0]->tracker->get_pods().at(0).ranks.at(0).data_address,
+            original.source->get_address());
+}
+
+TEST_F(DuplicateRank, TakesARankThatWasLostTogetherWithAllTrackers) {
+  start_trackers();
+  const Rank& original = start_rank();
+  world_.run_for(2s);
+  Rank& duplicate = start_duplicate(original);
+  Consumer& consumer = start_consumer();
+  world_.run_for(2s);
+  for (std::size_t index = 0; index < trackers_.size(); ++index) restart_tracker(index);
+  original.process.kill();
+  world_.run_for(4s);
+  EXPECT_TRUE(duplicate.source->is_registered());
+  EXPECT_EQ(transfer_request(duplicate, consumer), std::nullopt);
 }
 
 }  // namespace

@@ -33,17 +33,48 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 10> kPredece
     {"release", "offer"},
 }};
 
-/// Whether a node in `role`, such as "decode/" or "pod/3", may have been stopped between an action
-/// within `interval` and writing its event.
+/// Whether `node`, which may be a pod, has no event within `interval`.
+bool is_silent(const Evidence& evidence, std::string_view node, Interval interval) {
+  const std::vector<EventRecord>& events = evidence.record.events;
+  return std::none_of(
+      std::ranges::upper_bound(events, interval.begin_ms, {}, &EventRecord::time_ms),
+      std::ranges::upper_bound(events, std::max(interval.begin_ms, interval.end_ms), {},
+                               &EventRecord::time_ms),
+      [&](const EventRecord& event) { return evidence.faults.is_inside(event.node, node); });
+}
+
+/// Whether a node in `role`, such as "decode/" or "pod/3/rank/0", may have been stopped between an
+/// action within `interval` and writing its event. A writer that is late by more than
+/// `kWriteDelayMs`, as on a paused CPU, has also written no later event.
 bool may_have_lost_event(const Evidence& evidence, std::string_view role, Interval interval) {
   const std::vector<TimedFault>& faults = evidence.faults.get_faults();
   return std::ranges::any_of(faults, [&](const TimedFault& fault) {
     const bool is_on_role = (role.ends_with('/') && fault.target.starts_with(role)) ||
                             evidence.faults.affects_node(fault, role);
-    const bool stops_node = kills_target(fault) || fault.action == "pause";
-    return is_on_role && stops_node &&
-           interval.widen(0, kWriteDelayMs).overlaps({fault.start_ms, fault.applied_ms});
+    if (!is_on_role || !(kills_target(fault) || fault.action == "pause")) return false;
+    const Interval injection{fault.start_ms, fault.applied_ms};
+    return interval.widen(0, kWriteDelayMs).overlaps(injection) ||
+           (interval.widen(0, kPromiseBoundMs).overlaps(injection) &&
+            is_silent(evidence, role.ends_with('/') ? fault.target : role,
+                      {interval.end_ms, fault.start_ms}));
   });
+}
+
+/// Whether the gateway or the rank that writes the predecessor of `event` may have lost it.
+bool may_have_lost_predecessor(const Evidence& evidence, const EventRecord& event,
+                               bool is_from_gateway) {
+  Interval interval{-kForever, get_possible_interval(event).end_ms};
+  if (!is_from_gateway) {
+    // The other ranks of a pod can be killed long after the fault of one.
+    return may_have_lost_event(
+        evidence,
+        event.rank ? fmt::format("{}/rank/{}", event.pod, *event.rank) : std::string(event.pod),
+        interval);
+  }
+  if (const RequestRecord* request = evidence.index.get_history(event.request_id).client) {
+    interval.begin_ms = request->sent_ms - kWriteDelayMs;
+  }
+  return may_have_lost_event(evidence, "gateway/", interval);
 }
 
 void check_requests(const Evidence& evidence, Findings& findings) {
@@ -116,9 +147,8 @@ void check_predecessors(const Evidence& evidence, Findings& findings) {
       if (predecessor == "dispatch" && has_dispatch(evidence, *event)) continue;
       // A process that wrote the later event has also written the earlier one, if it was its own.
       const bool is_from_rank = predecessor == "prefill_start" || name == "transfer_start";
-      const std::string_view role = predecessor == "dispatch" ? "gateway/" : event->pod;
       if ((is_from_rank || predecessor == "dispatch") &&
-          may_have_lost_event(evidence, role, {-kForever, get_possible_interval(*event).end_ms})) {
+          may_have_lost_predecessor(evidence, *event, !is_from_rank)) {
         continue;
       }
       findings.add_violation("missing_event", *event,

@@ -72,6 +72,22 @@ TEST_F(CompleteRecordTest, AcceptsEventThatKilledNodeCouldNotWrite) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+TEST_F(CompleteRecordTest, AcceptsEarlierEventOfKilledNodeOnlyIfItWroteNoLaterOne) {
+  remove_events("dispatch");
+  FaultRecord& kill = add_fault("kill", "gateway/0", 1600);
+  EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_event"));
+  remove_events("finish");
+  EXPECT_THAT(list_violations(), IsEmpty());
+  kill.start_ms = kill.applied_ms = 3003;
+  EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_event"));
+}
+
+TEST_F(CompleteRecordTest, RejectsMissingDispatchAfterAnEarlierKillOfAGateway) {
+  remove_events("dispatch");
+  add_fault("kill", "gateway/0", 100, 200);
+  EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_event"));
+}
+
 TEST_F(CompleteRecordTest, RejectsNodeWithoutEventFile) {
   record_.run.settings.decode_workers = 3;
   EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_node"));

@@ -17,6 +17,7 @@ from vllm.v1.request import Request
 from kvhandoff import _native
 from kvhandoff._native import CommandKind, FallbackReason
 from kvhandoff._node import set_options
+from kvhandoff.vllm._cache_usage import correct_cache_usage
 from kvhandoff.vllm._messages import (
     CancelLoad,
     LoadCommand,
@@ -178,6 +179,8 @@ class DecodeScheduler:
             reserved_page_counts=page_counts,
         )
         self._order.add_entry(decode)
+        if parameters.do_remote_prefill:
+            correct_cache_usage(request)
         if decode.dispatch:
             self._owners_by_dispatch.setdefault(decode.dispatch, decode)
         self._run_commands()

@@ -58,6 +58,7 @@ void ClientRequest::relay_stream() {
   const bool has_progress = filter_.get_event_count() > old_event_count;
   if (has_progress) entry_->output_silence = absent_time_ = {};
   if (has_progress && !filter_.has_unrepeated_text() && !context_.events.empty()) {
+    has_extended_output_ = !failures_.is_empty();
     clear_earlier_failures(/*has_new_output=*/true);
   }
   if (!has_sent_header_ && !context_.events.empty()) start_stream();
@@ -100,6 +101,13 @@ void ClientRequest::relay_error() {
     restart_request();
     return try_next_attempt();
   }
+  if (status == 413 && attempt_ && !attempt_->is_assigned()) return handle_size_rejection();
+  // If every live engine gives this answer, the request is the cause, and a retry would not help.
+  if (status == 500 && !has_sent_header_ && decode_->is_attached() &&
+      failures_.has_only_internal_errors() &&
+      (failures_.is_last_attempt() || (!may_be_admitted() && !can_move()))) {
+    return relay_confirmed_error("failed");
+  }
   if (status < 400 || status >= 500 || status == 408 || is_accepted_) {
     return handle_decode_loss(
         fmt::format("it answered with status {}: {:?}", status,
@@ -107,17 +115,43 @@ void ClientRequest::relay_error() {
         /*may_be_cause=*/status != 503);
   }
   // Other errors than these two can come from one instance's settings, so a second one is asked.
-  if (status != 400 && status != 422 && !unconfirmed_error_ && can_move()) {
-    unconfirmed_error_ = {decode_->get_instance().get_id(), decode_->get_start_time()};
-    placement_.excluded_decode_ids.push_back(unconfirmed_error_->first);
+  if (status != 400 && status != 422 && unconfirmed_errors_.empty() && can_move()) {
+    unconfirmed_errors_.emplace_back(decode_->get_instance().get_id(), decode_->get_start_time());
+    placement_.excluded_decode_ids.push_back(decode_->get_instance().get_id());
     restart_request();
     return try_next_attempt();
   }
-  // Unless the agent still answers, the error may be that of a new process at the same address.
+  relay_confirmed_error("rejected");
+}
+
+void ClientRequest::handle_size_rejection() {
+  undersized_ids_.insert(decode_->get_instance().get_id());
+  const std::vector<const Instance*> candidates = context_.decode_pool.find_instances(
+      [&](const Instance& instance) { return !undersized_ids_.contains(instance.get_id()); });
+  if (candidates.empty() && !is_accepted_) return relay_confirmed_error("rejected");
+  placement_.excluded_decode_ids.push_back(decode_->get_instance().get_id());
+  // The handoff goes on, so this costs no prefill.
+  if (const auto choice = placement_.select_decode(attempt_->get_prefill_instance())) {
+    return send_to_decode(*choice);
+  }
+  if (!is_accepted_ && std::ranges::any_of(candidates, [&](const Instance* instance) {
+        return instance->is_usable() &&
+               std::ranges::count(placement_.excluded_decode_ids, instance->get_id()) > 0;
+      })) {
+    return refuse_request({});
+  }
+  restart_request();
+  if (!is_accepted_) try_next_attempt();
+}
+
+// Unless the agent still answers, the error may be that of a dying engine, or of a new process at
+// the same address.
+void ClientRequest::relay_confirmed_error(std::string_view outcome) {
   if (!is_absent_) return decode_->send_poll();
+  http::Response& response = decode_->get_exchange().get_response();
   add_headers(response);
   responder_.send_response(response);
-  finish_request("rejected");
+  finish_request(outcome);
 }
 
 bool ClientRequest::handle_output_status(const OutputStatus& status) {
@@ -148,6 +182,10 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
   if (is_absent_ && try_rescue_arrival()) return;
 
   const Instance& instance = decode_->get_instance();
+  if (attempt_ && !attempt_->has_decode_arrival() && !decode_->get_exchange().is_complete() &&
+      instance.get_api_state() == ApiMonitor::State::kUnreachable) {
+    return handle_decode_loss(instance.describe_api_failure(), /*may_be_cause=*/false);
+  }
   // An engine takes in requests and sends output only between steps.
   const Duration api_timeout =
       timeouts::kApiStallTimeout + net::from_microseconds(instance.get_load().step_age_us());

@@ -13,8 +13,6 @@ using net::from_microseconds;
 
 /// How many decode instances may refuse a request before the gateway does.
 constexpr std::size_t kMaxRefusalCount = 4;
-/// How many may fail it in quick succession. This bounds what one request can crash.
-constexpr std::size_t kMaxFailureCount = 3;
 /// The default deadline leaves this many prefill times: for a handoff that fails at its end, for
 /// local prefill, and for the error of an estimate that precedes tokenization.
 constexpr int kDefaultPrefillTimes = 3;
@@ -73,7 +71,8 @@ ClientRequest::ClientRequest(Context& context, const http::Request& request, std
 }
 
 ClientRequest::~ClientRequest() {
-  if (state_ != State::kFinished) finish_request("cancelled");
+  if (state_ == State::kFinished) return;
+  finish_request(responder_.is_server_stopping() ? "failed" : "cancelled");
 }
 
 void ClientRequest::enter_state(State state) {
@@ -181,6 +180,10 @@ void ClientRequest::send_to_decode(const policy::Choice& choice) {
 void ClientRequest::handle_decode_report(const proto::Report* report) {
   is_absent_ = report != nullptr && report->has_absent();
   if (state_ == State::kRunning) {
+    // An error that waits for the answer to a poll.
+    if ((report == nullptr || is_absent_) && decode_->get_exchange().is_complete()) {
+      return handle_decode_response();
+    }
     // The engine has started a further sequence of the request after the earlier ones had ended.
     if (report == nullptr || !report->has_arrived()) return;
     proto::Assignment& assignment = decode_->add_assignment();
@@ -216,8 +219,8 @@ void ClientRequest::handle_decode_report(const proto::Report* report) {
 
 void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   const proto::Report::Arrived& arrived = report.arrived();
-  if (const auto error = std::exchange(unconfirmed_error_, std::nullopt)) {
-    context_.decode_pool.record_result(error->first, error->second, Outcome::kError);
+  for (const auto& [instance_id, start_time] : std::exchange(unconfirmed_errors_, {})) {
+    context_.decode_pool.record_result(instance_id, start_time, Outcome::kError);
   }
   placement_.reserving_decode_id.reset();
   // An instance that has refused it may have the prompt cached, so a retry can succeed there.
@@ -263,38 +266,73 @@ void ClientRequest::handle_decode_refusal(Duration retry_delay, bool reserves_ro
 
 void ClientRequest::handle_decode_loss(const std::string& detail, bool may_be_cause) {
   const Instance& instance = decode_->get_instance();
-  const std::string message =
+  failure_message_ =
       fmt::format("the decode instance {} failed: {}", instance.get_listing().domain.pod, detail);
   is_accepted_ |= attempt_ && attempt_->is_assigned();
   is_late_ = false;
   const TimePoint now = context_.runtime.get_time();
-  if (may_be_cause && !instance.is_silent() && !instance.get_load().is_draining()) {
-    ++failure_count_;
+  const FailureHistory::Failure failure = describe_failure();
+  // An engine that has exited is silent too.
+  const bool is_paused = instance.is_silent() && !instance.is_refused();
+  if (may_be_cause && !is_paused && !instance.get_load().is_draining()) {
+    failures_.add_failure(failure);
     if (state_ == State::kRunning) {
       max_failed_run_time_ = std::max(max_failed_run_time_, now - first_token_time_);
     }
-    // One fault can end many connections, and the last attempt must not go to another of them.
-    if (failure_count_ + 1 == kMaxFailureCount && !decode_->get_exchange().is_complete()) {
-      retry_time_ = now + defaults::kSilenceTimeout;
-    }
+    // Besides, one fault can end many connections, and the last attempt must avoid them all.
+    if (failures_.awaits_outages()) retry_time_ = now + defaults::kSilenceTimeout;
   }
-  decode_->record_result(Outcome::kError);
+  if (failure.kind == FailureHistory::Kind::kInternalError && !is_accepted_) {
+    unconfirmed_errors_.emplace_back(instance.get_id(), decode_->get_start_time());
+  } else {
+    decode_->record_result(Outcome::kError);
+  }
   placement_.excluded_decode_ids.push_back(instance.get_id());
   placement_.avoid_deployment(instance);
-  if (!filter_.can_continue() || failure_count_ >= kMaxFailureCount) {
-    return send_error({503, "generation_failed", "", message}, "failed");
+  if (!filter_.can_continue() || failures_.is_exhausted()) {
+    return send_error({503, "generation_failed", "", failure_message_}, "failed");
   }
   restart_request();
   try_next_attempt();
 }
 
+FailureHistory::Failure ClientRequest::describe_failure() const {
+  using Kind = FailureHistory::Kind;
+  using Phase = FailureHistory::Phase;
+  FailureHistory::Failure failure{decode_->get_instance().get_id(), decode_->get_outage_count(),
+                                  decode_->get_pool_outage_count()};
+  http::Exchange& exchange = decode_->get_exchange();
+  if (exchange.is_complete()) {
+    if (exchange.get_response().status == 500) failure.kind = Kind::kInternalError;
+  } else if (!exchange.get_error().empty() || !decode_->is_attached()) {
+    failure.kind = Kind::kConnectionLoss;
+  }
+  if (attempt_) {
+    if (attempt_->is_assigned() && !attempt_->awaits_prefill()) failure.phase = Phase::kPrefill;
+  } else if (!body_.is_streaming()) {
+    failure.phase = Phase::kResponse;
+    failure.progress = (context_.runtime.get_time() - first_token_time_).count();
+  } else if (!has_extended_output_) {
+    failure.phase = Phase::kStream;
+    failure.progress = static_cast<std::int64_t>(filter_.get_event_count());
+  }
+  return failure;
+}
+
+bool ClientRequest::has_caused_crashes() const {
+  return failures_.has_repeated_crash() &&
+         std::ranges::none_of(context_.requests, [&](const RequestEntry& entry) {
+           return &entry.request != this && failures_.shares_blame_with(entry.request.failures_);
+         });
+}
+
 void ClientRequest::clear_earlier_failures(bool has_new_output) {
-  if ((failure_count_ == 0 && !has_moved_for_stall_) || state_ != State::kRunning) return;
+  if ((failures_.is_empty() && !has_moved_for_stall_) || state_ != State::kRunning) return;
   const Duration run_time = context_.runtime.get_time() - first_token_time_;
   if (run_time <
       timeouts::kMinStableOutputTime + (has_new_output ? Duration{} : max_failed_run_time_))
     return;
-  failure_count_ = 0;
+  failures_.clear_failures();
   has_moved_for_stall_ = false;
 }
 
@@ -314,7 +352,7 @@ void ClientRequest::restart_request() {
     const std::size_t hit_count = attempt_->get_cached_token_count();
     max_cached_tokens_ = std::min(hit_count, max_cached_tokens_.value_or(hit_count));
   }
-  used_transfer_ = false;
+  used_transfer_ = has_extended_output_ = false;
   end_attempt();
   enter_state(State::kRetrying);
   if (const std::optional<ResumePoint> point = filter_.start_next_attempt()) {
@@ -327,7 +365,17 @@ void ClientRequest::restart_request() {
 }
 
 void ClientRequest::try_next_attempt() {
-  if (context_.runtime.get_time() < retry_time_) return;
+  if (retry_time_ && context_.runtime.get_time() < *retry_time_) return;
+  const bool is_judged = std::exchange(retry_time_, std::nullopt).has_value();
+  if (is_judged && has_caused_crashes()) {
+    return send_error(
+        {503, "generation_failed", "",
+         failure_message_ + "; two instances crashed at the same point of the request"},
+        "failed");
+  }
+  if (failures_.is_exhausted()) {
+    return send_error({503, "generation_failed", "", failure_message_}, "failed");
+  }
   if (const std::optional<Route> route = select_route()) return start_attempt(*route);
   if (!is_accepted_) return refuse_without_route();
   // New requests would take each stream slot that becomes free, unless an instance reserves one.
@@ -347,9 +395,16 @@ void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
   set_overdue(is_overdue, attempt_ && now < overdue_prefill_expiry_);
   const bool has_deadline = state_ != State::kRunning || (timeout_ && !has_sent_header_);
   if (has_deadline && now + timeouts::kDeliveryMargin >= deadline_) {
-    if (!is_accepted_ && !(attempt_ && attempt_->is_assigned())) return refuse_request({});
-    return send_error({503, "generation_failed", "", "no output arrived by the deadline"},
-                      "failed");
+    if (!may_be_admitted()) return refuse_request({});
+    // A stream that has somewhere to move is late rather than cut.
+    const bool is_moving =
+        has_sent_header_ && timeout_ &&
+        (decode_ ? decode_->get_instance().is_usable() : select_route().has_value());
+    if (!is_moving) {
+      return send_error({503, "generation_failed", "", "no output arrived by the deadline"},
+                        "failed");
+    }
+    extend_deadline();
   }
   const bool is_poll_due = is_due(tick_index, timeouts::kPollInterval);
   if (state_ == State::kHeld) {
@@ -364,7 +419,7 @@ void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
 
 void ClientRequest::refuse_without_route() {
   if (placement_.select_decode(nullptr, /*accepts_full=*/true)) return refuse_request({});
-  send_error({503, "no_decode_worker", "", "no decode instance is available"}, "refused");
+  send_error(context_.decode_pool.create_unavailable_error(), "refused");
 }
 
 bool ClientRequest::reject_if_timeout_too_short(Duration min_response_time) {

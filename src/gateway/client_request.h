@@ -2,6 +2,7 @@
 
 #include "gateway/attempt.h"
 #include "gateway/body_reservation.h"
+#include "gateway/failure_history.h"
 #include "gateway/openai/output_filter.h"
 
 namespace kvhandoff::gateway {
@@ -49,6 +50,9 @@ class ClientRequest final : public http::PendingResponse {
   /// Keeps `Context::overdue_count` and `Context::overdue_prefill_count`.
   void set_overdue(bool is_overdue, bool has_overdue_prefill = false);
   [[nodiscard]] Duration get_max_hold_time() const { return (deadline_ - arrival_time_) / 2; }
+  [[nodiscard]] bool may_be_admitted() const {
+    return is_accepted_ || (attempt_ && attempt_->is_assigned());
+  }
   void check_admission(std::optional<Route> route);
   [[nodiscard]] std::optional<Route> select_route();
   void start_attempt(const Route& route);
@@ -60,7 +64,10 @@ class ClientRequest final : public http::PendingResponse {
   /// Starts another attempt if that can give the client the rest of its response.
   /// `may_be_cause` is false if the request cannot have made the instance fail.
   void handle_decode_loss(const std::string& detail, bool may_be_cause = true);
-  /// Clears `failure_count_` if the running attempt shows that the request was not the cause.
+  [[nodiscard]] FailureHistory::Failure describe_failure() const;
+  /// Whether this request is the only one that explains two crashes.
+  [[nodiscard]] bool has_caused_crashes() const;
+  /// Clears `failures_` if the running attempt shows that the request was not the cause.
   void clear_earlier_failures(bool has_new_output);
   void restart_request();
   /// Replaces the client's timeout with the default one, from now on.
@@ -81,6 +88,10 @@ class ClientRequest final : public http::PendingResponse {
   void relay_stream();
   void relay_response();
   void relay_error();
+  /// Handles status 413, which another instance with a larger pool may not give.
+  void handle_size_rejection();
+  /// Passes the engine's error on, once its agent has answered a poll.
+  void relay_confirmed_error(std::string_view outcome);
   /// Returns whether the attempt goes on.
   bool handle_output_status(const OutputStatus& status);
   void check_decode_instance(TimePoint now, std::uint64_t tick_index);
@@ -139,16 +150,23 @@ class ClientRequest final : public http::PendingResponse {
   bool is_late_ = false;
   /// In this attempt.
   std::size_t refusal_count_ = 0;
-  /// The failures that the request may have caused. It is cleared once an attempt gets further.
-  std::size_t failure_count_ = 0;
-  /// It is cleared together with `failure_count_`.
+  /// It is cleared once an attempt gets further.
+  FailureHistory failures_{context_.decode_pool};
+  /// Describes the latest loss of a decode instance.
+  std::string failure_message_;
+  /// Whether this attempt has added to the output of an earlier one.
+  bool has_extended_output_ = false;
+  /// It is cleared together with `failures_`.
   bool has_moved_for_stall_ = false;
   /// The longest time from a first token to such a failure.
   Duration max_failed_run_time_{};
-  /// No attempt starts before it.
-  TimePoint retry_time_;
-  /// An instance that answered with a client error which another one may not give, such as 404.
-  std::optional<std::pair<policy::InstanceId, TimePoint>> unconfirmed_error_;
+  /// `failures_` is judged at this time, and no attempt starts before it.
+  std::optional<TimePoint> retry_time_;
+  /// Instances that answered with an error which another one may not give, such as 404 or 500. It
+  /// counts against them once an instance has found the request valid.
+  std::vector<std::pair<policy::InstanceId, TimePoint>> unconfirmed_errors_;
+  /// The instances that answered with status 413.
+  std::set<policy::InstanceId> undersized_ids_;
   bool has_sent_header_ = false;
 };
 

@@ -1,12 +1,14 @@
 #include "gateway/dispatch.h"
 
 #include "agent/protocol.h"
+#include "agent/timeouts.h"
 
 namespace kvhandoff::gateway {
 
 Dispatch::Dispatch(Runtime& runtime, InstancePool& pool, const policy::Demand& demand,
                    const policy::Choice& choice, Instance::ReportHandler on_report)
-    : pool_(pool),
+    : runtime_(runtime),
+      pool_(pool),
       instance_(pool.get_instance(choice.instance_id)),
       start_time_(runtime.get_time()),
       connection_id_(instance_.get_hello().connection_id()),
@@ -16,11 +18,16 @@ Dispatch::Dispatch(Runtime& runtime, InstancePool& pool, const policy::Demand& d
               pool_.get_selector().confirm_booking(booking_id_);
               pool_.update_load(instance_);
             }
+            if (report != nullptr && report->has_absent() &&
+                runtime_.get_time() - start_time_ >= timeouts::kMaxIntakeTime) {
+              instance_.request_api_probe();
+            }
             on_report(report);
           })),
       booking_id_(pool.add_booking(demand, choice)) {}
 
 Dispatch::~Dispatch() {
+  if (exchange_ && !exchange_->get_error().empty()) instance_.request_api_probe();
   if (booking_id_ != 0) instance_.get_output().add_cancelled_ids(id_);
   end_prefill();
   instance_.close_dispatch(id_);

@@ -31,13 +31,19 @@ class Dispatch {
   [[nodiscard]] Instance& get_instance() const { return instance_; }
   [[nodiscard]] http::Exchange& get_exchange() const { return *exchange_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  /// Those of the instance and of its pool at the start time.
+  [[nodiscard]] std::uint64_t get_outage_count() const { return outage_count_; }
+  [[nodiscard]] std::uint64_t get_pool_outage_count() const { return pool_outage_count_; }
   /// Whether the connection that the dispatch names is still open.
   [[nodiscard]] bool is_attached() const;
 
  private:
+  Runtime& runtime_;
   InstancePool& pool_;
   Instance& instance_;
   const TimePoint start_time_;
+  const std::uint64_t outage_count_ = instance_.get_outage_count();
+  const std::uint64_t pool_outage_count_ = pool_.get_outage_count();
   const std::uint64_t connection_id_;
   const std::uint64_t id_;
   /// 0 after `end_prefill`.

@@ -5,6 +5,8 @@
 
 #include "gateway/body_reservation.h"
 #include "gateway/openai/engine_request.h"
+#include "gateway/openai/python_json.h"
+#include "gateway/query.h"
 #include "http/request_fields.h"
 
 namespace kvhandoff::gateway {
@@ -34,51 +36,62 @@ void reject_transfer_parameters(const json::object& fields) {
 class ForwardedRequest final : public http::PendingResponse {
  public:
   ForwardedRequest(Context& context, const Instance& instance, http::Request request,
-                   http::Responder& responder, bool may_run_long)
+                   http::Responder& responder, const std::optional<std::string>& query_model)
       : body_reservation_(context, request),
         responder_(responder),
         pool_(instance.get_hello().is_prefill() ? context.prefill_pool : context.decode_pool),
         instance_id_(instance.get_id()),
-        may_run_long_(may_run_long),
         timeout_(context.options.default_timeout),
-        exchange_(instance.start_exchange(std::move(request), [this] { relay_input(); })),
         timer_(context.runtime.create_timer()) {
+    const Task on_progress = [this] { relay_input(); };
+    if (query_model) {
+      query_.emplace(context, instance, std::move(request), *query_model, on_progress);
+    } else {
+      exchange_ = instance.start_exchange(std::move(request), on_progress);
+    }
     start_timer();
   }
 
  private:
+  [[nodiscard]] http::Exchange& get_exchange() const {
+    return query_ ? query_->get_exchange() : *exchange_;
+  }
+
   void start_timer() {
     timer_->start(timeout_, [this] {
       const auto is_own_instance = [this](const Instance& instance) {
         return instance.get_id() == instance_id_ && instance.is_usable() &&
                !instance.get_load().is_stalled();
       };
-      if (may_run_long_ && !pool_.find_instances(is_own_instance).empty()) return start_timer();
+      if (!query_ && !pool_.find_instances(is_own_instance).empty()) return start_timer();
       end_response();
     });
   }
 
   void relay_input() {
-    http::Response& response = exchange_->get_response();
+    http::Exchange& exchange = get_exchange();
+    http::Response& response = exchange.get_response();
     if (response.content_type.starts_with("text/event-stream")) {
       std::exchange(is_streaming_, true) ? responder_.write_chunk(response.body)
                                          : responder_.start_stream(response);
       response.body.clear();
     }
-    exchange_->is_complete() || !exchange_->get_error().empty() ? end_response() : start_timer();
+    exchange.is_complete() || !exchange.get_error().empty() ? end_response() : start_timer();
   }
 
   void end_response() {
-    const bool is_complete = exchange_->is_complete();
+    const bool is_complete = get_exchange().is_complete();
     if (is_streaming_ && is_complete) {
       responder_.end_stream("");
     } else if (is_streaming_) {
       // The empty line ends an event that was cut. Clients of some routes skip the error event.
       responder_.break_stream("\n\n" + http::format_error_event(create_no_answer_error()));
     } else {
-      responder_.send_response(is_complete ? exchange_->get_response() : create_no_answer_error());
+      responder_.send_response(is_complete ? get_exchange().get_response()
+                                           : create_no_answer_error());
     }
     exchange_.reset();
+    query_.reset();
     timer_->cancel();
   }
 
@@ -86,8 +99,9 @@ class ForwardedRequest final : public http::PendingResponse {
   http::Responder& responder_;
   const InstancePool& pool_;
   const policy::InstanceId instance_id_;
-  const bool may_run_long_;
   const Duration timeout_;
+  /// Until the end, exactly one of them is set.
+  std::optional<Query> query_;
   std::unique_ptr<http::Exchange> exchange_;
   std::unique_ptr<Timer> timer_;
   bool is_streaming_ = false;
@@ -103,15 +117,16 @@ class ModelListRequest final : public http::PendingResponse {
       return &instance == &first || (instance.is_usable() && !instance.get_adapters().empty());
     };
     for (const Instance* instance : context.decode_pool.find_instances(is_needed)) {
-      exchanges_[instance->get_id()] = instance->start_exchange(
-          request, std::bind_front(&ModelListRequest::merge_response, this, instance->get_id()));
+      queries_.try_emplace(
+          instance->get_id(), context, *instance, request, "",
+          std::bind_front(&ModelListRequest::merge_response, this, instance->get_id()));
     }
     timer_->start(context.options.default_timeout, [this] { send_response(); });
   }
 
  private:
   void merge_response(policy::InstanceId instance_id) {
-    http::Exchange& exchange = *exchanges_.at(instance_id);
+    http::Exchange& exchange = queries_.at(instance_id).get_exchange();
     if (!exchange.is_complete() && exchange.get_error().empty()) return;
     json::error_code error;
     const json::value document = json::parse(exchange.get_response().body, error);
@@ -124,20 +139,20 @@ class ModelListRequest final : public http::PendingResponse {
     } else if (exchange.is_complete()) {
       error_ = exchange.get_response();
     }
-    exchanges_.erase(instance_id);
-    if (exchanges_.empty()) send_response();
+    queries_.erase(instance_id);
+    if (queries_.empty()) send_response();
   }
 
   void send_response() {
     const json::object list{{"object", "list"}, {"data", models_}};
     responder_.send_response(models_.empty() ? error_
                                              : http::Response{.body = json::serialize(list)});
-    exchanges_.clear();
+    queries_.clear();
     timer_->cancel();
   }
 
   http::Responder& responder_;
-  std::map<policy::InstanceId, std::unique_ptr<http::Exchange>> exchanges_;
+  std::map<policy::InstanceId, Query> queries_;
   std::unique_ptr<Timer> timer_;
   json::array models_;
   std::set<std::string> model_names_;
@@ -148,7 +163,7 @@ class ModelListRequest final : public http::PendingResponse {
 
 std::string validate_forwarded_body(const http::Request& request) {
   if (request.method != "POST" || is_form(request)) return {};
-  const json::object fields = http::parse_json_object(request.body);
+  const json::object fields = parse_python_json(request.body).fields;
   reject_transfer_parameters(fields);
   return std::string(http::find_string_field(&fields, "model"));
 }
@@ -162,12 +177,11 @@ http::Request create_forwarded_request(const http::Request& request) {
   return {"POST", request.path, std::move(headers), request.body};
 }
 
-std::unique_ptr<http::PendingResponse> forward_request(Context& context, const Instance& instance,
-                                                       http::Request request,
-                                                       http::Responder& responder,
-                                                       bool may_run_long) {
+std::unique_ptr<http::PendingResponse> forward_request(
+    Context& context, const Instance& instance, http::Request request, http::Responder& responder,
+    const std::optional<std::string>& query_model) {
   return std::make_unique<ForwardedRequest>(context, instance, std::move(request), responder,
-                                            may_run_long);
+                                            query_model);
 }
 
 std::unique_ptr<http::PendingResponse> list_models(Context& context, const Instance& first,

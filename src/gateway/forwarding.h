@@ -36,15 +36,14 @@ inline constexpr std::array kExecutionPaths = {"/v1/chat/completions/batch",
 [[nodiscard]] http::Request create_forwarded_request(const http::Request& request);
 
 /// Relays the response of `instance`, which may be a stream. It fails after
-/// `GatewayOptions::default_timeout` without input, unless `may_run_long` and the instance is
-/// usable.
-[[nodiscard]] std::unique_ptr<http::PendingResponse> forward_request(Context& context,
-                                                                     const Instance& instance,
-                                                                     http::Request request,
-                                                                     http::Responder& responder,
-                                                                     bool may_run_long);
+/// `GatewayOptions::default_timeout` without input, unless the instance is usable and may be
+/// running the model. With `query_model`, the request is a `Query` for that model.
+[[nodiscard]] std::unique_ptr<http::PendingResponse> forward_request(
+    Context& context, const Instance& instance, http::Request request, http::Responder& responder,
+    const std::optional<std::string>& query_model);
 
 /// Answers with the union of the models of `first` and of the decode instances that have adapters.
+/// If `first` is lost, another instance replaces it.
 [[nodiscard]] std::unique_ptr<http::PendingResponse> list_models(Context& context,
                                                                  const Instance& first,
                                                                  const http::Request& request,

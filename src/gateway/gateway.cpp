@@ -123,14 +123,13 @@ class FleetGateway final : public Gateway {
     const std::string model = validate_forwarded_body(request);
     const auto choice =
         Placement(context_, model, prefixes, 0).select_decode(nullptr, /*accepts_full=*/true);
-    if (!choice) {
-      throw http::RequestError(503, "no_decode_worker", "", "no decode instance is available");
-    }
+    if (!choice) throw context_.decode_pool.create_unavailable_error();
     const Instance& instance = context_.decode_pool.get_instance(choice->instance_id);
     http::Request forwarded = create_forwarded_request(request);
     return request.path == "/v1/models"
                ? list_models(context_, instance, forwarded, responder)
-               : forward_request(context_, instance, std::move(forwarded), responder, runs_model);
+               : forward_request(context_, instance, std::move(forwarded), responder,
+                                 runs_model ? std::nullopt : std::optional(model));
   }
 
   void handle_tick() {

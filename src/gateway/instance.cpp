@@ -1,5 +1,7 @@
 #include "gateway/instance.h"
 
+#include <fmt/format.h>
+
 #include "agent/protocol.h"
 #include "agent/timeouts.h"
 #include "gateway/instance_pool.h"
@@ -9,6 +11,16 @@
 namespace kvhandoff::gateway {
 
 using policy::Availability;
+using ApiState = ApiMonitor::State;
+
+namespace {
+
+/// After a reset, the control connection is open again within this time.
+constexpr Duration kMaxResetTime = timeouts::kReconnectInterval + timeouts::kPollInterval;
+static_assert(kMaxResetTime + timeouts::kGatewayTickInterval < defaults::kSilenceTimeout,
+              "a request that waits for the silence timeout sees the outage");
+
+}  // namespace
 
 Instance::Instance(InstancePool& pool, policy::InstanceId id, const std::string& address)
     : PersistentClient(pool.runtime_, {Address::parse(address), pool.options_.secret,
@@ -20,6 +32,13 @@ Instance::Instance(InstancePool& pool, policy::InstanceId id, const std::string&
 
 bool Instance::is_silent() const {
   return get_silence() >= pool_.poll_timeout_;
+}
+
+std::string Instance::describe_api_failure() const {
+  if (get_api_state() == ApiState::kResponsive) return {};
+  return fmt::format("its API is {}: {}",
+                     get_api_state() == ApiState::kUnreachable ? "unreachable" : "unresponsive",
+                     api_monitor_.get_failure());
 }
 
 Duration Instance::estimate_base_time(std::size_t token_count) const {
@@ -120,19 +139,23 @@ void Instance::handle_hello(const proto::AgentMessage::Hello& hello) {
   hello_ = hello;
   pool_.summary_.reset();
   has_hello_ = true;
-  // A multiplexed server starts together with its agent.
-  if (!hello.is_multiplexed() || is_api_closed_) probe_api();
+  api_monitor_.start_probing(*api_);
 }
 
-void Instance::probe_api() {
-  api_probe_ = api_->start_exchange({.method = "GET", .path = "/health"}, [this] {
-    is_api_closed_ = std::exchange(api_probe_, nullptr)->is_refused();
-    if (assess_availability() != availability_) pool_.update_selector(*this);
-  });
+void Instance::handle_api_change() {
+  if (get_api_state() != ApiState::kResponsive) {
+    pool_.options_.on_event(
+        {.name = "connect_failed",
+         .time = pool_.runtime_.get_time(),
+         .detail = fmt::format("{}: {}", listing_.domain.pod, describe_api_failure()),
+         .peer = hello_.api_address()});
+  }
+  if (assess_availability() != availability_) pool_.update_selector(*this);
 }
 
 void Instance::handle_disconnect(const std::string& /*description*/) {
   has_hello_ = false;
+  api_monitor_.stop_probing();
   output_.reset();
   if (!silence_) silence_.emplace();
   pool_.update_selector(*this);
@@ -153,7 +176,8 @@ void Instance::notify_dispatch(std::uint64_t dispatch_id, const proto::Report* r
 }
 
 void Instance::check_connection() {
-  if (has_hello_ && is_api_closed_ && !api_probe_) probe_api();
+  if (get_silence() < timeouts::kPollInterval) api_monitor_.handle_tick();
+  count_outages();
   time_since_poll_ += timeouts::kGatewayTickInterval;
   if (!silence_) {
     const Duration interval =
@@ -171,21 +195,33 @@ void Instance::check_connection() {
   if (assess_availability() != availability_) pool_.update_selector(*this);
 }
 
+void Instance::count_outages() {
+  const bool is_gone = is_refused() || get_api_state() == ApiState::kUnreachable ||
+                       (!has_hello_ && get_silence() >= kMaxResetTime);
+  if (!is_gone) {
+    is_in_outage_ &= !has_hello_;
+  } else if (!std::exchange(is_in_outage_, true)) {
+    ++outage_count_;
+    ++pool_.outage_count_;
+  }
+}
+
 bool Instance::has_failed() const {
   return !has_hello_ || is_silent() || load_.is_stalled() || listing_.is_lost;
 }
 
 Availability Instance::assess_availability() const {
-  if (!has_hello_ || is_api_closed_ || is_silent()) return Availability::kUnavailable;
+  if (!has_hello_ || get_api_state() == ApiState::kUnreachable || is_silent()) {
+    return Availability::kUnavailable;
+  }
+  const bool is_impaired =
+      load_.is_draining() || has_group_failed_ || get_api_state() == ApiState::kUnresponsive;
   // A decode instance is judged by this connection alone, so no fault of the trackers removes it.
   if (!hello_.is_prefill()) {
-    return load_.is_stalled() || load_.is_draining() || has_group_failed_
-               ? Availability::kLastResort
-               : Availability::kAvailable;
+    return load_.is_stalled() || is_impaired ? Availability::kLastResort : Availability::kAvailable;
   }
-  return listing_.is_healthy && !load_.is_draining() && !has_group_failed_
-             ? Availability::kAvailable
-             : Availability::kUnavailable;
+  return listing_.is_healthy && !is_impaired ? Availability::kAvailable
+                                             : Availability::kUnavailable;
 }
 
 }  // namespace kvhandoff::gateway

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "http/client.h"
+#include "gateway/api_monitor.h"
 #include "kvhandoff/agent.pb.h"
 #include "kvhandoff/policy/instance_selector.h"
 #include "library/net/persistent_client.h"
@@ -54,6 +54,13 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   /// ticks, so a pause of this gateway does not count.
   [[nodiscard]] Duration get_silence() const { return silence_.value_or(Duration{}); }
   [[nodiscard]] bool is_silent() const;
+  [[nodiscard]] ApiMonitor::State get_api_state() const { return api_monitor_.get_state(); }
+  /// Empty while the API is responsive.
+  [[nodiscard]] std::string describe_api_failure() const;
+  /// Call it if a request has failed, or is slow to arrive.
+  void request_api_probe() { api_monitor_.request_probe(); }
+  /// How often the instance has been gone. A reset of its connections is no outage.
+  [[nodiscard]] std::uint64_t get_outage_count() const { return outage_count_; }
   /// The prefill time of an uncached prompt when nothing disturbs the device.
   [[nodiscard]] Duration estimate_base_time(std::size_t token_count) const;
   /// Whether another router has addressed `request` to this instance.
@@ -77,7 +84,8 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   void handle_disconnect(const std::string& description) override;
   void handle_hello(const proto::AgentMessage::Hello& hello);
   void notify_dispatch(std::uint64_t dispatch_id, const proto::Report* report);
-  void probe_api();
+  void handle_api_change();
+  void count_outages();
   void check_connection();
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] policy::Availability assess_availability() const;
@@ -95,9 +103,10 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   std::set<std::string> adapters_;
   policy::Availability availability_ = policy::Availability::kUnavailable;
   std::unique_ptr<http::Client> api_;
-  std::unique_ptr<http::Exchange> api_probe_;
-  /// Whether the last probe was refused. An engine starts its agent before its API server listens.
-  bool is_api_closed_ = false;
+  ApiMonitor api_monitor_{[this] { handle_api_change(); }};
+  std::uint64_t outage_count_ = 0;
+  /// A new instance is in an outage that does not count.
+  bool is_in_outage_ = true;
   std::map<std::uint64_t, ReportHandler> dispatches_;
   std::uint64_t last_dispatch_id_;
   std::optional<proto::GatewayMessage> output_;

@@ -185,15 +185,27 @@ void InstancePool::update_selector(Instance& instance) {
   summary_.reset();
   if (role_ == InstanceRole::kDecode && previous == policy::Availability::kAvailable &&
       instance.availability_ != previous && !instance.load_.is_draining()) {
+    std::string detail = instance.describe_api_failure();
+    if (detail.empty()) detail = "an instance of its step group has failed";
     options_.on_event({.name = "worker_lost",
                        .time = runtime_.get_time(),
-                       .detail = !instance.has_hello_   ? "its connection closed"
-                                 : instance.is_silent() ? "it answers no poll"
-                                 : instance.has_failed()
-                                     ? "its engine makes no progress"
-                                     : "an instance of its step group has failed",
+                       .detail = !instance.has_hello_    ? "its connection closed"
+                                 : instance.is_silent()  ? "it answers no poll"
+                                 : instance.has_failed() ? "its engine makes no progress"
+                                                         : detail.c_str(),
                        .peer = instance.listing_.domain.pod});
   }
+}
+
+http::RequestError InstancePool::create_unavailable_error() const {
+  std::string message = "no decode instance is available";
+  for (const auto& [key, instance] : instances_) {
+    if (!instance->has_hello_ || instance->get_api_state() == ApiMonitor::State::kResponsive)
+      continue;
+    message += "; " + instance->listing_.domain.pod + ": " + instance->describe_api_failure();
+    break;
+  }
+  return {503, "no_decode_worker", "", message};
 }
 
 void InstancePool::update_load(const Instance& instance) {

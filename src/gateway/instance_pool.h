@@ -33,6 +33,15 @@ class InstancePool {
   [[nodiscard]] Instance& get_instance(policy::InstanceId instance_id) const {
     return *instances_by_id_.at(instance_id);
   }
+  /// Returns null if the pool has forgotten it.
+  [[nodiscard]] Instance* find_instance(policy::InstanceId instance_id) const {
+    const auto entry = instances_by_id_.find(instance_id);
+    return entry == instances_by_id_.end() ? nullptr : entry->second;
+  }
+  /// The sum of `Instance::get_outage_count`, forgotten instances included.
+  [[nodiscard]] std::uint64_t get_outage_count() const { return outage_count_; }
+  /// Returns the error for a request that no instance can take. It names a failed API, if any.
+  [[nodiscard]] http::RequestError create_unavailable_error() const;
   [[nodiscard]] std::vector<const Instance*> find_instances(
       const std::function<bool(const Instance&)>& matches) const;
   /// Includes unusable instances, so that an outage does not make a model unknown.
@@ -93,6 +102,7 @@ class InstancePool {
   std::map<std::pair<std::string, std::string>, std::unique_ptr<Instance>> instances_;
   std::unordered_map<policy::InstanceId, Instance*> instances_by_id_;
   policy::InstanceId last_instance_id_ = 0;
+  std::uint64_t outage_count_ = 0;
   /// Empty after a change.
   mutable std::optional<Summary> summary_;
 };

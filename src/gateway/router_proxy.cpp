@@ -7,6 +7,7 @@
 #include "gateway/attempt.h"
 #include "gateway/body_reservation.h"
 #include "gateway/forwarding.h"
+#include "gateway/openai/python_json.h"
 #include "http/request_fields.h"
 #include "library/net/periodic_timer.h"
 
@@ -19,12 +20,14 @@ namespace json = boost::json;
 /// but the router keeps it.
 class AddressRoles {
  public:
+  enum class RequestKind { kHealth, kPrefill, kDecode };
+
   explicit AddressRoles(const Context& context) : context_(context) {}
 
   /// Records the role of the address in the Host header of `request`, and returns whether it is
   /// only prefill. An address that has had a decode instance needs a usable prefill instance to
   /// change its role, because one API server can have both.
-  bool update_role(const http::Request& request, bool is_prefill_request) {
+  bool update_role(const http::Request& request, RequestKind kind) {
     const std::string host(request.find_header("Host").value_or(""));
     const auto has_address = [&](const Instance& instance) {
       return instance.get_hello().api_address() == host;
@@ -32,8 +35,14 @@ class AddressRoles {
     const bool has_decode = !context_.decode_pool.find_instances(has_address).empty();
     const auto prefill_instances = context_.prefill_pool.find_instances(has_address);
     if (!entries_.contains(host)) {
-      if (!has_decode && prefill_instances.empty() && !is_prefill_request) return false;
+      if (!has_decode && prefill_instances.empty() && kind == RequestKind::kHealth) {
+        // The instance may have been lost before this gateway started. The router needs one healthy
+        // prefill address. If it is a decode instance's, the first request for it corrects that.
+        return !context_.prefill_pool.has_usable_instances() &&
+               context_.decode_pool.has_usable_instances();
+      }
       if (entries_.size() == kMaxAddressCount) remove_oldest_entry();
+      entries_[host].is_prefill = kind != RequestKind::kDecode || !prefill_instances.empty();
     }
     Entry& entry = entries_[host];
     entry.last_use_time = context_.runtime.get_time();
@@ -120,7 +129,7 @@ std::unique_ptr<http::PendingResponse> forward_to_host(Context& context,
     // After a restart, the pool still has the predecessor at this address.
     const Instance& instance = *std::ranges::max(instances, {}, &Instance::is_usable);
     return forward_request(context, instance, std::move(forwarded), responder,
-                           /*may_run_long=*/true);
+                           /*query_model=*/std::nullopt);
   }
   throw http::RequestError(502, "unknown_instance", "Host",
                            fmt::format("no registered instance has the api_address {:?}", host));
@@ -131,7 +140,7 @@ std::unique_ptr<http::PendingResponse> forward_to_host(Context& context,
 std::unique_ptr<http::PendingResponse> check_health(const std::shared_ptr<AddressRoles>& roles,
                                                     Context& context, const http::Request& request,
                                                     http::Responder& responder) {
-  if (!roles->update_role(request, /*is_prefill_request=*/false)) {
+  if (!roles->update_role(request, AddressRoles::RequestKind::kHealth)) {
     return forward_to_host(context, request, responder);
   }
   responder.send_response({.body = "{}"});
@@ -142,14 +151,16 @@ std::unique_ptr<http::PendingResponse> start_completion(const std::shared_ptr<Ad
                                                         Context& context,
                                                         const http::Request& request,
                                                         http::Responder& responder) {
-  const json::object fields = http::parse_json_object(request.body);
+  const json::object fields = parse_python_json(request.body).fields;
   const json::value* value = http::find_field(fields, kTransferParameters);
   const json::object* parameters = value != nullptr ? value->if_object() : nullptr;
   const json::value* is_prefill =
       parameters != nullptr ? parameters->if_contains("do_remote_decode") : nullptr;
-  if (is_prefill == nullptr || *is_prefill != true)
+  if (is_prefill == nullptr || *is_prefill != true) {
+    roles->update_role(request, AddressRoles::RequestKind::kDecode);
     return forward_to_host(context, request, responder);
-  roles->update_role(request, /*is_prefill_request=*/true);
+  }
+  roles->update_role(request, AddressRoles::RequestKind::kPrefill);
   return std::make_unique<ProxiedPrefill>(context, request, *parameters, responder);
 }
 

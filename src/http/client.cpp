@@ -70,6 +70,8 @@ class HttpExchange final : public Exchange {
     wait_for_input();
   }
 
+  [[nodiscard]] bool has_connected() const override { return written_bytes_ > 0; }
+
  private:
   // After a write error the read side ends the exchange, because a response may precede the error.
   void write_request() {

@@ -24,8 +24,10 @@ class Exchange {
   [[nodiscard]] bool is_complete() const { return is_complete_; }
   /// Why the response will never be complete. Empty unless the exchange has failed.
   [[nodiscard]] const std::string& get_error() const { return error_; }
-  /// Whether it has failed because no HTTP/1.1 server listens, so nothing has read the request.
+  /// Whether it has failed because no server listens, so nothing has read the request.
   [[nodiscard]] bool is_refused() const { return is_refused_; }
+  /// For an open exchange: whether its connection has been established.
+  [[nodiscard]] virtual bool has_connected() const = 0;
 
  protected:
   Response response_{.status = 0};

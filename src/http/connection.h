@@ -28,6 +28,7 @@ struct ServerContext {
   ServerStatistics statistics{};
   bool allows_keep_alive = true;
   bool is_draining = false;
+  bool is_stopping = false;
   std::size_t total_body_bytes = 0;
   /// One buffer for all reads, so that a connection holds none while it streams or is idle.
   std::vector<char> read_buffer = std::vector<char>(std::size_t{32} << 10);
@@ -52,6 +53,7 @@ class Connection final : public Responder, public FlushQueue::Entry {
   void write_chunk(std::string_view data) override;
   void end_stream(std::string_view data) override;
   void break_stream(std::string_view data) override;
+  [[nodiscard]] bool is_server_stopping() const override { return context_.is_stopping; }
 
  private:
   enum class State {

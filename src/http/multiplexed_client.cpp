@@ -93,6 +93,7 @@ class MultiplexedExchange final : public Exchange {
         request_end_offset_(connection_->get_sent_bytes()) {}
   ~MultiplexedExchange() override { connection_->cancel_exchange(exchange_id_); }
 
+  [[nodiscard]] bool has_connected() const override { return connection_->is_open(); }
   [[nodiscard]] std::uint64_t get_request_end_offset() const { return request_end_offset_; }
 
   void handle_frame(const proto::ResponseFrame& frame) {
@@ -113,9 +114,10 @@ class MultiplexedExchange final : public Exchange {
     report_progress();
   }
 
-  void fail_exchange(std::string error) {
+  void fail_exchange(std::string error, bool is_refused = false) {
     connection_->cancel_exchange(exchange_id_);
     error_ = std::move(error);
+    is_refused_ = is_refused;
     report_progress();
   }
 
@@ -146,7 +148,9 @@ void ClientConnection::handle_message(const proto::ResponseFrame& frame) {
 void ClientConnection::handle_close(const net::CloseReason& reason) {
   const std::shared_ptr<ClientConnection> owner = shared_from_this();
   is_closed_ = true;
-  while (!exchanges_.empty()) exchanges_.begin()->second->fail_exchange(reason.description);
+  while (!exchanges_.empty()) {
+    exchanges_.begin()->second->fail_exchange(reason.description, reason.is_refused);
+  }
 }
 
 class MultiplexedClient final : public Client {

@@ -14,13 +14,17 @@ namespace kvhandoff::http {
 
 namespace json = boost::json;
 
+bool is_valid_request_id(std::string_view id) {
+  return id.size() <= kMaxRequestIdBytes && std::ranges::all_of(id, is_printable_ascii);
+}
+
 std::string read_request_id(const Request& request, Runtime& runtime) {
   const std::string_view id = request.find_header(kRequestIdHeader).value_or("");
   if (id.empty()) {
     const auto random = net::generate_random<std::array<std::uint64_t, 2>>(runtime);
     return fmt::format("{:016x}{:016x}", random[0], random[1]);
   }
-  if (id.size() > kMaxRequestIdBytes || !std::ranges::all_of(id, is_printable_ascii)) {
+  if (!is_valid_request_id(id)) {
     throw RequestError(400, "invalid_header", kRequestIdHeader,
                        fmt::format("{} must be at most {} printable ASCII characters",
                                    kRequestIdHeader, kMaxRequestIdBytes));

@@ -16,6 +16,7 @@ inline constexpr const char* kTimeoutHeader = "X-Request-Timeout-Ms";
 inline constexpr const char* kLastEventIdHeader = "Last-Event-ID";
 inline constexpr std::size_t kMaxJsonDepth = 64;
 
+[[nodiscard]] bool is_valid_request_id(std::string_view id);
 /// Generates an id if the request has none.
 [[nodiscard]] std::string read_request_id(const Request& request, Runtime& runtime);
 [[nodiscard]] std::optional<Duration> read_timeout(const Request& request);

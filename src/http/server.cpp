@@ -45,6 +45,8 @@ class ListeningServer final : public Server {
                        : max_count;
   }
 
+  ~ListeningServer() override { context_.is_stopping = true; }
+
   void add_route(std::string method, std::string path, Access access, Handler handler) override {
     context_.router.add_route(std::move(method), std::move(path), access, std::move(handler));
   }

@@ -53,6 +53,8 @@ class Responder {
   /// Ends the stream after `data` so that the client's HTTP library reports an error. A server that
   /// cannot break one response leaves that to `data`.
   virtual void break_stream(std::string_view data) { end_stream(data); }
+  /// For the destructor of a `PendingResponse`: whether the destruction of a `Server` is the cause.
+  [[nodiscard]] virtual bool is_server_stopping() const { return false; }
 };
 
 /// A handler's state. The server destroys it when the response ends or the client disconnects.

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/beast/core/string.hpp>
 #include <boost/json/monotonic_resource.hpp>
 
 #include "gateway/openai/prefix_hasher.h"
+#include "gateway/openai/python_json.h"
 #include "http/request_fields.h"
 #include "kvhandoff/agent/agent.h"
 
@@ -21,6 +23,7 @@ constexpr std::size_t kMediaTokenCount = 1000;
 
 /// For these fields 0 is a value, and not the same as null.
 constexpr std::array kFieldsWithZeroValue = {"logprobs"sv, "prompt_logprobs"sv, "seed"sv};
+constexpr std::array kFalseStrings = {"0"sv, "f"sv, "false"sv, "n"sv, "no"sv, "off"sv};
 
 bool is_zero(const json::value& value) {
   return value.is_number() && value.to_number<double>() == 0;
@@ -30,6 +33,29 @@ bool is_set(const json::object& fields, std::string_view key) {
   const json::value* value = find_field(fields, key);
   if (value == nullptr || *value == false || *value == json::array()) return false;
   return !is_zero(*value) || std::ranges::count(kFieldsWithZeroValue, key) > 0;
+}
+
+/// vLLM converts strings to the type of a boolean field.
+bool is_true(const json::object& fields, std::string_view key) {
+  const std::string_view text = http::find_string_field(&fields, key);
+  return is_set(fields, key) && std::ranges::none_of(kFalseStrings, [&](std::string_view word) {
+           return boost::beast::iequals(text, word);
+         });
+}
+
+/// An engine prefers the header to the body's `request_id`. So without a header from the client,
+/// that field becomes the header. The result is empty if no header can hold it unchanged.
+std::optional<std::string_view> select_id_header(const http::Request& request,
+                                                 const json::object& fields,
+                                                 std::string_view request_id) {
+  const std::string_view body_id = http::find_string_field(&fields, "request_id");
+  if (body_id.empty() || request.find_header(http::kRequestIdHeader) ||
+      request.path == kMessagesPath) {
+    return request_id;
+  }
+  const bool fits_header =
+      http::is_valid_request_id(body_id) && body_id.front() != ' ' && body_id.back() != ' ';
+  return fits_header ? std::optional(body_id) : std::nullopt;
 }
 
 std::optional<std::int64_t> find_integer(const json::object& fields, std::string_view key) {
@@ -94,13 +120,15 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
       body_(request.body),
       router_parameters_(std::move(router_parameters)) {
   json::monotonic_resource memory;
-  const http::JsonBody parsed = http::parse_json_body(body_, &memory);
+  const http::JsonBody parsed = parse_python_json(body_, &memory);
   inspect_fields(parsed.fields);
   estimated_token_count_ += parsed.prompt_token_ids.size();
   if (hashes_prefixes) prefixes_ = hash_prefixes(parsed.fields, parsed.prompt_token_ids);
   std::erase_if(headers_,
                 [](const http::Header& header) { return header.name == http::kRequestIdHeader; });
-  headers_.push_back({http::kRequestIdHeader, request_id});
+  if (const auto id = select_id_header(request, parsed.fields, request_id)) {
+    headers_.push_back({http::kRequestIdHeader, std::string(*id)});
+  }
   members_.emplace(parsed);
   if (!router_parameters_.empty()) {
     router_parameters_["is_proxied"] = true;
@@ -132,8 +160,8 @@ void EngineRequest::inspect_fields(const json::object& fields) {
     if (const json::value* value = find_field(fields, key)) size.add_value(*value);
   }
   estimated_token_count_ = size.get_token_count();
-  is_streaming_ = is_set(fields, "stream");
-  returns_token_ids_ = is_set(fields, "return_token_ids");
+  is_streaming_ = is_true(fields, "stream");
+  returns_token_ids_ = is_true(fields, "return_token_ids");
 
   const bool is_one_sequence = !is_batch(fields) && !is_set(fields, "use_beam_search") &&
                                (!is_set(fields, "n") || find_integer(fields, "n") == 1);

@@ -22,7 +22,8 @@ TEST_F(DecodeLoss, StatusDecidesHowManyInstancesAreAsked) {
                                             {404, 2, 404},
                                             {302, 3, 503},
                                             {408, 3, 503},
-                                            {500, 3, 503}}) {
+                                            {500, 3, 500},
+                                            {502, 3, 503}}) {
     const std::size_t old_count = decode_calls_.size();
     start_request();
     while (get_status() == 0) get_decode_call().send_response(status);
@@ -253,6 +254,17 @@ TEST_F(DecodeLoss, ResponseStaysWithASilentInstanceIfANewStartWouldBeTooLate) {
   EXPECT_EQ(get_status(), 200);
 }
 
+TEST_F(DecodeLoss, OnlyARequestThatItsClientClosesIsRecordedAsCancelled) {
+  start_fleet(0, 1);
+  start_request();
+  start_request();
+  exchanges_.pop_back();
+  world_.run_for({});
+  server_.reset();
+  EXPECT_EQ(events_.count_events("finish", "cancelled"), 1);
+  EXPECT_EQ(events_.count_events("finish", "failed"), 1);
+}
+
 class LongResponse : public DecodeLoss {
  protected:
   LongResponse() {
@@ -337,6 +349,15 @@ TEST_F(ResumableStream, OutlastsADeadlineThatPassesDuringItsMove) {
   world_.run_for(1s);
   EXPECT_TRUE(get_decode_call().is_open());
   EXPECT_FALSE(exchanges_[0]->is_complete());
+}
+
+TEST_F(ResumableStream, OutlastsADeadlineThatPassesBeforeTheNextInstanceHasIt) {
+  world_.run_for(900ms);
+  get_decode_call().instance.stop_api();
+  world_.run_for(200ms);
+  ASSERT_FALSE(exchanges_[0]->is_complete());
+  report_arrival(2);
+  EXPECT_GT(1us * get_assignment().first_token_timeout_us(), 1s);
 }
 
 TEST_F(ResumableStream, MovesAfterItsDeadline) {

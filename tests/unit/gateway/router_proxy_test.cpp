@@ -133,9 +133,18 @@ TEST_F(RouterProxy, ReportsALostPrefillInstanceAsHealthyBecauseItServesItsReques
 }
 
 TEST_F(RouterProxy, LearnsTheAddressOfAnUnregisteredPrefillInstanceFromARequest) {
-  start_proxy(0);
+  start_proxy(1);
   EXPECT_EQ(check_health("prefill:8000"), 502);
   send_prefill("prefill:8000");
+  EXPECT_EQ(check_health("prefill:8000"), 200);
+}
+
+TEST_F(RouterProxy, WithoutPrefillInstancesAnUnknownAddressIsHealthyUntilItGetsADecodeRequest) {
+  start_proxy(0);
+  EXPECT_EQ(check_health("prefill:8000"), 200);
+  send_request({"POST", "/v1/completions", {{"Host", "decode:8000"}}, kHandoff});
+  EXPECT_EQ(get_status(), 502);
+  EXPECT_EQ(check_health("decode:8000"), 502);
   EXPECT_EQ(check_health("prefill:8000"), 200);
 }
 

@@ -179,7 +179,12 @@ void ScriptedInstance::handle_message(const proto::GatewayMessage& message) {
   proto::AgentMessage answer;
   answer.set_answers_poll(true);
   for (const std::uint64_t dispatch_id : message.polled_ids()) {
-    if (!calls_by_id_.contains(dispatch_id)) continue;
+    if (!calls_by_id_.contains(dispatch_id)) {
+      proto::Report& report = *answer.add_reports();
+      report.set_dispatch_id(dispatch_id);
+      report.mutable_absent();
+      continue;
+    }
     ++calls_by_id_[dispatch_id]->poll_count;
     *answer.add_reports() = calls_by_id_[dispatch_id]->poll_answer;
   }

@@ -1,0 +1,13 @@
+# vLLM's own status 500 became a retryable 503
+
+**Found by** an independent tester of the vLLM gateway, with `tools` in the wrong format. Clients then repeat the request.
+
+**Cause.** Every status 500 counted as a failure of the instance, also for the outlier detector.
+
+**Fix.** The last answer reaches the client if three instances, or all, gave status 500 and are still up. An error before
+admission counts against its instance only once another one has taken the request.
+
+**Test.** `InternalError.*` and `ErrorClass.InternalErrorAfterEveryGenerationReachesTheClient` failed before the fix. With
+real vLLM, the status and body now equal one instance's.
+
+**Cost.** If the only decode instance answers everything with 500, clients get that instead of 503.

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "http/client.h"
+
+namespace kvhandoff::gateway {
+
+/// Finds out whether an instance's API answers. Its agent has another port, and can be in another
+/// process, so the agent's answers say nothing about that.
+class ApiMonitor {
+ public:
+  enum class State {
+    /// The last probe had an answer, or none has ended yet.
+    kResponsive,
+    /// It had a connection, but no answer within `timeouts::kApiStallTimeout`.
+    kUnresponsive,
+    /// Its connection was refused, or not open within that time.
+    kUnreachable,
+  };
+
+  /// `on_change` runs after each change of the state.
+  explicit ApiMonitor(Task on_change) : on_change_(std::move(on_change)) {}
+
+  /// Probes `client` at once. It must stay valid until `stop_probing`.
+  void start_probing(http::Client& client);
+  void stop_probing();
+  /// Probes at the next tick, unless a probe is running or a recent one had an answer.
+  void request_probe();
+  /// Call it at each tick at which the agent answers. Only these count towards the timeout.
+  void handle_tick();
+
+  [[nodiscard]] State get_state() const { return state_; }
+  /// Why the state is not `kResponsive`.
+  [[nodiscard]] const std::string& get_failure() const { return failure_; }
+
+ private:
+  void send_probe();
+  void handle_probe_progress();
+  void finish_probe(State state, std::string failure);
+
+  Task on_change_;
+  http::Client* client_ = nullptr;
+  std::unique_ptr<http::Exchange> probe_;
+  /// The age of the running probe, which can take several exchanges.
+  std::optional<Duration> probe_time_;
+  /// Until it is zero, `request_probe` does nothing.
+  Duration backoff_time_{};
+  State state_ = State::kResponsive;
+  std::string failure_;
+};
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,78 @@
+#include "gateway/failure_history.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+namespace kvhandoff::gateway {
+namespace {
+
+/// How many instances may fail a request before it gets further.
+constexpr std::size_t kMaxFailureCount = 3;
+/// The same with resets included, which harm no instance.
+constexpr std::size_t kMaxAttemptCount = 10;
+/// Two run times are equal if they differ by at most the longer one divided by this.
+constexpr std::int64_t kRunTimeToleranceDivisor = 10;
+
+}  // namespace
+
+bool FailureHistory::awaits_outages() const {
+  return has_repeated_point() || (failures_.size() + 1 >= kMaxFailureCount &&
+                                  failures_.back().kind == Kind::kConnectionLoss);
+}
+
+bool FailureHistory::is_exhausted() const {
+  return failures_.size() >= kMaxAttemptCount || count_confirmed_failures() >= kMaxFailureCount;
+}
+
+bool FailureHistory::is_last_attempt() const {
+  return count_confirmed_failures() + 1 >= kMaxFailureCount;
+}
+
+bool FailureHistory::has_only_internal_errors() const {
+  return std::ranges::all_of(failures_, [&](const Failure& failure) {
+    return failure.kind == Kind::kInternalError && !has_outage(failure);
+  });
+}
+
+bool FailureHistory::has_repeated_crash() const {
+  if (!has_repeated_point()) return false;
+  const Failure& first = failures_[failures_.size() - 2];
+  // A further outage shows a cause that does not follow the request, such as the loss of a host.
+  return has_outage(first) && has_outage(failures_.back()) &&
+         pool_.get_outage_count() - first.pool_outage_count <= 2;
+}
+
+bool FailureHistory::shares_blame_with(const FailureHistory& other) const {
+  const bool has_same_instances =
+      other.failures_.size() >= 2 &&
+      std::ranges::equal(failures_.end() - 2, failures_.end(), other.failures_.end() - 2,
+                         other.failures_.end(), {}, &Failure::instance_id, &Failure::instance_id);
+  // Among many responses, one has equal run times by chance.
+  return has_same_instances &&
+         (other.has_repeated_point() || failures_.back().phase == Phase::kResponse);
+}
+
+bool FailureHistory::has_outage(const Failure& failure) const {
+  const Instance* instance = pool_.find_instance(failure.instance_id);
+  return instance == nullptr || instance->get_outage_count() > failure.outage_count;
+}
+
+std::size_t FailureHistory::count_confirmed_failures() const {
+  return static_cast<std::size_t>(std::ranges::count_if(failures_, [&](const Failure& failure) {
+    return failure.kind != Kind::kConnectionLoss || has_outage(failure);
+  }));
+}
+
+bool FailureHistory::has_repeated_point() const {
+  if (failures_.size() < 2) return false;
+  const Failure& first = failures_[failures_.size() - 2];
+  const Failure& second = failures_.back();
+  const std::int64_t tolerance =
+      second.phase == Phase::kResponse
+          ? std::max(first.progress, second.progress) / kRunTimeToleranceDivisor
+          : 0;
+  return second.phase != Phase::kUnknown && first.phase == second.phase &&
+         std::abs(first.progress - second.progress) <= tolerance;
+}
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <vector>
+
+#include "gateway/instance_pool.h"
+
+namespace kvhandoff::gateway {
+
+/// The failures of decode instances that one request may have caused. It bounds how many instances
+/// that request can crash.
+class FailureHistory {
+ public:
+  enum class Kind {
+    /// A connection ended. That is a crash only if an outage of the instance follows.
+    kConnectionLoss,
+    /// The instance answered with status 500.
+    kInternalError,
+    kOther,
+  };
+  /// What the instance was doing for the request.
+  enum class Phase {
+    /// Nothing, or it had got further than in the previous attempt.
+    kUnknown,
+    kPrefill,
+    /// `Failure::progress` counts its events.
+    kStream,
+    /// `Failure::progress` is the time since its first token.
+    kResponse,
+  };
+  struct Failure {
+    policy::InstanceId instance_id = 0;
+    /// `Instance::get_outage_count` and `InstancePool::get_outage_count` at the dispatch.
+    std::uint64_t outage_count = 0;
+    std::uint64_t pool_outage_count = 0;
+    Kind kind = Kind::kOther;
+    Phase phase = Phase::kUnknown;
+    std::int64_t progress = 0;
+  };
+
+  explicit FailureHistory(const InstancePool& pool) : pool_(pool) {}
+
+  void add_failure(const Failure& failure) { failures_.push_back(failure); }
+  void clear_failures() { failures_.clear(); }
+
+  [[nodiscard]] bool is_empty() const { return failures_.empty(); }
+  /// Whether the answers below can still change, until the outages of the latest failures show.
+  [[nodiscard]] bool awaits_outages() const;
+  /// Whether the request must get no further attempt.
+  [[nodiscard]] bool is_exhausted() const;
+  /// Whether one more error would exhaust it.
+  [[nodiscard]] bool is_last_attempt() const;
+  /// Whether every failure was an answer with status 500, from an instance that has stayed up.
+  [[nodiscard]] bool has_only_internal_errors() const;
+  /// Whether the last two instances crashed at the same point of the request, and no other failed.
+  [[nodiscard]] bool has_repeated_crash() const;
+  /// Whether the request of `other` explains that repeated crash as well as this one.
+  [[nodiscard]] bool shares_blame_with(const FailureHistory& other) const;
+
+ private:
+  [[nodiscard]] bool has_outage(const Failure& failure) const;
+  /// Omits the connection losses without an outage.
+  [[nodiscard]] std::size_t count_confirmed_failures() const;
+  [[nodiscard]] bool has_repeated_point() const;
+
+  const InstancePool& pool_;
+  std::vector<Failure> failures_;
+};
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,14 @@
+// vLLM parses a body with Python's json module, which accepts more than standard JSON.
+#pragma once
+
+#include "http/json_body.h"
+
+namespace kvhandoff::gateway {
+
+/// As `http::parse_json_body`, but it also accepts a UTF-8 byte order mark, `NaN`, `Infinity` and
+/// escapes of unpaired surrogates. `fields` has substitutes for them, and `members` the original
+/// text.
+[[nodiscard]] http::JsonBody parse_python_json(std::string_view body,
+                                               const boost::json::storage_ptr& storage = {});
+
+}  // namespace kvhandoff::gateway

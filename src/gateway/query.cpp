@@ -1,0 +1,57 @@
+#include "gateway/query.h"
+
+#include "gateway/placement.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+/// Bounds how many API servers one request can crash.
+constexpr std::size_t kMaxAttemptCount = 3;
+
+}  // namespace
+
+Query::Query(Context& context, const Instance& instance, http::Request request, std::string model,
+             Task on_progress)
+    : context_(context),
+      request_(std::move(request)),
+      model_(std::move(model)),
+      on_progress_(std::move(on_progress)),
+      timer_(context.runtime, timeouts::kOutputPollInterval, [this] { check_instance(); }) {
+  send_request(instance);
+  timer_.start();
+}
+
+void Query::send_request(const Instance& instance) {
+  instance_ids_.push_back(instance.get_id());
+  exchange_ = instance.start_exchange(request_, [this] {
+    if (!exchange_->get_error().empty() && try_next_instance()) return;
+    const Task on_progress = on_progress_;
+    on_progress();
+  });
+}
+
+void Query::check_instance() {
+  if (exchange_->get_response().status != 0 || !exchange_->get_error().empty()) return;
+  Instance* instance = context_.decode_pool.find_instance(instance_ids_.back());
+  if (instance != nullptr && instance->is_usable()) {
+    instance->send_poll();
+    instance->request_api_probe();
+    // A body may be what occupies the API server, and it would occupy the next one too.
+    if (instance->get_api_state() == ApiMonitor::State::kResponsive || !request_.body.empty())
+      return;
+  }
+  try_next_instance();
+}
+
+bool Query::try_next_instance() {
+  if (exchange_->get_response().status != 0 || instance_ids_.size() == kMaxAttemptCount)
+    return false;
+  const policy::PromptPrefixes prefixes;
+  Placement placement(context_, model_, prefixes, 0);
+  placement.excluded_decode_ids = instance_ids_;
+  const auto choice = placement.select_decode(nullptr, /*accepts_full=*/true);
+  if (choice) send_request(context_.decode_pool.get_instance(choice->instance_id));
+  return choice.has_value();
+}
+
+}  // namespace kvhandoff::gateway

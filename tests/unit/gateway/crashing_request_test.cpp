@@ -1,0 +1,159 @@
+// A request whose decode instances crash or lose their connections, as the cause or as a bystander.
+#include "unit/gateway/scripted_fleet.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+constexpr const char* kRepeatableArrival =
+    R"(arrived {generation_report: '{"prompt_token_count":100,"max_tokens":100,)"
+    R"("model_digest":"model","is_repeatable":true,"is_resumable":false,"resumed_token_count":0}'})";
+
+class CrashingRequest : public ScriptedFleet {
+ protected:
+  void wait_for_next_attempt_or_end() {
+    const std::size_t call_count = decode_calls_.size();
+    EXPECT_TRUE(world_.run_until(
+        [&] { return decode_calls_.size() > call_count || exchanges_.back()->is_complete(); }, 2s));
+    world_.run_for({});
+  }
+  void crash_instance() {
+    get_decode_call().instance.process.kill();
+    wait_for_next_attempt_or_end();
+  }
+  void crash_in_prefill() {
+    get_decode_call().send_report(kArrived);
+    crash_instance();
+  }
+  void run_generation(Duration run_time) {
+    get_decode_call().send_report(kArrived);
+    get_decode_call().send_report("first_token {}");
+    world_.run_for(run_time);
+  }
+  void crash_after_events(int event_count) {
+    get_decode_call().send_report(kRepeatableArrival);
+    get_decode_call().send_report("first_token {}");
+    for (int index = 0; index < event_count; ++index) {
+      get_decode_call().send_event(R"({"choices":[{"index":0,"text":"a"}]})");
+    }
+    crash_instance();
+  }
+  void reset_connections() {
+    world_.get_network().reset_connections(get_decode_call().instance.process.get_node(),
+                                           Traffic::kControl);
+    wait_for_next_attempt_or_end();
+  }
+  void expect_failure(std::size_t call_count) {
+    EXPECT_EQ(decode_calls_.size(), call_count);
+    EXPECT_THAT(exchanges_[0]->get_response().body, testing::HasSubstr("generation_failed"));
+  }
+  void expect_completion() {
+    run_generation({});
+    get_decode_call().send_response(200);
+    EXPECT_EQ(get_status(), 200);
+  }
+};
+
+TEST_F(CrashingRequest, EndsAfterTwoCrashesInItsPrefill) {
+  start_fleet(0, 3);
+  start_request();
+  crash_in_prefill();
+  crash_in_prefill();
+  expect_failure(2);
+}
+
+TEST_F(CrashingRequest, EndsAfterTwoCrashesAtTheSameRunTime) {
+  start_fleet(0, 3);
+  start_request();
+  for (const Duration run_time : {5000ms, 5200ms}) {
+    run_generation(run_time);
+    crash_instance();
+  }
+  expect_failure(2);
+}
+
+TEST_F(CrashingRequest, StreamEndsAfterTwoCrashesAtTheSameEvent) {
+  start_fleet(0, 3);
+  start_request({.is_streaming = true});
+  crash_after_events(5);
+  crash_after_events(5);
+  expect_failure(2);
+}
+
+TEST_F(CrashingRequest, CountsAnEngineThatExitsBehindALiveApiServer) {
+  start_fleet(0, 8);
+  start_request();
+  for (int index = 0; index < 6 && get_status() == 0; ++index) {
+    run_generation({});
+    get_decode_call().instance.stop_agent();
+    wait_for_next_attempt_or_end();
+  }
+  expect_failure(2);
+}
+
+TEST_F(CrashingRequest, BystanderSurvivesTwoCrashesAtDifferentPoints) {
+  start_fleet(0, 5);
+  start_request();
+  run_generation(5s);
+  crash_instance();
+  crash_in_prefill();
+  expect_completion();
+
+  start_request({.is_streaming = true});
+  crash_after_events(5);
+  crash_after_events(3);
+  EXPECT_TRUE(get_decode_call().is_open());
+}
+
+TEST_F(CrashingRequest, BystanderSurvivesCrashesThatIncludeAnInstanceWithoutIt) {
+  start_fleet(0, 4);
+  start_request();
+  get_decode_call().send_report(kArrived);
+  get_decode_call().instance.process.kill();
+  world_.run_for(5ms);
+  get_decode_call().send_report(kArrived);
+  const auto idle_instance = std::ranges::find_if(decoders_, [&](const ScriptedInstance& instance) {
+    return &instance != &decode_calls_[0].instance && &instance != &decode_calls_[1].instance;
+  });
+  idle_instance->process.kill();
+  crash_instance();
+  expect_completion();
+}
+
+TEST_F(CrashingRequest, BystanderSurvivesIfAnotherRequestExplainsBothCrashes) {
+  start_fleet(0, 1);
+  start_request();
+  start_request();
+  for (int index = 1; index <= 2; ++index) {
+    decode_calls_.at(2 * index - 2).send_report(kArrived);
+    get_decode_call().send_report(kArrived);
+    decoders_.emplace_back(world_, FailureDomain{"", fmt::format("decode/{}", index)},
+                           tracker_address_, decode_calls_);
+    world_.run_for(1s);
+    crash_instance();
+  }
+  EXPECT_EQ(decode_calls_.size(), 6);
+}
+
+TEST_F(CrashingRequest, ResponseSurvivesEvenlySpacedResets) {
+  start_fleet(0, 4);
+  start_request();
+  for (int index = 0; index < 5; ++index) {
+    run_generation(5s);
+    reset_connections();
+    ASSERT_EQ(get_status(), 0);
+  }
+  expect_completion();
+}
+
+TEST_F(CrashingRequest, ResponseEndsIfEveryAttemptIsReset) {
+  start_fleet(0, 4);
+  start_request();
+  for (int index = 0; index < 20 && get_status() == 0; ++index) {
+    run_generation(5s);
+    reset_connections();
+  }
+  expect_failure(10);
+}
+
+}  // namespace
+}  // namespace kvhandoff::gateway

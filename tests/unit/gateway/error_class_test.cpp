@@ -1,0 +1,86 @@
+// Errors that depend on the request, on the instance, or on both.
+#include "unit/gateway/scripted_fleet.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+class ErrorClass : public ScriptedFleet {
+ protected:
+  void reject_everywhere(unsigned status) {
+    while (get_status() == 0) get_decode_call().send_response(status, R"({"error":"engine"})");
+  }
+};
+
+class InternalError : public ErrorClass, public testing::WithParamInterface<int> {};
+
+TEST_P(InternalError, OfEveryEngineReachesTheClientAndDegradesNoInstance) {
+  start_fleet(0, GetParam());
+  for (int index = 0; index < 20; ++index) {
+    http::Exchange& exchange = start_request();
+    reject_everywhere(500);
+    ASSERT_EQ(get_status(), 500);
+    EXPECT_EQ(exchange.get_response().body, R"({"error":"engine"})");
+  }
+  EXPECT_EQ(events_.count_events("worker_degraded"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(InstanceCount, InternalError, testing::Values(1, 2, 4));
+
+TEST_F(ErrorClass, InternalErrorAfterEveryGenerationReachesTheClient) {
+  start_fleet(0, 4);
+  start_request();
+  for (int index = 0; index < 3; ++index) {
+    get_decode_call().send_report(kArrived);
+    get_decode_call().send_report("first_token {}");
+    get_decode_call().set_poll_answer("absent {}");
+    get_decode_call().send_response(500);
+    if (index < 2) world_.run_for(400ms);
+  }
+  EXPECT_EQ(get_status(), 500);
+}
+
+TEST_F(ErrorClass, InternalErrorOfAnExitingEngineIsRetryable) {
+  start_fleet(0, 1);
+  start_request();
+  decoders_[0].answers_polls = false;
+  get_decode_call().send_response(500);
+  decoders_[0].stop_agent();
+  EXPECT_EQ(get_status(), 503);
+}
+
+TEST_F(ErrorClass, PromptGoesToTheOnlyInstanceThatItFitsWithOnePrefill) {
+  start_fleet(1, 6);
+  start_request();
+  get_prefill_call().send_report(kArrived);
+  for (int index = 0; index < 5; ++index) get_decode_call().send_response(413);
+  get_decode_call().send_report(kArrived);
+  get_decode_call().send_report("first_token {used_transfer: true attempt: 1}");
+  get_decode_call().send_response(200);
+  EXPECT_EQ(get_status(), 200);
+  EXPECT_EQ(prefill_calls_.size(), 1);
+}
+
+TEST_F(ErrorClass, PromptThatFitsNoInstanceGets413) {
+  start_fleet(0, 4);
+  start_request();
+  reject_everywhere(413);
+  EXPECT_EQ(get_status(), 413);
+  EXPECT_EQ(decode_calls_.size(), 4);
+}
+
+TEST_F(ErrorClass, PromptThatMayFitABusyOrPausedInstanceGetsARetryableError) {
+  start_fleet(0, 2);
+  start_request();
+  get_decode_call().send_report("refused {}");
+  reject_everywhere(413);
+  EXPECT_EQ(get_status(), 429);
+
+  decoders_[0].process.pause();
+  world_.run_for(2s);
+  start_request();
+  reject_everywhere(413);
+  EXPECT_EQ(get_status(), 503);
+}
+
+}  // namespace
+}  // namespace kvhandoff::gateway

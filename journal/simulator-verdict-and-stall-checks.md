@@ -11,7 +11,7 @@ fault of a pod justified a verdict there. Any partition of the trackers that had
 **Fix.**
 - Missed verdicts are checked in every seed, unless the gateway or a majority of the trackers had a recent fault.
 - The 2 s window of a justification applies in every seed while the observer and the trackers had no recent fault.
-- A partition justifies a verdict only if it lies between that pod and trackers.
+- A partition justifies a verdict only if it lies between that pod and trackers. A blocked port of the trackers justifies none.
 - A reported stall may exceed the bound only by the worker's pauses since the load began.
 
 **Test.** The seeds. **Cost:** none.

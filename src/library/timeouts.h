@@ -165,6 +165,9 @@ inline constexpr Duration kMaxRefusalAge = milliseconds(150);
 inline constexpr Duration kMinProbeInterval = milliseconds(100);
 /// The same for large probes, after one that refuted a report.
 inline constexpr Duration kMinLargeProbeInterval = milliseconds(500);
+/// A tracker has sent its part of a probe after this time. The probe's silence is evidence only if
+/// another node answers a message that the tracker has sent later.
+inline constexpr Duration kProbeSetupTime = milliseconds(50);
 /// A failure report counts for this long towards a congestion of the whole network.
 inline constexpr Duration kCongestionReportAge = seconds(2);
 /// Passed probes postpone a rank's heartbeat timeout until at most this long after its heartbeat.

@@ -53,11 +53,12 @@ class ViewClient::Client final : public TrackerClient {
         owner_(owner),
         tracker_index_(tracker_index) {}
 
-  void request_lease() {
+  void request_lease(std::uint64_t ping_time_us = 0) {
     if (!is_connected()) return;
     request_times_.push_back(owner_.runtime_.get_time());
     proto::ClientMessage message;
     message.mutable_renew()->set_is_withdrawn(!owner_.is_advertised_);
+    message.mutable_renew()->set_ping_time_us(ping_time_us);
     owner_.confirm_consumers(pending_consumers_, *message.mutable_renew());
     send(message);
   }
@@ -90,7 +91,7 @@ class ViewClient::Client final : public TrackerClient {
     } else if (message.has_lease() && !request_times_.empty()) {
       handle_lease(message.lease());
     } else if (message.has_ping()) {
-      request_lease();
+      request_lease(message.ping().send_time_us());
     } else if (message.has_consumer_added()) {
       const ConsumerInfo consumer = decode_consumer(message.consumer_added());
       consumers_.insert(consumer);

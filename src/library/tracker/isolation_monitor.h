@@ -30,6 +30,15 @@ class IsolationMonitor {
     if (has_quorum) last_quorum_time_ = now - max_quorum_age_;
   }
 
+  /// Another node has answered a message that the tracker sent at `send_time` or later.
+  void record_round_trip(TimePoint send_time) {
+    last_answered_time_ = std::max(last_answered_time_, send_time);
+  }
+  /// Input alone does not show that the tracker can send. True if there never was a watcher.
+  [[nodiscard]] bool has_round_trip_since(TimePoint time) const {
+    return !last_watcher_time_ || last_answered_time_ >= time;
+  }
+
   [[nodiscard]] Duration get_ping_interval() const { return min_isolation_ / 2; }
   /// How long the tracker has been isolated. Empty if it is connected.
   [[nodiscard]] std::optional<Duration> get_isolation(TimePoint now) const {
@@ -63,6 +72,7 @@ class IsolationMonitor {
   std::optional<TimePoint> last_watcher_time_;
   bool has_quorum_ = false;
   TimePoint last_quorum_time_;
+  TimePoint last_answered_time_;
 };
 
 }  // namespace kvhandoff::tracker

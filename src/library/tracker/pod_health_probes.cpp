@@ -70,6 +70,7 @@ void PodHealthTable::start_due_probes(TimePoint now, PodRecord& pod) {
     if (rank.is_reachable && !pod.is_complete()) continue;
     rank.probe_id = ++last_probe_id_;
     rank.last_probe_time = now;
+    rank.could_send_probe = false;
     rank.next_probe_time = now + add_jitter(options_.idle_probe_interval);
     // A full queue drops large packets first, as an MTU black hole does. So a large probe waits for
     // the end of a congestion, and small ones still find a frozen data path.
@@ -78,6 +79,19 @@ void PodHealthTable::start_due_probes(TimePoint now, PodRecord& pod) {
         (!pod.is_leased() || (rank.is_under_suspicion && !is_network_congested(now)));
     actions_.probes.push_back(
         {rank.probe_id, pod.get_process(rank_index), pod.state == PodReport::HEALTHY, is_large});
+  }
+}
+
+void PodHealthTable::check_open_probes(TimePoint now, PodRecord& pod) {
+  if (pod.state != PodReport::HEALTHY) return;
+  // The last hedge starts at this age, and only it is sure to follow the end of a cut.
+  const Duration max_age = 2 * options_.probe_timeout / 3;
+  for (RankRecord& rank : pod.ranks) {
+    const Duration age = now - rank.last_probe_time;
+    if (rank.probe_id == 0 || rank.could_send_probe || age > max_age) continue;
+    rank.could_send_probe =
+        isolation_.has_round_trip_since(rank.last_probe_time + timeouts::kProbeSetupTime);
+    if (!rank.could_send_probe && age >= timeouts::kProbeSetupTime) request_ping(now);
   }
 }
 
@@ -106,8 +120,10 @@ void PodHealthTable::record_probe(TimePoint now, const TrackerActions::Probe& pr
   const bool is_first_break = !std::exchange(rank->has_broken_probe, result.is_connection_broken);
   const bool may_be_own_fault = is_first_break || rank->session_id == 0 ||
                                 now - rank->connect_time < options_.heartbeat_timeout;
-  // A partition of this tracker can also fail a probe before the tracker counts as isolated.
+  // A partition of this tracker can also fail a probe before the tracker counts as isolated, and
+  // one that drops only its output never makes it isolated.
   const bool is_conclusive = !result.is_inconclusive && isolation_.has_recent_input(now) &&
+                             (!result.is_silent || rank->could_send_probe) &&
                              !(result.is_connection_broken && may_be_own_fault);
   rank->has_passed_probe = has_passed && pod.is_complete();
   if (has_passed) {

@@ -287,12 +287,16 @@ void PodHealthTable::check_timeouts(TimePoint now, bool has_tracker_quorum) {
     check_heartbeats(now, pod);
     start_due_probes(now, pod);
     has_live_rank = has_live_rank || std::ranges::any_of(pod.ranks, &RankRecord::is_alive);
+    check_open_probes(now, pod);
     remove_if_obsolete(now, pod);
   }
-  if (has_live_rank && now >= next_ping_time_ && isolation_.needs_watcher_input(now)) {
-    next_ping_time_ = now + isolation_.get_ping_interval();
-    actions_.pings_watchers = true;
-  }
+  if (has_live_rank && isolation_.needs_watcher_input(now)) request_ping(now);
+}
+
+void PodHealthTable::request_ping(TimePoint now) {
+  if (now < next_ping_time_) return;
+  next_ping_time_ = now + isolation_.get_ping_interval();
+  actions_.pings_watchers = true;
 }
 
 void PodHealthTable::check_heartbeats(TimePoint now, PodRecord& pod) {

@@ -50,6 +50,8 @@ struct ProbeResult {
   bool is_inconclusive = false;
   /// Its connection was reset or refused.
   bool is_connection_broken = false;
+  /// Nothing arrived in time.
+  bool is_silent = false;
 };
 
 /// One tracker's decisions: evidence goes in, and votes, probes and instructions come out. It has
@@ -78,6 +80,8 @@ class PodHealthTable {
   void record_closed_port(TimePoint now, const RankProcess& process);
   /// Any message from a watcher that is not a tracker.
   void record_watcher_input(TimePoint now);
+  /// Another node has answered a message that the tracker sent at `send_time` or later.
+  void record_round_trip(TimePoint send_time) { isolation_.record_round_trip(send_time); }
   void record_failure_report(TimePoint now, const std::string& pod_name);
   void record_probe(TimePoint now, const TrackerActions::Probe& probe, const ProbeResult& result);
   /// `process` passed a probe that started at `probe_time`.
@@ -138,6 +142,9 @@ class PodHealthTable {
   void update_drain_state(TimePoint now, PodRecord& pod);
   /// Whether so many hosts have recent failure reports that the network itself is overloaded.
   [[nodiscard]] bool is_network_congested(TimePoint now);
+  /// Sets `RankRecord::could_send_probe`, or asks for the answer that it needs.
+  void check_open_probes(TimePoint now, PodRecord& pod);
+  void request_ping(TimePoint now);
   void start_due_probes(TimePoint now, PodRecord& pod);
   /// For a dead pod that has returned with a new incarnation, and cannot be admitted yet.
   void quarantine_revived_pod(PodRecord& pod, std::string evidence);

@@ -61,6 +61,8 @@ struct RankRecord {
   ProbeId probe_id = 0;
   TimePoint last_probe_time;
   TimePoint next_probe_time;
+  /// Another node answered the tracker while the latest probe was open, so its silence is evidence.
+  bool could_send_probe = false;
   /// No failure report causes a probe before this time.
   TimePoint min_report_probe_time;
   /// A report or a failed probe points at this rank, so one failed probe is enough to quarantine.

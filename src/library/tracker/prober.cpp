@@ -59,6 +59,7 @@ ProbeResult Prober::finish_probe(ProbeId probe_id, const transfer::ReadOutcome& 
         entry.mapped().has_passed_hedge && outcome.failure == FallbackReason::kSilent;
   }
   result.is_connection_broken = outcome.failure == FallbackReason::kConnectionFailed;
+  result.is_silent = outcome.failure == FallbackReason::kSilent;
   if (outcome.failure) {
     result.failure = outcome.detail.empty() ? to_string(*outcome.failure) : outcome.detail;
   }

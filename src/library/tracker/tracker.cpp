@@ -160,6 +160,10 @@ class Tracker::Impl {
       if (message.has_report()) {
         tracker_.table_.record_failure_report(now, message.report().pod());
       } else if (message.has_renew()) {
+        if (const std::uint64_t ping_time_us = message.renew().ping_time_us(); ping_time_us != 0) {
+          const std::uint64_t age_us = net::to_microseconds(now.time_since_epoch()) - ping_time_us;
+          tracker_.table_.record_round_trip(now - net::from_microseconds(age_us));
+        }
         // The input may have caused a vote, which must precede the lease.
         tracker_.apply_actions();
         tracker_.watchers_.record_renewal(now, connection_id_, message.renew(),
@@ -227,6 +231,13 @@ class Tracker::Impl {
     const TimePoint now = get_observed_time();
     const Duration pause_time = clock_.get_unobserved_time(runtime_.get_time());
     clock_.advance(runtime_.get_time());
+    // An only tracker is its own majority.
+    constexpr Duration kMaxAnswerAge =
+        timeouts::kPeerRenewInterval + timeouts::kTrackerTickInterval;
+    if (options_.trackers.size() > 1 &&
+        peers_.get_view().has_quorum(runtime_.get_time(), kMaxAnswerAge)) {
+      table_.record_round_trip(now - kMaxAnswerAge);
+    }
     table_.check_timeouts(
         now, peers_.get_view().has_quorum(runtime_.get_time(), options_.heartbeat_timeout / 2));
     // It counts from the next tick, when the input that arrived during the pause has been read.
@@ -265,7 +276,7 @@ class Tracker::Impl {
       if (actions.changed_pods.contains(pod)) continue;
       watchers_.publish_report(pod, /*is_for_routers_only=*/true);
     }
-    if (actions.pings_watchers) watchers_.ping_watchers();
+    if (actions.pings_watchers) watchers_.ping_watchers(clock_.get_time(runtime_.get_time()));
     for (const auto& [session_id, instruction] : actions.instructions) {
       if (Connection* connection = server_.find_connection(session_id)) {
         connection->send_instruction(instruction);

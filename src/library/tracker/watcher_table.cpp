@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "library/net/units.h"
 #include "library/timeouts.h"
 
 namespace kvhandoff::tracker {
@@ -124,7 +125,7 @@ void WatcherTable::publish_report(const std::string& pod, bool is_for_routers_on
   schedule_flush();
 }
 
-void WatcherTable::ping_watchers() {
+void WatcherTable::ping_watchers(TimePoint now) {
   std::vector<const Watcher*> candidates;
   for (const auto& [connection_id, watcher] : watchers_) {
     if (!watcher.is_tracker) candidates.push_back(&watcher);
@@ -132,7 +133,7 @@ void WatcherTable::ping_watchers() {
   std::ranges::stable_sort(candidates, std::greater<>(), &Watcher::last_renewal_time);
   candidates.resize(std::min(candidates.size(), kMaxPingCount));
   proto::TrackerMessage message;
-  message.mutable_ping();
+  message.mutable_ping()->set_send_time_us(net::to_microseconds(now.time_since_epoch()));
   for (const Watcher* watcher : candidates) watcher->channel->send(message);
 }
 

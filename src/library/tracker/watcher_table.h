@@ -38,7 +38,7 @@ class WatcherTable {
   /// Sends the present report of `pod` to every watcher, or only to routers.
   void publish_report(const std::string& pod, bool is_for_routers_only);
   /// Asks the watchers that renewed last, other than trackers, to renew again.
-  void ping_watchers();
+  void ping_watchers(TimePoint now);
 
  private:
   struct Watcher {

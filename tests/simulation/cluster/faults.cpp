@@ -62,7 +62,7 @@ const FaultTraits& get_traits(FaultKind kind) {
       {"slow_link", kQuarantined, kQuarantined},
       {"packet_loss", kQuarantined, kQuarantined},
       {"mtu_black_hole", kQuarantined, kQuarantined},
-      {"block_rpc_port", kNone, kDead},
+      {"block_rpc_port", kNone, kNone},
       {"throttle_compute", kNone, kNone},
       {"hang_compute", kNone, kNone},
       {"compile", kNone, kNone},

@@ -31,6 +31,7 @@ class ApiMonitor {
   void handle_tick();
 
   [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] bool is_probing() const { return probe_time_.has_value(); }
   /// Why the state is not `kResponsive`.
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
 

@@ -55,7 +55,8 @@ void InstancePool::update_consumer(const ConsumerInfo& consumer, bool is_listed)
 
 bool InstancePool::is_consumer_available(const ConsumerInfo& consumer) const {
   const auto entry = instances_.find({"", consumer.service_address});
-  return entry != instances_.end() &&
+  // An instance is available before its API has answered the first probe.
+  return entry != instances_.end() && !entry->second->api_monitor_.is_probing() &&
          entry->second->get_availability() == policy::Availability::kAvailable;
 }
 

@@ -238,8 +238,14 @@ OutlierDetector::Change OutlierDetector::record_trial(TimePoint start_time,
                                                       const FailureDomain& name, Domain& domain,
                                                       Outcome outcome) {
   if (is_failure(outcome)) {
-    domain.fault_age = start_time - domain.degradation_time;
-    domain.share_divisor = kDegradedShareDivisor;
+    // Among noisy peers a healthy domain is late now and then too, so that undoes only one success.
+    const bool may_be_noise = (outcome == Outcome::kLate || outcome == Outcome::kSlowDevice) &&
+                              compute_noise_level(start_time, name) > 0;
+    domain.share_divisor = may_be_noise ? std::min(2 * domain.share_divisor, kDegradedShareDivisor)
+                                        : kDegradedShareDivisor;
+    if (domain.share_divisor == kDegradedShareDivisor) {
+      domain.fault_age = start_time - domain.degradation_time;
+    }
   } else {
     domain.share_divisor =
         outcome == Outcome::kSuccess ? domain.share_divisor / 2 : domain.share_divisor * 5 / 6;

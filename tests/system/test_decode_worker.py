@@ -71,6 +71,7 @@ def test_no_accepted_request_is_late_while_other_programs_take_every_cpu(
     raise_if_late(late)
 
 
+@pytest.mark.heavy
 @pytest.mark.xfail(
     raises=KnownIssueError,
     strict=False,

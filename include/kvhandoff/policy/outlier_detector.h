@@ -17,7 +17,8 @@ namespace kvhandoff::policy {
 /// and of the results that follow it. A domain without failures costs no message.
 ///
 /// A *degraded* domain gets a 24th of its share, as trials. Each successful trial doubles that, and
-/// a failed one resets it. At most half of the live domains are limited at any time.
+/// a failed one resets it. While several other hosts have failures too, a late one only halves it.
+/// At most half of the live domains are limited at any time.
 ///
 /// It does no I/O and reads no clock. One thread at a time uses it.
 class OutlierDetector {
@@ -48,7 +49,7 @@ class OutlierDetector {
 
   /// Whether `domain` has less than its full share.
   [[nodiscard]] bool is_limited(const FailureDomain& domain) const;
-  /// Whether a limited domain has passed a trial since its last failure.
+  /// Whether a limited domain has at least twice its lowest share.
   [[nodiscard]] bool is_recovering(const FailureDomain& domain) const;
   /// Whether it is limited, or about halfway there.
   [[nodiscard]] bool is_suspect(const FailureDomain& domain) const;

@@ -120,10 +120,13 @@ class Relay:
 
         thread = threading.Thread(target=forward_source_frames, daemon=True)
         thread.start()
-        for frame in consumer_frames:
-            self.handle_consumer_frame(link, frame)
-        link.source.shut_down()
-        thread.join()
+        try:
+            for frame in consumer_frames:
+                self.handle_consumer_frame(link, frame)
+        finally:
+            # The caller closes the sockets, whose descriptors another connection can then reuse.
+            link.source.shut_down()
+            thread.join()
 
     def _receive_frames(self, sender: FrameSocket) -> Iterator[Frame]:
         for frame in sender.receive_frames():

@@ -11,7 +11,8 @@ whatever the timeout was. The projection of a long prompt exceeds any timeout. T
 of the two rules fired.
 
 **Fix.** The prefill agent reports the projected part separately. The gateway counts a projection only once
-the device or link has also lost the amount by which the timeout exceeds its default.
+the device has lost the amount by which the timeout exceeds its default, or the link has had a backlog for
+that long.
 
 **Test.** `SlowHandoffTimeout.*` and `SlowdownProjection.ReportSeparatesTheProjectedLossFromTheAccruedLoss`.
 
@@ -19,4 +20,6 @@ the device or link has also lost the amount by which the timeout exceeds its def
 difference. One field was added to the agents' protocol; with an older agent, a device's loss is projected
 as before.
 
-**What failed.** An earlier change raised the timeout in these tests, and expected that to be enough.
+**What failed.** An earlier change raised the timeout in these tests, and expected that to be enough. The
+first version of this fix required that loss of the link too. A link's loss is measured against the end of the
+prefill, so on busy CPUs a throttled load was then rescued only after 2.1 and 2.5 s.

@@ -83,8 +83,8 @@ void HandoffProgress::record_load(TimePoint now, const proto::Report::Loading& r
   const Duration delay = time - std::max(next_byte_time, load_start_) - delivery_time;
   max_link_delay_ = std::max(max_link_delay_, delay);
   link_delay_ = std::max(delay - allowance, Duration{});
-  is_link_slow_ =
-      backlog_share > 0 && link_delay_ - link_silence_ >= kPersistentLinkDelay + projection_delay_;
+  is_link_slow_ = backlog_share > 0 && link_delay_ - link_silence_ >= kPersistentLinkDelay &&
+                  std::max(time - backlog_start_, Duration{}) >= projection_delay_;
   // The loader's figure covers a few packets. If it varies, a rescue comes late.
   const double gained_share = std::max(report.received_share() - backlog_start_share_, 0.001);
   const Duration remaining_time =

@@ -17,8 +17,8 @@ inline constexpr int kTokenizationDivisor = 16;
 /// device, and on the link. Their sum is its lost time.
 class HandoffProgress {
  public:
-  /// The device or the link must have lost a further `projection_delay` before the time that it
-  /// has yet to lose counts as lost.
+  /// The time that the handoff has yet to lose counts as lost only once the device has lost
+  /// `projection_delay`, or the link has had a backlog for that long.
   HandoffProgress(TimePoint now, const policy::Choice& choice, Duration projection_delay = {});
 
   /// The request had not arrived at `time`, although the engine could have taken it.

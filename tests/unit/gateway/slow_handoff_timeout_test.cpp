@@ -51,9 +51,21 @@ TEST_F(SlowHandoffTimeout, LongerTimeoutDelaysTheProjectionForADevice) {
 
 TEST_F(SlowHandoffTimeout, LongerTimeoutDelaysTheProjectionForALink) {
   start_long_handoff(1s);
-  report_slow_link(750ms);
+  report_slow_link(650ms);
   ASSERT_EQ(describe_assignment(), "handoff");
   report_slow_link(150ms);
+  EXPECT_EQ(describe_assignment(), "local after slow");
+}
+
+// The link's delay is measured against the end of the prefill, which a slow device postpones.
+TEST_F(SlowHandoffTimeout, LongerPrefillDoesNotDelayTheProjectionForALink) {
+  start_long_handoff(1s);
+  get_prefill_call().set_poll_answer("computing {remaining_us: 1700000}");
+  get_decode_call().set_poll_answer(
+      "loading {attempt: 1 received_share: 0.001 remaining_us: 60000000}");
+  world_.run_for(650ms);
+  ASSERT_EQ(describe_assignment(), "handoff");
+  world_.run_for(150ms);
   EXPECT_EQ(describe_assignment(), "local after slow");
 }
 

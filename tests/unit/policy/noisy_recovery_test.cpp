@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using Outcome = OutlierDetector::Outcome;
-using enum Outcome;
+using enum OutlierDetector::Outcome;
 
 /// The first of three pods is degraded.
 class NoisyRecovery : public testing::Test {

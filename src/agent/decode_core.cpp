@@ -7,9 +7,6 @@
 namespace kvhandoff::agent {
 namespace {
 
-/// The schedule holds work as its time at this speed, and scales it by the measured one.
-constexpr policy::UnitTime kReferenceUnitTime = std::chrono::microseconds(1);
-
 Duration to_reference_time(double work) {
   return policy::estimate_time(work, kReferenceUnitTime);
 }
@@ -109,7 +106,9 @@ std::optional<std::string_view> DecodeCore::find_shortage(Memory required_memory
 void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
                                 const proto::Dispatch& dispatch) {
   const auto step_count = static_cast<double>(std::max(arrival.min_output_tokens, 1UL) - 1);
-  request.decode_time = step_interval_.estimate_mean(get_time(), step_count);
+  request.decode_time = std::max(step_interval_.estimate_mean(get_time(), step_count),
+                                 policy::estimate_time(step_count, arrival.min_step_interval));
+  if (dispatch.max_wait_us() > 0) request.max_wait = net::from_microseconds(dispatch.max_wait_us());
   proto::Report::Arrived& report = *add_report(request.origin).mutable_arrived();
   report.set_prompt_tokens(arrival.prompt_tokens);
   report.set_cached_tokens(arrival.cached_tokens);
@@ -199,6 +198,9 @@ void DecodeCore::apply_assignment(Request& request, const proto::Assignment& mes
     if (!is_second_attempt && 2 * wait > remote.expected_end - now) unqueued.expected_end -= wait;
     if (request.declines_handoff || !schedule_.has_time_for_handoff(unqueued)) handoff.reset();
     if (handoff) reservation = remote;
+  }
+  if (is_first && !handoff && estimate_local_wait(request) > request.max_wait) {
+    return refuse_request(request, "queue");
   }
   if (is_first && should_defer_admission(request, reservation)) {
     request.deferred_assignment = message;
@@ -429,10 +431,15 @@ void DecodeCore::end_pending(Request& request, State state) {
 }
 
 void DecodeCore::answer_poll(std::span<const RequestId> request_ids) {
+  const std::set<RequestId> late_ids = find_late_prefills();
   for (const RequestId request_id : request_ids) {
     const Request& request = requests_.at(request_id);
     if (request.state == State::kAborted) {
       add_report(request.origin).mutable_absent();
+      continue;
+    }
+    if (late_ids.contains(request_id)) {
+      add_report(request.origin).mutable_late();
       continue;
     }
     const std::optional<LoadProgress>& progress = request.progress;
@@ -499,6 +506,14 @@ policy::Reservation DecodeCore::create_local_reservation(const Request& request)
   return {.prefill_time = to_reference_time(std::max(request.work, min_work)),
           .deadline = request.first_token_deadline,
           .expected_end = get_time() + estimate_service_time(request)};
+}
+
+// A request overtakes the much longer ones.
+Duration DecodeCore::estimate_local_wait(const Request& request) const {
+  return std::min(get_queue_time(),
+                  policy::estimate_time(static_cast<double>(pending_requests_.size() - 1),
+                                        policy::FallbackScheduler::kOvertakingFactor *
+                                            estimate_service_time(request)));
 }
 
 Duration DecodeCore::estimate_service_time(const Request& request) const {

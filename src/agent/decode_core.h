@@ -11,6 +11,9 @@
 
 namespace kvhandoff::agent {
 
+/// The schedule holds work as its time at this speed, and scales it by the measured one.
+inline constexpr policy::UnitTime kReferenceUnitTime = std::chrono::microseconds(1);
+
 /// Implements `DecodeAgent` on the runtime's thread.
 class DecodeCore final : public AgentCore {
  public:
@@ -80,6 +83,8 @@ class DecodeCore final : public AgentCore {
     std::optional<std::uint32_t> admitted_attempt{};
     TimePoint first_token_deadline = TimePoint::max();
     Duration decode_time{};
+    /// The limit on its wait for local prefill, until it is admitted.
+    Duration max_wait = Duration::max();
     bool declines_handoff = false;
     /// In kArrived, the latest assignment while its admission is deferred, and when it came.
     std::optional<proto::Assignment> deferred_assignment{};
@@ -134,6 +139,8 @@ class DecodeCore final : public AgentCore {
   void release_memory(Request& request);
 
   void check_requests(Duration idle_time);
+  /// The local prefills that a lasting slowdown of the device will make miss their deadlines.
+  [[nodiscard]] std::set<RequestId> find_late_prefills() const;
   /// Whether a load that is late for its deadline gets `kLoadCompletionTime` more.
   [[nodiscard]] bool try_extend_load(Request& request);
   void record_progress();
@@ -143,6 +150,7 @@ class DecodeCore final : public AgentCore {
   /// Null unless the request's open load is the one that it is to use.
   [[nodiscard]] Request* find_loading_request(RequestId request_id);
   [[nodiscard]] policy::Reservation create_local_reservation(const Request& request) const;
+  [[nodiscard]] Duration estimate_local_wait(const Request& request) const;
   [[nodiscard]] Duration estimate_service_time(const Request& request) const;
   [[nodiscard]] Memory get_unreserved_memory() const;
   void emit_event(std::string_view name, const Request& request,

@@ -75,6 +75,21 @@ bool DecodeCore::needs_speed_sample() const {
   return has_late_handoff && has_deadline_at_risk;
 }
 
+std::set<RequestId> DecodeCore::find_late_prefills() const {
+  std::set<RequestId> late_ids;
+  if (!meter_.is_persistently_slow()) return late_ids;
+  const TimePoint now = get_time();
+  double work = meter_.count_open_work();
+  schedule_.visit_reservations(now, [&](const policy::ReservationSchedule::Slot& slot) {
+    if (slot.group_index != 0) return;
+    work += slot.reservation.prefill_time / kReferenceUnitTime;
+    if (now + meter_.estimate_confirmed_time(now, work) > slot.reservation.deadline) {
+      late_ids.insert(slot.id);
+    }
+  });
+  return late_ids;
+}
+
 bool DecodeCore::try_extend_load(Request& request) {
   const TimePoint now = get_time();
   if (request.state != State::kLoading || !request.progress) return false;

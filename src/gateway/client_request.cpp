@@ -166,6 +166,8 @@ void ClientRequest::send_to_decode(const policy::Choice& choice) {
   message.set_request_id(request_id_);
   message.set_attempt(shared_.attempt_count);
   message.set_is_accepted(is_accepted_);
+  if (!is_accepted_)
+    message.set_max_wait_us(std::max<std::uint64_t>(net::to_microseconds(shared_.max_wait), 1));
   if (timeout_ && !is_accepted_) {
     message.set_max_response_us(net::to_microseconds(*timeout_ - 2 * timeouts::kDeliveryMargin));
   }
@@ -197,6 +199,8 @@ void ClientRequest::handle_decode_report(const proto::Report* report) {
                           report->refused().reserves_room());
   } else if (report->has_arrived()) {
     handle_decode_arrival(*report);
+  } else if (report->has_late()) {
+    rescue_late_prefill();
   } else if (is_absent_ && decode_->get_exchange().is_complete()) {
     handle_decode_response();
   } else {
@@ -235,6 +239,16 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   shared_.is_late = is_late_;
   if (timeout_ && !is_late_) shared_.first_token_deadline -= from_microseconds(arrived.decode_us());
   attempt_->handle_decode_report(report);
+}
+
+void ClientRequest::rescue_late_prefill() {
+  // If all devices share the cause, each move only discards work.
+  if (has_left_slow_instance_ || !filter_.can_continue() ||
+      !placement_.has_timely_decode(decode_->get_instance(), shared_.first_token_deadline)) {
+    return;
+  }
+  has_left_slow_instance_ = true;
+  handle_decode_loss("its prefill would miss the deadline", /*may_be_cause=*/false);
 }
 
 void ClientRequest::record_state_origin(const proto::Report::FirstToken& report) {

@@ -59,6 +59,8 @@ class ClientRequest final : public http::PendingResponse {
   void send_to_decode(const policy::Choice& choice);
   void handle_decode_report(const proto::Report* report);
   void handle_decode_arrival(const proto::Report& report);
+  /// Moves the request, once, if another instance would meet the deadline that this one will miss.
+  void rescue_late_prefill();
   void record_state_origin(const proto::Report::FirstToken& report);
   void handle_decode_refusal(Duration retry_delay, bool reserves_room = false);
   /// Starts another attempt if that can give the client the rest of its response.
@@ -167,6 +169,7 @@ class ClientRequest final : public http::PendingResponse {
   std::vector<std::pair<policy::InstanceId, TimePoint>> unconfirmed_errors_;
   /// The instances that answered with status 413.
   std::set<policy::InstanceId> undersized_ids_;
+  bool has_left_slow_instance_ = false;
   bool has_sent_header_ = false;
 };
 

@@ -84,6 +84,17 @@ std::optional<policy::Choice> Placement::select_decode(const Instance* prefill,
   return pool.get_selector().select_instance(now, decode_demand);
 }
 
+bool Placement::has_timely_decode(const Instance& current, TimePoint deadline) const {
+  Placement others = *this;
+  others.excluded_decode_ids.push_back(current.get_id());
+  const std::optional<policy::Choice> choice = others.select_decode(nullptr);
+  // Its agent will add a margin of at least a quarter.
+  return choice && choice->has_room &&
+         context_.decode_pool.get_instance(choice->instance_id).get_availability() ==
+             policy::Availability::kAvailable &&
+         context_.runtime.get_time() + choice->get_total_time() * 3 / 2 <= deadline;
+}
+
 bool Placement::has_room_reservation() const {
   if (!reserving_decode_id) return false;
   const auto is_reserving = [&](const Instance& instance) {

@@ -24,6 +24,9 @@ class Placement {
   /// `prefill` is null for local prefill. A full instance is chosen only if `accepts_full`.
   [[nodiscard]] std::optional<policy::Choice> select_decode(const Instance* prefill,
                                                             bool accepts_full = false) const;
+  /// Whether an instance other than `current` has room, and could prefill the request by
+  /// `deadline`.
+  [[nodiscard]] bool has_timely_decode(const Instance& current, TimePoint deadline) const;
   /// Excludes the instance. The first one that `reserves_room` stays eligible for every second
   /// attempt, which renews its reservation.
   void record_decode_refusal(policy::InstanceId instance_id, bool reserves_room);

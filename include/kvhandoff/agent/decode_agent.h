@@ -39,6 +39,8 @@ struct DecodeArrival {
   std::string generation_report{};
   /// Local prefill takes at least this long on any device, as when it writes untouched memory.
   Duration min_prefill_time{};
+  /// Its tokens are at least this far apart. The agent's own figure expires while no stream runs.
+  Duration min_step_interval{};
 };
 
 /// What the engine does next for one request. Until the first, the request waits.

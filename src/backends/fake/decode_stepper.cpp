@@ -11,6 +11,7 @@ namespace {
 /// Later steps make up for a delay of at most this long.
 constexpr Duration kMaxRecoveredDelay = std::chrono::milliseconds(500);
 constexpr int kAveragedStepCount = 20;
+constexpr Duration kIdleStepInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -28,12 +29,19 @@ void DecodeStepper::start_steps() {
   schedule_step(runtime_.get_time() + kDecodeStepInterval - step_time_);
 }
 
+Duration DecodeStepper::get_min_gap() const {
+  return (kDecodeStepInterval - step_time_) / 4;
+}
+
+Duration DecodeStepper::get_min_step_interval() const {
+  return std::ranges::min(last_step_times_) + get_min_gap();
+}
+
 // Steps keep a fixed phase, so that a late one does not delay all that follow. Those that run late
-// still leave `min_gap` between them, so that reads and local prefill never starve.
+// still leave a gap between them, so that reads and local prefill never starve.
 void DecodeStepper::schedule_step(TimePoint start_time) {
   const TimePoint now = runtime_.get_time();
-  const Duration min_gap = (kDecodeStepInterval - step_time_) / 4;
-  const TimePoint due_time = std::max(start_time, now + min_gap);
+  const TimePoint due_time = std::max(start_time, now + get_min_gap());
   timer_->start(due_time - now, [this, start_time, due_time] {
     if (step_time_ == Duration::zero()) return finish_step(start_time, due_time);
     device_.submit_step(step_time_, [=, this] { finish_step(start_time, due_time); });
@@ -43,9 +51,13 @@ void DecodeStepper::schedule_step(TimePoint start_time) {
 void DecodeStepper::finish_step(TimePoint start_time, TimePoint due_time) {
   const TimePoint now = runtime_.get_time();
   mean_step_time_ += (now - due_time - mean_step_time_) / kAveragedStepCount;
+  std::shift_right(last_step_times_.begin(), last_step_times_.end(), 1);
+  last_step_times_.front() = now - due_time;
   is_running_ = on_step_();
   if (is_running_) {
     schedule_step(std::max(start_time + kDecodeStepInterval, now - kMaxRecoveredDelay));
+  } else if (get_min_step_interval() > kDecodeStepInterval) {
+    timer_->start(kIdleStepInterval, [this] { start_steps(); });
   }
 }
 

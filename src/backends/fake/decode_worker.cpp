@@ -163,6 +163,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
       arrival.cached_tokens = prefix_cache_.count_cached_tokens(body.prompts.front());
     }
     arrival.min_prefill_time = estimate_min_prefill_time(arrival);
+    arrival.min_step_interval = stepper_.get_min_step_interval();
     report_free_memory();
     const RequestId request_id = agent_.add_request(arrival);
     requests_.emplace(request_id,

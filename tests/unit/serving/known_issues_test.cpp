@@ -19,17 +19,6 @@ TEST_F(KnownIssueOfAdmission, SlowdownAfterAdmissionFailsARequest) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events_->count_events("finish", "failed"), 0), "failed");
 }
 
-TEST_F(KnownIssueOfAdmission, SlowWorkerKeepsARequestThatAnotherCouldFinish) {
-  start_cluster({.pod_count = 1, .ranks_per_pod = 1, .worker_count = 2}, FaultExtent::kAnyNode);
-  start_fault({.kind = FaultKind::kKill, .target = "pod/0", .duration = 5s});
-  simulation_->run_for(100ms);
-  const Client& client = start_request(1000, 1, 4s);
-  start_fault(
-      {.kind = FaultKind::kThrottleCompute, .target = wait_for_admission().node, .duration = 5s});
-  EXPECT_LE(wait_for_end(client), 4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events_->count_events("finish", "failed"), 0), "failed");
-}
-
 TEST_F(KnownIssueOfAdmission, RetransmissionFailsARequestWithoutSlack) {
   start_cluster({}, FaultExtent::kAnyNode, {.retransmission_delay = 200ms});
   const Client& client = start_request(100, 1, 300ms);

@@ -180,7 +180,9 @@ class Source(Node[_native.Source]):
             self._get_native().start_drain()
 
     def is_registered(self) -> bool:
-        """Returns whether a majority of the trackers answer. Always true without trackers."""
+        """True from when a majority of the trackers has reached this rank until a majority
+        refuses it. A loss of trackers does not change it. Always true without trackers.
+        """
         with self._lock:
             return self._get_native().is_registered()
 

@@ -4,7 +4,8 @@
 
 **Cause.** Every status 500 counted as a failure of the instance, also for the outlier detector.
 
-**Fix.** The last answer reaches the client if three instances, or all, gave status 500 and are still up. An error before
+**Fix.** The last answer reaches the client if every instance [that was asked](api-servers-that-shut-down.md)
+gave status 500 and is still up. An error before
 admission counts against its instance only once another one has taken the request.
 
 **Test.** `InternalError.*` and `ErrorClass.InternalErrorAfterEveryGenerationReachesTheClient` failed before the fix. With

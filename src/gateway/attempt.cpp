@@ -281,10 +281,7 @@ void Attempt::record_link_failure() const {
 }
 
 bool Attempt::has_slow_device() const {
-  const policy::UnitTime unit_time(handoff_->dispatch.get_instance().get_load().unit_seconds());
-  const policy::UnitTime typical_time =
-      context_.prefill_pool.get_selector().get_typical_unit_time();
-  return typical_time > policy::UnitTime::zero() && unit_time > kMaxHealthySlowdown * typical_time;
+  return context_.prefill_pool.has_slow_device(handoff_->dispatch.get_instance());
 }
 
 void Attempt::replace_handoff(const policy::Choice& choice) {

@@ -13,6 +13,8 @@ using OutputState = OutputStatus::State;
 
 /// How much of an engine's error response the client's error quotes.
 constexpr std::size_t kMaxQuotedBytes = 500;
+/// The longest wait for a silent instance, if another one could generate the response again.
+constexpr Duration kMaxSilenceTolerance = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -105,7 +107,7 @@ void ClientRequest::relay_error() {
   // If every live engine gives this answer, the request is the cause, and a retry would not help.
   if (status == 500 && !has_sent_header_ && decode_->is_attached() &&
       failures_.has_only_internal_errors() &&
-      (failures_.is_last_attempt() || (!may_be_admitted() && !can_move()))) {
+      (failures_.is_last_attempt(describe_failure().kind) || (!may_be_admitted() && !can_move()))) {
     return relay_confirmed_error("failed");
   }
   if (status < 400 || status >= 500 || status == 408 || is_accepted_) {
@@ -201,7 +203,12 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
   hung_time_ =
       is_hung ? std::min(hung_time_ + timeouts::kGatewayTickInterval, output_silence) : Duration{};
   if (!is_hung && !lacks_output) {
-    if (!body_.is_streaming() && !is_absent_) clear_earlier_failures(/*has_new_output=*/false);
+    if (body_.is_streaming() || is_absent_ || try_leave_draining_instance(now)) return;
+    return clear_earlier_failures(/*has_new_output=*/false);
+  }
+  // Repeated pauses must not discard every attempt, so it waits as long as the attempt has run.
+  if (is_silent && has_moved_for_silence_ && !attempt_ && !timeout_ &&
+      hung_time_ < std::min(now - first_token_time_ - hung_time_, kMaxSilenceTolerance)) {
     return;
   }
   const char* detail = is_silent ? "it answers no poll" : "it makes no progress on the request";
@@ -209,10 +216,15 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
   const bool is_too_late =
       timeout_ && !attempt_ && !has_sent_header_ && now + min_response_time_ > deadline_;
   // A request that stalls every engine, as by making it compile a kernel, moves only once.
-  const bool is_stall = !is_silent && !has_decode_restarted();
+  // A stall that is reported sooner than its timeout began before the request was sent.
+  const bool is_earlier_stall =
+      instance.get_load().is_stalled() &&
+      instance.get_stall_report_time() < decode_->get_start_time() + timeouts::kDecodeStallTimeout -
+                                             2 * timeouts::kAgentCheckInterval;
+  const bool is_stall = !is_silent && !has_decode_restarted() && !is_earlier_stall;
   if (!(is_stall && has_moved_for_stall_) && !is_too_late && can_move()) {
     has_moved_for_stall_ |= is_stall;
-    return handle_decode_loss(detail);
+    return handle_decode_loss(detail, /*may_be_cause=*/!is_earlier_stall);
   }
   const bool is_past_deadline = timeout_ && now + timeouts::kDeliveryMargin >= deadline_;
   if (is_hung && !attempt_ && (is_past_deadline || hung_time_ >= timeouts::kLastResortTimeout)) {
@@ -220,6 +232,20 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
         {503, "generation_failed", "", fmt::format("the decode instance failed: {}", detail)},
         "failed");
   }
+}
+
+// A response that is no stream starts again, so whatever the instance still generates is lost.
+bool ClientRequest::try_leave_draining_instance(TimePoint now) {
+  const Instance& instance = decode_->get_instance();
+  if (attempt_ || !instance.get_load().is_draining() ||
+      decode_->get_start_time() + min_response_time_ <=
+          instance.get_drain_report_time() + context_.options.decode_drain_timeout ||
+      (timeout_ && now + min_response_time_ > deadline_) || !can_move()) {
+    return false;
+  }
+  restart_request();
+  try_next_attempt();
+  return true;
 }
 
 // The handoff goes on, so this costs no prefill. The delay is expected to last as long again.

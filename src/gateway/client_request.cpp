@@ -139,12 +139,31 @@ std::optional<ClientRequest::Route> ClientRequest::select_route() {
     if (const auto decode =
             placement_.select_decode(&context_.prefill_pool.get_instance(prefill->instance_id))) {
       const Instance& instance = context_.decode_pool.get_instance(decode->instance_id);
+      if (const auto other = decode->has_room ? std::nullopt : select_other_fingerprint(instance)) {
+        return Route{*other};
+      }
       if (placement_.prefers_local(instance, *decode, *prefill)) prefill.reset();
       return Route{*decode, prefill};
     }
   }
   const std::optional<policy::Choice> decode = placement_.select_decode(nullptr);
   return decode ? std::optional(Route{*decode}) : std::nullopt;
+}
+
+// Its attempt chooses a matching prefill instance once that one has the request.
+std::optional<policy::Choice> ClientRequest::select_other_fingerprint(
+    const Instance& decode) const {
+  if (!context_.decode_pool.has_several_fingerprints() || filter_.has_output()) return std::nullopt;
+  Placement others = placement_;
+  others.fingerprint.reset();
+  const auto has_same_fingerprint = [&](const Instance& instance) {
+    return instance.get_hello().fingerprint() == decode.get_hello().fingerprint();
+  };
+  for (const Instance* instance : context_.decode_pool.find_instances(has_same_fingerprint)) {
+    others.excluded_decode_ids.push_back(instance->get_id());
+  }
+  const std::optional<policy::Choice> choice = others.select_decode(nullptr);
+  return choice && choice->has_room ? choice : std::nullopt;
 }
 
 void ClientRequest::start_attempt(const Route& route) {
@@ -265,13 +284,20 @@ void ClientRequest::record_state_origin(const proto::Report::FirstToken& report)
 
 void ClientRequest::handle_decode_refusal(Duration retry_delay, bool reserves_room) {
   placement_.record_decode_refusal(decode_->get_instance().get_id(), reserves_room);
+  // A slow instance stays empty and so is asked first, but says nothing about the others.
+  if (!context_.decode_pool.has_slow_device(decode_->get_instance())) ++refusal_count_;
   // An instance without room was chosen only because no other seemed to have any.
-  if (++refusal_count_ < kMaxRefusalCount && expects_room_) {
+  if (refusal_count_ < kMaxRefusalCount && expects_room_) {
     if (const auto choice = placement_.select_decode(attempt_->get_prefill_instance())) {
       return send_to_decode(*choice);
     }
   }
-  if (!is_accepted_) return refuse_request(retry_delay);
+  if (!is_accepted_) {
+    const std::optional<policy::Choice> other = select_other_fingerprint(decode_->get_instance());
+    if (!other) return refuse_request(retry_delay);
+    restart_request();
+    return start_attempt({*other});
+  }
   is_late_ = true;
   // A host that it has left may have been slow only briefly, and no other path is in time.
   placement_.excluded_hosts.clear();
@@ -295,8 +321,13 @@ void ClientRequest::handle_decode_loss(const std::string& detail, bool may_be_ca
     }
     // Besides, one fault can end many connections, and the last attempt must avoid them all.
     if (failures_.awaits_outages()) retry_time_ = now + defaults::kSilenceTimeout;
+  } else if (is_paused && failure.phase == FailureHistory::Phase::kResponse) {
+    has_moved_for_silence_ = true;
+    failures_.add_failure(
+        {.instance_id = instance.get_id(), .kind = FailureHistory::Kind::kSilence});
+    max_failed_run_time_ = std::max(max_failed_run_time_, now - first_token_time_);
   }
-  if (failure.kind == FailureHistory::Kind::kInternalError && !is_accepted_) {
+  if (failure.kind == FailureHistory::Kind::kApiError) {
     unconfirmed_errors_.emplace_back(instance.get_id(), decode_->get_start_time());
   } else {
     decode_->record_result(Outcome::kError);
@@ -317,7 +348,11 @@ FailureHistory::Failure ClientRequest::describe_failure() const {
                                   decode_->get_pool_outage_count()};
   http::Exchange& exchange = decode_->get_exchange();
   if (exchange.is_complete()) {
-    if (exchange.get_response().status == 500) failure.kind = Kind::kInternalError;
+    if (exchange.get_response().status == 500) {
+      const bool has_arrived = !attempt_ || attempt_->has_decode_arrival();
+      failure.kind =
+          has_arrived || !decode_->is_attached() ? Kind::kInternalError : Kind::kApiError;
+    }
   } else if (!exchange.get_error().empty() || !decode_->is_attached()) {
     failure.kind = Kind::kConnectionLoss;
   }
@@ -407,6 +442,11 @@ void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
     overdue_prefill_expiry_ = now + timeouts::kFallbackReactionTime;
   }
   set_overdue(is_overdue, attempt_ && now < overdue_prefill_expiry_);
+  // A response that has begun is late rather than cut while a working instance has its prefill.
+  if (!timeout_ && first_token_time_ != TimePoint{} && attempt_ && attempt_->is_assigned() &&
+      attempt_->awaits_prefill()) {
+    deadline_ = std::max(deadline_, now + context_.options.default_timeout);
+  }
   const bool has_deadline = state_ != State::kRunning || (timeout_ && !has_sent_header_);
   if (has_deadline && now + timeouts::kDeliveryMargin >= deadline_) {
     if (!may_be_admitted()) return refuse_request({});

@@ -55,6 +55,9 @@ class ClientRequest final : public http::PendingResponse {
   }
   void check_admission(std::optional<Route> route);
   [[nodiscard]] std::optional<Route> select_route();
+  /// Returns a decode instance with room and another fingerprint than `decode`, as in an upgrade.
+  [[nodiscard]] std::optional<policy::Choice> select_other_fingerprint(
+      const Instance& decode) const;
   void start_attempt(const Route& route);
   void send_to_decode(const policy::Choice& choice);
   void handle_decode_report(const proto::Report* report);
@@ -99,6 +102,8 @@ class ClientRequest final : public http::PendingResponse {
   void check_decode_instance(TimePoint now, std::uint64_t tick_index);
   /// Returns whether it has given up a decode instance that is slow to take the request in.
   [[nodiscard]] bool try_rescue_arrival();
+  /// Returns whether it has given up a draining instance that will exit before the response ends.
+  [[nodiscard]] bool try_leave_draining_instance(TimePoint now);
   /// Whether the agent lacks the request on a new connection. The instance can then take it again.
   [[nodiscard]] bool has_decode_restarted() const { return is_absent_ && !decode_->is_attached(); }
   [[nodiscard]] bool can_move() const;
@@ -160,6 +165,8 @@ class ClientRequest final : public http::PendingResponse {
   bool has_extended_output_ = false;
   /// It is cleared together with `failures_`.
   bool has_moved_for_stall_ = false;
+  /// Whether a silence has already made it discard a partly generated response.
+  bool has_moved_for_silence_ = false;
   /// The longest time from a first token to such a failure.
   Duration max_failed_run_time_{};
   /// `failures_` is judged at this time, and no attempt starts before it.

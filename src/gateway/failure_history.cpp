@@ -8,7 +8,7 @@ namespace {
 
 /// How many instances may fail a request before it gets further.
 constexpr std::size_t kMaxFailureCount = 3;
-/// The same with resets included, which harm no instance.
+/// The same with the failures that harm no instance, such as resets.
 constexpr std::size_t kMaxAttemptCount = 10;
 /// Two run times are equal if they differ by at most the longer one divided by this.
 constexpr std::int64_t kRunTimeToleranceDivisor = 10;
@@ -24,13 +24,15 @@ bool FailureHistory::is_exhausted() const {
   return failures_.size() >= kMaxAttemptCount || count_confirmed_failures() >= kMaxFailureCount;
 }
 
-bool FailureHistory::is_last_attempt() const {
-  return count_confirmed_failures() + 1 >= kMaxFailureCount;
+bool FailureHistory::is_last_attempt(Kind kind) const {
+  return failures_.size() + 1 >= kMaxAttemptCount ||
+         (kind != Kind::kApiError && count_confirmed_failures() + 1 >= kMaxFailureCount);
 }
 
 bool FailureHistory::has_only_internal_errors() const {
   return std::ranges::all_of(failures_, [&](const Failure& failure) {
-    return failure.kind == Kind::kInternalError && !has_outage(failure);
+    return (failure.kind == Kind::kApiError || failure.kind == Kind::kInternalError) &&
+           !has_outage(failure);
   });
 }
 
@@ -59,7 +61,9 @@ bool FailureHistory::has_outage(const Failure& failure) const {
 
 std::size_t FailureHistory::count_confirmed_failures() const {
   return static_cast<std::size_t>(std::ranges::count_if(failures_, [&](const Failure& failure) {
-    return failure.kind != Kind::kConnectionLoss || has_outage(failure);
+    const bool needs_outage =
+        failure.kind == Kind::kConnectionLoss || failure.kind == Kind::kApiError;
+    return needs_outage ? has_outage(failure) : failure.kind != Kind::kSilence;
   }));
 }
 

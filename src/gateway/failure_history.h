@@ -13,7 +13,12 @@ class FailureHistory {
   enum class Kind {
     /// A connection ended. That is a crash only if an outage of the instance follows.
     kConnectionLoss,
-    /// The instance answered with status 500.
+    /// The instance paused or was cut off. Only the number of attempts is bounded.
+    kSilence,
+    /// Its API server answered with status 500 before the engine had the request, as one that shuts
+    /// down does. That too is a crash only if an outage follows.
+    kApiError,
+    /// The instance answered with status 500 later.
     kInternalError,
     kOther,
   };
@@ -47,8 +52,8 @@ class FailureHistory {
   [[nodiscard]] bool awaits_outages() const;
   /// Whether the request must get no further attempt.
   [[nodiscard]] bool is_exhausted() const;
-  /// Whether one more error would exhaust it.
-  [[nodiscard]] bool is_last_attempt() const;
+  /// Whether one more failure of `kind` would exhaust it.
+  [[nodiscard]] bool is_last_attempt(Kind kind) const;
   /// Whether every failure was an answer with status 500, from an instance that has stayed up.
   [[nodiscard]] bool has_only_internal_errors() const;
   /// Whether the last two instances crashed at the same point of the request, and no other failed.
@@ -58,7 +63,7 @@ class FailureHistory {
 
  private:
   [[nodiscard]] bool has_outage(const Failure& failure) const;
-  /// Omits the connection losses without an outage.
+  /// Omits silences, and the failures that need an outage and have none.
   [[nodiscard]] std::size_t count_confirmed_failures() const;
   [[nodiscard]] bool has_repeated_point() const;
 

@@ -26,6 +26,8 @@ struct GatewayOptions {
   Duration silence_timeout = defaults::kSilenceTimeout;
   /// For the bodies of all open requests together.
   std::size_t max_total_body_bytes = std::size_t{2} << 30;
+  /// How long a decode instance is expected to run once it drains.
+  Duration decode_drain_timeout = std::chrono::seconds(30);
   EventSink on_event = ignore_event;
 };
 

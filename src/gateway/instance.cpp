@@ -97,6 +97,10 @@ void Instance::handle_message(const proto::AgentMessage& message) {
   if (message.has_hello() && !has_hello_) handle_hello(message.hello());
   if (!has_hello_) return;
   if (message.answers_poll() || message.has_hello()) silence_.reset();
+  if (message.load().is_stalled() && !load_.is_stalled())
+    stall_report_time_ = pool_.runtime_.get_time();
+  if (message.load().is_draining() && !load_.is_draining())
+    drain_report_time_ = pool_.runtime_.get_time();
   load_ = message.load();
   if (message.has_adapters()) {
     adapters_ = {message.adapters().names().begin(), message.adapters().names().end()};

@@ -43,6 +43,9 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   /// These two are those of the latest connection.
   [[nodiscard]] const proto::AgentMessage::Hello& get_hello() const { return hello_; }
   [[nodiscard]] const proto::AgentMessage::Load& get_load() const { return load_; }
+  /// When the load first said that the instance is stalled, or drains. Valid while it says so.
+  [[nodiscard]] TimePoint get_stall_report_time() const { return stall_report_time_; }
+  [[nodiscard]] TimePoint get_drain_report_time() const { return drain_report_time_; }
   [[nodiscard]] policy::Availability get_availability() const { return availability_; }
   [[nodiscard]] bool is_usable() const {
     return availability_ != policy::Availability::kUnavailable;
@@ -100,6 +103,8 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   bool has_group_failed_ = false;
   proto::AgentMessage::Hello hello_;
   proto::AgentMessage::Load load_;
+  TimePoint stall_report_time_;
+  TimePoint drain_report_time_;
   std::set<std::string> adapters_;
   policy::Availability availability_ = policy::Availability::kUnavailable;
   std::unique_ptr<http::Client> api_;

@@ -1,6 +1,7 @@
 #include "gateway/instance_pool.h"
 
 #include "agent/timeouts.h"
+#include "gateway/handoff_progress.h"
 #include "library/net/random.h"
 #include "library/net/units.h"
 
@@ -196,6 +197,12 @@ void InstancePool::update_selector(Instance& instance) {
                                                          : detail.c_str(),
                        .peer = instance.listing_.domain.pod});
   }
+}
+
+bool InstancePool::has_slow_device(const Instance& instance) const {
+  const policy::UnitTime typical_time = selector_.get_typical_unit_time();
+  return typical_time > policy::UnitTime::zero() &&
+         policy::UnitTime(instance.load_.unit_seconds()) > kMaxHealthySlowdown * typical_time;
 }
 
 http::RequestError InstancePool::create_unavailable_error() const {

@@ -33,6 +33,8 @@ class InstancePool {
   [[nodiscard]] Instance& get_instance(policy::InstanceId instance_id) const {
     return *instances_by_id_.at(instance_id);
   }
+  /// Whether its device is much slower than a typical one at present.
+  [[nodiscard]] bool has_slow_device(const Instance& instance) const;
   /// Returns null if the pool has forgotten it.
   [[nodiscard]] Instance* find_instance(policy::InstanceId instance_id) const {
     const auto entry = instances_by_id_.find(instance_id);
@@ -48,10 +50,13 @@ class InstancePool {
   [[nodiscard]] bool has_adapter(const std::string& name) const {
     return get_summary().adapters.contains(name);
   }
-  /// These four consider the instances that can get a request.
+  /// These five consider the instances that can get a request.
   [[nodiscard]] bool has_usable_instances() const { return !get_summary().fingerprints.empty(); }
   [[nodiscard]] bool has_fingerprint(const std::string& fingerprint) const {
     return get_summary().fingerprints.contains(fingerprint);
+  }
+  [[nodiscard]] bool has_several_fingerprints() const {
+    return get_summary().fingerprints.size() > 1;
   }
   [[nodiscard]] bool has_prefix_caches() const { return get_summary().has_prefix_caches; }
   [[nodiscard]] bool supports_event_ids() const { return get_summary().supports_event_ids; }

@@ -6,7 +6,8 @@ namespace kvhandoff::gateway {
 namespace {
 
 /// Bounds how many API servers one request can crash.
-constexpr std::size_t kMaxAttemptCount = 3;
+constexpr std::size_t kMaxLossCount = 3;
+constexpr std::size_t kMaxAttemptCount = 10;
 
 }  // namespace
 
@@ -24,7 +25,10 @@ Query::Query(Context& context, const Instance& instance, http::Request request, 
 void Query::send_request(const Instance& instance) {
   instance_ids_.push_back(instance.get_id());
   exchange_ = instance.start_exchange(request_, [this] {
-    if (!exchange_->get_error().empty() && try_next_instance()) return;
+    // An API server that shuts down answers with status 500.
+    const bool has_failed = !exchange_->get_error().empty() ||
+                            (exchange_->is_complete() && exchange_->get_response().status >= 500);
+    if (has_failed && try_next_instance()) return;
     const Task on_progress = on_progress_;
     on_progress();
   });
@@ -44,14 +48,19 @@ void Query::check_instance() {
 }
 
 bool Query::try_next_instance() {
-  if (exchange_->get_response().status != 0 || instance_ids_.size() == kMaxAttemptCount)
+  const unsigned status = exchange_->get_response().status;
+  if ((status != 0 && status < 500) || instance_ids_.size() == kMaxAttemptCount ||
+      loss_count_ + 1 == kMaxLossCount) {
     return false;
+  }
   const policy::PromptPrefixes prefixes;
   Placement placement(context_, model_, prefixes, 0);
   placement.excluded_decode_ids = instance_ids_;
   const auto choice = placement.select_decode(nullptr, /*accepts_full=*/true);
-  if (choice) send_request(context_.decode_pool.get_instance(choice->instance_id));
-  return choice.has_value();
+  if (!choice) return false;
+  if (!exchange_->is_complete()) ++loss_count_;
+  send_request(context_.decode_pool.get_instance(choice->instance_id));
+  return true;
 }
 
 }  // namespace kvhandoff::gateway

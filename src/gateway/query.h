@@ -6,7 +6,8 @@
 namespace kvhandoff::gateway {
 
 /// A request that runs no model, and that any decode instance with `model` can answer. It starts
-/// again on another one if its instance is lost before the response has begun.
+/// again on another one if its instance is lost before the response has begun, or has a server
+/// error.
 class Query {
  public:
   /// `on_progress` is as for `http::Client::start_exchange`.
@@ -27,6 +28,7 @@ class Query {
   const std::string model_;
   const Task on_progress_;
   std::vector<policy::InstanceId> instance_ids_;
+  std::size_t loss_count_ = 0;
   std::unique_ptr<http::Exchange> exchange_;
   net::PeriodicTimer timer_;
 };

@@ -202,8 +202,8 @@ bool has_only_members(const json::object& fields, std::initializer_list<std::str
   });
 }
 
-/// Whether `chunk` adds nothing to the response but text of one choice. Only text can be
-/// compared with a repetition: tool calls have random ids, and log probabilities vary.
+/// Whether `chunk` adds nothing to the response but text and token ids of one choice. Only these
+/// can be compared with a repetition: tool calls have random ids, and log probabilities vary.
 bool has_only_text(json::object& chunk) {
   json::object* choice = find_only_choice(chunk);
   if (choice == nullptr) return false;
@@ -212,7 +212,8 @@ bool has_only_text(json::object& chunk) {
     return member.value().is_string() || is_empty(member.value());
   };
   return has_only_members(chunk, {"id", "object", "created", "model", "choices", "usage"}) &&
-         has_only_members(*choice, {"index", delta != nullptr ? "delta" : "text"}) &&
+         has_only_members(*choice, {"index", delta != nullptr ? "delta" : "text", "token_ids",
+                                    "prompt_token_ids"}) &&
          (delta == nullptr || std::ranges::all_of(*delta, is_text));
 }
 
@@ -434,6 +435,24 @@ bool StreamFilter::record_choice_text(std::int64_t index, json::object& choice) 
     text.erase(0, text.size() - new_text->size());
   }
   if (delta != nullptr && repeats_role) delta->erase("role");
+  for (const char* key : {"prompt_token_ids", "token_ids"}) {
+    json::value* value = choice.if_contains(key);
+    if (value == nullptr || !value->is_array() || value->get_array().empty()) continue;
+    json::array& token_ids = value->get_array();
+    // A comma follows each id, so a common prefix of two texts consists of whole ids.
+    std::string text = json::serialize(token_ids).substr(1);
+    text.back() = ',';
+    const std::optional<std::string_view> new_text = history_.record_text(index, key, text);
+    if (!new_text) {
+      status_ = {State::kDiverged, kDivergedDetail};
+      return false;
+    }
+    has_new_text |= !new_text->empty();
+    const auto repeated_count = std::count(text.begin(), text.end() - std::ssize(*new_text), ',');
+    token_ids.erase(token_ids.begin(),
+                    token_ids.begin() + std::min(repeated_count, std::ssize(token_ids)));
+    if (token_ids.empty() && std::string_view(key) == "prompt_token_ids") *value = nullptr;
+  }
   return has_new_text;
 }
 

@@ -246,6 +246,7 @@ void run_gateway(NodeOptions options, Backend backend) {
                                   .secret = read_secret(settings),
                                   .failure_scope = settings.get_failure_scope(),
                                   .on_event = node.get_event_sink()};
+  gateway.decode_drain_timeout = std::chrono::milliseconds(settings.drain_timeout_ms);
   http::ServerOptions server{.address = {settings.listen_host, settings.port},
                              .api_key = read_api_key(settings)};
   if (backend == Backend::kFake) {

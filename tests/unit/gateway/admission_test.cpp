@@ -305,6 +305,13 @@ TEST_F(Arrival, StaysWithOneFingerprintDuringAnUpgrade) {
     fail_load(FallbackReason::kSilent);
     ASSERT_EQ(describe_assignment(), "local after silent");
     get_decode_call().send_report("refused {}");
+    // A new attempt has the other fingerprint on both sides, or prefills locally.
+    get_decode_call().send_report(kArrived);
+    if (get_prefill_call().is_open()) {
+      ASSERT_EQ(get_prefill_call().instance.hello.fingerprint(),
+                get_decode_call().instance.hello.fingerprint());
+    }
+    get_decode_call().send_report("refused {}");
     ASSERT_EQ(get_status(), 429);
   }
 }

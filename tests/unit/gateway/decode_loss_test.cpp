@@ -22,7 +22,7 @@ TEST_F(DecodeLoss, StatusDecidesHowManyInstancesAreAsked) {
                                             {404, 2, 404},
                                             {302, 3, 503},
                                             {408, 3, 503},
-                                            {500, 3, 500},
+                                            {500, 8, 500},
                                             {502, 3, 503}}) {
     const std::size_t old_count = decode_calls_.size();
     start_request();
@@ -122,8 +122,10 @@ TEST_F(DecodeLoss, ResponseLeavesAnExitedEngineAndWaitsForAnotherInstance) {
 TEST_F(DecodeLoss, RequestMovesOnceForAStallAndAlwaysForSilence) {
   start_fleet(1, 6);
   start_generation();
+  world_.run_for(1s);
   stall_instance();
   get_decode_call().send_report(kArrived);
+  world_.run_for(1s);
   stall_instance();
   EXPECT_EQ(decode_calls_.size(), 2);
   for (int index = 0; index < 4; ++index) {
@@ -131,6 +133,47 @@ TEST_F(DecodeLoss, RequestMovesOnceForAStallAndAlwaysForSilence) {
     world_.run_for(500ms);
   }
   EXPECT_EQ(decode_calls_.size(), 6);
+}
+
+TEST_F(DecodeLoss, RequestAlwaysLeavesAStallThatBeganBeforeItsDispatch) {
+  start_fleet(1, 6);
+  start_generation();
+  world_.run_for(1s);
+  for (int index = 0; index < 4; ++index) {
+    stall_instance();
+    get_decode_call().send_report(kArrived);
+  }
+  EXPECT_EQ(decode_calls_.size(), 5);
+  EXPECT_EQ(get_status(), 0);
+}
+
+TEST_F(DecodeLoss, ResponseLeavesADrainingInstanceOnlyIfItCannotEndThere) {
+  start_fleet(0, 3);
+  for (const int response_seconds : {25, 40}) {
+    start_request({.headers = {{"X-Request-Timeout-Ms", "60000"}}});
+    EngineCall& call = get_decode_call();
+    call.send_report(fmt::format("arrived {{min_response_us: {}000000}}", response_seconds));
+    call.send_report("first_token {}");
+    world_.run_for(2s);
+    call.instance.load.set_is_draining(true);
+    world_.run_for(300ms);
+    EXPECT_EQ(call.is_open(), response_seconds == 25);
+    EXPECT_TRUE(get_decode_call().is_open());
+  }
+}
+
+TEST_F(DecodeLoss, MovedResponseWithoutATimeoutWaitsForALongPrefillQueue) {
+  start_fleet(1, 2);
+  start_generation();
+  get_decode_call().instance.process.kill();
+  world_.run_for(10ms);
+  get_prefill_call().send_report("arrived {prompt_tokens: 100 wait_us: 40000000}");
+  get_decode_call().send_report(kArrived);
+  world_.run_for(40s);
+  ASSERT_EQ(get_status(), 0);
+  get_prefill_call().send_report("computed {}");
+  world_.run_for(11s);
+  EXPECT_EQ(get_status(), 503);
 }
 
 TEST_F(DecodeLoss, RequestWithoutOutputMovesToAnotherFingerprintButNotToALastResort) {
@@ -300,6 +343,35 @@ TEST_F(LongResponse, LeavesAStalledInstanceAfterAFailureOfAnotherKind) {
   stall_instance();
   world_.run_for(1s);
   EXPECT_FALSE(stalled_call.is_open());
+}
+
+TEST_F(LongResponse, StartsAgainForOnlyTheFirstOfManyShortPauses) {
+  for (int index = 0; index < 6; ++index) {
+    EngineCall& call = get_decode_call();
+    if (call.poll_answer.has_absent()) {
+      call.send_report(kArrived);
+      call.send_report("first_token {}");
+    }
+    world_.run_for(3s);
+    call.instance.answers_polls = false;
+    world_.run_for(600ms);
+    call.instance.answers_polls = true;
+  }
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+TEST_F(LongResponse, EndsIfEveryInstanceGoesSilentForLong) {
+  for (int index = 0; index < 20 && get_status() == 0; ++index) {
+    EngineCall& call = get_decode_call();
+    call.send_report(kArrived);
+    call.send_report("first_token {}");
+    world_.run_for(500ms);
+    call.instance.answers_polls = false;
+    ASSERT_TRUE(world_.run_until([&] { return !call.is_open(); }, 6s));
+    call.instance.answers_polls = true;
+    world_.run_for(10ms);
+  }
+  EXPECT_EQ(get_status(), 503);
 }
 
 TEST_F(LongResponse, EndsIfItFailsAtTheSamePointEachTime) {

@@ -24,7 +24,7 @@ TEST_P(InternalError, OfEveryEngineReachesTheClientAndDegradesNoInstance) {
   EXPECT_EQ(events_.count_events("worker_degraded"), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(InstanceCount, InternalError, testing::Values(1, 2, 4));
+INSTANTIATE_TEST_SUITE_P(InstanceCount, InternalError, testing::Values(1, 2, 4, 12));
 
 TEST_F(ErrorClass, InternalErrorAfterEveryGenerationReachesTheClient) {
   start_fleet(0, 4);
@@ -46,6 +46,28 @@ TEST_F(ErrorClass, InternalErrorOfAnExitingEngineIsRetryable) {
   get_decode_call().send_response(500);
   decoders_[0].stop_agent();
   EXPECT_EQ(get_status(), 503);
+}
+
+TEST_F(ErrorClass, RequestPassesTheApiServersThatShutDown) {
+  start_fleet(0, 6);
+  for (const char* path : {"/tokenize", "/v1/completions"}) {
+    send_request({"POST", path, {}, R"({"prompt":"a"})"});
+    for (int index = 0; index < 5; ++index) {
+      get_decode_call().send_response(500);
+      ASSERT_EQ(get_status(), 0) << path;
+    }
+    EXPECT_TRUE(get_decode_call().is_open());
+  }
+}
+
+TEST_F(ErrorClass, RefusalsOfSlowInstancesAreNoOverload) {
+  start_fleet(0, 12);
+  start_request();
+  for (int index = 0; index < 4; ++index) {
+    get_decode_call().instance.load.set_unit_seconds(0.02);
+    get_decode_call().send_report("refused {}");
+  }
+  EXPECT_EQ(get_status(), 0);
 }
 
 TEST_F(ErrorClass, PromptGoesToTheOnlyInstanceThatItFitsWithOnePrefill) {

@@ -100,6 +100,31 @@ TEST_F(MovedStream, ComparesEachChoiceOfABatchInAnyOrder) {
   expect_error_event();
 }
 
+TEST_F(MovedStream, ComparesTheTokenIdsOfAChoice) {
+  const auto send_choice = [this](const char* members) {
+    get_decode_call().send_event(fmt::format(R"({{"choices":[{{"index":0,{}}}]}})", members));
+  };
+  start_fleet(0, 3);
+  start_chat();
+  start_output();
+  send_choice(R"("text":"a","prompt_token_ids":[7,8],"token_ids":[1])");
+  get_decode_call().instance.stop_api();
+  ASSERT_EQ(decode_calls_.size(), 2);
+  start_output();
+  const std::string old_body = get_body();
+  send_choice(R"("text":"ab","prompt_token_ids":[7,8],"token_ids":[1,2])");
+  EXPECT_EQ(
+      get_body(),
+      old_body +
+          R"(data: {"choices":[{"index":0,"text":"b","prompt_token_ids":null,"token_ids":[2]}]})"
+          "\n\n");
+  get_decode_call().instance.stop_api();
+  ASSERT_TRUE(world_.run_until([this] { return decode_calls_.size() == 3; }, 1s));
+  start_output();
+  send_choice(R"("text":"ab","prompt_token_ids":[7,8],"token_ids":[1,23])");
+  expect_error_event();
+}
+
 TEST_F(MovedStream, EndsWithAnErrorIfTheRepetitionDiffers) {
   lose_first_attempt();
   start_output();

@@ -12,6 +12,7 @@ no third one has, and no other request of the gateway explains both crashes. A l
 **Test.** `CrashingRequest.*`. The three `Ends...` cases and the one of the exited engine failed before the fix.
 
 **Cost.** A bystander of two crashes at the same point gets a retryable 503 if its gateway has no other such request.
+Its `finish` event says so, and only then does `check` accept two faulted workers instead of three.
 
 **Still open.** Three decode instances stop if the request crashes them before their agents report it, if it shares both
 crashes with an equally suspect request, or if it is a resumed stream. Each attempt can stop three prefill instances.

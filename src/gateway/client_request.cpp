@@ -420,7 +420,7 @@ void ClientRequest::try_next_attempt() {
     return send_error(
         {503, "generation_failed", "",
          failure_message_ + "; two instances crashed at the same point of the request"},
-        "failed");
+        "failed", "repeated_crash");
   }
   if (failures_.is_exhausted()) {
     return send_error({503, "generation_failed", "", failure_message_}, "failed");
@@ -493,7 +493,8 @@ void ClientRequest::refuse_request(Duration retry_delay) {
   send_error(create_overload_error(retry_delay), "refused");
 }
 
-void ClientRequest::send_error(const http::RequestError& error, std::string_view outcome) {
+void ClientRequest::send_error(const http::RequestError& error, std::string_view outcome,
+                               std::string_view detail) {
   http::Response response = error.to_response();
   if (has_sent_header_) {
     responder_.end_stream(body_.format_error_event(response));
@@ -501,10 +502,10 @@ void ClientRequest::send_error(const http::RequestError& error, std::string_view
     add_headers(response);
     responder_.send_response(response);
   }
-  finish_request(outcome);
+  finish_request(outcome, detail);
 }
 
-void ClientRequest::finish_request(std::string_view outcome) {
+void ClientRequest::finish_request(std::string_view outcome, std::string_view detail) {
   end_attempt();
   if (held_position_) context_.held_requests.erase(*std::exchange(held_position_, std::nullopt));
   enter_state(State::kFinished);
@@ -512,7 +513,8 @@ void ClientRequest::finish_request(std::string_view outcome) {
   Event event{.name = "finish",
               .time = context_.runtime.get_time(),
               .request_id = request_id_,
-              .reason = outcome};
+              .reason = outcome,
+              .detail = std::string(detail)};
   if (shared_.attempt_count > 0) event.attempt = shared_.attempt_count;
   context_.options.on_event(event);
 }

@@ -82,8 +82,10 @@ class ClientRequest final : public http::PendingResponse {
   /// Returns whether it has answered with status 400.
   [[nodiscard]] bool reject_if_timeout_too_short(Duration min_response_time);
   void refuse_request(Duration retry_delay);
-  void send_error(const http::RequestError& error, std::string_view outcome);
-  void finish_request(std::string_view outcome);
+  /// `outcome` and `detail` are for the `finish` event.
+  void send_error(const http::RequestError& error, std::string_view outcome,
+                  std::string_view detail = {});
+  void finish_request(std::string_view outcome, std::string_view detail = {});
   void end_attempt();
 
   // client_output.cpp: what the decode instance sends, and its absence.

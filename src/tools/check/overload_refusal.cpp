@@ -12,6 +12,8 @@ namespace {
 constexpr double kDeliveryMs = 250;
 /// A gateway gives up a request that this many workers have failed, because it may be the cause.
 constexpr std::size_t kMaxWorkerFailureCount = 3;
+/// The same if the gateway says that they crashed at the same point of the request.
+constexpr std::size_t kMaxRepeatedCrashCount = 2;
 
 /// When a fault can have cost `request` time or capacity. Fallbacks of earlier requests still
 /// occupy a worker after their fault has ended.
@@ -79,9 +81,12 @@ void check_failover(const Evidence& evidence, const RequestRecord& request, cons
   const bool may_be_unmovable =
       request.status == 200 && !evidence.record.run.settings.is_fake_model();
   if (may_be_unmovable) return;
+  const bool has_repeated_crash = std::ranges::count(events.select_events("finish"),
+                                                     "repeated_crash", &EventRecord::detail) > 0;
   const bool gave_up_early =
       request.end_ms < request.deadline_ms - kDeliveryMs &&
-      count_faulted_dispatches(evidence, request, events) < kMaxWorkerFailureCount;
+      count_faulted_dispatches(evidence, request, events) <
+          (has_repeated_crash ? kMaxRepeatedCrashCount : kMaxWorkerFailureCount);
   if (!gave_up_early &&
       !stayed_on_lost_worker(evidence, request, *events.select_events("dispatch").back())) {
     return;

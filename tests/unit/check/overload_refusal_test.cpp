@@ -155,6 +155,13 @@ TEST_F(FailoverTest, AcceptsFailureAfterThreeFailedDispatches) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+TEST_F(FailoverTest, AcceptsARepeatedCrashOnlyAfterTwoFailedDispatches) {
+  get_event("finish").detail = "repeated_crash";
+  EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));
+  add_dispatch(1200, "decode/0");
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
 TEST_F(FailoverTest, AcceptsFailureAtTheDeadlineOnlyIfTheRequestMoved) {
   get_request().end_ms = 10'950;
   EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));

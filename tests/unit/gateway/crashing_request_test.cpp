@@ -59,6 +59,7 @@ TEST_F(CrashingRequest, EndsAfterTwoCrashesInItsPrefill) {
   crash_in_prefill();
   crash_in_prefill();
   expect_failure(2);
+  EXPECT_EQ(events_.find_events("finish").at(0).event.detail, "repeated_crash");
 }
 
 TEST_F(CrashingRequest, EndsAfterTwoCrashesAtTheSameRunTime) {

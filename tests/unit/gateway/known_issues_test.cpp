@@ -42,5 +42,13 @@ TEST_F(KnownIssue, BurstOfLargeBodiesIsParsedAndForwardedBeforeAnyAdmission) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(decode_calls_.size(), kRequestCount), "decode_calls_");
 }
 
+TEST_F(KnownIssue, TimeoutOfACachedPromptIsJudgedByAnInstanceWithoutIt) {
+  start_fleet(1, 2);
+  start_request({.headers = {{"X-Request-Timeout-Ms", "800"}}});
+  get_prefill_call().send_report("arrived {prompt_tokens: 100 cached_tokens: 96 service_us: 4000}");
+  get_decode_call().send_report("arrived {prompt_tokens: 100 min_response_us: 1200000}");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status(), 400), "400");
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

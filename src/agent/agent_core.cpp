@@ -64,7 +64,10 @@ AgentCore::AgentCore(Runtime& runtime, AgentOptions options)
       server_(runtime, options_.listen_address, Traffic::kControl, options_.secret,
               net::Server<Connection>::create_factory(*this)),
       connection_timer_(runtime, timeouts::kGatewayCheckInterval,
-                        [this] { close_silent_connections(); }),
+                        [this] {
+                          check_detached_requests();
+                          close_silent_connections();
+                        }),
       loss_probe_timer_(runtime, timeouts::kLossProbeInterval, [this] { send_loss_probes(); }) {
   if (!(meter_.get_base_unit_time().count() > 0 && options_.work_model.step_work >= 0 &&
         options_.work_model.attention_tokens >= 0)) {
@@ -149,6 +152,10 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
     if (const auto id = connection.find_request(dispatch_id)) cancel_request(*id);
     connection.cancelled_ids.insert(dispatch_id);
   }
+  for (const std::uint64_t dispatch_id : message.retained_ids()) {
+    const auto [begin, end] = detached_requests_.equal_range(dispatch_id);
+    for (auto entry = begin; entry != end; ++entry) entry->second.silence = {};
+  }
   connection.first_open_id = message.first_open_id();
   connection.cancelled_ids.erase(connection.cancelled_ids.begin(),
                                  connection.cancelled_ids.lower_bound(connection.first_open_id));
@@ -167,7 +174,7 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
   for (const std::uint64_t dispatch_id : message.polled_ids()) {
     if (const auto id = connection.find_request(dispatch_id)) {
       request_ids.push_back(*id);
-    } else if (detached_ids_.contains(dispatch_id)) {
+    } else if (detached_requests_.contains(dispatch_id)) {
       add_report({&connection, dispatch_id}).mutable_running();
     } else {
       add_report({&connection, dispatch_id}).mutable_absent();
@@ -282,6 +289,13 @@ void AgentCore::close_silent_connections() {
     }
   }
   for (Connection* connection : silent_connections) connection->close({});
+}
+
+void AgentCore::check_detached_requests() {
+  for (auto& [dispatch_id, request] : detached_requests_) {
+    request.silence += timeouts::kGatewayCheckInterval;
+    if (request.silence > timeouts::kGatewayTimeout) abort_detached_request(request.request_id);
+  }
 }
 
 Agent::Agent(Runtime& runtime, std::unique_ptr<AgentCore> core)

@@ -77,6 +77,12 @@ class AgentCore {
     std::uint64_t dispatch_id = 0;
   };
 
+  struct DetachedRequest {
+    RequestId request_id = 0;
+    /// The time since a gateway last named it in `retained_ids`.
+    Duration silence{};
+  };
+
   AgentCore(Runtime& runtime, AgentOptions options);
 
   virtual void write_hello(proto::AgentMessage::Hello& /*hello*/) const {}
@@ -87,6 +93,8 @@ class AgentCore {
   virtual void cancel_request(RequestId request_id) = 0;
   /// Like `cancel_request`, and the request must forget its connection.
   virtual void detach_request(RequestId request_id) = 0;
+  /// No gateway has retained this detached request for `kGatewayTimeout`.
+  virtual void abort_detached_request(RequestId /*request_id*/) {}
   [[nodiscard]] virtual Duration get_busy_gateway_timeout() const;
   /// Adds a report on each of the requests.
   virtual void answer_poll(std::span<const RequestId> request_ids) = 0;
@@ -110,8 +118,8 @@ class AgentCore {
   DeviceMeter meter_;
   /// Set by a role that publishes `Load::is_lossy`.
   std::optional<LossMeter> loss_meter_;
-  /// The dispatches of the requests that have outlasted their connection.
-  std::multiset<std::uint64_t> detached_ids_;
+  /// The requests that have outlasted their connection, by dispatch id.
+  std::multimap<std::uint64_t, DetachedRequest> detached_requests_;
   /// Makes the next flush call `on_update`.
   bool has_update_ = false;
 
@@ -124,6 +132,7 @@ class AgentCore {
   [[nodiscard]] bool is_host_lossy() const;
   void send_loss_probes();
   void close_silent_connections();
+  void check_detached_requests();
 
   proto::AgentMessage::Adapters adapters_;
   bool is_draining_ = false;

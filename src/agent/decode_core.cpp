@@ -43,8 +43,11 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
   // A repeated dispatch can arrive only between the engine's steps.
   room_reservations_.remove_expired_reservations(get_time() - meter_.get_intake_delay(get_time()));
   if (dispatch.is_accepted()) room_reservations_.remove_reservation(dispatch.request_id());
+  // An idle instance takes any batch.
+  const std::size_t sequence_count =
+      std::max<std::size_t>(std::min(arrival.sequence_count, max_stream_count_), 1);
   const std::optional<std::string_view> shortage =
-      find_shortage(arrival.required_memory, dispatch.is_accepted());
+      find_shortage(arrival.required_memory, sequence_count, dispatch.is_accepted());
 
   const RequestId request_id = ++last_request_id_;
   const policy::WorkModel& model = options_.work_model;
@@ -57,9 +60,11 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
       .work = model.step_work +
               std::max(model.count_work(arrival.cached_tokens, arrival.prompt_tokens), 1.0),
       .min_prefill_time = arrival.min_prefill_time,
+      .extra_stream_count = sequence_count - 1,
       .unallocated_memory = arrival.required_memory,
       .arrival_time = get_time()};
   pending_requests_.emplace(request_id, &request);
+  extra_stream_count_ += request.extra_stream_count;
   unallocated_memory_.cache_tokens += arrival.required_memory.cache_tokens;
   unallocated_memory_.staging_bytes += arrival.required_memory.staging_bytes;
   if (origin.connection != nullptr) {
@@ -78,6 +83,7 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
   } else if (shortage) {
     if (dispatch.is_accepted()) {
       room_reservations_.add_reservation(dispatch.request_id(), arrival.required_memory,
+                                         sequence_count,
                                          get_time() + timeouts::kRoomReservationTimeout);
     }
     refuse_request(request, *shortage, /*reserves_room=*/dispatch.is_accepted());
@@ -88,13 +94,14 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
 }
 
 std::optional<std::string_view> DecodeCore::find_shortage(Memory required_memory,
+                                                          std::size_t sequence_count,
                                                           bool is_accepted) const {
-  std::size_t stream_count = pending_requests_.size() + running_count_;
+  std::size_t stream_count = count_streams();
   if (!is_accepted) {
     stream_count += room_reservations_.get_stream_count();
     required_memory = room_reservations_.add_reserved_memory(required_memory);
   }
-  if (stream_count >= max_stream_count_) return "streams";
+  if (stream_count + sequence_count > max_stream_count_) return "streams";
   const Memory unreserved = get_unreserved_memory();
   if (stream_count > 0 && (required_memory.cache_tokens > unreserved.cache_tokens ||
                            required_memory.staging_bytes > unreserved.staging_bytes)) {
@@ -395,24 +402,33 @@ void DecodeCore::record_first_token(RequestId request_id, std::size_t stored_tok
 void DecodeCore::cancel_request(RequestId request_id) {
   Request& request = requests_.at(request_id);
   if (request.state >= State::kRunning) return;
-  end_pending(request, State::kAborted);
+  end_request(request);
   send_command(request, {.kind = Command::Kind::kAbort}, FallbackReason::kCancelled);
 }
 
 void DecodeCore::detach_request(RequestId request_id) {
   cancel_request(request_id);
   Origin& origin = requests_.at(request_id).origin;
-  detached_ids_.insert(origin.dispatch_id);
+  detached_requests_.emplace(origin.dispatch_id, DetachedRequest{request_id});
   release_origin(origin, request_id);
+}
+
+void DecodeCore::abort_detached_request(RequestId request_id) {
+  Request& request = requests_.at(request_id);
+  if (request.state != State::kRunning) return;
+  end_request(request);
+  send_command(request, {.kind = Command::Kind::kAbort}, FallbackReason::kCancelled);
 }
 
 void DecodeCore::remove_request(RequestId request_id, bool is_completed) {
   Request* request = find_request(request_id);
   if (request == nullptr) return;
-  if (request->state == State::kRunning && --running_count_ == 0) last_step_time_.reset();
-  end_pending(*request, State::kAborted);
+  end_request(*request);
   release_origin(request->origin, request_id);
-  detached_ids_.extract(request->origin.dispatch_id);
+  const auto [begin, end] = detached_requests_.equal_range(request->origin.dispatch_id);
+  const auto detached = std::find_if(
+      begin, end, [&](const auto& entry) { return entry.second.request_id == request_id; });
+  if (detached != end) detached_requests_.erase(detached);
   if (request->admitted_attempt) {
     request->attempt = *request->admitted_attempt;
     emit_event("decode_end", *request, is_completed ? "completed" : "cancelled");
@@ -420,6 +436,12 @@ void DecodeCore::remove_request(RequestId request_id, bool is_completed) {
   std::erase_if(commands_,
                 [&](const Command& command) { return command.request_id == request_id; });
   requests_.erase(request_id);
+}
+
+void DecodeCore::end_request(Request& request) {
+  if (request.state == State::kRunning && --running_count_ == 0) last_step_time_.reset();
+  extra_stream_count_ -= std::exchange(request.extra_stream_count, 0);
+  end_pending(request, State::kAborted);
 }
 
 void DecodeCore::end_pending(Request& request, State state) {

@@ -61,7 +61,7 @@ class DecodeCore final : public AgentCore {
   /// | kAborted  | the engine to remove it        |                                              |
   ///
   /// The first five are *pending*, and become kAborted if the gateway gives up or is lost. The
-  /// three after kArrived hold a reservation.
+  /// three after kArrived hold a reservation. kRunning becomes kAborted if the gateway stays lost.
   enum class State { kArrived, kLoading, kFailed, kLocal, kLoaded, kRunning, kAborted };
 
   struct Request {
@@ -74,6 +74,8 @@ class DecodeCore final : public AgentCore {
     /// That of local prefill.
     double work = 0;
     Duration min_prefill_time{};
+    /// Its sequences beyond the first, until it ends.
+    std::size_t extra_stream_count = 0;
     /// What the engine has yet to allocate for it.
     Memory unallocated_memory;
     TimePoint arrival_time;
@@ -109,6 +111,7 @@ class DecodeCore final : public AgentCore {
   void handle_assignment(RequestId request_id, const proto::Assignment& message) override;
   void cancel_request(RequestId request_id) override;
   void detach_request(RequestId request_id) override;
+  void abort_detached_request(RequestId request_id) override;
   void answer_poll(std::span<const RequestId> request_ids) override;
 
   void report_arrival(Request& request, const DecodeArrival& arrival,
@@ -124,6 +127,7 @@ class DecodeCore final : public AgentCore {
   [[nodiscard]] bool try_admit(Request& request, const policy::Reservation& reservation);
   /// Returns the `reason` of the `refuse` event, or nothing if the instance has room.
   [[nodiscard]] std::optional<std::string_view> find_shortage(Memory required_memory,
+                                                              std::size_t sequence_count,
                                                               bool is_accepted) const;
   void refuse_request(Request& request, std::string_view reason, bool reserves_room = false);
   void start_load(Request& request, Handoff handoff, const FallbackCause& cause);
@@ -135,6 +139,7 @@ class DecodeCore final : public AgentCore {
   void send_command(Request& request, Command command, const FallbackCause& cause);
   /// Also withdraws the commands for that load which the engine has not taken.
   void close_load(Request& request);
+  void end_request(Request& request);
   void end_pending(Request& request, State state);
   void release_memory(Request& request);
 
@@ -153,6 +158,9 @@ class DecodeCore final : public AgentCore {
   [[nodiscard]] Duration estimate_local_wait(const Request& request) const;
   [[nodiscard]] Duration estimate_service_time(const Request& request) const;
   [[nodiscard]] Memory get_unreserved_memory() const;
+  [[nodiscard]] std::size_t count_streams() const {
+    return pending_requests_.size() + running_count_ + extra_stream_count_;
+  }
   void emit_event(std::string_view name, const Request& request,
                   std::string_view reason = {}) const;
 
@@ -163,6 +171,7 @@ class DecodeCore final : public AgentCore {
   /// Includes every request with a `deferred_assignment`.
   std::set<RequestId> deferred_ids_;
   std::size_t running_count_ = 0;
+  std::size_t extra_stream_count_ = 0;
   RequestId last_request_id_ = 0;
   std::vector<Command> commands_;
   std::atomic<bool> may_have_commands_ = false;

@@ -146,7 +146,7 @@ void DecodeCore::check_requests(Duration idle_time) {
 }
 
 void DecodeCore::write_load(proto::AgentMessage::Load& load) const {
-  const std::size_t stream_count = pending_requests_.size() + running_count_;
+  const std::size_t stream_count = count_streams();
   load.set_is_stalled(is_stalled_);
   load.set_stream_count(stream_count);
   load.set_pending_count(pending_requests_.size());

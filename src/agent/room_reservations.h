@@ -12,15 +12,20 @@ namespace kvhandoff::agent {
 class RoomReservations {
  public:
   /// Replaces an earlier reservation of `request_id`.
-  void add_reservation(const std::string& request_id, Memory memory, TimePoint expiry) {
-    entries_[request_id] = {memory, expiry};
+  void add_reservation(const std::string& request_id, Memory memory, std::size_t stream_count,
+                       TimePoint expiry) {
+    entries_[request_id] = {memory, stream_count, expiry};
   }
   void remove_reservation(const std::string& request_id) { entries_.erase(request_id); }
   void remove_expired_reservations(TimePoint now) {
     std::erase_if(entries_, [&](const auto& entry) { return entry.second.expiry < now; });
   }
 
-  [[nodiscard]] std::size_t get_stream_count() const { return entries_.size(); }
+  [[nodiscard]] std::size_t get_stream_count() const {
+    std::size_t stream_count = 0;
+    for (const auto& [request_id, entry] : entries_) stream_count += entry.stream_count;
+    return stream_count;
+  }
   /// The sum of `memory` and all reservations.
   [[nodiscard]] Memory add_reserved_memory(Memory memory) const {
     for (const auto& [request_id, entry] : entries_) {
@@ -33,6 +38,7 @@ class RoomReservations {
  private:
   struct Entry {
     Memory memory;
+    std::size_t stream_count = 0;
     TimePoint expiry;
   };
 

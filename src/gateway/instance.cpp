@@ -144,6 +144,8 @@ void Instance::handle_hello(const proto::AgentMessage::Hello& hello) {
   pool_.summary_.reset();
   has_hello_ = true;
   api_monitor_.start_probing(*api_);
+  last_detached_id_ = last_dispatch_id_;
+  time_since_retention_ = timeouts::kGatewayCheckInterval;
 }
 
 void Instance::handle_api_change() {
@@ -179,9 +181,20 @@ void Instance::notify_dispatch(std::uint64_t dispatch_id, const proto::Report* r
   on_report(report);
 }
 
+void Instance::retain_detached_dispatches() {
+  time_since_retention_ += timeouts::kGatewayTickInterval;
+  if (time_since_retention_ < timeouts::kGatewayCheckInterval) return;
+  time_since_retention_ = {};
+  const auto end = dispatches_.upper_bound(last_detached_id_);
+  for (auto entry = dispatches_.begin(); entry != end; ++entry) {
+    get_output().add_retained_ids(entry->first);
+  }
+}
+
 void Instance::check_connection() {
   if (get_silence() < timeouts::kPollInterval) api_monitor_.handle_tick();
   count_outages();
+  if (has_hello_) retain_detached_dispatches();
   time_since_poll_ += timeouts::kGatewayTickInterval;
   if (!silence_) {
     const Duration interval =

@@ -90,6 +90,7 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   void handle_api_change();
   void count_outages();
   void check_connection();
+  void retain_detached_dispatches();
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] policy::Availability assess_availability() const;
 
@@ -114,6 +115,9 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   bool is_in_outage_ = true;
   std::map<std::uint64_t, ReportHandler> dispatches_;
   std::uint64_t last_dispatch_id_;
+  /// The dispatches up to this one began on an earlier connection.
+  std::uint64_t last_detached_id_ = 0;
+  Duration time_since_retention_{};
   std::optional<proto::GatewayMessage> output_;
   /// Empty while the instance is connected and has answered its polls.
   std::optional<Duration> silence_ = Duration{};

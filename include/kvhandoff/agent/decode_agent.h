@@ -41,6 +41,8 @@ struct DecodeArrival {
   Duration min_prefill_time{};
   /// Its tokens are at least this far apart. The agent's own figure expires while no stream runs.
   Duration min_step_interval{};
+  /// How many of `max_stream_count` it takes, as a batch takes one for each prompt.
+  std::size_t sequence_count = 1;
 };
 
 /// What the engine does next for one request. Until the first, the request waits.

@@ -14,7 +14,8 @@ agent::DecodeArrival describe_arrival(const ModelOptions& model, const Completio
   agent::DecodeArrival arrival{
       .dispatch = request.dispatch,
       .engine_request_id = request.request_id,
-      .min_output_tokens = std::max(request.max_tokens - request.skipped_token_count, 1U)};
+      .min_output_tokens = std::max(request.max_tokens - request.skipped_token_count, 1U),
+      .sequence_count = request.prompts.size()};
   for (const std::vector<Token>& prompt : request.prompts) {
     arrival.prompt_tokens += prompt.size();
     arrival.required_memory.cache_tokens += prompt.size() + resumed_count + request.max_tokens;

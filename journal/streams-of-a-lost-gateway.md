@@ -1,0 +1,20 @@
+# A lost gateway's streams kept their decode capacity
+
+**Found by** an independent tester of the core cluster.
+
+**Symptoms.** After a gateway's machine lost power, its 10 streams stayed open on the workers. Four of the clients
+that resumed on another gateway got 429 for 400 s.
+
+**Cause.** No reset arrives, so the API connections stay open until the kernel stops retransmitting. The agent
+closed the silent gateway's connection after 16 s, but kept running requests, because a live gateway also
+reconnects after a short silence.
+
+**Fix.** Every 2 s, a gateway names the open dispatches of its earlier connections. The agent aborts a running
+request that has no connection and has not been named for 16 s. `TCP_USER_TIMEOUT` was rejected, because vLLM owns
+its sockets. Polls were rejected as the signal: an agent answers `absent` while the old connection is still open.
+
+**Tests.** `LostGateway.WorkerEndsItsStreams`. `LostGateway.StreamOutlastsANewConnectionToTheAgent` fails with the
+agent's half of the fix alone.
+
+**Cost.** One more field in the agents' protocol. A gateway that is paused or cut off for over 32 s loses its running
+requests, which then move if they can. So does one that reaches a worker's API but not its agent for that long.

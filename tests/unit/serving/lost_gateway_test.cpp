@@ -1,0 +1,36 @@
+// The running streams of a gateway whose connections end without a reset.
+#include "unit/serving/cluster_fixture.h"
+
+namespace kvhandoff::simulation {
+namespace {
+
+class LostGateway : public ClusterFixture {
+ protected:
+  /// Its response takes over a minute.
+  const Client& start_long_stream() {
+    start_cluster({}, FaultExtent::kAnyNode);
+    const Client& client = start_request(100, 1500);
+    simulation_->run_for(1s);
+    EXPECT_EQ(events_->count_events("first_token"), 1);
+    return client;
+  }
+};
+
+TEST_F(LostGateway, WorkerEndsItsStreams) {
+  start_long_stream();
+  start_fault({.kind = FaultKind::kPowerLoss, .target = "gateway/0", .duration = 41s});
+  simulation_->run_for(40s);
+  EXPECT_EQ(events_->count_events("decode_end", "cancelled"), 1);
+}
+
+TEST_F(LostGateway, StreamOutlastsANewConnectionToTheAgent) {
+  const Client& client = start_long_stream();
+  start_fault({.kind = FaultKind::kPartition, .target = "gateway/0", .duration = 3s});
+  simulation_->run_for(50s);
+  EXPECT_FALSE(client.has_ended());
+  expect_completion(client);
+  EXPECT_EQ(events_->count_events("admit"), 1);
+}
+
+}  // namespace
+}  // namespace kvhandoff::simulation

@@ -237,6 +237,15 @@ def test_media_cache_in_shared_memory_is_refused(config):
     assert "mm_processor_cache_type" in problem
 
 
+@pytest.mark.parametrize("uses_mrope", [False, True])
+def test_video_pruning_is_refused_if_it_changes_positions(config, monkeypatch, uses_mrope):
+    monkeypatch.setattr(type(config.model_config), "uses_mrope", uses_mrope)
+    assert list_engine_problems(config) == []
+    config.model_config.multimodal_config.video_pruning_rate = 0.5
+    problems = list_engine_problems(config)
+    assert ["video_pruning_rate" in problem for problem in problems] == [True] * uses_mrope
+
+
 def test_prompt_embeddings(config):
     digests = [
         compute_digest(config, prompt_embeds=torch.full((len(PROMPT), 256), value))

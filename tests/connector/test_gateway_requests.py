@@ -298,6 +298,15 @@ def test_engine_that_shuts_down_reports_its_drain(gateway, role):
     run_until(lambda: engine.control.load.is_draining, engine, timeout=1)
 
 
+@pytest.mark.parametrize("role", ["kv_producer", "kv_consumer"])
+def test_idle_engine_reports_its_drain_without_a_step(gateway, role):
+    engine = gateway.start_engine(role)
+    run_until(engine.is_idle, engine)
+    engine.shutdown_state = "shutting down"
+    assert engine.is_idle()  # vLLM's engine core asks this once more, and then leaves its loop.
+    run_until(lambda: engine.control.load.is_draining)
+
+
 @pytest.mark.parametrize(
     "layers",
     [[AttentionLayer()] * 3, [AttentionLayer(1), AttentionLayer(1, 64), RecurrentLayer()]],

@@ -101,6 +101,11 @@ def list_engine_problems(config: VllmConfig) -> list[str]:
     media_config = config.model_config.multimodal_config
     if media_config and media_config.mm_processor_cache_type == "shm":
         problems.append('mm_processor_cache_type must be "lru", or media cannot be compared')
+    if media_config and media_config.video_pruning_rate and config.model_config.uses_mrope:
+        problems.append(
+            "video_pruning_rate must be unset for a model with M-RoPE, because the positions of "
+            "later tokens then depend on the encoder's output, which is not transferred"
+        )
     return problems
 
 

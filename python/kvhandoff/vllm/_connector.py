@@ -168,9 +168,7 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
             self._decode_scheduler.handle_allocation(request, blocks, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> StepMetadata:
-        # With --shutdown-timeout, the engine rejects new requests while it finishes the others.
-        if self._engine_core and not self._engine_core.is_running():
-            self._start_drain()
+        self._check_shutdown()
         prefill, decode = self._prefill_scheduler, self._decode_scheduler
         has_remote_prompts = prefill is not None and prefill.has_uncomputed_prompts()
         step = Step(
@@ -193,6 +191,7 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
 
     def has_pending_push_work(self) -> bool:
         """Keeps the engine stepping although it has no requests."""
+        self._check_shutdown()  # An idle engine exits without another step.
         prefill, decode = self._prefill_scheduler, self._decode_scheduler
         return bool(
             (prefill and prefill.has_offers()) or (decode and decode.has_unreported_blocks())
@@ -285,6 +284,11 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
         roles = (self._prefill_scheduler, self._decode_scheduler)
         is_running = not self._engine_core or self._engine_core.is_running()
         return is_running and all(role.is_registered() for role in roles if role is not None)
+
+    def _check_shutdown(self) -> None:
+        """With --shutdown-timeout, the engine rejects new requests while it finishes the others."""
+        if self._engine_core and not self._engine_core.is_running():
+            self._start_drain()
 
     def _start_drain(self) -> None:
         for role in (self._prefill_scheduler, self._decode_scheduler):

@@ -64,6 +64,8 @@ class Decode(Entry):
     # That of its latest load.
     content_digest: bytes = b""
     is_allocated: bool = False
+    # Its load was discarded, but it is still in vLLM's queue of the requests that hold blocks.
+    needs_requeue: bool = False
     has_first_token: bool = False
 
     def needs_prefill(self) -> bool:
@@ -192,6 +194,11 @@ class DecodeScheduler:
             return 0
         if decode.is_allocated:
             self._instance.scheduler.release_reservation(request)
+        if decode.needs_requeue:
+            # If it did not fit, the loads behind it could never run and free their blocks. vLLM
+            # moves a skipped request without blocks to the head of its ordinary queue.
+            decode.needs_requeue = False
+            return None
         if decode.state == State.WAITING_FOR_BLOCKS:
             end = self._instance.count_transferred_tokens(request)
             token_count = max(end - cached_token_count, 0)
@@ -419,7 +426,7 @@ class DecodeScheduler:
     def _discard_loaded_pages(self, decode: Decode) -> None:
         """The ranks may complete a load before its cancellation reaches them. vLLM has not used
         their result yet, and no block of an abandoned attempt may be used."""
-        decode.state = State.WAITING_FOR_COMMAND
+        decode.state, decode.needs_requeue = State.WAITING_FOR_COMMAND, True
         self._instance.scheduler.discard_load(decode.request)
 
     def _try_accept_load(self, request_id: str) -> bool:

@@ -13,8 +13,11 @@ reconnects after a short silence.
 request that has no connection and has not been named for 16 s. `TCP_USER_TIMEOUT` was rejected, because vLLM owns
 its sockets. Polls were rejected as the signal: an agent answers `absent` while the old connection is still open.
 
-**Tests.** `LostGateway.WorkerEndsItsStreams`. `LostGateway.StreamOutlastsANewConnectionToTheAgent` fails with the
+The same cause failed 12 of 20 streams behind a firewall that had lost its state: they moved, but their first attempts
+kept the cache. So a gateway also names the dispatches that it has ended without a working connection.
+
+**Tests.** `AbandonedDispatch.*` and `LostGateway.WorkerEndsItsStreams`. `LostGateway.StreamOutlastsANewConnectionToTheAgent` fails with the
 agent's half of the fix alone.
 
-**Cost.** One more field in the agents' protocol. A gateway that is paused or cut off for over 32 s loses its running
+**Cost.** Two more fields in the agents' protocol. A gateway that is paused or cut off for over 32 s loses its running
 requests, which then move if they can. So does one that reaches a worker's API but not its agent for that long.

@@ -156,6 +156,7 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
     const auto [begin, end] = detached_requests_.equal_range(dispatch_id);
     for (auto entry = begin; entry != end; ++entry) entry->second.silence = {};
   }
+  for (const std::uint64_t dispatch_id : message.abandoned_ids()) abort_dispatch(dispatch_id);
   connection.first_open_id = message.first_open_id();
   connection.cancelled_ids.erase(connection.cancelled_ids.begin(),
                                  connection.cancelled_ids.lower_bound(connection.first_open_id));
@@ -289,6 +290,16 @@ void AgentCore::close_silent_connections() {
     }
   }
   for (Connection* connection : silent_connections) connection->close({});
+}
+
+void AgentCore::abort_dispatch(std::uint64_t dispatch_id) {
+  const auto [begin, end] = detached_requests_.equal_range(dispatch_id);
+  for (auto entry = begin; entry != end; ++entry) abort_detached_request(entry->second.request_id);
+  // The end of its connection may not have arrived.
+  for (const auto& [index, connection] : server_.get_connections()) {
+    const auto [first, last] = connection->request_ids.equal_range(dispatch_id);
+    for (auto entry = first; entry != last; ++entry) abort_detached_request(entry->second);
+  }
 }
 
 void AgentCore::check_detached_requests() {

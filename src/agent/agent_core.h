@@ -93,7 +93,8 @@ class AgentCore {
   virtual void cancel_request(RequestId request_id) = 0;
   /// Like `cancel_request`, and the request must forget its connection.
   virtual void detach_request(RequestId request_id) = 0;
-  /// No gateway has retained this detached request for `kGatewayTimeout`.
+  /// Its gateway has abandoned it on a later connection, or has not retained it for
+  /// `kGatewayTimeout`.
   virtual void abort_detached_request(RequestId /*request_id*/) {}
   [[nodiscard]] virtual Duration get_busy_gateway_timeout() const;
   /// Adds a report on each of the requests.
@@ -133,6 +134,7 @@ class AgentCore {
   void send_loss_probes();
   void close_silent_connections();
   void check_detached_requests();
+  void abort_dispatch(std::uint64_t dispatch_id);
 
   proto::AgentMessage::Adapters adapters_;
   bool is_draining_ = false;

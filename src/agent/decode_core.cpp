@@ -415,7 +415,7 @@ void DecodeCore::detach_request(RequestId request_id) {
 
 void DecodeCore::abort_detached_request(RequestId request_id) {
   Request& request = requests_.at(request_id);
-  if (request.state != State::kRunning) return;
+  if (request.state == State::kAborted) return;
   end_request(request);
   send_command(request, {.kind = Command::Kind::kAbort}, FallbackReason::kCancelled);
 }

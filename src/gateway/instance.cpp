@@ -76,6 +76,12 @@ std::uint64_t Instance::open_dispatch(ReportHandler on_report) {
   return last_dispatch_id_;
 }
 
+void Instance::close_dispatch(std::uint64_t dispatch_id) {
+  dispatches_.erase(dispatch_id);
+  if (!has_hello_ || dispatch_id <= last_detached_id_ || is_silent())
+    abandoned_ids_.push_back(dispatch_id);
+}
+
 proto::GatewayMessage& Instance::get_output() {
   if (output_) return *output_;
   pool_.runtime_.post(lifetime_.guard([this] {
@@ -181,7 +187,10 @@ void Instance::notify_dispatch(std::uint64_t dispatch_id, const proto::Report* r
   on_report(report);
 }
 
-void Instance::retain_detached_dispatches() {
+void Instance::report_detached_dispatches() {
+  for (const std::uint64_t dispatch_id : std::exchange(abandoned_ids_, {})) {
+    get_output().add_abandoned_ids(dispatch_id);
+  }
   time_since_retention_ += timeouts::kGatewayTickInterval;
   if (time_since_retention_ < timeouts::kGatewayCheckInterval) return;
   time_since_retention_ = {};
@@ -194,7 +203,7 @@ void Instance::retain_detached_dispatches() {
 void Instance::check_connection() {
   if (get_silence() < timeouts::kPollInterval) api_monitor_.handle_tick();
   count_outages();
-  if (has_hello_) retain_detached_dispatches();
+  if (has_hello_ && !is_silent()) report_detached_dispatches();
   time_since_poll_ += timeouts::kGatewayTickInterval;
   if (!silence_) {
     const Duration interval =

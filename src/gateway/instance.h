@@ -74,7 +74,7 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
 
   /// Returns the dispatch id.
   [[nodiscard]] std::uint64_t open_dispatch(ReportHandler on_report);
-  void close_dispatch(std::uint64_t dispatch_id) { dispatches_.erase(dispatch_id); }
+  void close_dispatch(std::uint64_t dispatch_id);
   /// The message that goes to the agent at the end of this turn of the event loop.
   [[nodiscard]] proto::GatewayMessage& get_output();
   void send_poll();
@@ -90,7 +90,7 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   void handle_api_change();
   void count_outages();
   void check_connection();
-  void retain_detached_dispatches();
+  void report_detached_dispatches();
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] policy::Availability assess_availability() const;
 
@@ -118,6 +118,8 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   /// The dispatches up to this one began on an earlier connection.
   std::uint64_t last_detached_id_ = 0;
   Duration time_since_retention_{};
+  /// The dispatches that have ended without their connection, until the agent is told.
+  std::vector<std::uint64_t> abandoned_ids_;
   std::optional<proto::GatewayMessage> output_;
   /// Empty while the instance is connected and has answered its polls.
   std::optional<Duration> silence_ = Duration{};

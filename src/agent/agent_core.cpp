@@ -166,7 +166,10 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
     proto::AgentMessage& output = get_output(*other);
     output.mutable_cached_prefixes()->MergeFrom(message.cached_prefixes());
     // The results of a gateway with a lossy link say nothing of this instance.
-    if (connection.own_loss.is_lossy()) continue;
+    if (connection.own_loss.is_lossy() ||
+        (connection.own_loss.needs_samples() && !connection.other_loss.needs_samples())) {
+      continue;
+    }
     output.mutable_outlier_notices()->MergeFrom(message.outlier_notices());
   }
   if (!message.is_poll()) return;
@@ -249,7 +252,7 @@ void AgentCore::measure_packet_loss(TimePoint now) {
   bool needs_samples = loss_meter_->needs_samples();
   for (const auto& [index, connection] : server_.get_connections()) {
     if (has_host_loss) connection->own_loss = {};
-    needs_samples |= connection->own_loss.is_lossy();
+    needs_samples |= connection->own_loss.needs_samples();
   }
   needs_samples ? loss_probe_timer_.start() : loss_probe_timer_.stop();
 }

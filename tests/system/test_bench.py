@@ -164,7 +164,8 @@ def test_running_cluster_with_an_external_fault_and_a_skewed_clock(
 
 
 def test_wrong_outputs_exit_with_1(binary, tmp_path, start_cluster):
-    cluster = start_cluster(**SETTINGS)
+    # At the tests' usual cost, these requests would be 3 s of prefill, and some could be refused.
+    cluster = start_cluster(**SETTINGS, prefill_us_per_token=1, max_queue_wait_ms=10_000)
     # The reference is computed for another model than the cluster's.
     result = binary.run_bench(
         tmp_path, create_scenario(300), gateway=cluster.gateways[0], kv_bytes_per_token=128

@@ -10,9 +10,10 @@
 namespace kvhandoff::bench {
 namespace {
 
-/// Leaves most of 2 cores idle.
+/// Leaves most of 2 cores idle. With the default wait limit, a stall of a busy machine would get
+/// requests refused, which is not what the demo shows.
 constexpr std::string_view kScenario = R"({
-  "pods": 3, "ranks_per_pod": 2, "decode_workers": 4,
+  "pods": 3, "ranks_per_pod": 2, "decode_workers": 4, "max_queue_wait_ms": 10000,
   "kv_bytes_per_token": 1024, "block_bytes": 65536,
   "traffic": {"requests_per_second": 100, "duration_ms": 9000, "max_input_length": 16384,
               "mean_output_length": 20},

@@ -11,6 +11,7 @@ from handoffs import (
     create_prompt,
     run_decode,
     run_for,
+    run_prefill,
     run_until,
     run_until_empty,
 )
@@ -93,6 +94,27 @@ def test_handoff_does_not_wait_for_a_long_local_prefill(gateway, prefill, decode
     decode.layer_seconds = 0
     run_until_empty(prefill, decode)
     assert_transferred(request.response)
+
+
+@pytest.mark.parametrize("is_asynchronous", [False, True])
+def test_stream_that_started_behind_a_local_prefill_misses_no_step(
+    gateway, prefill, is_asynchronous
+):
+    arguments = {"max_num_batched_tokens": 32}
+    decode = gateway.start_engine(
+        "kv_consumer", arguments=arguments, is_asynchronous=is_asynchronous
+    )
+    local = decode.submit_request(create_prompt(1000, seed=2), 1)
+    decode.run_step()
+    stream = decode.submit_request(SHORT_PROMPT, 20, run_prefill(prefill, SHORT_PROMPT))
+    run_until(lambda: stream.request.num_computed_tokens > 0, decode)
+    run_until_empty(prefill)
+    run_until(lambda: stream.token_ids, decode)
+    run_steps(decode, 3)
+    token_count = len(stream.token_ids)
+    run_steps(decode, 3)
+    assert not local.is_finished
+    assert len(stream.token_ids) == token_count + 3
 
 
 def test_offers_outlast_a_slow_tokenizer_on_decode(gateway, prefill, decode):

@@ -38,7 +38,7 @@ class DraftingEngine(Engine):
         request, shift = response.request, self.config.num_prefill_lookahead_tokens
         tokens = list(request.prompt_token_ids)
         if self.config.kv_transfer_config.is_kv_producer:
-            tokens += request.sampling_params.allowed_token_ids or [-5]
+            tokens.append(-5)
         return compute_sequence(tuple(tokens), response.cache_salt, len(hashes) + shift)[1][shift:]
 
 
@@ -138,15 +138,8 @@ def test_number_of_proposals_matters_only_with_several_modules(method, start_eng
     assert response.parameters == {"kv_path": expected_path}
 
 
-@pytest.mark.parametrize(
-    "first_layer", [AttentionLayer(sliding_window=64), RecurrentLayer()], ids=["window", "mamba"]
-)
-def test_several_cache_groups(method, start_engine, first_layer):
-    layers = [first_layer, AttentionLayer(), AttentionLayer()]
-    if method == "multi-module mtp" and isinstance(first_layer, RecurrentLayer):
-        with pytest.raises(ValueError, match="MTP with several modules"):
-            start_engine("kv_producer", layers=layers)
-        return
+def test_several_cache_groups(start_engine):
+    layers = [AttentionLayer(sliding_window=64), AttentionLayer(), AttentionLayer()]
     prefill, decode = (start_engine(role, layers=layers) for role in ("kv_producer", "kv_consumer"))
     for token_count in [*range(127, 133), 600]:
         # A hit on every transferred token would leave nothing to load.
@@ -156,7 +149,8 @@ def test_several_cache_groups(method, start_engine, first_layer):
     run_until_empty(prefill, decode)
 
 
-def test_mamba_2_is_refused(start_engine):
-    layers = [RecurrentLayer("MAMBA2"), AttentionLayer(), AttentionLayer()]
-    with pytest.raises(ValueError, match="speculative_config is not supported with MAMBA2"):
+@pytest.mark.parametrize("kind", ["GDN_ATTN", "MAMBA2"])
+def test_recurrent_layers_are_refused(start_engine, kind):
+    layers = [RecurrentLayer(kind), AttentionLayer(), AttentionLayer()]
+    with pytest.raises(ValueError, match="speculative_config is not supported with recurrent"):
         start_engine("kv_consumer", layers=layers)

@@ -8,9 +8,9 @@ from vllm import envs
 from vllm.config import KVTransferConfig, VllmConfig, get_current_vllm_config
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
-from vllm.v1.kv_cache_interface import KVCacheConfig, MambaSpec
+from vllm.v1.kv_cache_interface import KVCacheConfig
 
-from kvhandoff.vllm._cache_groups import get_layer_specs, get_retention
+from kvhandoff.vllm._cache_groups import get_retention
 from kvhandoff.vllm._options import Options
 
 STATELESS_SPECULATION_METHODS = ("ngram", "ngram_gpu", "suffix")
@@ -115,12 +115,12 @@ def list_cache_problems(config: VllmConfig, cache_config: KVCacheConfig) -> list
         for name in ("use_kda_recoverssm", "use_replayssm")
         if getattr(config.cache_config, name, False)
     }
-    if config.num_prefill_lookahead_tokens > 1 and cache_config.has_mamba_layers:
-        problems.add("MTP with several modules would have to rewind a recurrent state")
+    if config.speculative_config and cache_config.has_mamba_layers:
+        problems.add(
+            "speculative_config is not supported with recurrent layers, because a request that "
+            "misses a step would continue from the state of an earlier token"
+        )
     for group in cache_config.kv_cache_groups:
-        for spec in get_layer_specs(group).values() if config.speculative_config else ():
-            if isinstance(spec, MambaSpec) and (kind := spec.mamba_type.name) != "GDN_ATTN":
-                problems.add(f"speculative_config is not supported with {kind} layers")
         try:
             get_retention(group)
         except ValueError as error:

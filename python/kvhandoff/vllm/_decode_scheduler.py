@@ -299,7 +299,8 @@ class DecodeScheduler:
 
     def _reserve_step_tokens(self, output: SchedulerOutput, prefills: list[Decode]) -> None:
         """vLLM looks at waiting requests only if the running ones leave some of a step's tokens.
-        Otherwise no load would start, and no loaded request would run, during a local prefill."""
+        Otherwise no load would start, and no loaded request would run, during a local prefill.
+        A stream that has started behind that prefill needs its tokens in every later step too."""
         waiting_count = sum(
             each.state != State.LOCAL and not each.has_first_token
             for each in self._order.entries.values()
@@ -307,8 +308,10 @@ class DecodeScheduler:
         stream_token_count = output.total_num_scheduled_tokens - sum(
             output.num_scheduled_tokens[each.request.request_id] for each in prefills
         )
-        token_count = stream_token_count + waiting_count if waiting_count > 0 else 0
-        self._instance.scheduler.reserve_step_tokens(token_count)
+        stream_count = sum(each.has_first_token for each in self._order.entries.values())
+        min_token_count = stream_count * (1 + self._instance.config.num_speculative_tokens)
+        stream_token_count = max(stream_token_count if waiting_count > 0 else 0, min_token_count)
+        self._instance.scheduler.reserve_step_tokens(stream_token_count + waiting_count)
 
     def _record_progress(self, requests: list[Request]) -> None:
         """The requests before a handoff end eventually, but any number can overtake it."""

@@ -20,7 +20,7 @@ from kvhandoff.vllm._messages import AttemptId, PageMapping, PartId, PrefillStep
 from kvhandoff.vllm._nodes import NodeContext
 from kvhandoff.vllm._parameters import DISPATCH_PARAMETER, TransferParameters
 from kvhandoff.vllm._scheduler import COMPLETED_STATUSES, Entry, Instance, PrefillOrder
-from kvhandoff.vllm._scheduler_control import can_truncate_prompt, force_next_token, truncate_prompt
+from kvhandoff.vllm._scheduler_control import can_truncate_prompt, truncate_prompt
 
 logger = logging.getLogger("vllm.kvhandoff")
 
@@ -123,9 +123,6 @@ class PrefillScheduler:
         )
         if needs_truncation:
             self._instance.identifier.compute_digest(request)  # It keeps that of the whole prompt.
-            if self._instance.config.num_prefill_lookahead_tokens:
-                # The draft model computes the last position's state from the sampled token.
-                force_next_token(request, request.all_token_ids[token_count])
             truncate_prompt(request, token_count)
         prefill = Prefill(
             request=request,

@@ -30,13 +30,6 @@ def is_compiling_grammar(request: Request) -> bool:
     return constraint is not None and constraint.grammar is None
 
 
-def force_next_token(request: Request, token_id: int) -> None:
-    """Does nothing if the request's own constraints could exclude `token_id`."""
-    sampling = request.sampling_params
-    if not (request.use_structured_output or sampling.bad_words or sampling.min_tokens):
-        sampling.allowed_token_ids = [token_id]
-
-
 def truncate_prompt(request: Request, token_count: int) -> None:
     """Call it before vLLM schedules `request`."""
     for name in ("prompt_token_ids", "prompt_embeds", "prompt_is_token_ids"):

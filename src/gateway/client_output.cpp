@@ -194,7 +194,8 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
   const bool is_silent = instance.is_silent() && output_silence >= defaults::kSilenceTimeout;
   // An API server can keep its connections open after its engine has exited. Nothing can recover.
   if (is_silent && instance.is_refused()) return handle_decode_loss("its engine has exited");
-  const bool is_hung = is_silent || instance.get_load().is_stalled() || absent_time_ > api_timeout;
+  const bool is_hung = is_silent || instance.get_load().is_stalled() ||
+                       absent_time_ > api_timeout + estimate_tokenization_time();
   // Preemption, a parser or `stream_interval` can pause a stream's output, and a repetition can
   // fail it, so silence alone is no cause.
   const bool may_withhold = !filter_.tracks_tokens() && filter_.get_event_count() > 0;
@@ -252,9 +253,8 @@ bool ClientRequest::try_leave_draining_instance(TimePoint now) {
 bool ClientRequest::try_rescue_arrival() {
   if (!attempt_ || attempt_->has_decode_arrival() || refusal_count_ > 0) return false;
   const Instance& instance = decode_->get_instance();
-  const Duration delay =
-      absent_time_ - net::from_microseconds(instance.get_load().step_age_us()) -
-      instance.estimate_base_time(placement_.demand.token_count) / kTokenizationDivisor;
+  const Duration delay = absent_time_ - net::from_microseconds(instance.get_load().step_age_us()) -
+                         estimate_tokenization_time();
   policy::RescuePolicy& policy = context_.rescue_policy;
   if (!policy.may_rescue({delay, delay}) || !can_move() || !policy.try_rescue({delay, delay}, {})) {
     return false;
@@ -263,6 +263,12 @@ bool ClientRequest::try_rescue_arrival() {
   placement_.avoid_deployment(instance);
   handle_decode_refusal({});
   return true;
+}
+
+Duration ClientRequest::estimate_tokenization_time() const {
+  if (!attempt_ || attempt_->has_decode_arrival()) return {};
+  return decode_->get_instance().estimate_base_time(placement_.demand.token_count) /
+         kTokenizationDivisor;
 }
 
 bool ClientRequest::can_move() const {

@@ -108,6 +108,8 @@ class ClientRequest final : public http::PendingResponse {
   [[nodiscard]] bool try_leave_draining_instance(TimePoint now);
   /// Whether the agent lacks the request on a new connection. The instance can then take it again.
   [[nodiscard]] bool has_decode_restarted() const { return is_absent_ && !decode_->is_attached(); }
+  /// How long the request itself may keep the API server busy. It is zero once the engine has it.
+  [[nodiscard]] Duration estimate_tokenization_time() const;
   [[nodiscard]] bool can_move() const;
   void add_headers(http::Response& response) const;
 

@@ -251,6 +251,16 @@ TEST_F(DecodeLoss, RequestThatIsSlowToArriveMovesOnceAndKeepsItsHandoff) {
   EXPECT_EQ(prefill_calls_.size(), 1);
 }
 
+TEST_F(DecodeLoss, LongPromptMovesOnlyAfterTheTimeForItsTokenization) {
+  start_fleet(0, 2);
+  // Its prefill takes 160 s, so its tokenization may take 10 s.
+  start_request({.token_count = 160'000});
+  world_.run_for(9s);
+  EXPECT_EQ(decode_calls_.size(), 1);
+  world_.run_for(3s);
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
 TEST_F(DecodeLoss, AdmittedRequestThatDisappearsStartsANewHandoff) {
   start_fleet(1, 2);
   start_handoff();

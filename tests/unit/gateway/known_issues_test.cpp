@@ -50,5 +50,14 @@ TEST_F(KnownIssue, TimeoutOfACachedPromptIsJudgedByAnInstanceWithoutIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status(), 400), "400");
 }
 
+TEST_F(KnownIssue, PrefillThatWaitsForASequenceSlotIsNotRescued) {
+  start_fleet(1, 1);
+  start_handoff();
+  get_prefill_call().set_poll_answer("computing {remaining_us: 100000}");
+  world_.run_for(5s);
+  ASSERT_EQ(get_status(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_prefill_call().is_open()), "is_open");
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

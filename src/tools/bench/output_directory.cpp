@@ -10,7 +10,7 @@
 #include <stdexcept>
 
 #include "os/files.h"
-#include "tools/bench/progress.h"
+#include "os/signal_mask.h"
 #include "tools/bench/token_gaps.h"
 
 namespace kvhandoff::bench {
@@ -94,7 +94,7 @@ void StagedRecord::require_replaceable_files() const {
 
 void StagedRecord::commit(const std::function<void(const fs::path&)>& write_events) {
   // Between the first and the last rename, the directory has neither record.
-  const os::ScopedSignalMask interrupt_guard = defer_interrupts();
+  const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
   os::replace_file(path_ / "events.jsonl", "");
   is_complete_ = true;
   try {

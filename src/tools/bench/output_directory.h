@@ -39,7 +39,7 @@ class StagedRecord {
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   /// Calls `write_events` with the path of the new events.jsonl, and then replaces the earlier
   /// record and its reports. If that call throws, or a foreign file has appeared in the meantime,
-  /// it keeps both records and throws std::runtime_error. Stop signals wait until it returns.
+  /// it keeps both records and throws std::runtime_error. Signals wait until it returns.
   void commit(const std::function<void(const std::filesystem::path&)>& write_events);
 
  private:

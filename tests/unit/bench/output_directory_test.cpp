@@ -11,7 +11,7 @@
 namespace kvhandoff::bench {
 namespace {
 
-TEST(StagedRecordTest, InterruptDuringTheCommitTakesEffectAfterIt) {
+void expect_signal_after_commit(int signal_number) {
   const TemporaryDirectory temporary_directory;
   const OutputDirectory directory(temporary_directory.get_path());
   StagedRecord record(directory);
@@ -20,15 +20,24 @@ TEST(StagedRecordTest, InterruptDuringTheCommitTakesEffectAfterIt) {
   static std::filesystem::path run_file;
   static volatile std::sig_atomic_t was_record_complete = 0;
   run_file = directory.get_path() / "run.json";
-  const auto previous_handler = std::signal(SIGINT, [](int /*signal*/) {
+  const auto previous_handler = std::signal(signal_number, [](int /*signal*/) {
     was_record_complete = ::access(run_file.c_str(), F_OK) == 0 ? 1 : 0;
   });
-  record.commit([](const std::filesystem::path& event_path) {
+  was_record_complete = 0;
+  record.commit([&](const std::filesystem::path& event_path) {
     os::replace_file(event_path, "");
-    EXPECT_EQ(std::raise(SIGINT), 0);
+    EXPECT_EQ(std::raise(signal_number), 0);
   });
-  std::ignore = std::signal(SIGINT, previous_handler);
+  std::ignore = std::signal(signal_number, previous_handler);
   EXPECT_EQ(was_record_complete, 1);
+}
+
+TEST(StagedRecordTest, InterruptDuringTheCommitTakesEffectAfterIt) {
+  expect_signal_after_commit(SIGINT);
+}
+
+TEST(StagedRecordTest, HangupDuringTheCommitTakesEffectAfterIt) {
+  expect_signal_after_commit(SIGHUP);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <fstream>
 #include <map>
+#include <span>
 #include <system_error>
 #include <tuple>
 #include <unordered_set>
@@ -116,6 +117,35 @@ void read_event_file(const fs::path& path, Record& record, ClockAssignment& cloc
   });
 }
 
+/// Files that begin with the same two events are copies of one file, such as a rotated file and its
+/// compressed form. This removes the events that an earlier copy has. `file_offsets` are the
+/// indices at which each file begins, and at which the last ends.
+void remove_copied_events(const std::vector<std::size_t>& file_offsets, Record& record,
+                          ClockAssignment& clocks) {
+  const auto get_file_events = [&](std::size_t file_index) {
+    return std::span(record.events)
+        .first(file_offsets[file_index + 1])
+        .subspan(file_offsets[file_index]);
+  };
+  // The last file goes first, so that the offsets of the earlier ones stay valid.
+  for (std::size_t file_index = file_offsets.size() - 1; file_index-- > 0;) {
+    const std::span<EventRecord> events = get_file_events(file_index);
+    std::ptrdiff_t copied_count = 0;
+    for (std::size_t earlier_index = 0; earlier_index < file_index; ++earlier_index) {
+      const auto difference = std::ranges::mismatch(events, get_file_events(earlier_index)).in1;
+      copied_count = std::max(copied_count, difference - events.begin());
+    }
+    // Each rotation repeats node_start.
+    if (copied_count < 2) continue;
+    const auto erase_copies = [&](auto& values) {
+      const auto first = values.begin() + static_cast<std::ptrdiff_t>(file_offsets[file_index]);
+      values.erase(first, first + copied_count);
+    };
+    erase_copies(record.events);
+    erase_copies(clocks.clock_indices);
+  }
+}
+
 /// Within the clock uncertainty it keeps the events whose absence would be a violation, and drops
 /// the others, such as verdicts on the pods that the shutdown ended.
 bool is_from_shutdown(const EventRecord& event, const RunInfo& run) {
@@ -216,7 +246,12 @@ Record merge_event_files(const fs::path& directory, const std::vector<fs::path>&
   Record record = read_record_without_events(directory);
   ClockAssignment clocks{.estimated_offsets_ms = {-record.run.zero_monotonic_ms}};
   std::map<std::string, std::size_t> clock_indices{{record.run.clock_id, kReferenceClockIndex}};
-  for (const fs::path& path : event_files) read_event_file(path, record, clocks, clock_indices);
+  std::vector<std::size_t> file_offsets{0};
+  for (const fs::path& path : event_files) {
+    read_event_file(path, record, clocks, clock_indices);
+    file_offsets.push_back(record.events.size());
+  }
+  remove_copied_events(file_offsets, record, clocks);
   require_recorded_events(directory / "events.jsonl", record);
   align_clocks(clocks, record);
   std::erase_if(record.events,

@@ -96,6 +96,8 @@ struct EventRecord {
   /// The true time on the load generator's clock is within this much of `time_ms`. It is 0 for
   /// nodes on the load generator's machine.
   double uncertainty_ms = 0;
+
+  bool operator==(const EventRecord&) const = default;
 };
 
 /// A line of faults.jsonl.
@@ -172,9 +174,10 @@ class Record {
 
 /// Merges the nodes' event files into `output_file`, on the load generator's clock and up to
 /// `end_ms`, without requests from before the run. The files of one node must be in the order in
-/// which it wrote them. The other files of the record must be in `directory` already. Returns the
-/// whole record, and throws as `read_record` does. It also throws if `event_files` have no event
-/// before `end_ms`, or lack one that the record has, so `output_file` can replace events.jsonl.
+/// which it wrote them; copies of one file count once. The other files of the record must be in
+/// `directory` already. Returns the whole record, and throws as `read_record` does. It also throws
+/// if `event_files` have no event before `end_ms`, or lack one that the record has, so
+/// `output_file` can replace events.jsonl.
 Record merge_event_files(const std::filesystem::path& directory,
                          const std::vector<std::filesystem::path>& event_files,
                          const std::filesystem::path& output_file);

@@ -146,6 +146,28 @@ TEST_F(RecordFileTest, ReadsACompressedEventFileUnlessItIsCut) {
   EXPECT_THAT(merge_file, throws_error("node.jsonl.2.gz: unexpected end of file"));
 }
 
+TEST_F(RecordFileTest, CountsTheEventsOfCopiesOfOneFileOnce) {
+  const auto format_file = [](std::initializer_list<int> times_ms) {
+    std::string text = kNodeStart;
+    for (const int time_ms : times_ms) {
+      text += fmt::format(R"({{"time_ms":{},"node":"decode/0","event":"view"}})", time_ms) + '\n';
+    }
+    return text;
+  };
+  // Three copies of a growing file, in which one event occurs twice, and the file after it.
+  const std::vector<fs::path> paths = {
+      write_file("node.jsonl.2", format_file({5001})),
+      write_file("node.jsonl.1", format_file({5001, 5002, 5002, 5003})),
+      write_file("node.jsonl.1.gz", format_file({5001, 5002})),
+      write_file("node.jsonl", format_file({5004}))};
+  const Record record = merge_event_files(directory_, paths, directory_ / "events.jsonl");
+  std::vector<double> times_ms;
+  for (const EventRecord& event : record.events) {
+    if (event.event == "view") times_ms.push_back(event.time_ms);
+  }
+  EXPECT_THAT(times_ms, testing::ElementsAre(1, 2, 2, 3, 4));
+}
+
 TEST_F(RecordFileTest, RejectsEventFileWithoutNodeStart) {
   expect_merge_error(kAbandon, "line 1: the first event must be node_start");
 }

@@ -6,7 +6,10 @@ import subprocess
 import pytest
 
 from support.cluster import get_process_state
+from support.known_issues import KnownIssueError
 from support.waiting import wait_until
+
+TRAFFIC_MS = 10_000
 
 
 def mount_small_disk(mount_point, exit_stack):
@@ -44,35 +47,57 @@ def test_fault_succeeds_although_cluster_json_cannot_be_written(cluster):
     wait_until(lambda: get_process_state(pid) == "T", "the pause")
 
 
-def test_bench_keeps_its_record_if_the_disk_is_full_during_the_traffic(
-    binary, tmp_path, exit_stack
-):
-    mount_point, log_path = tmp_path / "disk", tmp_path / "bench.log"
+def start_bench_on_small_disk(binary, mount_point, log_path, exit_stack):
     mount_small_disk(mount_point, exit_stack)
-    traffic = {"requests_per_second": 10, "duration_ms": 10_000, "mean_input_length": 100}
+    traffic = {"requests_per_second": 10, "duration_ms": TRAFFIC_MS, "mean_input_length": 100}
     scenario = {"ranks_per_pod": 8, "kv_bytes_per_token": 256, "block_bytes": 65_536}
-    scenario_path, output = tmp_path / "scenario.json", mount_point / "output"
+    scenario_path, output = log_path.with_name("scenario.json"), mount_point / "output"
     scenario_path.write_text(json.dumps(scenario | {"traffic": traffic}))
     process = binary.start("bench", log_path, scenario=scenario_path, output_dir=output)
     exit_stack.callback(process.wait)
     exit_stack.callback(process.kill)
+    return process
 
-    def wait_for_progress_lines(line_count):
-        wait_until(
-            lambda: (
-                log_path.read_text().count(" s  sent ") >= line_count or process.poll() is not None
-            ),
-            f"{line_count} progress lines",
-            timeout_s=60,
-        )
 
-    wait_for_progress_lines(1)
+def wait_for_progress_lines(process, log_path, line_count):
+    wait_until(
+        lambda: log_path.read_text().count(" s  sent ") >= line_count or process.poll() is not None,
+        f"{line_count} progress lines",
+        timeout_s=60,
+    )
+
+
+def test_bench_keeps_its_record_if_the_disk_is_full_during_the_traffic(
+    binary, tmp_path, exit_stack
+):
+    mount_point, log_path = tmp_path / "disk", tmp_path / "bench.log"
+    process = start_bench_on_small_disk(binary, mount_point, log_path, exit_stack)
+    wait_for_progress_lines(process, log_path, 1)
     fill_disk(mount_point)
-    wait_for_progress_lines(4)
+    wait_for_progress_lines(process, log_path, 4)
     (mount_point / "filler").unlink()
 
     # The nodes have dropped events, which `check` reports with status 1.
     assert process.wait(timeout=120) in (0, 1), log_path.read_text()
+    output = mount_point / "output"
     assert json.loads((output / "report.json").read_text())["inter_token_ms"]["count"] > 0
     samples = [json.loads(line) for line in (output / "samples.jsonl").read_text().splitlines()]
-    assert samples[-1]["time_ms"] >= traffic["duration_ms"]
+    assert samples[-1]["time_ms"] >= TRAFFIC_MS
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownIssueError,
+    reason="bench writes its record at the end of a run, and reserves no space for it",
+)
+def test_bench_keeps_its_record_if_the_disk_is_full_at_the_end(binary, tmp_path, exit_stack):
+    mount_point, log_path = tmp_path / "disk", tmp_path / "bench.log"
+    process = start_bench_on_small_disk(binary, mount_point, log_path, exit_stack)
+    wait_for_progress_lines(process, log_path, 1)
+    fill_disk(mount_point)
+
+    exit_status = process.wait(timeout=120)
+    if not list((mount_point / "output").rglob("requests.jsonl")):
+        assert exit_status == 2
+        assert "No space left on device" in log_path.read_text()
+        raise KnownIssueError("no request of the run was kept")

@@ -33,31 +33,79 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 10> kPredece
     {"release", "offer"},
 }};
 
-/// Whether `node`, which may be a pod, has no event within `interval`.
-bool is_silent(const Evidence& evidence, std::string_view node, Interval interval) {
-  const std::vector<EventRecord>& events = evidence.record.events;
-  return std::none_of(
-      std::ranges::upper_bound(events, interval.begin_ms, {}, &EventRecord::time_ms),
-      std::ranges::upper_bound(events, std::max(interval.begin_ms, interval.end_ms), {},
-                               &EventRecord::time_ms),
-      [&](const EventRecord& event) { return evidence.faults.is_inside(event.node, node); });
+/// Whether `fault` may have discarded the events that `node` had not yet written. A paused process
+/// writes them when it resumes.
+bool discards_events(const Evidence& evidence, const TimedFault& fault, std::string_view node) {
+  if (!evidence.faults.affects_node(fault, node)) return false;
+  const Interval until_written = fault.possible.widen(0, kPromiseBoundMs);
+  return kills_target(fault) ||
+         (fault.action == "pause" && (until_written.end_ms >= evidence.record.run.end_ms ||
+                                      evidence.faults.was_terminated(node, until_written)));
 }
 
-/// Whether a node in `role`, such as "decode/" or "pod/3/rank/0", may have been stopped between an
-/// action within `interval` and writing its event. A writer that is late by more than
-/// `kWriteDelayMs`, as on a paused CPU, has also written no later event.
-bool may_have_lost_event(const Evidence& evidence, std::string_view role, Interval interval) {
-  const std::vector<TimedFault>& faults = evidence.faults.get_faults();
-  return std::ranges::any_of(faults, [&](const TimedFault& fault) {
-    const bool is_on_role = (role.ends_with('/') && fault.target.starts_with(role)) ||
-                            evidence.faults.affects_node(fault, role);
-    if (!is_on_role || !(kills_target(fault) || fault.action == "pause")) return false;
-    const Interval injection{fault.start_ms, fault.applied_ms};
-    return interval.widen(0, kWriteDelayMs).overlaps(injection) ||
-           (interval.widen(0, kPromiseBoundMs).overlaps(injection) &&
-            is_silent(evidence, role.ends_with('/') ? fault.target : role,
-                      {interval.end_ms, fault.start_ms}));
+/// What the record shows of the process that a fault stopped.
+struct ProcessEnd {
+  /// The earliest possible time of its last event.
+  double last_event_ms = -kForever;
+  double next_start_ms = kForever;
+};
+
+ProcessEnd find_process_end(const Evidence& evidence, std::string_view node,
+                            const TimedFault& fault) {
+  ProcessEnd end;
+  for (const EventRecord* start : evidence.index.get_events("node_start")) {
+    if (start->node != node || start->time_ms <= fault.start_ms) continue;
+    end.next_start_ms = std::min(end.next_start_ms, start->time_ms);
+  }
+  const std::vector<EventRecord>& events = evidence.record.events;
+  const auto last_event =
+      std::ranges::find(std::make_reverse_iterator(std::ranges::lower_bound(
+                            events, end.next_start_ms, {}, &EventRecord::time_ms)),
+                        events.rend(), node, &EventRecord::node);
+  if (last_event != events.rend()) end.last_event_ms = get_possible_interval(*last_event).begin_ms;
+  return end;
+}
+
+/// Whether `fault` may have stopped `node` between an action within `interval` and writing its
+/// event. A writer that is late by more than `kWriteDelayMs`, as on a paused CPU, has also written
+/// no later event.
+bool precedes_write(const Evidence& evidence, const TimedFault& fault, std::string_view node,
+                    Interval interval) {
+  Interval injection{fault.start_ms, fault.applied_ms};
+  if (interval.widen(0, kWriteDelayMs).overlaps(injection)) return true;
+  if (interval.end_ms + kPromiseBoundMs < injection.begin_ms) return false;
+  // An imported fault has only the time before its injection, and the process ran on after it.
+  const bool is_imported = fault.applied_ms == fault.start_ms;
+  if (!is_imported && interval.begin_ms > injection.end_ms) return false;
+  const ProcessEnd end = find_process_end(evidence, node, fault);
+  injection.end_ms =
+      std::min(std::max(injection.end_ms, end.last_event_ms) + kPromiseBoundMs, end.next_start_ms);
+  return end.last_event_ms <= interval.end_ms && interval.begin_ms <= injection.end_ms;
+}
+
+/// Whether one of `nodes` may have lost the event of an action within `interval`.
+bool may_have_lost_event(const Evidence& evidence, const std::vector<std::string>& nodes,
+                         Interval interval) {
+  return std::ranges::any_of(evidence.faults.get_faults(), [&](const TimedFault& fault) {
+    return std::ranges::any_of(nodes, [&](const std::string& node) {
+      return discards_events(evidence, fault, node) &&
+             precedes_write(evidence, fault, node, interval);
+    });
   });
+}
+
+/// The decode workers that had the request, or all if its gateway may have lost a `dispatch`.
+std::vector<std::string> list_workers(const Evidence& evidence, const RequestHistory& history,
+                                      Interval interval) {
+  if (history.events.find_event("finish") == nullptr &&
+      may_have_lost_event(evidence, evidence.list_gateways(history), interval)) {
+    return list_node_names("decode", evidence.record.run.settings.decode_workers);
+  }
+  std::vector<std::string> workers;
+  for (const EventRecord* dispatch : history.events.select_events("dispatch")) {
+    workers.emplace_back(dispatch->peer);
+  }
+  return workers;
 }
 
 /// Whether the gateway or the rank that writes the predecessor of `event` may have lost it.
@@ -66,15 +114,16 @@ bool may_have_lost_predecessor(const Evidence& evidence, const EventRecord& even
   Interval interval{-kForever, get_possible_interval(event).end_ms};
   if (!is_from_gateway) {
     // The other ranks of a pod can be killed long after the fault of one.
+    const std::string prefix = fmt::format("{}/rank", event.pod);
     return may_have_lost_event(
         evidence,
-        event.rank ? fmt::format("{}/rank/{}", event.pod, *event.rank) : std::string(event.pod),
+        event.rank ? std::vector{fmt::format("{}/{}", prefix, *event.rank)}
+                   : list_node_names(prefix, evidence.record.run.settings.ranks_per_pod),
         interval);
   }
-  if (const RequestRecord* request = evidence.index.get_history(event.request_id).client) {
-    interval.begin_ms = request->sent_ms - kWriteDelayMs;
-  }
-  return may_have_lost_event(evidence, "gateway/", interval);
+  const RequestHistory& history = evidence.index.get_history(event.request_id);
+  if (history.client != nullptr) interval.begin_ms = history.client->sent_ms - kWriteDelayMs;
+  return may_have_lost_event(evidence, evidence.list_gateways(history), interval);
 }
 
 void check_requests(const Evidence& evidence, Findings& findings) {
@@ -95,12 +144,14 @@ void check_requests(const Evidence& evidence, Findings& findings) {
     }
     if (request.status != 200) continue;
     const std::string_view state_event = request.path == "transfer" ? "transfer_start" : "fallback";
-    using Expectation = std::pair<std::string_view, std::string_view>;
-    for (const auto& [name, role] : {Expectation{"request", "gateway/"},
-                                     {"first_token", "decode/"},
-                                     {state_event, "decode/"}}) {
+    const Interval interval{request.sent_ms, request.end_ms};
+    for (const std::string_view name :
+         std::array<std::string_view, 3>{"request", "first_token", state_event}) {
       if (history.events.find_event(name) == nullptr &&
-          !may_have_lost_event(evidence, role, {request.sent_ms, request.end_ms})) {
+          !may_have_lost_event(evidence,
+                               name == "request" ? evidence.list_gateways(history)
+                                                 : list_workers(evidence, history, interval),
+                               interval)) {
         findings.add_violation("missing_event", request,
                                fmt::format("the client got status 200 without a {} event", name));
       }

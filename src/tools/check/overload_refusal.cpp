@@ -1,5 +1,6 @@
 // When overloaded, the system refuses with a retryable error instead of queueing past the deadline.
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "tools/check/rules.h"
@@ -34,17 +35,37 @@ std::size_t count_faulted_dispatches(const Evidence& evidence, const RequestReco
       }));
 }
 
-/// Whether `worker` was in service and had room when `request` failed: it was idle, or had just
-/// admitted a request.
+/// The workers that joined the service, each with the time from which its loss may be permanent.
+/// `bench` removes a worker only by a fault. In another cluster one may have left before the run or
+/// be starting, and a drain has no event, so only an admission during the run proves it.
+std::map<std::string, double> list_serving_workers(const Evidence& evidence,
+                                                   const RequestRecord& request) {
+  const double exposure_begin_ms = get_exposure(request).begin_ms;
+  std::map<std::string, double> workers;
+  if (evidence.record.final_state) {
+    for (const std::string& worker :
+         list_node_names("decode", evidence.record.run.settings.decode_workers)) {
+      workers[worker] = exposure_begin_ms;
+    }
+    return workers;
+  }
+  for (const EventRecord* admit : evidence.index.get_events("admit")) {
+    const Interval time = get_possible_interval(*admit);
+    if (time.begin_ms < 0 || time.end_ms > request.end_ms) continue;
+    workers[std::string(admit->node)] = std::min(time.begin_ms, exposure_begin_ms);
+  }
+  return workers;
+}
+
+/// Whether `worker` was not lost after `serving_ms`, and had room when `request` failed: it was
+/// idle, or had just admitted a request.
 bool is_spare_worker(const Evidence& evidence, const RequestRecord& request,
-                     const EventList& events, std::string_view worker) {
-  const Interval exposure = get_exposure(request);
+                     const EventList& events, std::string_view worker, double serving_ms) {
   const auto is_loss = [&](const EventRecord* loss) {
-    return loss->peer == worker && exposure.overlaps(get_possible_interval(*loss));
+    return loss->peer == worker &&
+           get_possible_interval(*loss).overlaps({serving_ms, request.end_ms});
   };
-  if (std::ranges::count(evidence.index.get_events("node_start"), worker, &EventRecord::node) ==
-          0 ||
-      evidence.faults.has_node_fault(worker, exposure) ||
+  if (evidence.faults.has_node_fault(worker, get_exposure(request)) ||
       events.find_event("refuse", worker) != nullptr ||
       std::ranges::any_of(evidence.index.get_events("worker_lost"), is_loss)) {
     return false;
@@ -91,9 +112,8 @@ void check_failover(const Evidence& evidence, const RequestRecord& request, cons
       !stayed_on_lost_worker(evidence, request, *events.select_events("dispatch").back())) {
     return;
   }
-  for (std::uint32_t index = 0; index < evidence.record.run.settings.decode_workers; ++index) {
-    const std::string worker = fmt::format("decode/{}", index);
-    if (!is_spare_worker(evidence, request, events, worker)) continue;
+  for (const auto& [worker, serving_ms] : list_serving_workers(evidence, request)) {
+    if (!is_spare_worker(evidence, request, events, worker, serving_ms)) continue;
     findings.add_violation("missing_failover", request,
                            fmt::format("{} had room and no fault, but the request has {}", worker,
                                        describe_response(request)));

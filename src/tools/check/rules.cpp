@@ -36,33 +36,46 @@ bool Evidence::may_be_outdated(const EventRecord& event) const {
   return faults.has_node_fault(event.node, get_possible_interval(event).widen(kPromiseBoundMs, 0));
 }
 
+std::vector<std::string> Evidence::list_gateways(const RequestHistory& request) const {
+  if (const EventRecord* arrival = request.events.find_event("request")) {
+    return {std::string(arrival->node)};
+  }
+  if (request.client != nullptr) {
+    // Only in a cluster that `bench` started is the index of a URL that of its node.
+    if (record.final_state) return {fmt::format("gateway/{}", request.client->gateway)};
+    if (const auto entry = gateways_by_url_index.find(request.client->gateway);
+        entry != gateways_by_url_index.end()) {
+      return {entry->second.begin(), entry->second.end()};
+    }
+  }
+  std::vector<std::string> gateways;
+  for (const EventRecord* start : index.get_events("node_start")) {
+    if (start->node.starts_with("gateway/")) gateways.emplace_back(start->node);
+  }
+  return gateways;
+}
+
 bool Evidence::has_gateway_fault(const RequestRecord& request) const {
   const Interval exposure{request.sent_ms - kPromiseBoundMs, request.end_ms};
-  const auto has_fault = [&](std::string_view node) {
-    return faults.has_node_fault(node, exposure);
-  };
-  if (const EventRecord* arrival =
-          index.get_history(request.request_id).events.find_event("request")) {
-    return has_fault(arrival->node);
+  return std::ranges::any_of(
+      list_gateways(index.get_history(request.request_id)),
+      [&](const std::string& gateway) { return faults.has_node_fault(gateway, exposure); });
+}
+
+std::vector<std::string> list_node_names(std::string_view prefix, std::uint32_t count) {
+  std::vector<std::string> names;
+  names.reserve(count);
+  for (std::uint32_t node_index = 0; node_index < count; ++node_index) {
+    names.push_back(fmt::format("{}/{}", prefix, node_index));
   }
-  // Only in a cluster that `bench` started is the index of a URL that of its node.
-  if (record.final_state) return has_fault(fmt::format("gateway/{}", request.gateway));
-  if (const auto entry = gateways_by_url_index.find(request.gateway);
-      entry != gateways_by_url_index.end()) {
-    return std::ranges::any_of(entry->second, has_fault);
-  }
-  return std::ranges::any_of(index.get_events("node_start"), [&](const EventRecord* start) {
-    return start->node.starts_with("gateway/") && has_fault(start->node);
-  });
+  return names;
 }
 
 std::vector<std::string> Evidence::list_nodes() const {
   const RunSettings& settings = record.run.settings;
   std::vector<std::string> nodes;
   const auto add_nodes = [&](std::string_view prefix, std::uint32_t count) {
-    for (std::uint32_t node_index = 0; node_index < count; ++node_index) {
-      nodes.push_back(fmt::format("{}/{}", prefix, node_index));
-    }
+    std::ranges::copy(list_node_names(prefix, count), std::back_inserter(nodes));
   };
   for (std::uint32_t pod_index = 0; pod_index < settings.pods; ++pod_index) {
     add_nodes(fmt::format("pod/{}/rank", pod_index), settings.ranks_per_pod);

@@ -27,6 +27,8 @@ struct Evidence {
   [[nodiscard]] double get_running_ms(const EventRecord& event, double later_time_ms) const;
   /// Whether the node of `event` had a fault shortly before, so that it may report stale state.
   [[nodiscard]] bool may_be_outdated(const EventRecord& event) const;
+  /// The gateway that received `request`, or all that may have if the record does not show it.
+  [[nodiscard]] std::vector<std::string> list_gateways(const RequestHistory& request) const;
   /// Whether a fault affected the gateway of `request` while it was open or shortly before.
   [[nodiscard]] bool has_gateway_fault(const RequestRecord& request) const;
   /// The ranks, decode workers, gateways and trackers that the settings imply.
@@ -55,6 +57,9 @@ class Findings {
   std::vector<Violation>& violations_;
 };
 
+/// "PREFIX/0" to "PREFIX/N", where N is `count` - 1.
+[[nodiscard]] std::vector<std::string> list_node_names(std::string_view prefix,
+                                                       std::uint32_t count);
 /// The `verdict` and `view` events that show a majority for `dead` or `quarantined`, by time.
 [[nodiscard]] std::vector<const EventRecord*> list_verdict_events(const Evidence& evidence);
 [[nodiscard]] std::vector<FalseVerdict> find_false_verdicts(const Evidence& evidence);

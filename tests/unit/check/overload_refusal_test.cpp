@@ -104,9 +104,14 @@ TEST_F(OverloadRefusalTest, RequiresExemptFailureToBeRetryable) {
 }
 
 /// The request's worker is killed at 1,100 ms. It fails at 1,501 ms, and its deadline is 11,000 ms.
+/// decode/1 has served a request at the start of the run.
 class FailoverTest : public OverloadRefusalTest {
  protected:
   FailoverTest() {
+    for (const auto& [node, name] :
+         {std::pair{"gateway/0", "dispatch"}, {"decode/1", "admit"}, {"decode/1", "decode_end"}}) {
+      add_event({.time_ms = 10, .node = node, .event = name, .request_id = "earlier"});
+    }
     add_failure_after_admission();
     add_fault("kill", "decode/0", 1100);
   }
@@ -130,6 +135,29 @@ class FailoverTest : public OverloadRefusalTest {
 TEST_F(FailoverTest, RejectsEarlyFailureBesideAnIdleWorker) {
   EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));
   add_dispatch(1200, "decode/1");
+  EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));
+}
+
+TEST_F(FailoverTest, CountsAnUnusedWorkerOnlyIfBenchStartedIt) {
+  std::erase_if(record_.events,
+                [](const EventRecord& event) { return event.request_id == "earlier"; });
+  EXPECT_THAT(list_violations(), IsEmpty());
+  add_final_state();
+  EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));
+}
+
+TEST_F(FailoverTest, CountsNoWorkerThatWasLostAfterItsLastAdmission) {
+  get_request().end_ms = 10'950;
+  get_request().sent_ms = 3000;
+  EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));
+  add_event({.time_ms = 500, .node = "gateway/0", .event = "worker_lost", .peer = "decode/1"});
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(FailoverTest, CountsAWorkerWithADefaultName) {
+  for (EventRecord& event : record_.events) {
+    if (event.node == "decode/1") event.node = "decode/hostname/4321";
+  }
   EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));
 }
 

@@ -238,12 +238,13 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
 // A response that is no stream starts again, so whatever the instance still generates is lost.
 bool ClientRequest::try_leave_draining_instance(TimePoint now) {
   const Instance& instance = decode_->get_instance();
-  if (attempt_ || !instance.get_load().is_draining() ||
+  if (attempt_ || has_moved_for_drain_ || !instance.get_load().is_draining() ||
       decode_->get_start_time() + min_response_time_ <=
           instance.get_drain_report_time() + context_.options.decode_drain_timeout ||
-      (timeout_ && now + min_response_time_ > deadline_) || !can_move()) {
+      (timeout_ && now + min_response_time_ > deadline_) || !can_move(/*needs_room=*/true)) {
     return false;
   }
+  has_moved_for_drain_ = true;
   restart_request();
   try_next_attempt();
   return true;
@@ -271,7 +272,7 @@ Duration ClientRequest::estimate_tokenization_time() const {
          kTokenizationDivisor;
 }
 
-bool ClientRequest::can_move() const {
+bool ClientRequest::can_move(bool needs_room) const {
   if (!filter_.can_continue()) return false;
   Placement others = placement_;
   if (!has_decode_restarted()) {
@@ -279,8 +280,9 @@ bool ClientRequest::can_move() const {
   }
   if (!filter_.has_output()) others.fingerprint.reset();
   const std::optional<policy::Choice> choice = others.select_decode(nullptr);
-  return choice && context_.decode_pool.get_instance(choice->instance_id).get_availability() ==
-                       policy::Availability::kAvailable;
+  return choice && (choice->has_room || !needs_room) &&
+         context_.decode_pool.get_instance(choice->instance_id).get_availability() ==
+             policy::Availability::kAvailable;
 }
 
 void ClientRequest::add_headers(http::Response& response) const {

@@ -358,6 +358,7 @@ FailureHistory::Failure ClientRequest::describe_failure() const {
   }
   if (attempt_) {
     if (attempt_->is_assigned() && !attempt_->awaits_prefill()) failure.phase = Phase::kPrefill;
+    failure.progress = (context_.runtime.get_time() - decode_->get_start_time()).count();
   } else if (!body_.is_streaming()) {
     failure.phase = Phase::kResponse;
     failure.progress = (context_.runtime.get_time() - first_token_time_).count();

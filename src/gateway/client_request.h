@@ -110,7 +110,7 @@ class ClientRequest final : public http::PendingResponse {
   [[nodiscard]] bool has_decode_restarted() const { return is_absent_ && !decode_->is_attached(); }
   /// How long the request itself may keep the API server busy. It is zero once the engine has it.
   [[nodiscard]] Duration estimate_tokenization_time() const;
-  [[nodiscard]] bool can_move() const;
+  [[nodiscard]] bool can_move(bool needs_room = false) const;
   void add_headers(http::Response& response) const;
 
   State state_ = State::kHeld;
@@ -171,6 +171,8 @@ class ClientRequest final : public http::PendingResponse {
   bool has_moved_for_stall_ = false;
   /// Whether a silence has already made it discard a partly generated response.
   bool has_moved_for_silence_ = false;
+  /// A request that the others refuse returns to the draining instance, and must then stay.
+  bool has_moved_for_drain_ = false;
   /// The longest time from a first token to such a failure.
   Duration max_failed_run_time_{};
   /// `failures_` is judged at this time, and no attempt starts before it.

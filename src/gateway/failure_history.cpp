@@ -12,6 +12,7 @@ constexpr std::size_t kMaxFailureCount = 3;
 constexpr std::size_t kMaxAttemptCount = 10;
 /// Two run times are equal if they differ by at most the longer one divided by this.
 constexpr std::int64_t kRunTimeToleranceDivisor = 10;
+constexpr Duration kMinRunTimeTolerance = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -72,9 +73,10 @@ bool FailureHistory::has_repeated_point() const {
   const Failure& first = failures_[failures_.size() - 2];
   const Failure& second = failures_.back();
   const std::int64_t tolerance =
-      second.phase == Phase::kResponse
-          ? std::max(first.progress, second.progress) / kRunTimeToleranceDivisor
-          : 0;
+      second.phase == Phase::kStream
+          ? 0
+          : std::max(std::max(first.progress, second.progress) / kRunTimeToleranceDivisor,
+                     kMinRunTimeTolerance.count());
   return second.phase != Phase::kUnknown && first.phase == second.phase &&
          std::abs(first.progress - second.progress) <= tolerance;
 }

@@ -26,6 +26,7 @@ class FailureHistory {
   enum class Phase {
     /// Nothing, or it had got further than in the previous attempt.
     kUnknown,
+    /// `Failure::progress` is the time since the dispatch.
     kPrefill,
     /// `Failure::progress` counts its events.
     kStream,

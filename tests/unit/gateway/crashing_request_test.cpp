@@ -105,6 +105,18 @@ TEST_F(CrashingRequest, BystanderSurvivesTwoCrashesAtDifferentPoints) {
   EXPECT_TRUE(get_decode_call().is_open());
 }
 
+TEST_F(CrashingRequest, BystanderSurvivesTwoCrashesAtDifferentTimesOfItsPrefill) {
+  start_fleet(0, 3);
+  start_request();
+  for (const Duration prefill_time : {200ms, 400ms}) {
+    get_decode_call().send_report(kArrived);
+    world_.run_for(prefill_time);
+    crash_instance();
+  }
+  ASSERT_EQ(get_status(), 0);
+  expect_completion();
+}
+
 TEST_F(CrashingRequest, BystanderSurvivesCrashesThatIncludeAnInstanceWithoutIt) {
   start_fleet(0, 4);
   start_request();

@@ -162,6 +162,30 @@ TEST_F(DecodeLoss, ResponseLeavesADrainingInstanceOnlyIfItCannotEndThere) {
   }
 }
 
+TEST_F(DecodeLoss, ResponseLeavesADrainingInstanceOnlyForRoomAndOnlyOnce) {
+  start_fleet(0, 2);
+  start_request();
+  ScriptedInstance& draining = get_decode_call().instance;
+  ScriptedInstance& other = decoders_[&draining == &decoders_[0] ? 1 : 0];
+  const auto run_generation = [&] {
+    ASSERT_EQ(&get_decode_call().instance, &draining);
+    get_decode_call().send_report("arrived {prompt_tokens: 100 min_response_us: 40000000}");
+    get_decode_call().send_report("first_token {}");
+    world_.run_for(1s);
+  };
+  other.load.set_free_tokens(0);
+  other.send_message();
+  draining.load.set_is_draining(true);
+  run_generation();
+  ASSERT_EQ(decode_calls_.size(), 1);
+  other.load.set_free_tokens(1'000'000);
+  other.send_message();
+  ASSERT_TRUE(world_.run_until([&] { return decode_calls_.size() == 2; }, 1s));
+  get_decode_call().send_report("refused {}");
+  run_generation();
+  EXPECT_EQ(decode_calls_.size(), 3);
+}
+
 TEST_F(DecodeLoss, MovedResponseWithoutATimeoutWaitsForALongPrefillQueue) {
   start_fleet(1, 2);
   start_generation();

@@ -59,5 +59,19 @@ TEST_F(KnownIssue, PrefillThatWaitsForASequenceSlotIsNotRescued) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_prefill_call().is_open()), "is_open");
 }
 
+TEST_F(KnownIssue, StreamWithAFinishedChoiceCannotMove) {
+  start_fleet(0, 2);
+  start_request({.is_streaming = true});
+  get_decode_call().send_report(
+      R"(arrived {generation_report: '{"prompt_token_count":100,"max_tokens":9,"model_digest":"m",)"
+      R"("is_repeatable":true,"is_resumable":false,"resumed_token_count":0}'})");
+  get_decode_call().send_report("first_token {}");
+  get_decode_call().send_event(R"({"choices":[{"index":1,"text":"a"}]})");
+  get_decode_call().send_event(R"({"choices":[{"index":0,"text":"a","finish_reason":"stop"}]})");
+  ASSERT_EQ(get_status(), 200);
+  get_decode_call().instance.stop_api();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 2), "decode_calls_");
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

@@ -14,6 +14,11 @@ failed and 592 completed, against 155 and 397 before.
 
 **Cost.** A new gateway with tight deadlines needs up to three more prefill times to reach 16 devices, and can refuse requests meanwhile.
 
+**A regression.** An independent tester of the fix found that three long prompts on a new gateway got up to 35 of 40 short requests
+refused. The default timeout gave every long prompt a limit of 2, and all later requests waited behind the third. The lower limit
+now needs a client's timeout, and much shorter requests pass (`NewGateway.*`). Letting any request with a higher limit pass
+raised the failures of a warm burst from 9 to 22.
+
 **What failed.** Keeping a slow load instead of a fallback on an equally slow device left 152 failures, fewer probes 155, and both 141.
 The admitted work itself did not fit.
 

@@ -92,7 +92,10 @@ void ClientRequest::enter_state(State state) {
 void ClientRequest::check_admission(std::optional<Route> route) {
   if (!route) return refuse_without_route();
   policy::AdmissionController& admission = context_.admission;
-  const Duration hold_time = context_.estimate_hold_time(arrival_time_);
+  const bool is_next =
+      context_.held_requests.empty() ||
+      (context_.can_pass_held_requests(*this) && context_.find_next_held_request() == nullptr);
+  const Duration hold_time = is_next ? Duration{} : context_.estimate_hold_time(arrival_time_);
   Duration wait = hold_time + route->prefill.value_or(route->decode).published_wait;
   shared_.max_wait = admission.update_wait_limit(arrival_time_, wait);
   // A prefix hit can outweigh a queue that is too long, while other instances are idle.
@@ -103,7 +106,7 @@ void ClientRequest::check_admission(std::optional<Route> route) {
     wait = hold_time + route->prefill.value_or(route->decode).published_wait;
   }
   if (wait > shared_.max_wait || arrival_time_ + wait > deadline_) return refuse_request(wait);
-  if (context_.held_requests.empty() && context_.try_start_request(*this)) {
+  if (is_next && context_.try_start_request(*this)) {
     return start_attempt(*route);
   }
   held_position_ = context_.held_requests.insert(context_.held_requests.end(), this);

@@ -29,10 +29,12 @@ class ClientRequest final : public http::PendingResponse {
 
   /// Call it at each tick, unless it is running and has recent output. `tick_index` counts ticks.
   void check_progress(TimePoint now, std::uint64_t tick_index);
-  /// Starts the first of `Context::held_requests`, or refuses it.
+  /// Starts one of `Context::held_requests`, or refuses it.
   void release_hold();
+  [[nodiscard]] Duration get_prefill_time() const { return prefill_time_; }
   [[nodiscard]] std::size_t get_device_limit() const {
-    return context_.admission.get_device_limit(prefill_time_, deadline_ - arrival_time_);
+    return timeout_ ? context_.admission.get_device_limit(prefill_time_, *timeout_)
+                    : context_.admission.get_device_limit();
   }
 
  private:

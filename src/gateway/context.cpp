@@ -9,21 +9,39 @@ namespace {
 /// request in each pass of its event loop, so new work gets only the time that tokens and refusals
 /// leave. Otherwise the passes grow, and clients queue unseen in the kernel.
 constexpr std::size_t kPacingOverdueCount = 16;
+/// Among similar prompts, a higher device limit comes only from an error of the estimate.
+constexpr int kPassingRatio = 2;
 
 }  // namespace
 
 bool Context::try_start_request(const ClientRequest& request) {
   // The comparison baseline holds none.
   if (is_baseline) return true;
-  const policy::InstanceSelector& selector = prefill_pool.get_selector();
-  const std::size_t device_limit = request.get_device_limit();
-  if (is_at_overdue_limit() ||
-      (dispatched_count >= device_limit && selector.count_available_instances() > device_limit)) {
-    return false;
-  }
+  if (is_at_overdue_limit() || is_at_device_limit(request)) return false;
   if (overdue_count < kPacingOverdueCount) return true;
   schedule_release();
   return !std::exchange(has_started_in_pass, true);
+}
+
+bool Context::is_at_device_limit(const ClientRequest& request) const {
+  const std::size_t device_limit = request.get_device_limit();
+  return dispatched_count >= device_limit &&
+         prefill_pool.get_selector().count_available_instances() > device_limit;
+}
+
+bool Context::can_pass_held_requests(const ClientRequest& request) const {
+  const ClientRequest& first = *held_requests.front();
+  return kPassingRatio * request.get_prefill_time() < first.get_prefill_time() &&
+         is_at_device_limit(first) && !is_at_device_limit(request);
+}
+
+ClientRequest* Context::find_next_held_request() const {
+  if (held_requests.empty()) return nullptr;
+  if (!is_at_device_limit(*held_requests.front())) return held_requests.front();
+  const auto entry = std::ranges::find_if(held_requests, [this](const ClientRequest* request) {
+    return can_pass_held_requests(*request);
+  });
+  return entry != held_requests.end() ? *entry : nullptr;
 }
 
 Duration Context::estimate_hold_time(TimePoint now) const {
@@ -40,8 +58,9 @@ void Context::schedule_release() {
   if (std::exchange(is_release_scheduled, true)) return;
   release_timer->start({}, [this] {
     is_release_scheduled = has_started_in_pass = false;
-    while (!held_requests.empty() && try_start_request(*held_requests.front())) {
-      held_requests.front()->release_hold();
+    while (ClientRequest* request = find_next_held_request()) {
+      if (!try_start_request(*request)) break;
+      request->release_hold();
     }
   });
 }

@@ -32,6 +32,12 @@ struct RequestEntry {
 struct Context {
   /// Returns whether `request` may start now, and counts it if so.
   [[nodiscard]] bool try_start_request(const ClientRequest& request);
+  [[nodiscard]] bool is_at_device_limit(const ClientRequest& request) const;
+  /// Whether the first held request waits for a device limit that the much shorter `request` is
+  /// below.
+  [[nodiscard]] bool can_pass_held_requests(const ClientRequest& request) const;
+  /// The first held request that is not at its device limit and may start next, or null.
+  [[nodiscard]] ClientRequest* find_next_held_request() const;
   [[nodiscard]] bool is_at_overdue_limit() const {
     return overdue_count >= admission.get_overdue_limit() ||
            overdue_prefill_count >=

@@ -1,6 +1,7 @@
 #include "backends/fake/prefill_scheduler.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace kvhandoff::model {
@@ -30,9 +31,11 @@ PrefillScheduler::PrefillScheduler(Runtime& runtime, const ModelOptions& model,
       max_step_tokens_(get_max_step_tokens(model) * rank_count),
       agent_(agent),
       executor_(executor),
-      copy_cost_({.prior_time_per_unit = kAssumedCopyTimePerByte * model.kv_bytes_per_token,
-                  .prior_unit_count = 1,
-                  .horizon = kCopyCostHorizon}),
+      copy_costs_(std::numeric_limits<std::size_t>::digits + 1,
+                  policy::CostEstimator(
+                      {.prior_time_per_unit = kAssumedCopyTimePerByte * model.kv_bytes_per_token,
+                       .prior_unit_count = 1,
+                       .horizon = kCopyCostHorizon})),
       allocation_timer_(runtime.create_timer()) {}
 
 void PrefillScheduler::add_request(agent::RequestId request_id, std::size_t token_count,
@@ -85,11 +88,12 @@ void PrefillScheduler::submit_step(agent::RequestId request_id) {
   const std::size_t charged_bytes = is_cached ? 0 : (end - begin) * model_.kv_bytes_per_token;
   executor_.submit_step(
       chunk, model_.get_prefill_time(charged_bytes) / rank_count_,
-      [this, request_id, is_cached, token_count = end - begin, is_last = end == job.token_count] {
+      [this, request_id, is_cached, cost_index = std::bit_width(job.cached_tokens),
+       token_count = end - begin, is_last = end == job.token_count] {
         --queued_step_count_;
         const TimePoint now = runtime_.get_time();
         const Duration time = now - std::exchange(step_start_, now);
-        is_cached ? copy_cost_.add_sample(now, static_cast<double>(token_count), time)
+        is_cached ? copy_costs_[cost_index].add_sample(now, static_cast<double>(token_count), time)
                   : agent_.finish_prefill_step();
         if (is_last && jobs_.erase(request_id) > 0) {
           executor_.finish_prefill(request_id);

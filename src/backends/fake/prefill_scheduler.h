@@ -1,7 +1,9 @@
 #pragma once
 
+#include <bit>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "backends/fake/fake_model.h"
 #include "kvhandoff/agent/agent.h"
@@ -35,7 +37,8 @@ class PrefillScheduler {
   void remove_request(agent::RequestId request_id) { jobs_.erase(request_id); }
   /// The time to write the state of `cached_tokens`, with a margin. The agent measures none of it.
   [[nodiscard]] Duration estimate_copy_time(std::size_t cached_tokens) const {
-    return copy_cost_.estimate_bound(runtime_.get_time(), static_cast<double>(cached_tokens));
+    return copy_costs_[std::bit_width(cached_tokens)].estimate_bound(
+        runtime_.get_time(), static_cast<double>(cached_tokens));
   }
 
  private:
@@ -59,8 +62,9 @@ class PrefillScheduler {
   std::size_t queued_step_count_ = 0;
   /// When the oldest queued step got the device.
   TimePoint step_start_;
-  /// Its unit is a cached token.
-  policy::CostEstimator copy_cost_;
+  /// By the bit width of the prefix's length, because the time of a short prefix is mostly a wait
+  /// for the device. The unit is a cached token.
+  std::vector<policy::CostEstimator> copy_costs_;
   std::unique_ptr<Timer> allocation_timer_;
 };
 

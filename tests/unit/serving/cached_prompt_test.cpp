@@ -51,5 +51,19 @@ TEST_F(CachedPrompt, IsAdmittedOnlyIfItsStateCanBeWrittenByTheDeadline) {
   expect_completion(start_request(request));
 }
 
+TEST_F(CachedPrompt, DelayOfAShortPrefixIsNotExtrapolatedToALongOne) {
+  start_cluster({.pod_count = 1, .ranks_per_pod = 1, .prefix_cache_tokens = 10'000},
+                FaultExtent::kAnyNode);
+  start_fault({.kind = FaultKind::kKill, .target = "pod/0", .duration = 10s});
+  simulation_->run_for(100ms);
+  RequestOptions long_request{.token_count = 3020, .shared_prefix_tokens = 3000};
+  expect_completion(start_request(long_request));
+  set_min_kernel_time("decode", 3ms);
+  expect_completion(start_request({.token_count = 203, .shared_prefix_tokens = 200}));
+  set_min_kernel_time("decode", {});
+  long_request.timeout = 1s;
+  expect_completion(start_request(long_request));
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

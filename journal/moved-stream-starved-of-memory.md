@@ -16,3 +16,7 @@ refusal by the stream's own gateway, which would not have stopped other gateways
 both long streams, with a longest gap of 2.3 s (one run).
 
 **Cost.** A full instance can refuse new requests for up to 500 ms after the moved one has found room elsewhere.
+
+**A regression.** An independent tester of the fix found that every instance that refused the moved stream reserved room for it,
+so five workers refused 75 of 80 short requests. A dispatch now asks for a reservation only if no other instance has one
+(`ReservesMemoryOnOneWorkerOnly`).

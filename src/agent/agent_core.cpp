@@ -308,7 +308,8 @@ void AgentCore::abort_dispatch(std::uint64_t dispatch_id) {
 void AgentCore::check_detached_requests() {
   for (auto& [dispatch_id, request] : detached_requests_) {
     request.silence += timeouts::kGatewayCheckInterval;
-    if (request.silence > timeouts::kGatewayTimeout) abort_detached_request(request.request_id);
+    if (request.silence > timeouts::kDetachedRequestTimeout)
+      abort_detached_request(request.request_id);
   }
 }
 

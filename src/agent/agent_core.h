@@ -79,7 +79,7 @@ class AgentCore {
 
   struct DetachedRequest {
     RequestId request_id = 0;
-    /// The time since a gateway last named it in `retained_ids`.
+    /// The time since its connection had a message, or a gateway named it in `retained_ids`.
     Duration silence{};
   };
 
@@ -94,7 +94,7 @@ class AgentCore {
   /// Like `cancel_request`, and the request must forget its connection.
   virtual void detach_request(RequestId request_id) = 0;
   /// Its gateway has abandoned it on a later connection, or has not retained it for
-  /// `kGatewayTimeout`.
+  /// `kDetachedRequestTimeout`.
   virtual void abort_detached_request(RequestId /*request_id*/) {}
   [[nodiscard]] virtual Duration get_busy_gateway_timeout() const;
   /// Adds a report on each of the requests.

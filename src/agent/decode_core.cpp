@@ -81,12 +81,12 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
   } else if (origin.connection == nullptr || is_repeated) {
     cancel_request(request_id);
   } else if (shortage) {
-    if (dispatch.is_accepted()) {
+    if (dispatch.needs_reservation()) {
       room_reservations_.add_reservation(dispatch.request_id(), arrival.required_memory,
                                          sequence_count,
                                          get_time() + timeouts::kRoomReservationTimeout);
     }
-    refuse_request(request, *shortage, /*reserves_room=*/dispatch.is_accepted());
+    refuse_request(request, *shortage, /*reserves_room=*/dispatch.needs_reservation());
   } else {
     report_arrival(request, arrival, dispatch);
   }
@@ -409,7 +409,8 @@ void DecodeCore::cancel_request(RequestId request_id) {
 void DecodeCore::detach_request(RequestId request_id) {
   cancel_request(request_id);
   Origin& origin = requests_.at(request_id).origin;
-  detached_requests_.emplace(origin.dispatch_id, DetachedRequest{request_id});
+  detached_requests_.emplace(origin.dispatch_id,
+                             DetachedRequest{request_id, origin.connection->silence});
   release_origin(origin, request_id);
 }
 

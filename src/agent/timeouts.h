@@ -78,6 +78,9 @@ inline constexpr Duration kMinStableOutputTime = seconds(1);
 /// A request that no other instance can take waits this long for a silent or stalled one. An engine
 /// that compiles a kernel can need most of it.
 inline constexpr Duration kLastResortTimeout = seconds(60);
+/// An agent aborts a running request whose gateway has been silent for this long. It cannot tell a
+/// lost gateway from its own isolation, during which the gateway waits for it.
+inline constexpr Duration kDetachedRequestTimeout = kLastResortTimeout + seconds(4);
 /// A gateway ends a request this long before its deadline, so that the client learns of it in time.
 inline constexpr Duration kDeliveryMargin = milliseconds(50);
 

@@ -188,6 +188,9 @@ void ClientRequest::send_to_decode(const policy::Choice& choice) {
   message.set_request_id(request_id_);
   message.set_attempt(shared_.attempt_count);
   message.set_is_accepted(is_accepted_);
+  message.set_needs_reservation(
+      is_accepted_ &&
+      (!placement_.has_room_reservation() || placement_.reserving_decode_id == choice.instance_id));
   if (!is_accepted_)
     message.set_max_wait_us(std::max<std::uint64_t>(net::to_microseconds(shared_.max_wait), 1));
   if (timeout_ && !is_accepted_) {

@@ -6,10 +6,10 @@ namespace {
 
 class LostGateway : public ClusterFixture {
  protected:
-  /// Its response takes over a minute.
+  /// Its response takes 100 s.
   const Client& start_long_stream() {
     start_cluster({}, FaultExtent::kAnyNode);
-    const Client& client = start_request(100, 1500);
+    const Client& client = start_request(100, 2000);
     simulation_->run_for(1s);
     EXPECT_EQ(events_->count_events("first_token"), 1);
     return client;
@@ -18,18 +18,26 @@ class LostGateway : public ClusterFixture {
 
 TEST_F(LostGateway, WorkerEndsItsStreams) {
   start_long_stream();
-  start_fault({.kind = FaultKind::kPowerLoss, .target = "gateway/0", .duration = 41s});
-  simulation_->run_for(40s);
+  start_fault({.kind = FaultKind::kPowerLoss, .target = "gateway/0", .duration = 71s});
+  simulation_->run_for(70s);
   EXPECT_EQ(events_->count_events("decode_end", "cancelled"), 1);
 }
 
 TEST_F(LostGateway, StreamOutlastsANewConnectionToTheAgent) {
   const Client& client = start_long_stream();
   start_fault({.kind = FaultKind::kPartition, .target = "gateway/0", .duration = 3s});
-  simulation_->run_for(50s);
+  simulation_->run_for(80s);
   EXPECT_FALSE(client.has_ended());
   expect_completion(client);
   EXPECT_EQ(events_->count_events("admit"), 1);
+}
+
+TEST_F(LostGateway, StreamOutlastsACutOfItsOnlyWorker) {
+  const Client& client = start_long_stream();
+  start_fault({.kind = FaultKind::kPartition, .target = "decode/0", .duration = 55s});
+  simulation_->run_for(80s);
+  expect_completion(client);
+  EXPECT_EQ(events_->count_events("decode_end", "cancelled"), 0);
 }
 
 }  // namespace

@@ -44,5 +44,19 @@ TEST_F(MovedStreamOnFullWorkers, GetsAStreamSlotBeforeNewRequests) {
   check_move({.worker_count = 2, .max_stream_count = 1}, 2ms);
 }
 
+TEST_F(MovedStreamOnFullWorkers, ReservesMemoryOnOneWorkerOnly) {
+  start_cluster({.worker_count = 5, .decode_cache_tokens = 1000}, FaultExtent::kAnyNode);
+  Clients streams;
+  for (int index = 0; index < 5; ++index) {
+    streams.push_back(&start_request({.token_count = 450, .max_tokens = 150}));
+    wait_for_admission();
+  }
+  simulation_->run_for(2s);
+  start_fault({.kind = FaultKind::kKill, .target = "decode/0", .duration = 10s});
+  simulation_->run_for(200ms);
+  EXPECT_EQ(wait_for_requests(send_requests(2s, 100ms, 20)).error_count, 0);
+  EXPECT_EQ(wait_for_requests(streams).error_count, 0);
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

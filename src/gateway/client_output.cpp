@@ -105,8 +105,9 @@ void ClientRequest::relay_error() {
   }
   if (status == 413 && attempt_ && !attempt_->is_assigned()) return handle_size_rejection();
   // If every live engine gives this answer, the request is the cause, and a retry would not help.
+  // An API server that shuts down gives it to every request.
   if (status == 500 && !has_sent_header_ && decode_->is_attached() &&
-      failures_.has_only_internal_errors() &&
+      !decode_->get_instance().get_load().is_draining() && failures_.has_only_internal_errors() &&
       (failures_.is_last_attempt(describe_failure().kind) || (!may_be_admitted() && !can_move()))) {
     return relay_confirmed_error("failed");
   }

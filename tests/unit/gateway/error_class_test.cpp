@@ -60,6 +60,15 @@ TEST_F(ErrorClass, RequestPassesTheApiServersThatShutDown) {
   }
 }
 
+TEST_F(ErrorClass, InternalErrorOfTheLastInstanceIsRetryableIfItDrains) {
+  start_fleet(0, 1);
+  start_request();
+  get_decode_call().instance.load.set_is_draining(true);
+  get_decode_call().send_report("absent {}");
+  get_decode_call().send_response(500);
+  EXPECT_EQ(get_status(), 503);
+}
+
 TEST_F(ErrorClass, RefusalsOfSlowInstancesAreNoOverload) {
   start_fleet(0, 12);
   start_request();

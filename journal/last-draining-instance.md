@@ -1,0 +1,14 @@
+# The last instance's shutdown gave clients a final 500
+
+**Found by** an independent tester of the fix that relays an error on which all engines agree.
+
+**Symptoms.** In the 5 s after SIGTERM to all idle decode instances, 25 of 40 chats got vLLM's 500 instead of a retryable 503.
+
+**Cause.** vLLM's API server answers 500 while it shuts down. With no other instance to ask, the gateway took that
+for the request's own error.
+
+**Fix.** It relays no 500 of an instance that drains. A route without a handoff, such as `/tokenize`, still does.
+
+**Test.** `ErrorClass.InternalErrorOfTheLastInstanceIsRetryableIfItDrains`.
+
+**Cost.** None.

@@ -7,8 +7,8 @@
 **Cause.** vLLM's API server answers 500 while it shuts down. With no other instance to ask, the gateway took that
 for the request's own error.
 
-**Fix.** It relays no 500 of an instance that drains. A route without a handoff, such as `/tokenize`, still does.
+**Fix.** It relays no 500 of an instance that drains. Queries such as `/tokenize` get a 503 too.
 
-**Test.** `ErrorClass.InternalErrorOfTheLastInstanceIsRetryableIfItDrains`.
+**Tests.** `ErrorClass.InternalErrorOfTheLastInstanceIsRetryableIfItDrains` and `InternalErrorOfAQuery*`.
 
 **Cost.** None.

@@ -29,6 +29,14 @@ void Query::send_request(const Instance& instance) {
     const bool has_failed = !exchange_->get_error().empty() ||
                             (exchange_->is_complete() && exchange_->get_response().status >= 500);
     if (has_failed && try_next_instance()) return;
+    if (exchange_->is_complete() && exchange_->get_response().status == 500) {
+      const Instance* last = context_.decode_pool.find_instance(instance_ids_.back());
+      if (last != nullptr && last->get_load().is_draining()) {
+        exchange_->get_response() =
+            http::RequestError(503, "no_decode_worker", "", "the instance is shutting down")
+                .to_response();
+      }
+    }
     const Task on_progress = on_progress_;
     on_progress();
   });

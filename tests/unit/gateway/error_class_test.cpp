@@ -69,6 +69,15 @@ TEST_F(ErrorClass, InternalErrorOfTheLastInstanceIsRetryableIfItDrains) {
   EXPECT_EQ(get_status(), 503);
 }
 
+TEST_F(ErrorClass, InternalErrorOfAQueryIsRetryableIfTheLastInstanceDrains) {
+  start_fleet(0, 1);
+  decoders_[0].load.set_is_draining(true);
+  world_.run_for(2s);
+  send_request({"POST", "/tokenize", {}, R"({"prompt":"a"})"});
+  get_decode_call().send_response(500);
+  EXPECT_EQ(get_status(), 503);
+}
+
 TEST_F(ErrorClass, RefusalsOfSlowInstancesAreNoOverload) {
   start_fleet(0, 12);
   start_request();

@@ -150,7 +150,8 @@ def test_several_cache_groups(start_engine):
 
 
 @pytest.mark.parametrize("kind", ["GDN_ATTN", "MAMBA2"])
-def test_recurrent_layers_are_refused(start_engine, kind):
+@pytest.mark.parametrize("role", ["kv_producer", "kv_consumer"])
+def test_recurrent_layers_are_refused(start_engine, kind, role):
     layers = [RecurrentLayer(kind), AttentionLayer(), AttentionLayer()]
     with pytest.raises(ValueError, match="speculative_config is not supported with recurrent"):
-        start_engine("kv_consumer", layers=layers)
+        start_engine(role, layers=layers)

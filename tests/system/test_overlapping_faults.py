@@ -1,6 +1,7 @@
 """A node recovers when the last of its faults ends."""
 
 import json
+import time
 
 import pytest
 
@@ -22,11 +23,17 @@ def test_pod_stays_down_until_its_last_kill_or_drain_ends(start_cluster, action,
 
     cluster.inject_fault(action, target)
     wait_until(lambda: not is_pod_running(), "pod/0 to exit")
+    if target == "host/0":
+        wait_until(lambda: not cluster.is_running("pod/1/supervisor"), "pod/1 to exit")
     cluster.inject_fault("kill", "pod/0", duration_ms=100)
     wait_until(lambda: len(list_faults()) < 2, "the end of the shorter kill")
 
     assert list_faults() == [(action, target)]
-    assert not is_pod_running()
+    end_time = time.monotonic() + 3
+    while time.monotonic() < end_time:
+        assert not is_pod_running()
+        assert cluster.is_running("pod/1/supervisor") == (target != "host/0")
+        time.sleep(0.05)
     cluster.inject_fault("restart", target)
     wait_until(is_pod_running, "pod/0 to start")
 

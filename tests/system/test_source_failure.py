@@ -101,6 +101,18 @@ def test_per_connection_liveness_keeps_waiting_for_the_siblings_of_a_dead_rank(s
     assert sum(start["time_ms"] < fault_ms for start in stalled_loads) >= IN_FLIGHT_COUNT / 2
 
 
+def test_frozen_data_path_is_detected_through_the_default_gateway(start_cluster, pause_monitor):
+    cluster = start_cluster(pods=1)
+    completion, prefill = cluster.start_long_transfer()
+    fault_ms = cluster.inject_fault("freeze_data", prefill["node"])
+
+    assert_fell_back_or_was_rescued(cluster, pause_monitor, completion, fault_ms)
+    fallback = cluster.events.wait_for("fallback", request_id=completion.request_id)
+    if fallback["time_ms"] >= fault_ms:  # Otherwise no load has met the fault.
+        verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="quarantined")
+        assert verdict["time_ms"] - fault_ms <= PROMISE_MS
+
+
 def test_frozen_data_path_is_detected_behind_healthy_heartbeats(
     start_cluster, pause_monitor, transport
 ):

@@ -59,6 +59,16 @@ TEST_F(KnownIssue, PrefillThatWaitsForASequenceSlotIsNotRescued) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_prefill_call().is_open()), "is_open");
 }
 
+TEST_F(KnownIssue, ErrorEventOfEveryEngineBecomesRetryable) {
+  start_fleet(0, 2);
+  start_request({.is_streaming = true});
+  for (int index = 0; index < 2; ++index) {
+    get_decode_call().send_event(R"({"error":{"code":500,"message":"engine"}})");
+  }
+  ASSERT_NE(get_status(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(), 500), "503");
+}
+
 TEST_F(KnownIssue, StreamWithAFinishedChoiceCannotMove) {
   start_fleet(0, 2);
   start_request({.is_streaming = true});

@@ -1,6 +1,7 @@
 """Refuses the configurations of vLLM in which a handoff would be wrong."""
 
 import dataclasses
+import ipaddress
 import socket
 
 from pydantic import TypeAdapter
@@ -19,8 +20,34 @@ DRAFT_MODEL_METHODS = ("eagle", "eagle3", "mtp", "draft_model", "dflash", "dspar
 SPECULATION_METHODS = STATELESS_SPECULATION_METHODS + DRAFT_MODEL_METHODS
 
 
+def is_local_host(host: str) -> bool:
+    """Whether `host` is a loopback or wildcard address. It makes no DNS query."""
+    if host.lower() == "localhost":
+        return True
+    try:
+        entries = socket.getaddrinfo(host.strip("[]"), None, flags=socket.AI_NUMERICHOST)
+    except socket.gaierror:
+        return False
+    address = ipaddress.ip_address(entries[0][4][0])
+    if isinstance(address, ipaddress.IPv6Address):
+        address = address.ipv4_mapped or address
+    return address.is_loopback or address.is_unspecified
+
+
+def validate_api_address(options: Options) -> None:
+    if not options.api_address:
+        return
+    advertised_host = options.advertised_host or options.listen_host
+    if is_local_host(options.api_address.rpartition(":")[0]) and not is_local_host(advertised_host):
+        raise ValueError(
+            f"api_address {options.api_address} is a loopback or wildcard address, but the "
+            f"advertised host {advertised_host} is not, so a gateway would connect to its own "
+            "machine; set api_address to the host and port at which gateways reach the API server"
+        )
+
+
 def create_options(config: VllmConfig) -> Options:
-    """Raises ValueError for an unknown key or a value of the wrong type."""
+    """Raises ValueError for an unknown key or an invalid value."""
     values = config.kv_transfer_config.kv_connector_extra_config
     known_keys = [field.name for field in dataclasses.fields(Options)]
     known_keys.remove("data_parallel_rank")
@@ -29,7 +56,9 @@ def create_options(config: VllmConfig) -> Options:
             f"kv_connector_extra_config has unknown keys {unknown_keys}; the keys are {known_keys}"
         )
     default_name = f"{socket.gethostname()}-{config.kv_transfer_config.engine_id}"
-    return TypeAdapter(Options).validate_python({"name": default_name, **values})
+    options = TypeAdapter(Options).validate_python({"name": default_name, **values})
+    validate_api_address(options)
+    return options
 
 
 def list_connector_classes(transfer_config: KVTransferConfig) -> list[type[KVConnectorBase_V1]]:

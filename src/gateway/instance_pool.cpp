@@ -46,15 +46,22 @@ void InstancePool::update_pod(const PodStatus& status) {
 }
 
 void InstancePool::update_consumer(const ConsumerInfo& consumer, bool is_listed) {
-  const auto entry = instances_.find({"", consumer.service_address});
-  // A successor at the same address may be listed before its predecessor is removed.
-  if (is_listed ||
-      (entry != instances_.end() && entry->second->listing_.domain.pod == consumer.name)) {
-    set_listing(consumer.service_address, {{consumer.name, consumer.name}, is_listed});
-  }
+  const std::string& address = consumer.service_address;
+  std::vector<ConsumerInfo>& consumers = consumers_by_address_[address];
+  std::erase(consumers, consumer);
+  if (is_listed) consumers.push_back(consumer);
+  // The oldest listing names the instance, because a later one may have a wrong address.
+  const std::string& name = consumers.empty() ? consumer.name : consumers.front().name;
+  if (is_listed || instances_.contains({"", address}))
+    set_listing(address, {{name, name}, !consumers.empty()});
+  if (consumers.empty()) consumers_by_address_.erase(address);
 }
 
 bool InstancePool::is_consumer_available(const ConsumerInfo& consumer) const {
+  // An agent does not send its name, so it is identified only if one consumer lists its address.
+  const auto consumers = consumers_by_address_.find(consumer.service_address);
+  if (consumers == consumers_by_address_.end() || consumers->second != std::vector{consumer})
+    return false;
   const auto entry = instances_.find({"", consumer.service_address});
   // An instance is available before its API has answered the first probe.
   return entry != instances_.end() && !entry->second->api_monitor_.is_probing() &&

@@ -106,6 +106,9 @@ class InstancePool {
   /// The trackers still list a dead pod when another one has taken over its addresses.
   std::map<std::pair<std::string, std::string>, std::unique_ptr<Instance>> instances_;
   std::unordered_map<policy::InstanceId, Instance*> instances_by_id_;
+  /// The listed consumers of each service address, oldest first. A successor may be listed before
+  /// its predecessor is removed, and a misconfigured consumer may advertise another's address.
+  std::map<std::string, std::vector<ConsumerInfo>> consumers_by_address_;
   policy::InstanceId last_instance_id_ = 0;
   std::uint64_t outage_count_ = 0;
   /// Empty after a change.

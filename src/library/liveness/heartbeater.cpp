@@ -22,6 +22,7 @@ class Heartbeater::Client final : public TrackerClient {
   // The heartbeat is built only now, so that a restarted tracker learns an incarnation that is at
   // least as high as any that its predecessor voted against.
   void handle_connect() override {
+    connect_time_ = owner_.runtime_.get_time();
     proto::ClientMessage message;
     *message.mutable_registration() = owner_.registration_;
     message.mutable_registration()->set_is_tracker_remote(is_tracker_remote_);
@@ -32,8 +33,13 @@ class Heartbeater::Client final : public TrackerClient {
   void handle_message(const proto::TrackerMessage& message) override {
     if (message.has_tracker_id()) record_tracker_id(message.tracker_id(), owner_.clients_);
     if (!message.has_instruction()) return;
-    is_registered_ = message.instruction().is_reachable() && !message.instruction().has_error();
-    owner_.handle_instruction(tracker_index_, message.instruction());
+    proto::TrackerMessage::Instruction instruction = message.instruction();
+    is_registered_ = instruction.is_reachable() && !instruction.has_error();
+    if (owner_.was_registered_ &&
+        is_provisional_error(instruction.error(), owner_.runtime_.get_time() - connect_time_)) {
+      instruction.clear_error();
+    }
+    owner_.handle_instruction(tracker_index_, instruction);
   }
 
   void handle_disconnect(const std::string& /*description*/) override { is_registered_ = false; }
@@ -46,6 +52,7 @@ class Heartbeater::Client final : public TrackerClient {
   Heartbeater& owner_;
   std::size_t tracker_index_;
   bool is_tracker_remote_;
+  TimePoint connect_time_;
   bool is_registered_ = false;
 };
 

@@ -8,6 +8,7 @@
 
 #include "kvhandoff/ticket.h"
 #include "library/net/channel.h"
+#include "library/timeouts.h"
 
 namespace kvhandoff::liveness {
 namespace {
@@ -50,6 +51,11 @@ void validate_registration_size(const google::protobuf::MessageLite& message) {
   throw std::invalid_argument(fmt::format(
       "the names, addresses and fingerprint of a registration have {} bytes; the limit is {}",
       message.ByteSizeLong(), kMaxRegistrationBytes));
+}
+
+bool is_provisional_error(const proto::RegistrationError& error, Duration connection_age) {
+  return error.cause() == proto::RegistrationError::FINGERPRINT &&
+         connection_age < timeouts::kMinCatchUpTime;
 }
 
 bool RegistrationErrors::set_error(std::size_t tracker_index, const RegistrationError& error) {

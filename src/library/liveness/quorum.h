@@ -33,6 +33,11 @@ void validate_trackers(const std::vector<Address>& trackers);
 /// with `kMaxRankCount` such ranks would not fit into one message.
 void validate_registration_size(const google::protobuf::MessageLite& message);
 
+/// Whether a registered node ignores `error` from a tracker whose connection has `connection_age`.
+/// That tracker may have restarted, and not yet know the peers that share the node's fingerprint.
+[[nodiscard]] bool is_provisional_error(const proto::RegistrationError& error,
+                                        Duration connection_age);
+
 /// The registration error on which a majority of the trackers agrees.
 class RegistrationErrors {
  public:

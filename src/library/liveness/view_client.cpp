@@ -113,11 +113,13 @@ class ViewClient::Client final : public TrackerClient {
     owner_.update_view(&FleetView::renew_lease, tracker_index_, request_time);
     is_list_complete_ = request_time - connect_time_ >= timeouts::kMinCatchUpTime;
     watcher_count_ = lease.watcher_count();
+    owner_.publish_backlogs(lease);
+    if (owner_.is_registered() && is_provisional_error(lease.error(), request_time - connect_time_))
+      return;
     owner_.update_confirmation(tracker_index_, lease);
     if (owner_.errors_.set_error(tracker_index_, lease.error())) {
       owner_.options_.on_event(owner_.errors_.create_event(owner_.runtime_.get_time()));
     }
-    owner_.publish_backlogs(lease);
   }
 
   void handle_disconnect(const std::string& /*description*/) override {

@@ -154,5 +154,35 @@ TEST_F(NodeReadiness, LossAndRestartOfAllTrackersLeaveNodesRegistered) {
   EXPECT_FALSE(world_.run_until(is_any_unregistered, 10s));
 }
 
+TEST_F(NodeReadiness, RouterOfAnotherModelThatReconnectsFirstLeavesNodesRegistered) {
+  const RouterNode& router = start_router(true);
+  start_router(true, "another model");
+  start_worker();
+  const Rank& rank = start_rank({.domain = {"host/0", "pod/0"}, .fingerprint = "model"});
+  world_.run_for(2s);
+  const auto is_any_unregistered = [&] {
+    return !worker_->is_registered() || !rank.source->is_registered();
+  };
+  const std::size_t error_count = events_.count_events("registration_error");
+  router.process.pause();
+  for (std::size_t index = 0; index < trackers_.size(); ++index) restart_tracker(index);
+  EXPECT_FALSE(world_.run_until(is_any_unregistered, 400ms));
+  router.process.resume();
+  EXPECT_FALSE(world_.run_until(is_any_unregistered, 10s));
+  EXPECT_EQ(events_.count_events("registration_error"), error_count);
+}
+
+TEST_F(NodeReadiness, LastingFingerprintConflictAfterATrackerRestartUnregistersNodes) {
+  const RouterNode& router = start_router(true);
+  start_router(true, "another model");
+  start_worker();
+  const Rank& rank = start_rank({.domain = {"host/0", "pod/0"}, .fingerprint = "model"});
+  world_.run_for(2s);
+  router.process.kill();
+  for (std::size_t index = 0; index < trackers_.size(); ++index) restart_tracker(index);
+  EXPECT_TRUE(world_.run_until(
+      [&] { return !worker_->is_registered() && !rank.source->is_registered(); }, 3s));
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

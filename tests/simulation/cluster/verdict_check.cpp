@@ -25,12 +25,27 @@ Severity get_tracker_severity(const FaultRecord& record, const auto& is_in_unit)
   return get_traits(record.fault.kind).on_tracker;
 }
 
+bool contains_tracker(const Members& members) {
+  return std::ranges::count(members, RoleKind::kTracker, &Member::kind) > 0;
+}
+
 /// What `record` justifies against its own pods.
 Severity get_pod_severity(const FaultRecord& record) {
-  const bool spares_trackers =
-      !record.peers.empty() &&
-      std::ranges::count(record.peers, RoleKind::kTracker, &Member::kind) == 0;
+  const bool spares_trackers = !record.peers.empty() && !contains_tracker(record.peers);
   return spares_trackers ? Severity::kNone : get_traits(record.fault.kind).on_pod;
+}
+
+/// Whether `member` is a peer of a partition whose targets include a tracker.
+bool is_peer_of_tracker(const FaultRecord& record, const Member& member) {
+  return std::ranges::count(record.peers, &member) > 0 && contains_tracker(record.targets);
+}
+
+/// Whether `record` can stop `gateway`, or delay the trackers' messages to it.
+bool can_delay_verdicts(const FaultRecord& record, const Member& gateway) {
+  if (std::ranges::count(record.targets, &gateway) == 0) return is_peer_of_tracker(record, gateway);
+  const FaultKind kind = record.fault.kind;
+  return get_pod_severity(record) == Severity::kDead || kind == FaultKind::kSlowLink ||
+         kind == FaultKind::kPacketLoss || kind == FaultKind::kMtuBlackHole;
 }
 
 class VerdictCheck final : public Check {
@@ -140,7 +155,7 @@ class VerdictCheck final : public Check {
   [[nodiscard]] bool has_fault_since(const Member& member, TimePoint since) const {
     return std::ranges::any_of(context_.faults.get_records(), [&](const FaultRecord& record) {
       return record.end_time >= since && (std::ranges::count(record.targets, &member) > 0 ||
-                                          std::ranges::count(record.peers, &member) > 0);
+                                          is_peer_of_tracker(record, member));
     });
   }
 
@@ -194,7 +209,11 @@ class VerdictCheck final : public Check {
 
   void check_detection(const Member& rank) {
     for (const Member* gateway : context_.fleet.get_members(RoleKind::kGateway)) {
-      if (has_fault_since(*gateway, context_.world.get_time() - kPromisedBound)) continue;
+      const auto excuses_gateway = [&](const FaultRecord& record) {
+        return record.end_time >= context_.world.get_time() - kPromisedBound &&
+               can_delay_verdicts(record, *gateway);
+      };
+      if (std::ranges::any_of(context_.faults.get_records(), excuses_gateway)) continue;
       for (const PodStatus& pod : gateway->get_gateway().get_pods()) {
         if (pod.domain.pod != rank.domain.pod || pod.verdict != Verdict::kHealthy) continue;
         context_.on_violation(

@@ -6,26 +6,13 @@ import re
 import secrets
 import signal
 import subprocess
-from pathlib import Path
-
-import yaml
 
 from support.client import Completion, fetch_text
+from support.manifests import DIRECTORY, read_container
 from support.network_namespace import enter_test_network
 from support.waiting import wait_until
 
-DIRECTORY = Path(__file__).parents[2] / "deploy" / "kubernetes"
 TRACKER_ADDRESSES = ["127.0.1.0", "127.0.1.1", "127.0.1.2"]
-
-
-def read_container(file_name):
-    [workload] = (
-        document
-        for document in yaml.safe_load_all((DIRECTORY / file_name).read_text())
-        if "template" in document["spec"]
-    )
-    [container] = workload["spec"]["template"]["spec"]["containers"]
-    return container
 
 
 def read_shared_variables():

@@ -10,8 +10,12 @@ import time
 import pytest
 
 from support.client import fetch_text
+from support.known_issues import KnownIssueError
+from support.manifests import read_container
 from support.role_cluster import get_loopback_host
 from support.waiting import wait_until
+
+MANIFEST_BASE_PORT = 7100
 
 
 def get_probe_status(cluster, target, path="/readyz"):
@@ -39,18 +43,25 @@ def test_decode_worker_with_an_unreachable_address_is_not_ready(start_role_clust
     wait_for_probe_status(cluster, "decode/1", 503)
 
 
-@pytest.mark.parametrize("path", ["/healthz", "/readyz"])
-def test_pod_with_a_hung_rank_fails_the_probes_of_rank_0(start_role_cluster, path):
+@pytest.mark.parametrize("probe_name", ["livenessProbe", "readinessProbe"])
+def test_pod_with_a_hung_rank_fails_the_probes_of_rank_0(start_role_cluster, probe_name):
+    container = read_container("fake-model/prefill.yaml")
+    probe = container[probe_name]["httpGet"]
+    ports = {port["name"]: port["containerPort"] for port in container["ports"]}
     cluster = start_role_cluster()
-    cluster.start_pod(0, rank_count=2)
+    base_port, _ = cluster.start_pod(0, rank_count=2)
+    port = base_port + ports[probe["port"]] - MANIFEST_BASE_PORT
+    probe_url = f"http://{cluster.host}:{port}{probe['path']}"
     wait_for_probe_status(cluster, "pod/0/rank/0", 200)
-    pid = cluster.get_processes()["pod/0/rank/1"]["pid"]
+    processes = cluster.get_processes()
+    assert probe_url == processes["pod/0/rank/0"]["admin_url"] + probe["path"]
+    pid = processes["pod/0/rank/1"]["pid"]
 
     with contextlib.ExitStack() as pause:
         pause.callback(os.kill, pid, signal.SIGCONT)
         os.kill(pid, signal.SIGSTOP)
-        wait_for_probe_status(cluster, "pod/0/rank/0", 503, path)
-    wait_for_probe_status(cluster, "pod/0/rank/0", 200, path)
+        wait_for_probe_status(cluster, "pod/0/rank/0", 503, probe["path"])
+    wait_for_probe_status(cluster, "pod/0/rank/0", 200, probe["path"])
 
 
 def test_loss_of_all_trackers_leaves_the_other_nodes_ready(start_role_cluster):
@@ -80,3 +91,27 @@ def test_first_step_of_a_rotation_keeps_a_secret_with_a_trailing_space(
     cluster.start_decode_worker(1, secret_file=new_path)
     wait_for_probe_status(cluster, "decode/1", 200)
     cluster.events.assert_absent("connection_rejected")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=KnownIssueError, reason="a rank's readiness does not wait for gateways"
+)
+def test_pod_with_a_secret_that_gateways_lack_is_not_ready(start_role_cluster, tmp_path):
+    old_path, both_path, new_path = (tmp_path / name for name in ("old", "both", "new"))
+    old_path.write_text(f"{secrets.token_hex(32)}\n")
+    new_path.write_text(f"{secrets.token_hex(32)}\n")
+    both_path.write_text(old_path.read_text() + new_path.read_text())
+    cluster = start_role_cluster(secret_file=both_path)
+    cluster.start_gateway(1, secret_file=old_path)
+    cluster.wait_until_ready()
+    cluster.start_pod(0, secret_file=new_path)
+    cluster.events.wait_for("view", node="gateway/1", pod="pod/0", verdict="healthy")
+    cluster.events.wait_for("connection_rejected", node="gateway/1")
+    assert cluster.get_metrics("gateway/1")["kvhandoff_prefill_instances"] == 0
+
+    wait_for_probe_status(cluster, "pod/0/rank/0", 200, "/healthz")
+    deadline = time.monotonic() + 10
+    while time.monotonic() < deadline:
+        if get_probe_status(cluster, "pod/0/rank/0") == 200:
+            raise KnownIssueError("pod/0 is ready, although gateway/1 cannot authenticate to it")
+        time.sleep(0.05)

@@ -63,7 +63,11 @@ TEST_F(KnownIssue, ErrorEventOfEveryEngineBecomesRetryable) {
   start_fleet(0, 2);
   start_request({.is_streaming = true});
   for (int index = 0; index < 2; ++index) {
-    get_decode_call().send_event(R"({"error":{"code":500,"message":"engine"}})");
+    EngineCall& call = get_decode_call();
+    call.set_poll_answer("absent {}");
+    call.send_event(R"({"error":{"code":500,"message":"engine"}})");
+    call.responder->end_stream("data: [DONE]\n\n");
+    world_.run_for(400ms);
   }
   ASSERT_NE(get_status(), 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(), 500), "503");

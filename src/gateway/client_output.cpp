@@ -104,11 +104,17 @@ void ClientRequest::relay_error() {
     return try_next_attempt();
   }
   if (status == 413 && attempt_ && !attempt_->is_assigned()) return handle_size_rejection();
+  const auto has_not_failed = [this](const Instance& other) {
+    return &other != &decode_->get_instance() &&
+           (other.get_listing().is_listed || other.is_usable()) && placement_.has_model(other) &&
+           !failures_.has_failure(other.get_id());
+  };
   // If every live engine gives this answer, the request is the cause, and a retry would not help.
   // An API server that shuts down gives it to every request.
   if (status == 500 && !has_sent_header_ && decode_->is_attached() &&
       !decode_->get_instance().get_load().is_draining() && failures_.has_only_internal_errors() &&
-      (failures_.is_last_attempt(describe_failure().kind) || (!may_be_admitted() && !can_move()))) {
+      (failures_.is_last_attempt(describe_failure().kind) ||
+       (!may_be_admitted() && context_.decode_pool.find_instances(has_not_failed).empty()))) {
     return relay_confirmed_error("failed");
   }
   if (status < 400 || status >= 500 || status == 408 || is_accepted_) {

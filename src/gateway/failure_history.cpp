@@ -25,6 +25,10 @@ bool FailureHistory::is_exhausted() const {
   return failures_.size() >= kMaxAttemptCount || count_confirmed_failures() >= kMaxFailureCount;
 }
 
+bool FailureHistory::has_failure(policy::InstanceId instance_id) const {
+  return std::ranges::count(failures_, instance_id, &Failure::instance_id) > 0;
+}
+
 bool FailureHistory::is_last_attempt(Kind kind) const {
   return failures_.size() + 1 >= kMaxAttemptCount ||
          (kind != Kind::kApiError && count_confirmed_failures() + 1 >= kMaxFailureCount);

@@ -49,6 +49,7 @@ class FailureHistory {
   void clear_failures() { failures_.clear(); }
 
   [[nodiscard]] bool is_empty() const { return failures_.empty(); }
+  [[nodiscard]] bool has_failure(policy::InstanceId instance_id) const;
   /// Whether the answers below can still change, until the outages of the latest failures show.
   [[nodiscard]] bool awaits_outages() const;
   /// Whether the request must get no further attempt.

@@ -30,6 +30,7 @@ class Placement {
   /// Excludes the instance. The first one that `reserves_room` stays eligible for every second
   /// attempt, which renews its reservation.
   void record_decode_refusal(policy::InstanceId instance_id, bool reserves_room);
+  [[nodiscard]] bool has_model(const Instance& instance) const;
   /// Whether `reserving_decode_id` names an available instance.
   [[nodiscard]] bool has_room_reservation() const;
   /// Makes `select_decode` prefer the instances that share neither steps nor an API with `failed`.
@@ -57,7 +58,6 @@ class Placement {
   std::optional<policy::InstanceId> reserving_decode_id;
 
  private:
-  [[nodiscard]] bool has_model(const Instance& instance) const;
   /// Whether a decode instance could take the request, now or once it has room.
   [[nodiscard]] bool has_available_decode() const;
 

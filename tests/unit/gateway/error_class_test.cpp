@@ -78,6 +78,14 @@ TEST_F(ErrorClass, InternalErrorOfAQueryIsRetryableIfTheLastInstanceDrains) {
   EXPECT_EQ(get_status(), 503);
 }
 
+TEST_F(ErrorClass, InternalErrorOfOneInstanceIsRetryableIfAnotherHasRefused) {
+  start_fleet(0, 2);
+  start_request();
+  get_decode_call().send_report("refused {}");
+  get_decode_call().send_response(500);
+  EXPECT_THAT(get_status(), testing::AnyOf(429, 503));
+}
+
 TEST_F(ErrorClass, RefusalsOfSlowInstancesAreNoOverload) {
   start_fleet(0, 12);
   start_request();

@@ -1,6 +1,7 @@
 #include "simulation/cluster/simulation.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -75,6 +76,15 @@ TEST(Simulation, SeedsReachTheFailurePaths) {
     for (const auto& [name, count] : run_seed(seed).event_counts) missing_names.erase(name);
   }
   EXPECT_EQ(missing_names, std::set<std::string>{});
+}
+
+// The other ranks have given up their connections, but a draining one still sends heartbeats.
+TEST(KnownIssueOfSeeds, TrackersThatCannotSendQuarantinePodsWhileOneDrains) {
+  const std::string violation = run_seed(4906).violation;
+  if (!violation.empty()) {
+    ASSERT_THAT(violation, testing::ContainsRegex("^false verdict.* quarantined: .*no heartbeat"));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "false verdict");
 }
 
 }  // namespace

@@ -20,3 +20,7 @@ both long streams, with a longest gap of 2.3 s (one run).
 **A regression.** An independent tester of the fix found that every instance that refused the moved stream reserved room for it,
 so five workers refused 75 of 80 short requests. A dispatch now asks for a reservation only if no other instance has one
 (`ReservesMemoryOnOneWorkerOnly`).
+
+A second tester then showed that the one reserving instance may free nothing in time, so that the stream was cut again. After 3 s,
+every instance that refuses it now reserves (`ReservesOnFurtherWorkersIfTheFirstFreesNothing`). The cost is that new requests
+can then be refused on all of them until the stream has room.

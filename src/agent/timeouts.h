@@ -15,6 +15,8 @@ inline constexpr Duration kFallbackReactionTime = milliseconds(300);
 inline constexpr Duration kAssignmentTimeout = milliseconds(150);
 /// A decode agent reserves room for an accepted request for this long after it has refused it.
 inline constexpr Duration kRoomReservationTimeout = milliseconds(500);
+/// After this wait, every instance that refuses the request reserves room, and not only one.
+inline constexpr Duration kSingleReservationTime = seconds(3);
 /// A decode engine is stalled when a step is late by this much.
 inline constexpr Duration kDecodeStallTimeout = seconds(1);
 /// An engine that runs no step reports its loads more often than this.

@@ -245,13 +245,14 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
 // A response that is no stream starts again, so whatever the instance still generates is lost.
 bool ClientRequest::try_leave_draining_instance(TimePoint now) {
   const Instance& instance = decode_->get_instance();
-  if (attempt_ || has_moved_for_drain_ || !instance.get_load().is_draining() ||
+  const std::pair drain(instance.get_id(), instance.get_drain_report_time());
+  if (attempt_ || !instance.get_load().is_draining() || left_drains_.contains(drain) ||
       decode_->get_start_time() + min_response_time_ <=
           instance.get_drain_report_time() + context_.options.decode_drain_timeout ||
       (timeout_ && now + min_response_time_ > deadline_) || !can_move(/*needs_room=*/true)) {
     return false;
   }
-  has_moved_for_drain_ = true;
+  left_drains_.insert(drain);
   restart_request();
   try_next_attempt();
   return true;

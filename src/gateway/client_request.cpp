@@ -188,9 +188,13 @@ void ClientRequest::send_to_decode(const policy::Choice& choice) {
   message.set_request_id(request_id_);
   message.set_attempt(shared_.attempt_count);
   message.set_is_accepted(is_accepted_);
-  message.set_needs_reservation(
-      is_accepted_ &&
-      (!placement_.has_room_reservation() || placement_.reserving_decode_id == choice.instance_id));
+  // The first reserving instance may free nothing in time.
+  const bool has_waited =
+      first_refusal_time_ &&
+      context_.runtime.get_time() - *first_refusal_time_ >= timeouts::kSingleReservationTime;
+  message.set_needs_reservation(is_accepted_ &&
+                                (has_waited || !placement_.has_room_reservation() ||
+                                 placement_.reserving_decode_id == choice.instance_id));
   if (!is_accepted_)
     message.set_max_wait_us(std::max<std::uint64_t>(net::to_microseconds(shared_.max_wait), 1));
   if (timeout_ && !is_accepted_) {
@@ -252,6 +256,7 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
     context_.decode_pool.record_result(instance_id, start_time, Outcome::kError);
   }
   placement_.reserving_decode_id.reset();
+  first_refusal_time_.reset();
   // An instance that has refused it may have the prompt cached, so a retry can succeed there.
   const bool is_first_arrival = min_response_time_ == Duration::zero();
   min_response_time_ = from_microseconds(arrived.min_response_us());
@@ -289,6 +294,7 @@ void ClientRequest::record_state_origin(const proto::Report::FirstToken& report)
 }
 
 void ClientRequest::handle_decode_refusal(Duration retry_delay, bool reserves_room) {
+  if (!first_refusal_time_) first_refusal_time_ = context_.runtime.get_time();
   placement_.record_decode_refusal(decode_->get_instance().get_id(), reserves_room);
   // A slow instance stays empty and so is asked first, but says nothing about the others.
   if (!context_.decode_pool.has_slow_device(decode_->get_instance())) ++refusal_count_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "gateway/attempt.h"
 #include "gateway/body_reservation.h"
 #include "gateway/failure_history.h"
@@ -174,7 +176,10 @@ class ClientRequest final : public http::PendingResponse {
   /// Whether a silence has already made it discard a partly generated response.
   bool has_moved_for_silence_ = false;
   /// A request that the others refuse returns to the draining instance, and must then stay.
-  bool has_moved_for_drain_ = false;
+  /// These are the drains that it has left: the instance and the time of its report.
+  std::set<std::pair<policy::InstanceId, TimePoint>> left_drains_;
+  /// When an instance first refused it since it was last admitted.
+  std::optional<TimePoint> first_refusal_time_;
   /// The longest time from a first token to such a failure.
   Duration max_failed_run_time_{};
   /// `failures_` is judged at this time, and no attempt starts before it.

@@ -186,6 +186,20 @@ TEST_F(DecodeLoss, ResponseLeavesADrainingInstanceOnlyForRoomAndOnlyOnce) {
   EXPECT_EQ(decode_calls_.size(), 3);
 }
 
+TEST_F(DecodeLoss, ResponseLeavesEachDrainingInstanceOfARollingUpdate) {
+  start_fleet(0, 3);
+  start_request({.headers = {{"X-Request-Timeout-Ms", "60000"}}});
+  for (int index = 0; index < 2; ++index) {
+    EngineCall& call = get_decode_call();
+    call.send_report("arrived {min_response_us: 40000000}");
+    call.send_report("first_token {}");
+    world_.run_for(2s);
+    call.instance.load.set_is_draining(true);
+    world_.run_for(300ms);
+    EXPECT_FALSE(call.is_open()) << index;
+  }
+}
+
 TEST_F(DecodeLoss, MovedResponseWithoutATimeoutWaitsForALongPrefillQueue) {
   start_fleet(1, 2);
   start_generation();

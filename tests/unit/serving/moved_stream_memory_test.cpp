@@ -58,5 +58,22 @@ TEST_F(MovedStreamOnFullWorkers, ReservesMemoryOnOneWorkerOnly) {
   EXPECT_EQ(wait_for_requests(streams).error_count, 0);
 }
 
+TEST_F(MovedStreamOnFullWorkers, ReservesOnFurtherWorkersIfTheFirstFreesNothing) {
+  start_cluster({.worker_count = 3,
+                 .model = {.kv_bytes_per_token = 8, .block_bytes = 512, .prefill_us_per_token = 50},
+                 .worker_pool_blocks = 256,
+                 .decode_cache_tokens = 2000},
+                FaultExtent::kAnyNode);
+  const Client& moved = start_request({.token_count = 1200, .max_tokens = 200});
+  const std::string worker = wait_for_admission().node;
+  const Client& lasting = start_request({.token_count = 100, .max_tokens = 900});
+  wait_for_admission();
+  send_requests(2s, 50ms, 100, 40);
+  start_fault({.kind = FaultKind::kKill, .target = worker, .duration = 30s});
+  send_requests(20s, 50ms, 100, 40);
+  expect_completion(moved);
+  expect_completion(lasting);
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

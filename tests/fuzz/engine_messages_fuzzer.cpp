@@ -4,7 +4,7 @@
 #include "fuzzer.h"
 #include "gateway/openai/engine_request.h"
 #include "gateway/openai/output_filter.h"
-#include "http/request_fields.h"
+#include "gateway/openai/python_json.h"
 
 namespace kvhandoff::fuzz {
 namespace {
@@ -19,7 +19,7 @@ void check_request(std::string_view input) {
   }
   for (const http::Request& sent :
        {request->create_prefill_request({}), request->create_decode_request({}, true)}) {
-    boost::json::object fields = http::parse_json_object(sent.body);
+    boost::json::object fields = gateway::parse_python_json(sent.body).fields;
     boost::json::object& parameters = fields.at(gateway::kTransferParameters).as_object();
     parameters.erase("do_remote_decode");
     require_invariant(boost::json::serialize(parameters) == R"({"kvhandoff":""})" &&
@@ -29,7 +29,7 @@ void check_request(std::string_view input) {
   if (!request->is_streaming() || !request->is_transferable()) return;
   request->set_resume_point({std::vector<gateway::Token>{1, 2}, {.resumed_token_count = 1}});
   const boost::json::object fields =
-      http::parse_json_object(request->create_decode_request({}, true).body);
+      gateway::parse_python_json(request->create_decode_request({}, true).body).fields;
   require_invariant(fields.at(gateway::kTransferParameters).as_object().size() == 2 &&
                         !fields.contains("ec_transfer_params"),
                     "a resumed request has only the gateway's transfer parameters");

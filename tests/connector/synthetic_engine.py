@@ -38,7 +38,7 @@ from kvhandoff.vllm import _connector, register_connector
 from kvhandoff.vllm._cache_groups import get_layer_specs
 from kvhandoff.vllm._checkpoint_files import get_file_format
 from simulated_device import DeviceTensor, SimulatedDevice
-from synthetic_layers import BLOCK_SIZE, HEAD_COUNT, HEAD_SIZE, AttentionLayer
+from synthetic_layers import BLOCK_SIZE, HEAD_COUNT, HEAD_SIZE, AttentionLayer, RecurrentLayer
 
 LAYER_NAMES = [f"model.layers.{index}.self_attn.attn" for index in range(3)]
 VOCABULARY_SIZE = 1000
@@ -121,6 +121,11 @@ def create_cache_config(config, block_count=64, layout="LBHNC", layers=DEFAULT_L
     specs = {
         name: layer.create_spec(config) for name, layer in zip(LAYER_NAMES, layers, strict=True)
     }
+    config.compilation_config.static_forward_context.update(
+        (name, layer.create_module())
+        for name, layer in zip(LAYER_NAMES, layers, strict=True)
+        if isinstance(layer, RecurrentLayer)
+    )
     return call_with_known_arguments(
         kv_cache_planning.get_kv_cache_config_from_groups,
         vllm_config=config,

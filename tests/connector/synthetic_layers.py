@@ -7,6 +7,8 @@ import math
 import numpy
 import torch
 from vllm.model_executor.layers.linear import LinearBase
+from vllm.model_executor.layers.mamba.gdn.qwen_gdn_linear_attn import QwenGatedDeltaNetAttention
+from vllm.model_executor.layers.mamba.mamba_mixer2 import MambaMixer2
 from vllm.model_executor.layers.mamba.mamba_utils import is_conv_state_dim_first
 from vllm.v1 import kv_cache_interface
 from vllm.v1.attention.backends.registry import MambaAttentionBackendEnum
@@ -101,7 +103,13 @@ class RecurrentLayer:
     """`kind` is "GDN_ATTN" or "MAMBA2", which order their convolution's channels differently."""
 
     kind: str = "GDN_ATTN"
+    module_class: type | None = None
     KEY_HEAD_COUNT, VALUE_HEAD_COUNT, HEAD_SIZE, ROW_COUNT = 4, 8, 8, 3
+
+    def create_module(self):
+        """Returns an uninitialized instance of vLLM's class for the layer."""
+        default_class = MambaMixer2 if self.kind == "MAMBA2" else QwenGatedDeltaNetAttention
+        return object.__new__(self.module_class or default_class)
 
     def create_spec(self, config):
         is_cached = config.cache_config.enable_prefix_caching

@@ -42,7 +42,7 @@ class DraftingEngine(Engine):
         return compute_sequence(tuple(tokens), response.cache_salt, len(hashes) + shift)[1][shift:]
 
 
-@pytest.fixture(params=["eagle", "mtp", "multi-module mtp", *PARALLEL_DRAFT_ARCHITECTURES])
+@pytest.fixture(params=["eagle", "mtp", "multi-module mtp", "dflash"])
 def method(request):
     return request.param
 
@@ -52,7 +52,7 @@ def start_engine(method, model, tmp_path, resources, monkeypatch):
     if method == "dspark":
         monkeypatch.setenv("VLLM_USE_V2_MODEL_RUNNER", "1")
     speculation = {"method": method.split()[-1], "num_speculative_tokens": SPECULATIVE_TOKEN_COUNT}
-    if method == "eagle":
+    if method in ("eagle", "draft_model"):
         speculation["model"] = str(write_model(tmp_path / "draft", max_position_embeddings=512))
     elif method in PARALLEL_DRAFT_ARCHITECTURES:
         draft = write_model(
@@ -155,3 +155,18 @@ def test_recurrent_layers_are_refused(start_engine, kind, role):
     layers = [RecurrentLayer(kind), AttentionLayer(), AttentionLayer()]
     with pytest.raises(ValueError, match="speculative_config is not supported with recurrent"):
         start_engine(role, layers=layers)
+
+
+@pytest.mark.parametrize("method", ["dspark"])
+def test_dspark_is_refused(start_engine):
+    with pytest.raises(ValueError, match=r"the speculative method must be .* but is 'dspark'"):
+        start_engine("kv_consumer")
+
+
+@pytest.mark.parametrize("method", ["draft_model"])
+@pytest.mark.parametrize("window", [{"sliding_window": 64}, {"attention_chunk_size": 64}])
+def test_draft_model_with_windows_is_refused(start_engine, window):
+    start_engine("kv_consumer")
+    layers = [AttentionLayer(**window), AttentionLayer(), AttentionLayer()]
+    with pytest.raises(ValueError, match="'draft_model' needs --disable-hybrid-kv-cache-manager"):
+        start_engine("kv_consumer", layers=layers)

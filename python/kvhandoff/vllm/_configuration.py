@@ -3,6 +3,7 @@
 import dataclasses
 import ipaddress
 import socket
+from typing import Any
 
 from pydantic import TypeAdapter
 from vllm import envs
@@ -11,13 +12,16 @@ from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
 from vllm.v1.kv_cache_interface import KVCacheConfig
 
-from kvhandoff.vllm._cache_groups import get_retention
+from kvhandoff._native import Retention
+from kvhandoff.vllm._cache_groups import get_layer_specs, get_retention
 from kvhandoff.vllm._options import Options
 
 STATELESS_SPECULATION_METHODS = ("ngram", "ngram_gpu", "suffix")
 # All state of these is in further layers of the KV cache.
-DRAFT_MODEL_METHODS = ("eagle", "eagle3", "mtp", "draft_model", "dflash", "dspark")
+DRAFT_MODEL_METHODS = ("eagle", "eagle3", "mtp", "draft_model", "dflash")
 SPECULATION_METHODS = STATELESS_SPECULATION_METHODS + DRAFT_MODEL_METHODS
+# vLLM's classes for which answers after a transfer were compared with those of a plain instance.
+RECURRENT_LAYER_CLASSES = ("MambaMixer2", "QwenGatedDeltaNetAttention", "ShortConv")
 
 
 def is_local_host(host: str) -> bool:
@@ -138,6 +142,28 @@ def list_engine_problems(config: VllmConfig) -> list[str]:
     return problems
 
 
+def list_group_problems(config: VllmConfig, group: Any) -> list[str]:
+    try:
+        retention, _ = get_retention(group)
+    except ValueError as error:
+        return [str(error)]
+    if retention == Retention.STATE:
+        layers = config.compilation_config.static_forward_context
+        return [
+            f"each recurrent layer must be one of {RECURRENT_LAYER_CLASSES}, but one is "
+            f"{type(layers[name]).__name__}"
+            for name in get_layer_specs(group)
+            if all(cls.__name__ not in RECURRENT_LAYER_CLASSES for cls in type(layers[name]).mro())
+        ]
+    speculation = config.speculative_config
+    if retention != Retention.ALL and speculation and speculation.method == "draft_model":
+        return [
+            "the speculative method 'draft_model' needs --disable-hybrid-kv-cache-manager if the "
+            "model has sliding windows or chunked local attention"
+        ]
+    return []
+
+
 def list_cache_problems(config: VllmConfig, cache_config: KVCacheConfig) -> list[str]:
     problems = {
         f"{name} keeps a part of the recurrent state outside its page"
@@ -149,11 +175,13 @@ def list_cache_problems(config: VllmConfig, cache_config: KVCacheConfig) -> list
             "speculative_config is not supported with recurrent layers, because a request that "
             "misses a step would continue from the state of an earlier token"
         )
+    match_unit = getattr(config.cache_config, "prefix_match_unit", None)
+    if match_unit is not None and len(cache_config.kv_cache_groups) > 1:
+        problems.add(
+            f"prefix_match_unit must be unset with several cache groups, but is {match_unit}"
+        )
     for group in cache_config.kv_cache_groups:
-        try:
-            get_retention(group)
-        except ValueError as error:
-            problems.add(str(error))
+        problems.update(list_group_problems(config, group))
     return sorted(problems)
 
 

@@ -220,9 +220,11 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
     return;
   }
   const char* detail = is_silent ? "it answers no poll" : "it makes no progress on the request";
-  // If a new start would miss the deadline, the only chance is that the instance recovers.
+  // If a new start would miss the deadline, the only chance is that the instance recovers, or that
+  // its refusal still arrives. A stream needs only its first token by then.
+  const bool must_end_by_deadline = !attempt_ || (attempt_->is_assigned() && !body_.is_streaming());
   const bool is_too_late =
-      timeout_ && !attempt_ && !has_sent_header_ && now + min_response_time_ > deadline_;
+      timeout_ && must_end_by_deadline && !has_sent_header_ && now + min_response_time_ > deadline_;
   // A request that stalls every engine, as by making it compile a kernel, moves only once.
   // A stall that is reported sooner than its timeout began before the request was sent.
   const bool is_earlier_stall =

@@ -32,6 +32,11 @@ class Heartbeater::Client final : public TrackerClient {
 
   void handle_message(const proto::TrackerMessage& message) override {
     if (message.has_tracker_id()) record_tracker_id(message.tracker_id(), owner_.clients_);
+    if (message.has_ping()) {
+      proto::ClientMessage answer = owner_.create_heartbeat(false);
+      answer.mutable_heartbeat()->set_ping_time_us(message.ping().send_time_us());
+      send(answer);
+    }
     if (!message.has_instruction()) return;
     proto::TrackerMessage::Instruction instruction = message.instruction();
     is_registered_ = instruction.is_reachable() && !instruction.has_error();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <stdexcept>
 
 #include "kvhandoff/ticket.h"
@@ -18,6 +19,18 @@ using proto::PodReport;
 
 /// Far above any wall time in microseconds, and far below an overflow.
 constexpr Incarnation kMaxIncarnation = Incarnation{1} << 62;
+/// One answer is enough, but a pinged rank can fail too.
+constexpr std::size_t kMaxPingedRankCount = 4;
+
+/// Whether `pod` may soon get a vote for a silence that a fault of the tracker's output can cause.
+/// A rank closes a connection on which it gets no replies.
+bool has_late_rank(TimePoint now, const PodRecord& pod) {
+  return std::ranges::any_of(pod.ranks, [&](const RankRecord& rank) {
+    const bool has_late_probe = pod.state == PodReport::HEALTHY && rank.probe_id != 0 &&
+                                now - rank.last_probe_time >= timeouts::kProbeSetupTime;
+    return rank.is_alive() && (rank.is_overdue || rank.session_id == 0 || has_late_probe);
+  });
+}
 
 }  // namespace
 
@@ -282,21 +295,37 @@ void PodHealthTable::check_timeouts(TimePoint now, bool has_tracker_quorum) {
     extend_grace_period(now, std::min(2 * *isolation, timeouts::kMaxGracePeriod));
   }
   bool has_live_rank = false;
+  bool is_awaiting_rank = false;
   for (auto entry = pods_.begin(); entry != pods_.end();) {
     PodRecord& pod = (entry++)->second;
     check_heartbeats(now, pod);
     start_due_probes(now, pod);
     has_live_rank = has_live_rank || std::ranges::any_of(pod.ranks, &RankRecord::is_alive);
     check_open_probes(now, pod);
+    is_awaiting_rank = is_awaiting_rank || has_late_rank(now, pod);
     remove_if_obsolete(now, pod);
   }
-  if (has_live_rank && isolation_.needs_watcher_input(now)) request_ping(now);
+  isolation_.set_awaiting_rank(now, is_awaiting_rank);
+  if (isolation_.needs_round_trip(now) || (has_live_rank && isolation_.needs_watcher_input(now))) {
+    request_ping(now);
+  }
 }
 
 void PodHealthTable::request_ping(TimePoint now) {
   if (now < next_ping_time_) return;
   next_ping_time_ = now + isolation_.get_ping_interval();
   actions_.pings_watchers = true;
+  if (!isolation_.needs_round_trip(now)) return;
+  // The watchers may have failed together with the late rank.
+  std::vector<const RankRecord*> ranks;
+  for (const auto& [name, pod] : pods_) {
+    for (const RankRecord& rank : pod.ranks) {
+      if (rank.session_id != 0 && !rank.is_overdue) ranks.push_back(&rank);
+    }
+  }
+  std::ranges::stable_sort(ranks, std::greater<>(), &RankRecord::last_heartbeat_time);
+  ranks.resize(std::min(ranks.size(), kMaxPingedRankCount));
+  for (const RankRecord* rank : ranks) actions_.pinged_sessions.push_back(rank->session_id);
 }
 
 void PodHealthTable::check_heartbeats(TimePoint now, PodRecord& pod) {

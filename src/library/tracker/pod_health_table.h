@@ -26,7 +26,8 @@ struct TrackerActions {
   };
 
   std::vector<std::pair<SessionId, proto::TrackerMessage::Instruction>> instructions;
-  /// These wait for their rank, and need a message that shows that their connection works.
+  /// These get a ping. It shows a process that waits for its rank that the connection works, and
+  /// the answer of a responsive rank shows the tracker that it can send.
   std::vector<SessionId> pinged_sessions;
   std::vector<Probe> probes;
   /// Probe each of these on a new connection, and call `record_answer` if the probe passes.
@@ -81,7 +82,9 @@ class PodHealthTable {
   /// Any message from a watcher that is not a tracker.
   void record_watcher_input(TimePoint now);
   /// Another node has answered a message that the tracker sent at `send_time` or later.
-  void record_round_trip(TimePoint send_time) { isolation_.record_round_trip(send_time); }
+  void record_round_trip(TimePoint now, TimePoint send_time) {
+    isolation_.record_round_trip(now, send_time);
+  }
   void record_failure_report(TimePoint now, const std::string& pod_name);
   void record_probe(TimePoint now, const TrackerActions::Probe& probe, const ProbeResult& result);
   /// `process` passed a probe that started at `probe_time`.
@@ -144,6 +147,7 @@ class PodHealthTable {
   [[nodiscard]] bool is_network_congested(TimePoint now);
   /// Sets `RankRecord::could_send_probe`, or asks for the answer that it needs.
   void check_open_probes(TimePoint now, PodRecord& pod);
+  /// Pings some watchers, and some ranks if the tracker needs a round trip.
   void request_ping(TimePoint now);
   void start_due_probes(TimePoint now, PodRecord& pod);
   /// For a dead pod that has returned with a new incarnation, and cannot be admitted yet.

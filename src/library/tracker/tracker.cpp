@@ -148,6 +148,7 @@ class Tracker::Impl {
 
     void handle_rank_message(TimePoint now, const proto::ClientMessage& message) {
       if (message.has_heartbeat()) {
+        record_ping_answer(now, message.heartbeat().ping_time_us());
         tracker_.table_.record_heartbeat(now, connection_id_, message.heartbeat());
         tracker_.table_.set_refused(connection_id_, find_error().has_value());
       } else if (message.has_leave()) {
@@ -160,10 +161,7 @@ class Tracker::Impl {
       if (message.has_report()) {
         tracker_.table_.record_failure_report(now, message.report().pod());
       } else if (message.has_renew()) {
-        if (const std::uint64_t ping_time_us = message.renew().ping_time_us(); ping_time_us != 0) {
-          const std::uint64_t age_us = net::to_microseconds(now.time_since_epoch()) - ping_time_us;
-          tracker_.table_.record_round_trip(now - net::from_microseconds(age_us));
-        }
+        record_ping_answer(now, message.renew().ping_time_us());
         // The input may have caused a vote, which must precede the lease.
         tracker_.apply_actions();
         tracker_.watchers_.record_renewal(now, connection_id_, message.renew(),
@@ -175,6 +173,13 @@ class Tracker::Impl {
         if (const auto error = find_error()) *lease.mutable_error() = *error;
         send(reply);
       }
+    }
+
+    /// `ping_time_us` is 0 in a message that answers no ping.
+    void record_ping_answer(TimePoint now, std::uint64_t ping_time_us) {
+      if (ping_time_us == 0) return;
+      const std::uint64_t age_us = net::to_microseconds(now.time_since_epoch()) - ping_time_us;
+      tracker_.table_.record_round_trip(now, now - net::from_microseconds(age_us));
     }
 
     [[nodiscard]] std::optional<proto::RegistrationError> find_error() const {
@@ -236,7 +241,7 @@ class Tracker::Impl {
         timeouts::kPeerRenewInterval + timeouts::kTrackerTickInterval;
     if (options_.trackers.size() > 1 &&
         peers_.get_view().has_quorum(runtime_.get_time(), kMaxAnswerAge)) {
-      table_.record_round_trip(now - kMaxAnswerAge);
+      table_.record_round_trip(now, now - kMaxAnswerAge);
     }
     table_.check_timeouts(
         now, peers_.get_view().has_quorum(runtime_.get_time(), options_.heartbeat_timeout / 2));
@@ -276,7 +281,8 @@ class Tracker::Impl {
       if (actions.changed_pods.contains(pod)) continue;
       watchers_.publish_report(pod, /*is_for_routers_only=*/true);
     }
-    if (actions.pings_watchers) watchers_.ping_watchers(clock_.get_time(runtime_.get_time()));
+    const TimePoint ping_time = clock_.get_time(runtime_.get_time());
+    if (actions.pings_watchers) watchers_.ping_watchers(ping_time);
     for (const auto& [session_id, instruction] : actions.instructions) {
       if (Connection* connection = server_.find_connection(session_id)) {
         connection->send_instruction(instruction);
@@ -284,7 +290,7 @@ class Tracker::Impl {
     }
     for (const tracker::SessionId session_id : actions.pinged_sessions) {
       proto::TrackerMessage message;
-      message.mutable_ping();
+      message.mutable_ping()->set_send_time_us(net::to_microseconds(ping_time.time_since_epoch()));
       if (Connection* connection = server_.find_connection(session_id)) connection->send(message);
     }
     for (const tracker::TrackerActions::Probe& probe : actions.probes) {

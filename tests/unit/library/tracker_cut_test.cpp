@@ -71,6 +71,33 @@ TEST_P(TrackerCut, TrackersThatCannotSendDoNotQuarantineAReportedPod) {
   }
 }
 
+// Each rank replaces its connection 1.9 s after its last reply, so the others still send heartbeats
+// when the first one stops.
+TEST_P(TrackerCut, TrackersThatCannotSendCastNoVoteWhileRanksDisconnectInTurn) {
+  for (int index = 4; index < 8; ++index) {
+    start_rank({.domain = {"host/" + std::to_string(index), "pod/" + std::to_string(index)}});
+    world_.run_for(225ms);
+  }
+  world_.run_for(2s);
+  for (Duration duration = 1s; duration <= 3s; duration += 35ms) {
+    set_output_blocked(true);
+    world_.run_for(duration);
+    set_output_blocked(false);
+    world_.run_for(5s);
+    ASSERT_THAT(get_vote_evidence(), ::testing::IsEmpty()) << duration / 1ms;
+  }
+}
+
+TEST_P(TrackerCut, AnswersOfOtherRanksSufficeForAVote) {
+  for (Consumer& consumer : consumers_) consumer.process.cut_power();
+  world_.run_for(1s);
+  ranks_[0].process.cut_power();
+  world_.run_for(600ms);
+  EXPECT_EQ(events_.count_events("vote", "quarantined"), GetParam());
+  world_.run_for(1s);
+  EXPECT_EQ(events_.count_events("vote", "dead"), GetParam());
+}
+
 INSTANTIATE_TEST_SUITE_P(Counts, TrackerCut, ::testing::Values(1, 3));
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "simulation/cluster/simulation.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -78,13 +77,11 @@ TEST(Simulation, SeedsReachTheFailurePaths) {
   EXPECT_EQ(missing_names, std::set<std::string>{});
 }
 
-// The other ranks have given up their connections, but a draining one still sends heartbeats.
-TEST(KnownIssueOfSeeds, TrackersThatCannotSendQuarantinePodsWhileOneDrains) {
-  const std::string violation = run_seed(4906).violation;
-  if (!violation.empty()) {
-    ASSERT_THAT(violation, testing::ContainsRegex("^false verdict.* quarantined: .*no heartbeat"));
+// Each has broken a promise before. A change of the product keeps its topology and its faults.
+TEST(Simulation, RegressionSeedsPass) {
+  for (const std::uint64_t seed : {4906, 14307, 22685, 28313, 52502, 53145, 61300, 78515, 91491}) {
+    EXPECT_EQ(run_seed(seed).violation, "") << "seed " << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "false verdict");
 }
 
 }  // namespace

@@ -72,6 +72,18 @@ std::filesystem::path create_unique_directory(const std::filesystem::path& prefi
   return path;
 }
 
+FileDescriptor reserve_disk_space(const std::filesystem::path& directory, std::size_t byte_count) {
+  std::string path = directory / "reserved-XXXXXX";
+  const std::string description =
+      "cannot reserve " + std::to_string(byte_count) + " bytes in " + directory.string();
+  FileDescriptor file(check_system_call(::mkostemp(path.data(), O_CLOEXEC), description));
+  check_system_call(::unlink(path.c_str()), description);
+  if (const int error = ::posix_fallocate(file.get(), 0, static_cast<off_t>(byte_count))) {
+    throw std::system_error(error, std::generic_category(), description);
+  }
+  return file;
+}
+
 std::filesystem::path get_descriptor_path(const FileDescriptor& file) {
   return "/proc/self/fd/" + std::to_string(file.get());
 }

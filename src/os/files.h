@@ -29,6 +29,9 @@ void write_replacement(const std::filesystem::path& path,
 void sync_file(const std::filesystem::path& path);
 /// Creates a directory whose path is `prefix` and a random suffix.
 [[nodiscard]] std::filesystem::path create_unique_directory(const std::filesystem::path& prefix);
+/// Allocates `byte_count` bytes on the file system of `directory`, until the descriptor is closed.
+[[nodiscard]] FileDescriptor reserve_disk_space(const std::filesystem::path& directory,
+                                                std::size_t byte_count);
 /// A path that names the open file even after it is renamed. It is valid only in this process.
 [[nodiscard]] std::filesystem::path get_descriptor_path(const FileDescriptor& file);
 

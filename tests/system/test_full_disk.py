@@ -6,7 +6,6 @@ import subprocess
 import pytest
 
 from support.cluster import get_process_state
-from support.known_issues import KnownIssueError
 from support.waiting import wait_until
 
 TRAFFIC_MS = 10_000
@@ -47,9 +46,13 @@ def test_fault_succeeds_although_cluster_json_cannot_be_written(cluster):
     wait_until(lambda: get_process_state(pid) == "T", "the pause")
 
 
-def start_bench_on_small_disk(binary, mount_point, log_path, exit_stack):
+def start_bench_on_small_disk(binary, mount_point, log_path, exit_stack, requests_per_second=10):
     mount_small_disk(mount_point, exit_stack)
-    traffic = {"requests_per_second": 10, "duration_ms": TRAFFIC_MS, "mean_input_length": 100}
+    traffic = {
+        "requests_per_second": requests_per_second,
+        "duration_ms": TRAFFIC_MS,
+        "mean_input_length": 100,
+    }
     scenario = {"ranks_per_pod": 8, "kv_bytes_per_token": 256, "block_bytes": 65_536}
     scenario_path, output = log_path.with_name("scenario.json"), mount_point / "output"
     scenario_path.write_text(json.dumps(scenario | {"traffic": traffic}))
@@ -85,19 +88,26 @@ def test_bench_keeps_its_record_if_the_disk_is_full_during_the_traffic(
     assert samples[-1]["time_ms"] >= TRAFFIC_MS
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownIssueError,
-    reason="bench writes its record at the end of a run, and reserves no space for it",
-)
 def test_bench_keeps_its_record_if_the_disk_is_full_at_the_end(binary, tmp_path, exit_stack):
     mount_point, log_path = tmp_path / "disk", tmp_path / "bench.log"
     process = start_bench_on_small_disk(binary, mount_point, log_path, exit_stack)
     wait_for_progress_lines(process, log_path, 1)
     fill_disk(mount_point)
 
-    exit_status = process.wait(timeout=120)
-    if not list((mount_point / "output").rglob("requests.jsonl")):
-        assert exit_status == 2
-        assert "No space left on device" in log_path.read_text()
-        raise KnownIssueError("no request of the run was kept")
+    # The events may not fit. The record then stays in its subdirectory.
+    assert process.wait(timeout=120) in (0, 1, 2), log_path.read_text()
+    [run_path] = (mount_point / "output").rglob("run.json")
+    lines = {path.stem: path.read_text().splitlines() for path in run_path.parent.glob("*.jsonl")}
+    assert len(lines["requests"]) == json.loads(run_path.read_text())["request_count"]
+    assert json.loads(lines["samples"][-1])["time_ms"] >= TRAFFIC_MS
+    assert json.loads(lines["token_gaps"][-1])["buckets"]
+
+
+def test_bench_refuses_to_start_without_space_for_its_record(binary, tmp_path, exit_stack):
+    mount_point, log_path = tmp_path / "disk", tmp_path / "bench.log"
+    process = start_bench_on_small_disk(
+        binary, mount_point, log_path, exit_stack, requests_per_second=1000
+    )
+    assert process.wait(timeout=120) == 2
+    assert "cannot reserve" in log_path.read_text()
+    assert " s  sent " not in log_path.read_text()

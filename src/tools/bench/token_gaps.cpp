@@ -15,8 +15,20 @@ namespace kvhandoff::bench {
 
 namespace json = boost::json;
 
-TokenGapWriter::TokenGapWriter(const std::filesystem::path& output_directory)
-    : path_(output_directory / kTokenGapFileName) {
+namespace {
+
+constexpr double kReservedBytesPerInterval = 2048;
+/// Responses continue after the last request was sent.
+constexpr double kReservedTailMs = 30'000;
+
+}  // namespace
+
+TokenGapWriter::TokenGapWriter(const std::filesystem::path& output_directory, double duration_ms)
+    : path_(output_directory / kTokenGapFileName),
+      reserved_space_(os::reserve_disk_space(
+          output_directory,
+          static_cast<std::size_t>((duration_ms + kReservedTailMs) / kTokenGapIntervalMs *
+                                   kReservedBytesPerInterval))) {
   // Without a buffer, the lines are one append, which the kernel does not interleave with others.
   file_.rdbuf()->pubsetbuf(nullptr, 0);
   file_.open(path_, std::ios::app);
@@ -37,6 +49,7 @@ void TokenGapWriter::add_gap(std::string_view path, double now_ms, double gap_ms
 
 void TokenGapWriter::write_intervals() {
   end_interval();
+  reserved_space_ = {};
   if (!(file_ << lines_)) {
     throw std::system_error(errno, std::generic_category(), "cannot write " + path_.string());
   }

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "os/file_descriptor.h"
 #include "tools/bench/statistics.h"
 
 namespace kvhandoff::bench {
@@ -17,11 +18,11 @@ inline constexpr std::string_view kTokenGapFileName = "token_gaps.jsonl";
 inline constexpr double kTokenGapIntervalMs = 250;
 
 /// Appends its lines in one write at the end, so several processes can share one file, and a disk
-/// that is full during the traffic loses none.
+/// that fills up during the traffic loses none.
 class TokenGapWriter {
  public:
-  /// Throws std::system_error if the file cannot be opened.
-  explicit TokenGapWriter(const std::filesystem::path& output_directory);
+  /// Reserves disk space for traffic of `duration_ms`. Throws std::system_error.
+  TokenGapWriter(const std::filesystem::path& output_directory, double duration_ms);
 
   /// Adds a gap that ended at `now_ms`, which never decreases.
   void add_gap(std::string_view path, double now_ms, double gap_ms);
@@ -33,6 +34,7 @@ class TokenGapWriter {
 
   std::filesystem::path path_;
   std::ofstream file_;
+  os::FileDescriptor reserved_space_;
   std::string lines_;
   double interval_start_ms_ = 0;
   std::map<std::string, Histogram, std::less<>> histograms_by_path_;

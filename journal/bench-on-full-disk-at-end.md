@@ -1,0 +1,14 @@
+# A disk that was full at the end lost a whole `bench` run
+
+**Found by** the developer who fixed [a briefly full disk](bench-on-full-disk.md). The run ended with an error, and kept no request.
+
+**Cause.** `bench` writes the record after the traffic, and held no space for it. The nodes' own events can fill the disk.
+We first thought that keeping the staging directory would help, but the first write that fails precedes all others.
+
+**Fix.** `bench` and each load worker allocate an unlinked file before the traffic, and close it just before they write.
+If the events then do not fit, the record stays in its subdirectory, and the error says so.
+
+**Tests.** `test_bench_keeps_its_record_if_the_disk_is_full_at_the_end` and `test_bench_refuses_to_start_without_space_for_its_record`.
+
+**Cost.** The estimate is about twice the record, so a run that would barely fit is refused. A program that takes the space
+between the release and the write still wins.

@@ -16,4 +16,4 @@ no third one has, and no other request of the gateway explains both crashes. A l
 Its `finish` event says so, and only then does `check` accept two faulted workers instead of three.
 
 **Still open.** Three decode instances stop if the request crashes them before their agents report it, if it shares both
-crashes with an equally suspect request, or if it is a resumed stream. Each attempt can stop three prefill instances.
+crashes with an equally suspect request, or if it is a resumed stream. Prefill instances have [their own limit](crashing-request-prefill-instances.md).

@@ -35,6 +35,14 @@ bool is_source_failure(const FallbackCause& cause) {
   return reason != nullptr && *reason != FallbackReason::kNoLease;
 }
 
+/// Whether the exit of the prefill instance's engine can give `cause`.
+bool may_be_crash(const FallbackCause& cause) {
+  const auto* reason = std::get_if<FallbackReason>(&cause);
+  return reason != nullptr &&
+         (*reason == FallbackReason::kConnectionFailed || *reason == FallbackReason::kPodDead ||
+          *reason == FallbackReason::kOfferUnavailable);
+}
+
 }  // namespace
 
 Attempt::Handoff::Handoff(Attempt& attempt, const policy::Choice& choice,
@@ -170,6 +178,7 @@ void Attempt::handle_prefill_response() {
     unconfirmed_errors_.emplace_back(handoff_->dispatch.get_instance().get_id(),
                                      handoff_->dispatch.get_start_time());
   }
+  if (status == 500) count_possible_crash();
   switch_source(SkipReason::kPrefillRefused, select_second_attempt());
 }
 
@@ -247,6 +256,7 @@ void Attempt::handle_handoff_end(const proto::Report::HandoffEnded& ended) {
   if (is_current && is_source_failure(cause)) record_link_failure();
   if (ended.is_local()) {
     if (is_current && is_source_failure(cause)) handoff_->dispatch.record_result(Outcome::kError);
+    if (is_current && may_be_crash(cause)) count_possible_crash();
     drop_handoff(cause);
     predict_end(*decode_, get_local_choice().get_total_time());
   } else if (is_current) {
@@ -280,6 +290,12 @@ void Attempt::record_link_failure() const {
                                        decode_->get_instance().get_id());
 }
 
+void Attempt::count_possible_crash() {
+  if (handoff_->progress.has_arrived() && !handoff_->progress.is_computed()) {
+    ++request_.placement.prefill_crash_count;
+  }
+}
+
 bool Attempt::has_slow_device() const {
   return context_.prefill_pool.has_slow_device(handoff_->dispatch.get_instance());
 }
@@ -295,6 +311,7 @@ void Attempt::replace_handoff(const policy::Choice& choice) {
 void Attempt::rescue_request(const FallbackCause& cause) {
   if (!is_source_failure(cause)) return switch_source(cause, std::nullopt);
   handoff_->dispatch.record_result(Outcome::kError);
+  if (may_be_crash(cause)) count_possible_crash();
   switch_source(cause, select_second_attempt());
 }
 

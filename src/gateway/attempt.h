@@ -91,6 +91,8 @@ class Attempt {
   void handle_handoff_end(const proto::Report::HandoffEnded& ended);
   void record_delivery();
   void record_link_failure() const;
+  /// Counts the failed handoff in `Placement::prefill_crash_count`, if its prompt was unfinished.
+  void count_possible_crash();
   /// Whether the device of the prefill instance is much slower than a typical one at present.
   [[nodiscard]] bool has_slow_device() const;
 

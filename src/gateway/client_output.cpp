@@ -55,6 +55,12 @@ void ClientRequest::relay_stream() {
   if (has_failed && !has_sent_header_) {
     filter_.discard_output();
     context_.events.clear();
+    // vLLM sends status 200 before the engine has the request, and a later status 500 as an event.
+    if (!status.internal_error.empty() && exchange.get_error().empty()) {
+      if (!exchange.is_complete()) return;
+      exchange.get_response() = {.status = 500, .body = status.internal_error};
+      return relay_error();
+    }
   }
   // A repeated event is progress, although the client does not get it. A comment is none.
   const bool has_progress = filter_.get_event_count() > old_event_count;

@@ -17,6 +17,10 @@ constexpr std::size_t kMaxRefusalCount = 4;
 /// local prefill, and for the error of an estimate that precedes tokenization.
 constexpr int kDefaultPrefillTimes = 3;
 
+Duration get_min_timeout(Duration min_response_time) {
+  return min_response_time + 2 * timeouts::kDeliveryMargin;
+}
+
 }  // namespace
 
 http::RequestError create_overload_error(Duration retry_delay) {
@@ -243,6 +247,7 @@ void ClientRequest::handle_decode_report(const proto::Report* report) {
     set_overdue(false);
     attempt_.reset();
     placement_.excluded_decode_ids.clear();
+    placement_.prefill_crash_count = 0;
     decode_->end_prefill();
     decode_->record_result(Outcome::kSuccess);
     enter_state(State::kRunning);
@@ -258,9 +263,12 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   placement_.reserving_decode_id.reset();
   first_refusal_time_.reset();
   // An instance that has refused it may have the prompt cached, so a retry can succeed there.
-  const bool is_first_arrival = min_response_time_ == Duration::zero();
-  min_response_time_ = from_microseconds(arrived.min_response_us());
-  if (is_first_arrival && reject_if_timeout_too_short(min_response_time_)) return;
+  const bool has_timely_arrival = min_response_time_ != Duration::zero();
+  const Duration min_response_time = from_microseconds(arrived.min_response_us());
+  if (!has_timely_arrival && is_timeout_too_short(min_response_time)) {
+    return handle_short_timeout(min_response_time, from_microseconds(arrived.service_us()));
+  }
+  min_response_time_ = min_response_time;
   if (!handle_output_status(filter_.record_report(arrived.generation_report()))) return;
   // A moved stream is late rather than cut. Until an instance has it, its error is due in time.
   if (has_sent_header_ && timeout_) extend_deadline();
@@ -489,20 +497,43 @@ void ClientRequest::refuse_without_route() {
   send_error(context_.decode_pool.create_unavailable_error(), "refused");
 }
 
-bool ClientRequest::reject_if_timeout_too_short(Duration min_response_time) {
-  const Duration min_timeout = min_response_time + 2 * timeouts::kDeliveryMargin;
-  if (!timeout_ || *timeout_ >= min_timeout || is_accepted_) return false;
+bool ClientRequest::is_timeout_too_short(Duration min_response_time) const {
+  return timeout_ && *timeout_ < get_min_timeout(min_response_time) && !is_accepted_;
+}
+
+// The prefix index of a new gateway is empty, so any instance with a cache may have the prompt.
+void ClientRequest::handle_short_timeout(Duration min_response_time, Duration prefill_time) {
+  const policy::InstanceId instance_id = decode_->get_instance().get_id();
+  late_response_times_[instance_id] = min_response_time;
+  const auto may_have_prefix = [this](const Instance& other) {
+    return other.is_usable() && other.get_hello().prefix_cache_tokens() > 0 &&
+           placement_.has_model(other) && !late_response_times_.contains(other.get_id());
+  };
+  if (is_timeout_too_short(min_response_time - prefill_time) ||
+      context_.decode_pool.find_instances(may_have_prefix).empty()) {
+    for (const auto& [id, time] : late_response_times_) {
+      min_response_time = std::min(min_response_time, time);
+    }
+    return reject_timeout(min_response_time);
+  }
+  placement_.excluded_decode_ids.push_back(instance_id);
+  const std::optional<policy::Choice> choice =
+      placement_.select_decode(attempt_->get_prefill_instance());
+  choice ? send_to_decode(*choice) : refuse_request({});
+}
+
+void ClientRequest::reject_timeout(Duration min_response_time) {
   send_error({400, "timeout_too_short", http::kTimeoutHeader,
               fmt::format("{} is {}, but this request needs at least {} ms", http::kTimeoutHeader,
-                          net::to_milliseconds(*timeout_), net::to_milliseconds(min_timeout) + 1)},
+                          net::to_milliseconds(timeout_.value()),
+                          net::to_milliseconds(get_min_timeout(min_response_time)) + 1)},
              "rejected");
-  return true;
 }
 
 void ClientRequest::refuse_request(Duration retry_delay) {
   KVHANDOFF_ASSERT(!is_accepted_);
   // Such a timeout can expire before the engine has reported, and no retry would succeed.
-  if (reject_if_timeout_too_short({})) return;
+  if (is_timeout_too_short({})) return reject_timeout({});
   send_error(create_overload_error(retry_delay), "refused");
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "gateway/attempt.h"
@@ -83,8 +84,12 @@ class ClientRequest final : public http::PendingResponse {
   void extend_deadline();
   void try_next_attempt();
   void refuse_without_route();
-  /// Returns whether it has answered with status 400.
-  [[nodiscard]] bool reject_if_timeout_too_short(Duration min_response_time);
+  [[nodiscard]] bool is_timeout_too_short(Duration min_response_time) const;
+  /// Handles an instance that would miss the timeout even if idle. Another one may have the prompt
+  /// cached, which saves at most `prefill_time`.
+  void handle_short_timeout(Duration min_response_time, Duration prefill_time);
+  /// Answers with status 400.
+  void reject_timeout(Duration min_response_time);
   void refuse_request(Duration retry_delay);
   /// `outcome` and `detail` are for the `finish` event.
   void send_error(const http::RequestError& error, std::string_view outcome,
@@ -189,6 +194,8 @@ class ClientRequest final : public http::PendingResponse {
   std::vector<std::pair<policy::InstanceId, TimePoint>> unconfirmed_errors_;
   /// The instances that answered with status 413.
   std::set<policy::InstanceId> undersized_ids_;
+  /// The minimum response times of the instances for which the timeout is too short.
+  std::map<policy::InstanceId, Duration> late_response_times_;
   bool has_left_slow_instance_ = false;
   bool has_sent_header_ = false;
 };

@@ -8,10 +8,12 @@ namespace {
 /// A prompt counts as cached from this share on. Its suffix may take as long as this many steps.
 constexpr double kMinCachedShare = 0.5;
 constexpr int kMaxSuffixSteps = 4;
+constexpr std::size_t kMaxPrefillCrashCount = 2;
 
 }  // namespace
 
 std::optional<policy::Choice> Placement::select_prefill(const http::Request* router_request) const {
+  if (prefill_crash_count >= kMaxPrefillCrashCount) return std::nullopt;
   policy::Demand prefill_demand = demand;
   prefill_demand.keeps_order = keeps_order();
   if (!demand.is_urgent) prefill_demand.max_wait = max_prefill_wait;

@@ -53,6 +53,9 @@ class Placement {
   std::optional<std::string> fingerprint;
   std::vector<std::string> excluded_hosts;
   std::vector<policy::InstanceId> excluded_prefill_ids;
+  /// How many prefill instances may have crashed while they had the prompt to compute, since an
+  /// instance last computed it. `select_prefill` returns nothing after two.
+  std::size_t prefill_crash_count = 0;
   std::vector<policy::InstanceId> excluded_decode_ids;
   /// The instance that reserves room for the request. `select_decode` prefers it, even if full.
   std::optional<policy::InstanceId> reserving_decode_id;

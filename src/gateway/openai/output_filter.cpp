@@ -83,6 +83,9 @@ json::value inspect_output(std::string_view text, json::storage_ptr storage, Out
                  ? OutputStatus{State::kRejected, std::string(text)}
                  : OutputStatus{State::kEngineFailed,
                                 std::string(find_string_field(details, "message"))};
+    if (code != nullptr ? *code == 500 : find_string_field(details, "type") == "api_error") {
+      status.internal_error = text;
+    }
   } else if (is_aborted(*fields)) {
     status = {State::kEngineFailed, "it aborted"};
   }
@@ -202,7 +205,7 @@ bool has_only_members(const json::object& fields, std::initializer_list<std::str
   });
 }
 
-/// Whether `chunk` adds nothing to the response but text and token ids of one choice. Only these
+/// Whether `chunk` adds nothing but text, token ids and the finish reason of one choice. Only these
 /// can be compared with a repetition: tool calls have random ids, and log probabilities vary.
 bool has_only_text(json::object& chunk) {
   json::object* choice = find_only_choice(chunk);
@@ -211,9 +214,10 @@ bool has_only_text(json::object& chunk) {
   const auto is_text = [](const json::key_value_pair& member) {
     return member.value().is_string() || is_empty(member.value());
   };
-  return has_only_members(chunk, {"id", "object", "created", "model", "choices", "usage"}) &&
+  return has_only_members(chunk, {"id", "object", "created", "model", "choices", "usage",
+                                  "system_fingerprint"}) &&
          has_only_members(*choice, {"index", delta != nullptr ? "delta" : "text", "token_ids",
-                                    "prompt_token_ids"}) &&
+                                    "prompt_token_ids", "finish_reason", "stop_reason"}) &&
          (delta == nullptr || std::ranges::all_of(*delta, is_text));
 }
 
@@ -330,6 +334,7 @@ void StreamFilter::filter_text_chunk(std::string_view data, json::object& chunk,
     index = index_field != nullptr ? *index_field : 0;
     const json::object original = history_.has_unrepeated_text(index) ? *choice : json::object();
     is_new |= record_choice_text(*index, *choice);
+    is_new |= record_finish_reason(*index, *choice, is_new);
     has_choice_edits = !original.empty() && original != *choice;
   }
   if (is_new && history_.has_unrepeated_text(index)) status_ = {State::kDiverged, kDivergedDetail};
@@ -454,6 +459,24 @@ bool StreamFilter::record_choice_text(std::int64_t index, json::object& choice) 
     if (token_ids.empty() && std::string_view(key) == "prompt_token_ids") *value = nullptr;
   }
   return has_new_text;
+}
+
+bool StreamFilter::record_finish_reason(std::int64_t index, const json::object& choice,
+                                        bool has_new_output) {
+  std::string text;
+  for (const char* key : {"finish_reason", "stop_reason"}) {
+    if (const json::value* value = find_field(choice, key)) text += key + json::serialize(*value);
+  }
+  if (text.empty()) return false;
+  // With this terminator, no text is a prefix of another one.
+  text += '\n';
+  const std::optional<std::string_view> new_text =
+      history_.record_text(index, "finish_reason", text);
+  if (!new_text || (new_text->empty() && has_new_output) || history_.has_unrepeated_text(index)) {
+    status_ = {State::kDiverged, kDivergedDetail};
+    return false;
+  }
+  return !new_text->empty();
 }
 
 bool StreamFilter::restore_creation_time(json::object& chunk) {

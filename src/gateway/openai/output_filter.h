@@ -25,6 +25,8 @@ struct OutputStatus {
 
   State state = State::kOpen;
   std::string detail{};
+  /// With `kEngineFailed`, the engine's error object if it stands for status 500.
+  std::string internal_error{};
 };
 
 /// How many of a prompt's tokens were in a prefix cache.
@@ -87,6 +89,10 @@ class StreamFilter {
   void track_chunk(boost::json::object& chunk, std::vector<Token> prompt);
   /// Records the text of `choice`, and removes what the client has. Returns whether any is left.
   [[nodiscard]] bool record_choice_text(std::int64_t index, boost::json::object& choice);
+  /// Records the finish reason of `choice`, after its text. Returns whether the client lacks it.
+  /// The client's choice must end at the same point, so a repeated one allows no `has_new_output`.
+  [[nodiscard]] bool record_finish_reason(std::int64_t index, const boost::json::object& choice,
+                                          bool has_new_output);
   /// Gives `chunk` the first attempt's `created`. Returns whether that has changed it.
   bool restore_creation_time(boost::json::object& chunk);
 

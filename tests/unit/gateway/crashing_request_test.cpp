@@ -168,5 +168,68 @@ TEST_F(CrashingRequest, ResponseEndsIfEveryAttemptIsReset) {
   expect_failure(10);
 }
 
+class CrashingPrefill : public CrashingRequest {
+ protected:
+  /// Local prefill is slower than any second attempt.
+  void report_decode_arrival() {
+    get_decode_call().send_report("arrived {prompt_tokens: 100 service_us: 3000000}");
+  }
+  void crash_prefill_instance() {
+    get_prefill_call().send_report(kArrived);
+    get_prefill_call().instance.process.kill();
+    world_.run_for(100ms);
+  }
+};
+
+TEST_F(CrashingPrefill, StopsTwoPrefillInstancesInAllAttempts) {
+  start_fleet(6, 3);
+  start_request();
+  report_decode_arrival();
+  crash_prefill_instance();
+  crash_prefill_instance();
+  ASSERT_EQ(describe_assignment(), "local after connection_failed");
+  crash_instance();
+  report_decode_arrival();
+  crash_instance();
+  EXPECT_EQ(prefill_calls_.size(), 2);
+}
+
+TEST_F(CrashingPrefill, CountsCrashesThatTheLoadOrTheApiServerShowsFirst) {
+  start_fleet(3, 1);
+  start_request();
+  report_decode_arrival();
+  get_prefill_call().send_report(kArrived);
+  fail_load(FallbackReason::kConnectionFailed);
+  get_prefill_call().send_report(kArrived);
+  get_prefill_call().send_response(500);
+  EXPECT_EQ(prefill_calls_.size(), 2);
+  expect_completion();
+}
+
+TEST_F(CrashingPrefill, IgnoresACrashAfterThePromptIsComputed) {
+  start_fleet(3, 1);
+  start_request();
+  report_decode_arrival();
+  get_prefill_call().send_report(kArrived);
+  get_prefill_call().send_report("computed {}");
+  fail_load(FallbackReason::kConnectionFailed);
+  crash_prefill_instance();
+  EXPECT_EQ(prefill_calls_.size(), 3);
+}
+
+TEST_F(CrashingPrefill, BystanderGetsAHandoffAgainAfterItsFirstToken) {
+  start_fleet(3, 2);
+  start_request();
+  report_decode_arrival();
+  crash_prefill_instance();
+  crash_prefill_instance();
+  ASSERT_EQ(prefill_calls_.size(), 2);
+  get_decode_call().send_report("first_token {}");
+  world_.run_for(5s);
+  crash_instance();
+  report_decode_arrival();
+  EXPECT_EQ(prefill_calls_.size(), 3);
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

@@ -130,5 +130,134 @@ TEST_F(ErrorClass, PromptThatMayFitABusyOrPausedInstanceGetsARetryableError) {
   EXPECT_EQ(get_status(), 503);
 }
 
+class ErrorEvent : public ErrorClass {
+ protected:
+  static constexpr const char* kError = R"({"error":{"code":500,"message":"engine"}})";
+
+  /// The event and the end of the stream arrive separately.
+  void fail_stream() {
+    EngineCall& call = get_decode_call();
+    call.set_poll_answer("absent {}");
+    call.send_event(kError);
+    if (call.is_open()) call.responder->end_stream("data: [DONE]\n\n");
+    world_.run_for(400ms);
+  }
+};
+
+TEST_F(ErrorEvent, OfEveryEngineReachesTheClientAsStatus500) {
+  start_fleet(0, 2);
+  for (int index = 0; index < 10; ++index) {
+    http::Exchange& exchange = start_request({.is_streaming = true});
+    fail_stream();
+    ASSERT_EQ(get_status(), 0);
+    fail_stream();
+    ASSERT_EQ(get_status(), 500);
+    EXPECT_EQ(exchange.get_response().content_type, "application/json");
+    EXPECT_EQ(exchange.get_response().body, kError);
+  }
+  EXPECT_EQ(events_.count_events("worker_degraded"), 0);
+}
+
+TEST_F(ErrorEvent, AfterEveryFirstTokenReachesTheClientAsStatus500) {
+  start_fleet(0, 4);
+  start_request({.is_streaming = true});
+  for (int index = 0; index < 3; ++index) {
+    get_decode_call().send_report(kArrived);
+    get_decode_call().send_report("first_token {}");
+    fail_stream();
+  }
+  EXPECT_EQ(get_status(), 500);
+}
+
+TEST_F(ErrorEvent, OfAnExitingEngineIsRetryable) {
+  start_fleet(0, 1);
+  start_request({.is_streaming = true});
+  decoders_[0].answers_polls = false;
+  get_decode_call().send_event(kError);
+  get_decode_call().responder->end_stream("data: [DONE]\n\n");
+  world_.run_for({});
+  decoders_[0].stop_agent();
+  EXPECT_EQ(get_status(), 503);
+}
+
+TEST_F(ErrorEvent, InAStreamThatStaysOpenMovesTheRequest) {
+  start_fleet(0, 2);
+  start_request({.is_streaming = true});
+  get_decode_call().send_report(kArrived);
+  get_decode_call().send_report("first_token {}");
+  get_decode_call().set_poll_answer("absent {}");
+  get_decode_call().send_event(kError);
+  EXPECT_TRUE(world_.run_until([this] { return decode_calls_.size() == 2; }, 2s));
+}
+
+class ShortTimeout : public ErrorClass {
+ protected:
+  /// Its prefill alone exceeds the timeout.
+  static constexpr const char* kUncachedArrival =
+      "arrived {prompt_tokens: 100 service_us: 1100000 min_response_us: 1200000}";
+
+  void start_caching_fleet() {
+    start_fleet(1, 3);
+    for (ScriptedInstance& instance : decoders_) {
+      instance.hello.set_prefix_cache_tokens(1000);
+      reconnect_instance(instance);
+    }
+  }
+  void start_turn() {
+    start_request({.headers = {{"X-Request-Timeout-Ms", "800"}}});
+    get_prefill_call().send_report(kArrived);
+  }
+  void expect_rejection(std::size_t call_count) {
+    EXPECT_EQ(get_status(), 400);
+    EXPECT_THAT(exchanges_.back()->get_response().body, testing::HasSubstr("timeout_too_short"));
+    EXPECT_EQ(decode_calls_.size(), call_count);
+  }
+};
+
+TEST_F(ShortTimeout, IsMetByTheOnlyInstanceWithThePrefix) {
+  start_caching_fleet();
+  start_turn();
+  for (int index = 0; index < 2; ++index) {
+    get_decode_call().send_report(kUncachedArrival);
+    ASSERT_EQ(get_status(), 0);
+  }
+  get_decode_call().send_report(
+      "arrived {prompt_tokens: 100 cached_tokens: 96 service_us: 40000 min_response_us: 140000}");
+  get_decode_call().send_report("first_token {}");
+  get_decode_call().send_response(200);
+  EXPECT_EQ(get_status(), 200);
+  EXPECT_EQ(prefill_calls_.size(), 1);
+}
+
+TEST_F(ShortTimeout, IsRejectedIfNoInstanceHasThePrefix) {
+  start_caching_fleet();
+  start_turn();
+  for (int index = 0; index < 3; ++index) get_decode_call().send_report(kUncachedArrival);
+  expect_rejection(3);
+}
+
+TEST_F(ShortTimeout, IsRetryableIfABusyInstanceMayHaveThePrefix) {
+  start_caching_fleet();
+  start_turn();
+  get_decode_call().send_report("refused {}");
+  while (get_status() == 0) get_decode_call().send_report(kUncachedArrival);
+  EXPECT_EQ(get_status(), 429);
+}
+
+TEST_F(ShortTimeout, IsRejectedAtOnceIfTheOutputAloneTakesTooLong) {
+  start_caching_fleet();
+  start_turn();
+  get_decode_call().send_report(
+      "arrived {prompt_tokens: 100 service_us: 100000 min_response_us: 1200000}");
+  expect_rejection(1);
+}
+
+TEST_F(ShortTimeout, IsRejectedAtOnceWithoutPrefixCaches) {
+  start_fleet(1, 3);
+  start_turn();
+  get_decode_call().send_report(kUncachedArrival);
+  expect_rejection(1);
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

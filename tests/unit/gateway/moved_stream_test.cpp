@@ -252,5 +252,102 @@ TEST_P(MovedUsage, CountsNoTokenAsCachedThatAnEarlierAttemptComputed) {
 
 INSTANTIATE_TEST_SUITE_P(PrefillCount, MovedUsage, testing::Values(0, 1));
 
+class FinishedChoice : public MovedStream {
+ protected:
+  static constexpr const char* kFinish = R"(,"finish_reason":"stop","stop_reason":"z")";
+
+  static std::string format_choice(int index, std::string_view text,
+                                   std::string_view members = "") {
+    return fmt::format(R"({{{}"choices":[{{"index":{},"text":"{}"{}}}]}})",
+                       members.empty() ? "" : R"("system_fingerprint":"vllm",)", index, text,
+                       members);
+  }
+  void send_choice(int index, std::string_view text, std::string_view members = "") {
+    get_decode_call().send_event(format_choice(index, text, members));
+  }
+  void start_batch_output() {
+    report_arrival(get_decode_call());
+    get_decode_call().send_report("first_token {}");
+  }
+  /// The client has "ab" and the finish reason of choice 0, and "x" of choice 1.
+  void lose_batch_attempt() {
+    start_fleet(0, 3);
+    start_request({.is_streaming = true});
+    start_batch_output();
+    send_choice(1, "x");
+    send_choice(0, "ab", kFinish);
+    get_decode_call().instance.stop_api();
+    first_output_ = get_body();
+  }
+  void expect_only_error_event() {
+    expect_error_event();
+    EXPECT_THAT(get_body().substr(first_output_.size()), Not(HasSubstr("choices")));
+  }
+
+  std::string first_output_;
+};
+
+TEST_F(FinishedChoice, ReachesTheClientOnceAcrossTwoMoves) {
+  lose_batch_attempt();
+  ASSERT_EQ(decode_calls_.size(), 2);
+  start_batch_output();
+  send_choice(0, "a");
+  send_choice(0, "b", kFinish);
+  send_choice(1, "xy", R"(,"finish_reason":"length")");
+  get_decode_call().instance.stop_api();
+  ASSERT_TRUE(world_.run_until([this] { return decode_calls_.size() == 3; }, 1s));
+  start_batch_output();
+  send_choice(1, "xy");
+  send_choice(1, "", R"(,"finish_reason":"length")");
+  send_choice(0, "ab", kFinish);
+  get_decode_call().send_event(R"({"choices":[],"usage":{}})");
+  get_decode_call().send_chunk("data: [DONE]\n\n");
+  EXPECT_EQ(get_body(), fmt::format("{}data: {}\n\ndata: {}\n\ndata: [DONE]\n\n", first_output_,
+                                    format_choice(1, "y", R"(,"finish_reason":"length")"),
+                                    R"({"choices":[],"usage":{}})"));
+}
+
+TEST_F(FinishedChoice, MustBeRepeatedBeforeTheStreamEnds) {
+  lose_batch_attempt();
+  ASSERT_EQ(decode_calls_.size(), 2);
+  start_batch_output();
+  send_choice(0, "ab");
+  send_choice(1, "x");
+  get_decode_call().send_chunk("data: [DONE]\n\n");
+  expect_only_error_event();
+}
+
+TEST_F(FinishedChoice, WithoutTextKeepsASampledStreamFromMoving) {
+  is_repeatable_ = false;
+  start_fleet(0, 2);
+  start_request({.is_streaming = true});
+  start_batch_output();
+  send_choice(0, "", kFinish);
+  get_decode_call().instance.stop_api();
+  expect_error_event();
+}
+
+/// The parameter is the text and the further members of the repeated choice 0.
+class DivergedChoice : public FinishedChoice,
+                       public testing::WithParamInterface<std::pair<std::string, std::string>> {};
+
+TEST_P(DivergedChoice, EndsTheStreamWithAnError) {
+  lose_batch_attempt();
+  ASSERT_EQ(decode_calls_.size(), 2);
+  start_batch_output();
+  send_choice(0, GetParam().first, GetParam().second);
+  expect_only_error_event();
+}
+
+INSTANTIATE_TEST_SUITE_P(Repetition, DivergedChoice,
+                         testing::ValuesIn(std::vector<std::pair<std::string, std::string>>{
+                             {"abc", ""},
+                             {"abc", R"(,"finish_reason":"stop","stop_reason":"z")"},
+                             {"a", R"(,"finish_reason":"stop","stop_reason":"z")"},
+                             {"ab", R"(,"finish_reason":"length")"},
+                             {"ab", R"(,"finish_reason":"stop","stop_reason":7)"},
+                             {"ab",
+                              R"(,"finish_reason":"stop","stop_reason":"z","logprobs":{})"}}));
+
 }  // namespace
 }  // namespace kvhandoff::gateway

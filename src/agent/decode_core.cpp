@@ -454,14 +454,14 @@ void DecodeCore::end_pending(Request& request, State state) {
 }
 
 void DecodeCore::answer_poll(std::span<const RequestId> request_ids) {
-  const std::set<RequestId> late_ids = find_late_prefills();
+  update_late_prefills();
   for (const RequestId request_id : request_ids) {
     const Request& request = requests_.at(request_id);
     if (request.state == State::kAborted) {
       add_report(request.origin).mutable_absent();
       continue;
     }
-    if (late_ids.contains(request_id)) {
+    if (is_confirmed_late(request)) {
       add_report(request.origin).mutable_late();
       continue;
     }

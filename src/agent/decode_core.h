@@ -93,6 +93,8 @@ class DecodeCore final : public AgentCore {
     TimePoint assignment_time{};
     /// Set once a fallback for the deadline has waited for the end of the load.
     std::optional<TimePoint> completion_deadline{};
+    /// Since when `find_late_prefills` has included it at every check.
+    std::optional<TimePoint> late_forecast_time{};
     TimePoint load_start_time{};
     /// The engine owes a `finish_load`. The next command waits for that.
     bool has_open_load = false;
@@ -144,8 +146,12 @@ class DecodeCore final : public AgentCore {
   void release_memory(Request& request);
 
   void check_requests(Duration idle_time);
-  /// The local prefills that a lasting slowdown of the device will make miss their deadlines.
+  /// The local prefills that will miss their deadlines at the device's present speed.
   [[nodiscard]] std::set<RequestId> find_late_prefills() const;
+  void update_late_prefills();
+  /// Whether the forecast of a miss has lasted. On a shared CPU, the speed of the last steps varies
+  /// severalfold within 300 ms, and a move for such a spike discards work that was in time.
+  [[nodiscard]] bool is_confirmed_late(const Request& request) const;
   /// Whether a load that is late for its deadline gets `kLoadCompletionTime` more.
   [[nodiscard]] bool try_extend_load(Request& request);
   void record_progress();

@@ -90,6 +90,22 @@ std::set<RequestId> DecodeCore::find_late_prefills() const {
   return late_ids;
 }
 
+void DecodeCore::update_late_prefills() {
+  const std::set<RequestId> late_ids = find_late_prefills();
+  for (const auto& [request_id, request] : pending_requests_) {
+    if (!late_ids.contains(request_id)) {
+      request->late_forecast_time.reset();
+    } else if (!request->late_forecast_time) {
+      request->late_forecast_time = get_time();
+    }
+  }
+}
+
+bool DecodeCore::is_confirmed_late(const Request& request) const {
+  return request.state == State::kLocal && request.late_forecast_time &&
+         get_time() - *request.late_forecast_time >= timeouts::kLateConfirmationTime;
+}
+
 bool DecodeCore::try_extend_load(Request& request) {
   const TimePoint now = get_time();
   if (request.state != State::kLoading || !request.progress) return false;
@@ -115,6 +131,7 @@ void DecodeCore::check_requests(Duration idle_time) {
     schedule_.record_handoff(now, /*is_delivered=*/false);
     fall_back(requests_.at(request_id), FallbackReason::kDeadline);
   }
+  update_late_prefills();
   const bool has_reported_memory = std::exchange(has_new_memory_report_, false);
   bool has_work = running_count_ > 0 || meter_.is_busy();
   for (const auto& [request_id, request] : pending_requests_) {

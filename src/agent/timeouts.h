@@ -48,6 +48,8 @@ inline constexpr Duration kMaxStallTime = milliseconds(375);
 /// admissions that depend on the answer, for at most `kMaxAdmissionDelay`.
 inline constexpr Duration kMinSuspectedDelay = milliseconds(10);
 inline constexpr Duration kMaxAdmissionDelay = milliseconds(750);
+/// A local prefill is reported as late once the forecast has missed its deadline for this long.
+inline constexpr Duration kLateConfirmationTime = milliseconds(500);
 /// A load that is this close to its end may finish, although its reserved time is about to begin.
 inline constexpr Duration kLoadCompletionTime = milliseconds(100);
 /// Steps are added up to samples of this length, so that their noise widens no margin.

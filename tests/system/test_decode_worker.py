@@ -1,5 +1,6 @@
 """A decode worker's device: hung, shared with other programs, or busy with local prefill."""
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -17,9 +18,10 @@ from support.known_issues import (
     KnownIssueError,
     may_miss_deadlines,
     raise_if_late,
-    split_late_admissions,
+    split_late_beside_busy_loops,
 )
 from support.promises import PROMISE_MS, assert_token_gaps
+from support.run_queue_monitor import RunQueueMonitor
 from support.thread_stop import stop_thread
 from support.waiting import get_time_ms, sleep_until, wait_until
 
@@ -51,6 +53,7 @@ def test_no_accepted_request_is_late_while_other_programs_take_every_cpu(
     start_cluster, pause_monitor, exit_stack
 ):
     cluster = start_cluster(decode_step_us=20_000)
+    run_queue_monitor = exit_stack.enter_context(contextlib.closing(RunQueueMonitor(cluster)))
     for cpu in os.sched_getaffinity(0):
         busy_loop = subprocess.Popen([sys.executable, "-c", "while True: pass"])
         exit_stack.callback(busy_loop.wait)
@@ -63,7 +66,9 @@ def test_no_accepted_request_is_late_while_other_programs_take_every_cpu(
         sleep_until(start_ms + 100 * index)
         completions.append(cluster.start_completion(1000, max_tokens=20, timeout_ms=8000))
 
-    late, others = split_late_admissions(cluster, pause_monitor, completions, 8000)
+    late, others = split_late_beside_busy_loops(
+        cluster, pause_monitor, run_queue_monitor, completions, 8000
+    )
     refused = assert_finished_or_refused(cluster, pause_monitor, others, 8000)
     assert_refused_as_overload(pause_monitor, refused)
     assert len(completions) - len(refused) >= 3

@@ -2,4 +2,10 @@
 
 import pytest
 
-pytest.register_assert_rewrite("support.client", "support.cluster", "support.promises")
+pytest.register_assert_rewrite(
+    "support.client",
+    "support.cluster",
+    "support.deadlines",
+    "support.known_issues",
+    "support.promises",
+)

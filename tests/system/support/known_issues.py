@@ -9,6 +9,7 @@ from support.cluster import Cluster
 from support.deadlines import assert_ended_within
 from support.pause_monitor import PauseMonitor
 from support.promises import PROMISE_MS
+from support.run_queue_monitor import RunQueueMonitor
 
 # A stream that produces tokens is never cut. docs/guarantees.md reports this much lateness.
 MAX_STREAM_LATENESS_MS = 3000
@@ -54,6 +55,30 @@ def split_late_admissions(
         is_paused = pause_monitor.has_cpu_loss(completion.sent_ms, completion.end_ms)
         assert is_paused or has_other_cpu_loss(completion), f"late without CPU loss: {completion}"
     return late, [c for c in ended if c not in late]
+
+
+def split_late_beside_busy_loops(
+    cluster: Cluster,
+    pause_monitor: PauseMonitor,
+    run_queue_monitor: RunQueueMonitor,
+    completions: Sequence[Completion],
+    timeout_ms: float,
+) -> tuple[list[Completion], list[Completion]]:
+    """Like `split_late_admissions`, where a worker's device also loses CPU time to busy loops.
+
+    The share that they leave varies, which can make some requests late. An admission that ignores
+    them makes most requests late.
+    """
+    late, others = split_late_admissions(
+        cluster,
+        pause_monitor,
+        completions,
+        timeout_ms,
+        lambda completion: run_queue_monitor.get_wait_ms(completion) >= timeout_ms / 4,
+    )
+    unpaused = [c for c in late if not pause_monitor.has_cpu_loss(c.sent_ms, c.end_ms)]
+    assert len(unpaused) <= sum(completion.is_complete for completion in others), unpaused
+    return late, others
 
 
 def raise_if_late(late_completions: Sequence[Completion]) -> None:

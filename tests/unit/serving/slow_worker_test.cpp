@@ -27,6 +27,18 @@ TEST_F(SlowWorker, KeepsARequestThatItWillFinishInTime) {
   EXPECT_EQ(events_->count_events("admit"), 1);
 }
 
+TEST_F(SlowWorker, KeepsARequestThatOnlyABriefSlowdownMakesSeemLate) {
+  start_cluster({.pod_count = 1, .ranks_per_pod = 1, .worker_count = 2}, FaultExtent::kAnyNode);
+  start_fault({.kind = FaultKind::kKill, .target = "pod/0", .duration = 8s});
+  simulation_->run_for(100ms);
+  const Client& client = start_request(3000, 1, 8s);
+  const std::string worker = wait_for_admission().node;
+  simulation_->run_for(200ms);
+  start_fault({.kind = FaultKind::kThrottleCompute, .target = worker, .duration = 500ms});
+  expect_completion(client);
+  EXPECT_EQ(events_->count_events("admit"), 1);
+}
+
 TEST_F(SlowWorker, RemembersItsStepTimeWhileItIsIdleAndSlow) {
   Topology topology;
   topology.model.prefill_us_per_token = 5;

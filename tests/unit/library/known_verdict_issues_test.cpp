@@ -39,6 +39,21 @@ TEST_F(KnownIssueOfVerdicts, PacketLossAtAnOnlyTrackerQuarantinesAReportedPod) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(quarantine_count, 0), "quarantine_count");
 }
 
+// No other rank sends heartbeats, so each pause of the consumer looks like a cut of the trackers.
+TEST_F(KnownIssueOfVerdicts, PausesOfAllWatchersDelayTheVerdictOnAnOnlyPod) {
+  start_fleet(3);
+  ranks_[0].process.cut_power();
+  for (int pause_count = 0; pause_count < 5; ++pause_count) {
+    consumers_[0].process.pause();
+    world_.run_for(300ms);
+    consumers_[0].process.resume();
+    world_.run_for(100ms);
+  }
+  const auto dead_count = events_.count_events("view", "dead");
+  EXPECT_TRUE(wait_for_verdict(consumers_[0], "pod/0", Verdict::kDead, 2s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dead_count, 1), "dead_count");
+}
+
 TEST_F(KnownIssueOfVerdicts, DeadTicketHasALeaseAfterAClockStepAndARestartOfAllTrackers) {
   start_fleet(3);
   const Ticket ticket = ranks_[0].publish_offer().ticket;

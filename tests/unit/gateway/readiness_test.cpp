@@ -12,20 +12,22 @@ class SharedAddress : public ScriptedFleet {
                         {.trackers = {tracker_address_}, .is_router = true});
     const auto subscription =
         router.subscribe({.on_consumer = [this](const ConsumerInfo& consumer, bool /*is_listed*/) {
+          name_ = consumer.name;
           address_ = consumer.service_address;
         }});
     world_.run_for(1s);
   }
 
-  /// Advertises the address of decode/0 under another name.
-  std::unique_ptr<FleetWatcher> start_duplicate() {
+  /// Advertises the address of decode/0.
+  std::unique_ptr<FleetWatcher> start_duplicate(const std::string& name = "duplicate") {
     simulation::Process& process = world_.start_process("duplicate");
     return std::make_unique<FleetWatcher>(
         process, FleetWatcherOptions{.trackers = {tracker_address_},
-                                     .advertisement = ConsumerInfo{"duplicate", address_},
+                                     .advertisement = ConsumerInfo{name, address_},
                                      .on_event = events_.create_sink(process)});
   }
 
+  std::string name_;
   std::string address_;
 };
 
@@ -35,6 +37,14 @@ TEST_F(SharedAddress, ConsumerWithTheAddressOfAnotherIsNotRegistered) {
   EXPECT_EQ(events_.find_events("registration_error", "address").size(), 1);
   EXPECT_TRUE(decoders_[0].watcher->is_registered());
   EXPECT_EQ(gateway_->get_decode_instance_count(), 1);
+}
+
+TEST_F(SharedAddress, ConsumerWithTheAddressAndNameOfAnotherIsRegisteredOnlyAsItsSuccessor) {
+  const auto duplicate = start_duplicate(name_);
+  EXPECT_FALSE(world_.run_until([&] { return duplicate->is_registered(); }, 60s));
+  EXPECT_TRUE(decoders_[0].watcher->is_registered());
+  decoders_[0].watcher.reset();
+  EXPECT_TRUE(world_.run_until([&] { return duplicate->is_registered(); }, 1s));
 }
 
 TEST_F(SharedAddress, SuccessorIsRegisteredOnceItsPredecessorIsUnlisted) {

@@ -121,11 +121,14 @@ def test_local_prefill_uses_only_the_time_between_decode_steps(start_cluster, pa
     # 1.5 s of prefill, on a device of which decode steps take 40%.
     long_prompt = cluster.start_completion(15_000, max_tokens=1)
     cluster.events.wait_for("fallback", request_id=long_prompt.request_id)
-    metrics = cluster.get_metrics("decode/0")
+    # The estimate follows the last steps, so it has the nominal speed until a decode step has run.
+    samples = [cluster.get_metrics("decode/0")]
+    stream.wait_for_tokens(len(stream.event_ids) + 2)
+    samples.append(cluster.get_metrics("decode/0"))
     cluster.assert_all_succeeded()
 
-    assert metrics["kvhandoff_local_prefill_budget_ratio"] == 0.6
-    assert metrics["kvhandoff_local_prefill_queue_seconds"] > 1.5
+    assert {sample["kvhandoff_local_prefill_budget_ratio"] for sample in samples} == {0.6}
+    assert max(sample["kvhandoff_local_prefill_queue_seconds"] for sample in samples) > 1.5
     assert_token_gaps(pause_monitor, stream, 100)
     assert long_prompt.end_ms - long_prompt.sent_ms > 2300
     cluster.assert_promises()

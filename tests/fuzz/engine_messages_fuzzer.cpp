@@ -1,13 +1,22 @@
 // Takes the input as a client's request, as an engine's response, and as an engine's stream.
+#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
 #include "fuzzer.h"
 #include "gateway/openai/engine_request.h"
 #include "gateway/openai/output_filter.h"
 #include "gateway/openai/python_json.h"
+#include "http/request_fields.h"
 
 namespace kvhandoff::fuzz {
 namespace {
+
+/// A standard JSON input must give a standard body. Other input may keep Python's extensions.
+boost::json::object parse_forwarded_body(std::string_view input, std::string_view body) {
+  boost::json::error_code error;
+  std::ignore = boost::json::parse(input, error);
+  return error ? gateway::parse_python_json(body).fields : http::parse_json_object(body);
+}
 
 void check_request(std::string_view input) {
   std::optional<gateway::EngineRequest> request;
@@ -19,7 +28,7 @@ void check_request(std::string_view input) {
   }
   for (const http::Request& sent :
        {request->create_prefill_request({}), request->create_decode_request({}, true)}) {
-    boost::json::object fields = gateway::parse_python_json(sent.body).fields;
+    boost::json::object fields = parse_forwarded_body(input, sent.body);
     boost::json::object& parameters = fields.at(gateway::kTransferParameters).as_object();
     parameters.erase("do_remote_decode");
     require_invariant(boost::json::serialize(parameters) == R"({"kvhandoff":""})" &&
@@ -29,7 +38,7 @@ void check_request(std::string_view input) {
   if (!request->is_streaming() || !request->is_transferable()) return;
   request->set_resume_point({std::vector<gateway::Token>{1, 2}, {.resumed_token_count = 1}});
   const boost::json::object fields =
-      gateway::parse_python_json(request->create_decode_request({}, true).body).fields;
+      parse_forwarded_body(input, request->create_decode_request({}, true).body);
   require_invariant(fields.at(gateway::kTransferParameters).as_object().size() == 2 &&
                         !fields.contains("ec_transfer_params"),
                     "a resumed request has only the gateway's transfer parameters");

@@ -113,14 +113,14 @@ void check_used_state(const Evidence& evidence, const EventRecord& first_token,
 Coverage check_buffer_safety(const Evidence& evidence, Findings& findings) {
   const RequestIndex& index = evidence.index;
   std::size_t unacknowledged_count = 0;
-  for (const EventRecord* release : index.get_events("release")) {
+  for (const EventRecord* release : index.select_unambiguous_events("release")) {
     check_release(evidence, *release, findings);
     if (release->bytes.value_or(0) > 0) ++unacknowledged_count;
   }
-  for (const EventRecord* abandon : index.get_events("abandon")) {
+  for (const EventRecord* abandon : index.select_unambiguous_events("abandon")) {
     if (abandon->reason == "checksum_mismatch") check_mismatch(evidence, *abandon, findings);
   }
-  for (const EventRecord* first_token : index.get_events("first_token")) {
+  for (const EventRecord* first_token : index.select_unambiguous_events("first_token")) {
     check_used_state(evidence, *first_token, findings);
   }
   std::uint64_t late_byte_count = 0;

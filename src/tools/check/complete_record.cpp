@@ -182,7 +182,7 @@ bool has_dispatch(const Evidence& evidence, const EventRecord& event) {
 
 void check_predecessors(const Evidence& evidence, Findings& findings) {
   for (const auto& [name, predecessor] : kPredecessors) {
-    for (const EventRecord* event : evidence.index.get_events(name)) {
+    for (const EventRecord* event : evidence.index.select_unambiguous_events(name)) {
       const EventList& attempt = evidence.index.get_attempt(*event);
       // A second attempt has a number of its own, and continues the admission of the first. Its
       // load starts at once, and can be abandoned before the request has reached the source.
@@ -294,6 +294,10 @@ Coverage check_complete_record(const Evidence& evidence, Findings& findings) {
   const Record& record = evidence.record;
   std::string warnings;
   for (const std::string& warning : record.warnings) warnings += "; " + warning;
+  if (const std::size_t id_count = evidence.index.count_ambiguous_ids()) {
+    warnings +=
+        fmt::format("; not judged: {} request ids that other clients used repeatedly", id_count);
+  }
   return {.is_exercised = true,
           .summary = fmt::format("{} requests, {} events, {} faults, {}{}", record.requests.size(),
                                  record.events.size(), record.faults.size(),

@@ -45,7 +45,7 @@ void check_response(const Evidence& evidence, const RequestRecord& request, Find
 /// Each event called `begin_name` has exactly one called `end_name` on its node.
 void check_single_end(const Evidence& evidence, std::string_view begin_name,
                       std::string_view end_name, bool is_per_attempt, Findings& findings) {
-  for (const EventRecord* begin : evidence.index.get_events(begin_name)) {
+  for (const EventRecord* begin : evidence.index.select_unambiguous_events(begin_name)) {
     const RequestHistory& history = evidence.index.get_history(begin->request_id);
     const EventList& events = is_per_attempt ? evidence.index.get_attempt(*begin) : history.events;
     const std::size_t begin_count = events.select_events(begin_name, begin->node).size();

@@ -38,7 +38,7 @@ void check_final_nodes(const Evidence& evidence, const FinalState& state, Findin
 }
 
 void check_offers_released(const Evidence& evidence, Findings& findings) {
-  for (const EventRecord* offer : evidence.index.get_events("offer")) {
+  for (const EventRecord* offer : evidence.index.select_unambiguous_events("offer")) {
     if (evidence.index.get_attempt(*offer).find_event("release", offer->node) == nullptr &&
         evidence.was_drained_after(*offer)) {
       findings.add_violation("offer_never_released", *offer, "offer has no release event");

@@ -42,6 +42,7 @@ RequestIndex::RequestIndex(const Record& record) {
     RequestHistory& history = histories_[event.request_id];
     history.events.add_event(event);
     history.attempts[event.attempt].add_event(event);
+    if (event.event == "request" && !event.request_id.empty()) ++history.arrival_count;
   }
 }
 
@@ -49,6 +50,20 @@ const std::vector<const EventRecord*>& RequestIndex::get_events(std::string_view
   static const std::vector<const EventRecord*> no_events;
   const auto entry = events_by_name_.find(name);
   return entry == events_by_name_.end() ? no_events : entry->second;
+}
+
+std::vector<const EventRecord*> RequestIndex::select_unambiguous_events(
+    std::string_view name) const {
+  std::vector<const EventRecord*> events = get_events(name);
+  std::erase_if(events, [this](const EventRecord* event) {
+    return get_history(event->request_id).is_ambiguous();
+  });
+  return events;
+}
+
+std::size_t RequestIndex::count_ambiguous_ids() const {
+  return static_cast<std::size_t>(std::ranges::count_if(
+      histories_, [](const auto& entry) { return entry.second.is_ambiguous(); }));
 }
 
 }  // namespace kvhandoff::check

@@ -32,6 +32,11 @@ struct RequestHistory {
   /// The events of all attempts, and those that belong to none.
   EventList events;
   std::map<std::uint32_t, EventList> attempts;
+  std::size_t arrival_count = 0;
+
+  /// Whether another client sent several requests with this id. Their attempts have equal numbers,
+  /// so no event can be assigned to one of them.
+  [[nodiscard]] bool is_ambiguous() const { return client == nullptr && arrival_count > 1; }
 };
 
 /// Points into the record, which outlives it.
@@ -49,6 +54,10 @@ class RequestIndex {
   }
   /// All events of the record that are called `name`.
   [[nodiscard]] const std::vector<const EventRecord*>& get_events(std::string_view name) const;
+  /// As `get_events`, without those of ambiguous histories. For rules that pair a request's events.
+  [[nodiscard]] std::vector<const EventRecord*> select_unambiguous_events(
+      std::string_view name) const;
+  [[nodiscard]] std::size_t count_ambiguous_ids() const;
 
  private:
   std::unordered_map<std::string_view, RequestHistory> histories_;

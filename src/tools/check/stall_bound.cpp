@@ -178,7 +178,7 @@ double get_blocked_start_ms(const Evidence& evidence, const EventRecord& dispatc
 /// Returns the number of handoffs that a fault blocked before their load started.
 std::size_t check_load_starts(const Evidence& evidence, Findings& findings) {
   std::size_t blocked_count = 0;
-  for (const EventRecord* dispatch : evidence.index.get_events("dispatch")) {
+  for (const EventRecord* dispatch : evidence.index.select_unambiguous_events("dispatch")) {
     if (dispatch->pod.empty()) continue;
     const double blocked_ms = get_blocked_start_ms(evidence, *dispatch);
     if (blocked_ms > kInFlightMs) ++blocked_count;
@@ -194,7 +194,8 @@ std::size_t check_load_starts(const Evidence& evidence, Findings& findings) {
 }  // namespace
 
 Coverage check_stall_bound(const Evidence& evidence, Findings& findings) {
-  const std::vector<const EventRecord*>& starts = evidence.index.get_events("transfer_start");
+  const std::vector<const EventRecord*> starts =
+      evidence.index.select_unambiguous_events("transfer_start");
   std::size_t stalled_count = check_load_starts(evidence, findings);
   double max_stall_ms = 0;
   for (const EventRecord* start : starts) {

@@ -40,6 +40,8 @@ class Check {
 [[nodiscard]] std::unique_ptr<Check> create_lifecycle_check(const CheckContext& context);
 /// Nothing waits past its deadline, and a failure needs more than one lost host.
 [[nodiscard]] std::unique_ptr<Check> create_deadline_check(const CheckContext& context);
+/// A client gets an engine's 500 only if no decode worker without a fault could have answered.
+[[nodiscard]] std::unique_ptr<Check> create_internal_error_check(const CheckContext& context);
 /// No load goes 2 s without payload from any one of its ranks.
 [[nodiscard]] std::unique_ptr<Check> create_stall_check(const CheckContext& context);
 /// No verdict is false or missing, and no transfer starts 2 s after a pod was declared dead.

@@ -166,8 +166,9 @@ void Client::record_error(std::string_view code) {
   if (matches(400, "timeout_too_short")) error_kind_ = ErrorKind::kTimeoutTooShort;
   if (matches(429, "overloaded")) error_kind_ = ErrorKind::kOverloaded;
   if (matches(503, "no_decode_worker")) error_kind_ = ErrorKind::kNoDecodeWorker;
-  if (matches(404, "engine_error") || (response.status == 500 && code == "engine_error")) {
-    error_kind_ = ErrorKind::kInjected;
+  if (matches(404, "engine_error")) error_kind_ = ErrorKind::kInjected;
+  if (response.status == 500 && code == "engine_error" && !is_retryable) {
+    error_kind_ = ErrorKind::kInternalError;
   }
   if (matches(503, "generation_failed") || matches(200, "generation_failed")) {
     error_kind_ = ErrorKind::kFailed;

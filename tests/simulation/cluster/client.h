@@ -33,8 +33,10 @@ enum class ErrorKind {
   kNoDecodeWorker,
   /// The request was accepted, and then lost.
   kFailed,
-  /// The gateway has relayed an error that an `ApiServer` injected.
+  /// The gateway has relayed a 404 that an `ApiServer` injected.
   kInjected,
+  /// The gateway has relayed a 500 from the API servers.
+  kInternalError,
 };
 
 /// Sends one request to a gateway over HTTP, and checks each token against the reference model. Its

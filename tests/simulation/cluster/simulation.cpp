@@ -60,7 +60,8 @@ Simulation::Simulation(std::uint64_t seed, const Topology& topology, const Netwo
                              faults_,      clients_,
                              fault_extent, std::bind_front(&Simulation::report_violation, this)};
   for (const auto create_check :
-       {create_lifecycle_check, create_deadline_check, create_stall_check, create_verdict_check}) {
+       {create_lifecycle_check, create_deadline_check, create_internal_error_check,
+        create_stall_check, create_verdict_check}) {
     checks_.push_back(create_check(context));
   }
   for (Member* member : fleet_.find_members("")) fleet_.restart_member(*member);

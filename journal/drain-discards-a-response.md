@@ -12,8 +12,8 @@ drain's length from its own `drain_timeout_ms`.
 now completes 10 of 10.
 
 **A regression.** An independent reviewer found that the first version looped if the other worker lacked memory: 140
-prefills, and 429 for all new requests. A request now leaves only for an instance with room, and only once
-(`DecodeLoss.ResponseLeavesADrainingInstanceOnlyForRoomAndOnlyOnce`).
+prefills, and 429 for all new requests. A request now leaves only for an instance with room, and [rarely again](refusal-uses-up-drain-move.md)
+(`DecodeLoss.ResponseLeavesADrainingInstanceOnlyForRoomAndStaysAfterARefusal`).
 
 **Cost.** A needless move if the worker's timeout is longer than the gateway's. It does not help if the length of the
 output is unknown, as is usual with vLLM.

@@ -23,4 +23,4 @@ so five workers refused 75 of 80 short requests. A dispatch now asks for a reser
 
 A second tester then showed that the one reserving instance may free nothing in time, so that the stream was cut again. After 3 s,
 every instance that refuses it now reserves (`ReservesOnFurtherWorkersIfTheFirstFreesNothing`). The cost is that new requests
-can then be refused on all of them until the stream has room.
+can then be refused on all of them until the stream has room. Renewals have since [left the dispatches](reservations-expire-in-large-fleets.md).

@@ -97,6 +97,11 @@ class AgentCore {
   /// `kDetachedRequestTimeout`.
   virtual void abort_detached_request(RequestId /*request_id*/) {}
   [[nodiscard]] virtual Duration get_busy_gateway_timeout() const;
+  /// Renews the reservations of `message.waiting_request_ids`, and returns the ready ones.
+  [[nodiscard]] virtual std::vector<std::string> renew_room_reservations(
+      const proto::GatewayMessage& /*message*/) {
+    return {};
+  }
   /// Adds a report on each of the requests.
   virtual void answer_poll(std::span<const RequestId> request_ids) = 0;
 

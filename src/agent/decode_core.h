@@ -109,11 +109,14 @@ class DecodeCore final : public AgentCore {
     TimePoint report_time{};
   };
 
+  void write_hello(proto::AgentMessage::Hello& hello) const override;
   void write_load(proto::AgentMessage::Load& load) const override;
   void handle_assignment(RequestId request_id, const proto::Assignment& message) override;
   void cancel_request(RequestId request_id) override;
   void detach_request(RequestId request_id) override;
   void abort_detached_request(RequestId request_id) override;
+  [[nodiscard]] std::vector<std::string> renew_room_reservations(
+      const proto::GatewayMessage& message) override;
   void answer_poll(std::span<const RequestId> request_ids) override;
 
   void report_arrival(Request& request, const DecodeArrival& arrival,
@@ -185,6 +188,8 @@ class DecodeCore final : public AgentCore {
   /// Counts the calls of `take_commands`.
   std::uint64_t batch_index_ = 0;
   Memory free_memory_;
+  /// The first `free_memory_`, which precedes all requests.
+  std::optional<Memory> capacity_;
   /// Whether `set_free_memory` was called since the last `check_requests`.
   bool has_new_memory_report_ = false;
   Memory unallocated_memory_;

@@ -14,6 +14,7 @@ constexpr int kMaxSuddenSlowdown = 64;
 void DecodeCore::set_free_memory(Memory free_memory,
                                  std::span<const RequestId> allocated_requests) {
   free_memory_ = free_memory;
+  if (!capacity_) capacity_ = free_memory;
   has_new_memory_report_ = true;
   for (const RequestId request_id : allocated_requests) {
     if (Request* request = find_request(request_id)) release_memory(*request);
@@ -32,6 +33,25 @@ Memory DecodeCore::get_unreserved_memory() const {
   };
   return {subtract(free_memory_.cache_tokens, unallocated_memory_.cache_tokens),
           subtract(free_memory_.staging_bytes, unallocated_memory_.staging_bytes)};
+}
+
+std::vector<std::string> DecodeCore::renew_room_reservations(const proto::GatewayMessage& message) {
+  std::vector<std::string> ready_ids;
+  Memory ready_memory;
+  std::size_t ready_stream_count = 0;
+  for (const std::string& request_id : message.waiting_request_ids()) {
+    if (const RoomReservations::Entry* entry = room_reservations_.renew_reservation(
+            request_id, get_time() + timeouts::kRoomReservationTimeout)) {
+      const Memory memory{ready_memory.cache_tokens + entry->memory.cache_tokens,
+                          ready_memory.staging_bytes + entry->memory.staging_bytes};
+      const std::size_t stream_count = ready_stream_count + entry->stream_count;
+      if (find_shortage(memory, stream_count, /*is_accepted=*/true)) continue;
+      ready_memory = memory;
+      ready_stream_count = stream_count;
+    }
+    ready_ids.push_back(request_id);
+  }
+  return ready_ids;
 }
 
 void DecodeCore::finish_prefill_step() {
@@ -160,6 +180,12 @@ void DecodeCore::check_requests(Duration idle_time) {
   if (!has_work && (!is_stalled_ || requests_.size() == pending_requests_.size()))
     record_progress();
   if (!has_work && requests_.empty()) progress_timer_.stop();
+}
+
+void DecodeCore::write_hello(proto::AgentMessage::Hello& hello) const {
+  if (!capacity_) return;
+  hello.set_max_cache_tokens(capacity_->cache_tokens);
+  hello.set_max_staging_bytes(capacity_->staging_bytes);
 }
 
 void DecodeCore::write_load(proto::AgentMessage::Load& load) const {

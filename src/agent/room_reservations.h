@@ -11,10 +11,23 @@ namespace kvhandoff::agent {
 /// wait for them. It does no I/O and reads no clock.
 class RoomReservations {
  public:
+  struct Entry {
+    Memory memory;
+    std::size_t stream_count = 0;
+    TimePoint expiry;
+  };
+
   /// Replaces an earlier reservation of `request_id`.
   void add_reservation(const std::string& request_id, Memory memory, std::size_t stream_count,
                        TimePoint expiry) {
     entries_[request_id] = {memory, stream_count, expiry};
+  }
+  /// Returns null if `request_id` has none.
+  [[nodiscard]] const Entry* renew_reservation(const std::string& request_id, TimePoint expiry) {
+    const auto entry = entries_.find(request_id);
+    if (entry == entries_.end()) return nullptr;
+    entry->second.expiry = expiry;
+    return &entry->second;
   }
   void remove_reservation(const std::string& request_id) { entries_.erase(request_id); }
   void remove_expired_reservations(TimePoint now) {
@@ -36,12 +49,6 @@ class RoomReservations {
   }
 
  private:
-  struct Entry {
-    Memory memory;
-    std::size_t stream_count = 0;
-    TimePoint expiry;
-  };
-
   std::map<std::string, Entry> entries_;
 };
 

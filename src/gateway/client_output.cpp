@@ -15,6 +15,16 @@ using OutputState = OutputStatus::State;
 constexpr std::size_t kMaxQuotedBytes = 500;
 /// The longest wait for a silent instance, if another one could generate the response again.
 constexpr Duration kMaxSilenceTolerance = std::chrono::seconds(5);
+/// How long a response stays on a draining instance, at least, after the others have refused it.
+constexpr Duration kMinDrainRetryDelay = std::chrono::seconds(2);
+
+/// Returns false if the memory of `instance` is unknown.
+bool has_at_most_memory_of(const Instance& instance, const Instance& other) {
+  const proto::AgentMessage::Hello& hello = instance.get_hello();
+  return hello.max_cache_tokens() > 0 && hello.fingerprint() == other.get_hello().fingerprint() &&
+         hello.max_cache_tokens() <= other.get_hello().max_cache_tokens() &&
+         hello.max_staging_bytes() <= other.get_hello().max_staging_bytes();
+}
 
 }  // namespace
 
@@ -141,6 +151,13 @@ void ClientRequest::relay_error() {
 
 void ClientRequest::handle_size_rejection() {
   undersized_ids_.insert(decode_->get_instance().get_id());
+  // A lost instance cannot be asked, but its last hello states its size.
+  const auto is_lost_and_undersized = [&](const Instance& other) {
+    return !other.is_usable() && has_at_most_memory_of(other, decode_->get_instance());
+  };
+  for (const Instance* other : context_.decode_pool.find_instances(is_lost_and_undersized)) {
+    undersized_ids_.insert(other->get_id());
+  }
   const std::vector<const Instance*> candidates = context_.decode_pool.find_instances(
       [&](const Instance& instance) { return !undersized_ids_.contains(instance.get_id()); });
   if (candidates.empty() && !is_accepted_) return relay_confirmed_error("rejected");
@@ -254,16 +271,32 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
 bool ClientRequest::try_leave_draining_instance(TimePoint now) {
   const Instance& instance = decode_->get_instance();
   const std::pair drain(instance.get_id(), instance.get_drain_report_time());
-  if (attempt_ || !instance.get_load().is_draining() || left_drains_.contains(drain) ||
-      decode_->get_start_time() + min_response_time_ <=
-          instance.get_drain_report_time() + context_.options.decode_drain_timeout ||
-      (timeout_ && now + min_response_time_ > deadline_) || !can_move(/*needs_room=*/true)) {
+  const TimePoint start_time = decode_->get_start_time();
+  const TimePoint end_time =
+      std::max(start_time + min_response_time_,
+               first_token_time_ + std::min(decode_time_, min_response_time_));
+  if (attempt_ || !would_exit_before(end_time) ||
+      (timeout_ && now + min_response_time_ > deadline_)) {
     return false;
   }
+  // After a refusal it needs room for its output too, and the interval between tries doubles.
+  const bool has_returned = left_drains_.contains(drain);
+  if (has_returned &&
+      (now - start_time < std::max(start_time - drain.second, kMinDrainRetryDelay) ||
+       would_exit_before(now))) {
+    return false;
+  }
+  if (!can_move(/*needs_room=*/true, has_returned ? body_.get_max_tokens() : 0)) return false;
   left_drains_.insert(drain);
   restart_request();
   try_next_attempt();
   return true;
+}
+
+bool ClientRequest::would_exit_before(TimePoint time) const {
+  const Instance& instance = decode_->get_instance();
+  return instance.get_load().is_draining() &&
+         time > instance.get_drain_report_time() + context_.options.decode_drain_timeout;
 }
 
 // The handoff goes on, so this costs no prefill. The delay is expected to last as long again.
@@ -288,9 +321,10 @@ Duration ClientRequest::estimate_tokenization_time() const {
          kTokenizationDivisor;
 }
 
-bool ClientRequest::can_move(bool needs_room) const {
+bool ClientRequest::can_move(bool needs_room, std::size_t output_tokens) const {
   if (!filter_.can_continue()) return false;
   Placement others = placement_;
+  others.demand.token_count += output_tokens;
   if (!has_decode_restarted()) {
     others.excluded_decode_ids.push_back(decode_->get_instance().get_id());
   }

@@ -64,8 +64,7 @@ ClientRequest::ClientRequest(Context& context, const http::Request& request, std
                                         from_microseconds(decode.get_load().step_interval_us()));
   }
   prefill_time_ = prefill_time;
-  deadline_ = arrival_time_ + timeout_.value_or(context.options.default_timeout +
-                                                kDefaultPrefillTimes * prefill_time);
+  deadline_ = arrival_time_ + timeout_.value_or(get_default_timeout());
   context_.options.on_event({.name = "request",
                              .time = arrival_time_,
                              .request_id = request_id_,
@@ -192,13 +191,9 @@ void ClientRequest::send_to_decode(const policy::Choice& choice) {
   message.set_request_id(request_id_);
   message.set_attempt(shared_.attempt_count);
   message.set_is_accepted(is_accepted_);
-  // The first reserving instance may free nothing in time.
-  const bool has_waited =
-      first_refusal_time_ &&
-      context_.runtime.get_time() - *first_refusal_time_ >= timeouts::kSingleReservationTime;
-  message.set_needs_reservation(is_accepted_ &&
-                                (has_waited || !placement_.has_room_reservation() ||
-                                 placement_.reserving_decode_id == choice.instance_id));
+  // The dispatch replaces a reservation on its instance.
+  const bool had_reservation = placement_.room_reservations.erase(choice.instance_id) > 0;
+  message.set_needs_reservation(had_reservation || needs_further_reservation());
   if (!is_accepted_)
     message.set_max_wait_us(std::max<std::uint64_t>(net::to_microseconds(shared_.max_wait), 1));
   if (timeout_ && !is_accepted_) {
@@ -210,6 +205,14 @@ void ClientRequest::send_to_decode(const policy::Choice& choice) {
                         [this] { handle_decode_response(); });
   attempt_->set_decode(*decode_);
   enter_state(State::kDispatched);
+}
+
+// The first reserving instance may free nothing in time.
+bool ClientRequest::needs_further_reservation() const {
+  const bool has_waited =
+      first_refusal_time_ &&
+      context_.runtime.get_time() - *first_refusal_time_ >= timeouts::kSingleReservationTime;
+  return is_accepted_ && (has_waited || !placement_.has_room_reservation());
 }
 
 void ClientRequest::handle_decode_report(const proto::Report* report) {
@@ -240,8 +243,8 @@ void ClientRequest::handle_decode_report(const proto::Report* report) {
     attempt_->handle_decode_report(*report);
     if (!report->has_first_token()) return;
     record_state_origin(report->first_token());
-    is_accepted_ = true;
     first_token_time_ = context_.runtime.get_time();
+    if (std::exchange(is_accepted_, true)) context_.last_move_time = first_token_time_;
     context_.admission.record_first_token(first_token_time_,
                                           first_token_time_ - attempt_->get_predicted_end());
     set_overdue(false);
@@ -260,7 +263,7 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   for (const auto& [instance_id, start_time] : std::exchange(unconfirmed_errors_, {})) {
     context_.decode_pool.record_result(instance_id, start_time, Outcome::kError);
   }
-  placement_.reserving_decode_id.reset();
+  placement_.room_reservations.clear();
   first_refusal_time_.reset();
   // An instance that has refused it may have the prompt cached, so a retry can succeed there.
   const bool has_timely_arrival = min_response_time_ != Duration::zero();
@@ -269,13 +272,21 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
     return handle_short_timeout(min_response_time, from_microseconds(arrived.service_us()));
   }
   min_response_time_ = min_response_time;
+  decode_time_ = from_microseconds(arrived.decode_us());
+  // The queue of its prefill is not known yet, so the limit for it stands in.
+  const TimePoint end_time = context_.runtime.get_time() + context_.options.max_queue_wait +
+                             from_microseconds(arrived.service_us()) + decode_time_;
+  if (!is_accepted_ && would_exit_before(end_time)) {
+    if (placement_.has_available_decode()) return handle_decode_refusal({});
+    return send_error(context_.decode_pool.create_unavailable_error(), "refused");
+  }
   if (!handle_output_status(filter_.record_report(arrived.generation_report()))) return;
   // A moved stream is late rather than cut. Until an instance has it, its error is due in time.
   if (has_sent_header_ && timeout_) extend_deadline();
   // The second margin is for the way back from the engine, and for a step that is running.
   shared_.first_token_deadline = deadline_ - 2 * timeouts::kDeliveryMargin;
   shared_.is_late = is_late_;
-  if (timeout_ && !is_late_) shared_.first_token_deadline -= from_microseconds(arrived.decode_us());
+  if (timeout_ && !is_late_) shared_.first_token_deadline -= decode_time_;
   attempt_->handle_decode_report(report);
 }
 
@@ -303,6 +314,8 @@ void ClientRequest::record_state_origin(const proto::Report::FirstToken& report)
 
 void ClientRequest::handle_decode_refusal(Duration retry_delay, bool reserves_room) {
   if (!first_refusal_time_) first_refusal_time_ = context_.runtime.get_time();
+  // A notice from before the refusal is obsolete.
+  decode_->get_instance().take_room_notice(request_id_);
   placement_.record_decode_refusal(decode_->get_instance().get_id(), reserves_room);
   // A slow instance stays empty and so is asked first, but says nothing about the others.
   if (!context_.decode_pool.has_slow_device(decode_->get_instance())) ++refusal_count_;
@@ -406,6 +419,10 @@ void ClientRequest::clear_earlier_failures(bool has_new_output) {
   has_moved_for_stall_ = false;
 }
 
+Duration ClientRequest::get_default_timeout() const {
+  return context_.options.default_timeout + kDefaultPrefillTimes * prefill_time_;
+}
+
 void ClientRequest::extend_deadline() {
   timeout_.reset();
   deadline_ = context_.runtime.get_time() + context_.options.default_timeout +
@@ -449,7 +466,8 @@ void ClientRequest::try_next_attempt() {
   if (const std::optional<Route> route = select_route()) return start_attempt(*route);
   if (!is_accepted_) return refuse_without_route();
   // New requests would take each stream slot that becomes free, unless an instance reserves one.
-  if (const auto choice = placement_.select_decode(nullptr, /*accepts_full=*/true)) {
+  if (const auto choice =
+          placement_.select_decode(nullptr, /*accepts_full=*/needs_further_reservation())) {
     return start_attempt({*choice});
   }
   // The instances that have failed or refused it may have recovered by the next try.
@@ -468,13 +486,18 @@ void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
       attempt_->awaits_prefill()) {
     deadline_ = std::max(deadline_, now + context_.options.default_timeout);
   }
+  // The same holds while instances refuse it because other moved requests take their turns.
+  if (!timeout_ && first_token_time_ != TimePoint{} && is_late_ && state_ != State::kRunning) {
+    deadline_ = std::max(deadline_, context_.last_move_time + get_default_timeout());
+  }
   const bool has_deadline = state_ != State::kRunning || (timeout_ && !has_sent_header_);
   if (has_deadline && now + timeouts::kDeliveryMargin >= deadline_) {
     if (!may_be_admitted()) return refuse_request({});
     // A stream that has somewhere to move is late rather than cut.
     const bool is_moving =
         has_sent_header_ && timeout_ &&
-        (decode_ ? decode_->get_instance().is_usable() : select_route().has_value());
+        (decode_ ? decode_->get_instance().is_usable()
+                 : placement_.has_room_reservation() || select_route().has_value());
     if (!is_moving) {
       return send_error({503, "generation_failed", "", "no output arrived by the deadline"},
                         "failed");
@@ -482,6 +505,7 @@ void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
     extend_deadline();
   }
   const bool is_poll_due = is_due(tick_index, timeouts::kPollInterval);
+  if (is_poll_due) placement_.renew_room_reservations(request_id_);
   if (state_ == State::kHeld) {
     if (now - arrival_time_ > get_max_hold_time()) refuse_request(get_max_hold_time());
   } else if (state_ == State::kRetrying) {

@@ -65,6 +65,7 @@ class ClientRequest final : public http::PendingResponse {
       const Instance& decode) const;
   void start_attempt(const Route& route);
   void send_to_decode(const policy::Choice& choice);
+  [[nodiscard]] bool needs_further_reservation() const;
   void handle_decode_report(const proto::Report* report);
   void handle_decode_arrival(const proto::Report& report);
   /// Moves the request, once, if another instance would meet the deadline that this one will miss.
@@ -80,6 +81,8 @@ class ClientRequest final : public http::PendingResponse {
   /// Clears `failures_` if the running attempt shows that the request was not the cause.
   void clear_earlier_failures(bool has_new_output);
   void restart_request();
+  /// For the first token, if the client has set no timeout.
+  [[nodiscard]] Duration get_default_timeout() const;
   /// Replaces the client's timeout with the default one, from now on.
   void extend_deadline();
   void try_next_attempt();
@@ -115,11 +118,15 @@ class ClientRequest final : public http::PendingResponse {
   [[nodiscard]] bool try_rescue_arrival();
   /// Returns whether it has given up a draining instance that will exit before the response ends.
   [[nodiscard]] bool try_leave_draining_instance(TimePoint now);
+  /// Whether the decode instance drains, and its drain timeout ends before `time`.
+  [[nodiscard]] bool would_exit_before(TimePoint time) const;
   /// Whether the agent lacks the request on a new connection. The instance can then take it again.
   [[nodiscard]] bool has_decode_restarted() const { return is_absent_ && !decode_->is_attached(); }
   /// How long the request itself may keep the API server busy. It is zero once the engine has it.
   [[nodiscard]] Duration estimate_tokenization_time() const;
-  [[nodiscard]] bool can_move(bool needs_room = false) const;
+  /// With `needs_room`, the other instance must seem to have memory for the prompt and
+  /// `output_tokens`.
+  [[nodiscard]] bool can_move(bool needs_room = false, std::size_t output_tokens = 0) const;
   void add_headers(http::Response& response) const;
 
   State state_ = State::kHeld;
@@ -156,6 +163,8 @@ class ClientRequest final : public http::PendingResponse {
   TimePoint first_token_time_;
   /// How long an idle instance needs for the whole response, at least.
   Duration min_response_time_{};
+  /// How long its decode instance expects to need after the first token.
+  Duration decode_time_{};
   bool used_transfer_ = false;
   /// The smallest prefix hit of the attempts that have ended. A later attempt can hit
   /// what they computed, which was not cached when the request arrived.
@@ -180,7 +189,7 @@ class ClientRequest final : public http::PendingResponse {
   bool has_moved_for_stall_ = false;
   /// Whether a silence has already made it discard a partly generated response.
   bool has_moved_for_silence_ = false;
-  /// A request that the others refuse returns to the draining instance, and must then stay.
+  /// A request that the others refuse returns to the draining instance.
   /// These are the drains that it has left: the instance and the time of its report.
   std::set<std::pair<policy::InstanceId, TimePoint>> left_drains_;
   /// When an instance first refused it since it was last admitted.
@@ -192,7 +201,7 @@ class ClientRequest final : public http::PendingResponse {
   /// Instances that answered with an error which another one may not give, such as 404 or 500. It
   /// counts against them once an instance has found the request valid.
   std::vector<std::pair<policy::InstanceId, TimePoint>> unconfirmed_errors_;
-  /// The instances that answered with status 413.
+  /// The instances that answered with status 413, and the lost ones that are no larger.
   std::set<policy::InstanceId> undersized_ids_;
   /// The minimum response times of the instances for which the timeout is too short.
   std::map<policy::InstanceId, Duration> late_response_times_;

@@ -112,6 +112,9 @@ void Instance::handle_message(const proto::AgentMessage& message) {
     adapters_ = {message.adapters().names().begin(), message.adapters().names().end()};
     pool_.summary_.reset();
   }
+  if (!message.ready_request_ids().empty()) {
+    ready_request_ids_ = {message.ready_request_ids().begin(), message.ready_request_ids().end()};
+  }
   if (assess_availability() != availability_) pool_.update_selector(*this);
   for (const proto::CachedPrefix& prefix : message.cached_prefixes()) {
     pool_.selector_.add_prefixes(id_,

@@ -54,6 +54,8 @@ std::optional<policy::Choice> Placement::select_decode(const Instance* prefill,
   std::optional<policy::InstanceId> required_id;
   decode_demand.accepts = [&](policy::InstanceId instance_id) {
     if (required_id && instance_id != required_id) return false;
+    const auto reservation = room_reservations.find(instance_id);
+    if (reservation != room_reservations.end() && !reservation->second) return false;
     const Instance& instance = context_.decode_pool.get_instance(instance_id);
     const std::string& own_fingerprint = instance.get_hello().fingerprint();
     // A draining instance exits at its timeout, so a refusal is better than a new stream on it.
@@ -67,8 +69,9 @@ std::optional<policy::Choice> Placement::select_decode(const Instance* prefill,
            (prefill == nullptr || own_fingerprint == prefill->get_hello().fingerprint());
   };
   InstancePool& pool = context_.decode_pool;
-  if (has_room_reservation()) {
-    required_id = reserving_decode_id;
+  for (const auto& [instance_id, has_room] : room_reservations) {
+    if (!has_room || !is_decode_available(instance_id)) continue;
+    required_id = instance_id;
     if (auto choice = pool.get_selector().select_instance(now, decode_demand)) return choice;
     required_id.reset();
   }
@@ -97,22 +100,31 @@ bool Placement::has_timely_decode(const Instance& current, TimePoint deadline) c
          context_.runtime.get_time() + choice->get_total_time() * 3 / 2 <= deadline;
 }
 
+bool Placement::is_decode_available(policy::InstanceId instance_id) const {
+  const Instance* instance = context_.decode_pool.find_instance(instance_id);
+  return instance != nullptr && instance->get_availability() == policy::Availability::kAvailable;
+}
+
 bool Placement::has_room_reservation() const {
-  if (!reserving_decode_id) return false;
-  const auto is_reserving = [&](const Instance& instance) {
-    return instance.get_id() == reserving_decode_id &&
-           instance.get_availability() == policy::Availability::kAvailable;
-  };
-  return !context_.decode_pool.find_instances(is_reserving).empty();
+  return std::ranges::any_of(
+      room_reservations, [this](const auto& entry) { return is_decode_available(entry.first); });
 }
 
 void Placement::record_decode_refusal(policy::InstanceId instance_id, bool reserves_room) {
-  if (has_room_reservation() && reserving_decode_id != instance_id) {
-    std::erase(excluded_decode_ids, reserving_decode_id);
-  } else {
-    reserving_decode_id = reserves_room ? std::optional(instance_id) : std::nullopt;
-  }
+  if (reserves_room) room_reservations[instance_id] = false;
   excluded_decode_ids.push_back(instance_id);
+}
+
+void Placement::renew_room_reservations(const std::string& request_id) {
+  for (auto& [instance_id, has_room] : room_reservations) {
+    if (context_.decode_pool.find_instance(instance_id) == nullptr) continue;
+    Instance& instance = context_.decode_pool.get_instance(instance_id);
+    if (!instance.is_usable()) continue;
+    instance.get_output().add_waiting_request_ids(request_id);
+    if (!instance.take_room_notice(request_id)) continue;
+    has_room = true;
+    std::erase(excluded_decode_ids, instance_id);
+  }
 }
 
 void Placement::avoid_deployment(const Instance& failed) {

@@ -1,6 +1,8 @@
 // Where one request goes: its decode instance, and its prefill instance or local prefill.
 #pragma once
 
+#include <map>
+
 #include "gateway/context.h"
 
 namespace kvhandoff::gateway {
@@ -27,11 +29,14 @@ class Placement {
   /// Whether an instance other than `current` has room, and could prefill the request by
   /// `deadline`.
   [[nodiscard]] bool has_timely_decode(const Instance& current, TimePoint deadline) const;
-  /// Excludes the instance. The first one that `reserves_room` stays eligible for every second
-  /// attempt, which renews its reservation.
+  /// Excludes the instance. One that `reserves_room` stays excluded until it has that room.
   void record_decode_refusal(policy::InstanceId instance_id, bool reserves_room);
+  /// Renews `room_reservations`, and takes the agents' answers. Call it at each poll interval.
+  void renew_room_reservations(const std::string& request_id);
   [[nodiscard]] bool has_model(const Instance& instance) const;
-  /// Whether `reserving_decode_id` names an available instance.
+  /// Whether a decode instance could take the request, now or once it has room.
+  [[nodiscard]] bool has_available_decode() const;
+  /// Whether an available instance is in `room_reservations`.
   [[nodiscard]] bool has_room_reservation() const;
   /// Makes `select_decode` prefer the instances that share neither steps nor an API with `failed`.
   void avoid_deployment(const Instance& failed);
@@ -57,12 +62,12 @@ class Placement {
   /// instance last computed it. `select_prefill` returns nothing after two.
   std::size_t prefill_crash_count = 0;
   std::vector<policy::InstanceId> excluded_decode_ids;
-  /// The instance that reserves room for the request. `select_decode` prefers it, even if full.
-  std::optional<policy::InstanceId> reserving_decode_id;
+  /// The instances that reserve room for the request, and whether each has that room by now.
+  /// `select_decode` prefers one that has, even if it seems full, and omits the others.
+  std::map<policy::InstanceId, bool> room_reservations;
 
  private:
-  /// Whether a decode instance could take the request, now or once it has room.
-  [[nodiscard]] bool has_available_decode() const;
+  [[nodiscard]] bool is_decode_available(policy::InstanceId instance_id) const;
 
   Context& context_;
   const std::string& model_;

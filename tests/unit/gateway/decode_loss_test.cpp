@@ -162,7 +162,7 @@ TEST_F(DecodeLoss, ResponseLeavesADrainingInstanceOnlyIfItCannotEndThere) {
   }
 }
 
-TEST_F(DecodeLoss, ResponseLeavesADrainingInstanceOnlyForRoomAndOnlyOnce) {
+TEST_F(DecodeLoss, ResponseLeavesADrainingInstanceOnlyForRoomAndStaysAfterARefusal) {
   start_fleet(0, 2);
   start_request();
   ScriptedInstance& draining = get_decode_call().instance;

@@ -130,6 +130,20 @@ TEST_F(ErrorClass, PromptThatMayFitABusyOrPausedInstanceGetsARetryableError) {
   EXPECT_EQ(get_status(), 503);
 }
 
+TEST_F(ErrorClass, PromptThatMayFitALargerKilledInstanceGetsARetryableError) {
+  start_fleet(0, 2);
+  for (std::size_t index = 0; index < 2; ++index) {
+    decoders_[index].hello.set_max_cache_tokens(50);
+    decoders_[index].hello.set_max_staging_bytes(1000 + index);
+    reconnect_instance(decoders_[index]);
+  }
+  decoders_[1].process.kill();
+  world_.run_for(100ms);
+  start_request();
+  reject_everywhere(413);
+  EXPECT_EQ(get_status(), 503);
+}
+
 class ErrorEvent : public ErrorClass {
  protected:
   static constexpr const char* kError = R"({"error":{"code":500,"message":"engine"}})";

@@ -1,0 +1,98 @@
+// Requests that cannot end on a draining decode instance before it exits.
+#include "unit/gateway/scripted_fleet.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+class DrainingInstance : public ScriptedFleet {
+ protected:
+  void run_long_generation() {
+    get_decode_call().send_report("arrived {prompt_tokens: 100 min_response_us: 40000000}");
+    get_decode_call().send_report("first_token {}");
+  }
+  /// Returns the other instance, which has refused the request once.
+  ScriptedInstance& return_after_refusal() {
+    start_fleet(0, 2);
+    start_request({.extra_fields = R"("max_tokens":800,)"});
+    ScriptedInstance& draining = get_decode_call().instance;
+    run_long_generation();
+    draining.load.set_is_draining(true);
+    EXPECT_TRUE(world_.run_until([this] { return decode_calls_.size() == 2; }, 1s));
+    ScriptedInstance& other = get_decode_call().instance;
+    get_decode_call().send_report("refused {}");
+    EXPECT_EQ(&get_decode_call().instance, &draining);
+    run_long_generation();
+    return other;
+  }
+  static void start_drain(ScriptedInstance& instance) {
+    instance.load.set_is_draining(true);
+    instance.send_message();
+  }
+};
+
+TEST_F(DrainingInstance, LosesARefusedResponseOnceAnotherHasRoomForItsOutput) {
+  ScriptedInstance& other = return_after_refusal();
+  other.load.set_free_tokens(500);
+  other.send_message();
+  world_.run_for(10s);
+  ASSERT_EQ(decode_calls_.size(), 3);
+  other.load.set_free_tokens(1000);
+  other.send_message();
+  world_.run_for(300ms);
+  EXPECT_EQ(&get_decode_call().instance, &other);
+}
+
+TEST_F(DrainingInstance, RestartsAResponseRarelyIfTheOtherKeepsRefusing) {
+  const ScriptedInstance& other = return_after_refusal();
+  std::size_t refusal_count = 0;
+  for (int index = 0; index < 600; ++index) {
+    world_.run_for(100ms);
+    if (&get_decode_call().instance != &other) continue;
+    ++refusal_count;
+    get_decode_call().send_report("refused {}");
+    run_long_generation();
+  }
+  EXPECT_EQ(refusal_count, 4);
+}
+
+TEST_F(DrainingInstance, AsTheLastOneTakesOnlyRequestsThatEndBeforeItsExit) {
+  constexpr const char* kArrival = "arrived {prompt_tokens: 100 decode_us: 2000000}";
+  start_fleet(0, 1);
+  start_drain(decoders_[0]);
+  world_.run_for(20s);
+  start_request({.is_streaming = true});
+  get_decode_call().send_report(kArrival);
+  EXPECT_EQ(get_decode_call().assignments.size(), 1);
+  exchanges_.clear();
+  world_.run_for(8s);
+  start_request({.is_streaming = true});
+  get_decode_call().send_report(kArrival);
+  EXPECT_EQ(get_status(), 503);
+  EXPECT_THAT(exchanges_.back()->get_response().body, testing::HasSubstr("no_decode_worker"));
+  EXPECT_TRUE(get_decode_call().assignments.empty());
+}
+
+TEST_F(DrainingInstance, PassesOnALongRequestThatWasSentBeforeItsDrain) {
+  start_fleet(0, 2);
+  start_request({.is_streaming = true});
+  start_drain(get_decode_call().instance);
+  get_decode_call().send_report("arrived {prompt_tokens: 100 decode_us: 40000000}");
+  EXPECT_EQ(get_status(), 0);
+  EXPECT_FALSE(get_decode_call().instance.load.is_draining());
+}
+
+TEST_F(DrainingInstance, LosesAResponseThatHasWaitedTooLongForItsPrefill) {
+  start_fleet(0, 2);
+  start_request({.headers = {{"X-Request-Timeout-Ms", "50000"}}});
+  EngineCall& call = get_decode_call();
+  call.send_report("arrived {prompt_tokens: 100 decode_us: 29000000 min_response_us: 29100000}");
+  start_drain(call.instance);
+  world_.run_for(2s);
+  call.send_report("first_token {}");
+  world_.run_for(300ms);
+  EXPECT_FALSE(call.is_open());
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+}  // namespace
+}  // namespace kvhandoff::gateway

@@ -114,6 +114,14 @@ def test_prefix_match_unit_is_refused_only_with_several_cache_groups(model):
         create_worker_connector(config, create_cache_config(config, layers=layers))
 
 
+def test_secret_with_a_byte_order_mark_is_refused(model, tmp_path):
+    secret_file = tmp_path / "secret"
+    secret_file.write_text("secret", encoding="utf-8-sig")
+    options = create_options(create_config(model, "kv_consumer", {"secret_file": str(secret_file)}))
+    with pytest.raises(ValueError, match="byte order mark"):
+        options.read_secret()
+
+
 def test_engine_ids_with_a_common_prefix_give_distinct_names(model):
     config, names = create_config(model, "kv_producer"), set()
     for engine_id in ("prefill-0", "prefill-1"):

@@ -1,5 +1,6 @@
 """The keys of `kv_connector_extra_config`."""
 
+import codecs
 import socket
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -76,6 +77,10 @@ class Options:
         if not self.secret_file:
             return None
         lines = self.secret_file.read_bytes().strip().split(b"\n")
+        if lines[0].startswith(codecs.BOM_UTF8):
+            raise ValueError(
+                f"the secret in {self.secret_file} must not start with a byte order mark"
+            )
         return b"\n".join(line.strip() for line in lines)
 
     def get_internal_hosts(self, is_on_one_host: bool) -> tuple[str, str]:

@@ -16,8 +16,8 @@ namespace kvhandoff::check {
 
 BOOST_DESCRIBE_STRUCT(RunSettings, (),
                       (pods, ranks_per_pod, pods_per_host, decode_workers, gateways, trackers,
-                       kv_bytes_per_token, block_bytes, prefill_us_per_token, sharding, transport,
-                       liveness, failure_domain))
+                       kv_bytes_per_token, block_bytes, prefill_us_per_token, prefix_cache_tokens,
+                       sharding, transport, liveness, failure_domain))
 BOOST_DESCRIBE_STRUCT(RunInfo, (),
                       (settings, clock_id, zero_monotonic_ms, zero_unix_ms, request_count,
                        warmup_ms, traffic_end_ms, end_ms, ready_ms, cpu_count))
@@ -97,6 +97,8 @@ void sort_events(std::vector<EventRecord>& events) {
 /// Appends one node's events with their own clock's times, and notes the clock of each.
 void read_event_file(const fs::path& path, Record& record, ClockAssignment& clocks,
                      std::map<std::string, std::size_t>& clock_indices) {
+  constexpr const char* kMissingStart = "the first event must be node_start";
+  const std::size_t first_index = record.events.size();
   std::optional<std::size_t> clock_index;
   read_json_lines(path, record, [&](const object& fields) {
     require_fields(fields, {"time_ms", "node", "event"});
@@ -109,12 +111,20 @@ void read_event_file(const fs::path& path, Record& record, ClockAssignment& cloc
         clocks.estimated_offsets_ms.push_back(start.wall_time_ms - record.run.zero_unix_ms -
                                               event.time_ms);
       }
+      // A node whose file was truncated during a write repeats its `node_start` after those lines.
+      if (!clock_index && first_index < record.events.size() &&
+          (record.events[first_index].node != event.node ||
+           record.events[first_index].time_ms < event.time_ms)) {
+        throw std::invalid_argument(kMissingStart);
+      }
       clock_index = entry->second;
     }
-    if (!clock_index) throw std::invalid_argument("the first event must be node_start");
     record.events.push_back(event);
-    clocks.clock_indices.push_back(*clock_index);
+    if (clock_index) clocks.clock_indices.resize(record.events.size(), *clock_index);
   });
+  if (clocks.clock_indices.size() < record.events.size()) {
+    throw std::runtime_error(fmt::format("{}: line 1: {}", path.string(), kMissingStart));
+  }
 }
 
 /// Files that begin with the same two events are copies of one file, such as a rotated file and its

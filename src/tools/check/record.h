@@ -23,6 +23,7 @@ struct RunSettings {
   std::uint64_t kv_bytes_per_token = 0;
   std::uint64_t block_bytes = 0;
   double prefill_us_per_token = 0;
+  std::uint64_t prefix_cache_tokens = 0;
   std::string sharding = "single";
   std::string transport = "tcp";
   std::string liveness = "domain";

@@ -66,6 +66,27 @@ std::optional<double> get_recovery_ms(const Evidence& evidence, std::string_view
          std::min(kBackoffMs * std::exp2(max_vote_count), kMaxBackoffMs);
 }
 
+/// Whether the request of `admit` could have been a transfer from any pod.
+bool could_use_any_pod(const Evidence& evidence, const EventRecord& admit) {
+  const EventList& events = evidence.index.get_attempt(admit);
+  const EventRecord* fallback = events.find_event("fallback");
+  if (fallback != nullptr &&
+      (fallback->reason == "short_prefill" ||
+       evidence.faults.has_node_fault(admit.node, get_possible_interval(*fallback)))) {
+    return false;
+  }
+  const RunSettings& settings = evidence.record.run.settings;
+  if (settings.prefix_cache_tokens == 0 || admit.pod.empty()) return true;
+  // A prompt goes to the pod that has its prefix. A prefill of the full duration had no such hit.
+  const RequestRecord* request = evidence.index.get_history(admit.request_id).client;
+  const EventRecord* start = events.find_event("prefill_start");
+  if (request == nullptr || start == nullptr) return false;
+  const EventRecord* end = events.find_event("prefill_end", start->node);
+  const double rank_count = settings.sharding == "striped" ? settings.ranks_per_pod : 1;
+  const double full_ms = request->input_length * settings.prefill_us_per_token / 1000 / rank_count;
+  return end != nullptr && end->time_ms - start->time_ms >= full_ms;
+}
+
 /// Returns whether the pod served a transfer after its faults, or enough traffic expected it to.
 bool check_pod_serves(const Evidence& evidence, const std::string& pod, double recovery_ms,
                       Findings& findings) {
@@ -83,8 +104,10 @@ bool check_pod_serves(const Evidence& evidence, const std::string& pod, double r
     }
   }
   const auto is_after = [&](const EventRecord* event) { return event->time_ms > recovery_ms; };
-  const auto admit_count =
-      static_cast<std::size_t>(std::ranges::count_if(evidence.index.get_events("admit"), is_after));
+  const auto admit_count = static_cast<std::size_t>(
+      std::ranges::count_if(evidence.index.get_events("admit"), [&](const EventRecord* admit) {
+        return is_after(admit) && could_use_any_pod(evidence, *admit);
+      }));
   if (std::ranges::any_of(evidence.index.get_events("transfer_end"),
                           [&](const auto* end) { return end->pod == pod && is_after(end); })) {
     return true;

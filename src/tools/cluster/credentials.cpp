@@ -11,6 +11,11 @@
 #include "os/files.h"
 
 namespace kvhandoff::cluster {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+}  // namespace
 
 std::string read_credential(const std::string& path, const char* variable_name) {
   if (path.empty()) {
@@ -24,10 +29,15 @@ std::string read_credential(const std::string& path, const char* variable_name) 
 }
 
 std::string read_secret(const Settings& settings) {
+  const std::string text = read_credential(settings.secret_file, "KVHANDOFF_SECRET");
+  if (text.starts_with(kByteOrderMark)) {
+    throw std::invalid_argument(
+        fmt::format("the secret in {} must not start with a byte order mark",
+                    settings.secret_file.empty() ? "KVHANDOFF_SECRET" : settings.secret_file));
+  }
   // A line must mean the same secret whether it is alone or not.
   std::vector<std::string> lines;
-  boost::split(lines, read_credential(settings.secret_file, "KVHANDOFF_SECRET"),
-               [](char character) { return character == '\n'; });
+  boost::split(lines, text, [](char character) { return character == '\n'; });
   for (std::string& line : lines) boost::trim(line);
   return fmt::format("{}", fmt::join(lines, "\n"));
 }
@@ -35,7 +45,7 @@ std::string read_secret(const Settings& settings) {
 std::string read_api_key(const Settings& settings) {
   std::string api_key = read_credential(settings.api_key_file, "KVHANDOFF_API_KEY");
   // No client would send such a key, so the gateway would be ready and reject every request.
-  if (api_key.starts_with("\xEF\xBB\xBF") ||
+  if (api_key.starts_with(kByteOrderMark) ||
       api_key.find_first_of(std::string_view("\r\n\0", 3)) != std::string::npos) {
     throw std::invalid_argument(
         fmt::format("the API key in {} must be one line of UTF-8 text, without a byte order mark",

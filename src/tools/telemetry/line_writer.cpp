@@ -95,12 +95,16 @@ class LineWriter::Output {
       if (is_line_cut) pending_text_ = lines.substr(0, lines.find('\n') + 1);
       lines.remove_prefix(pending_text_.size());
     }
+    if (pending_text_.empty() && was_truncated()) {
+      schedule_header();
+      pending_text_.erase(0, write_text(pending_text_));
+    }
     return static_cast<std::uint64_t>(std::ranges::count(lines, '\n'));
   }
 
  private:
   /// Returns the number of bytes written before the first error.
-  [[nodiscard]] std::size_t write_text(std::string_view text) const {
+  [[nodiscard]] std::size_t write_text(std::string_view text) {
     std::size_t offset = 0;
     while (offset < text.size()) {
       const std::string_view chunk = get_first_chunk(text.substr(offset));
@@ -114,7 +118,20 @@ class LineWriter::Output {
         break;
       }
     }
+    bytes_since_header_ += offset;
     return offset;
+  }
+
+  /// A truncation during a batch leaves a file that is not empty, and has no header.
+  [[nodiscard]] bool was_truncated() const {
+    struct stat status {};
+    return !path_.empty() && ::fstat(file_.get(), &status) == 0 &&
+           std::cmp_less(status.st_size, bytes_since_header_);
+  }
+
+  void schedule_header() {
+    pending_text_ = header_line_;
+    bytes_since_header_ = 0;
   }
 
   void follow_rotation() {
@@ -125,9 +142,9 @@ class LineWriter::Output {
       if (!successor.is_open()) return;
       file_ = std::move(successor);
       inode_ = get_file_id(file_.get()).second;
-      pending_text_ = header_line_;
+      schedule_header();
     } else if (named_file.st_size == 0) {
-      pending_text_ = header_line_;
+      schedule_header();
     }
   }
 
@@ -136,6 +153,7 @@ class LineWriter::Output {
   /// Empty unless `file_` is a regular file.
   fs::path path_;
   std::string header_line_;
+  std::size_t bytes_since_header_ = 0;
   /// Precedes the next line: the header, or the rest of a line that a full disk cut. So only the
   /// last line of a file can be incomplete.
   std::string pending_text_;

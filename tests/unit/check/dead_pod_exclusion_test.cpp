@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/check/record_fixture.h"
 
 namespace kvhandoff::check {
@@ -95,6 +97,17 @@ TEST_F(DeadPodExclusionTest, RequiresVerdictWithinTwoSecondsOfEachOutage) {
     get_event("verdict").time_ms = 3000;
     EXPECT_THAT(list_violations(), IsEmpty()) << action;
   }
+}
+
+using KnownIssueOfImportedFaults = RecordFixture;
+
+TEST_F(KnownIssueOfImportedFaults, LateInjectionLooksLikeALateVerdict) {
+  // The pause takes effect at 1,600 ms, and its verdict follows after 1,500 ms.
+  add_fault("pause", "pod/0", 1000).applied_ms = 1600;
+  add_verdict(3100, "pod/0");
+  ASSERT_THAT(list_violations(), IsEmpty());
+  record_.faults.back().applied_ms = 1000;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_violations(), IsEmpty()), "missing_verdict");
 }
 
 TEST_F(DeadPodExclusionTest, RequiresVerdictForEveryPodOfHost) {

@@ -172,6 +172,16 @@ TEST_F(RecordFileTest, RejectsEventFileWithoutNodeStart) {
   expect_merge_error(kAbandon, "line 1: the first event must be node_start");
 }
 
+TEST_F(RecordFileTest, EventsMayPrecedeOnlyTheRepeatedStartOfTheirOwnProcess) {
+  const auto format_file = [](const char* node, int time_ms) {
+    return fmt::format(R"({{"time_ms":{},"node":"{}","event":"view"}})", time_ms, node) + '\n' +
+           kNodeStart;
+  };
+  EXPECT_EQ(merge_text(format_file("decode/0", 5001)).events.back().time_ms, 1);
+  expect_merge_error(format_file("decode/0", 0), "the first event must be node_start");
+  expect_merge_error(format_file("decode/1", 5001), "the first event must be node_start");
+}
+
 TEST_F(RecordFileTest, KeepsStartOfNodeWhoseWallClockIsPastTheEnd) {
   const Record record = merge_text(R"({"time_ms":77,"node":"tracker/0","event":"node_start",)"
                                    R"("clock_id":"b","wall_time_ms":1000000060000})");

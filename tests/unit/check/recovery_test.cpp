@@ -75,6 +75,30 @@ TEST_F(RecoveryTest, RejectsRecoveredPodThatServesNoTransfer) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+TEST_F(RecoveryTest, PrefixCacheHitsAreNotExpectedOnARecoveredPod) {
+  add_fault("freeze_data", "pod/0", 1000, 2000);
+  add_traffic_on_other_pod(80);
+  record_.run.settings.prefix_cache_tokens = 1'000'000;
+  record_.run.settings.prefill_us_per_token = 10;
+  // Each prefill takes 35 ms.
+  for (RequestRecord& request : record_.requests) request.input_length = 3000;
+  EXPECT_THAT(list_violations(), ElementsAre("recovery: pod_not_used"));
+  get_request().input_length = 10'000;
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(RecoveryTest, FallbackCountsUnlessItWasPlannedOrItsWorkerHadAFault) {
+  add_fault("freeze_data", "pod/0", 1000, 2000);
+  add_traffic_on_other_pod(79);
+  add_fallback(30'000, 30'400);
+  EXPECT_THAT(list_violations(), ElementsAre("recovery: pod_not_used"));
+  add_fault("freeze_data", "decode/0", 29'000);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  record_.faults.pop_back();
+  get_event("fallback").reason = "short_prefill";
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
 TEST_F(RecoveryTest, ExpectsNoReadmissionWithoutTrackerMajority) {
   add_fault("freeze_data", "pod/0", 1000, 2000);
   add_traffic_on_other_pod(80);

@@ -108,6 +108,12 @@ TEST_F(SettingsFileTest, SecretFileIsRelativeToTheSettingsFile) {
               throws_invalid_argument("is empty"));
 }
 
+TEST_F(SettingsFileTest, SecretWithAByteOrderMarkIsAnError) {
+  os::replace_file(directory_.get_path() / "secret", "\xEF\xBB\xBFsecret\n");
+  EXPECT_THAT([&] { return read_secret(parse_file("secret_file = 'secret'")); },
+              throws_invalid_argument("byte order mark"));
+}
+
 TEST_F(SettingsFileTest, ApiKeyThatNoClientCanSendIsAnError) {
   const Settings settings = parse_file("api_key_file = 'key'");
   os::replace_file(directory_.get_path() / "key", "first\r\n");

@@ -18,7 +18,8 @@ timeouts of 1.8 to 8 s), 2 accepted requests failed and 1,368 completed, against
 
 **What remains.** A longer spike still moves a request. The system test took `PauseMonitor` as its evidence of a loss of CPU time, but a
 sleeping thread preempts a busy loop, so it sees none. The two tests with busy loops now read the run-queue wait of the
-worker's compute thread. They fail if more requests are late than in time, as with an admission that ignores the busy loops.
+worker's compute thread. They fail if more requests are late than in time. They do not detect a worker whose admission is 4 or 20 times
+too optimistic, which made at most 2 of 14 admitted requests late. Eleven tests in virtual time fail with the factor 4, among them `SuddenSlowdown.*`.
 
 **What failed.** A confirmation of a tenth of the time to the deadline left 17 failures in those bursts, 300 or 400 ms left 9 or 10, and 500 ms without
 the samples of the polls left 14. These counts are sensitive to small changes of timing.

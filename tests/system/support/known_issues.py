@@ -66,8 +66,8 @@ def split_late_beside_busy_loops(
 ) -> tuple[list[Completion], list[Completion]]:
     """Like `split_late_admissions`, where a worker's device also loses CPU time to busy loops.
 
-    The share that they leave varies, which can make some requests late. An admission that ignores
-    them makes most requests late.
+    The share that they leave varies, which can make some requests late, but not most of them.
+    `SuddenSlowdown.*` checks the accuracy of admission in virtual time.
     """
     late, others = split_late_admissions(
         cluster,

@@ -12,4 +12,4 @@ in time.
 
 **Test.** `DecodeLoss.ResponseStaysWithASilentInstanceIfANewStartWouldBeTooLate`.
 
-**Cost.** None: that time is a lower bound, so the move would have failed.
+**Cost.** We took that time for a lower bound, but [a handoff can be faster](restart-estimate-ignores-handoff.md).

@@ -246,8 +246,7 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
   // If a new start would miss the deadline, the only chance is that the instance recovers, or that
   // its refusal still arrives. A stream needs only its first token by then.
   const bool must_end_by_deadline = !attempt_ || (attempt_->is_assigned() && !body_.is_streaming());
-  const bool is_too_late =
-      timeout_ && must_end_by_deadline && !has_sent_header_ && now + min_response_time_ > deadline_;
+  const bool is_too_late = must_end_by_deadline && !has_sent_header_ && is_restart_too_late(now);
   // A request that stalls every engine, as by making it compile a kernel, moves only once.
   // A stall that is reported sooner than its timeout began before the request was sent.
   const bool is_earlier_stall =
@@ -275,8 +274,7 @@ bool ClientRequest::try_leave_draining_instance(TimePoint now) {
   const TimePoint end_time =
       std::max(start_time + min_response_time_,
                first_token_time_ + std::min(decode_time_, min_response_time_));
-  if (attempt_ || !would_exit_before(end_time) ||
-      (timeout_ && now + min_response_time_ > deadline_)) {
+  if (attempt_ || !would_exit_before(end_time) || is_restart_too_late(now)) {
     return false;
   }
   // After a refusal it needs room for its output too, and the interval between tries doubles.
@@ -291,6 +289,16 @@ bool ClientRequest::try_leave_draining_instance(TimePoint now) {
   restart_request();
   try_next_attempt();
   return true;
+}
+
+bool ClientRequest::is_restart_too_late(TimePoint now) const {
+  if (!timeout_ || now + min_response_time_ <= deadline_) return false;
+  // With a prefix hit or striping, a handoff is faster than the local prefill in that time.
+  const std::optional<policy::Choice> prefill =
+      body_.is_transferable() ? placement_.select_prefill() : std::nullopt;
+  return !prefill ||
+         now + prefill->get_total_time() + placement_.estimate_delivery_time() + decode_time_ >
+             deadline_;
 }
 
 bool ClientRequest::would_exit_before(TimePoint time) const {

@@ -16,6 +16,8 @@ constexpr std::size_t kMaxRefusalCount = 4;
 /// The default deadline leaves this many prefill times: for a handoff that fails at its end, for
 /// local prefill, and for the error of an estimate that precedes tokenization.
 constexpr int kDefaultPrefillTimes = 3;
+/// This long after a dispatch, the instances that were full or paused before it are eligible again.
+constexpr Duration kExclusionTimeout = std::chrono::seconds(1);
 
 Duration get_min_timeout(Duration min_response_time) {
   return min_response_time + 2 * timeouts::kDeliveryMargin;
@@ -512,6 +514,11 @@ void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
     if (is_poll_due) try_next_attempt();
   } else {
     if (attempt_) attempt_->check_handoff(is_poll_due);
+    if (attempt_ && may_be_admitted() && now - decode_->get_start_time() >= kExclusionTimeout) {
+      std::erase_if(placement_.excluded_decode_ids, [this](policy::InstanceId instance_id) {
+        return !failures_.has_failure(instance_id) && !undersized_ids_.contains(instance_id);
+      });
+    }
     check_decode_instance(now, tick_index);
   }
 }

@@ -118,6 +118,8 @@ class ClientRequest final : public http::PendingResponse {
   [[nodiscard]] bool try_rescue_arrival();
   /// Returns whether it has given up a draining instance that will exit before the response ends.
   [[nodiscard]] bool try_leave_draining_instance(TimePoint now);
+  /// Whether an attempt that starts at `now` would miss the client's timeout.
+  [[nodiscard]] bool is_restart_too_late(TimePoint now) const;
   /// Whether the decode instance drains, and its drain timeout ends before `time`.
   [[nodiscard]] bool would_exit_before(TimePoint time) const;
   /// Whether the agent lacks the request on a new connection. The instance can then take it again.
@@ -161,7 +163,7 @@ class ClientRequest final : public http::PendingResponse {
   /// How long it has been silent, stalled or without the request.
   Duration hung_time_{};
   TimePoint first_token_time_;
-  /// How long an idle instance needs for the whole response, at least.
+  /// How long an idle instance needs for the whole response with local prefill, at least.
   Duration min_response_time_{};
   /// How long its decode instance expects to need after the first token.
   Duration decode_time_{};

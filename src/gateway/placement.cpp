@@ -58,6 +58,8 @@ std::optional<policy::Choice> Placement::select_decode(const Instance* prefill,
     if (reservation != room_reservations.end() && !reservation->second) return false;
     const Instance& instance = context_.decode_pool.get_instance(instance_id);
     const std::string& own_fingerprint = instance.get_hello().fingerprint();
+    // Its arrival there would end the reservations, and a stalled instance computes nothing.
+    if (instance.get_load().is_stalled() && has_room_reservation()) return false;
     // A draining instance exits at its timeout, so a refusal is better than a new stream on it.
     if (instance.get_load().is_draining() && !demand.is_urgent && has_available_decode()) {
       return false;

@@ -215,7 +215,7 @@ bool has_only_text(json::object& chunk) {
     return member.value().is_string() || is_empty(member.value());
   };
   return has_only_members(chunk, {"id", "object", "created", "model", "choices", "usage",
-                                  "system_fingerprint"}) &&
+                                  "system_fingerprint", "prompt_token_ids"}) &&
          has_only_members(*choice, {"index", delta != nullptr ? "delta" : "text", "token_ids",
                                     "prompt_token_ids", "finish_reason", "stop_reason"}) &&
          (delta == nullptr || std::ranges::all_of(*delta, is_text));
@@ -329,10 +329,20 @@ void StreamFilter::filter_text_chunk(std::string_view data, json::object& chunk,
   std::optional<std::int64_t> index;
   bool is_new = !is_text;
   bool has_choice_edits = false;
+  bool repeats_prompt = false;
   if (choice != nullptr) {
     const std::int64_t* index_field = find_count(choice, "index");
     index = index_field != nullptr ? *index_field : 0;
     const json::object original = history_.has_unrepeated_text(index) ? *choice : json::object();
+    // A chat has the prompt's ids outside its choice.
+    if (const json::value* prompt = find_field(chunk, "prompt_token_ids");
+        prompt && !is_empty(*prompt)) {
+      const std::string text = json::serialize(*prompt);
+      const std::optional<std::string_view> new_text = history_.record_text(*index, "prompt", text);
+      if (!new_text) status_ = {State::kDiverged, kDivergedDetail};
+      repeats_prompt = new_text && new_text->empty();
+      is_new |= !repeats_prompt;
+    }
     is_new |= record_choice_text(*index, *choice);
     is_new |= record_finish_reason(*index, *choice, is_new);
     has_choice_edits = !original.empty() && original != *choice;
@@ -344,12 +354,13 @@ void StreamFilter::filter_text_chunk(std::string_view data, json::object& chunk,
   // They time only this attempt.
   const bool removes_metrics = history_.get_expected_report() && chunk.contains("metrics");
   if (!has_transfer_parameters && !has_usage_edits && !has_choice_edits && !has_other_time &&
-      !removes_metrics) {
+      !removes_metrics && !repeats_prompt) {
     return append_event(output, data);
   }
   JsonMembers members(data);
   members.remove_member(kTransferParameters);
   if (removes_metrics) members.remove_member("metrics");
+  if (repeats_prompt) members.remove_member("prompt_token_ids");
   if (has_other_time) members.set_member("created", creation_time_);
   if (has_choice_edits) members.set_member("choices", chunk["choices"]);
   if (has_usage_edits) members.set_member("usage", chunk["usage"]);

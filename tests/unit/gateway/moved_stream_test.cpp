@@ -125,6 +125,28 @@ TEST_F(MovedStream, ComparesTheTokenIdsOfAChoice) {
   expect_error_event();
 }
 
+TEST_F(MovedStream, ComparesThePromptIdsOfAChat) {
+  const auto send_first_chunk = [this](const char* prompt_ids, const char* text) {
+    report_arrival(get_decode_call());
+    get_decode_call().send_report("first_token {}");
+    get_decode_call().send_event(
+        fmt::format(R"({{"prompt_token_ids":{},"choices":[{{"delta":{{"content":"{}"}}}}]}})",
+                    prompt_ids, text));
+  };
+  start_fleet(0, 3);
+  start_chat();
+  send_first_chunk("[7,8]", "a");
+  get_decode_call().instance.stop_api();
+  ASSERT_EQ(decode_calls_.size(), 2);
+  const std::string old_body = get_body();
+  send_first_chunk("[7,8]", "ab");
+  EXPECT_EQ(get_body(), old_body + "data: " + format_chunk("b") + "\n\n");
+  get_decode_call().instance.stop_api();
+  ASSERT_TRUE(world_.run_until([this] { return decode_calls_.size() == 3; }, 1s));
+  send_first_chunk("[7,8,9]", "abc");
+  expect_error_event();
+}
+
 TEST_F(MovedStream, EndsWithAnErrorIfTheRepetitionDiffers) {
   lose_first_attempt();
   start_output();

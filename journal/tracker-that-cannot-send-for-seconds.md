@@ -19,5 +19,9 @@ those, the tracker pings four watchers and four ranks. Ranks now answer pings, b
 **Cost.** One more field in a heartbeat. A tracker without its peers sends up to eight pings every 100 ms while a rank is
 late. If all answers stop for over 160 ms, its vote waits for twice that gap, at most 2 s.
 
+**What failed.** We first pinged only processes that hold a rank. In seed 16923 the only live process was a successor that
+waited for its predecessor's timeout, so an only tracker stayed isolated until a gateway returned.
+`TrackerCut.AnswersOfASuccessorThatWaitsForItsRankSufficeForAVote` covers that.
+
 **Rejected.** Measuring from the send time of the latest answered ping. With a round trip above 60 ms, the tracker would
 always count as isolated. The gaps between the answers do not depend on the round trip.

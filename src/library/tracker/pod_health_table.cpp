@@ -163,6 +163,7 @@ void PodHealthTable::record_heartbeat(TimePoint now, SessionId session_id,
   isolation_.record_heartbeat(now);
   check_closed_ports(now);
   Session& session = entry->second;
+  session.last_heartbeat_time = now;
   if (session.pod == nullptr && !claim_rank(now, session_id, session, heartbeat)) return;
 
   PodRecord& pod = *session.pod;
@@ -316,16 +317,16 @@ void PodHealthTable::request_ping(TimePoint now) {
   next_ping_time_ = now + isolation_.get_ping_interval();
   actions_.pings_watchers = true;
   if (!isolation_.needs_round_trip(now)) return;
-  // The watchers may have failed together with the late rank.
-  std::vector<const RankRecord*> ranks;
-  for (const auto& [name, pod] : pods_) {
-    for (const RankRecord& rank : pod.ranks) {
-      if (rank.session_id != 0 && !rank.is_overdue) ranks.push_back(&rank);
-    }
+  // The watchers may have failed together with the late rank. Its successor may be the only live
+  // process, and holds no rank until this tracker has voted.
+  std::vector<std::pair<TimePoint, SessionId>> senders;
+  senders.reserve(sessions_.size());
+  for (const auto& [session_id, session] : sessions_) {
+    senders.emplace_back(session.last_heartbeat_time, session_id);
   }
-  std::ranges::stable_sort(ranks, std::greater<>(), &RankRecord::last_heartbeat_time);
-  ranks.resize(std::min(ranks.size(), kMaxPingedRankCount));
-  for (const RankRecord* rank : ranks) actions_.pinged_sessions.push_back(rank->session_id);
+  std::ranges::sort(senders, std::greater<>());
+  senders.resize(std::min(senders.size(), kMaxPingedRankCount));
+  for (const auto& [time, session_id] : senders) actions_.pinged_sessions.push_back(session_id);
 }
 
 void PodHealthTable::check_heartbeats(TimePoint now, PodRecord& pod) {

@@ -113,6 +113,7 @@ class PodHealthTable {
     PodRecord* pod = nullptr;
     /// When the session registered or last held its rank.
     TimePoint claim_time;
+    TimePoint last_heartbeat_time{};
   };
   struct ClosedPort {
     RankProcess process;

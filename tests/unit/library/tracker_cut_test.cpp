@@ -98,6 +98,15 @@ TEST_P(TrackerCut, AnswersOfOtherRanksSufficeForAVote) {
   EXPECT_EQ(events_.count_events("vote", "dead"), GetParam());
 }
 
+TEST_P(TrackerCut, AnswersOfASuccessorThatWaitsForItsRankSufficeForAVote) {
+  for (Consumer& consumer : consumers_) consumer.process.cut_power();
+  for (Rank& rank : ranks_) rank.process.cut_power();
+  const Source successor(
+      world_.start_process("successor"),
+      {.domain = ranks_[0].options.domain, .trackers = tracker_options_.trackers});
+  EXPECT_TRUE(world_.run_until([&] { return successor.is_registered(); }, 2s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Counts, TrackerCut, ::testing::Values(1, 3));
 
 }  // namespace

@@ -79,7 +79,8 @@ TEST(Simulation, SeedsReachTheFailurePaths) {
 
 // Each has broken a promise before. A change of the product keeps its topology and its faults.
 TEST(Simulation, RegressionSeedsPass) {
-  for (const std::uint64_t seed : {4906, 14307, 22685, 28313, 52502, 53145, 61300, 78515, 91491}) {
+  for (const std::uint64_t seed :
+       {4906, 14307, 16923, 22685, 28313, 52502, 53145, 61300, 78515, 91491}) {
     EXPECT_EQ(run_seed(seed).violation, "") << "seed " << seed;
   }
 }

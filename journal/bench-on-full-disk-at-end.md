@@ -5,10 +5,12 @@
 **Cause.** `bench` writes the record after the traffic, and held no space for it. The nodes' own events can fill the disk.
 We first thought that keeping the staging directory would help, but the first write that fails precedes all others.
 
-**Fix.** `bench` and each load worker allocate an unlinked file before the traffic, and close it just before they write.
+**Fix.** `bench` allocates each file before the traffic, and overwrites it. Our first fix released an unlinked file instead, and an
+independent tester's log writer took that space while the outputs were checked. Load workers share one file, so they still release
+their space, just before their single write.
 If the events then do not fit, the record stays in its subdirectory, and the error says so.
 
 **Tests.** `test_bench_keeps_its_record_if_the_disk_is_full_at_the_end` and `test_bench_refuses_to_start_without_space_for_its_record`.
 
-**Cost.** The estimate is about twice the record, so a run that would barely fit is refused. A program that takes the space
-between the release and the write still wins.
+**Cost.** The estimate is about twice the record, so a run that would barely fit is refused. A program that takes a load worker's
+space between its release and its write still wins.

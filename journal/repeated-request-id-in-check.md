@@ -8,5 +8,6 @@ paired the events of different requests. Clock alignment already skipped such id
 
 **Fix.** The rules that pair events leave out an id that arrived several times and is not the run's own, and the summary counts
 those ids. Splitting the events at each arrival would be a guess, because requests with one id can overlap.
+At first we counted only arrivals. Another tester killed a gateway, which lost one, so two admissions of one attempt count too.
 
 **Tests.** `RepeatedIdTest.*`. **Cost.** Such requests are checked only for transfers from dead pods.

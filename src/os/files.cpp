@@ -9,6 +9,22 @@
 #include <system_error>
 
 namespace kvhandoff::os {
+namespace {
+
+std::filesystem::path get_temporary_path(const std::filesystem::path& path) {
+  return path.string() + ".kvhandoff-" + std::to_string(::getpid());
+}
+
+void allocate_file(const FileDescriptor& file, std::size_t byte_count,
+                   const std::filesystem::path& path) {
+  if (const int error = ::posix_fallocate(file.get(), 0, static_cast<off_t>(byte_count))) {
+    throw std::system_error(
+        error, std::generic_category(),
+        "cannot reserve " + std::to_string(byte_count) + " bytes for " + path.string());
+  }
+}
+
+}  // namespace
 
 int check_system_call(int result, const std::string& description) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), description);
@@ -49,8 +65,7 @@ void replace_file(const std::filesystem::path& path, std::string_view content) {
 
 void write_replacement(const std::filesystem::path& path,
                        const std::function<void(const std::filesystem::path&)>& write_content) {
-  const std::filesystem::path temporary_path =
-      path.string() + ".kvhandoff-" + std::to_string(::getpid());
+  const std::filesystem::path temporary_path = get_temporary_path(path);
   try {
     write_content(temporary_path);
     std::filesystem::rename(temporary_path, path);
@@ -59,6 +74,10 @@ void write_replacement(const std::filesystem::path& path,
     std::filesystem::remove(temporary_path, ignored);
     throw;
   }
+}
+
+void preallocate_replacement(const std::filesystem::path& path, std::size_t byte_count) {
+  allocate_file(open_file(get_temporary_path(path), O_WRONLY | O_CREAT), byte_count, path);
 }
 
 void sync_file(const std::filesystem::path& path) {
@@ -74,13 +93,10 @@ std::filesystem::path create_unique_directory(const std::filesystem::path& prefi
 
 FileDescriptor reserve_disk_space(const std::filesystem::path& directory, std::size_t byte_count) {
   std::string path = directory / "reserved-XXXXXX";
-  const std::string description =
-      "cannot reserve " + std::to_string(byte_count) + " bytes in " + directory.string();
+  const std::string description = "cannot create " + path;
   FileDescriptor file(check_system_call(::mkostemp(path.data(), O_CLOEXEC), description));
   check_system_call(::unlink(path.c_str()), description);
-  if (const int error = ::posix_fallocate(file.get(), 0, static_cast<off_t>(byte_count))) {
-    throw std::system_error(error, std::generic_category(), description);
-  }
+  allocate_file(file, byte_count, directory);
   return file;
 }
 

@@ -25,6 +25,9 @@ void replace_file(const std::filesystem::path& path, std::string_view content);
 /// `path` is unchanged.
 void write_replacement(const std::filesystem::path& path,
                        const std::function<void(const std::filesystem::path&)>& write_content);
+/// Allocates `byte_count` bytes in the temporary file of this process's next `write_replacement` of
+/// `path`. That call must overwrite the file from its start, and then truncate it.
+void preallocate_replacement(const std::filesystem::path& path, std::size_t byte_count);
 /// Waits until the file's content is on its disk.
 void sync_file(const std::filesystem::path& path);
 /// Creates a directory whose path is `prefix` and a random suffix.

@@ -19,8 +19,9 @@ def mount_small_disk(mount_point, exit_stack):
 
 
 def fill_disk(mount_point):
-    with pytest.raises(OSError, match="No space left"):
-        (mount_point / "filler").write_bytes(bytes(4 << 20))
+    path = mount_point / "filler"
+    with pytest.raises(OSError, match="No space left"), path.open("ab") as file:
+        file.write(bytes(4 << 20))
 
 
 @pytest.fixture
@@ -93,9 +94,18 @@ def test_bench_keeps_its_record_if_the_disk_is_full_at_the_end(binary, tmp_path,
     process = start_bench_on_small_disk(binary, mount_point, log_path, exit_stack)
     wait_for_progress_lines(process, log_path, 1)
     fill_disk(mount_point)
+    # Like a log writer, this takes any space that becomes free while bench checks the outputs.
+    patterns = ["output/run.json", "output/new-record-*/run.json"]
+    wait_until(
+        lambda: process.poll() is not None or any(any(mount_point.glob(p)) for p in patterns),
+        "run.json",
+        timeout_s=120,
+    )
+    fill_disk(mount_point)
 
-    # The events may not fit. The record then stays in its subdirectory.
-    assert process.wait(timeout=120) in (0, 1, 2), log_path.read_text()
+    # If the events do not fit, the record stays in its subdirectory.
+    exit_status = process.wait(timeout=120)
+    assert exit_status in (0, 1) or "No space left on device" in log_path.read_text()
     [run_path] = (mount_point / "output").rglob("run.json")
     lines = {path.stem: path.read_text().splitlines() for path in run_path.parent.glob("*.jsonl")}
     assert len(lines["requests"]) == json.loads(run_path.read_text())["request_count"]

@@ -1,7 +1,10 @@
 #include "tools/bench/files.h"
 
+#include <fcntl.h>
+
 #include <fstream>
 #include <system_error>
+#include <tuple>
 
 #include "tools/bench/json_fields.h"
 #include "tools/bench/json_format.h"
@@ -13,11 +16,14 @@ namespace json = boost::json;
 void write_file(const std::filesystem::path& path,
                 const std::function<void(std::ostream&)>& write_content) {
   os::write_replacement(path, [&](const std::filesystem::path& temporary_path) {
-    std::ofstream file(temporary_path, std::ios::binary);
+    // Without truncation, the file keeps the blocks of `os::preallocate_replacement`.
+    std::ignore = os::open_file(temporary_path, O_WRONLY | O_CREAT);
+    std::ofstream file(temporary_path, std::ios::binary | std::ios::in);
     if (file) write_content(file);
     if (!file.flush()) {
       throw std::system_error(os::get_last_error(), "cannot write " + path.string());
     }
+    std::filesystem::resize_file(temporary_path, static_cast<std::uintmax_t>(file.tellp()));
     os::sync_file(temporary_path);
   });
 }

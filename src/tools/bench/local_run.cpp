@@ -60,8 +60,8 @@ class LocalRun {
   /// Writes every file of the record but requests.jsonl and events.jsonl, and returns the nodes'
   /// event files.
   std::vector<std::filesystem::path> run_scenario(LoadGenerator& load) {
-    os::FileDescriptor reserved_space =
-        reserve_record_space(directory_, scenario_, launcher_.get_nodes().size());
+    reserve_record_space(directory_, scenario_);
+    reserve_sample_space(directory_, scenario_, launcher_.get_nodes().size());
     while (!launcher_.wait_until_ready(milliseconds(50))) sleep_interruptibly({});
     times_.ready_ms = launch_clock_.get_now_ms();
     print_progress(fmt::format("{} processes were ready in {:.1f} s; sending {} requests",
@@ -74,7 +74,6 @@ class LocalRun {
     times_.end_ms = times_.clock.get_now_ms();
     launcher_.stop();
 
-    reserved_space = {};
     write_json_file(directory_ / "final_state.json", final_state);
     write_file(directory_ / "samples.jsonl", [this](std::ostream& file) { file << sample_lines_; });
     write_run_info(directory_, scenario_, times_);

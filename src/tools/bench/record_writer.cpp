@@ -15,6 +15,10 @@ namespace {
 
 namespace json = boost::json;
 
+/// Estimates for the reservation of disk space.
+constexpr std::size_t kFixedBytes = std::size_t{16} << 10;
+constexpr std::size_t kBytesPerLine = 1024;
+
 /// In the order of `Outcome`.
 constexpr std::array kOutcomeNames = {"failed",    "completed",    "refused",  "rejected",
                                       "cancelled", "disconnected", "timed_out"};
@@ -66,19 +70,25 @@ json::object describe_fault(const AppliedFault& applied, std::optional<double> e
 
 }  // namespace
 
-os::FileDescriptor reserve_record_space(const std::filesystem::path& directory,
-                                        const Scenario& scenario, std::size_t sampled_node_count) {
-  constexpr std::size_t kFixedBytes = std::size_t{64} << 10;
-  constexpr std::size_t kBytesPerLine = 1024;
+void reserve_record_space(const std::filesystem::path& directory, const Scenario& scenario) {
+  os::preallocate_replacement(directory / "run.json", kFixedBytes);
+  os::preallocate_replacement(directory / "faults.jsonl",
+                              kFixedBytes + scenario.faults.size() * kBytesPerLine);
+  os::preallocate_replacement(directory / "requests.jsonl",
+                              kFixedBytes + scenario.trace.size() * kBytesPerLine);
+}
+
+void reserve_sample_space(const std::filesystem::path& directory, const Scenario& scenario,
+                          std::size_t node_count) {
   constexpr std::size_t kBytesPerSample = 160;
   // Each node is sampled at most once a second, also while the last responses end.
   constexpr std::size_t kTailSampleCount = 30;
   const std::size_t sample_count =
       static_cast<std::size_t>(scenario.traffic_end_ms / 1000) + kTailSampleCount;
-  const std::size_t line_count =
-      scenario.trace.size() + scenario.faults.size() + sampled_node_count;
-  return os::reserve_disk_space(directory, kFixedBytes + line_count * kBytesPerLine +
-                                               sampled_node_count * sample_count * kBytesPerSample);
+  os::preallocate_replacement(directory / "samples.jsonl",
+                              kFixedBytes + node_count * sample_count * kBytesPerSample);
+  os::preallocate_replacement(directory / "final_state.json",
+                              kFixedBytes + node_count * kBytesPerLine);
 }
 
 void write_run_info(const std::filesystem::path& directory, const Scenario& scenario,

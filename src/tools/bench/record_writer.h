@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <span>
 
-#include "os/file_descriptor.h"
 #include "tools/bench/fault_plan.h"
 #include "tools/bench/load_plan.h"
 #include "tools/bench/output_directory.h"
@@ -21,11 +20,11 @@ struct RunTimes {
   double end_ms = 0;
 };
 
-/// Reserves an estimate of the disk space for the files that are written after the traffic, except
-/// for events and token gaps. Close the descriptor before writing them.
-[[nodiscard]] os::FileDescriptor reserve_record_space(const std::filesystem::path& directory,
-                                                      const Scenario& scenario,
-                                                      std::size_t sampled_node_count);
+/// Reserves disk space for the files of the three functions below. Each must then be written.
+void reserve_record_space(const std::filesystem::path& directory, const Scenario& scenario);
+/// The same for samples.jsonl and final_state.json.
+void reserve_sample_space(const std::filesystem::path& directory, const Scenario& scenario,
+                          std::size_t node_count);
 
 void write_run_info(const std::filesystem::path& directory, const Scenario& scenario,
                     const RunTimes& times);

@@ -77,11 +77,9 @@ check::Record run_remote_scenario(const Scenario& scenario, std::span<const Addr
                       .api_key = cluster::read_api_key(scenario.settings),
                       .output_directory = staged_record.get_path()};
   LoadGenerator load(plan);
-  RunTimes times;
+  reserve_record_space(staged_record.get_path(), scenario);
+  RunTimes times{.clock = load.start(gateways)};
   {
-    const os::FileDescriptor reserved_space =
-        reserve_record_space(staged_record.get_path(), scenario, 0);
-    times.clock = load.start(gateways);
     const os::ScopedSignalMask interrupt_guard = defer_interrupts();
     wait_for_load(load, times.clock, scenario.traffic_end_ms);
   }

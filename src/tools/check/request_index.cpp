@@ -40,9 +40,14 @@ RequestIndex::RequestIndex(const Record& record) {
   for (const EventRecord& event : record.events) {
     events_by_name_[event.event].push_back(&event);
     RequestHistory& history = histories_[event.request_id];
+    EventList& attempt = history.attempts[event.attempt];
+    if (!event.request_id.empty() && !history.is_repeated) {
+      history.is_repeated =
+          (event.event == "request" && history.events.find_event("request") != nullptr) ||
+          (event.event == "admit" && attempt.find_event("admit") != nullptr);
+    }
     history.events.add_event(event);
-    history.attempts[event.attempt].add_event(event);
-    if (event.event == "request" && !event.request_id.empty()) ++history.arrival_count;
+    attempt.add_event(event);
   }
 }
 

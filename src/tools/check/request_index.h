@@ -32,11 +32,12 @@ struct RequestHistory {
   /// The events of all attempts, and those that belong to none.
   EventList events;
   std::map<std::uint32_t, EventList> attempts;
-  std::size_t arrival_count = 0;
+  /// The id arrived twice, or one attempt was admitted twice. A killed gateway can lose an arrival.
+  bool is_repeated = false;
 
   /// Whether another client sent several requests with this id. Their attempts have equal numbers,
   /// so no event can be assigned to one of them.
-  [[nodiscard]] bool is_ambiguous() const { return client == nullptr && arrival_count > 1; }
+  [[nodiscard]] bool is_ambiguous() const { return client == nullptr && is_repeated; }
 };
 
 /// Points into the record, which outlives it.

@@ -15,6 +15,12 @@ class RepeatedIdTest : public RecordFixture {
     add_transfer(9000, "own");
   }
 
+  void remove_early_events(std::string_view name) {
+    std::erase_if(record_.events, [&](const EventRecord& event) {
+      return event.event == name && event.time_ms < 5000;
+    });
+  }
+
   void keep_last_requests(std::size_t request_count) {
     record_.requests.erase(record_.requests.begin(),
                            record_.requests.end() - static_cast<std::ptrdiff_t>(request_count));
@@ -33,11 +39,16 @@ TEST_F(RepeatedIdTest, IdOfTheRunIsStillJudged) {
   EXPECT_THAT(list_violations(), Contains(kAbandonedStateUsed));
 }
 
+TEST_F(RepeatedIdTest, TwoAdmissionsShowARepetitionWhoseFirstArrivalWasLost) {
+  keep_last_requests(1);
+  remove_early_events("request");
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
 TEST_F(RepeatedIdTest, AnotherClientsSingleRequestIsStillJudged) {
   keep_last_requests(1);
-  std::erase_if(record_.events, [](const EventRecord& event) {
-    return event.event == "request" && event.time_ms < 5000;
-  });
+  remove_early_events("request");
+  remove_early_events("admit");
   EXPECT_THAT(list_violations(), Contains(kAbandonedStateUsed));
 }
 

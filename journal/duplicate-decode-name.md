@@ -1,15 +1,13 @@
-# A decode worker with both the address and the name of another was ready
+# A decode worker with both the address and the name of another is ready
 
 **Found by** a developer who read the fix for shared addresses. A test in virtual time confirmed it.
 
-**How it showed.** The duplicate was registered, although the gateway's requests went to the address's owner.
+**How it shows.** The duplicate is registered, although the gateway's requests go to the address's owner.
 
-**Cause.** The two advertisements were equal, so the gateway saw one consumer, and its confirmation counted for both.
+**Cause.** The two advertisements are equal, so the gateway sees one consumer, and its confirmation counts for both.
 
-**Fix.** A router confirms no advertisement that a tracker lists twice. The agent's `Hello` needs no name for that.
+**Test.** `KnownIssueOfReadiness.ConsumerWithTheAddressAndNameOfAnotherIsRegistered`, an expected failure.
 
-**Test.** `SharedAddress.ConsumerWithTheAddressAndNameOfAnotherIsRegisteredOnlyAsItsSuccessor`.
-
-**Cost.** After a power loss, a successor with the same name and address is ready only once its predecessor is unlisted, up to 1 s later.
-
-**Limit.** A duplicate is still confirmed if the owner answers gateways while no tracker lists it.
+**What failed.** Routers confirmed no advertisement that a tracker listed twice. An independent tester showed that this also
+made the owner unready, if both workers started before the first gateway. So we undid the change. A fix needs an id of the
+process in both the advertisement and the agent's `Hello`.

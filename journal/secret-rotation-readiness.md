@@ -1,25 +1,20 @@
-# A secret rotation that missed a role passed every readiness check
+# A secret rotation that missed a role passes every readiness check
 
 **Found by** an independent tester of readiness.
 
-**How it showed.** The first step of a rotation missed the gateways or the pods. The second step then passed `/readyz` on
-another role, and all requests used local prefill.
+**How it shows.** The first step of a rotation missed the gateways or the pods. The second step then passes `/readyz` on
+another role, and all requests use local prefill.
 
-**Cause.** Readiness tested a secret only towards the trackers, and between gateways and decode workers. Nothing tested the
+**Cause.** Readiness tests a secret only towards the trackers, and between gateways and decode workers. Nothing tests the
 connections to ranks.
 
-**Fix.** Each node sends the trackers an id for each of its secrets, and says whether it is registered. A node that is not
-registered yet gets the error `secret` while a registered node of another role and of its model has none of its ids. A gateway's
-readiness now waits for its registration. No role waits for another to start, so a cold start cannot deadlock. A registered
-node never gets this error, and a refused one causes none.
+**Test.** `test_pod_with_a_secret_that_gateways_lack_is_not_ready`, an expected failure.
 
-**Tests.** `MissedRole.*`, `SecretRotation.*` and `test_pod_with_a_secret_that_gateways_lack_is_not_ready`.
+**What failed.** Each node sent the trackers an id for each of its secrets. A new node was refused while a registered node of
+another role had none of its ids. That stopped all three bad rollouts at their first node. But another tester showed that
+the order of registration does not say which node is right. One pod with a wrong secret that started first, or that first
+reached the trackers after their restart, kept every new gateway and decode worker unready. Behind a load balancer that is an
+outage, while the bug only costs handoffs. So we undid the change.
 
-**Cost.** Four optional fields. An id is 64 bits of an HMAC, sent after the handshake, whose own proofs reveal as much. One
-forgotten node stops the second step, even if it is only a script with a `FleetWatcher`. If a missed node is down during the
-second step, it is the one that is not ready when it returns.
-
-**Limit.** Two conflicting nodes that register at the same moment can both pass. The next node of either role does not.
-
-**Rejected.** Letting ranks wait for the confirmation of every gateway. That leaves out the decode workers' connections, and
-a gateway that waits for a rank in turn could never start first.
+**Not tried.** Letting ranks wait for the confirmation of every gateway. That leaves out the decode workers' connections, and
+a gateway that waited for a rank in turn could never start first.

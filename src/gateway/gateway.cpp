@@ -52,7 +52,7 @@ class FleetGateway final : public Gateway {
   }
 
   [[nodiscard]] bool is_ready() const override {
-    return !is_draining_ && was_registered_ && context_.decode_pool.has_usable_instances();
+    return !is_draining_ && has_reached_quorum_ && context_.decode_pool.has_usable_instances();
   }
 
   [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
@@ -134,7 +134,7 @@ class FleetGateway final : public Gateway {
 
   void handle_tick() {
     const bool has_quorum = context_.watcher.has_quorum();
-    was_registered_ = was_registered_ || context_.watcher.is_registered();
+    has_reached_quorum_ |= has_quorum;
     context_.prefill_pool.check_instances(has_quorum);
     context_.decode_pool.check_instances(has_quorum);
     context_.rescue_policy.set_instances_per_host(
@@ -155,9 +155,9 @@ class FleetGateway final : public Gateway {
   FleetWatcher::Subscription subscription_;
   net::PeriodicTimer tick_timer_;
   std::uint64_t tick_index_ = 0;
-  /// A majority of the trackers has accepted this gateway. Without one no pod is healthy. A later
-  /// loss of it affects every gateway, so it does not reset this.
-  bool was_registered_ = false;
+  /// Without a majority of the trackers no pod is healthy. A later loss of it affects every
+  /// gateway, so it does not reset this.
+  bool has_reached_quorum_ = false;
   bool is_draining_ = false;
 };
 

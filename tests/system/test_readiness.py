@@ -10,6 +10,7 @@ import time
 import pytest
 
 from support.client import fetch_text
+from support.known_issues import KnownIssueError
 from support.manifests import read_container
 from support.role_cluster import get_loopback_host
 from support.waiting import wait_until
@@ -92,6 +93,9 @@ def test_first_step_of_a_rotation_keeps_a_secret_with_a_trailing_space(
     cluster.events.assert_absent("connection_rejected")
 
 
+@pytest.mark.xfail(
+    strict=True, raises=KnownIssueError, reason="a rank's readiness does not wait for gateways"
+)
 def test_pod_with_a_secret_that_gateways_lack_is_not_ready(start_role_cluster, tmp_path):
     old_path, both_path, new_path = (tmp_path / name for name in ("old", "both", "new"))
     old_path.write_text(f"{secrets.token_hex(32)}\n")
@@ -100,16 +104,14 @@ def test_pod_with_a_secret_that_gateways_lack_is_not_ready(start_role_cluster, t
     cluster = start_role_cluster(secret_file=both_path)
     cluster.start_gateway(1, secret_file=old_path)
     cluster.wait_until_ready()
-    wait_for_probe_status(cluster, "gateway/1", 200)
     cluster.start_pod(0, secret_file=new_path)
     cluster.events.wait_for("view", node="gateway/1", pod="pod/0", verdict="healthy")
     cluster.events.wait_for("connection_rejected", node="gateway/1")
     assert cluster.get_metrics("gateway/1")["kvhandoff_prefill_instances"] == 0
 
     wait_for_probe_status(cluster, "pod/0/rank/0", 200, "/healthz")
-    cluster.events.wait_for("registration_error", node="pod/0/rank/0", reason="secret")
-    assert get_probe_status(cluster, "pod/0/rank/0") == 503
-    wait_for_probe_status(cluster, "gateway/1", 200)
-
-    cluster.send_signal("SIGKILL", "gateway/1")
-    wait_for_probe_status(cluster, "pod/0/rank/0", 200)
+    deadline = time.monotonic() + 10
+    while time.monotonic() < deadline:
+        if get_probe_status(cluster, "pod/0/rank/0") == 200:
+            raise KnownIssueError("pod/0 is ready, although gateway/1 cannot authenticate to it")
+        time.sleep(0.05)

@@ -83,8 +83,6 @@ Heartbeater::Heartbeater(Runtime& runtime, const SourceOptions& options,
   registration_.set_fingerprint(options.fingerprint);
   registration_.set_heartbeat_interval_us(net::to_microseconds(options.heartbeat_interval));
   registration_.set_is_tracker_remote(true);
-  for (const std::uint64_t id : compute_secret_ids(options.secret))
-    registration_.add_secret_ids(id);
   validate_registration_size(registration_);
   for (const Address& address : options.trackers) {
     clients_.push_back(std::make_unique<Client>(
@@ -140,7 +138,6 @@ proto::ClientMessage Heartbeater::create_heartbeat(bool requests_reply) const {
   heartbeat.set_is_draining(is_draining_);
   heartbeat.set_is_stalled(is_stalled_);
   heartbeat.set_is_duplicate(errors_.get_error().cause() == proto::RegistrationError::IDENTITY);
-  heartbeat.set_has_accepted_secrets(has_accepted_secrets());
   heartbeat.set_requests_reply(requests_reply);
   return message;
 }
@@ -154,12 +151,10 @@ void Heartbeater::handle_instruction(std::size_t tracker_index,
     on_event_(event);
   }
   const std::size_t registered_count = std::ranges::count_if(clients_, &Client::is_registered);
-  const bool had_accepted_secrets = has_accepted_secrets();
   was_registered_ = registered_count >= get_majority(clients_.size()) ||
                     (was_registered_ && get_registration_error().empty());
-  if (instruction.min_incarnation() > incarnation_ ||
-      has_accepted_secrets() != had_accepted_secrets) {
-    incarnation_ = std::max(incarnation_, instruction.min_incarnation());
+  if (instruction.min_incarnation() > incarnation_) {
+    incarnation_ = instruction.min_incarnation();
     send_heartbeats(false);
   }
   if (instruction.voted_through() > voted_through_[tracker_index]) {

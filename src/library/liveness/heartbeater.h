@@ -37,9 +37,6 @@ class Heartbeater {
  private:
   class Client;
 
-  [[nodiscard]] bool has_accepted_secrets() const {
-    return was_registered_ && !registration_.secret_ids().empty();
-  }
   void poll_trackers();
   void send_heartbeats(bool requests_reply);
   [[nodiscard]] proto::ClientMessage create_heartbeat(bool requests_reply) const;

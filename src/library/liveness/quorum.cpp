@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
 #include <set>
 #include <stdexcept>
 
@@ -25,7 +24,6 @@ bool is_error(const RegistrationError& error) {
 
 std::string_view get_cause_name(RegistrationError::Cause cause) {
   if (cause == RegistrationError::IDENTITY) return "identity";
-  if (cause == RegistrationError::SECRET) return "secret";
   return cause == RegistrationError::ADDRESS ? "address" : "fingerprint";
 }
 
@@ -58,15 +56,6 @@ void validate_registration_size(const google::protobuf::MessageLite& message) {
 bool is_provisional_error(const proto::RegistrationError& error, Duration connection_age) {
   return error.cause() == proto::RegistrationError::FINGERPRINT &&
          connection_age < timeouts::kMinCatchUpTime;
-}
-
-std::vector<std::uint64_t> compute_secret_ids(std::string_view secret) {
-  std::vector<std::uint64_t> ids;
-  for (const std::string& proof : net::compute_proofs(secret, "secret id")) {
-    ids.push_back(
-        boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(proof.data())));
-  }
-  return ids;
 }
 
 bool RegistrationErrors::set_error(std::size_t tracker_index, const RegistrationError& error) {

@@ -38,9 +38,6 @@ void validate_registration_size(const google::protobuf::MessageLite& message);
 [[nodiscard]] bool is_provisional_error(const proto::RegistrationError& error,
                                         Duration connection_age);
 
-/// One id for each line of `secret`. Two nodes can connect if they have an id in common.
-[[nodiscard]] std::vector<std::uint64_t> compute_secret_ids(std::string_view secret);
-
 /// The registration error on which a majority of the trackers agrees.
 class RegistrationErrors {
  public:

@@ -36,9 +36,6 @@ proto::ClientMessage::Watch create_watch(const FleetWatcherOptions& options,
     watch.mutable_advertisement()->set_name(options.advertisement->name);
     watch.mutable_advertisement()->set_service_address(options.advertisement->service_address);
   }
-  if (owner == ViewClient::Owner::kWatcher) {
-    for (const std::uint64_t id : compute_secret_ids(options.secret)) watch.add_secret_ids(id);
-  }
   validate_registration_size(watch);
   return watch;
 }
@@ -62,8 +59,7 @@ class ViewClient::Client final : public TrackerClient {
     proto::ClientMessage message;
     message.mutable_renew()->set_is_withdrawn(!owner_.is_advertised_);
     message.mutable_renew()->set_ping_time_us(ping_time_us);
-    message.mutable_renew()->set_has_accepted_secrets(owner_.has_accepted_secrets());
-    owner_.confirm_consumers(pending_consumers_, consumers_, *message.mutable_renew());
+    owner_.confirm_consumers(pending_consumers_, *message.mutable_renew());
     send(message);
   }
 
@@ -120,14 +116,10 @@ class ViewClient::Client final : public TrackerClient {
     owner_.publish_backlogs(lease);
     if (owner_.is_registered() && is_provisional_error(lease.error(), request_time - connect_time_))
       return;
-    const bool had_accepted_secrets = owner_.has_accepted_secrets();
     owner_.update_confirmation(tracker_index_, lease);
     if (owner_.errors_.set_error(tracker_index_, lease.error())) {
       owner_.options_.on_event(owner_.errors_.create_event(owner_.runtime_.get_time()));
     }
-    // The next node of a rollout may start at once.
-    if (had_accepted_secrets || !owner_.has_accepted_secrets()) return;
-    for (const auto& client : owner_.clients_) client->request_lease();
   }
 
   void handle_disconnect(const std::string& /*description*/) override {
@@ -227,7 +219,6 @@ std::size_t ViewClient::get_watcher_count() const {
 }
 
 void ViewClient::confirm_consumers(std::set<ConsumerInfo>& consumers,
-                                   const std::multiset<ConsumerInfo>& listings,
                                    proto::ClientMessage::Renew& renew) {
   // A callback may subscribe, or end its subscription.
   std::vector<std::shared_ptr<Subscriber>> subscribers;
@@ -237,8 +228,7 @@ void ViewClient::confirm_consumers(std::set<ConsumerInfo>& consumers,
   if (subscribers.empty()) return;
   renew.set_confirms_consumers(true);
   for (const ConsumerInfo& consumer : std::exchange(consumers, {})) {
-    bool is_usable =
-        listings.count(consumer) == 1 && renew.confirmed_consumers_size() < kMaxConfirmationCount;
+    bool is_usable = renew.confirmed_consumers_size() < kMaxConfirmationCount;
     for (const auto& subscriber : subscribers) {
       if (!is_usable || !subscriber->is_active) continue;
       is_usable = false;

@@ -60,17 +60,11 @@ class ViewClient {
     return (view_.*update)(arguments...);
   }
 
-  [[nodiscard]] bool has_accepted_secrets() const {
-    return is_registered() && !watch_.secret_ids().empty();
-  }
   void poll_trackers();
   void publish_changes();
   void publish_backlogs(const proto::TrackerMessage::Lease& lease);
-  /// Moves the consumers that every subscriber can use from `consumers` to `renew`. One that is
-  /// twice in `listings` stays, because only one of the two processes can have the address.
-  void confirm_consumers(std::set<ConsumerInfo>& consumers,
-                         const std::multiset<ConsumerInfo>& listings,
-                         proto::ClientMessage::Renew& renew);
+  /// Moves the consumers that every subscriber can use from `consumers` to `renew`.
+  void confirm_consumers(std::set<ConsumerInfo>& consumers, proto::ClientMessage::Renew& renew);
   void update_confirmation(std::size_t tracker_index, const proto::TrackerMessage::Lease& lease);
   /// Counts one listing of `consumer` more or less.
   void update_listing(const ConsumerInfo& consumer, bool is_listed);

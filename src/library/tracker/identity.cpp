@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <array>
 #include <stdexcept>
 
@@ -38,11 +37,6 @@ std::string describe_layout(const std::string& host, std::size_t rank_count,
                             const std::string& fingerprint) {
   return fmt::format("host {:?}, rank_count {} and fingerprint {:?}", host, rank_count,
                      fingerprint);
-}
-
-const char* get_role_name(FingerprintRegistry::Role role) {
-  constexpr std::array kRoleNames{"prefill rank", "consumer", "router"};
-  return kRoleNames.at(static_cast<std::size_t>(role));
 }
 
 }  // namespace
@@ -115,35 +109,20 @@ void FingerprintRegistry::remove_node(Role role, const std::string& fingerprint)
 
 std::optional<RegistrationError> FingerprintRegistry::find_conflict(
     Role role, const std::string& fingerprint) const {
+  constexpr std::array kRoleNames{"prefill rank", "consumer", "router"};
   // Routers hand out all work, and consumers can serve without ranks. So a node is compared with
   // the first of these roles, other than its own, that has a node.
   for (const Role peer_role : {Role::kRouter, Role::kConsumer, Role::kRank}) {
     const auto peers = counts_.find(peer_role);
     if (peer_role == role || peers == counts_.end()) continue;
     if (peers->second.contains(fingerprint)) break;
-    const char* role_name = get_role_name(peer_role);
+    const char* role_name = kRoleNames.at(static_cast<std::size_t>(peer_role));
     return create_error(
         RegistrationError::FINGERPRINT,
         fmt::format("no {} has this node's fingerprint {:?}; a {} has {:?}", role_name, fingerprint,
                     role_name, peers->second.begin()->first));
   }
   return std::nullopt;
-}
-
-std::optional<RegistrationError> find_secret_conflict(const NodeSecrets& node,
-                                                      const NodeSecrets& peer) {
-  const bool has_other_model = !node.fingerprint.empty() && !peer.fingerprint.empty() &&
-                               node.fingerprint != peer.fingerprint;
-  if (node.is_accepted || !peer.is_accepted || node.role == peer.role || has_other_model ||
-      std::ranges::find_first_of(node.secret_ids, peer.secret_ids) != node.secret_ids.end()) {
-    return std::nullopt;
-  }
-  return create_error(
-      RegistrationError::SECRET,
-      fmt::format("a running {}{} has none of this node's cluster secrets; give every node the new "
-                  "secret before any node loses the old one",
-                  get_role_name(peer.role),
-                  peer.name.empty() ? "" : fmt::format(" ({})", peer.name)));
 }
 
 }  // namespace kvhandoff::tracker

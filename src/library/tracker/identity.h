@@ -4,7 +4,6 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "kvhandoff/liveness.pb.h"
 #include "library/tracker/pod_record.h"
@@ -47,22 +46,5 @@ class FingerprintRegistry {
   /// Has no empty entry on either level.
   std::map<Role, std::map<std::string, std::size_t>> counts_;
 };
-
-/// What decides whether a node must share a secret with another, and whether it does.
-struct NodeSecrets {
-  FingerprintRegistry::Role role;
-  /// An empty one matches every other.
-  std::string fingerprint;
-  /// Empty for a router.
-  std::string name;
-  std::vector<std::uint64_t> secret_ids;
-  /// Repeats the node's latest message.
-  bool is_accepted = false;
-};
-
-/// Returns an error if `node` is new, and cannot authenticate to `peer`, which is in service. So a
-/// conflict never takes a node out of service, and a refused node holds up no other.
-[[nodiscard]] std::optional<proto::RegistrationError> find_secret_conflict(const NodeSecrets& node,
-                                                                           const NodeSecrets& peer);
 
 }  // namespace kvhandoff::tracker

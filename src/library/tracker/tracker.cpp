@@ -129,8 +129,6 @@ class Tracker::Impl {
         client_ = Client::kRank;
         role_ = Role::kRank;
         fingerprint_ = message.registration().fingerprint();
-        record_secrets(Role::kRank, message.registration().pod(),
-                       message.registration().secret_ids());
       } else if (message.has_watch()) {
         const proto::ClientMessage::Watch& watch = message.watch();
         liveness::validate_registration_size(watch);
@@ -138,10 +136,6 @@ class Tracker::Impl {
         if (watch.is_tracker()) client_ = Client::kTracker;
         role_ = get_role(watch);
         fingerprint_ = watch.fingerprint();
-        if (role_ || watch.is_router()) {
-          record_secrets(role_.value_or(Role::kRouter), watch.advertisement().name(),
-                         watch.secret_ids());
-        }
         address_error_ = tracker::check_advertised_address(tracker_.options_.listen_address,
                                                            watch.is_tracker_remote(),
                                                            watch.advertisement().service_address());
@@ -152,20 +146,11 @@ class Tracker::Impl {
       if (role_) tracker_.fingerprints_.add_node(*role_, fingerprint_);
     }
 
-    void record_secrets(Role role, const std::string& name,
-                        const google::protobuf::RepeatedField<std::uint64_t>& secret_ids) {
-      if (secret_ids.empty()) return;
-      secrets_ = {role, fingerprint_, name, {secret_ids.begin(), secret_ids.end()}};
-    }
-
     void handle_rank_message(TimePoint now, const proto::ClientMessage& message) {
       if (message.has_heartbeat()) {
-        if (secrets_) secrets_->is_accepted = message.heartbeat().has_accepted_secrets();
         record_ping_answer(now, message.heartbeat().ping_time_us());
         tracker_.table_.record_heartbeat(now, connection_id_, message.heartbeat());
-        tracker_.table_.set_refused(
-            connection_id_,
-            tracker_.fingerprints_.find_conflict(Role::kRank, fingerprint_).has_value());
+        tracker_.table_.set_refused(connection_id_, find_error().has_value());
       } else if (message.has_leave()) {
         tracker_.table_.record_leave(now, connection_id_);
       }
@@ -176,7 +161,6 @@ class Tracker::Impl {
       if (message.has_report()) {
         tracker_.table_.record_failure_report(now, message.report().pod());
       } else if (message.has_renew()) {
-        if (secrets_) secrets_->is_accepted = message.renew().has_accepted_secrets();
         record_ping_answer(now, message.renew().ping_time_us());
         // The input may have caused a vote, which must precede the lease.
         tracker_.apply_actions();
@@ -199,17 +183,8 @@ class Tracker::Impl {
     }
 
     [[nodiscard]] std::optional<proto::RegistrationError> find_error() const {
-      if (address_error_) return address_error_;
-      if (role_) {
-        if (auto error = tracker_.fingerprints_.find_conflict(*role_, fingerprint_)) return error;
-      }
-      if (!secrets_ || secrets_->is_accepted) return std::nullopt;
-      for (const auto& [connection_id, peer] : tracker_.server_.get_connections()) {
-        const Duration peer_silence = last_input_time_ - peer->last_input_time_;
-        if (!peer->secrets_ || peer_silence >= timeouts::kLeaseDuration) continue;
-        if (auto error = tracker::find_secret_conflict(*secrets_, *peer->secrets_)) return error;
-      }
-      return std::nullopt;
+      if (address_error_ || !role_) return address_error_;
+      return tracker_.fingerprints_.find_conflict(*role_, fingerprint_);
     }
 
     void handle_close(const net::CloseReason& reason) override {
@@ -224,8 +199,6 @@ class Tracker::Impl {
     /// Set while `fingerprint_` is counted in the tracker's registry.
     std::optional<Role> role_;
     std::string fingerprint_;
-    /// Empty without a secret, and for a node that only observes.
-    std::optional<tracker::NodeSecrets> secrets_;
     /// Why routers could not use a watcher's advertisement.
     std::optional<proto::RegistrationError> address_error_;
   };

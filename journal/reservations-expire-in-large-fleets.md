@@ -13,4 +13,4 @@ about six workers, a round took longer than the 500 ms that a reservation lasts.
 **Test.** `WaitingStream.KeepsItsReservationsOnManyWorkers`. In the tester's script, the worker admitted no new request after the first 3 s,
 and the stream completed (one run).
 
-**Cost.** A request that has waited for over 3 s can now keep room reserved on every worker of a large fleet, until one has enough.
+**Cost.** After 3 s, a request keeps room reserved on every worker of a large fleet, so [those admit backfill](reservations-lock-out-the-fleet.md).

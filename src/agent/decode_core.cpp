@@ -82,15 +82,42 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
     cancel_request(request_id);
   } else if (shortage) {
     if (dispatch.needs_reservation()) {
-      room_reservations_.add_reservation(dispatch.request_id(), arrival.required_memory,
-                                         sequence_count,
-                                         get_time() + timeouts::kRoomReservationTimeout);
+      room_reservations_.add_reservation(
+          dispatch.request_id(),
+          {arrival.required_memory, sequence_count, get_time() + timeouts::kRoomReservationTimeout,
+           dispatch.allows_backfill()});
     }
     refuse_request(request, *shortage, /*reserves_room=*/dispatch.needs_reservation());
   } else {
+    if (!dispatch.is_accepted() && !room_reservations_.get_entries().empty()) {
+      request.backfill_tokens = arrival.required_memory.cache_tokens;
+    }
     report_arrival(request, arrival, dispatch);
   }
   return request_id;
+}
+
+RoomReservations::Entry DecodeCore::sum_active_reservations() const {
+  RoomReservations::Entry sum;
+  if (room_reservations_.get_entries().empty()) return sum;
+  // These two are without the backfill. Staging memory is left out, because it is soon free.
+  std::size_t stream_count = count_streams();
+  std::size_t free_tokens = get_unreserved_memory().cache_tokens;
+  for (const auto& [request_id, request] : requests_) {
+    if (!request.backfill_tokens || request.state == State::kAborted) continue;
+    stream_count -= std::min(stream_count, 1 + request.extra_stream_count);
+    free_tokens += *request.backfill_tokens;
+  }
+  for (const auto& [request_id, entry] : room_reservations_.get_entries()) {
+    const bool waits_for_older_requests =
+        stream_count > 0 && (stream_count + entry.stream_count > max_stream_count_ ||
+                             entry.memory.cache_tokens > free_tokens);
+    if (entry.allows_backfill && waits_for_older_requests) continue;
+    sum.stream_count += entry.stream_count;
+    sum.memory.cache_tokens += entry.memory.cache_tokens;
+    sum.memory.staging_bytes += entry.memory.staging_bytes;
+  }
+  return sum;
 }
 
 std::optional<std::string_view> DecodeCore::find_shortage(Memory required_memory,
@@ -98,8 +125,10 @@ std::optional<std::string_view> DecodeCore::find_shortage(Memory required_memory
                                                           bool is_accepted) const {
   std::size_t stream_count = count_streams();
   if (!is_accepted) {
-    stream_count += room_reservations_.get_stream_count();
-    required_memory = room_reservations_.add_reserved_memory(required_memory);
+    const RoomReservations::Entry reserved = sum_active_reservations();
+    stream_count += reserved.stream_count;
+    required_memory.cache_tokens += reserved.memory.cache_tokens;
+    required_memory.staging_bytes += reserved.memory.staging_bytes;
   }
   if (stream_count + sequence_count > max_stream_count_) return "streams";
   const Memory unreserved = get_unreserved_memory();

@@ -79,6 +79,8 @@ class DecodeCore final : public AgentCore {
     /// What the engine has yet to allocate for it.
     Memory unallocated_memory;
     TimePoint arrival_time;
+    /// Its cache tokens, if it was a new request that arrived during a room reservation.
+    std::optional<std::size_t> backfill_tokens{};
 
     State state = State::kArrived;
     FailureDomain domain{};
@@ -130,6 +132,8 @@ class DecodeCore final : public AgentCore {
                                             const policy::Reservation& reservation);
   /// Returns false if it has refused the request.
   [[nodiscard]] bool try_admit(Request& request, const policy::Reservation& reservation);
+  /// The sum of the room reservations that new requests must leave free at present.
+  [[nodiscard]] RoomReservations::Entry sum_active_reservations() const;
   /// Returns the `reason` of the `refuse` event, or nothing if the instance has room.
   [[nodiscard]] std::optional<std::string_view> find_shortage(Memory required_memory,
                                                               std::size_t sequence_count,

@@ -15,12 +15,13 @@ class RoomReservations {
     Memory memory;
     std::size_t stream_count = 0;
     TimePoint expiry;
+    /// See `proto::Dispatch::allows_backfill`.
+    bool allows_backfill = false;
   };
 
   /// Replaces an earlier reservation of `request_id`.
-  void add_reservation(const std::string& request_id, Memory memory, std::size_t stream_count,
-                       TimePoint expiry) {
-    entries_[request_id] = {memory, stream_count, expiry};
+  void add_reservation(const std::string& request_id, const Entry& entry) {
+    entries_[request_id] = entry;
   }
   /// Returns null if `request_id` has none.
   [[nodiscard]] const Entry* renew_reservation(const std::string& request_id, TimePoint expiry) {
@@ -34,19 +35,7 @@ class RoomReservations {
     std::erase_if(entries_, [&](const auto& entry) { return entry.second.expiry < now; });
   }
 
-  [[nodiscard]] std::size_t get_stream_count() const {
-    std::size_t stream_count = 0;
-    for (const auto& [request_id, entry] : entries_) stream_count += entry.stream_count;
-    return stream_count;
-  }
-  /// The sum of `memory` and all reservations.
-  [[nodiscard]] Memory add_reserved_memory(Memory memory) const {
-    for (const auto& [request_id, entry] : entries_) {
-      memory.cache_tokens += entry.memory.cache_tokens;
-      memory.staging_bytes += entry.memory.staging_bytes;
-    }
-    return memory;
-  }
+  [[nodiscard]] const std::map<std::string, Entry>& get_entries() const { return entries_; }
 
  private:
   std::map<std::string, Entry> entries_;

@@ -122,8 +122,9 @@ void ClientRequest::relay_error() {
   if (status == 413 && attempt_ && !attempt_->is_assigned()) return handle_size_rejection();
   const auto has_not_failed = [this](const Instance& other) {
     return &other != &decode_->get_instance() &&
-           (other.get_listing().is_listed || other.is_usable()) && placement_.has_model(other) &&
-           !failures_.has_failure(other.get_id());
+           (other.get_listing().is_listed || other.is_usable()) &&
+           other.get_availability() != policy::Availability::kLastResort &&
+           placement_.has_model(other) && !failures_.has_failure(other.get_id());
   };
   // If every live engine gives this answer, the request is the cause, and a retry would not help.
   // An API server that shuts down gives it to every request.

@@ -196,6 +196,7 @@ void ClientRequest::send_to_decode(const policy::Choice& choice) {
   // The dispatch replaces a reservation on its instance.
   const bool had_reservation = placement_.room_reservations.erase(choice.instance_id) > 0;
   message.set_needs_reservation(had_reservation || needs_further_reservation());
+  message.set_allows_backfill(placement_.has_room_reservation());
   if (!is_accepted_)
     message.set_max_wait_us(std::max<std::uint64_t>(net::to_microseconds(shared_.max_wait), 1));
   if (timeout_ && !is_accepted_) {

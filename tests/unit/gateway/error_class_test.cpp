@@ -86,6 +86,15 @@ TEST_F(ErrorClass, InternalErrorOfOneInstanceIsRetryableIfAnotherHasRefused) {
   EXPECT_THAT(get_status(), testing::AnyOf(429, 503));
 }
 
+TEST_F(ErrorClass, InternalErrorOfEveryWorkingInstanceDoesNotWaitForAHungOne) {
+  start_fleet(0, 3);
+  decoders_[0].load.set_is_stalled(true);
+  decoders_[0].send_message();
+  start_request();
+  for (int index = 0; index < 2; ++index) get_decode_call().send_response(500);
+  EXPECT_EQ(get_status(), 500);
+}
+
 TEST_F(ErrorClass, RefusalsOfSlowInstancesAreNoOverload) {
   start_fleet(0, 12);
   start_request();

@@ -70,5 +70,19 @@ TEST_F(WaitingStream, KeepsItsReservationsOnManyWorkers) {
   expect_completion(moved);
 }
 
+TEST_F(WaitingStream, LetsShortRequestsPassWhileOlderStreamsHoldItsRoom) {
+  start_cluster({.worker_count = 4, .decode_cache_tokens = 1000}, FaultExtent::kAnyNode);
+  const Client& moved = start_request({.token_count = 600, .max_tokens = 100, .timeout = 60s});
+  const std::string worker = wait_for_admission().node;
+  for (int index = 0; index < 3; ++index) {
+    start_request({.token_count = 100, .max_tokens = 400});
+    wait_for_admission();
+  }
+  simulation_->run_for(1s);
+  start_fault({.kind = FaultKind::kKill, .target = worker, .duration = 40s});
+  EXPECT_EQ(wait_for_requests(send_requests(15s, 200ms, 20, 2)).error_count, 0);
+  expect_completion(moved);
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

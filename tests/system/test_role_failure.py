@@ -5,6 +5,7 @@ import pytest
 from support.client import fetch_text
 from support.cluster import LONG_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT
 from support.deadlines import assert_ended_within
+from support.known_issues import KnownIssueError
 from support.promises import PROMISE_MS, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until, wait_until
 
@@ -172,6 +173,9 @@ def drain_and_restart(cluster, process, target):
     return cluster.inject_fault("restart", target)
 
 
+@pytest.mark.xfail(
+    raises=KnownIssueError, strict=False, reason="other programs on shared CPUs cause refusals"
+)
 def test_rolling_restart_of_every_pod_causes_no_error_and_no_fallback(start_cluster, pause_monitor):
     cluster = start_cluster(pods=3, **MAX_SILENCE_TIMEOUT)
     with cluster.generate_traffic(token_count=400):
@@ -181,11 +185,13 @@ def test_rolling_restart_of_every_pod_causes_no_error_and_no_fallback(start_clus
             cluster.events.wait_for("transfer_end", restart_ms, pod=pod)
 
     # The traffic needs 2 CPUs at first, so paused CPUs can overload the ranks. The gateway then
-    # rightly prefers a worker's device, and refuses requests.
+    # prefers a worker's device, and refuses requests.
+    symptoms = cluster.events.find("fallback")
     start_ms = cluster.completions[0].sent_ms
     for completion in cluster.completions:
         if completion.status == 429 and pause_monitor.has_cpu_loss(start_ms, completion.end_ms):
             cluster.events.assert_absent("admit", request_id=completion.request_id)
+            symptoms.append(completion)
         else:
             cluster.assert_succeeded(completion)
     for fallback in cluster.events.find("fallback"):
@@ -193,6 +199,8 @@ def test_rolling_restart_of_every_pod_causes_no_error_and_no_fallback(start_clus
         assert pause_monitor.has_cpu_loss(start_ms, fallback["time_ms"]), fallback
     assert_no_verdict(cluster)
     cluster.assert_promises()
+    if symptoms:
+        raise KnownIssueError(f"refusals or local prefills after a CPU pause: {symptoms}")
 
 
 def test_rolling_restart_of_every_decode_worker_interrupts_no_stream(start_cluster):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <set>
 
 namespace kvhandoff::gateway {
 namespace {
@@ -44,8 +45,12 @@ bool FailureHistory::has_only_internal_errors() const {
 bool FailureHistory::has_repeated_crash() const {
   if (!has_repeated_point()) return false;
   const Failure& first = failures_[failures_.size() - 2];
+  const Failure& second = failures_.back();
+  if (first.instance_id == second.instance_id && first.outage_count == second.outage_count) {
+    return false;
+  }
   // A further outage shows a cause that does not follow the request, such as the loss of a host.
-  return has_outage(first) && has_outage(failures_.back()) &&
+  return has_outage(first) && has_outage(second) &&
          pool_.get_outage_count() - first.pool_outage_count <= 2;
 }
 
@@ -65,11 +70,18 @@ bool FailureHistory::has_outage(const Failure& failure) const {
 }
 
 std::size_t FailureHistory::count_confirmed_failures() const {
-  return static_cast<std::size_t>(std::ranges::count_if(failures_, [&](const Failure& failure) {
-    const bool needs_outage =
-        failure.kind == Kind::kConnectionLoss || failure.kind == Kind::kApiError;
-    return needs_outage ? has_outage(failure) : failure.kind != Kind::kSilence;
-  }));
+  // A dying instance can fail several attempts before its one outage.
+  std::set<std::pair<policy::InstanceId, std::uint64_t>> outages;
+  std::size_t other_count = 0;
+  for (const Failure& failure : failures_) {
+    if (failure.kind == Kind::kSilence) continue;
+    if (has_outage(failure)) {
+      outages.emplace(failure.instance_id, failure.outage_count);
+    } else if (failure.kind != Kind::kConnectionLoss && failure.kind != Kind::kApiError) {
+      ++other_count;
+    }
+  }
+  return outages.size() + other_count;
 }
 
 bool FailureHistory::has_repeated_point() const {

@@ -65,7 +65,7 @@ class FailureHistory {
 
  private:
   [[nodiscard]] bool has_outage(const Failure& failure) const;
-  /// Omits silences, and the failures that need an outage and have none.
+  /// Omits silences, and the failures that need an outage and have none. An outage counts once.
   [[nodiscard]] std::size_t count_confirmed_failures() const;
   [[nodiscard]] bool has_repeated_point() const;
 

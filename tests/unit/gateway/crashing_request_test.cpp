@@ -147,6 +147,23 @@ TEST_F(CrashingRequest, BystanderSurvivesIfAnotherRequestExplainsBothCrashes) {
   EXPECT_EQ(decode_calls_.size(), 6);
 }
 
+TEST_F(CrashingRequest, BystanderCountsTheErrorsOfOneDyingInstanceAsOneCrash) {
+  start_fleet(0, 1);
+  start_request();
+  run_generation(5s);
+  for (int index = 0; index < 4; ++index) {
+    get_decode_call().set_poll_answer("absent {}");
+    get_decode_call().send_response(500);
+    wait_for_next_attempt_or_end();
+  }
+  decoders_[0].process.kill();
+  world_.run_for(2s);
+  ASSERT_EQ(get_status(), 0);
+  decoders_.emplace_back(world_, FailureDomain{"", "decode/1"}, tracker_address_, decode_calls_);
+  wait_for_next_attempt_or_end();
+  expect_completion();
+}
+
 TEST_F(CrashingRequest, ResponseSurvivesEvenlySpacedResets) {
   start_fleet(0, 4);
   start_request();

@@ -15,6 +15,10 @@ using OutputState = OutputStatus::State;
 constexpr std::size_t kMaxQuotedBytes = 500;
 /// The longest wait for a silent instance, if another one could generate the response again.
 constexpr Duration kMaxSilenceTolerance = std::chrono::seconds(5);
+/// How long a request waits for a silent instance, if a restart may be worse than a short pause.
+constexpr Duration kPauseTolerance = std::chrono::seconds(1);
+static_assert(defaults::kSilenceTimeout + kPauseTolerance + 2 * timeouts::kOutputPollInterval <
+              timeouts::kPromisedBound);
 /// How long a response stays on a draining instance, at least, after the others have refused it.
 constexpr Duration kMinDrainRetryDelay = std::chrono::seconds(2);
 
@@ -245,9 +249,12 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
   }
   const char* detail = is_silent ? "it answers no poll" : "it makes no progress on the request";
   // If a new start would miss the deadline, the only chance is that the instance recovers, or that
-  // its refusal still arrives. A stream needs only its first token by then.
-  const bool must_end_by_deadline = !attempt_ || (attempt_->is_assigned() && !body_.is_streaming());
-  const bool is_too_late = must_end_by_deadline && !has_sent_header_ && is_restart_too_late(now);
+  // its refusal still arrives.
+  const bool has_progress_to_lose = timeout_ && !has_sent_header_ && (!attempt_ || attempt_->is_assigned());
+  // The estimate of a handoff is no proof, so it does not justify leaving during a short pause.
+  const bool may_be_paused = has_progress_to_lose && is_silent && hung_time_ < kPauseTolerance;
+  const bool is_too_late =
+      has_progress_to_lose && is_restart_too_late(now, /*allows_handoff=*/!may_be_paused);
   // A request that stalls every engine, as by making it compile a kernel, moves only once.
   // A stall that is reported sooner than its timeout began before the request was sent.
   const bool is_earlier_stall =
@@ -255,7 +262,7 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
       instance.get_stall_report_time() < decode_->get_start_time() + timeouts::kDecodeStallTimeout -
                                              2 * timeouts::kAgentCheckInterval;
   const bool is_stall = !is_silent && !has_decode_restarted() && !is_earlier_stall;
-  if (!(is_stall && has_moved_for_stall_) && !is_too_late && can_move()) {
+  if (!(is_stall && has_moved_for_stall_) && !is_too_late && can_move(/*needs_room=*/may_be_paused)) {
     has_moved_for_stall_ |= is_stall;
     return handle_decode_loss(detail, /*may_be_cause=*/!is_earlier_stall);
   }
@@ -275,7 +282,7 @@ bool ClientRequest::try_leave_draining_instance(TimePoint now) {
   const TimePoint end_time =
       std::max(start_time + min_response_time_,
                first_token_time_ + std::min(decode_time_, min_response_time_));
-  if (attempt_ || !would_exit_before(end_time) || is_restart_too_late(now)) {
+  if (attempt_ || !would_exit_before(end_time) || is_restart_too_late(now, /*allows_handoff=*/true)) {
     return false;
   }
   // After a refusal it needs room for its output too, and the interval between tries doubles.
@@ -292,14 +299,17 @@ bool ClientRequest::try_leave_draining_instance(TimePoint now) {
   return true;
 }
 
-bool ClientRequest::is_restart_too_late(TimePoint now) const {
-  if (!timeout_ || now + min_response_time_ <= deadline_) return false;
+bool ClientRequest::is_restart_too_late(TimePoint now, bool allows_handoff) const {
+  // A stream needs only its first token by the deadline.
+  const TimePoint deadline = deadline_ + (attempt_ && body_.is_streaming() ? decode_time_ : Duration{});
+  if (!timeout_ || now + min_response_time_ <= deadline) return false;
   // With a prefix hit or striping, a handoff is faster than the local prefill in that time.
   const std::optional<policy::Choice> prefill =
-      body_.is_transferable() ? placement_.select_prefill() : std::nullopt;
-  return !prefill ||
-         now + prefill->get_total_time() + placement_.estimate_delivery_time() + decode_time_ >
-             deadline_;
+      allows_handoff && body_.is_transferable() ? placement_.select_prefill() : std::nullopt;
+  // The prefix index has a prompt from its arrival on, even if its prefill was then cancelled.
+  if (!prefill || (prefill->cached_share > 0 && !used_transfer_)) return true;
+  return now + prefill->get_total_time() + placement_.estimate_delivery_time() + decode_time_ >
+         deadline;
 }
 
 bool ClientRequest::would_exit_before(TimePoint time) const {

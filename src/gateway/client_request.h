@@ -118,8 +118,9 @@ class ClientRequest final : public http::PendingResponse {
   [[nodiscard]] bool try_rescue_arrival();
   /// Returns whether it has given up a draining instance that will exit before the response ends.
   [[nodiscard]] bool try_leave_draining_instance(TimePoint now);
-  /// Whether an attempt that starts at `now` would miss the client's timeout.
-  [[nodiscard]] bool is_restart_too_late(TimePoint now) const;
+  /// Whether an attempt that starts at `now` would miss the client's timeout. Without
+  /// `allows_handoff`, only local prefill counts.
+  [[nodiscard]] bool is_restart_too_late(TimePoint now, bool allows_handoff) const;
   /// Whether the decode instance drains, and its drain timeout ends before `time`.
   [[nodiscard]] bool would_exit_before(TimePoint time) const;
   /// Whether the agent lacks the request on a new connection. The instance can then take it again.

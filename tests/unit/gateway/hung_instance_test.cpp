@@ -15,6 +15,36 @@ class HungInstance : public ScriptedFleet {
     world_.run_for(3s);
     return decode_calls_.at(0).instance;
   }
+  /// Returns 8 s into a response that needs 15 s with local prefill, and has a timeout of 20 s.
+  void start_long_response(bool uses_transfer = true, std::size_t token_count = 100) {
+    start_request({.token_count = token_count, .headers = {{"X-Request-Timeout-Ms", "20000"}}});
+    get_prefill_call().send_report(
+        fmt::format("arrived {{prompt_tokens: {} service_us: 100000}}", token_count));
+    get_decode_call().send_report(fmt::format(
+        "arrived {{prompt_tokens: {} service_us: 5000000 decode_us: 10000000 "
+        "min_response_us: 15000000}}",
+        token_count));
+    if (uses_transfer) get_prefill_call().send_report("computed {}");
+    get_decode_call().send_report(
+        fmt::format("first_token {{used_transfer: {} attempt: 1}}", uses_transfer));
+    world_.run_for(8s);
+  }
+  /// Returns `run_time` into a local prefill of 5 s, for a stream with a timeout of 9 s.
+  void start_long_prefill(Duration run_time) {
+    start_fleet(0, 2);
+    start_request({.is_streaming = true, .headers = {{"X-Request-Timeout-Ms", "9000"}}});
+    get_decode_call().send_report(
+        "arrived {prompt_tokens: 100 service_us: 5000000 decode_us: 2000000 "
+        "min_response_us: 7000000}");
+    world_.run_for(run_time);
+  }
+  void pause_instance(Duration duration) {
+    simulation::Process& process = get_decode_call().instance.process;
+    process.pause();
+    world_.run_for(duration);
+    process.resume();
+    world_.run_for(100ms);
+  }
   void stall_instance() {
     get_decode_call().instance.load.set_is_stalled(true);
     get_decode_call().instance.send_message();
@@ -55,17 +85,50 @@ TEST_F(HungInstance, KeepsARequestThatTheOtherInstanceHasFailed) {
 
 TEST_F(HungInstance, LosesAResponseThatOnlyAHandoffCanRestartInTime) {
   start_fleet(1, 2);
-  start_request({.headers = {{"X-Request-Timeout-Ms", "20000"}}});
-  get_prefill_call().send_report(kArrived);
-  get_decode_call().send_report(
-      "arrived {prompt_tokens: 100 service_us: 5000000 decode_us: 10000000 "
-      "min_response_us: 15000000}");
-  get_prefill_call().send_report("computed {}");
-  get_decode_call().send_report("first_token {used_transfer: true attempt: 1}");
-  world_.run_for(8s);
+  start_long_response();
   get_decode_call().instance.process.pause();
-  world_.run_for(1s);
+  world_.run_for(1600ms);
   EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+TEST_F(HungInstance, KeepsThatResponseDuringAShortPause) {
+  start_fleet(1, 2);
+  start_long_response();
+  pause_instance(900ms);
+  EXPECT_EQ(decode_calls_.size(), 1);
+}
+
+TEST_F(HungInstance, KeepsAResponseWhoseRestartNeedsThePrefixOfACancelledPrefill) {
+  start_fleet(1, 2);
+  pods_[0].hello.set_prefix_cache_tokens(100000);
+  reconnect_instance(pods_[0]);
+  start_long_response(/*uses_transfer=*/false, /*token_count=*/5000);
+  pause_instance(3s);
+  EXPECT_EQ(decode_calls_.size(), 1);
+}
+
+TEST_F(HungInstance, KeepsAStreamWhoseFirstTokenWouldBeLateAfterARestart) {
+  start_long_prefill(4500ms);
+  pause_instance(600ms);
+  EXPECT_EQ(decode_calls_.size(), 1);
+}
+
+TEST_F(HungInstance, LosesAStreamWhoseFirstTokenIsInTimeAfterARestart) {
+  start_long_prefill(3s);
+  pause_instance(600ms);
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+TEST_F(HungInstance, KeepsAPrefillDuringAShortPauseIfNoOtherInstanceHasRoom) {
+  start_long_prefill(2s);
+  for (ScriptedInstance& instance : decoders_) {
+    instance.load.set_free_tokens(10);
+    instance.load.set_stream_count(1);
+    instance.send_message();
+  }
+  world_.run_for(100ms);
+  pause_instance(600ms);
+  EXPECT_EQ(decode_calls_.size(), 1);
 }
 
 }  // namespace

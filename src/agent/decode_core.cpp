@@ -47,7 +47,7 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
   const std::size_t sequence_count =
       std::max<std::size_t>(std::min(arrival.sequence_count, max_stream_count_), 1);
   const std::optional<std::string_view> shortage =
-      find_shortage(arrival.required_memory, sequence_count, dispatch.is_accepted());
+      find_shortage(arrival.required_memory, sequence_count, dispatch.is_accepted(), dispatch.is_short());
 
   const RequestId request_id = ++last_request_id_;
   const policy::WorkModel& model = options_.work_model;
@@ -89,7 +89,7 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
     }
     refuse_request(request, *shortage, /*reserves_room=*/dispatch.needs_reservation());
   } else {
-    if (!dispatch.is_accepted() && !room_reservations_.get_entries().empty()) {
+    if (!dispatch.is_accepted() && dispatch.is_short() && !room_reservations_.get_entries().empty()) {
       request.backfill_tokens = arrival.required_memory.cache_tokens;
     }
     report_arrival(request, arrival, dispatch);
@@ -97,7 +97,7 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
   return request_id;
 }
 
-RoomReservations::Entry DecodeCore::sum_active_reservations() const {
+RoomReservations::Entry DecodeCore::sum_active_reservations(bool is_short) const {
   RoomReservations::Entry sum;
   if (room_reservations_.get_entries().empty()) return sum;
   // These two are without the backfill. Staging memory is left out, because it is soon free.
@@ -112,7 +112,7 @@ RoomReservations::Entry DecodeCore::sum_active_reservations() const {
     const bool waits_for_older_requests =
         stream_count > 0 && (stream_count + entry.stream_count > max_stream_count_ ||
                              entry.memory.cache_tokens > free_tokens);
-    if (entry.allows_backfill && waits_for_older_requests) continue;
+    if (is_short && entry.allows_backfill && waits_for_older_requests) continue;
     sum.stream_count += entry.stream_count;
     sum.memory.cache_tokens += entry.memory.cache_tokens;
     sum.memory.staging_bytes += entry.memory.staging_bytes;
@@ -122,10 +122,10 @@ RoomReservations::Entry DecodeCore::sum_active_reservations() const {
 
 std::optional<std::string_view> DecodeCore::find_shortage(Memory required_memory,
                                                           std::size_t sequence_count,
-                                                          bool is_accepted) const {
+                                                          bool is_accepted, bool is_short) const {
   std::size_t stream_count = count_streams();
   if (!is_accepted) {
-    const RoomReservations::Entry reserved = sum_active_reservations();
+    const RoomReservations::Entry reserved = sum_active_reservations(is_short);
     stream_count += reserved.stream_count;
     required_memory.cache_tokens += reserved.memory.cache_tokens;
     required_memory.staging_bytes += reserved.memory.staging_bytes;

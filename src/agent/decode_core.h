@@ -79,7 +79,7 @@ class DecodeCore final : public AgentCore {
     /// What the engine has yet to allocate for it.
     Memory unallocated_memory;
     TimePoint arrival_time;
-    /// Its cache tokens, if it was a new request that arrived during a room reservation.
+    /// Its cache tokens, if it was a short new request that arrived during a room reservation.
     std::optional<std::size_t> backfill_tokens{};
 
     State state = State::kArrived;
@@ -132,12 +132,13 @@ class DecodeCore final : public AgentCore {
                                             const policy::Reservation& reservation);
   /// Returns false if it has refused the request.
   [[nodiscard]] bool try_admit(Request& request, const policy::Reservation& reservation);
-  /// The sum of the room reservations that new requests must leave free at present.
-  [[nodiscard]] RoomReservations::Entry sum_active_reservations() const;
+  /// The sum of the room reservations that a new request must leave free at present.
+  /// `is_short` is `proto::Dispatch::is_short`.
+  [[nodiscard]] RoomReservations::Entry sum_active_reservations(bool is_short) const;
   /// Returns the `reason` of the `refuse` event, or nothing if the instance has room.
   [[nodiscard]] std::optional<std::string_view> find_shortage(Memory required_memory,
                                                               std::size_t sequence_count,
-                                                              bool is_accepted) const;
+                                                              bool is_accepted, bool is_short = false) const;
   void refuse_request(Request& request, std::string_view reason, bool reserves_room = false);
   void start_load(Request& request, Handoff handoff, const FallbackCause& cause);
   void start_local_prefill(Request& request, const FallbackCause& cause);

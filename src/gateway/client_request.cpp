@@ -18,6 +18,8 @@ constexpr std::size_t kMaxRefusalCount = 4;
 constexpr int kDefaultPrefillTimes = 3;
 /// This long after a dispatch, the instances that were full or paused before it are eligible again.
 constexpr Duration kExclusionTimeout = std::chrono::seconds(1);
+/// The longest request that may pass a room reservation, and so the delay that it can add.
+constexpr Duration kMaxBackfillTime = std::chrono::seconds(3);
 
 Duration get_min_timeout(Duration min_response_time) {
   return min_response_time + 2 * timeouts::kDeliveryMargin;
@@ -66,6 +68,7 @@ ClientRequest::ClientRequest(Context& context, const http::Request& request, std
                                         from_microseconds(decode.get_load().step_interval_us()));
   }
   prefill_time_ = prefill_time;
+  is_short_ = body_.get_max_tokens() > 0 && prefill_time + decode_time <= kMaxBackfillTime;
   deadline_ = arrival_time_ + timeout_.value_or(get_default_timeout());
   context_.options.on_event({.name = "request",
                              .time = arrival_time_,
@@ -197,6 +200,7 @@ void ClientRequest::send_to_decode(const policy::Choice& choice) {
   const bool had_reservation = placement_.room_reservations.erase(choice.instance_id) > 0;
   message.set_needs_reservation(had_reservation || needs_further_reservation());
   message.set_allows_backfill(placement_.has_room_reservation());
+  message.set_is_short(is_short_);
   if (!is_accepted_)
     message.set_max_wait_us(std::max<std::uint64_t>(net::to_microseconds(shared_.max_wait), 1));
   if (timeout_ && !is_accepted_) {

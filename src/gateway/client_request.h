@@ -152,6 +152,8 @@ class ClientRequest final : public http::PendingResponse {
   TimePoint deadline_;
   /// That of the uncached prompt on an undisturbed device.
   Duration prefill_time_{};
+  /// See `proto::Dispatch::is_short`.
+  bool is_short_ = false;
   std::optional<std::list<ClientRequest*>::iterator> held_position_;
 
   /// Set in kDispatched and kRunning.

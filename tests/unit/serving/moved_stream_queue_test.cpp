@@ -84,5 +84,22 @@ TEST_F(WaitingStream, LetsShortRequestsPassWhileOlderStreamsHoldItsRoom) {
   expect_completion(moved);
 }
 
+// Only the worker of the 8 s stream becomes free in time. It is the fullest, so it is asked last.
+TEST_F(WaitingStream, KeepsItsRoomFromLongNewStreams) {
+  start_cluster({.worker_count = 4, .decode_cache_tokens = 2000}, FaultExtent::kAnyNode);
+  const Client& moved = start_request({.token_count = 1500, .max_tokens = 200});
+  const std::string worker = wait_for_admission().node;
+  for (int index = 0; index < 2; ++index) {
+    start_request({.token_count = 100, .max_tokens = 900});
+    wait_for_admission();
+  }
+  start_request({.token_count = 1000, .max_tokens = 160});
+  simulation_->run_for(2s);
+  start_fault({.kind = FaultKind::kKill, .target = worker, .duration = 50s});
+  simulation_->run_for(4500ms);
+  send_requests(1s, 200ms, 20, 700);
+  expect_completion(moved);
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

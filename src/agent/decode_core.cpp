@@ -46,8 +46,8 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
   // An idle instance takes any batch.
   const std::size_t sequence_count =
       std::max<std::size_t>(std::min(arrival.sequence_count, max_stream_count_), 1);
-  const std::optional<std::string_view> shortage =
-      find_shortage(arrival.required_memory, sequence_count, dispatch.is_accepted(), dispatch.is_short());
+  const std::optional<std::string_view> shortage = find_shortage(
+      arrival.required_memory, sequence_count, dispatch.is_accepted(), dispatch.is_short());
 
   const RequestId request_id = ++last_request_id_;
   const policy::WorkModel& model = options_.work_model;
@@ -89,7 +89,8 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
     }
     refuse_request(request, *shortage, /*reserves_room=*/dispatch.needs_reservation());
   } else {
-    if (!dispatch.is_accepted() && dispatch.is_short() && !room_reservations_.get_entries().empty()) {
+    if (!dispatch.is_accepted() && dispatch.is_short() &&
+        !room_reservations_.get_entries().empty()) {
       request.backfill_tokens = arrival.required_memory.cache_tokens;
     }
     report_arrival(request, arrival, dispatch);

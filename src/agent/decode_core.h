@@ -138,7 +138,8 @@ class DecodeCore final : public AgentCore {
   /// Returns the `reason` of the `refuse` event, or nothing if the instance has room.
   [[nodiscard]] std::optional<std::string_view> find_shortage(Memory required_memory,
                                                               std::size_t sequence_count,
-                                                              bool is_accepted, bool is_short = false) const;
+                                                              bool is_accepted,
+                                                              bool is_short = false) const;
   void refuse_request(Request& request, std::string_view reason, bool reserves_room = false);
   void start_load(Request& request, Handoff handoff, const FallbackCause& cause);
   void start_local_prefill(Request& request, const FallbackCause& cause);

@@ -186,6 +186,17 @@ void ClientRequest::handle_size_rejection() {
 void ClientRequest::relay_confirmed_error(std::string_view outcome) {
   if (!is_absent_) return decode_->send_poll();
   http::Response& response = decode_->get_exchange().get_response();
+  // An API server fails every request from its engine's exception on, before the agent stops.
+  if (response.status == 500) {
+    if (!health_probe_) {
+      health_probe_ = decode_->get_instance().start_exchange({.method = "GET", .path = "/health"},
+                                                             [this] { handle_decode_response(); });
+    }
+    if (!health_probe_->get_error().empty() || health_probe_->get_response().status >= 500) {
+      return handle_decode_loss("it answered with status 500, and /health failed too");
+    }
+    if (!health_probe_->is_complete()) return;
+  }
   add_headers(response);
   responder_.send_response(response);
   finish_request(outcome);
@@ -250,7 +261,8 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
   const char* detail = is_silent ? "it answers no poll" : "it makes no progress on the request";
   // If a new start would miss the deadline, the only chance is that the instance recovers, or that
   // its refusal still arrives.
-  const bool has_progress_to_lose = timeout_ && !has_sent_header_ && (!attempt_ || attempt_->is_assigned());
+  const bool has_progress_to_lose =
+      timeout_ && !has_sent_header_ && (!attempt_ || attempt_->is_assigned());
   // The estimate of a handoff is no proof, so it does not justify leaving during a short pause.
   const bool may_be_paused = has_progress_to_lose && is_silent && hung_time_ < kPauseTolerance;
   const bool is_too_late =
@@ -262,7 +274,8 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
       instance.get_stall_report_time() < decode_->get_start_time() + timeouts::kDecodeStallTimeout -
                                              2 * timeouts::kAgentCheckInterval;
   const bool is_stall = !is_silent && !has_decode_restarted() && !is_earlier_stall;
-  if (!(is_stall && has_moved_for_stall_) && !is_too_late && can_move(/*needs_room=*/may_be_paused)) {
+  if (!(is_stall && has_moved_for_stall_) && !is_too_late &&
+      can_move(/*needs_room=*/may_be_paused)) {
     has_moved_for_stall_ |= is_stall;
     return handle_decode_loss(detail, /*may_be_cause=*/!is_earlier_stall);
   }
@@ -282,7 +295,8 @@ bool ClientRequest::try_leave_draining_instance(TimePoint now) {
   const TimePoint end_time =
       std::max(start_time + min_response_time_,
                first_token_time_ + std::min(decode_time_, min_response_time_));
-  if (attempt_ || !would_exit_before(end_time) || is_restart_too_late(now, /*allows_handoff=*/true)) {
+  if (attempt_ || !would_exit_before(end_time) ||
+      is_restart_too_late(now, /*allows_handoff=*/true)) {
     return false;
   }
   // After a refusal it needs room for its output too, and the interval between tries doubles.
@@ -301,7 +315,8 @@ bool ClientRequest::try_leave_draining_instance(TimePoint now) {
 
 bool ClientRequest::is_restart_too_late(TimePoint now, bool allows_handoff) const {
   // A stream needs only its first token by the deadline.
-  const TimePoint deadline = deadline_ + (attempt_ && body_.is_streaming() ? decode_time_ : Duration{});
+  const TimePoint deadline =
+      deadline_ + (attempt_ && body_.is_streaming() ? decode_time_ : Duration{});
   if (!timeout_ || now + min_response_time_ <= deadline) return false;
   // With a prefix hit or striping, a handoff is faster than the local prefill in that time.
   const std::optional<policy::Choice> prefill =

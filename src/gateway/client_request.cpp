@@ -187,6 +187,7 @@ void ClientRequest::start_attempt(const Route& route) {
 }
 
 void ClientRequest::send_to_decode(const policy::Choice& choice) {
+  health_probe_.reset();
   decode_.emplace(context_.runtime, context_.decode_pool,
                   placement_.create_decode_demand(attempt_->get_prefill_instance()), choice,
                   std::bind_front(&ClientRequest::handle_decode_report, this));
@@ -542,10 +543,13 @@ void ClientRequest::handle_short_timeout(Duration min_response_time, Duration pr
   const policy::InstanceId instance_id = decode_->get_instance().get_id();
   late_response_times_[instance_id] = min_response_time;
   const auto may_have_prefix = [this](const Instance& other) {
-    return other.is_usable() && other.get_hello().prefix_cache_tokens() > 0 &&
+    return other.get_availability() == policy::Availability::kAvailable &&
+           other.get_hello().prefix_cache_tokens() > 0 &&
+           other.get_hello().fingerprint() == placement_.fingerprint &&
            placement_.has_model(other) && !late_response_times_.contains(other.get_id());
   };
   if (is_timeout_too_short(min_response_time - prefill_time) ||
+      late_response_times_.size() >= kMaxRefusalCount ||
       context_.decode_pool.find_instances(may_have_prefix).empty()) {
     for (const auto& [id, time] : late_response_times_) {
       min_response_time = std::min(min_response_time, time);
@@ -602,6 +606,7 @@ void ClientRequest::finish_request(std::string_view outcome, std::string_view de
 void ClientRequest::end_attempt() {
   set_overdue(false);
   attempt_.reset();
+  health_probe_.reset();
   decode_.reset();
 }
 

@@ -158,6 +158,8 @@ class ClientRequest final : public http::PendingResponse {
 
   /// Set in kDispatched and kRunning.
   std::optional<Dispatch> decode_;
+  /// Asks that instance whether its engine is alive, before its status 500 is relayed.
+  std::unique_ptr<http::Exchange> health_probe_;
   /// Whether that instance seemed to have memory for the request.
   bool expects_room_ = true;
   /// How long its agent has been reporting that it does not have the request.

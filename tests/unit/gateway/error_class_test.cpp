@@ -48,6 +48,14 @@ TEST_F(ErrorClass, InternalErrorOfAnExitingEngineIsRetryable) {
   EXPECT_EQ(get_status(), 503);
 }
 
+TEST_F(ErrorClass, InternalErrorOfADeadEngineIsRetryableWhileItsAgentAnswers) {
+  start_fleet(0, 1);
+  decoders_[0].health_status = 503;
+  start_request();
+  get_decode_call().send_response(500);
+  EXPECT_EQ(get_status(), 503);
+}
+
 TEST_F(ErrorClass, RequestPassesTheApiServersThatShutDown) {
   start_fleet(0, 6);
   for (const char* path : {"/tokenize", "/v1/completions"}) {
@@ -219,8 +227,8 @@ class ShortTimeout : public ErrorClass {
   static constexpr const char* kUncachedArrival =
       "arrived {prompt_tokens: 100 service_us: 1100000 min_response_us: 1200000}";
 
-  void start_caching_fleet() {
-    start_fleet(1, 3);
+  void start_caching_fleet(int decode_count = 3) {
+    start_fleet(1, decode_count);
     for (ScriptedInstance& instance : decoders_) {
       instance.hello.set_prefix_cache_tokens(1000);
       reconnect_instance(instance);
@@ -265,6 +273,22 @@ TEST_F(ShortTimeout, IsRetryableIfABusyInstanceMayHaveThePrefix) {
   get_decode_call().send_report("refused {}");
   while (get_status() == 0) get_decode_call().send_report(kUncachedArrival);
   EXPECT_EQ(get_status(), 429);
+}
+
+TEST_F(ShortTimeout, IsRejectedAlthoughAnInstanceDrains) {
+  start_caching_fleet();
+  decoders_[0].load.set_is_draining(true);
+  decoders_[0].send_message();
+  start_turn();
+  while (get_status() == 0) get_decode_call().send_report(kUncachedArrival);
+  expect_rejection(2);
+}
+
+TEST_F(ShortTimeout, IsRejectedAfterFourDispatchesInALargeFleet) {
+  start_caching_fleet(12);
+  start_turn();
+  while (get_status() == 0) get_decode_call().send_report(kUncachedArrival);
+  expect_rejection(4);
 }
 
 TEST_F(ShortTimeout, IsRejectedAtOnceIfTheOutputAloneTakesTooLong) {

@@ -20,10 +20,10 @@ class HungInstance : public ScriptedFleet {
     start_request({.token_count = token_count, .headers = {{"X-Request-Timeout-Ms", "20000"}}});
     get_prefill_call().send_report(
         fmt::format("arrived {{prompt_tokens: {} service_us: 100000}}", token_count));
-    get_decode_call().send_report(fmt::format(
-        "arrived {{prompt_tokens: {} service_us: 5000000 decode_us: 10000000 "
-        "min_response_us: 15000000}}",
-        token_count));
+    get_decode_call().send_report(
+        fmt::format("arrived {{prompt_tokens: {} service_us: 5000000 decode_us: 10000000 "
+                    "min_response_us: 15000000}}",
+                    token_count));
     if (uses_transfer) get_prefill_call().send_report("computed {}");
     get_decode_call().send_report(
         fmt::format("first_token {{used_transfer: {} attempt: 1}}", uses_transfer));

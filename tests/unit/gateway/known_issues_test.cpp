@@ -53,5 +53,37 @@ TEST_F(KnownIssue, BystanderOfTwoStallsStaysOnTheSecondInstance) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 3), "decode_calls_");
 }
 
+// A restart with a handoff takes 10.1 s, and the instance is lost 11 s before the deadline.
+TEST_F(KnownIssue, ResponseWithoutSlackStaysOnALostInstance) {
+  start_fleet(1, 2);
+  start_request({.headers = {{"X-Request-Timeout-Ms", "20000"}}});
+  get_prefill_call().send_report(kArrived);
+  get_decode_call().send_report(
+      "arrived {prompt_tokens: 100 service_us: 5000000 decode_us: 10000000 "
+      "min_response_us: 15000000}");
+  get_prefill_call().send_report("computed {}");
+  get_decode_call().send_report("first_token {used_transfer: true attempt: 1}");
+  world_.run_for(9s);
+  get_decode_call().instance.process.pause();
+  world_.run_for(5s);
+  ASSERT_EQ(get_status(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 2), "decode_calls_");
+}
+
+TEST_F(KnownIssue, NewGatewayAsksOnlyFourInstancesForAPrefix) {
+  start_fleet(0, 5);
+  for (ScriptedInstance& instance : decoders_) {
+    instance.hello.set_prefix_cache_tokens(1000);
+    reconnect_instance(instance);
+  }
+  start_request({.headers = {{"X-Request-Timeout-Ms", "800"}}});
+  for (std::size_t index = 0; index < 4; ++index) {
+    ASSERT_EQ(decode_calls_.size(), index + 1);
+    get_decode_call().send_report(
+        "arrived {prompt_tokens: 100 service_us: 1100000 min_response_us: 1200000}");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status(), 400), "get_status");
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

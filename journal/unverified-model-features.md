@@ -11,7 +11,8 @@ nothing proves that their pages have the same layout. We had assumed that the sp
 speculation with recurrent layers had already shown that it does not.
 
 **Fix.** Recurrent layers are accepted by their class, from a list of those that were compared with a plain instance
-under faults. The other three settings are refused at start-up.
+under faults. The other three settings are refused at start-up. Our first version also refused `draft_model` if all layers have
+one window, where the flag that the error names changes nothing. An independent tester found that with a random Mistral, whose answers were right.
 
 **Tests.** `test_unverified_recurrent_layer_is_refused`, `test_prefix_match_unit_is_refused_only_with_several_cache_groups`,
 `test_dspark_is_refused` and `test_draft_model_with_windows_is_refused`.

@@ -109,7 +109,9 @@ class HttpExchange final : public Exchange {
 
   void release_stream() {
     const std::shared_ptr<ConnectionPool> pool = pool_.lock();
-    if (pool && is_complete_ && parser_.keep_alive() && output_.empty() && input_.empty()) {
+    // After an error from an exception, vLLM's server closes the connection without announcing it.
+    const bool is_reusable = is_complete_ && parser_.keep_alive() && response_.status < 400;
+    if (pool && is_reusable && output_.empty() && input_.empty()) {
       pool->return_stream(std::move(stream_));
     }
     stream_.reset();

@@ -142,7 +142,7 @@ def list_engine_problems(config: VllmConfig) -> list[str]:
     return problems
 
 
-def list_group_problems(config: VllmConfig, group: Any) -> list[str]:
+def list_group_problems(config: VllmConfig, group: Any, group_count: int) -> list[str]:
     try:
         retention, _ = get_retention(group)
     except ValueError as error:
@@ -155,11 +155,11 @@ def list_group_problems(config: VllmConfig, group: Any) -> list[str]:
             for name in get_layer_specs(group)
             if all(cls.__name__ not in RECURRENT_LAYER_CLASSES for cls in type(layers[name]).mro())
         ]
-    speculation = config.speculative_config
-    if retention != Retention.ALL and speculation and speculation.method == "draft_model":
+    method = getattr(config.speculative_config, "method", None)
+    if method == "draft_model" and retention != Retention.ALL and group_count > 1:
         return [
             "the speculative method 'draft_model' needs --disable-hybrid-kv-cache-manager if the "
-            "model has sliding windows or chunked local attention"
+            "model has windows or chunked local attention in only some layers"
         ]
     return []
 
@@ -176,12 +176,13 @@ def list_cache_problems(config: VllmConfig, cache_config: KVCacheConfig) -> list
             "misses a step would continue from the state of an earlier token"
         )
     match_unit = getattr(config.cache_config, "prefix_match_unit", None)
-    if match_unit is not None and len(cache_config.kv_cache_groups) > 1:
+    group_count = len(cache_config.kv_cache_groups)
+    if match_unit is not None and group_count > 1:
         problems.add(
             f"prefix_match_unit must be unset with several cache groups, but is {match_unit}"
         )
     for group in cache_config.kv_cache_groups:
-        problems.update(list_group_problems(config, group))
+        problems.update(list_group_problems(config, group, group_count))
     return sorted(problems)
 
 

@@ -88,6 +88,18 @@ TEST_P(ClientTest, ReusesAnIdleConnectionAndReplacesAClosedOne) {
   EXPECT_TRUE(send_request("/echo", "d")->is_complete());
 }
 
+TEST_P(ClientTest, DoesNotReuseAnHttpConnectionAfterAnError) {
+  server->add_route(
+      "POST", "/status", Access::kRequiresApiKey, [](const Request& request, Responder& responder) {
+        responder.send_response({.status = static_cast<unsigned>(std::stoi(request.body))});
+        return nullptr;
+      });
+  for (const char* status : {"400", "500"}) {
+    ASSERT_TRUE(send_request("/status", status)->is_complete());
+    EXPECT_EQ(client_process.get_node().connections.size(), GetParam() ? 1 : 0) << status;
+  }
+}
+
 TEST_P(ClientTest, DestroyingAnExchangeCancelsOnlyItsRequest) {
   auto cancelled = send_request("/stream", "a");
   const auto remaining = send_request("/stream", "b");

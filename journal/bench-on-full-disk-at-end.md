@@ -6,11 +6,11 @@
 We first thought that keeping the staging directory would help, but the first write that fails precedes all others.
 
 **Fix.** `bench` allocates each file before the traffic, and overwrites it. Our first fix released an unlinked file instead, and an
-independent tester's log writer took that space while the outputs were checked. Load workers share one file, so they still release
-their space, just before their single write.
+independent tester's log writer took that space while the outputs were checked. The same happened to the token gaps in 1 of
+80 runs, so their file is now allocated for appends. The next `bench` frees what a killed one has reserved, which another tester found left behind.
 If the events then do not fit, the record stays in its subdirectory, and the error says so.
 
 **Tests.** `test_bench_keeps_its_record_if_the_disk_is_full_at_the_end` and `test_bench_refuses_to_start_without_space_for_its_record`.
 
-**Cost.** The estimate is about twice the record, so a run that would barely fit is refused. A program that takes a load worker's
-space between its release and its write still wins.
+**Cost.** The estimate is about twice the record, so a run that would barely fit is refused. A file system without `fallocate`
+reserves nothing for the token gaps.

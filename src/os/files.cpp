@@ -11,17 +11,14 @@
 namespace kvhandoff::os {
 namespace {
 
+constexpr const char* kTemporaryExtension = ".kvhandoff-";
+
 std::filesystem::path get_temporary_path(const std::filesystem::path& path) {
-  return path.string() + ".kvhandoff-" + std::to_string(::getpid());
+  return path.string() + kTemporaryExtension + std::to_string(::getpid());
 }
 
-void allocate_file(const FileDescriptor& file, std::size_t byte_count,
-                   const std::filesystem::path& path) {
-  if (const int error = ::posix_fallocate(file.get(), 0, static_cast<off_t>(byte_count))) {
-    throw std::system_error(
-        error, std::generic_category(),
-        "cannot reserve " + std::to_string(byte_count) + " bytes for " + path.string());
-  }
+std::string describe_allocation(const std::filesystem::path& path, std::size_t byte_count) {
+  return "cannot reserve " + std::to_string(byte_count) + " bytes for " + path.string();
 }
 
 }  // namespace
@@ -77,7 +74,14 @@ void write_replacement(const std::filesystem::path& path,
 }
 
 void preallocate_replacement(const std::filesystem::path& path, std::size_t byte_count) {
-  allocate_file(open_file(get_temporary_path(path), O_WRONLY | O_CREAT), byte_count, path);
+  const FileDescriptor file = open_file(get_temporary_path(path), O_WRONLY | O_CREAT);
+  if (const int error = ::posix_fallocate(file.get(), 0, static_cast<off_t>(byte_count))) {
+    throw std::system_error(error, std::generic_category(), describe_allocation(path, byte_count));
+  }
+}
+
+bool is_replacement_path(const std::filesystem::path& path) {
+  return path.extension().string().starts_with(kTemporaryExtension);
 }
 
 void sync_file(const std::filesystem::path& path) {
@@ -91,13 +95,12 @@ std::filesystem::path create_unique_directory(const std::filesystem::path& prefi
   return path;
 }
 
-FileDescriptor reserve_disk_space(const std::filesystem::path& directory, std::size_t byte_count) {
-  std::string path = directory / "reserved-XXXXXX";
-  const std::string description = "cannot create " + path;
-  FileDescriptor file(check_system_call(::mkostemp(path.data(), O_CLOEXEC), description));
-  check_system_call(::unlink(path.c_str()), description);
-  allocate_file(file, byte_count, directory);
-  return file;
+void preallocate_appends(const std::filesystem::path& path, std::size_t byte_count) {
+  const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT);
+  const std::string description = describe_allocation(path, byte_count);
+  const int result =
+      ::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(byte_count));
+  if (result < 0 && errno != EOPNOTSUPP) check_system_call(result, description);
 }
 
 std::filesystem::path get_descriptor_path(const FileDescriptor& file) {

@@ -28,13 +28,15 @@ void write_replacement(const std::filesystem::path& path,
 /// Allocates `byte_count` bytes in the temporary file of this process's next `write_replacement` of
 /// `path`. That call must overwrite the file from its start, and then truncate it.
 void preallocate_replacement(const std::filesystem::path& path, std::size_t byte_count);
+/// Whether `path` has the name of a temporary file of `write_replacement`.
+[[nodiscard]] bool is_replacement_path(const std::filesystem::path& path);
 /// Waits until the file's content is on its disk.
 void sync_file(const std::filesystem::path& path);
 /// Creates a directory whose path is `prefix` and a random suffix.
 [[nodiscard]] std::filesystem::path create_unique_directory(const std::filesystem::path& prefix);
-/// Allocates `byte_count` bytes on the file system of `directory`, until the descriptor is closed.
-[[nodiscard]] FileDescriptor reserve_disk_space(const std::filesystem::path& directory,
-                                                std::size_t byte_count);
+/// Creates `path`, and allocates `byte_count` bytes for later appends if its file system can. A
+/// truncation to the file's own size frees the remainder.
+void preallocate_appends(const std::filesystem::path& path, std::size_t byte_count);
 /// A path that names the open file even after it is renamed. It is valid only in this process.
 [[nodiscard]] std::filesystem::path get_descriptor_path(const FileDescriptor& file);
 

@@ -114,9 +114,10 @@ def test_prefix_match_unit_is_refused_only_with_several_cache_groups(model):
         create_worker_connector(config, create_cache_config(config, layers=layers))
 
 
-def test_secret_with_a_byte_order_mark_is_refused(model, tmp_path):
+@pytest.mark.parametrize("text", ["\ufeffsecret", "old\n\ufeffsecret"])
+def test_secret_with_a_byte_order_mark_is_refused(model, tmp_path, text):
     secret_file = tmp_path / "secret"
-    secret_file.write_text("secret", encoding="utf-8-sig")
+    secret_file.write_text(text, encoding="utf-8")
     options = create_options(create_config(model, "kv_consumer", {"secret_file": str(secret_file)}))
     with pytest.raises(ValueError, match="byte order mark"):
         options.read_secret()

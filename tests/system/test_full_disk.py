@@ -105,7 +105,8 @@ def test_bench_keeps_its_record_if_the_disk_is_full_at_the_end(binary, tmp_path,
 
     # If the events do not fit, the record stays in its subdirectory.
     exit_status = process.wait(timeout=120)
-    assert exit_status in (0, 1) or "No space left on device" in log_path.read_text()
+    log = log_path.read_text()
+    assert exit_status in (0, 1) or (exit_status == 2 and "No space left on device" in log), log
     [run_path] = (mount_point / "output").rglob("run.json")
     lines = {path.stem: path.read_text().splitlines() for path in run_path.parent.glob("*.jsonl")}
     assert len(lines["requests"]) == json.loads(run_path.read_text())["request_count"]

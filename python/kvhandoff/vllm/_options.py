@@ -76,12 +76,12 @@ class Options:
     def read_secret(self) -> bytes | None:
         if not self.secret_file:
             return None
-        lines = self.secret_file.read_bytes().strip().split(b"\n")
-        if lines[0].startswith(codecs.BOM_UTF8):
+        lines = [line.strip() for line in self.secret_file.read_bytes().strip().split(b"\n")]
+        if any(line.startswith(codecs.BOM_UTF8) for line in lines):
             raise ValueError(
-                f"the secret in {self.secret_file} must not start with a byte order mark"
+                f"a secret in {self.secret_file} must not start with a byte order mark"
             )
-        return b"\n".join(line.strip() for line in lines)
+        return b"\n".join(lines)
 
     def get_internal_hosts(self, is_on_one_host: bool) -> tuple[str, str]:
         """Returns the listen host and the advertised host for connections within the instance."""

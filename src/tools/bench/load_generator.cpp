@@ -13,6 +13,7 @@
 #include "os/signals.h"
 #include "tools/bench/load_worker.h"
 #include "tools/bench/statistics.h"
+#include "tools/bench/token_gaps.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -104,6 +105,7 @@ struct LoadGenerator::State {
 
 LoadGenerator::LoadGenerator(const LoadPlan& plan) : state_(std::make_unique<State>(plan)) {
   const std::size_t worker_count = compute_worker_count(plan.trace);
+  reserve_token_gap_space(plan.output_directory, plan.trace.back().timestamp_ms, worker_count);
   for (std::size_t worker_index = 0; worker_index < worker_count; ++worker_index) {
     state_->workers.start_process([&] { state_->run_worker_process(worker_index, worker_count); });
   }

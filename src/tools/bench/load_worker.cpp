@@ -32,7 +32,7 @@ class LoadWorker {
   explicit LoadWorker(const LoadWorkerOptions& options)
       : options_(options),
         trace_(options.plan.trace),
-        token_gaps_(options.plan.output_directory, trace_.back().timestamp_ms),
+        token_gaps_(options.plan.output_directory),
         next_send_index_(options.worker_index),
         next_gateway_index_(options.worker_index),
         gateway_retry_times_ms_(options.gateways.size()) {}

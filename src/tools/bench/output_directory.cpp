@@ -11,6 +11,7 @@
 
 #include "os/files.h"
 #include "os/signal_mask.h"
+#include "tools/bench/progress.h"
 #include "tools/bench/token_gaps.h"
 
 namespace kvhandoff::bench {
@@ -18,6 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kStagingPrefix = "new-record-";
 constexpr std::size_t kInspectedBytes = std::size_t{1} << 20;
 
 /// The content tells a record's file from a user's file of the same name.
@@ -52,6 +54,18 @@ bool is_replaceable(const fs::path& path, const RecordFile& file) {
          (file.forbidden_text.empty() || text.find(file.forbidden_text) == std::string::npos);
 }
 
+/// Frees the disk space that `bench` reserved in `record_directory` and did not use.
+void release_reserved_space(const fs::path& record_directory) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(record_directory)) {
+    if (entry.is_symlink() || !entry.is_regular_file()) continue;
+    if (os::is_replacement_path(entry)) {
+      fs::remove(entry);
+    } else if (entry.path().filename() == kTokenGapFileName) {
+      fs::resize_file(entry, entry.file_size());
+    }
+  }
+}
+
 }  // namespace
 
 OutputDirectory::OutputDirectory(fs::path path) : path_(std::move(path)) {
@@ -78,7 +92,17 @@ fs::path OutputDirectory::get_replaceable_path(std::string_view file_name) const
 
 StagedRecord::StagedRecord(const OutputDirectory& directory) : directory_(directory) {
   require_replaceable_files();
-  path_ = os::create_unique_directory(directory_.get_path() / "new-record-");
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory_.get_path())) {
+    if (entry.is_directory() && entry.path().filename().string().starts_with(kStagingPrefix)) {
+      try {
+        release_reserved_space(OutputDirectory(entry).get_path());
+      } catch (const std::runtime_error& error) {
+        // It belongs to another user, or `report` has its lock.
+        print_progress(fmt::format("warning: {}", error.what()));
+      }
+    }
+  }
+  path_ = os::create_unique_directory(directory_.get_path() / kStagingPrefix);
 }
 
 StagedRecord::~StagedRecord() {
@@ -98,6 +122,7 @@ void StagedRecord::commit(const std::function<void(const fs::path&)>& write_even
   os::replace_file(path_ / "events.jsonl", "");
   is_complete_ = true;
   try {
+    release_reserved_space(path_);
     os::write_replacement(path_ / "events.jsonl", write_events);
     require_replaceable_files();
   } catch (const std::runtime_error& error) {

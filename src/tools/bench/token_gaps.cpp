@@ -15,20 +15,8 @@ namespace kvhandoff::bench {
 
 namespace json = boost::json;
 
-namespace {
-
-constexpr double kReservedBytesPerInterval = 2048;
-/// Responses continue after the last request was sent.
-constexpr double kReservedTailMs = 30'000;
-
-}  // namespace
-
-TokenGapWriter::TokenGapWriter(const std::filesystem::path& output_directory, double duration_ms)
-    : path_(output_directory / kTokenGapFileName),
-      reserved_space_(os::reserve_disk_space(
-          output_directory,
-          static_cast<std::size_t>((duration_ms + kReservedTailMs) / kTokenGapIntervalMs *
-                                   kReservedBytesPerInterval))) {
+TokenGapWriter::TokenGapWriter(const std::filesystem::path& output_directory)
+    : path_(output_directory / kTokenGapFileName) {
   // Without a buffer, the lines are one append, which the kernel does not interleave with others.
   file_.rdbuf()->pubsetbuf(nullptr, 0);
   file_.open(path_, std::ios::app);
@@ -49,7 +37,6 @@ void TokenGapWriter::add_gap(std::string_view path, double now_ms, double gap_ms
 
 void TokenGapWriter::write_intervals() {
   end_interval();
-  reserved_space_ = {};
   if (!(file_ << lines_)) {
     throw std::system_error(errno, std::generic_category(), "cannot write " + path_.string());
   }
@@ -63,6 +50,17 @@ void TokenGapWriter::end_interval() {
     lines_ += format_json(line) + '\n';
   }
   histograms_by_path_.clear();
+}
+
+void reserve_token_gap_space(const std::filesystem::path& output_directory, double duration_ms,
+                             std::size_t writer_count) {
+  constexpr std::size_t kBytesPerInterval = 2048;
+  // Responses continue after the last request was sent.
+  constexpr double kTailMs = 30'000;
+  const auto interval_count =
+      static_cast<std::size_t>((duration_ms + kTailMs) / kTokenGapIntervalMs);
+  os::preallocate_appends(output_directory / kTokenGapFileName,
+                          writer_count * interval_count * kBytesPerInterval);
 }
 
 std::vector<TokenGapInterval> read_token_gaps(const std::filesystem::path& output_directory) {

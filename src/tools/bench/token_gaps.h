@@ -9,7 +9,6 @@
 #include <string>
 #include <string_view>
 
-#include "os/file_descriptor.h"
 #include "tools/bench/statistics.h"
 
 namespace kvhandoff::bench {
@@ -18,11 +17,11 @@ inline constexpr std::string_view kTokenGapFileName = "token_gaps.jsonl";
 inline constexpr double kTokenGapIntervalMs = 250;
 
 /// Appends its lines in one write at the end, so several processes can share one file, and a disk
-/// that fills up during the traffic loses none.
+/// that is full during the traffic loses none.
 class TokenGapWriter {
  public:
-  /// Reserves disk space for traffic of `duration_ms`. Throws std::system_error.
-  TokenGapWriter(const std::filesystem::path& output_directory, double duration_ms);
+  /// Throws std::system_error if the file cannot be opened.
+  explicit TokenGapWriter(const std::filesystem::path& output_directory);
 
   /// Adds a gap that ended at `now_ms`, which never decreases.
   void add_gap(std::string_view path, double now_ms, double gap_ms);
@@ -34,11 +33,14 @@ class TokenGapWriter {
 
   std::filesystem::path path_;
   std::ofstream file_;
-  os::FileDescriptor reserved_space_;
   std::string lines_;
   double interval_start_ms_ = 0;
   std::map<std::string, Histogram, std::less<>> histograms_by_path_;
 };
+
+/// Reserves disk space for `writer_count` writers and traffic of `duration_ms`.
+void reserve_token_gap_space(const std::filesystem::path& output_directory, double duration_ms,
+                             std::size_t writer_count);
 
 /// One line of the file. It counts the gaps that ended in [time_ms, time_ms + kTokenGapIntervalMs).
 struct TokenGapInterval {

@@ -29,16 +29,17 @@ std::string read_credential(const std::string& path, const char* variable_name) 
 }
 
 std::string read_secret(const Settings& settings) {
-  const std::string text = read_credential(settings.secret_file, "KVHANDOFF_SECRET");
-  if (text.starts_with(kByteOrderMark)) {
-    throw std::invalid_argument(
-        fmt::format("the secret in {} must not start with a byte order mark",
-                    settings.secret_file.empty() ? "KVHANDOFF_SECRET" : settings.secret_file));
-  }
   // A line must mean the same secret whether it is alone or not.
   std::vector<std::string> lines;
-  boost::split(lines, text, [](char character) { return character == '\n'; });
-  for (std::string& line : lines) boost::trim(line);
+  boost::split(lines, read_credential(settings.secret_file, "KVHANDOFF_SECRET"),
+               [](char character) { return character == '\n'; });
+  for (std::string& line : lines) {
+    boost::trim(line);
+    if (!line.starts_with(kByteOrderMark)) continue;
+    throw std::invalid_argument(
+        fmt::format("a secret in {} must not start with a byte order mark",
+                    settings.secret_file.empty() ? "KVHANDOFF_SECRET" : settings.secret_file));
+  }
   return fmt::format("{}", fmt::join(lines, "\n"));
 }
 

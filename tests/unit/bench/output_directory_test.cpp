@@ -36,6 +36,19 @@ TEST(StagedRecordTest, InterruptDuringTheCommitTakesEffectAfterIt) {
   expect_signal_after_commit(SIGINT);
 }
 
+TEST(StagedRecordTest, FreesOnlyTheSpaceThatAKilledRunHasReserved) {
+  const TemporaryDirectory temporary;
+  const std::filesystem::path killed = temporary.get_path() / "new-record-abcdef";
+  std::filesystem::create_directory(killed);
+  os::replace_file(killed / "run.json", "{}");
+  os::preallocate_replacement(killed / "requests.jsonl", 4096);
+
+  const OutputDirectory directory(temporary.get_path());
+  const StagedRecord record(directory);
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(killed), {}), 1);
+  EXPECT_EQ(os::read_file(killed / "run.json"), "{}");
+}
+
 TEST(StagedRecordTest, HangupDuringTheCommitTakesEffectAfterIt) {
   expect_signal_after_commit(SIGHUP);
 }

@@ -109,9 +109,11 @@ TEST_F(SettingsFileTest, SecretFileIsRelativeToTheSettingsFile) {
 }
 
 TEST_F(SettingsFileTest, SecretWithAByteOrderMarkIsAnError) {
-  os::replace_file(directory_.get_path() / "secret", "\xEF\xBB\xBFsecret\n");
-  EXPECT_THAT([&] { return read_secret(parse_file("secret_file = 'secret'")); },
-              throws_invalid_argument("byte order mark"));
+  for (const char* content : {"\xEF\xBB\xBFsecret\n", "old\n\xEF\xBB\xBFsecret\n"}) {
+    os::replace_file(directory_.get_path() / "secret", content);
+    EXPECT_THAT([&] { return read_secret(parse_file("secret_file = 'secret'")); },
+                throws_invalid_argument("byte order mark"));
+  }
 }
 
 TEST_F(SettingsFileTest, ApiKeyThatNoClientCanSendIsAnError) {

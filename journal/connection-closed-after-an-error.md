@@ -6,7 +6,9 @@
 **Cause.** After an unhandled exception, uvicorn closes the connection a few milliseconds after the response, without
 `Connection: close`. The gateway had already given it to the next request, and took the close for a lost instance.
 
-**Fix.** The HTTP client reuses no connection after a status of 400 or more, because vLLM maps some unhandled exceptions to 400.
+**Fix.** After a status of 400 or more, a connection is idle for 200 ms before its reuse, so that the close is seen. vLLM maps some
+unhandled exceptions to 400. We first closed such connections. Another independent tester then exhausted the gateway's ports with
+400 invalid requests a second.
 Sending again on a new connection could run a request twice.
 
-**Test.** `DoesNotReuseAnHttpConnectionAfterAnError`. **Cost.** One new connection after each error.
+**Test.** `DelaysTheReuseOfAnHttpConnectionAfterAnError`. **Cost.** One idle connection for each error of the last 200 ms.

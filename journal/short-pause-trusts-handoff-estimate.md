@@ -18,3 +18,7 @@ a handoff has delivered this request's prompt.
 (`KnownIssue.ResponseWithoutSlackStaysOnALostInstance`). The gateway cannot tell that loss from a pause in time.
 
 **Rejected.** Leaving at the last moment that the prediction allows: such a restart has no slack, and a pause can span that moment.
+
+**A regression of this fix.** Another independent tester found that any prefix hit before a transfer made a restart count as late,
+so a request stayed on a hung worker although a striped handoff had 1.7 s to spare. The estimate now leaves out only the hit
+(`LosesAResponseWhoseHandoffIsInTimeWithoutThatPrefix`).

@@ -319,10 +319,12 @@ bool ClientRequest::is_restart_too_late(TimePoint now, bool allows_handoff) cons
       deadline_ + (attempt_ && body_.is_streaming() ? decode_time_ : Duration{});
   if (!timeout_ || now + min_response_time_ <= deadline) return false;
   // With a prefix hit or striping, a handoff is faster than the local prefill in that time.
-  const std::optional<policy::Choice> prefill =
-      allows_handoff && body_.is_transferable() ? placement_.select_prefill() : std::nullopt;
+  Placement restart = placement_;
   // The prefix index has a prompt from its arrival on, even if its prefill was then cancelled.
-  if (!prefill || (prefill->cached_share > 0 && !used_transfer_)) return true;
+  if (!used_transfer_) restart.demand.prefixes = nullptr;
+  const std::optional<policy::Choice> prefill =
+      allows_handoff && body_.is_transferable() ? restart.select_prefill() : std::nullopt;
+  if (!prefill) return true;
   return now + prefill->get_total_time() + placement_.estimate_delivery_time() + decode_time_ >
          deadline;
 }

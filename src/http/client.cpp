@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/beast/core/buffers_to_string.hpp>
 #include <boost/beast/http/empty_body.hpp>
@@ -19,6 +20,8 @@ namespace beast_http = boost::beast::http;
 constexpr std::size_t kReadBytes = std::size_t{32} << 10;
 /// vLLM closes an idle connection after 5 s, and a request must not race with that.
 constexpr Duration kMaxIdleTime = std::chrono::seconds(2);
+/// After an error from an exception, vLLM's server closes the connection without announcing it.
+constexpr Duration kErrorReuseDelay = std::chrono::milliseconds(200);
 
 /// The idle connections to one server.
 class ConnectionPool {
@@ -27,17 +30,21 @@ class ConnectionPool {
       : runtime_(runtime), address_(std::move(address)) {}
 
   [[nodiscard]] std::unique_ptr<Stream> take_stream() {
-    if (entries_.empty() || runtime_.get_time() >= entries_.back().expiry) {
+    const TimePoint now = runtime_.get_time();
+    const auto entry = std::find_if(entries_.rbegin(), entries_.rend(),
+                                    [now](const Entry& each) { return each.reuse_time <= now; });
+    if (entry == entries_.rend() || now >= entry->expiry) {
       return runtime_.connect(address_, Traffic::kControl);
     }
-    std::unique_ptr<Stream> stream = std::move(entries_.back().stream);
-    entries_.pop_back();
+    std::unique_ptr<Stream> stream = std::move(entry->stream);
+    entries_.erase(std::next(entry).base());
     return stream;
   }
 
-  void return_stream(std::unique_ptr<Stream> stream) {
+  void return_stream(std::unique_ptr<Stream> stream, Duration reuse_delay) {
+    const TimePoint now = runtime_.get_time();
     const auto entry = entries_.insert(entries_.end(), {std::move(stream), runtime_.create_timer(),
-                                                        runtime_.get_time() + kMaxIdleTime});
+                                                        now + kMaxIdleTime, now + reuse_delay});
     const Task remove_entry = [this, entry] { entries_.erase(entry); };
     // Input can only be the server's close. The next exchange replaces this wait with its own.
     entry->stream->wait_readable(remove_entry);
@@ -50,6 +57,7 @@ class ConnectionPool {
     std::unique_ptr<Timer> timer;
     /// After a pause of the process, a request can precede the overdue `timer`.
     TimePoint expiry;
+    TimePoint reuse_time;
   };
 
   Runtime& runtime_;
@@ -109,10 +117,9 @@ class HttpExchange final : public Exchange {
 
   void release_stream() {
     const std::shared_ptr<ConnectionPool> pool = pool_.lock();
-    // After an error from an exception, vLLM's server closes the connection without announcing it.
-    const bool is_reusable = is_complete_ && parser_.keep_alive() && response_.status < 400;
-    if (pool && is_reusable && output_.empty() && input_.empty()) {
-      pool->return_stream(std::move(stream_));
+    if (pool && is_complete_ && parser_.keep_alive() && output_.empty() && input_.empty()) {
+      pool->return_stream(std::move(stream_),
+                          response_.status >= 400 ? kErrorReuseDelay : Duration{});
     }
     stream_.reset();
   }

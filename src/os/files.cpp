@@ -81,7 +81,10 @@ void preallocate_replacement(const std::filesystem::path& path, std::size_t byte
 }
 
 bool is_replacement_path(const std::filesystem::path& path) {
-  return path.extension().string().starts_with(kTemporaryExtension);
+  const std::string extension = path.extension();
+  const std::size_t id_offset = std::string_view(kTemporaryExtension).size();
+  return extension.starts_with(kTemporaryExtension) && extension.size() > id_offset &&
+         extension.find_first_not_of("0123456789", id_offset) == std::string::npos;
 }
 
 void sync_file(const std::filesystem::path& path) {

@@ -166,6 +166,7 @@ def test_dspark_is_refused(start_engine):
 @pytest.mark.parametrize("method", ["draft_model"])
 @pytest.mark.parametrize("window", [{"sliding_window": 64}, {"attention_chunk_size": 64}])
 def test_draft_model_with_windows_is_refused(start_engine, window):
+    start_engine("kv_consumer")
     # With equal layers, vLLM has one group whatever that flag says.
     start_engine("kv_consumer", layers=[AttentionLayer(**window)] * 3)
     layers = [AttentionLayer(**window), AttentionLayer(), AttentionLayer()]

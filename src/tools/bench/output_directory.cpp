@@ -58,7 +58,9 @@ bool is_replaceable(const fs::path& path, const RecordFile& file) {
 void release_reserved_space(const fs::path& record_directory) {
   for (const fs::directory_entry& entry : fs::directory_iterator(record_directory)) {
     if (entry.is_symlink() || !entry.is_regular_file()) continue;
-    if (os::is_replacement_path(entry)) {
+    const std::string stem = entry.path().stem();
+    if (os::is_replacement_path(entry) &&
+        std::ranges::count(kRecordFiles, stem, &RecordFile::name) > 0) {
       fs::remove(entry);
     } else if (entry.path().filename() == kTokenGapFileName) {
       fs::resize_file(entry, entry.file_size());
@@ -93,7 +95,8 @@ fs::path OutputDirectory::get_replaceable_path(std::string_view file_name) const
 StagedRecord::StagedRecord(const OutputDirectory& directory) : directory_(directory) {
   require_replaceable_files();
   for (const fs::directory_entry& entry : fs::directory_iterator(directory_.get_path())) {
-    if (entry.is_directory() && entry.path().filename().string().starts_with(kStagingPrefix)) {
+    if (!entry.is_symlink() && entry.is_directory() &&
+        entry.path().filename().string().starts_with(kStagingPrefix)) {
       try {
         release_reserved_space(OutputDirectory(entry).get_path());
       } catch (const std::runtime_error& error) {

@@ -41,11 +41,18 @@ TEST(StagedRecordTest, FreesOnlyTheSpaceThatAKilledRunHasReserved) {
   const std::filesystem::path killed = temporary.get_path() / "new-record-abcdef";
   std::filesystem::create_directory(killed);
   os::replace_file(killed / "run.json", "{}");
+  os::replace_file(killed / "run.json.kvhandoff-old", "{}");
+  os::replace_file(killed / "notes.kvhandoff-1", "{}");
   os::preallocate_replacement(killed / "requests.jsonl", 4096);
+  const TemporaryDirectory other;
+  os::preallocate_replacement(other.get_path() / "requests.jsonl", 4096);
+  std::filesystem::create_directory_symlink(other.get_path(),
+                                            temporary.get_path() / "new-record-link");
 
   const OutputDirectory directory(temporary.get_path());
   const StagedRecord record(directory);
-  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(killed), {}), 1);
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(killed), {}), 3);
+  EXPECT_FALSE(std::filesystem::is_empty(other.get_path()));
   EXPECT_EQ(os::read_file(killed / "run.json"), "{}");
 }
 

@@ -1,4 +1,6 @@
 // Whether a request leaves a decode instance that is silent or stalled.
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/scripted_fleet.h"
 
 namespace kvhandoff::gateway {
@@ -105,6 +107,23 @@ TEST_F(HungInstance, KeepsAResponseWhoseRestartNeedsThePrefixOfACancelledPrefill
   start_long_response(/*uses_transfer=*/false, /*token_count=*/5000);
   pause_instance(3s);
   EXPECT_EQ(decode_calls_.size(), 1);
+}
+
+TEST_F(HungInstance, LosesAResponseWhoseHandoffIsInTimeWithoutThatPrefix) {
+  start_fleet(1, 2);
+  pods_[0].hello.set_prefix_cache_tokens(100000);
+  reconnect_instance(pods_[0]);
+  start_long_response(/*uses_transfer=*/false, /*token_count=*/600);
+  stall_instance();
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+using KnownIssueOfPauses = HungInstance;
+
+TEST_F(KnownIssueOfPauses, LongPauseDiscardsAPrefillThatCannotRestartInTime) {
+  start_long_prefill(4500ms);
+  pause_instance(1700ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 1), "decode_calls_");
 }
 
 TEST_F(HungInstance, KeepsAStreamWhoseFirstTokenWouldBeLateAfterARestart) {

@@ -88,16 +88,22 @@ TEST_P(ClientTest, ReusesAnIdleConnectionAndReplacesAClosedOne) {
   EXPECT_TRUE(send_request("/echo", "d")->is_complete());
 }
 
-TEST_P(ClientTest, DoesNotReuseAnHttpConnectionAfterAnError) {
+TEST_P(ClientTest, DelaysTheReuseOfAnHttpConnectionAfterAnError) {
   server->add_route(
       "POST", "/status", Access::kRequiresApiKey, [](const Request& request, Responder& responder) {
         responder.send_response({.status = static_cast<unsigned>(std::stoi(request.body))});
         return nullptr;
       });
+  // The second request follows after 100 ms.
   for (const char* status : {"400", "500"}) {
     ASSERT_TRUE(send_request("/status", status)->is_complete());
-    EXPECT_EQ(client_process.get_node().connections.size(), GetParam() ? 1 : 0) << status;
   }
+  const auto& connections = client_process.get_node().connections;
+  const auto first_connections = connections;
+  EXPECT_EQ(connections.size(), GetParam() ? 1 : 2);
+  world.run_for(200ms);
+  ASSERT_TRUE(send_request("/echo", "a")->is_complete());
+  EXPECT_EQ(connections, first_connections);
 }
 
 TEST_P(ClientTest, DestroyingAnExchangeCancelsOnlyItsRequest) {

@@ -94,16 +94,19 @@ TEST_P(ClientTest, DelaysTheReuseOfAnHttpConnectionAfterAnError) {
         responder.send_response({.status = static_cast<unsigned>(std::stoi(request.body))});
         return nullptr;
       });
-  // The second request follows after 100 ms.
-  for (const char* status : {"400", "500"}) {
-    ASSERT_TRUE(send_request("/status", status)->is_complete());
-  }
   const auto& connections = client_process.get_node().connections;
-  const auto first_connections = connections;
-  EXPECT_EQ(connections.size(), GetParam() ? 1 : 2);
-  world.run_for(200ms);
-  ASSERT_TRUE(send_request("/echo", "a")->is_complete());
-  EXPECT_EQ(connections, first_connections);
+  for (const char* status : {"400", "500"}) {
+    SCOPED_TRACE(status);
+    replace_client(kSecret);
+    // The second request follows after 100 ms.
+    ASSERT_TRUE(send_request("/status", status)->is_complete());
+    ASSERT_TRUE(send_request("/status", status)->is_complete());
+    const auto first_connections = connections;
+    EXPECT_EQ(connections.size(), GetParam() ? 1 : 2);
+    world.run_for(200ms);
+    ASSERT_TRUE(send_request("/echo", "a")->is_complete());
+    EXPECT_EQ(connections, first_connections);
+  }
 }
 
 TEST_P(ClientTest, DestroyingAnExchangeCancelsOnlyItsRequest) {

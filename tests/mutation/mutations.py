@@ -73,6 +73,13 @@ MUTATIONS = [
                 "switch_source(FallbackReason::kSlow, choice);",
                 "return;",
             ),
+            # Otherwise a decode worker that measures a slowdown would abandon the load to meet the
+            # request's deadline.
+            Replacement(
+                "src/agent/decode_monitor.cpp",
+                "if (try_extend_load(requests_.at(request_id))) continue;",
+                "continue;",
+            ),
         ],
         "stall_bound: stall_too_long",
         LONG_PREFILL,

@@ -52,12 +52,17 @@ def record(tmp_path):
 
 @pytest.fixture
 def start_bench(binary, tmp_path, exit_stack):
-    """A function that starts `bench`, and returns once its load generator runs."""
+    """A function that starts `bench`, and returns once its record is staged.
+
+    Without `gateway`, it also waits until the cluster is ready. Each node has its event file by
+    then, and `bench` handles stop signals.
+    """
+    log_path = tmp_path / "bench.log"
 
     def start(output_directory, duration_ms, **options):
         process = binary.start(
             "bench",
-            tmp_path / "bench.log",
+            log_path,
             scenario=write_scenario(tmp_path, duration_ms),
             output_dir=output_directory,
             **options,
@@ -65,8 +70,10 @@ def start_bench(binary, tmp_path, exit_stack):
         exit_stack.callback(process.wait)
         exit_stack.callback(process.kill)
         wait_until(
-            lambda: list(output_directory.glob("*/token_gaps.jsonl")), "the load generator", 120
+            lambda: list(output_directory.glob("*/token_gaps.jsonl")), "the staged record", 120
         )
+        if "gateway" not in options:
+            wait_until(lambda: "processes were ready" in log_path.read_text(), "the cluster", 120)
         return process
 
     return start

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import functools
 import hmac
 import socket
@@ -111,7 +112,11 @@ class FrameSocket:
 
     def _receive(self, byte_count: int) -> bytes:
         data = bytearray()
-        with contextlib.suppress(ConnectionError):
+        try:
             while len(data) < byte_count and (part := self._socket.recv(byte_count - len(data))):
                 data += part
+        except OSError as error:
+            # After `reset`, only the first call gets ECONNRESET, and that may be a `send`.
+            if not isinstance(error, ConnectionError) and error.errno != errno.ENOTCONN:
+                raise
         return bytes(data)

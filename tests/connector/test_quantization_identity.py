@@ -122,3 +122,32 @@ class FileSettings:
     @staticmethod
     def get_config_filenames():
         return []
+
+
+# vLLM applies the first of these rules that matches a layer.
+OVERLAPPING_RULES = {"+:.*down_proj": {"bits": 8, "group_size": 64}, "-:.*mlp.*": {}}
+
+
+def compute_fingerprint_with_rules(directory, rules, file_name):
+    settings = SETTINGS["auto_gptq"][1][0] | {"dynamic": rules}
+    (write_model(directory) / "quantize_config.json").write_text(json.dumps(settings))
+    runner = ModelRunner(directory)
+    config = runner.config
+    if file_name == "config.json":
+        config.model_config.hf_config.quantization_config = settings
+    config.quant_config = load_settings(config.model_config, config.load_config, "auto_gptq")
+    return runner.compute_fingerprint()
+
+
+@pytest.mark.parametrize("file_name", ["config.json", "quantize_config.json"])
+def test_order_of_rules_counts_but_not_that_of_their_fields(tmp_path, file_name):
+    variants = [
+        OVERLAPPING_RULES,
+        {name: dict(reversed(rule.items())) for name, rule in OVERLAPPING_RULES.items()},
+        dict(reversed(OVERLAPPING_RULES.items())),
+    ]
+    original, reversed_fields, reversed_rules = (
+        compute_fingerprint_with_rules(tmp_path / str(index), rules, file_name)
+        for index, rules in enumerate(variants)
+    )
+    assert original == reversed_fields != reversed_rules

@@ -27,7 +27,7 @@ from kvhandoff.vllm._cache_groups import get_layer_specs
 from kvhandoff.vllm._callers import find_caller, find_draft_model, find_executor, find_model
 from kvhandoff.vllm._fields import ENVIRONMENT_VARIABLES, get_compared_values
 from kvhandoff.vllm._hashing import hash_value, normalize_value
-from kvhandoff.vllm._quantization import hash_quantization_settings
+from kvhandoff.vllm._quantization import hash_quantization_settings, preserve_nested_rule_order
 from kvhandoff.vllm._weight_changes import WeightMonitor, WeightVersion
 from kvhandoff.vllm._weights import hash_weights
 
@@ -73,11 +73,10 @@ def describe_model(
     ignored_keys = ORIGIN_KEYS + (
         () if model_config is config.model_config else (DRAFT_LENGTH_KEY,)
     )
+    hf_config = remove_keys(normalize_value(model_config.hf_config.to_dict()), ignored_keys)
     return get_compared_values(model_config) | {
         "weights": hash_weights(model_config, load_config, model),
-        "hf_config": hash_value(
-            remove_keys(normalize_value(model_config.hf_config.to_dict()), ignored_keys)
-        ),
+        "hf_config": hash_value(preserve_nested_rule_order(hf_config)),
         "uses_transformers": model_config.using_transformers_backend(),
         "external_code": None if model is None else hash_external_code(model),
         "use_mla": model_config.use_mla,

@@ -85,6 +85,17 @@ def test_rolling_update_of_an_adapter(cores, adapter, adapter_id, change):
     assert_transferred(run_handoff(*cores, create_prompt(200, seed=1)))
 
 
+@pytest.mark.parametrize("setting", ["alpha_pattern", "rank_pattern"])
+def test_order_of_an_adapters_patterns_counts(cores, tmp_path, setting):
+    """vLLM scales a module by the first pattern that matches it."""
+    patterns = [("k_proj", 4), (".*_proj", 16)]
+    for index, (core, items) in enumerate(zip(cores, [patterns, patterns[::-1]], strict=True)):
+        core.load_adapter(write_adapter(tmp_path / str(index), 1.0, **{setting: dict(items)}))
+    assert_computed_locally(run_handoff(*cores))
+    cores[1].load_adapter(write_adapter(tmp_path / "copy", 1.0, **{setting: dict(patterns)}))
+    assert_transferred(run_handoff(*cores, create_prompt(200, seed=1)))
+
+
 def test_same_adapter_with_another_name_and_path(cores, tmp_path):
     settings = {"target_modules": ["v_proj", "k_proj"], "base_model_name_or_path": "/other"}
     cores[1].load_adapter(write_adapter(tmp_path / "copy", 1.0, **settings), "other", 2)

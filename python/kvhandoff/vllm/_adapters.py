@@ -47,6 +47,9 @@ def hash_adapter(directory: Path) -> str | None:
             tensors = torch.load(path, map_location="cpu", weights_only=True)
         if isinstance(settings["target_modules"], list):  # PEFT writes them in any order.
             settings["target_modules"].sort()
+        for name in ("rank_pattern", "alpha_pattern"):  # The first pattern that matches applies.
+            if patterns := settings.get(name):
+                settings[name] = list(patterns.items())
         return hash_value([settings, hash_named_tensors(tensors.items())])
     except Exception as error:  # The parsers have no common exception type.
         logger.warning("Cannot read the LoRA adapter in %s: %r", directory, error)

@@ -4,9 +4,11 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <cstdlib>
 #include <stdexcept>
 #include <thread>
+#include <tuple>
 
 #include "os/files.h"
 #include "os/signals.h"
@@ -35,7 +37,8 @@ void ChildProcesses::start_process(const Task& body) {
   try {
     body();
   } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}: {}\n", name_, error.what());
+    // An exception from `fmt::print` would run the parent's destructors in this process.
+    std::ignore = std::fputs(fmt::format("error: {}: {}\n", name_, error.what()).c_str(), stderr);
     ::_exit(EXIT_FAILURE);
   }
   ::_exit(EXIT_SUCCESS);

@@ -46,6 +46,20 @@ void warn_about_descriptor_limit(const Scenario& scenario) {
       gateway_stream_count, file_limit));
 }
 
+void move_event_files(const std::vector<std::filesystem::path>& files,
+                      const std::filesystem::path& directory) {
+  try {
+    std::filesystem::create_directory(directory);
+    for (const std::filesystem::path& file : files) {
+      if (exists(file)) std::filesystem::rename(file, directory / file.filename());
+    }
+    print_progress(fmt::format("The nodes' event files are in {}", directory.string()));
+  } catch (const std::filesystem::filesystem_error& error) {
+    print_progress(
+        fmt::format("warning: save cluster/events before another run: {}", error.what()));
+  }
+}
+
 /// The part of a run in which the cluster exists.
 class LocalRun {
  public:
@@ -60,8 +74,6 @@ class LocalRun {
   /// Writes every file of the record but requests.jsonl and events.jsonl, and returns the nodes'
   /// event files.
   std::vector<std::filesystem::path> run_scenario(LoadGenerator& load) {
-    reserve_record_space(directory_, scenario_);
-    reserve_sample_space(directory_, scenario_, launcher_.get_nodes().size());
     while (!launcher_.wait_until_ready(milliseconds(50))) sleep_interruptibly({});
     times_.ready_ms = launch_clock_.get_now_ms();
     print_progress(fmt::format("{} processes were ready in {:.1f} s; sending {} requests",
@@ -166,6 +178,9 @@ check::Record run_local_scenario(const Scenario& scenario,
                       .api_key = cluster::read_api_key(settings),
                       .output_directory = staged_record.get_path()};
   LoadGenerator load(plan);
+  // This precedes the launcher, which removes the previous run's logs and event files.
+  reserve_record_space(staged_record.get_path(), scenario);
+  reserve_sample_space(staged_record.get_path(), scenario, cluster::list_nodes(settings).size());
   std::vector<std::filesystem::path> event_files;
   {
     const os::ScopedSignalMask interrupt_guard = defer_interrupts();
@@ -178,9 +193,15 @@ check::Record run_local_scenario(const Scenario& scenario,
   print_progress("Checking every output against the reference model");
   write_requests(plan, settings.get_model_options(), load.get_responses());
   check::Record record;
-  staged_record.commit([&](const std::filesystem::path& event_path) {
-    record = check::merge_event_files(staged_record.get_path(), event_files, event_path);
-  });
+  try {
+    staged_record.commit([&](const std::filesystem::path& event_path) {
+      record = check::merge_event_files(staged_record.get_path(), event_files, event_path);
+    });
+  } catch (const std::runtime_error&) {
+    // The next run would remove them from cluster/.
+    move_event_files(event_files, staged_record.get_path() / "node-events");
+    throw;
+  }
   return record;
 }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdio>
+#include <tuple>
 
 #include "os/signals.h"
 
@@ -27,7 +29,8 @@ void sleep_interruptibly(Duration duration) {
 }
 
 void print_progress(std::string_view message) {
-  fmt::print(stderr, "{}\n", message);
+  // A full disk or a closed pipe must not end the run, and `fmt::print` would throw.
+  std::ignore = std::fputs(fmt::format("{}\n", message).c_str(), stderr);
 }
 
 void print_progress(double time_ms, std::string_view message) {

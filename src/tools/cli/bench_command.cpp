@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <filesystem>
 #include <memory>
+#include <tuple>
 
 #include "os/limits.h"
 #include "tools/bench/demo.h"
@@ -96,6 +98,8 @@ void publish_reports(const check::Record& record, const bench::OutputDirectory& 
 }
 
 void run_bench(const BenchOptions& options) {
+  // A reader of the progress lines that goes away, such as `head`, must not end the run.
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
   const bench::Scenario scenario = load_scenario(options);
   const auto baseline =
       load_baseline(options.baseline_file, scenario.trace.size(), options.output_directory);

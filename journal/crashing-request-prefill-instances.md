@@ -11,5 +11,7 @@ After two, it uses only local prefill until its next first token.
 
 **Tests.** `CrashingPrefill.*`. No request that crashes a real engine was run.
 
-**Cost.** A bystander of two such failures gets local prefill instead of a third handoff. An engine that crashes before its agent
-reports the request's arrival is not counted.
+**Cost.** A bystander of two such failures gets local prefill instead of a third handoff.
+
+**A second fix.** An engine that crashed before its agent had reported the request's arrival was not counted, so such a request still stopped
+three instances in each attempt. Now every such failure counts unless the API refused the connection (`CrashingPrefill.CountsCrashesBeforeTheArrivalReport`).

@@ -5,6 +5,14 @@ of 1.7 s, although staying would have ended at 7.1 s.
 
 **Cause.** The gateway replaces a control connection that is silent for 1.35 s, and that ends every request without a first token.
 
-**Not fixed,** and not attempted. The agent cancels such requests with their connection, so keeping one needs a way to attach it again.
+**Fix.** The gateway keeps the connection for an admitted local prefill if even the best restart is late, and for as long as the prefill
+plus the silence still meets the deadline. The instance's other requests leave at the usual time.
 
-**Test.** `LongPauseDiscardsAPrefillThatCannotRestartInTime` is an expected failure.
+**Tests.** `HungInstance.KeepsAPrefillThatCannotRestartInTimeDuringALongPause` and the three after it. The tester's script completes at 7.1 s,
+2 of 2. Under background load, so do pauses of 1.7 and 3 s and a partition of 1.7 s, which all failed before (one run each). After a partition
+of 3.4 s the request still failed.
+
+**Cost.** After a partition, the instance returns with TCP's back-off instead of a new connection, for at most about that prefill's length.
+
+**Not changed.** A request that waits for a handoff, or whose prompt a prefill instance may have cached, still leaves after 1.35 s,
+because its restart may be in time.

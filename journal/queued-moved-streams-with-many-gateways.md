@@ -1,4 +1,4 @@
-# With many gateways, moved streams that queue for blocks are cut (open)
+# With many gateways, moved streams that queue for blocks were cut
 
 **Found by** an independent tester of the gateway.
 
@@ -7,6 +7,8 @@
 
 **Cause.** A waiting stream's deadline is extended when another moved request resumes, but a gateway sees only its own requests.
 
-**No fix was tried.** The agent's answer to a renewal would have to report the progress of its queue.
+**Fix.** Each decode agent publishes how many moved requests it has resumed, and a gateway extends the deadlines when any count grows.
 
-**Test.** `KnownIssueOfMoves.QueuedStreamsOfManyGatewaysAreCut`, an expected failure.
+**Test.** `WaitingStream.OutlastsTheDefaultTimeoutWhileThoseOfOtherGatewaysResume`. The tester's script completes 64 of 64 with 16 gateways (one run).
+
+**Cost.** One field in the agent's load, `resumed_count`.

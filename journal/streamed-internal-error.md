@@ -12,4 +12,4 @@
 
 **Cost.** If the stream stays open after the event, the request moves after 1.5 s instead of at once.
 
-**Not changed.** On `/v1/responses`, vLLM closes the connection without an error. That looks like a reset, so the client gets 503.
+`/v1/responses` needed [another fix](closed-responses-stream.md).

@@ -62,7 +62,8 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
       .min_prefill_time = arrival.min_prefill_time,
       .extra_stream_count = sequence_count - 1,
       .unallocated_memory = arrival.required_memory,
-      .arrival_time = get_time()};
+      .arrival_time = get_time(),
+      .is_accepted = dispatch.is_accepted()};
   pending_requests_.emplace(request_id, &request);
   extra_stream_count_ += request.extra_stream_count;
   unallocated_memory_.cache_tokens += arrival.required_memory.cache_tokens;
@@ -427,6 +428,7 @@ void DecodeCore::record_first_token(RequestId request_id, std::size_t stored_tok
   emit_event("first_token", *request, used_transfer ? "transfer" : "local_prefill");
   end_pending(*request, State::kRunning);
   ++running_count_;
+  if (request->is_accepted) ++resumed_count_;
 }
 
 void DecodeCore::cancel_request(RequestId request_id) {

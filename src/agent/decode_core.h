@@ -79,6 +79,8 @@ class DecodeCore final : public AgentCore {
     /// What the engine has yet to allocate for it.
     Memory unallocated_memory;
     TimePoint arrival_time;
+    /// See `proto::Dispatch::is_accepted`.
+    bool is_accepted = false;
     /// Its cache tokens, if it was a short new request that arrived during a room reservation.
     std::optional<std::size_t> backfill_tokens{};
 
@@ -186,6 +188,7 @@ class DecodeCore final : public AgentCore {
   /// Includes every request with a `deferred_assignment`.
   std::set<RequestId> deferred_ids_;
   std::size_t running_count_ = 0;
+  std::uint64_t resumed_count_ = 0;
   std::size_t extra_stream_count_ = 0;
   RequestId last_request_id_ = 0;
   std::vector<Command> commands_;

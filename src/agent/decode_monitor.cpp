@@ -193,6 +193,7 @@ void DecodeCore::write_load(proto::AgentMessage::Load& load) const {
   load.set_is_stalled(is_stalled_);
   load.set_stream_count(stream_count);
   load.set_pending_count(pending_requests_.size());
+  load.set_resumed_count(resumed_count_);
   load.set_is_full(stream_count >= max_stream_count_);
   load.set_free_tokens(get_unreserved_memory().cache_tokens);
   load.set_step_interval_us(net::to_microseconds(step_interval_.estimate_mean(get_time(), 1)));

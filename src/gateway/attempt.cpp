@@ -291,7 +291,8 @@ void Attempt::record_link_failure() const {
 }
 
 void Attempt::count_possible_crash() {
-  if (handoff_->progress.has_arrived() && !handoff_->progress.is_computed()) {
+  // An engine can crash before its agent has reported the request's arrival.
+  if (!handoff_->dispatch.get_exchange().is_refused() && !handoff_->progress.is_computed()) {
     ++request_.placement.prefill_crash_count;
   }
 }

@@ -21,6 +21,15 @@ static_assert(defaults::kSilenceTimeout + kPauseTolerance + 2 * timeouts::kOutpu
               timeouts::kPromisedBound);
 /// How long a response stays on a draining instance, at least, after the others have refused it.
 constexpr Duration kMinDrainRetryDelay = std::chrono::seconds(2);
+/// A request that stalls engines does so at the same token, but their step times differ. So two run
+/// times match if the longer is at most this factor of the shorter, or this tolerance above it.
+constexpr double kMaxStallRunTimeRatio = 1.5;
+constexpr Duration kMinStallRunTimeTolerance = std::chrono::milliseconds(500);
+
+bool are_stall_run_times_similar(Duration first, Duration second) {
+  const auto [shorter, longer] = std::minmax(first, second);
+  return longer <= shorter * kMaxStallRunTimeRatio || longer <= shorter + kMinStallRunTimeTolerance;
+}
 
 /// Returns false if the memory of `instance` is unknown.
 bool has_at_most_memory_of(const Instance& instance, const Instance& other) {
@@ -37,6 +46,14 @@ bool has_at_most_memory_of(const Instance& instance, const Instance& other) {
 void ClientRequest::handle_decode_response() {
   http::prefetch_memory(this, sizeof(*this));
   http::prefetch_memory(&responder_);
+  if (!has_sent_header_ && body_.has_unreported_stream_errors() &&
+      decode_->get_exchange().get_response().status == 200 &&
+      !decode_->get_exchange().get_error().empty() && decode_->is_attached()) {
+    decode_->replace_response(
+        http::RequestError(500, "engine_error", "",
+                           "the engine closed the stream before any output; its log has the error")
+            .to_response());
+  }
   http::Exchange& exchange = decode_->get_exchange();
   const http::Response& response = exchange.get_response();
   const bool may_relay = state_ == State::kRunning || (exchange.is_complete() && is_absent_);
@@ -136,7 +153,8 @@ void ClientRequest::relay_error() {
       !decode_->get_instance().get_load().is_draining() && failures_.has_only_internal_errors() &&
       (failures_.is_last_attempt(describe_failure().kind) ||
        (!may_be_admitted() && context_.decode_pool.find_instances(has_not_failed).empty()))) {
-    return relay_confirmed_error("failed");
+    if (!try_resend_media()) relay_confirmed_error("failed");
+    return;
   }
   if (status < 400 || status >= 500 || status == 408 || is_accepted_) {
     return handle_decode_loss(
@@ -152,6 +170,21 @@ void ClientRequest::relay_error() {
     return try_next_attempt();
   }
   relay_confirmed_error("rejected");
+}
+
+// A request that is aborted during preprocessing leaves its media in the cache of vLLM's API
+// server, but not in the engine's. The next request with that media gets status 500, which repairs
+// the cache.
+bool ClientRequest::try_resend_media() {
+  if (!body_.has_media() || !attempt_ || attempt_->has_decode_arrival() ||
+      std::exchange(has_resent_media_, true)) {
+    return false;
+  }
+  // The other instances may have had the same cache miss, which is no fault.
+  unconfirmed_errors_.clear();
+  restart_request();
+  try_next_attempt();
+  return true;
 }
 
 void ClientRequest::handle_size_rejection() {
@@ -247,6 +280,11 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
   const bool may_withhold = !filter_.tracks_tokens() && filter_.get_event_count() > 0;
   const bool lacks_output =
       !attempt_ && body_.is_streaming() && !may_withhold && output_silence > api_timeout;
+  if (hung_time_ == Duration::zero()) {
+    hang_run_time_ =
+        attempt_ ? Duration{}
+                 : std::max(now - first_token_time_ - timeouts::kDecodeStallTimeout, Duration{});
+  }
   hung_time_ =
       is_hung ? std::min(hung_time_ + timeouts::kGatewayTickInterval, output_silence) : Duration{};
   if (!is_hung && !lacks_output) {
@@ -266,18 +304,25 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
   // The estimate of a handoff is no proof, so it does not justify leaving during a short pause.
   const bool may_be_paused = has_progress_to_lose && is_silent && hung_time_ < kPauseTolerance;
   const bool is_too_late =
-      has_progress_to_lose && is_restart_too_late(now, /*allows_handoff=*/!may_be_paused);
-  // A request that stalls every engine, as by making it compile a kernel, moves only once.
+      has_progress_to_lose &&
+      is_restart_too_late(now, may_be_paused ? RestartPath::kLocalPrefill : RestartPath::kHandoff);
   // A stall that is reported sooner than its timeout began before the request was sent.
   const bool is_earlier_stall =
       instance.get_load().is_stalled() &&
       instance.get_stall_report_time() < decode_->get_start_time() + timeouts::kDecodeStallTimeout -
                                              2 * timeouts::kAgentCheckInterval;
   const bool is_stall = !is_silent && !has_decode_restarted() && !is_earlier_stall;
-  if (!(is_stall && has_moved_for_stall_) && !is_too_late &&
-      can_move(/*needs_room=*/may_be_paused)) {
-    has_moved_for_stall_ |= is_stall;
+  if ((!is_stall || may_leave_stall()) && !is_too_late && can_move(/*needs_room=*/may_be_paused)) {
+    if (is_stall) left_stall_run_time_ = hang_run_time_;
     return handle_decode_loss(detail, /*may_be_cause=*/!is_earlier_stall);
+  }
+  // The agent cancels the requests without a first token when their connection ends.
+  if (is_silent && attempt_) {
+    if (is_too_late && depends_on_silent_instance(now)) {
+      decode_->get_instance().postpone_reconnection();
+    } else if (instance.is_reconnection_due()) {
+      return handle_decode_loss(detail);
+    }
   }
   const bool is_past_deadline = timeout_ && now + timeouts::kDeliveryMargin >= deadline_;
   if (is_hung && !attempt_ && (is_past_deadline || hung_time_ >= timeouts::kLastResortTimeout)) {
@@ -285,6 +330,21 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
         {503, "generation_failed", "", fmt::format("the decode instance failed: {}", detail)},
         "failed");
   }
+}
+
+// A request that stalls every engine, as by making it compile a kernel, does so at the same point
+// and moves only once. Any other waits briefly at its second stall, and stays at its last attempt.
+bool ClientRequest::may_leave_stall() const {
+  if (!left_stall_run_time_) return true;
+  return !are_stall_run_times_similar(*left_stall_run_time_, hang_run_time_) &&
+         hung_time_ >= (timeout_ ? kPauseTolerance : kMaxSilenceTolerance) &&
+         !failures_.is_last_attempt(FailureHistory::Kind::kOther);
+}
+
+bool ClientRequest::depends_on_silent_instance(TimePoint now) const {
+  const TimePoint end_time = attempt_->get_predicted_end() + decode_->get_instance().get_silence();
+  return attempt_->get_prefill_instance() == nullptr && end_time <= get_first_token_deadline() &&
+         is_restart_too_late(now, RestartPath::kBestHandoff);
 }
 
 // A response that is no stream starts again, so whatever the instance still generates is lost.
@@ -295,8 +355,7 @@ bool ClientRequest::try_leave_draining_instance(TimePoint now) {
   const TimePoint end_time =
       std::max(start_time + min_response_time_,
                first_token_time_ + std::min(decode_time_, min_response_time_));
-  if (attempt_ || !would_exit_before(end_time) ||
-      is_restart_too_late(now, /*allows_handoff=*/true)) {
+  if (attempt_ || !would_exit_before(end_time) || is_restart_too_late(now, RestartPath::kHandoff)) {
     return false;
   }
   // After a refusal it needs room for its output too, and the interval between tries doubles.
@@ -313,17 +372,22 @@ bool ClientRequest::try_leave_draining_instance(TimePoint now) {
   return true;
 }
 
-bool ClientRequest::is_restart_too_late(TimePoint now, bool allows_handoff) const {
-  // A stream needs only its first token by the deadline.
-  const TimePoint deadline =
-      deadline_ + (attempt_ && body_.is_streaming() ? decode_time_ : Duration{});
+// A stream needs only its first token by the deadline.
+TimePoint ClientRequest::get_first_token_deadline() const {
+  return deadline_ - (attempt_ && body_.is_streaming() ? Duration{} : decode_time_);
+}
+
+bool ClientRequest::is_restart_too_late(TimePoint now, RestartPath path) const {
+  const TimePoint deadline = get_first_token_deadline() + decode_time_;
   if (!timeout_ || now + min_response_time_ <= deadline) return false;
   // With a prefix hit or striping, a handoff is faster than the local prefill in that time.
   Placement restart = placement_;
   // The prefix index has a prompt from its arrival on, even if its prefill was then cancelled.
-  if (!used_transfer_) restart.demand.prefixes = nullptr;
+  if (!used_transfer_ && path != RestartPath::kBestHandoff) restart.demand.prefixes = nullptr;
+  restart.demand.is_urgent |= path == RestartPath::kBestHandoff;
   const std::optional<policy::Choice> prefill =
-      allows_handoff && body_.is_transferable() ? restart.select_prefill() : std::nullopt;
+      path != RestartPath::kLocalPrefill && body_.is_transferable() ? restart.select_prefill()
+                                                                    : std::nullopt;
   if (!prefill) return true;
   return now + prefill->get_total_time() + placement_.estimate_delivery_time() + decode_time_ >
          deadline;

@@ -252,7 +252,7 @@ void ClientRequest::handle_decode_report(const proto::Report* report) {
     if (!report->has_first_token()) return;
     record_state_origin(report->first_token());
     first_token_time_ = context_.runtime.get_time();
-    if (std::exchange(is_accepted_, true)) context_.last_move_time = first_token_time_;
+    is_accepted_ = true;
     context_.admission.record_first_token(first_token_time_,
                                           first_token_time_ - attempt_->get_predicted_end());
     set_overdue(false);
@@ -368,7 +368,8 @@ void ClientRequest::handle_decode_loss(const std::string& detail, bool may_be_ca
         {.instance_id = instance.get_id(), .kind = FailureHistory::Kind::kSilence});
     max_failed_run_time_ = std::max(max_failed_run_time_, now - first_token_time_);
   }
-  if (failure.kind == FailureHistory::Kind::kApiError) {
+  if (failure.kind == FailureHistory::Kind::kApiError ||
+      failure.kind == FailureHistory::Kind::kClosedStream) {
     unconfirmed_errors_.emplace_back(instance.get_id(), decode_->get_start_time());
   } else {
     decode_->record_result(Outcome::kError);
@@ -388,7 +389,9 @@ FailureHistory::Failure ClientRequest::describe_failure() const {
   FailureHistory::Failure failure{decode_->get_instance().get_id(), decode_->get_outage_count(),
                                   decode_->get_pool_outage_count()};
   http::Exchange& exchange = decode_->get_exchange();
-  if (exchange.is_complete()) {
+  if (decode_->has_replaced_response()) {
+    failure.kind = Kind::kClosedStream;
+  } else if (exchange.is_complete()) {
     if (exchange.get_response().status == 500) {
       const bool has_arrived = !attempt_ || attempt_->has_decode_arrival();
       failure.kind =
@@ -418,13 +421,13 @@ bool ClientRequest::has_caused_crashes() const {
 }
 
 void ClientRequest::clear_earlier_failures(bool has_new_output) {
-  if ((failures_.is_empty() && !has_moved_for_stall_) || state_ != State::kRunning) return;
+  if ((failures_.is_empty() && !left_stall_run_time_) || state_ != State::kRunning) return;
   const Duration run_time = context_.runtime.get_time() - first_token_time_;
   if (run_time <
       timeouts::kMinStableOutputTime + (has_new_output ? Duration{} : max_failed_run_time_))
     return;
   failures_.clear_failures();
-  has_moved_for_stall_ = false;
+  left_stall_run_time_.reset();
 }
 
 Duration ClientRequest::get_default_timeout() const {
@@ -496,7 +499,8 @@ void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
   }
   // The same holds while instances refuse it because other moved requests take their turns.
   if (!timeout_ && first_token_time_ != TimePoint{} && is_late_ && state_ != State::kRunning) {
-    deadline_ = std::max(deadline_, context_.last_move_time + get_default_timeout());
+    deadline_ =
+        std::max(deadline_, context_.decode_pool.get_last_move_time() + get_default_timeout());
   }
   const bool has_deadline = state_ != State::kRunning || (timeout_ && !has_sent_header_);
   if (has_deadline && now + timeouts::kDeliveryMargin >= deadline_) {

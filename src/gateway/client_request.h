@@ -43,6 +43,14 @@ class ClientRequest final : public http::PendingResponse {
  private:
   enum class State { kHeld, kDispatched, kRunning, kRetrying, kFinished };
 
+  /// The fastest path that the estimate of a restart may assume.
+  enum class RestartPath {
+    kLocalPrefill,
+    kHandoff,
+    /// It is urgent, and hits every prefix in the index, even that of a cancelled prefill.
+    kBestHandoff,
+  };
+
   struct Route {
     policy::Choice decode;
     /// Empty for local prefill.
@@ -107,6 +115,8 @@ class ClientRequest final : public http::PendingResponse {
   void relay_stream();
   void relay_response();
   void relay_error();
+  /// Returns whether it has restarted a request with media whose status 500 may be a cache miss.
+  [[nodiscard]] bool try_resend_media();
   /// Handles status 413, which another instance with a larger pool may not give.
   void handle_size_rejection();
   /// Passes the engine's error on, once its agent has answered a poll.
@@ -114,13 +124,17 @@ class ClientRequest final : public http::PendingResponse {
   /// Returns whether the attempt goes on.
   bool handle_output_status(const OutputStatus& status);
   void check_decode_instance(TimePoint now, std::uint64_t tick_index);
+  /// Whether the request may move for a stall that it could have caused.
+  [[nodiscard]] bool may_leave_stall() const;
+  /// Whether an admitted local prefill can meet its timeout only if its silent instance resumes.
+  [[nodiscard]] bool depends_on_silent_instance(TimePoint now) const;
   /// Returns whether it has given up a decode instance that is slow to take the request in.
   [[nodiscard]] bool try_rescue_arrival();
   /// Returns whether it has given up a draining instance that will exit before the response ends.
   [[nodiscard]] bool try_leave_draining_instance(TimePoint now);
-  /// Whether an attempt that starts at `now` would miss the client's timeout. Without
-  /// `allows_handoff`, only local prefill counts.
-  [[nodiscard]] bool is_restart_too_late(TimePoint now, bool allows_handoff) const;
+  [[nodiscard]] TimePoint get_first_token_deadline() const;
+  /// Whether an attempt that starts at `now` would miss the client's timeout.
+  [[nodiscard]] bool is_restart_too_late(TimePoint now, RestartPath path) const;
   /// Whether the decode instance drains, and its drain timeout ends before `time`.
   [[nodiscard]] bool would_exit_before(TimePoint time) const;
   /// Whether the agent lacks the request on a new connection. The instance can then take it again.
@@ -167,6 +181,8 @@ class ClientRequest final : public http::PendingResponse {
   bool is_absent_ = false;
   /// How long it has been silent, stalled or without the request.
   Duration hung_time_{};
+  /// How long the attempt had generated tokens before that, approximately.
+  Duration hang_run_time_{};
   TimePoint first_token_time_;
   /// How long an idle instance needs for the whole response with local prefill, at least.
   Duration min_response_time_{};
@@ -192,8 +208,8 @@ class ClientRequest final : public http::PendingResponse {
   std::string failure_message_;
   /// Whether this attempt has added to the output of an earlier one.
   bool has_extended_output_ = false;
-  /// It is cleared together with `failures_`.
-  bool has_moved_for_stall_ = false;
+  /// `hang_run_time_` of the latest stall that it has left. It is cleared with `failures_`.
+  std::optional<Duration> left_stall_run_time_;
   /// Whether a silence has already made it discard a partly generated response.
   bool has_moved_for_silence_ = false;
   /// A request that the others refuse returns to the draining instance.
@@ -213,6 +229,7 @@ class ClientRequest final : public http::PendingResponse {
   /// The minimum response times of the instances for which the timeout is too short.
   std::map<policy::InstanceId, Duration> late_response_times_;
   bool has_left_slow_instance_ = false;
+  bool has_resent_media_ = false;
   bool has_sent_header_ = false;
 };
 

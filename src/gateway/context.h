@@ -91,8 +91,6 @@ struct Context {
   std::unique_ptr<Timer> release_timer = runtime.create_timer();
   bool is_release_scheduled = false;
   bool has_started_in_pass = false;
-  /// When a moved request last got its first token from another instance.
-  TimePoint last_move_time = TimePoint::min();
   std::size_t body_bytes = 0;
   /// The events that a request is about to write. One buffer for all stays in the CPU's cache.
   std::string events{};

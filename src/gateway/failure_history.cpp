@@ -15,11 +15,21 @@ constexpr std::size_t kMaxAttemptCount = 10;
 constexpr std::int64_t kRunTimeToleranceDivisor = 10;
 constexpr Duration kMinRunTimeTolerance = std::chrono::milliseconds(50);
 
+bool is_connection_loss(FailureHistory::Kind kind) {
+  return kind == FailureHistory::Kind::kConnectionLoss ||
+         kind == FailureHistory::Kind::kClosedStream;
+}
+
+/// Whether a failure of `kind` counts only if an outage of its instance follows.
+bool needs_outage(FailureHistory::Kind kind) {
+  return is_connection_loss(kind) || kind == FailureHistory::Kind::kApiError;
+}
+
 }  // namespace
 
 bool FailureHistory::awaits_outages() const {
-  return has_repeated_point() || (failures_.size() + 1 >= kMaxFailureCount &&
-                                  failures_.back().kind == Kind::kConnectionLoss);
+  return has_repeated_point() ||
+         (failures_.size() + 1 >= kMaxFailureCount && is_connection_loss(failures_.back().kind));
 }
 
 bool FailureHistory::is_exhausted() const {
@@ -32,12 +42,13 @@ bool FailureHistory::has_failure(policy::InstanceId instance_id) const {
 
 bool FailureHistory::is_last_attempt(Kind kind) const {
   return failures_.size() + 1 >= kMaxAttemptCount ||
-         (kind != Kind::kApiError && count_confirmed_failures() + 1 >= kMaxFailureCount);
+         (!needs_outage(kind) && count_confirmed_failures() + 1 >= kMaxFailureCount);
 }
 
 bool FailureHistory::has_only_internal_errors() const {
   return std::ranges::all_of(failures_, [&](const Failure& failure) {
-    return (failure.kind == Kind::kApiError || failure.kind == Kind::kInternalError) &&
+    return (failure.kind == Kind::kApiError || failure.kind == Kind::kInternalError ||
+            failure.kind == Kind::kClosedStream) &&
            !has_outage(failure);
   });
 }
@@ -77,7 +88,7 @@ std::size_t FailureHistory::count_confirmed_failures() const {
     if (failure.kind == Kind::kSilence) continue;
     if (has_outage(failure)) {
       outages.emplace(failure.instance_id, failure.outage_count);
-    } else if (failure.kind != Kind::kConnectionLoss && failure.kind != Kind::kApiError) {
+    } else if (!needs_outage(failure.kind)) {
       ++other_count;
     }
   }

@@ -20,6 +20,9 @@ class FailureHistory {
     kApiError,
     /// The instance answered with status 500 later.
     kInternalError,
+    /// A stream that has no error event ended before any output. That is an internal error or a
+    /// reset, so it counts as `kConnectionLoss` does.
+    kClosedStream,
     kOther,
   };
   /// What the instance was doing for the request.
@@ -56,7 +59,7 @@ class FailureHistory {
   [[nodiscard]] bool is_exhausted() const;
   /// Whether one more failure of `kind` would exhaust it.
   [[nodiscard]] bool is_last_attempt(Kind kind) const;
-  /// Whether every failure was an answer with status 500, from an instance that has stayed up.
+  /// Whether every failure can stand for status 500, from an instance that has stayed up.
   [[nodiscard]] bool has_only_internal_errors() const;
   /// Whether the last two instances crashed at the same point of the request, and no other failed.
   [[nodiscard]] bool has_repeated_crash() const;

@@ -34,6 +34,14 @@ bool Instance::is_silent() const {
   return get_silence() >= pool_.poll_timeout_;
 }
 
+Duration Instance::get_reconnect_timeout() const {
+  return pool_.poll_timeout_ + timeouts::kReconnectDelay;
+}
+
+bool Instance::is_reconnection_due() const {
+  return get_silence() >= get_reconnect_timeout();
+}
+
 std::string Instance::describe_api_failure() const {
   if (get_api_state() == ApiState::kResponsive) return {};
   return fmt::format("its API is {}: {}",
@@ -107,6 +115,8 @@ void Instance::handle_message(const proto::AgentMessage& message) {
     stall_report_time_ = pool_.runtime_.get_time();
   if (message.load().is_draining() && !load_.is_draining())
     drain_report_time_ = pool_.runtime_.get_time();
+  if (!message.has_hello() && message.load().resumed_count() > load_.resumed_count())
+    pool_.last_move_time_ = pool_.runtime_.get_time();
   load_ = message.load();
   if (message.has_adapters()) {
     adapters_ = {message.adapters().names().begin(), message.adapters().names().end()};
@@ -204,6 +214,7 @@ void Instance::report_detached_dispatches() {
 }
 
 void Instance::check_connection() {
+  const bool keeps_connection = std::exchange(is_reconnection_postponed_, false) && has_hello_;
   if (get_silence() < timeouts::kPollInterval) api_monitor_.handle_tick();
   count_outages();
   if (has_hello_ && !is_silent()) report_detached_dispatches();
@@ -216,11 +227,12 @@ void Instance::check_connection() {
   }
   if (*silence_ == Duration::zero()) reset_silence();
   *silence_ += timeouts::kGatewayTickInterval;
-  const Duration reconnect_timeout = pool_.poll_timeout_ + timeouts::kReconnectDelay;
-  if (has_hello_ && *silence_ >= reconnect_timeout) {
-    handle_close({net::CloseCause::kLocal, "it answers no poll"});
+  if (!keeps_connection) {
+    if (has_hello_ && is_reconnection_due()) {
+      handle_close({net::CloseCause::kLocal, "it answers no poll"});
+    }
+    poll(get_reconnect_timeout());
   }
-  poll(reconnect_timeout);
   if (assess_availability() != availability_) pool_.update_selector(*this);
 }
 

@@ -57,6 +57,10 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   /// ticks, so a pause of this gateway does not count.
   [[nodiscard]] Duration get_silence() const { return silence_.value_or(Duration{}); }
   [[nodiscard]] bool is_silent() const;
+  /// Whether the silence is long enough to replace the control connection.
+  [[nodiscard]] bool is_reconnection_due() const;
+  /// Keeps that connection open at the next tick.
+  void postpone_reconnection() { is_reconnection_postponed_ = true; }
   [[nodiscard]] ApiMonitor::State get_api_state() const { return api_monitor_.get_state(); }
   /// Empty while the API is responsive.
   [[nodiscard]] std::string describe_api_failure() const;
@@ -94,6 +98,7 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   void handle_api_change();
   void count_outages();
   void check_connection();
+  [[nodiscard]] Duration get_reconnect_timeout() const;
   void report_detached_dispatches();
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] policy::Availability assess_availability() const;
@@ -130,6 +135,7 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   /// Empty while the instance is connected and has answered its polls.
   std::optional<Duration> silence_ = Duration{};
   Duration time_since_poll_{};
+  bool is_reconnection_postponed_ = false;
   net::Lifetime lifetime_;
 };
 

@@ -42,6 +42,8 @@ class InstancePool {
   }
   /// The sum of `Instance::get_outage_count`, forgotten instances included.
   [[nodiscard]] std::uint64_t get_outage_count() const { return outage_count_; }
+  /// When an agent last reported the first token of a moved request, of any gateway.
+  [[nodiscard]] TimePoint get_last_move_time() const { return last_move_time_; }
   /// Returns the error for a request that no instance can take. It names a failed API, if any.
   [[nodiscard]] http::RequestError create_unavailable_error() const;
   [[nodiscard]] std::vector<const Instance*> find_instances(
@@ -111,6 +113,7 @@ class InstancePool {
   std::map<std::string, std::vector<ConsumerInfo>> consumers_by_address_;
   policy::InstanceId last_instance_id_ = 0;
   std::uint64_t outage_count_ = 0;
+  TimePoint last_move_time_ = TimePoint::min();
   /// Empty after a change.
   mutable std::optional<Summary> summary_;
 };

@@ -160,6 +160,7 @@ void EngineRequest::inspect_fields(const json::object& fields) {
     if (const json::value* value = find_field(fields, key)) size.add_value(*value);
   }
   estimated_token_count_ = size.get_token_count();
+  has_media_ = size.media_count > 0;
   is_streaming_ = is_true(fields, "stream");
   returns_token_ids_ = is_true(fields, "return_token_ids");
 

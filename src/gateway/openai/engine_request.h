@@ -45,6 +45,11 @@ class EngineRequest {
   /// Empty without `hashes_prefixes`.
   [[nodiscard]] const policy::PromptPrefixes& get_prefixes() const { return prefixes_; }
   [[nodiscard]] bool is_streaming() const { return is_streaming_; }
+  /// Whether the engine reports an error in this stream only by closing the connection.
+  [[nodiscard]] bool has_unreported_stream_errors() const {
+    return is_streaming_ && path_ == kResponsesPath;
+  }
+  [[nodiscard]] bool has_media() const { return has_media_; }
   /// Whether it is one sequence whose prefill another instance can do.
   [[nodiscard]] bool is_transferable() const { return is_transferable_; }
   [[nodiscard]] bool returns_token_ids() const { return returns_token_ids_; }
@@ -78,6 +83,7 @@ class EngineRequest {
   std::size_t max_tokens_ = 0;
   policy::PromptPrefixes prefixes_;
   bool is_streaming_ = false;
+  bool has_media_ = false;
   bool is_transferable_ = false;
   bool returns_token_ids_ = false;
   /// The output tokens at the end of the prompt. Empty unless the stream is resumed.

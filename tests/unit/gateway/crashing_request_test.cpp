@@ -211,6 +211,18 @@ TEST_F(CrashingPrefill, StopsTwoPrefillInstancesInAllAttempts) {
   EXPECT_EQ(prefill_calls_.size(), 2);
 }
 
+TEST_F(CrashingPrefill, CountsCrashesBeforeTheArrivalReport) {
+  start_fleet(6, 1);
+  start_request();
+  report_decode_arrival();
+  for (int index = 0; index < 2; ++index) {
+    get_prefill_call().instance.process.kill();
+    world_.run_for(100ms);
+  }
+  EXPECT_EQ(prefill_calls_.size(), 2);
+  expect_completion();
+}
+
 TEST_F(CrashingPrefill, CountsCrashesThatTheLoadOrTheApiServerShowsFirst) {
   start_fleet(3, 1);
   start_request();

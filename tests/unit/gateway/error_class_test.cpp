@@ -221,6 +221,93 @@ TEST_F(ErrorEvent, InAStreamThatStaysOpenMovesTheRequest) {
   EXPECT_TRUE(world_.run_until([this] { return decode_calls_.size() == 2; }, 2s));
 }
 
+class ClosedStream : public ErrorClass {
+ protected:
+  http::Exchange& start_stream() {
+    return send_request({"POST", "/v1/responses", {}, R"({"input":"a","stream":true})"});
+  }
+  void close_stream() {
+    EngineCall& call = get_decode_call();
+    call.set_poll_answer("absent {}");
+    call.send_named_event(R"({"type":"response.created"})");
+    const std::size_t call_count = decode_calls_.size();
+    call.responder->break_stream("");
+    EXPECT_TRUE(world_.run_until(
+        [&] { return decode_calls_.size() > call_count || exchanges_.back()->is_complete(); }, 2s));
+  }
+};
+
+TEST_F(ClosedStream, OfEveryEngineReachesTheClientAsStatus500) {
+  start_fleet(0, 3);
+  for (int index = 0; index < 10; ++index) {
+    http::Exchange& exchange = start_stream();
+    for (int call_index = 0; call_index < 3; ++call_index) {
+      ASSERT_EQ(get_status(), 0);
+      close_stream();
+    }
+    ASSERT_EQ(get_status(), 500);
+    EXPECT_THAT(exchange.get_response().body, testing::HasSubstr("engine_error"));
+  }
+  EXPECT_EQ(events_.count_events("worker_degraded"), 0);
+}
+
+TEST_F(ClosedStream, AfterItsAdmissionGetsAsManyAttemptsAsAfterAReset) {
+  start_fleet(0, 3);
+  start_stream();
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_EQ(get_status(), 0);
+    get_decode_call().send_report(kArrived);
+    close_stream();
+  }
+  EXPECT_EQ(get_status(), 500);
+}
+
+TEST_F(ClosedStream, OfADeadEngineIsRetryable) {
+  start_fleet(0, 1);
+  decoders_[0].health_status = 503;
+  start_stream();
+  close_stream();
+  EXPECT_EQ(get_status(), 503);
+}
+
+TEST_F(ClosedStream, OfAKilledInstanceIsRetryable) {
+  start_fleet(0, 1);
+  start_stream();
+  get_decode_call().send_named_event(R"({"type":"response.created"})");
+  decoders_[0].process.kill();
+  world_.run_for(400ms);
+  EXPECT_EQ(get_status(), 503);
+}
+
+class MediaCacheMiss : public ErrorClass, public testing::WithParamInterface<int> {
+ protected:
+  void fail_on_every_instance() {
+    start_fleet(0, GetParam());
+    send_request({"POST",
+                  "/v1/chat/completions",
+                  {},
+                  R"({"messages":[{"content":[{"image_url":{"url":"data:,a"}}]}]})"});
+    for (int index = 0; index < GetParam(); ++index) get_decode_call().send_response(500);
+    ASSERT_EQ(get_status(), 0);
+  }
+};
+
+TEST_P(MediaCacheMiss, OfEveryInstanceIsRepairedByResendingTheRequest) {
+  ASSERT_NO_FATAL_FAILURE(fail_on_every_instance());
+  get_decode_call().send_report(kArrived);
+  get_decode_call().send_report("first_token {}");
+  get_decode_call().send_response(200);
+  EXPECT_EQ(get_status(), 200);
+}
+
+TEST_P(MediaCacheMiss, DoesNotHideAPersistentError) {
+  ASSERT_NO_FATAL_FAILURE(fail_on_every_instance());
+  get_decode_call().send_response(500);
+  EXPECT_EQ(get_status(), 500);
+}
+
+INSTANTIATE_TEST_SUITE_P(InstanceCount, MediaCacheMiss, testing::Values(1, 3));
+
 class ShortTimeout : public ErrorClass {
  protected:
   /// Its prefill alone exceeds the timeout.

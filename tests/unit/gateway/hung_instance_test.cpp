@@ -1,6 +1,4 @@
 // Whether a request leaves a decode instance that is silent or stalled.
-#include <gtest/gtest-spi.h>
-
 #include "unit/gateway/scripted_fleet.h"
 
 namespace kvhandoff::gateway {
@@ -32,8 +30,8 @@ class HungInstance : public ScriptedFleet {
     world_.run_for(8s);
   }
   /// Returns `run_time` into a local prefill of 5 s, for a stream with a timeout of 9 s.
-  void start_long_prefill(Duration run_time) {
-    start_fleet(0, 2);
+  void start_long_prefill(Duration run_time, int decode_count = 2) {
+    start_fleet(0, decode_count);
     start_request({.is_streaming = true, .headers = {{"X-Request-Timeout-Ms", "9000"}}});
     get_decode_call().send_report(
         "arrived {prompt_tokens: 100 service_us: 5000000 decode_us: 2000000 "
@@ -118,12 +116,51 @@ TEST_F(HungInstance, LosesAResponseWhoseHandoffIsInTimeWithoutThatPrefix) {
   EXPECT_EQ(decode_calls_.size(), 2);
 }
 
-using KnownIssueOfPauses = HungInstance;
-
-TEST_F(KnownIssueOfPauses, LongPauseDiscardsAPrefillThatCannotRestartInTime) {
+TEST_F(HungInstance, KeepsAPrefillThatCannotRestartInTimeDuringALongPause) {
   start_long_prefill(4500ms);
   pause_instance(1700ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 1), "decode_calls_");
+  ASSERT_EQ(decode_calls_.size(), 1);
+  get_decode_call().send_report("first_token {}");
+  get_decode_call().send_event();
+  EXPECT_EQ(get_status(), 200);
+}
+
+TEST_F(HungInstance, GetsANewConnectionOnceThatPrefillIsLateToo) {
+  start_long_prefill(4500ms);
+  const ScriptedInstance& instance = get_decode_call().instance;
+  get_decode_call().instance.answers_polls = false;
+  world_.run_for(3800ms);
+  EXPECT_EQ(instance.connection_count, 1);
+  world_.run_for(500ms);
+  EXPECT_EQ(instance.connection_count, 2);
+}
+
+TEST_F(HungInstance, KeepsNoOtherRequestForTheSakeOfThatPrefill) {
+  start_long_prefill(4500ms, /*decode_count=*/1);
+  start_request();
+  decoders_[0].process.pause();
+  world_.run_for(1600ms);
+  EXPECT_EQ(get_status(), 503);
+  EXPECT_FALSE(exchanges_[0]->is_complete());
+  decoders_[0].process.resume();
+  world_.run_for(100ms);
+  EXPECT_TRUE(decode_calls_[0].is_open());
+}
+
+TEST_F(HungInstance, LosesALocalPrefillWhosePromptAPrefillInstanceMayHaveCached) {
+  start_fleet(1, 2);
+  pods_[0].hello.set_prefix_cache_tokens(100000);
+  reconnect_instance(pods_[0]);
+  start_request(
+      {.token_count = 5000, .is_streaming = true, .headers = {{"X-Request-Timeout-Ms", "9000"}}});
+  get_prefill_call().send_report("arrived {prompt_tokens: 5000 service_us: 100000}");
+  get_decode_call().send_report(
+      "arrived {prompt_tokens: 5000 service_us: 5000000 min_response_us: 5000000}");
+  get_prefill_call().send_report("computed {}");
+  fail_load(FallbackReason::kDeadline, /*is_local=*/true);
+  world_.run_for(4500ms);
+  pause_instance(1700ms);
+  EXPECT_EQ(decode_calls_.size(), 2);
 }
 
 TEST_F(HungInstance, KeepsAStreamWhoseFirstTokenWouldBeLateAfterARestart) {

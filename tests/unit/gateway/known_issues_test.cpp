@@ -39,20 +39,6 @@ TEST_F(KnownIssue, PrefillThatWaitsForASequenceSlotIsNotRescued) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_prefill_call().is_open()), "is_open");
 }
 
-TEST_F(KnownIssue, BystanderOfTwoStallsStaysOnTheSecondInstance) {
-  start_fleet(0, 3);
-  start_request();
-  for (std::size_t index = 0; index < 2; ++index) {
-    ASSERT_EQ(decode_calls_.size(), index + 1);
-    get_decode_call().send_report(kArrived);
-    get_decode_call().send_report("first_token {}");
-    world_.run_for(index == 0 ? 10s : 5s);
-    get_decode_call().instance.load.set_is_stalled(true);
-    world_.run_until([&] { return decode_calls_.size() > index + 1; }, 30s);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 3), "decode_calls_");
-}
-
 // A restart with a handoff takes 10.1 s, and the instance is lost 11 s before the deadline.
 TEST_F(KnownIssue, ResponseWithoutSlackStaysOnALostInstance) {
   start_fleet(1, 2);

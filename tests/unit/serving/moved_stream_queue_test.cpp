@@ -26,6 +26,26 @@ TEST_F(WaitingStream, OutlastsTheDefaultTimeoutWhileOthersResume) {
   EXPECT_EQ(wait_for_requests(streams).error_count, 0);
 }
 
+TEST_F(WaitingStream, OutlastsTheDefaultTimeoutWhileThoseOfOtherGatewaysResume) {
+  constexpr std::size_t kGatewayCount = 15;
+  start_cluster({.pod_count = 1,
+                 .ranks_per_pod = 1,
+                 .worker_count = 2,
+                 .gateway_count = kGatewayCount,
+                 .worker_pool_blocks = 40},
+                FaultExtent::kAnyNode);
+  Clients streams;
+  for (std::size_t index = 0; index < 40; ++index) {
+    streams.push_back(&start_request(
+        {.token_count = 1000, .max_tokens = 1000, .gateway_index = index % kGatewayCount}));
+    simulation_->run_for(1100ms);
+  }
+  ASSERT_EQ(events_->count_events("first_token"), streams.size());
+  start_fault({.kind = FaultKind::kKill, .target = "decode/0", .duration = 60s});
+  simulation_->run_for(50s);
+  EXPECT_EQ(wait_for_requests(streams).error_count, 0);
+}
+
 TEST_F(WaitingStream, IsNotSentAgainToAWorkerWithoutRoom) {
   start_cluster({.worker_count = 2, .max_stream_count = 1}, FaultExtent::kAnyNode);
   const Client& moved = start_request({.token_count = 100, .max_tokens = 200});

@@ -36,13 +36,15 @@ void reject_transfer_parameters(const json::object& fields) {
 class ForwardedRequest final : public http::PendingResponse {
  public:
   ForwardedRequest(Context& context, const Instance& instance, http::Request request,
-                   http::Responder& responder, const std::optional<std::string>& query_model)
+                   http::Responder& responder, const std::optional<std::string>& query_model,
+                   std::optional<Duration> client_timeout)
       : body_reservation_(context, request),
         responder_(responder),
         pool_(instance.get_hello().is_prefill() ? context.prefill_pool : context.decode_pool),
         instance_id_(instance.get_id()),
         timeout_(context.options.default_timeout),
-        timer_(context.runtime.create_timer()) {
+        timer_(context.runtime.create_timer()),
+        deadline_timer_(context.runtime.create_timer()) {
     const Task on_progress = [this] { relay_input(); };
     if (query_model) {
       query_.emplace(context, instance, std::move(request), *query_model, on_progress);
@@ -50,6 +52,14 @@ class ForwardedRequest final : public http::PendingResponse {
       exchange_ = instance.start_exchange(std::move(request), on_progress);
     }
     start_timer();
+    if (!client_timeout) return;
+    // A short timeout is mostly left to the instance.
+    const Duration margin = std::min(timeouts::kDeliveryMargin, *client_timeout / 2);
+    deadline_timer_->start(*client_timeout - margin, [this] {
+      end_response(
+          http::RequestError(503, "generation_failed", "", "no output arrived by the deadline")
+              .to_response());
+    });
   }
 
  private:
@@ -61,10 +71,13 @@ class ForwardedRequest final : public http::PendingResponse {
     timer_->start(timeout_, [this] {
       const auto is_own_instance = [this](const Instance& instance) {
         return instance.get_id() == instance_id_ && instance.is_usable() &&
-               !instance.get_load().is_stalled();
+               !instance.get_load().is_stalled() &&
+               instance.get_api_state() == ApiMonitor::State::kResponsive;
       };
-      if (!query_ && !pool_.find_instances(is_own_instance).empty()) return start_timer();
-      end_response();
+      if (query_ || pool_.find_instances(is_own_instance).empty()) return end_response();
+      // The agent's answers say nothing about the API server. The next expiry has the result.
+      pool_.get_instance(instance_id_).request_api_probe();
+      start_timer();
     });
   }
 
@@ -74,25 +87,27 @@ class ForwardedRequest final : public http::PendingResponse {
     if (response.content_type.starts_with("text/event-stream")) {
       std::exchange(is_streaming_, true) ? responder_.write_chunk(response.body)
                                          : responder_.start_stream(response);
+      if (!response.body.empty()) deadline_timer_->cancel();
       response.body.clear();
     }
     exchange.is_complete() || !exchange.get_error().empty() ? end_response() : start_timer();
   }
 
-  void end_response() {
+  /// The client gets `error` unless the instance's response is complete.
+  void end_response(const http::Response& error = create_no_answer_error()) {
     const bool is_complete = get_exchange().is_complete();
     if (is_streaming_ && is_complete) {
       responder_.end_stream("");
     } else if (is_streaming_) {
       // The empty line ends an event that was cut. Clients of some routes skip the error event.
-      responder_.break_stream("\n\n" + http::format_error_event(create_no_answer_error()));
+      responder_.break_stream("\n\n" + http::format_error_event(error));
     } else {
-      responder_.send_response(is_complete ? get_exchange().get_response()
-                                           : create_no_answer_error());
+      responder_.send_response(is_complete ? get_exchange().get_response() : error);
     }
     exchange_.reset();
     query_.reset();
     timer_->cancel();
+    deadline_timer_->cancel();
   }
 
   const BodyReservation body_reservation_;
@@ -104,6 +119,7 @@ class ForwardedRequest final : public http::PendingResponse {
   std::optional<Query> query_;
   std::unique_ptr<http::Exchange> exchange_;
   std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> deadline_timer_;
   bool is_streaming_ = false;
 };
 
@@ -179,9 +195,9 @@ http::Request create_forwarded_request(const http::Request& request) {
 
 std::unique_ptr<http::PendingResponse> forward_request(
     Context& context, const Instance& instance, http::Request request, http::Responder& responder,
-    const std::optional<std::string>& query_model) {
+    const std::optional<std::string>& query_model, std::optional<Duration> client_timeout) {
   return std::make_unique<ForwardedRequest>(context, instance, std::move(request), responder,
-                                            query_model);
+                                            query_model, client_timeout);
 }
 
 std::unique_ptr<http::PendingResponse> list_models(Context& context, const Instance& first,

@@ -37,10 +37,11 @@ inline constexpr std::array kExecutionPaths = {"/v1/chat/completions/batch",
 
 /// Relays the response of `instance`, which may be a stream. It fails after
 /// `GatewayOptions::default_timeout` without input, unless the instance is usable and may be
-/// running the model. With `query_model`, the request is a `Query` for that model.
+/// running the model. It also fails by `client_timeout`, unless it is a stream that has output.
+/// With `query_model`, the request is a `Query` for that model.
 [[nodiscard]] std::unique_ptr<http::PendingResponse> forward_request(
     Context& context, const Instance& instance, http::Request request, http::Responder& responder,
-    const std::optional<std::string>& query_model);
+    const std::optional<std::string>& query_model, std::optional<Duration> client_timeout);
 
 /// Answers with the union of the models of `first` and of the decode instances that have adapters.
 /// If `first` is lost, another instance replaces it.

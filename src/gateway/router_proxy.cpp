@@ -129,7 +129,7 @@ std::unique_ptr<http::PendingResponse> forward_to_host(Context& context,
     // After a restart, the pool still has the predecessor at this address.
     const Instance& instance = *std::ranges::max(instances, {}, &Instance::is_usable);
     return forward_request(context, instance, std::move(forwarded), responder,
-                           /*query_model=*/std::nullopt);
+                           /*query_model=*/std::nullopt, /*client_timeout=*/std::nullopt);
   }
   throw http::RequestError(502, "unknown_instance", "Host",
                            fmt::format("no registered instance has the api_address {:?}", host));

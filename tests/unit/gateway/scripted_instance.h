@@ -61,6 +61,7 @@ class ScriptedInstance {
   proto::AgentMessage::Load load;
   /// Empty makes /v1/models hang.
   std::string model_list = R"({"data":[{"id":"base"}]})";
+  /// Zero makes /health hang.
   unsigned health_status = 200;
   bool answers_polls = true;
   int connection_count = 0;

@@ -1,0 +1,18 @@
+# Routes without admission ignored the client's timeout
+
+**Found by** an independent tester of the connector.
+
+**Symptoms.** With `X-Request-Timeout-Ms: 20000` and paused API servers, `/invocations` and
+`/v1/chat/completions/batch` sent no byte in 130 s. A chat completion got its 503 at 20 s.
+
+**Cause.** A forwarded request never read the header. Its own timer started again while the instance's agent answered,
+and the agent is in another process than the API server.
+
+**Fix.** The header ends a response that is late, unless it is a stream that has output. At each expiry, the timer
+requests a probe of the API, and the next expiry ends the request if the API does not answer.
+
+**Tests.** `ForwardedTimeout.*`. On real vLLM with a paused API server, both routes now answer 503 at 19.95 s, and at
+120 s without the header.
+
+**Cost.** A client that sends too short a timeout on these routes now gets an error. A request that has had no output for
+60 s also fails if its API server is unresponsive at just that moment.

@@ -5,9 +5,9 @@
 #include <sys/file.h>
 
 #include <algorithm>
-#include <array>
 #include <fstream>
 #include <stdexcept>
+#include <vector>
 
 #include "os/files.h"
 #include "os/signal_mask.h"
@@ -25,23 +25,38 @@ constexpr std::size_t kInspectedBytes = std::size_t{1} << 20;
 /// The content tells a record's file from a user's file of the same name.
 struct RecordFile {
   std::string_view name;
-  std::string_view required_text;
-  /// Occurs only in the input that users commonly give this name.
+  /// Every version has written all of them. One field name alone can also be a user's.
+  std::vector<std::string_view> required_texts;
+  /// Occurs in every valid input that users commonly give this name.
   std::string_view forbidden_text{};
 };
 
 /// A directory without run.json is no record, so `commit` replaces that file last.
-constexpr std::array<RecordFile, 9> kRecordFiles{{
-    {"report.json", R"("promise_violation_count")"},
-    {"report.html", "<title>kvhandoff run report</title>"},
-    {"requests.jsonl", R"("deadline_ms")"},
-    {"events.jsonl", R"("time_ms")", R"("clock_id":)"},
-    {"faults.jsonl", R"("applied_ms")", R"("at_unix_ms")"},
-    {"samples.jsonl", R"("rss_bytes")"},
-    {"final_state.json", R"("time_ms")"},
-    {kTokenGapFileName, R"("buckets")"},
-    {"run.json", R"("request_count")"},
-}};
+const std::vector<RecordFile>& get_record_files() {
+  static const std::vector<RecordFile> files{
+      {"report.json", {R"("promise_violation_count")"}},
+      {"report.html", {"<title>kvhandoff run report</title>"}},
+      {"requests.jsonl",
+       {R"("request_id")", R"("sent_ms")", R"("send_lag_ms")", R"("deadline_ms")",
+        R"("sequence_error_count")", R"("wrong_output")"},
+       R"("timestamp")"},
+      {"events.jsonl",
+       {R"("time_ms")", R"("node")", R"("event")", R"("node_start")"},
+       R"("clock_id":)"},
+      {"faults.jsonl",
+       {R"("action")", R"("target")", R"("start_ms")", R"("applied_ms")", R"("end_ms")",
+        R"("pods")"},
+       R"("at_unix_ms")"},
+      {"samples.jsonl",
+       {R"("time_ms")", R"("node")", R"("pid")", R"("cpu_seconds")", R"("rss_bytes")",
+        R"("descriptor_count")"}},
+      {"final_state.json", {R"("time_ms")", R"("nodes")", R"("pods")"}},
+      {kTokenGapFileName, {R"("time_ms")", R"("path")", R"("buckets")"}},
+      {"run.json",
+       {R"("settings")", R"("zero_monotonic_ms")", R"("request_count")", R"("traffic_end_ms")"}},
+  };
+  return files;
+}
 
 bool is_replaceable(const fs::path& path, const RecordFile& file) {
   if (!fs::exists(path)) return true;
@@ -50,8 +65,11 @@ bool is_replaceable(const fs::path& path, const RecordFile& file) {
   std::string text(std::min<std::size_t>(fs::file_size(path), kInspectedBytes), '\0');
   std::ifstream(path, std::ios::binary)
       .read(text.data(), static_cast<std::streamsize>(text.size()));
-  return text.find(file.required_text) != std::string::npos &&
-         (file.forbidden_text.empty() || text.find(file.forbidden_text) == std::string::npos);
+  const auto contains_text = [&](std::string_view part) {
+    return text.find(part) != std::string::npos;
+  };
+  return std::ranges::all_of(file.required_texts, contains_text) &&
+         (file.forbidden_text.empty() || !contains_text(file.forbidden_text));
 }
 
 /// Frees the disk space that `bench` reserved in `record_directory` and did not use.
@@ -60,7 +78,7 @@ void release_reserved_space(const fs::path& record_directory) {
     if (entry.is_symlink() || !entry.is_regular_file()) continue;
     const std::string stem = entry.path().stem();
     if (os::is_replacement_path(entry) &&
-        std::ranges::count(kRecordFiles, stem, &RecordFile::name) > 0) {
+        std::ranges::count(get_record_files(), stem, &RecordFile::name) > 0) {
       fs::remove(entry);
     } else if (entry.path().filename() == kTokenGapFileName) {
       fs::resize_file(entry, entry.file_size());
@@ -83,8 +101,8 @@ OutputDirectory::OutputDirectory(fs::path path) : path_(std::move(path)) {
 
 fs::path OutputDirectory::get_replaceable_path(std::string_view file_name) const {
   fs::path path = path_ / file_name;
-  const auto* file = std::ranges::find(kRecordFiles, file_name, &RecordFile::name);
-  if (file == kRecordFiles.end() || !is_replaceable(path, *file)) {
+  const auto file = std::ranges::find(get_record_files(), file_name, &RecordFile::name);
+  if (file == get_record_files().end() || !is_replaceable(path, *file)) {
     throw std::runtime_error(fmt::format(
         "{} is not a file of a run record, and would be overwritten; move it out of that directory",
         path.string()));
@@ -114,7 +132,7 @@ StagedRecord::~StagedRecord() {
 }
 
 void StagedRecord::require_replaceable_files() const {
-  for (const RecordFile& file : kRecordFiles) {
+  for (const RecordFile& file : get_record_files()) {
     std::ignore = directory_.get_replaceable_path(file.name);
   }
 }
@@ -133,8 +151,8 @@ void StagedRecord::commit(const std::function<void(const fs::path&)>& write_even
         fmt::format("{}. This run's record is in {}", error.what(), path_.string()));
   }
   for (const fs::directory_entry& entry : fs::directory_iterator(path_)) os::sync_file(entry);
-  fs::remove(directory_.get_path() / kRecordFiles.back().name);
-  for (const RecordFile& file : kRecordFiles) {
+  fs::remove(directory_.get_path() / get_record_files().back().name);
+  for (const RecordFile& file : get_record_files()) {
     if (fs::exists(path_ / file.name)) {
       fs::rename(path_ / file.name, directory_.get_path() / file.name);
     } else {

@@ -1,6 +1,9 @@
 #include "tools/bench/files.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <system_error>
@@ -8,6 +11,7 @@
 
 #include "tools/bench/json_fields.h"
 #include "tools/bench/json_format.h"
+#include "tools/bench/progress.h"
 
 namespace kvhandoff::bench {
 
@@ -30,6 +34,27 @@ void write_file(const std::filesystem::path& path,
 
 void write_json_file(const std::filesystem::path& path, const json::value& value) {
   write_file(path, [&](std::ostream& file) { file << format_json(value, 2) << '\n'; });
+}
+
+void append_optional_lines(const std::filesystem::path& path, std::string_view lines) {
+  try {
+    const std::string description = "cannot write " + path.string();
+    const os::FileDescriptor file = os::open_file(path, O_RDWR | O_CREAT | O_APPEND);
+    os::check_system_call(::flock(file.get(), LOCK_EX), description);
+    // Readers accept a cut line only at the end of a file.
+    char last_byte = '\n';
+    if (const off_t byte_count = ::lseek(file.get(), 0, SEEK_END); byte_count > 0) {
+      os::check_system_call(static_cast<int>(::pread(file.get(), &last_byte, 1, byte_count - 1)),
+                            description);
+    }
+    if (last_byte != '\n') return;
+    while (!lines.empty()) {
+      lines.remove_prefix(static_cast<std::size_t>(os::check_system_call(
+          static_cast<int>(::write(file.get(), lines.data(), lines.size())), description)));
+    }
+  } catch (const std::system_error& error) {
+    print_progress(fmt::format("warning: {}; its figures are incomplete", error.what()));
+  }
 }
 
 void visit_json_lines(std::string_view text,

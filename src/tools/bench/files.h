@@ -1,4 +1,4 @@
-// Whole-file and JSON Lines I/O. Everything throws an exception that names the path.
+// Whole-file and JSON Lines I/O. Exceptions name the path.
 #pragma once
 
 #include <boost/json/value.hpp>
@@ -17,6 +17,10 @@ void write_file(const std::filesystem::path& path,
                 const std::function<void(std::ostream&)>& write_content);
 
 void write_json_file(const std::filesystem::path& path, const boost::json::value& value);
+
+/// Appends `lines` to a file of optional measurements, which several processes may share. It does
+/// not throw, but prints a warning: after a failed write, the file's last line stays cut short.
+void append_optional_lines(const std::filesystem::path& path, std::string_view lines);
 
 /// Returns `parse(text of the file)`, and puts the path before a std::invalid_argument's message.
 template <typename Parse>

@@ -105,7 +105,8 @@ struct LoadGenerator::State {
 
 LoadGenerator::LoadGenerator(const LoadPlan& plan) : state_(std::make_unique<State>(plan)) {
   const std::size_t worker_count = compute_worker_count(plan.trace);
-  reserve_token_gap_space(plan.output_directory, plan.trace.back().timestamp_ms, worker_count);
+  reserve_token_gap_space(plan.output_directory, estimate_last_response_end_ms(plan.trace),
+                          worker_count);
   for (std::size_t worker_index = 0; worker_index < worker_count; ++worker_index) {
     state_->workers.start_process([&] { state_->run_worker_process(worker_index, worker_count); });
   }
@@ -140,6 +141,18 @@ LoadProgress LoadGenerator::get_progress() const {
 
 std::span<const Response> LoadGenerator::get_responses() const {
   return state_->responses.get_elements();
+}
+
+double estimate_last_response_end_ms(const Trace& trace) {
+  double end_ms = 0;
+  for (const TraceRequest& request : trace) {
+    // `timeout_ms` can be far longer than any response.
+    const double duration_ms =
+        std::min({get_generation_time_ms(request.output_length), request.timeout_ms,
+                  request.cancel_after_ms.value_or(request.timeout_ms)});
+    end_ms = std::max(end_ms, request.timestamp_ms + duration_ms);
+  }
+  return end_ms + kDefaultFirstTokenTimeoutMs;
 }
 
 std::size_t estimate_peak_stream_count(const Trace& trace) {

@@ -50,4 +50,7 @@ class LoadGenerator {
 /// The most streams that are open at once if every request is served without delay.
 [[nodiscard]] std::size_t estimate_peak_stream_count(const Trace& trace);
 
+/// When the last response ends, if each first token takes as long as the default timeout allows.
+[[nodiscard]] double estimate_last_response_end_ms(const Trace& trace);
+
 }  // namespace kvhandoff::bench

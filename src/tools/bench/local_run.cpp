@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <condition_variable>
-#include <ostream>
+#include <system_error>
 #include <thread>
 
 #include "os/limits.h"
@@ -86,10 +86,10 @@ class LocalRun {
     times_.end_ms = times_.clock.get_now_ms();
     launcher_.stop();
 
-    write_json_file(directory_ / "final_state.json", final_state);
-    write_file(directory_ / "samples.jsonl", [this](std::ostream& file) { file << sample_lines_; });
     write_run_info(directory_, scenario_, times_);
     write_faults(directory_, faults_, scenario_.settings);
+    write_final_state(final_state);
+    append_optional_lines(directory_ / "samples.jsonl", sample_lines_);
     std::vector<std::filesystem::path> event_files;
     for (const cluster::NodeInfo& node : launcher_.get_nodes()) {
       if (!node.event_file.empty()) event_files.push_back(node.event_file);
@@ -98,6 +98,15 @@ class LocalRun {
   }
 
  private:
+  /// Without this file the run is still worth keeping, and `check` reports its absence.
+  void write_final_state(const boost::json::object& final_state) const {
+    try {
+      write_json_file(directory_ / "final_state.json", final_state);
+    } catch (const std::system_error& error) {
+      print_progress(fmt::format("warning: {}", error.what()));
+    }
+  }
+
   void apply_load(LoadGenerator& load) {
     const std::jthread sampler([this](const std::stop_token& stop) { sample_periodically(stop); });
     const std::jthread injector([&](const std::stop_token& stop) { inject_faults(load, stop); });

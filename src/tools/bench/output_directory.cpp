@@ -80,7 +80,8 @@ void release_reserved_space(const fs::path& record_directory) {
     if (os::is_replacement_path(entry) &&
         std::ranges::count(get_record_files(), stem, &RecordFile::name) > 0) {
       fs::remove(entry);
-    } else if (entry.path().filename() == kTokenGapFileName) {
+    } else if (entry.path().filename() == kTokenGapFileName ||
+               entry.path().filename() == "samples.jsonl") {
       fs::resize_file(entry, entry.file_size());
     }
   }
@@ -140,17 +141,17 @@ void StagedRecord::require_replaceable_files() const {
 void StagedRecord::commit(const std::function<void(const fs::path&)>& write_events) {
   // Between the first and the last rename, the directory has neither record.
   const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
-  os::replace_file(path_ / "events.jsonl", "");
   is_complete_ = true;
   try {
+    os::replace_file(path_ / "events.jsonl", "");
     release_reserved_space(path_);
     os::write_replacement(path_ / "events.jsonl", write_events);
+    for (const fs::directory_entry& entry : fs::directory_iterator(path_)) os::sync_file(entry);
     require_replaceable_files();
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         fmt::format("{}. This run's record is in {}", error.what(), path_.string()));
   }
-  for (const fs::directory_entry& entry : fs::directory_iterator(path_)) os::sync_file(entry);
   fs::remove(directory_.get_path() / get_record_files().back().name);
   for (const RecordFile& file : get_record_files()) {
     if (fs::exists(path_ / file.name)) {

@@ -1,5 +1,6 @@
 #include "tools/bench/record_writer.h"
 
+#include <algorithm>
 #include <array>
 #include <boost/json/value_from.hpp>
 #include <ostream>
@@ -7,6 +8,7 @@
 #include "os/limits.h"
 #include "tools/bench/files.h"
 #include "tools/bench/json_format.h"
+#include "tools/bench/load_generator.h"
 #include "tools/bench/output_check.h"
 #include "tools/telemetry/telemetry.h"
 
@@ -81,12 +83,11 @@ void reserve_record_space(const std::filesystem::path& directory, const Scenario
 void reserve_sample_space(const std::filesystem::path& directory, const Scenario& scenario,
                           std::size_t node_count) {
   constexpr std::size_t kBytesPerSample = 160;
-  // Each node is sampled at most once a second, also while the last responses end.
-  constexpr std::size_t kTailSampleCount = 30;
-  const std::size_t sample_count =
-      static_cast<std::size_t>(scenario.traffic_end_ms / 1000) + kTailSampleCount;
-  os::preallocate_replacement(directory / "samples.jsonl",
-                              kFixedBytes + node_count * sample_count * kBytesPerSample);
+  // Each node is sampled at most once a second, until the last response has ended.
+  const auto sample_count = static_cast<std::size_t>(
+      std::max(scenario.traffic_end_ms, estimate_last_response_end_ms(scenario.trace)) / 1000);
+  os::preallocate_appends(directory / "samples.jsonl",
+                          kFixedBytes + node_count * sample_count * kBytesPerSample);
   os::preallocate_replacement(directory / "final_state.json",
                               kFixedBytes + node_count * kBytesPerLine);
 }

@@ -2,9 +2,7 @@
 
 #include <boost/json/value_from.hpp>
 #include <boost/json/value_to.hpp>
-#include <cerrno>
 #include <cmath>
-#include <system_error>
 
 #include "tools/bench/files.h"
 #include "tools/bench/json_fields.h"
@@ -16,12 +14,7 @@ namespace kvhandoff::bench {
 namespace json = boost::json;
 
 TokenGapWriter::TokenGapWriter(const std::filesystem::path& output_directory)
-    : path_(output_directory / kTokenGapFileName) {
-  // Without a buffer, the lines are one append, which the kernel does not interleave with others.
-  file_.rdbuf()->pubsetbuf(nullptr, 0);
-  file_.open(path_, std::ios::app);
-  if (!file_) throw std::system_error(errno, std::generic_category(), "open " + path_.string());
-}
+    : path_(output_directory / kTokenGapFileName) {}
 
 void TokenGapWriter::add_gap(std::string_view path, double now_ms, double gap_ms) {
   if (now_ms >= interval_start_ms_ + kTokenGapIntervalMs) {
@@ -37,9 +30,7 @@ void TokenGapWriter::add_gap(std::string_view path, double now_ms, double gap_ms
 
 void TokenGapWriter::write_intervals() {
   end_interval();
-  if (!(file_ << lines_)) {
-    throw std::system_error(errno, std::generic_category(), "cannot write " + path_.string());
-  }
+  append_optional_lines(path_, lines_);
 }
 
 void TokenGapWriter::end_interval() {
@@ -55,10 +46,7 @@ void TokenGapWriter::end_interval() {
 void reserve_token_gap_space(const std::filesystem::path& output_directory, double duration_ms,
                              std::size_t writer_count) {
   constexpr std::size_t kBytesPerInterval = 2048;
-  // Responses continue after the last request was sent.
-  constexpr double kTailMs = 30'000;
-  const auto interval_count =
-      static_cast<std::size_t>((duration_ms + kTailMs) / kTokenGapIntervalMs);
+  const auto interval_count = static_cast<std::size_t>(duration_ms / kTokenGapIntervalMs);
   os::preallocate_appends(output_directory / kTokenGapFileName,
                           writer_count * interval_count * kBytesPerInterval);
 }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <filesystem>
-#include <fstream>
 #include <functional>
 #include <map>
 #include <string>
@@ -20,25 +19,23 @@ inline constexpr double kTokenGapIntervalMs = 250;
 /// that is full during the traffic loses none.
 class TokenGapWriter {
  public:
-  /// Throws std::system_error if the file cannot be opened.
   explicit TokenGapWriter(const std::filesystem::path& output_directory);
 
   /// Adds a gap that ended at `now_ms`, which never decreases.
   void add_gap(std::string_view path, double now_ms, double gap_ms);
-  /// Call it once, at the end. Throws std::system_error.
+  /// Call it once, at the end. A failed write is only a warning.
   void write_intervals();
 
  private:
   void end_interval();
 
   std::filesystem::path path_;
-  std::ofstream file_;
   std::string lines_;
   double interval_start_ms_ = 0;
   std::map<std::string, Histogram, std::less<>> histograms_by_path_;
 };
 
-/// Reserves disk space for `writer_count` writers and traffic of `duration_ms`.
+/// Reserves disk space for `writer_count` writers and responses that end within `duration_ms`.
 void reserve_token_gap_space(const std::filesystem::path& output_directory, double duration_ms,
                              std::size_t writer_count);
 

@@ -32,17 +32,12 @@ CLI::App& add_command(CLI::App& app, const std::string& name, const std::string&
   return command;
 }
 
-/// Whether cluster.json shows every node of `target` meeting `condition` within `timeout`.
+/// Whether every node of `target` reaches `phase` within `timeout`.
 bool wait_for_nodes(const fs::path& run_directory, const cluster::Target& target, Duration timeout,
-                    const std::function<bool(const cluster::NodeInfo&)>& condition) {
+                    cluster::TargetPhase phase) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   while (std::chrono::steady_clock::now() < deadline) {
-    const cluster::ClusterState state = cluster::read_cluster_state(run_directory);
-    const cluster::NodeRange range = get_node_range(state.settings, target.widen_to_pod());
-    if (std::all_of(state.nodes.begin() + range.begin, state.nodes.begin() + range.end,
-                    condition)) {
-      return true;
-    }
+    if (cluster::fetch_target_phase(run_directory, target.widen_to_pod()) >= phase) return true;
     std::this_thread::sleep_for(kNodePollInterval);
   }
   return false;
@@ -53,13 +48,11 @@ void inject_fault(const fs::path& run_directory, const cluster::Fault& fault) {
   cluster::send_fault(run_directory, fault);
   if (fault.action == FaultAction::kGracefulRestart) {
     const Duration timeout = std::chrono::milliseconds(settings.drain_timeout_ms) + kReadyTimeout;
-    if (!wait_for_nodes(run_directory, fault.target, timeout,
-                        [](const cluster::NodeInfo& node) { return node.is_ready; })) {
+    if (!wait_for_nodes(run_directory, fault.target, timeout, cluster::TargetPhase::kReady)) {
       throw std::runtime_error(fault.target.to_string() + " did not become ready again");
     }
   } else if (cluster::is_restart(fault.action)) {
-    wait_for_nodes(run_directory, fault.target, kRespawnTimeout,
-                   [](const cluster::NodeInfo& node) { return node.pid.has_value(); });
+    wait_for_nodes(run_directory, fault.target, kRespawnTimeout, cluster::TargetPhase::kStarted);
   }
 }
 

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
 #include <boost/asio/read_until.hpp>
@@ -23,10 +25,35 @@ using boost::system::error_code;
 constexpr std::string_view kSocketFileName = "control.sock";
 constexpr std::size_t kMaxLineBytes = 4096;
 constexpr auto kReplyTimeout = std::chrono::seconds(30);
+constexpr std::string_view kPhaseKey = "phase_of";
+/// In the order of `TargetPhase`.
+constexpr std::array<std::string_view, 3> kPhaseNames = {"down", "started", "ready"};
 
 /// A socket path has at most 107 bytes, so it names the directory by a descriptor.
 Protocol::endpoint get_endpoint(const os::FileDescriptor& directory) {
   return {(os::get_descriptor_path(directory) / kSocketFileName).string()};
+}
+
+std::string send_request(const std::filesystem::path& run_directory,
+                         const boost::json::object& request) {
+  asio::io_context context;
+  Protocol::socket socket(context);
+  error_code error;
+  socket.connect(get_endpoint(os::open_file(run_directory, O_PATH | O_DIRECTORY)), error);
+  if (!error) asio::write(socket, asio::buffer(boost::json::serialize(request) + '\n'), error);
+  std::string reply;
+  if (!error) {
+    error = asio::error::timed_out;
+    asio::async_read_until(socket, asio::dynamic_buffer(reply), '\n',
+                           [&](error_code result, std::size_t /*line_size*/) { error = result; });
+    context.run_for(kReplyTimeout);
+  }
+  if (error) {
+    throw std::runtime_error(fmt::format("no answer from the cluster in {}: {}",
+                                         run_directory.string(), error.message()));
+  }
+  reply.pop_back();
+  return reply;
 }
 
 }  // namespace
@@ -34,9 +61,11 @@ Protocol::endpoint get_endpoint(const os::FileDescriptor& directory) {
 class ControlServer::Impl {
  public:
   Impl(asio::io_context& context, const std::filesystem::path& run_directory,
-       std::function<void(const Fault&)> on_fault)
+       std::function<void(const Fault&)> on_fault,
+       std::function<TargetPhase(const Target&)> get_phase)
       : path_(run_directory / kSocketFileName),
         on_fault_(std::move(on_fault)),
+        get_phase_(std::move(get_phase)),
         acceptor_(context, Protocol()) {
     std::filesystem::remove(path_);
     // Linux creates the file with the socket's mode, so it is never open to other users.
@@ -76,7 +105,12 @@ class ControlServer::Impl {
 
   std::string handle_request(const std::string& line) {
     try {
-      on_fault_(Fault::from_json(boost::json::parse(line).as_object()));
+      const boost::json::object request = boost::json::parse(line).as_object();
+      if (const boost::json::value* target = request.if_contains(kPhaseKey)) {
+        const TargetPhase phase = get_phase_(Target::parse(target->as_string()));
+        return std::string(kPhaseNames.at(static_cast<std::size_t>(phase)));
+      }
+      on_fault_(Fault::from_json(request));
       return {};
     } catch (const std::exception& error) {
       return error.what();
@@ -85,35 +119,28 @@ class ControlServer::Impl {
 
   std::filesystem::path path_;
   std::function<void(const Fault&)> on_fault_;
+  std::function<TargetPhase(const Target&)> get_phase_;
   Protocol::acceptor acceptor_;
 };
 
 ControlServer::ControlServer(asio::io_context& context, const std::filesystem::path& run_directory,
-                             std::function<void(const Fault&)> on_fault)
-    : impl_(std::make_unique<Impl>(context, run_directory, std::move(on_fault))) {}
+                             std::function<void(const Fault&)> on_fault,
+                             std::function<TargetPhase(const Target&)> get_phase)
+    : impl_(std::make_unique<Impl>(context, run_directory, std::move(on_fault),
+                                   std::move(get_phase))) {}
 
 ControlServer::~ControlServer() = default;
 
 void send_fault(const std::filesystem::path& run_directory, const Fault& fault) {
-  asio::io_context context;
-  Protocol::socket socket(context);
-  error_code error;
-  socket.connect(get_endpoint(os::open_file(run_directory, O_PATH | O_DIRECTORY)), error);
-  if (!error)
-    asio::write(socket, asio::buffer(boost::json::serialize(fault.to_json()) + '\n'), error);
-  std::string reply;
-  if (!error) {
-    error = asio::error::timed_out;
-    asio::async_read_until(socket, asio::dynamic_buffer(reply), '\n',
-                           [&](error_code result, std::size_t /*line_size*/) { error = result; });
-    context.run_for(kReplyTimeout);
-  }
-  if (error) {
-    throw std::runtime_error(fmt::format("no answer from the cluster in {}: {}",
-                                         run_directory.string(), error.message()));
-  }
-  reply.pop_back();
+  const std::string reply = send_request(run_directory, fault.to_json());
   if (!reply.empty()) throw std::runtime_error(reply);
+}
+
+TargetPhase fetch_target_phase(const std::filesystem::path& run_directory, const Target& target) {
+  const std::string reply = send_request(run_directory, {{kPhaseKey, target.to_string()}});
+  const auto* name = std::ranges::find(kPhaseNames, reply);
+  if (name == kPhaseNames.end()) throw std::runtime_error(reply);
+  return static_cast<TargetPhase>(name - kPhaseNames.begin());
 }
 
 }  // namespace kvhandoff::cluster

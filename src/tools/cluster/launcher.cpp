@@ -31,6 +31,7 @@ constexpr auto kStartTimeout = std::chrono::seconds(180);
 constexpr auto kStopTimeout = std::chrono::seconds(2);
 /// Changes within this time share one write of cluster.json.
 constexpr auto kPublishDelay = std::chrono::milliseconds(5);
+constexpr auto kPublishRetryDelay = std::chrono::milliseconds(250);
 constexpr std::size_t kMaxLogExcerptBytes = 2000;
 
 LauncherOptions validate_options(LauncherOptions options) {
@@ -66,8 +67,10 @@ class Launcher::Impl {
                                       int wait_status) { handle_exit(leader, wait_status); }}),
         faults_(context_, options_.settings, processes_, plan_.get_fault_table(),
                 [this] { schedule_publish(); }),
-        control_server_(context_, os::get_descriptor_path(directory_),
-                        [this](const Fault& fault) { apply_fault(fault); }) {
+        control_server_(
+            context_, os::get_descriptor_path(directory_),
+            [this](const Fault& fault) { apply_fault(fault); },
+            [this](const Target& target) { return report_target_phase(target); }) {
     // Otherwise the ranks of a killed supervisor stay zombies wherever init does not reap.
     os::check_system_call(::prctl(PR_SET_CHILD_SUBREAPER, 1), "PR_SET_CHILD_SUBREAPER");
     remove_node_files(options_.run_directory);
@@ -95,7 +98,7 @@ class Launcher::Impl {
   [[nodiscard]] const std::vector<NodeInfo>& get_nodes() const { return processes_.get_nodes(); }
 
   FaultId apply_fault(const Fault& fault) {
-    if (phase_ != Phase::kRunning) throw std::runtime_error("the cluster is starting or stopping");
+    require_running_phase();
     const FaultId fault_id = faults_.apply_fault(fault);
     options_.on_message("fault " + boost::json::serialize(fault.to_json()));
     publish_faults();
@@ -116,6 +119,24 @@ class Launcher::Impl {
 
  private:
   enum class Phase { kStarting, kRunning, kFailed, kStopping };
+
+  void require_running_phase() const {
+    if (phase_ != Phase::kRunning) throw std::runtime_error("the cluster is starting or stopping");
+  }
+
+  TargetPhase report_target_phase(const Target& target) {
+    require_running_phase();
+    // The client's caller may read cluster.json as soon as it has the answer.
+    if (is_publish_scheduled_) publish_faults();
+    const NodeRange range = get_node_range(options_.settings, target);
+    TargetPhase phase = TargetPhase::kReady;
+    for (auto index = range.begin; index < range.end; ++index) {
+      const NodeInfo& node = get_nodes().at(index);
+      if (!node.pid) return TargetPhase::kDown;
+      if (!node.is_ready) phase = TargetPhase::kStarted;
+    }
+    return phase;
+  }
 
   /// Every node is created on this thread, because the parent-death signal follows the thread.
   void run_loop() {
@@ -168,12 +189,13 @@ class Launcher::Impl {
     }
   }
 
-  void schedule_publish() {
+  void schedule_publish(Duration delay = kPublishDelay) {
     if (std::exchange(is_publish_scheduled_, true)) return;
-    publish_timer_.expires_after(kPublishDelay);
+    publish_timer_.expires_after(delay);
     publish_timer_.async_wait([this](error_code /*error*/) {
       is_publish_scheduled_ = false;
-      publish_state();
+      if (phase_ == Phase::kStarting) return publish_state();
+      publish_faults();
     });
   }
 
@@ -181,8 +203,10 @@ class Launcher::Impl {
   void publish_faults() {
     try {
       publish_state();
+      has_publish_failed_ = false;
     } catch (const std::system_error& error) {
-      options_.on_message(error.what());
+      if (!std::exchange(has_publish_failed_, true)) options_.on_message(error.what());
+      schedule_publish(kPublishRetryDelay);
     }
   }
 
@@ -228,6 +252,7 @@ class Launcher::Impl {
   asio::steady_timer publish_timer_{context_};
   Phase phase_ = Phase::kStarting;
   bool is_publish_scheduled_ = false;
+  bool has_publish_failed_ = false;
   std::promise<void> ready_promise_;
   std::shared_future<void> ready_future_ = ready_promise_.get_future();
   std::mutex thread_mutex_;

@@ -1,6 +1,7 @@
 """Fixtures for tests on real kvhandoff processes. Every test has its own ports and directory."""
 
 import contextlib
+import gc
 import itertools
 import os
 import secrets
@@ -33,6 +34,19 @@ def pytest_configure(config):
         worker_index = int(worker["workerid"].removeprefix("gw"))
         cpus = sorted(os.sched_getaffinity(0))
         os.sched_setaffinity(0, cpus[worker_index :: worker["workercount"]] or cpus)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_protocol():
+    """Runs the garbage collector only between tests.
+
+    A full collection stops each client and relay thread for up to 0.5 s, which PauseMonitor cannot
+    measure from its own process.
+    """
+    gc.disable()
+    yield
+    gc.collect()
+    gc.enable()
 
 
 @pytest.fixture(scope="session")

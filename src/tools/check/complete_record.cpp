@@ -75,8 +75,7 @@ bool precedes_write(const Evidence& evidence, const TimedFault& fault, std::stri
   if (interval.widen(0, kWriteDelayMs).overlaps(injection)) return true;
   if (interval.end_ms + kPromiseBoundMs < injection.begin_ms) return false;
   // An imported fault has only the time before its injection, and the process ran on after it.
-  const bool is_imported = fault.applied_ms == fault.start_ms;
-  if (!is_imported && interval.begin_ms > injection.end_ms) return false;
+  if (!is_imported(fault) && interval.begin_ms > injection.end_ms) return false;
   const ProcessEnd end = find_process_end(evidence, node, fault);
   injection.end_ms =
       std::min(std::max(injection.end_ms, end.last_event_ms) + kPromiseBoundMs, end.next_start_ms);

@@ -121,6 +121,32 @@ double get_last_admission_ms(const Evidence& evidence, std::string_view pod, dou
   return admission_ms;
 }
 
+/// From when the 2 s for a verdict on `pod` count. An imported fault has only the time before its
+/// injection, but a rank that wrote an event after that time had not been stopped yet.
+double find_outage_start_ms(const Evidence& evidence, const TimedFault& fault,
+                            std::string_view pod) {
+  if (!is_imported(fault) || !has_action(fault, {"kill", "pause"})) return fault.applied_ms;
+  std::map<std::string, double, std::less<>> last_event_times_ms;
+  for (const std::string& rank :
+       list_node_names(fmt::format("{}/rank", pod), evidence.record.run.settings.ranks_per_pod)) {
+    if (evidence.faults.is_inside(rank, fault.target)) last_event_times_ms[rank] = fault.applied_ms;
+  }
+  if (last_event_times_ms.empty()) return fault.applied_ms;
+  const std::vector<EventRecord>& events = evidence.record.events;
+  // A later event can follow the end of an outage that was long enough to require a verdict.
+  const double limit_ms = fault.applied_ms + kPromiseBoundMs;
+  for (auto event = std::ranges::lower_bound(events, fault.applied_ms, {}, &EventRecord::time_ms);
+       event != events.end() && event->time_ms <= limit_ms; ++event) {
+    const auto entry = last_event_times_ms.find(event->node);
+    const Interval time = get_possible_interval(*event);
+    if (entry == last_event_times_ms.end() || time.end_ms > limit_ms) continue;
+    entry->second = std::max(entry->second, time.begin_ms);
+  }
+  double start_ms = limit_ms;
+  for (const auto& [rank, time_ms] : last_event_times_ms) start_ms = std::min(start_ms, time_ms);
+  return start_ms;
+}
+
 /// Without this rule, a system that never declares a pod dead would keep the promise.
 void check_verdicts_arrive(const Evidence& evidence, const DeclarationsByPod& declarations,
                            Findings& findings) {
@@ -129,7 +155,7 @@ void check_verdicts_arrive(const Evidence& evidence, const DeclarationsByPod& de
       if (!is_verdict_due(evidence, fault, pod)) continue;
       // A verdict from before the fault counts if the pod has not been admitted since.
       const Interval expected{get_last_admission_ms(evidence, pod, fault.start_ms),
-                              fault.applied_ms + kPromiseBoundMs};
+                              find_outage_start_ms(evidence, fault, pod) + kPromiseBoundMs};
       const auto is_timely = [&](const Declaration& declaration) {
         return expected.overlaps({declaration.earliest_ms, declaration.latest_ms});
       };

@@ -25,6 +25,10 @@ bool has_action(const TimedFault& fault, std::initializer_list<std::string_view>
   return std::ranges::find(actions, fault.action) != actions.end();
 }
 
+bool is_imported(const TimedFault& fault) {
+  return fault.applied_ms == fault.start_ms;
+}
+
 bool kills_target(const TimedFault& fault) {
   return fault.action == "kill" || is_forced_restart(fault.action);
 }

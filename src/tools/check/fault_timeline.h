@@ -39,6 +39,8 @@ struct TimedFault : FaultRecord {
 
 [[nodiscard]] bool has_action(const TimedFault& fault,
                               std::initializer_list<std::string_view> actions);
+/// Whether `fault` is from `report --faults`, so that `applied_ms` precedes its injection.
+[[nodiscard]] bool is_imported(const TimedFault& fault);
 /// Whether `fault` sends SIGKILL to its target.
 [[nodiscard]] bool kills_target(const TimedFault& fault);
 /// "pod/3" for "pod/3" and its processes, and empty for any other name.

@@ -26,8 +26,8 @@ std::string describe_outcome(const boost::json::value& figures) {
   };
   std::string text = fmt::format(
       "pod/1 stopped without closing a connection. {} requests were assigned to it.\n"
-      "They fell back to local prefill within {:.0f} ms, and their users waited {:.0f} ms for the\n"
-      "first token (median), {:.0f} ms at most. The median of all requests was {:.0f} ms.\n",
+      "They fell back within {:.0f} ms, and their users waited {:.0f} ms for the first token\n"
+      "(median), {:.0f} ms at most. The median of all requests was {:.0f} ms.\n",
       get_figure("/affected/count"), get_figure("/affected/fallback_delay_ms/max"),
       get_figure("/affected/ttft_ms/p50"), get_figure("/affected/ttft_ms/max"),
       get_figure("/ttft_ms/p50"));

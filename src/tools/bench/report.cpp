@@ -135,7 +135,7 @@ std::string format_summary(const Report& report) {
   const auto get_figure = [&](std::string_view pointer) { return get_number(figures, pointer); };
   std::string text = fmt::format(
       "Requests        {}: {} succeeded, {} refused, {} failed, {} rejected, {} cancelled\n"
-      "Outputs         {} wrong; {} by local prefill\n"
+      "Outputs         {} wrong; {} fell back\n"
       "Goodput         {:.1f} of {:.1f} turns/s offered; {} open streams at the peak\n"
       "TTFT            {}\nInter-token     {}\nFalse verdicts  {}\n",
       get_figure("/request_count"), get_figure("/succeeded"), get_figure("/refused"),

@@ -68,7 +68,8 @@ class Operation(ABC, Generic[ResultT]):
         try:
             self._record.waiters.add(lock.release)
             if not self.is_done():
-                lock.acquire(timeout=-1 if timeout is None else max(timeout, 0))
+                limit = threading.TIMEOUT_MAX
+                lock.acquire(timeout=-1 if timeout is None else min(max(timeout, 0), limit))
         finally:
             self._record.waiters.discard(lock.release)
         return self.is_done()

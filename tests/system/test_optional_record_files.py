@@ -1,10 +1,12 @@
 """`bench` keeps a run whose traffic was sent, even if it cannot write an optional file."""
 
 import json
+import socket
 
 import pytest
 
 from support.waiting import wait_until
+from test_full_disk import mount_small_disk
 from test_stored_data import write_scenario
 
 
@@ -27,3 +29,23 @@ def test_failed_write_of_an_optional_file_loses_no_run(binary, tmp_path, exit_st
     lines = run_path.with_name("requests.jsonl").read_text().splitlines()
     assert len(lines) == json.loads(run_path.read_text())["request_count"] > 0
     assert "warning: cannot open" in log_path.read_text()
+
+
+def test_sparse_trace_reserves_no_space_for_its_idle_time(binary, tmp_path, exit_stack):
+    mount_small_disk(mount_point := tmp_path / "disk", exit_stack)
+    request = {"input_length": 10, "output_length": 2}
+    lines = [json.dumps(request | {"timestamp": time_ms}) + "\n" for time_ms in (0, 86_400_000)]
+    (trace := tmp_path / "trace.jsonl").write_text("".join(lines))
+    exit_stack.enter_context(closed_port := socket.socket())
+    closed_port.bind(("127.0.0.1", 0))
+    gateway = f"http://127.0.0.1:{closed_port.getsockname()[1]}"
+    log_path = tmp_path / "bench.log"
+    process = binary.start("bench", log_path, trace=trace, output_dir=mount_point, gateway=gateway)
+    exit_stack.callback(process.wait)
+    exit_stack.callback(process.kill)
+
+    def has_reserved_space():
+        assert process.poll() is None, log_path.read_text()
+        return any(mount_point.glob("*/requests.jsonl.*"))
+
+    wait_until(has_reserved_space, "the reserved files", 120)

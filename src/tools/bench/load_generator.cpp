@@ -105,8 +105,10 @@ struct LoadGenerator::State {
 
 LoadGenerator::LoadGenerator(const LoadPlan& plan) : state_(std::make_unique<State>(plan)) {
   const std::size_t worker_count = compute_worker_count(plan.trace);
+  std::size_t token_count = 0;
+  for (const TraceRequest& request : plan.trace) token_count += request.output_length;
   reserve_token_gap_space(plan.output_directory, estimate_last_response_end_ms(plan.trace),
-                          worker_count);
+                          worker_count, token_count);
   for (std::size_t worker_index = 0; worker_index < worker_count; ++worker_index) {
     state_->workers.start_process([&] { state_->run_worker_process(worker_index, worker_count); });
   }

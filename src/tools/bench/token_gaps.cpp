@@ -1,5 +1,6 @@
 #include "tools/bench/token_gaps.h"
 
+#include <algorithm>
 #include <boost/json/value_from.hpp>
 #include <boost/json/value_to.hpp>
 #include <cmath>
@@ -44,11 +45,12 @@ void TokenGapWriter::end_interval() {
 }
 
 void reserve_token_gap_space(const std::filesystem::path& output_directory, double duration_ms,
-                             std::size_t writer_count) {
+                             std::size_t writer_count, std::size_t gap_count) {
   constexpr std::size_t kBytesPerInterval = 2048;
   const auto interval_count = static_cast<std::size_t>(duration_ms / kTokenGapIntervalMs);
+  // An interval without a gap has no line.
   os::preallocate_appends(output_directory / kTokenGapFileName,
-                          writer_count * interval_count * kBytesPerInterval);
+                          std::min(writer_count * interval_count, gap_count) * kBytesPerInterval);
 }
 
 std::vector<TokenGapInterval> read_token_gaps(const std::filesystem::path& output_directory) {

@@ -35,9 +35,10 @@ class TokenGapWriter {
   std::map<std::string, Histogram, std::less<>> histograms_by_path_;
 };
 
-/// Reserves disk space for `writer_count` writers and responses that end within `duration_ms`.
+/// Reserves disk space for `writer_count` writers and at most `gap_count` gaps that end within
+/// `duration_ms`.
 void reserve_token_gap_space(const std::filesystem::path& output_directory, double duration_ms,
-                             std::size_t writer_count);
+                             std::size_t writer_count, std::size_t gap_count);
 
 /// One line of the file. It counts the gaps that ended in [time_ms, time_ms + kTokenGapIntervalMs).
 struct TokenGapInterval {

@@ -29,9 +29,14 @@ void InstancePool::update_pod(const PodStatus& status) {
   }
   // The comparison baseline knows only whether a rank's connection is open.
   const bool is_baseline = options_.failure_scope == FailureScope::kConnection;
-  // An instance is a rank with a service address, and the ranks without one that follow it.
+  // An instance is a rank with a service address, and adjacent ranks without one. The loop has to
+  // reach that rank last. It is the first of them, or with vLLM, whose engine core has it, the
+  // last.
+  const bool is_address_first = !status.ranks.empty() && !status.ranks[0].service_address.empty();
   Instance::Listing listing;
-  for (auto rank = status.ranks.rbegin(); rank != status.ranks.rend(); ++rank) {
+  for (std::size_t index = 0; index < status.ranks.size(); ++index) {
+    const RankStatus* rank =
+        &status.ranks[is_address_first ? status.ranks.size() - 1 - index : index];
     if (!listing.is_listed) listing = {status.domain, true, status.verdict == Verdict::kHealthy};
     listing.is_stalled |= rank->is_stalled && !is_baseline;
     listing.is_healthy &=

@@ -18,6 +18,7 @@ from handoffs import (
 )
 from synthetic_engine import PAGE_BYTES
 from synthetic_layers import HEAD_COUNT
+from test_fingerprint import KnownIssueError
 
 PROMPT = create_prompt(500)
 
@@ -143,6 +144,28 @@ def test_hung_engine_core_shows_within_2_seconds(watched_prefill):
     run_until(lambda: has_stalled(statuses), timeout=2)
     engine.run_step()
     run_until(lambda: not has_stalled(statuses[-1:]), timeout=1)
+
+
+def test_worker_that_hangs_while_it_prepares_a_step_shows_a_stall(watched_prefill):
+    engine, statuses = watched_prefill
+    engine.submit_request(PROMPT, 1, {"do_remote_decode": True})
+    [(hooks, _)] = engine.ranks
+    hooks.kv_connector.handle_preemptions(engine.scheduler.schedule().kv_connector_metadata)
+    run_until(lambda: has_stalled(statuses), timeout=5)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownIssueError,
+    reason="vLLM's second model runner prepares a step before it calls the connector",
+)
+def test_worker_that_hangs_before_it_calls_the_connector_shows_a_stall(watched_prefill):
+    engine, statuses = watched_prefill
+    engine.submit_request(PROMPT, 1, {"do_remote_decode": True})
+    assert engine.scheduler.schedule().num_scheduled_tokens
+    time.sleep(3)
+    if not has_stalled(statuses):
+        raise KnownIssueError
 
 
 def test_long_step_and_idle_time_are_no_stall(watched_prefill):

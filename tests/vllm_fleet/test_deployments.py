@@ -168,8 +168,11 @@ def test_preemption_on_decode(fleet):
 
 def test_hang_during_the_transfer(fleet, gateway_url):
     body = create_random_body(1400)
+    metric = gateway_url, "kvhandoff_prefill_instances"
+    instance_count = fetch_metric(*metric)
     with fleet.enable_fault("hang_after_first_part"):
         stream = Stream(gateway_url, body, TIMEOUT_S).wait_for_end()
+        wait_until(lambda: fetch_metric(*metric) < instance_count, "the exclusion", timeout_s=3)
     assert (stream.outcome, stream.headers["X-KV-Path"]) == ("completed", "local_prefill")
     first_part, *_ = find_events(fleet, "transfer_end", stream.sent_ms)
     [fallback] = find_events(fleet, "fallback", stream.sent_ms)

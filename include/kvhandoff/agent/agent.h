@@ -103,7 +103,8 @@ class Agent {
   virtual ~Agent();
 
   /// Gateways find the agent through the trackers. Make this the `service_address` of a prefill
-  /// instance's first `Source`, or of a decode instance's `FleetWatcherOptions::advertisement`.
+  /// instance's first or last `Source`, the same for all instances of a pod, or of a decode
+  /// instance's `FleetWatcherOptions::advertisement`.
   [[nodiscard]] Address get_address() const;
 
   /// The device got a step that computes `chunks`. Several steps may be queued.

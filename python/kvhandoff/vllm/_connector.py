@@ -232,6 +232,10 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
     def get_handshake_metadata(self) -> HandshakeMetadata:
         return HandshakeMetadata(self._get_worker().info)
 
+    def handle_preemptions(self, kv_connector_metadata: StepMetadata) -> None:
+        """vLLM's first call in a step. Its first model runner then prepares the inputs."""
+        self._get_worker().prepare_step(kv_connector_metadata.step)
+
     def bind_connector_metadata(self, connector_metadata: StepMetadata) -> None:
         super().bind_connector_metadata(connector_metadata)
         self._get_worker().start_step(connector_metadata.step)

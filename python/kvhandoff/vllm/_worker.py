@@ -42,6 +42,11 @@ class Worker:
             pages.staging_page_count,
         )
 
+    def prepare_step(self, step: Step) -> None:
+        """Call it as early in a step as possible, so that a hang before `start_step` shows."""
+        if self._prefill:
+            self._prefill.prepare_step(step.prefill)
+
     def start_step(self, step: Step) -> None:
         """Call it before the forward pass, so that the step's loads overlap with that pass."""
         if self._prefill:

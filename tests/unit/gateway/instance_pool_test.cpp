@@ -205,6 +205,27 @@ TEST_F(Listing, InstanceIsHealthyOnlyIfAllItsRanksAre) {
   EXPECT_EQ(describe_listings(), "healthy unused healthy healthy unused");
 }
 
+TEST_F(Listing, StalledWorkerCountsForTheEngineCoreThatFollowsIt) {
+  // vLLM's data parallel ranks with experts: each has two workers and then its engine core.
+  for (const std::size_t stalled_rank : {0U, 1U, 3U, 4U}) {
+    InstancePool pool = create_pool(policy::InstanceRole::kPrefill);
+    PodStatus status;
+    status.verdict = Verdict::kHealthy;
+    status.ranks.resize(6);
+    for (RankStatus& rank : status.ranks) rank.connected = true;
+    status.ranks[2].service_address = "127.0.0.1:1";
+    pool.update_pod(status);  // This instance gets the id 1.
+    status.ranks[5].service_address = "127.0.0.1:2";
+    status.ranks[stalled_rank].is_stalled = true;
+    pool.update_pod(status);
+    for (const policy::InstanceId instance_id : {1U, 2U}) {
+      const Instance::Listing& listing = pool.get_instance(instance_id).get_listing();
+      EXPECT_EQ(listing.is_stalled, stalled_rank / 3 + 1 == instance_id) << stalled_rank;
+      EXPECT_NE(listing.is_healthy, listing.is_stalled) << stalled_rank;
+    }
+  }
+}
+
 TEST_F(Listing, PodsThatShareAnAddressAreListedSeparately) {
   InstancePool pool = create_pool(policy::InstanceRole::kPrefill);
   PodStatus status;

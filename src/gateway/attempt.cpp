@@ -400,10 +400,7 @@ void Attempt::send_assignment() {
   is_assigned_ = true;
   assignment_time_ = now;
   proto::Assignment& assignment = decode_->add_assignment();
-  // A handoff may still be in time. Without a deadline, its fallback delays no other request.
-  assignment.set_first_token_timeout_us(to_microseconds(
-      request_.is_late && handoff_ ? Duration::max()
-                                   : request_.first_token_deadline - decode_arrival_time_));
+  assignment.set_first_token_timeout_us(to_microseconds(get_first_token_timeout()));
   if (fallback_) *assignment.mutable_fallback() = *fallback_;
   if (!handoff_) {
     const policy::Choice local = get_local_choice();
@@ -419,6 +416,16 @@ void Attempt::send_assignment() {
   *message.mutable_sources() = handoff_->dispatch.get_instance().get_hello().sources();
   message.set_wait_us(to_microseconds(remaining_time - handoff_->progress.get_service_time()));
   message.set_remaining_us(to_microseconds(remaining_time));
+}
+
+Duration Attempt::get_first_token_timeout() const {
+  const Duration timeout = request_.first_token_deadline - decode_arrival_time_;
+  if (!request_.is_late) return timeout;
+  // A handoff may still be in time. Without a deadline, its fallback delays no other request.
+  if (handoff_) return Duration::max();
+  // So may a local prefill for which only the agent's margin leaves no time.
+  const policy::Choice local = get_local_choice();
+  return local.get_total_time() <= timeout ? timeout + local.service_time : timeout;
 }
 
 void Attempt::predict_end(const Dispatch& dispatch, Duration remaining_time) {

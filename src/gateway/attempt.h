@@ -109,6 +109,8 @@ class Attempt {
   void drop_handoff(const agent::FallbackCause& cause);
   /// Does nothing until the decode instance, and the instance of a first handoff, have the request.
   void send_assignment();
+  /// See `proto::Assignment::first_token_timeout_us`.
+  [[nodiscard]] Duration get_first_token_timeout() const;
 
   /// `remaining_time` is at the present speed of the instance of `dispatch`.
   void predict_end(const Dispatch& dispatch, Duration remaining_time);

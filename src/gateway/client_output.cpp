@@ -19,6 +19,9 @@ constexpr Duration kMaxSilenceTolerance = std::chrono::seconds(5);
 constexpr Duration kPauseTolerance = std::chrono::seconds(1);
 static_assert(defaults::kSilenceTimeout + kPauseTolerance + 2 * timeouts::kOutputPollInterval <
               timeouts::kPromisedBound);
+/// A restart needs this much slack: a decode agent refuses a request without any, the next attempt
+/// follows within two poll intervals, and the gateway ends a request before its deadline.
+constexpr Duration kRestartMargin = 2 * timeouts::kPollInterval + timeouts::kDeliveryMargin;
 /// How long a response stays on a draining instance, at least, after the others have refused it.
 constexpr Duration kMinDrainRetryDelay = std::chrono::seconds(2);
 /// A request that stalls engines does so at the same token, but their step times differ. So two run
@@ -255,7 +258,7 @@ bool ClientRequest::handle_output_status(const OutputStatus& status) {
 
 void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_index) {
   const Duration output_silence = entry_->output_silence;
-  absent_time_ = is_absent_ ? absent_time_ + timeouts::kGatewayTickInterval : Duration{};
+  absent_time_ = is_absent_ && !is_untracked() ? absent_time_ + timeouts::kGatewayTickInterval : Duration{};
   if (is_due(tick_index, attempt_ ? timeouts::kPollInterval : timeouts::kOutputPollInterval) &&
       output_silence >= timeouts::kPollInterval) {
     decode_->send_poll();
@@ -274,6 +277,7 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
   // An API server can keep its connections open after its engine has exited. Nothing can recover.
   if (is_silent && instance.is_refused()) return handle_decode_loss("its engine has exited");
   const bool is_hung = is_silent || instance.get_load().is_stalled() ||
+                       (is_untracked() && instance.get_api_state() != ApiMonitor::State::kResponsive) ||
                        absent_time_ > api_timeout + estimate_tokenization_time();
   // Preemption, a parser or `stream_interval` can pause a stream's output, and a repetition can
   // fail it, so silence alone is no cause.
@@ -352,10 +356,11 @@ bool ClientRequest::try_leave_draining_instance(TimePoint now) {
   const Instance& instance = decode_->get_instance();
   const std::pair drain(instance.get_id(), instance.get_drain_report_time());
   const TimePoint start_time = decode_->get_start_time();
+  const TimePoint first_token_time = attempt_ ? attempt_->get_predicted_end() : first_token_time_;
   const TimePoint end_time =
       std::max(start_time + min_response_time_,
-               first_token_time_ + std::min(decode_time_, min_response_time_));
-  if (attempt_ || !would_exit_before(end_time) || is_restart_too_late(now, RestartPath::kHandoff)) {
+               first_token_time + std::min(decode_time_, min_response_time_));
+  if ((attempt_ && !attempt_->is_assigned()) || !would_exit_before(end_time) || is_restart_too_late(now, RestartPath::kHandoff)) {
     return false;
   }
   // After a refusal it needs room for its output too, and the interval between tries doubles.
@@ -367,6 +372,7 @@ bool ClientRequest::try_leave_draining_instance(TimePoint now) {
   }
   if (!can_move(/*needs_room=*/true, has_returned ? body_.get_max_tokens() : 0)) return false;
   left_drains_.insert(drain);
+  is_accepted_ = true;
   restart_request();
   try_next_attempt();
   return true;
@@ -378,8 +384,15 @@ TimePoint ClientRequest::get_first_token_deadline() const {
 }
 
 bool ClientRequest::is_restart_too_late(TimePoint now, RestartPath path) const {
-  const TimePoint deadline = get_first_token_deadline() + decode_time_;
-  if (!timeout_ || now + min_response_time_ <= deadline) return false;
+  if (!timeout_) return false;
+  const TimePoint deadline = get_first_token_deadline() + decode_time_ -
+                             (path == RestartPath::kBestHandoff ? Duration{} : kRestartMargin);
+  if (now + min_response_time_ <= deadline) {
+    // The restart needs that prefix hit again, on its decode or its prefill instance.
+    const auto decode = has_decode_prefix_hit_ ? select_restart_decode() : std::nullopt;
+    if (!decode || now + decode->service_time + decode_time_ <= deadline) return false;
+    path = RestartPath::kBestHandoff;
+  }
   // With a prefix hit or striping, a handoff is faster than the local prefill in that time.
   Placement restart = placement_;
   // The prefix index has a prompt from its arrival on, even if its prefill was then cancelled.
@@ -421,15 +434,19 @@ Duration ClientRequest::estimate_tokenization_time() const {
          kTokenizationDivisor;
 }
 
-bool ClientRequest::can_move(bool needs_room, std::size_t output_tokens) const {
-  if (!filter_.can_continue()) return false;
+std::optional<policy::Choice> ClientRequest::select_restart_decode(std::size_t output_tokens) const {
   Placement others = placement_;
   others.demand.token_count += output_tokens;
   if (!has_decode_restarted()) {
     others.excluded_decode_ids.push_back(decode_->get_instance().get_id());
   }
   if (!filter_.has_output()) others.fingerprint.reset();
-  const std::optional<policy::Choice> choice = others.select_decode(nullptr);
+  return others.select_decode(nullptr);
+}
+
+bool ClientRequest::can_move(bool needs_room, std::size_t output_tokens) const {
+  if (!filter_.can_continue()) return false;
+  const std::optional<policy::Choice> choice = select_restart_decode(output_tokens);
   return choice && (choice->has_room || !needs_room) &&
          context_.decode_pool.get_instance(choice->instance_id).get_availability() ==
              policy::Availability::kAvailable;

@@ -280,6 +280,7 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
     return handle_short_timeout(min_response_time, from_microseconds(arrived.service_us()));
   }
   min_response_time_ = min_response_time;
+  has_decode_prefix_hit_ = arrived.cached_tokens() > 0;
   decode_time_ = from_microseconds(arrived.decode_us());
   // The queue of its prefill is not known yet, so the limit for it stands in.
   const TimePoint end_time = context_.runtime.get_time() + context_.options.max_queue_wait +
@@ -442,10 +443,9 @@ void ClientRequest::extend_deadline() {
 
 void ClientRequest::restart_request() {
   const TimePoint now = context_.runtime.get_time();
-  // A response that has begun is late rather than cut.
-  if (state_ == State::kRunning && (!timeout_ || now + timeouts::kDeliveryMargin >= deadline_)) {
-    extend_deadline();
-  }
+  // A stream that has begun is late rather than cut.
+  const bool is_late_stream = has_sent_header_ && now + timeouts::kDeliveryMargin >= deadline_;
+  if (state_ == State::kRunning && (!timeout_ || is_late_stream)) extend_deadline();
   if (attempt_ && attempt_->may_have_computed()) {
     const std::size_t hit_count = attempt_->get_cached_token_count();
     max_cached_tokens_ = std::min(hit_count, max_cached_tokens_.value_or(hit_count));
@@ -487,7 +487,8 @@ void ClientRequest::try_next_attempt() {
 
 void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
   // Overdue requests would tell the comparison baseline of a stall, which it must not detect.
-  const bool is_overdue = attempt_ && now > attempt_->get_predicted_end() && !context_.is_baseline;
+  const bool is_overdue =
+      attempt_ && now > attempt_->get_predicted_end() && !context_.is_baseline && !is_untracked();
   if (is_overdue && attempt_->awaits_prefill()) {
     overdue_prefill_expiry_ = now + timeouts::kFallbackReactionTime;
   }
@@ -501,6 +502,10 @@ void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
   if (!timeout_ && first_token_time_ != TimePoint{} && is_late_ && state_ != State::kRunning) {
     deadline_ =
         std::max(deadline_, context_.decode_pool.get_last_move_time() + get_default_timeout());
+  }
+  // No first token is reported, so the default timeout runs only while its instance hangs.
+  if (!timeout_ && is_untracked() && hung_time_ == Duration::zero()) {
+    deadline_ = std::max(deadline_, now + context_.options.default_timeout);
   }
   const bool has_deadline = state_ != State::kRunning || (timeout_ && !has_sent_header_);
   if (has_deadline && now + timeouts::kDeliveryMargin >= deadline_) {

@@ -66,6 +66,10 @@ class ClientRequest final : public http::PendingResponse {
   [[nodiscard]] bool may_be_admitted() const {
     return is_accepted_ || (attempt_ && attempt_->is_assigned());
   }
+  /// Whether the engine may be running the request although its agent calls it absent.
+  [[nodiscard]] bool is_untracked() const {
+    return body_.is_beam_search() && attempt_ && !attempt_->has_decode_arrival();
+  }
   void check_admission(std::optional<Route> route);
   [[nodiscard]] std::optional<Route> select_route();
   /// Returns a decode instance with room and another fingerprint than `decode`, as in an upgrade.
@@ -135,6 +139,9 @@ class ClientRequest final : public http::PendingResponse {
   [[nodiscard]] TimePoint get_first_token_deadline() const;
   /// Whether an attempt that starts at `now` would miss the client's timeout.
   [[nodiscard]] bool is_restart_too_late(TimePoint now, RestartPath path) const;
+  /// Returns the choice for a restart, or nothing if no instance can take the request.
+  [[nodiscard]] std::optional<policy::Choice> select_restart_decode(
+      std::size_t output_tokens = 0) const;
   /// Whether the decode instance drains, and its drain timeout ends before `time`.
   [[nodiscard]] bool would_exit_before(TimePoint time) const;
   /// Whether the agent lacks the request on a new connection. The instance can then take it again.
@@ -186,6 +193,8 @@ class ClientRequest final : public http::PendingResponse {
   TimePoint first_token_time_;
   /// How long an idle instance needs for the whole response with local prefill, at least.
   Duration min_response_time_{};
+  /// Whether that time relies on a prefix in the cache of its decode instance.
+  bool has_decode_prefix_hit_ = false;
   /// How long its decode instance expects to need after the first token.
   Duration decode_time_{};
   bool used_transfer_ = false;

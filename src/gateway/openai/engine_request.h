@@ -49,6 +49,8 @@ class EngineRequest {
   [[nodiscard]] bool has_unreported_stream_errors() const {
     return is_streaming_ && path_ == kResponsesPath;
   }
+  /// vLLM does not pass the dispatch of a beam search to the agent.
+  [[nodiscard]] bool is_beam_search() const { return is_beam_search_; }
   [[nodiscard]] bool has_media() const { return has_media_; }
   /// Whether it is one sequence whose prefill another instance can do.
   [[nodiscard]] bool is_transferable() const { return is_transferable_; }
@@ -83,6 +85,7 @@ class EngineRequest {
   std::size_t max_tokens_ = 0;
   policy::PromptPrefixes prefixes_;
   bool is_streaming_ = false;
+  bool is_beam_search_ = false;
   bool has_media_ = false;
   bool is_transferable_ = false;
   bool returns_token_ids_ = false;

@@ -30,6 +30,25 @@ class DrainingInstance : public ScriptedFleet {
   }
 };
 
+TEST_F(DrainingInstance, LosesAResponseThatCannotEndThereBeforeItsFirstToken) {
+  start_fleet(0, 2);
+  start_request({.headers = {{"X-Request-Timeout-Ms", "44000"}}});
+  get_decode_call().send_report("arrived {prompt_tokens: 100 min_response_us: 40000000}");
+  start_drain(get_decode_call().instance);
+  world_.run_for(100ms);
+  ASSERT_EQ(decode_calls_.size(), 2);
+  EXPECT_TRUE(get_decode_call().dispatch.is_accepted());
+}
+
+TEST_F(DrainingInstance, KeepsAPrefillWhoseResponseCanEndThere) {
+  start_fleet(0, 2);
+  start_request();
+  get_decode_call().send_report("arrived {prompt_tokens: 100 min_response_us: 25000000}");
+  start_drain(get_decode_call().instance);
+  world_.run_for(2s);
+  EXPECT_EQ(decode_calls_.size(), 1);
+}
+
 TEST_F(DrainingInstance, LosesARefusedResponseOnceAnotherHasRoomForItsOutput) {
   ScriptedInstance& other = return_after_refusal();
   other.load.set_free_tokens(500);

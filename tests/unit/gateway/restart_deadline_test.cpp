@@ -1,0 +1,103 @@
+// An admitted request with a timeout, when a restart on another decode instance is barely in time.
+#include "unit/gateway/scripted_fleet.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+class RestartDeadline : public ScriptedFleet {
+ protected:
+  /// Its 3 s of decode follow a prefix hit. Another decode instance needs 4 s for the prompt.
+  void start_cached_turn(const std::string& timeout_ms) {
+    start_request({.token_count = 4000, .headers = {{"X-Request-Timeout-Ms", timeout_ms}}});
+    if (!pods_.empty()) get_prefill_call().send_report("arrived {prompt_tokens: 4000}");
+    get_decode_call().send_report(
+        "arrived {prompt_tokens: 4000 cached_tokens: 3990 service_us: 10000 decode_us: 3000000 "
+        "min_response_us: 3010000}");
+    get_decode_call().send_report("first_token {}");
+  }
+  /// It takes 5 s, and has a timeout of 8 s.
+  void start_response() {
+    start_request({.headers = {{"X-Request-Timeout-Ms", "8000"}}});
+    get_decode_call().send_report(
+        "arrived {prompt_tokens: 100 decode_us: 5000000 min_response_us: 5000000}");
+    get_decode_call().send_report("first_token {}");
+  }
+  void pause_instance(Duration delay, Duration duration) {
+    world_.run_for(delay);
+    simulation::Process& process = get_decode_call().instance.process;
+    process.pause();
+    world_.run_for(duration);
+    process.resume();
+    world_.run_for(100ms);
+  }
+  /// Returns the assignment of a local prefill of 4 s, which is moved with `remaining_time` left.
+  const proto::Assignment& move_local_prefill(Duration remaining_time) {
+    constexpr const char* kLongArrival =
+        "arrived {prompt_tokens: 100 service_us: 4000000 min_response_us: 4000000}";
+    start_fleet(0, 2);
+    start_request({.headers = {{"X-Request-Timeout-Ms", "6000"}}});
+    get_decode_call().send_report(kLongArrival);
+    world_.run_for(6s - remaining_time);
+    get_decode_call().instance.process.kill();
+    world_.run_for({});
+    get_decode_call().send_report(kLongArrival);
+    get_decode_call().send_report("refused {}");
+    EXPECT_TRUE(world_.run_until([this] { return decode_calls_.size() == 3; }, 200ms));
+    get_decode_call().send_report(kLongArrival);
+    return get_assignment();
+  }
+};
+
+TEST_F(RestartDeadline, DoesNotCountThePrefixHitOfTheSilentInstance) {
+  start_fleet(0, 2);
+  start_cached_turn("6000");
+  pause_instance(1s, 1700ms);
+  EXPECT_EQ(decode_calls_.size(), 1);
+}
+
+TEST_F(RestartDeadline, IsMetByAnUncachedPrefillWithEnoughSlack) {
+  start_fleet(0, 2);
+  start_cached_turn("9000");
+  pause_instance(1s, 600ms);
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+TEST_F(RestartDeadline, IsMetByThePrefixHitOfAPrefillInstance) {
+  start_fleet(1, 2);
+  pods_[0].hello.set_prefix_cache_tokens(100000);
+  reconnect_instance(pods_[0]);
+  start_cached_turn("5300");
+  pause_instance(1s, 600ms);
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+// The silence is noticed after 350 to 450 ms, and the restart would have 50 to 150 ms to spare.
+TEST_F(RestartDeadline, LeavesTimeForARefusalAndTheDelivery) {
+  start_fleet(0, 2);
+  start_response();
+  pause_instance(2500ms, 600ms);
+  EXPECT_EQ(decode_calls_.size(), 1);
+}
+
+TEST_F(RestartDeadline, StillAppliesIfTheInstanceIsLostJustBeforeIt) {
+  start_fleet(0, 2);
+  // The deadline is then between two ticks of the gateway.
+  world_.run_for(5ms);
+  start_response();
+  world_.run_for(7951ms);
+  ASSERT_EQ(get_status(), 0);
+  get_decode_call().instance.process.kill();
+  world_.run_for(49ms);
+  EXPECT_EQ(get_status(), 503);
+}
+
+TEST_F(RestartDeadline, NeedsNoAdmissionMarginAfterEveryInstanceHasRefused) {
+  EXPECT_GE(move_local_prefill(4500ms).first_token_timeout_us(), 6'000'000);
+}
+
+TEST_F(RestartDeadline, StillExcludesALocalPrefillThatIsExpectedToBeLate) {
+  EXPECT_LT(move_local_prefill(3500ms).first_token_timeout_us(), 3'500'000);
+}
+
+}  // namespace
+}  // namespace kvhandoff::gateway

@@ -74,6 +74,9 @@ class Stream {
   /// A hint that the peer should be able to send `byte_count` bytes ahead of the reads. It has no
   /// effect before the connection is established.
   virtual void reserve_receive_buffer(std::size_t /*byte_count*/) {}
+  /// A hint before its destruction: discard unsent bytes, and free the local port at once. The peer
+  /// may not learn of that if a packet is lost.
+  virtual void abort_connection() {}
   /// Empty while a retransmission is unacknowledged. A transport without such counts returns zeros.
   [[nodiscard]] virtual std::optional<PacketCounts> get_packet_counts() { return PacketCounts{}; }
   /// Whether the peer reads borrowed payload by address. Detaching the pages does not protect such

@@ -282,6 +282,10 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   min_response_time_ = min_response_time;
   has_decode_prefix_hit_ = arrived.cached_tokens() > 0;
   decode_time_ = from_microseconds(arrived.decode_us());
+  if (!is_accepted_ && context_.exit_time && min_response_time > *context_.exit_time - context_.runtime.get_time()) {
+    return send_error({503, "shutting_down", "", "the gateway exits before the response would end"},
+                      "refused");
+  }
   // The queue of its prefill is not known yet, so the limit for it stands in.
   const TimePoint end_time = context_.runtime.get_time() + context_.options.max_queue_wait +
                              from_microseconds(arrived.service_us()) + decode_time_;

@@ -91,6 +91,8 @@ struct Context {
   std::unique_ptr<Timer> release_timer = runtime.create_timer();
   bool is_release_scheduled = false;
   bool has_started_in_pass = false;
+  /// See `Gateway::set_exit_time`.
+  std::optional<TimePoint> exit_time{};
   std::size_t body_bytes = 0;
   /// The events that a request is about to write. One buffer for all stays in the CPU's cache.
   std::string events{};

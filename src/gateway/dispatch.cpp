@@ -41,7 +41,11 @@ Dispatch::Dispatch(Runtime& runtime, InstancePool& pool, const policy::Demand& d
 
 Dispatch::~Dispatch() {
   if (exchange_ && !exchange_->get_error().empty()) instance_.request_api_probe();
-  if (booking_id_ != 0) instance_.get_output().add_cancelled_ids(id_);
+  if (booking_id_ != 0) {
+    instance_.get_output().add_cancelled_ids(id_);
+    // An orderly close holds a local port for 60 s, and rejections can be frequent.
+    if (exchange_) exchange_->abort_connection();
+  }
   end_prefill();
   instance_.close_dispatch(id_);
 }

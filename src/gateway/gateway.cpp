@@ -74,6 +74,7 @@ class FleetGateway final : public Gateway {
          1000 * context_.prefill_pool.get_selector().get_typical_unit_time().count()}};
   }
 
+  void set_exit_time(TimePoint time) override { context_.exit_time = time; }
   void start_drain() override { is_draining_ = true; }
   [[nodiscard]] bool is_drained() const override { return context_.requests.empty(); }
   [[nodiscard]] std::vector<PodStatus> get_pods() const override {

@@ -37,6 +37,8 @@ class Gateway : public serving::Role {
   virtual void add_routes(http::Server& server) = 0;
   /// Makes `server` the HTTP proxy of another router. It authenticates no client.
   virtual void add_proxy_routes(http::Server& server) = 0;
+  /// The process exits at `time`. The gateway refuses the requests that cannot end before it.
+  virtual void set_exit_time(TimePoint time) = 0;
   /// The fleet as this gateway sees it.
   [[nodiscard]] virtual std::vector<PodStatus> get_pods() const = 0;
   [[nodiscard]] virtual std::vector<FailureDomain> get_degraded_domains() const = 0;

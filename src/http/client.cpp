@@ -79,6 +79,9 @@ class HttpExchange final : public Exchange {
   }
 
   [[nodiscard]] bool has_connected() const override { return written_bytes_ > 0; }
+  void abort_connection() override {
+    if (stream_) stream_->abort_connection();
+  }
 
  private:
   // After a write error the read side ends the exchange, because a response may precede the error.

@@ -28,6 +28,9 @@ class Exchange {
   [[nodiscard]] bool is_refused() const { return is_refused_; }
   /// For an open exchange: whether its connection has been established.
   [[nodiscard]] virtual bool has_connected() const = 0;
+  /// Call it just before the destruction, if the server also learns of the cancellation in another
+  /// way. See `Stream::abort_connection`.
+  virtual void abort_connection() {}
 
  protected:
   Response response_{.status = 0};

@@ -88,6 +88,10 @@ class TcpStream final : public Stream {
     if (is_connected()) grow_receive_buffer(socket_.native_handle(), byte_count);
   }
 
+  void abort_connection() override {
+    if (is_connected()) reset_connection(socket_.native_handle());
+  }
+
   [[nodiscard]] std::optional<PacketCounts> get_packet_counts() override {
     return read_packet_counts(socket_.native_handle());
   }

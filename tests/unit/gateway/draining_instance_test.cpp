@@ -113,5 +113,20 @@ TEST_F(DrainingInstance, LosesAResponseThatHasWaitedTooLongForItsPrefill) {
   EXPECT_EQ(decode_calls_.size(), 2);
 }
 
+using DrainingGateway = ScriptedFleet;
+
+TEST_F(DrainingGateway, RefusesOnlyTheRequestsThatWouldOutlastIt) {
+  start_fleet(0, 1);
+  gateway_->set_exit_time(gateway_process_.get_time() + 26s);
+  start_request();
+  get_decode_call().send_report("arrived {prompt_tokens: 100 min_response_us: 28000000}");
+  EXPECT_EQ(get_status(), 503);
+  EXPECT_TRUE(get_decode_call().assignments.empty());
+  start_request();
+  get_decode_call().send_report("arrived {prompt_tokens: 100 min_response_us: 24000000}");
+  EXPECT_EQ(get_decode_call().assignments.size(), 1);
+  EXPECT_EQ(get_status(), 0);
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

@@ -1,4 +1,6 @@
 // An admitted request with a timeout, when a restart on another decode instance is barely in time.
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/scripted_fleet.h"
 
 namespace kvhandoff::gateway {
@@ -97,6 +99,19 @@ TEST_F(RestartDeadline, NeedsNoAdmissionMarginAfterEveryInstanceHasRefused) {
 
 TEST_F(RestartDeadline, StillExcludesALocalPrefillThatIsExpectedToBeLate) {
   EXPECT_LT(move_local_prefill(3500ms).first_token_timeout_us(), 3'500'000);
+}
+
+using KnownIssueOfRestarts = RestartDeadline;
+
+// The restart has 1.6 s of slack, and the other instance a queue of 4 s.
+TEST_F(KnownIssueOfRestarts, ShortPauseMovesARequestBehindALongQueue) {
+  start_fleet(0, 2);
+  start_response();
+  for (ScriptedInstance& instance : decoders_) {
+    if (&instance != &get_decode_call().instance) publish_wait(instance, 4s);
+  }
+  pause_instance(1s, 600ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 1), "decode_calls_");
 }
 
 }  // namespace

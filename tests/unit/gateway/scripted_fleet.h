@@ -34,7 +34,7 @@ class ScriptedFleet : public testing::Test {
       decoders_.emplace_back(world_, FailureDomain{"", fmt::format("decode/{}", index)},
                              tracker_address_, decode_calls_);
     }
-    gateway_ = create_gateway(gateway_process_, options_);
+    gateway_ = create_gateway(gateway_runtime_ ? *gateway_runtime_ : gateway_process_, options_);
     server_ = http::start_server(gateway_process_, {.address = {.port = 8000}});
     gateway_->add_routes(*server_);
     client_ = http::create_client(world_.start_process("client"), server_->get_address());
@@ -118,6 +118,8 @@ class ScriptedFleet : public testing::Test {
   Tracker tracker_{world_.start_process("tracker"),
                    {.listen_address = tracker_address_, .trackers = {tracker_address_}}};
   simulation::Process& gateway_process_ = world_.start_process("gateway");
+  /// If set, it wraps `gateway_process_` for the gateway.
+  std::unique_ptr<Runtime> gateway_runtime_;
   GatewayOptions options_{.trackers = {tracker_address_},
                           .on_event = events_.create_sink(gateway_process_)};
   std::deque<EngineCall> prefill_calls_;

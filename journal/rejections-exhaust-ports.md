@@ -1,0 +1,12 @@
+# Requests that the gateway rejected after their dispatch exhausted its ports
+
+**Found by** an independent tester of the core. With HTTP/1.1 engines and 400 `timeout_too_short` requests a second, valid requests got 429 after 41 s.
+
+**Cause.** The gateway closed the open API connections, and each then held a local port in TIME_WAIT for 60 s.
+
+**Fix.** It resets the connection of a dispatch that it also cancels through the agent, with the new hint `Stream::abort_connection`. A running request
+keeps the orderly close, because only that connection cancels it, and a lost reset is not sent again.
+
+**Tests.** `AbortedConnection.*`.
+
+**Cost.** One more method in `Stream`. Clients that cancel running requests at such a rate still use up the ports.

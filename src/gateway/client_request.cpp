@@ -282,7 +282,8 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   min_response_time_ = min_response_time;
   has_decode_prefix_hit_ = arrived.cached_tokens() > 0;
   decode_time_ = from_microseconds(arrived.decode_us());
-  if (!is_accepted_ && context_.exit_time && min_response_time > *context_.exit_time - context_.runtime.get_time()) {
+  if (!is_accepted_ && context_.exit_time &&
+      min_response_time > *context_.exit_time - context_.runtime.get_time()) {
     return send_error({503, "shutting_down", "", "the gateway exits before the response would end"},
                       "refused");
   }

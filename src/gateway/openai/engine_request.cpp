@@ -161,8 +161,8 @@ void EngineRequest::inspect_fields(const json::object& fields) {
   }
   estimated_token_count_ = size.get_token_count();
   has_media_ = size.media_count > 0;
-  is_beam_search_ = is_true(fields, "use_beam_search") &&
-                    (path_ == kCompletionsPath || path_ == kChatPath);
+  is_beam_search_ =
+      is_true(fields, "use_beam_search") && (path_ == kCompletionsPath || path_ == kChatPath);
   is_streaming_ = is_true(fields, "stream");
   returns_token_ids_ = is_true(fields, "return_token_ids");
 

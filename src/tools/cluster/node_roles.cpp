@@ -141,7 +141,8 @@ class GatewayService final : public Service {
  public:
   GatewayService(Runtime& runtime, Node& node, const gateway::GatewayOptions& gateway_options,
                  const http::ServerOptions& server_options)
-      : runtime_(runtime), settings_(node.get_options().settings),
+      : runtime_(runtime),
+        settings_(node.get_options().settings),
         gateway_(gateway::create_gateway(runtime, gateway_options)),
         server_(http::start_server(runtime, server_options)),
         shutdown_timer_(runtime.create_timer()) {
@@ -163,7 +164,8 @@ class GatewayService final : public Service {
   void start_drain() override {
     is_stopping_ = true;
     server_->disable_keep_alive();
-    gateway_->set_exit_time(runtime_.get_time() + std::chrono::milliseconds(settings_.drain_timeout_ms));
+    gateway_->set_exit_time(runtime_.get_time() +
+                            std::chrono::milliseconds(settings_.drain_timeout_ms));
     // At least half of the drain timeout remains for the last requests.
     const std::chrono::milliseconds delay(
         std::min(settings_.shutdown_delay_ms, settings_.drain_timeout_ms / 2));

@@ -31,21 +31,27 @@ class AbortCountingRuntime final : public net::ForwardingRuntime {
   explicit AbortCountingRuntime(Runtime& inner) : ForwardingRuntime(inner) {}
 
   std::unique_ptr<Stream> connect(const Address& address, Traffic traffic) override {
-    return std::make_unique<AbortCountingStream>(get_inner().connect(address, traffic), abort_count);
+    return std::make_unique<AbortCountingStream>(get_inner().connect(address, traffic),
+                                                 abort_count);
   }
 
-  std::unique_ptr<Listener> listen(const Address& address, Traffic traffic, AcceptHandler on_accept) override {
- return get_inner().listen(address, traffic, std::move(on_accept));
- }
+  std::unique_ptr<Listener> listen(const Address& address, Traffic traffic,
+                                   AcceptHandler on_accept) override {
+    return get_inner().listen(address, traffic, std::move(on_accept));
+  }
 
   int abort_count = 0;
 };
 
 class AbortedConnection : public ScriptedFleet {
  protected:
-  AbortedConnection() { gateway_runtime_ = std::make_unique<AbortCountingRuntime>(gateway_process_); }
+  AbortedConnection() {
+    gateway_runtime_ = std::make_unique<AbortCountingRuntime>(gateway_process_);
+  }
 
-  int get_abort_count() { return static_cast<AbortCountingRuntime&>(*gateway_runtime_).abort_count; }
+  int get_abort_count() {
+    return static_cast<AbortCountingRuntime&>(*gateway_runtime_).abort_count;
+  }
 };
 
 TEST_F(AbortedConnection, FollowsARejectionOnBothInstances) {

@@ -16,3 +16,8 @@ of 3.4 s the request still failed.
 
 **Not changed.** A request that waits for a handoff, or whose prompt a prefill instance may have cached, still leaves after 1.35 s,
 because its restart may be in time.
+
+**A second fix.** Another independent tester found that the fix had no effect if the agent had declined a handoff. The predicted end then counted the
+prefill twice, because the instance's published queue included it. The gateway now uses the agent's own minimum time
+(`RestartDeadline.KeepsALocalPrefillAfterADeclinedHandoffDuringALongPause`), and that tester's script completes at 9.1 s (one run).
+With a prefix cache the request still leaves, because the index has its cancelled prefill (`LongPauseDiscardsAPrefillWhoseCancelledHandoffCountsAsCached`).

@@ -318,7 +318,8 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
       instance.get_stall_report_time() < decode_->get_start_time() + timeouts::kDecodeStallTimeout -
                                              2 * timeouts::kAgentCheckInterval;
   const bool is_stall = !is_silent && !has_decode_restarted() && !is_earlier_stall;
-  if ((!is_stall || may_leave_stall()) && !is_too_late && can_move(/*needs_room=*/may_be_paused)) {
+  if ((!is_stall || may_leave_stall()) && !is_too_late &&
+      can_move(/*needs_room=*/may_be_paused, may_be_paused ? body_.get_max_tokens() : 0)) {
     if (is_stall) left_stall_run_time_ = hang_run_time_;
     return handle_decode_loss(detail, /*may_be_cause=*/!is_earlier_stall);
   }
@@ -348,7 +349,9 @@ bool ClientRequest::may_leave_stall() const {
 }
 
 bool ClientRequest::depends_on_silent_instance(TimePoint now) const {
-  const TimePoint end_time = attempt_->get_predicted_end() + decode_->get_instance().get_silence();
+  // The instance's published queue includes this prefill, so a prediction can count it twice.
+  const TimePoint end_time = decode_->get_start_time() + min_response_time_ - decode_time_ +
+                             decode_->get_instance().get_silence();
   return attempt_->get_prefill_instance() == nullptr && end_time <= get_first_token_deadline() &&
          is_restart_too_late(now, RestartPath::kBestHandoff);
 }

@@ -32,6 +32,17 @@ class RestartDeadline : public ScriptedFleet {
     process.resume();
     world_.run_for(100ms);
   }
+  /// The agent declines the handoff of a stream with 5 s of prefill, and then pauses for 1.7 s.
+  void pause_after_declined_handoff() {
+    start_request(
+        {.token_count = 5000, .is_streaming = true, .headers = {{"X-Request-Timeout-Ms", "9000"}}});
+    get_prefill_call().send_report("arrived {prompt_tokens: 5000 service_us: 5000000}");
+    get_decode_call().send_report(
+        "arrived {prompt_tokens: 5000 service_us: 5000000 min_response_us: 5000000}");
+    publish_wait(get_decode_call().instance, 5s);
+    fail_load(FallbackReason::kDeadline, /*is_local=*/true);
+    pause_instance(4500ms, 1700ms);
+  }
   /// Returns the assignment of a local prefill of 4 s, which is moved with `remaining_time` left.
   const proto::Assignment& move_local_prefill(Duration remaining_time) {
     constexpr const char* kLongArrival =
@@ -101,7 +112,53 @@ TEST_F(RestartDeadline, StillExcludesALocalPrefillThatIsExpectedToBeLate) {
   EXPECT_LT(move_local_prefill(3500ms).first_token_timeout_us(), 3'500'000);
 }
 
+TEST_F(RestartDeadline, KeepsALocalPrefillAfterADeclinedHandoffDuringALongPause) {
+  start_fleet(1, 2);
+  pause_after_declined_handoff();
+  EXPECT_EQ(decode_calls_.size(), 1);
+}
+
+TEST_F(RestartDeadline, NeedsRoomForTheOutputDuringAShortPause) {
+  start_fleet(0, 2);
+  start_request(
+      {.headers = {{"X-Request-Timeout-Ms", "14000"}}, .extra_fields = R"("max_tokens":200,)"});
+  get_decode_call().send_report(kArrived);
+  get_decode_call().send_report("first_token {}");
+  for (ScriptedInstance& instance : decoders_) {
+    instance.load.set_free_tokens(200);
+    instance.load.set_stream_count(1);
+    instance.send_message();
+  }
+  pause_instance(3s, 1200ms);
+  EXPECT_EQ(decode_calls_.size(), 1);
+}
+
 using KnownIssueOfRestarts = RestartDeadline;
+
+TEST_F(KnownIssueOfRestarts, LongPauseDiscardsAPrefillWhoseCancelledHandoffCountsAsCached) {
+  start_fleet(1, 2);
+  pods_[0].hello.set_prefix_cache_tokens(100000);
+  reconnect_instance(pods_[0]);
+  pause_after_declined_handoff();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 1), "decode_calls_");
+}
+
+// It needs 5 s, and has 4 s left. Another moved request may need its room.
+TEST_F(KnownIssueOfRestarts, ResponseThatCannotBeInTimeIsAdmittedAgain) {
+  constexpr const char* kLongArrival =
+      "arrived {prompt_tokens: 100 decode_us: 5000000 min_response_us: 5000000}";
+  start_fleet(0, 2);
+  start_response();
+  world_.run_for(4s);
+  get_decode_call().instance.process.kill();
+  world_.run_for({});
+  get_decode_call().send_report(kLongArrival);
+  get_decode_call().send_report("refused {}");
+  ASSERT_TRUE(world_.run_until([this] { return decode_calls_.size() == 3; }, 200ms));
+  get_decode_call().send_report(kLongArrival);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_assignment().first_token_timeout_us(), 0),
+                          "first_token_timeout_us");
+}
 
 // The restart has 1.6 s of slack, and the other instance a queue of 4 s.
 TEST_F(KnownIssueOfRestarts, ShortPauseMovesARequestBehindALongQueue) {

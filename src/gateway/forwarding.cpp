@@ -19,10 +19,6 @@ http::Response create_no_answer_error() {
       .to_response();
 }
 
-bool is_form(const http::Request& request) {
-  return request.path.starts_with("/v1/audio/");
-}
-
 // NOLINTNEXTLINE(misc-no-recursion): the parser has limited the depth.
 void reject_transfer_parameters(const json::object& fields) {
   for (const auto& [key, value] : fields) {
@@ -178,7 +174,7 @@ class ModelListRequest final : public http::PendingResponse {
 }  // namespace
 
 std::string validate_forwarded_body(const http::Request& request) {
-  if (request.method != "POST" || is_form(request)) return {};
+  if (request.method != "POST") return {};
   const json::object fields = parse_python_json(request.body).fields;
   reject_transfer_parameters(fields);
   return std::string(http::find_string_field(&fields, "model"));
@@ -187,9 +183,6 @@ std::string validate_forwarded_body(const http::Request& request) {
 http::Request create_forwarded_request(const http::Request& request) {
   std::vector<http::Header> headers = select_forwarded_headers(request);
   if (request.method != "POST") return {"GET", request.path, std::move(headers), ""};
-  if (const auto type = request.find_header("Content-Type"); type && is_form(request)) {
-    headers.push_back({"Content-Type", std::string(*type)});
-  }
   return {"POST", request.path, std::move(headers), request.body};
 }
 

@@ -18,16 +18,11 @@ inline constexpr std::array kRenderingPaths = {"/tokenize",
                                                "/cohere/v2/chat/render",
                                                "/v1/chat/completions/derender",
                                                "/v1/completions/derender"};
-/// Its POST routes that run the model, apart from `kHandoffPaths`.
-inline constexpr std::array kExecutionPaths = {"/v1/chat/completions/batch",
-                                               "/inference/v1/generate",
-                                               "/cohere/v2/chat",
-                                               "/invocations",
-                                               "/generative_scoring",
-                                               "/v1/decisions",
-                                               "/v1/systemone",
-                                               "/v1/audio/transcriptions",
-                                               "/v1/audio/translations"};
+/// Its POST routes that run the model, apart from `kHandoffPaths`. Those of /v1/audio and
+/// /cohere/v2/chat are left out, because vLLM presents their aborted answers as complete.
+inline constexpr std::array kExecutionPaths = {
+    "/v1/chat/completions/batch", "/inference/v1/generate", "/invocations",
+    "/generative_scoring",        "/v1/decisions",          "/v1/systemone"};
 
 /// Returns the model that the body names, if any. Throws `http::RequestError` if the body is
 /// malformed or has transfer parameters, with which an engine would connect to any address.

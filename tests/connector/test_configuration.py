@@ -87,6 +87,13 @@ def test_changing_set_of_ranks_is_refused(model, name):
         create_worker_connector(config, create_cache_config(config))
 
 
+def test_routed_experts_output_is_refused(model):
+    config = create_config(model, "kv_consumer")
+    config.aux_output_config.enable_return_routed_experts = True
+    with pytest.raises(ValueError, match="enable_return_routed_experts"):
+        create_worker_connector(config, create_cache_config(config))
+
+
 def test_request_ids_without_randomization_are_refused(model, monkeypatch):
     monkeypatch.setenv("VLLM_DISABLE_REQUEST_ID_RANDOMIZATION", "1")
     config = create_config(model, "kv_consumer")

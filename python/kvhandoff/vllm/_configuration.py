@@ -126,6 +126,11 @@ def list_engine_problems(config: VllmConfig) -> list[str]:
         problems.append("enable_sleep_mode would move the cache while transfers use it")
     if config.weight_transfer_config is not None:
         problems.append("weight_transfer_config would change the weights after they were compared")
+    if getattr(getattr(config, "aux_output_config", None), "enable_return_routed_experts", False):
+        problems.append(
+            "enable_return_routed_experts must be unset, because the routing of a transferred "
+            "prompt is unknown, and vLLM would compute the prompt again"
+        )
     if getattr(envs, "VLLM_DISABLE_REQUEST_ID_RANDOMIZATION", False):
         problems.append(
             "VLLM_DISABLE_REQUEST_ID_RANDOMIZATION must be unset, or a retry stops the engine "

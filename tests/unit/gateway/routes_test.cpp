@@ -193,12 +193,14 @@ TEST_F(Routes, RefusedRequestsReachNoInstance) {
   EXPECT_EQ(prefill_calls_.size() + decode_calls_.size(), 0);
 }
 
-TEST_F(Routes, FormKeepsItsContentType) {
+TEST_F(Routes, RoutesWhoseAnswersHideAnAbortAreNotServed) {
   start_fleet(0, 1);
-  const std::string type = "multipart/form-data; boundary=b";
-  send_request({"POST", "/v1/audio/transcriptions", {{"Content-Type", type}}, "--b--"});
-  EXPECT_EQ(find_header(get_decode_call(), "Content-Type"), type);
-  EXPECT_EQ(get_decode_call().body, "--b--");
+  for (const char* path :
+       {"/v1/audio/transcriptions", "/v1/audio/translations", "/cohere/v2/chat"}) {
+    send_request({"POST", path, {}, "{}"});
+    EXPECT_EQ(get_status(), 404) << path;
+  }
+  EXPECT_THAT(decode_calls_, testing::IsEmpty());
 }
 
 TEST_F(Routes, CompletedResponseThatTheSchedulerDidNotEndIsAnAbort) {

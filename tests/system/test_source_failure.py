@@ -60,8 +60,24 @@ def kill_rank_zero_under_load(cluster):
     return fault_ms, in_flight
 
 
+def assert_storm_succeeded(cluster, pause_monitor, fault_ms):
+    """Each request succeeded, unless it preceded `fault_ms` and a measured pause got it refused.
+
+    The burst queues about 70 prefills on each rank, so the speed that a paused rank measures can
+    predict a wait beyond even a distant deadline.
+    """
+    start_ms = cluster.completions[0].sent_ms
+    for completion in cluster.completions:
+        if completion.wait_for_end().status != 429:
+            cluster.assert_succeeded(completion)
+            continue
+        assert completion.sent_ms < fault_ms, completion
+        assert pause_monitor.has_cpu_loss(start_ms, completion.end_ms), completion
+        cluster.events.assert_absent("admit", request_id=completion.request_id)
+
+
 @pytest.mark.heavy
-def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_cluster):
+def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_cluster, pause_monitor):
     """Reproduces https://github.com/vllm-project/vllm/issues/56828."""
     cluster = start_cluster(**STORM_SETTINGS)
     fault_ms, in_flight = kill_rank_zero_under_load(cluster)
@@ -69,7 +85,7 @@ def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_clust
         verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="dead")
         sleep_until(verdict["time_ms"] + PROMISE_MS + 500)
 
-    cluster.assert_all_succeeded()
+    assert_storm_succeeded(cluster, pause_monitor, fault_ms)
     assert verdict["time_ms"] - fault_ms <= PROMISE_MS
     cluster.events.assert_absent("dispatch", verdict["time_ms"] + PROMISE_MS, pod="pod/0")
     ends = cluster.events.find("transfer_end") + cluster.events.find("fallback")
@@ -82,7 +98,9 @@ def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_clust
 
 
 @pytest.mark.heavy
-def test_per_connection_liveness_keeps_waiting_for_the_siblings_of_a_dead_rank(start_cluster):
+def test_per_connection_liveness_keeps_waiting_for_the_siblings_of_a_dead_rank(
+    start_cluster, pause_monitor
+):
     """The control of the test above: the same fault reproduces the reported bug in the baseline.
 
     A unit test shows in virtual time that the wait lasts for the whole 30 s timeout.
@@ -93,7 +111,7 @@ def test_per_connection_liveness_keeps_waiting_for_the_siblings_of_a_dead_rank(s
         sleep_until(fault_ms + PROMISE_MS + 1000)
         kill_ms = cluster.inject_fault("kill", "pod/0")
 
-    cluster.assert_all_succeeded()
+    assert_storm_succeeded(cluster, pause_monitor, fault_ms)
     late_dispatches = cluster.events.find("dispatch", fault_ms + PROMISE_MS, pod="pod/0")
     assert late_dispatches
     assert 0 not in {dispatch["rank"] for dispatch in late_dispatches}

@@ -80,13 +80,31 @@ class ForwardedRequest final : public http::PendingResponse {
   void relay_input() {
     http::Exchange& exchange = get_exchange();
     http::Response& response = exchange.get_response();
+    bool has_progress = true;
     if (response.content_type.starts_with("text/event-stream")) {
       std::exchange(is_streaming_, true) ? responder_.write_chunk(response.body)
                                          : responder_.start_stream(response);
-      if (!response.body.empty()) deadline_timer_->cancel();
+      has_progress = scan_for_output(response.body);
+      if (has_progress) deadline_timer_->cancel();
       response.body.clear();
     }
-    exchange.is_complete() || !exchange.get_error().empty() ? end_response() : start_timer();
+    if (exchange.is_complete() || !exchange.get_error().empty()) return end_response();
+    if (has_progress) start_timer();
+  }
+
+  /// Returns whether the stream's next `text` has more than comments, which an API server sends
+  /// while its engine hangs too.
+  bool scan_for_output(std::string_view text) {
+    bool has_output = false;
+    for (const char character : text) {
+      if (character == '\n' || character == '\r') {
+        first_line_character_.reset();
+      } else {
+        if (!first_line_character_) first_line_character_ = character;
+        has_output |= first_line_character_ != ':';
+      }
+    }
+    return has_output;
   }
 
   /// The client gets `error` unless the instance's response is complete.
@@ -117,6 +135,8 @@ class ForwardedRequest final : public http::PendingResponse {
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<Timer> deadline_timer_;
   bool is_streaming_ = false;
+  /// That of the stream's current line.
+  std::optional<char> first_line_character_;
 };
 
 /// It asks the API servers, because an agent is not told when an adapter is unloaded.

@@ -31,7 +31,7 @@ inline constexpr std::array kExecutionPaths = {
 [[nodiscard]] http::Request create_forwarded_request(const http::Request& request);
 
 /// Relays the response of `instance`, which may be a stream. It fails after
-/// `GatewayOptions::default_timeout` without input, unless the instance is usable and may be
+/// `GatewayOptions::default_timeout` without output, unless the instance is usable and may be
 /// running the model. It also fails by `client_timeout`, unless it is a stream that has output.
 /// With `query_model`, the request is a `Query` for that model.
 [[nodiscard]] std::unique_ptr<http::PendingResponse> forward_request(

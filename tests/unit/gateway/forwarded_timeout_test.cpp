@@ -34,6 +34,27 @@ TEST_F(ForwardedTimeout, StreamWithoutOutputFailsByTheDeadline) {
   EXPECT_THAT(exchange.get_response().body, HasSubstr("by the deadline"));
 }
 
+TEST_F(ForwardedTimeout, KeepAliveCommentsAreNoOutput) {
+  http::Exchange& exchange = start_forwarded_request();
+  for (const char* chunk : {": keep-alive\n\n", ": keep", "-alive\r\n", "\r\n"}) {
+    get_decode_call().send_chunk(chunk);
+  }
+  world_.run_for(milliseconds(2000));
+  EXPECT_THAT(exchange.get_response().body, testing::StartsWith(": keep-alive\n\n: keep-alive"));
+  EXPECT_THAT(exchange.get_response().body, HasSubstr("by the deadline"));
+}
+
+TEST_F(ForwardedTimeout, KeepAliveCommentsHideNoLostInstance) {
+  http::Exchange& exchange = start_forwarded_request({});
+  get_decode_call().send_event("1");
+  decoders_[0].answers_polls = false;
+  for (int count = 0; count < 5 && get_decode_call().is_open(); ++count) {
+    get_decode_call().send_chunk(": keep-alive\n\n");
+    world_.run_for(options_.default_timeout / 4);
+  }
+  EXPECT_NE(exchange.get_error(), "");
+}
+
 TEST_F(ForwardedTimeout, StreamWithOutputIsNotCut) {
   http::Exchange& exchange = start_forwarded_request();
   get_decode_call().send_event("1");

@@ -160,6 +160,28 @@ TEST_F(KnownIssueOfRestarts, ResponseThatCannotBeInTimeIsAdmittedAgain) {
                           "first_token_timeout_us");
 }
 
+// Only a handoff is in time. The next one starts behind those of all other moved requests.
+TEST_F(KnownIssueOfRestarts, RefusalOfAMovedRequestCancelsItsRunningHandoff) {
+  start_fleet(1, 2);
+  start_request({.token_count = 5000, .headers = {{"X-Request-Timeout-Ms", "9000"}}});
+  const auto report_arrivals = [this] {
+    get_prefill_call().send_report("arrived {prompt_tokens: 5000 service_us: 2000000}");
+    get_decode_call().send_report(
+        "arrived {prompt_tokens: 5000 service_us: 6000000 min_response_us: 6000000}");
+  };
+  report_arrivals();
+  get_decode_call().send_report("first_token {}");
+  world_.run_for(5s);
+  get_decode_call().instance.process.kill();
+  world_.run_for({});
+  ASSERT_EQ(prefill_calls_.size(), 2);
+  report_arrivals();
+  ASSERT_TRUE(prefill_calls_[1].is_open());
+  get_decode_call().send_report("refused {}");
+  ASSERT_TRUE(world_.run_until([this] { return decode_calls_.size() == 3; }, 200ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(prefill_calls_[1].is_open()), "is_open");
+}
+
 // The restart has 1.6 s of slack, and the other instance a queue of 4 s.
 TEST_F(KnownIssueOfRestarts, ShortPauseMovesARequestBehindALongQueue) {
   start_fleet(0, 2);

@@ -82,6 +82,28 @@ def test_same_tensors_in_other_files(tmp_path):
     assert get_fingerprint(sharded, load_format="pt") == expected
 
 
+def test_tensor_with_two_versions_counts_as_it_was_loaded(tmp_path):
+    """vLLM keeps the version that it reads last, and its order of files can vary."""
+    fingerprints = []
+    for index, loaded_value in enumerate([1.0, 1.0, 2.0]):
+        directory = write_model(tmp_path / str(index), {"weight": torch.ones(4, 4)})
+        safetensors.torch.save_file(
+            {"weight": torch.full((4, 4), 2.0)}, directory / "a.safetensors"
+        )
+        module = torch.nn.Linear(4, 4, bias=False)
+        torch.nn.init.constant_(module.weight, loaded_value)
+        fingerprints.append(get_fingerprint(directory, module=module))
+    assert fingerprints[0] == fingerprints[1] != fingerprints[2]
+
+
+def test_equal_copy_of_a_tensor_does_not_count(tmp_path):
+    tensors = {"weight": torch.ones(4, 4)}
+    expected = get_fingerprint(write_model(tmp_path / "original", tensors))
+    directory = write_model(tmp_path / "copy", tensors)
+    safetensors.torch.save_file(tensors, directory / "a.safetensors")
+    assert get_fingerprint(directory) == expected
+
+
 def test_secondary_weights(model, tmp_path):
     fingerprints = []
     for index, weights in enumerate([b"a", b"a", b"b"]):

@@ -1,11 +1,13 @@
 """A dead, paused or frozen prefill pod, and its readmission."""
 
+import contextlib
 import os
 
 import pytest
 
 from support.client import create_prompt
 from support.cluster import LONG_SILENCE_TIMEOUT
+from support.known_issues import KnownIssueError
 from support.promises import (
     PROMISE_MS,
     assert_fell_back,
@@ -60,8 +62,15 @@ def kill_rank_zero_under_load(cluster):
     return fault_ms, in_flight
 
 
+may_refuse_the_burst = pytest.mark.xfail(
+    raises=KnownIssueError, strict=False, reason="other programs on shared CPUs cause refusals"
+)
+
+
+@contextlib.contextmanager
 def assert_storm_succeeded(cluster, pause_monitor, fault_ms):
-    """Each request succeeded, unless it preceded `fault_ms` and a measured pause got it refused.
+    """Each request succeeded. If a measured pause got one refused before `fault_ms`, that raises
+    KnownIssueError after the block, whose assertions must still hold.
 
     The burst queues about 70 prefills on each rank, so the speed that a paused rank measures can
     predict a wait beyond even a distant deadline.
@@ -74,9 +83,13 @@ def assert_storm_succeeded(cluster, pause_monitor, fault_ms):
         assert completion.sent_ms < fault_ms, completion
         assert pause_monitor.has_cpu_loss(start_ms, completion.end_ms), completion
         cluster.events.assert_absent("admit", request_id=completion.request_id)
+    yield
+    if refusals := [completion for completion in cluster.completions if completion.status == 429]:
+        raise KnownIssueError(f"refusals after a CPU pause: {refusals}")
 
 
 @pytest.mark.heavy
+@may_refuse_the_burst
 def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_cluster, pause_monitor):
     """Reproduces https://github.com/vllm-project/vllm/issues/56828."""
     cluster = start_cluster(**STORM_SETTINGS)
@@ -85,19 +98,20 @@ def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_clust
         verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="dead")
         sleep_until(verdict["time_ms"] + PROMISE_MS + 500)
 
-    assert_storm_succeeded(cluster, pause_monitor, fault_ms)
-    assert verdict["time_ms"] - fault_ms <= PROMISE_MS
-    cluster.events.assert_absent("dispatch", verdict["time_ms"] + PROMISE_MS, pod="pod/0")
-    ends = cluster.events.find("transfer_end") + cluster.events.find("fallback")
-    for start in in_flight:
-        # A transfer whose last bytes were already in the socket may still complete.
-        (end,) = (end for end in ends if end["request_id"] == start["request_id"])
-        assert end["time_ms"] - fault_ms <= PROMISE_MS
-    cluster.send_signal("SIGKILL", "pod/0/supervisor")
-    cluster.assert_promises()
+    with assert_storm_succeeded(cluster, pause_monitor, fault_ms):
+        assert verdict["time_ms"] - fault_ms <= PROMISE_MS
+        cluster.events.assert_absent("dispatch", verdict["time_ms"] + PROMISE_MS, pod="pod/0")
+        ends = cluster.events.find("transfer_end") + cluster.events.find("fallback")
+        for start in in_flight:
+            # A transfer whose last bytes were already in the socket may still complete.
+            (end,) = (end for end in ends if end["request_id"] == start["request_id"])
+            assert end["time_ms"] - fault_ms <= PROMISE_MS
+        cluster.send_signal("SIGKILL", "pod/0/supervisor")
+        cluster.assert_promises()
 
 
 @pytest.mark.heavy
+@may_refuse_the_burst
 def test_per_connection_liveness_keeps_waiting_for_the_siblings_of_a_dead_rank(
     start_cluster, pause_monitor
 ):
@@ -111,12 +125,12 @@ def test_per_connection_liveness_keeps_waiting_for_the_siblings_of_a_dead_rank(
         sleep_until(fault_ms + PROMISE_MS + 1000)
         kill_ms = cluster.inject_fault("kill", "pod/0")
 
-    assert_storm_succeeded(cluster, pause_monitor, fault_ms)
-    late_dispatches = cluster.events.find("dispatch", fault_ms + PROMISE_MS, pod="pod/0")
-    assert late_dispatches
-    assert 0 not in {dispatch["rank"] for dispatch in late_dispatches}
-    stalled_loads = cluster.events.find_open_transfers(kill_ms, pod="pod/0")
-    assert sum(start["time_ms"] < fault_ms for start in stalled_loads) >= IN_FLIGHT_COUNT / 2
+    with assert_storm_succeeded(cluster, pause_monitor, fault_ms):
+        late_dispatches = cluster.events.find("dispatch", fault_ms + PROMISE_MS, pod="pod/0")
+        assert late_dispatches
+        assert 0 not in {dispatch["rank"] for dispatch in late_dispatches}
+        stalled_loads = cluster.events.find_open_transfers(kill_ms, pod="pod/0")
+        assert sum(start["time_ms"] < fault_ms for start in stalled_loads) >= IN_FLIGHT_COUNT / 2
 
 
 def test_frozen_data_path_is_detected_through_the_default_gateway(start_cluster, pause_monitor):

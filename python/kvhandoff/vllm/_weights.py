@@ -1,6 +1,8 @@
 """Identifies a model's weights by every byte of every tensor."""
 
 import copy
+import itertools
+import logging
 import socket
 import zlib
 from types import SimpleNamespace
@@ -21,6 +23,8 @@ from kvhandoff.vllm._checkpoint_files import (
 from kvhandoff.vllm._hashing import hash_named_tensors, hash_value
 from kvhandoff.vllm._ranks import gather_from_ranks
 
+logger = logging.getLogger("vllm.kvhandoff")
+
 # A model's attributes that select its files. Those that skip files are left out, because they
 # depend on the instance's other settings.
 SOURCE_ATTRIBUTES = ("allow_patterns_overrides", "fall_back_to_pt_during_load", "secondary_weights")
@@ -34,7 +38,8 @@ def get_host_partition() -> tuple[int, int]:
 
 
 def hash_checkpoint(model_config: ModelConfig, load_config: LoadConfig, model: Any) -> str | None:
-    """Returns None unless the files that vLLM has loaded can be read again. `model` may be None.
+    """Returns None unless the files that vLLM has loaded can be read again, and have one version of
+    each tensor. `model` may be None.
 
     The digest depends on neither the tensor parallel size nor the division into files. Raises
     RuntimeError if the files have changed.
@@ -63,7 +68,14 @@ def hash_checkpoint(model_config: ModelConfig, load_config: LoadConfig, model: A
         )
     is_verified = bool(listings) and all(map(verify_listing, listings))
     rank_digests = gather_from_ranks(digests if is_verified else None)
-    return None if None in rank_digests else hash_value(sorted(set().union(*rank_digests)))
+    if None in rank_digests:
+        return None
+    named_digests = sorted(set().union(*rank_digests))
+    for (name, _), (next_name, _) in itertools.pairwise(named_digests):
+        if name == next_name:  # vLLM keeps the one that it reads last, and that order can vary.
+            logger.warning("%s has different tensors with the name %s", model_config.model, name)
+            return None
+    return hash_value(named_digests)
 
 
 def hash_loaded_tensors(model: Any, buffer_suffix: str) -> str | None:
@@ -91,7 +103,7 @@ def hash_weights(model_config: ModelConfig, load_config: LoadConfig, model: Any)
     if None in digests and load_config.load_format != "dummy":
         raise ValueError(
             f"the weights of {model_config.model} cannot be identified with load_format "
-            f"{load_config.load_format!r}; load them from local safetensors files, and do not "
-            "exclude kvhandoff from VLLM_PLUGINS"
+            f"{load_config.load_format!r}; load them from local safetensors files that have one "
+            "version of each tensor, and do not exclude kvhandoff from VLLM_PLUGINS"
         )
     return hash_value(digests)

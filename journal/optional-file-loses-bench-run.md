@@ -10,7 +10,10 @@ record, even one about samples, token gaps, the final state or the empty placeho
 timeout would reserve gigabytes. A failed write of an optional file is a warning. Samples and token gaps keep the lines that fit,
 and no process appends after a cut line, because readers accept one only at the end.
 
-**Tests.** `test_failed_write_of_an_optional_file_loses_no_run` and `OptionalFilesTest`.
+A tester of this fix found that `report --faults` then replaced the injected faults of a record without a final state,
+because it recognized a local run by that file. It now takes the samples as evidence too.
+
+**Tests.** `test_record_without_a_final_state_keeps_the_faults_that_bench_injected`, `test_failed_write_of_an_optional_file_loses_no_run` and `OptionalFilesTest`.
 
 **Cost.** About 10 KiB more is reserved for each second of the longest response. A file system without `fallocate` no longer
 reserves space for the samples.

@@ -23,8 +23,8 @@ def open_closed_pipe():
     ids=["full disk", "closed pipe"],
 )
 def test_failed_progress_output_loses_no_run(binary, tmp_path, exit_stack, open_output):
-    faults = [{"at_ms": 100, "action": "reset_connections", "target": "pod/0"}]
-    scenario, output = write_scenario(tmp_path, 1000, faults=faults), tmp_path / "output"
+    faults = [{"at_ms": 0, "action": "reset_connections", "target": "pod/0"}]
+    scenario, output = write_scenario(tmp_path, 3000, faults=faults), tmp_path / "output"
     exit_stack.callback(os.close, descriptor := open_output())
     command = [binary.path, "bench", "--scenario", scenario, "--output-dir", output]
     result = subprocess.run(command, stdout=subprocess.DEVNULL, stderr=descriptor, timeout=180)

@@ -7,7 +7,7 @@ import pytest
 
 from support.waiting import wait_until
 from test_full_disk import mount_small_disk
-from test_stored_data import write_scenario
+from test_stored_data import assert_refused, write_fault_file, write_scenario
 
 
 @pytest.mark.parametrize("file_name", ["samples.jsonl", "token_gaps.jsonl", "final_state.json"])
@@ -29,6 +29,15 @@ def test_failed_write_of_an_optional_file_loses_no_run(binary, tmp_path, exit_st
     lines = run_path.with_name("requests.jsonl").read_text().splitlines()
     assert len(lines) == json.loads(run_path.read_text())["request_count"] > 0
     assert "warning: cannot open" in log_path.read_text()
+
+
+def test_record_without_a_final_state_keeps_the_faults_that_bench_injected(binary, tmp_path):
+    faults = [{"at_ms": 0, "action": "reset_connections", "target": "pod/0"}]
+    scenario, output = write_scenario(tmp_path, 3000, faults=faults), tmp_path / "output"
+    binary.run("bench", check=False, scenario=scenario, output_dir=output)
+    (output / "final_state.json").unlink()
+    fault_file = write_fault_file(tmp_path / "imported.jsonl")
+    assert_refused(binary, output, "that bench injected", "report", output, faults=fault_file)
 
 
 def test_sparse_trace_reserves_no_space_for_its_idle_time(binary, tmp_path, exit_stack):

@@ -97,7 +97,9 @@ void import_external_faults(const OutputDirectory& output_directory,
                             const std::filesystem::path& fault_file) {
   const std::filesystem::path& directory = output_directory.get_path();
   const std::filesystem::path recorded_file = output_directory.get_replaceable_path("faults.jsonl");
-  const bool is_local_run = std::filesystem::exists(directory / "final_state.json");
+  // Only a local run has these files, but it is kept if it cannot write one of them.
+  const bool is_local_run = std::filesystem::exists(directory / "final_state.json") ||
+                            std::filesystem::exists(directory / "samples.jsonl");
   if (is_local_run && !std::filesystem::is_empty(recorded_file)) {
     throw std::runtime_error(
         fmt::format("--faults could replace faults that bench injected; if {} has only imported "

@@ -306,6 +306,16 @@ def test_long_rope_depends_only_on_exceeding_the_trained_length(tmp_path):
     assert short != long == longer
 
 
+def test_temperature_tuning_counts_as_the_layers_apply_it(model):
+    """Llama 4's multimodal class derives it from max_model_len in a copy of the configuration."""
+    fingerprints = []
+    for has_tuning in (False, False, True):
+        module = torch.nn.Sequential(torch.nn.Module(), torch.nn.Module())
+        module[0].attn_temperature_tuning, module[1].attn_temperature_tuning = False, has_tuning
+        fingerprints.append(get_fingerprint(model, module=module))
+    assert fingerprints[0] == fingerprints[1] != fingerprints[2]
+
+
 def test_model_code_outside_vllm(model):
     class PluginModel(torch.nn.Module):
         pass

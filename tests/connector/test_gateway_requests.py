@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.request import RequestStatus
 
 from handoffs import (
@@ -299,6 +300,18 @@ def test_hung_device_on_prefill_ends_the_load_within_2_seconds(gateway):
     prefill.device.pause()
     _, request = gateway.start_handoff(prefill, decode, SHORT_PROMPT)
     run_until(lambda: request.find_report("handoff_ended"), prefill, decode, timeout=2)
+
+
+def test_paused_prefill_scheduler_is_a_stall_until_it_resumes(gateway, prefill, decode):
+    def is_stalled():
+        [(hooks, _)] = prefill.ranks
+        return hooks.kv_connector._get_worker()._prefill._sender.get_source().is_stalled()
+
+    prefill.scheduler.set_pause_state(PauseState.PAUSED_ALL)
+    gateway.start_handoff(prefill, decode, PROMPT)
+    run_until(is_stalled, prefill, timeout=5)
+    prefill.scheduler.set_pause_state(PauseState.UNPAUSED)
+    run_until(lambda: not is_stalled(), prefill, timeout=5)
 
 
 def test_hung_decode_engine_is_reported_within_2_seconds(gateway):

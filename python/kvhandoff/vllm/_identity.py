@@ -56,6 +56,14 @@ def get_long_rope_mode(model_config: ModelConfig) -> object:
     return length > trained_length if trained_length else length
 
 
+def describe_temperature_tuning(model: Any) -> dict[str, object]:
+    """Llama 4 derives it from max_model_len or the generation configuration. Its multimodal class
+    does so in a copy of the model's configuration, so only the layers have the value."""
+    modules = () if model is None else model.modules()
+    has_tuning = any(getattr(module, "attn_temperature_tuning", False) for module in modules)
+    return {"attn_temperature_tuning": True} if has_tuning else {}
+
+
 def hash_external_code(model: Any) -> str:
     """Covers remote code, plugins and Transformers' models, which vLLM's version does not."""
     sources = set()
@@ -82,6 +90,7 @@ def describe_model(
         "use_mla": model_config.use_mla,
         "sliding_window": model_config.get_sliding_window(),
         "long_rope": get_long_rope_mode(model_config),
+        **describe_temperature_tuning(model),
     }
 
 

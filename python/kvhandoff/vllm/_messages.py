@@ -58,6 +58,8 @@ class PrefillStep:
 
     # Whether the scheduler has unfinished requests, so that another step has to follow.
     has_pending_work: bool = False
+    # Whether the scheduler is paused while a handoff needs prefill. The step is then no progress.
+    is_paused: bool = False
     # Whether it has no tokens, and vLLM runs a dummy forward pass for the step group afterwards.
     precedes_dummy_step: bool = False
     # Each has the `agent_id`, the prompt and the claim timeout.

@@ -165,6 +165,8 @@ class PrefillScheduler:
         self._publish_parts()
         step, self._next_step = self._next_step, PrefillStep()
         step.has_pending_work = self._instance.scheduler.has_unfinished_requests()
+        # A paused scheduler does not count its requests.
+        step.is_paused = not step.has_pending_work and self.has_uncomputed_prompts()
         step_group = self._instance.nodes.options.data_parallel_rank.step_group
         step.precedes_dummy_step = bool(step_group) and not output.num_scheduled_tokens
         return step

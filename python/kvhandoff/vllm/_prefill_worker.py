@@ -27,7 +27,7 @@ class PrefillWorker:
         self._telemetry = nodes.telemetry
         self._publications: list[Publication] = []
         self._progress_timeout = nodes.options.progress_timeout
-        self._runs_dummy_steps = False
+        self._runs_dummy_steps = self._is_paused = False
         # Device waits, copies and checksums run in order on one thread, beside the next step.
         self._executor = ThreadPoolExecutor(1, "kvhandoff-send", prepare_copy_thread, (pages,))
         self._tasks: collections.deque[Future[None]] = collections.deque()
@@ -50,7 +50,7 @@ class PrefillWorker:
             self._sender.cancel_offers(agent_id)
         for attempt_id in step.started_attempts:
             self._telemetry.record_event("prefill_start", attempt_id)
-        self._publications = step.publications
+        self._publications, self._is_paused = step.publications, step.is_paused
 
     def finish_layer(self) -> None:
         """Reports progress when the device has computed the layer, not when it was queued."""
@@ -63,7 +63,8 @@ class PrefillWorker:
     def finish_step(self) -> None:
         while self._tasks and self._tasks[0].done():
             self._tasks.popleft().result()  # Raises a device error on the engine's thread.
-        if not self._tasks:  # Empty steps repeat every millisecond, also while the device hangs.
+        # Empty steps repeat every millisecond, also while the device hangs.
+        if not self._tasks and not self._is_paused:
             self.finish_layer()
         for publication in self._publications:
             self._sender.start_part(publication.part_id)

@@ -15,7 +15,10 @@ AutoRound keep such rules in JSON objects, and `hash_value` sorts the keys of ev
 its items. Keeping the order of all keys would have been simpler, but then a file that was only saved again would
 switch off transfers. The rules of online quantization need no order, because vLLM refuses those that overlap.
 
-**Tests.** `test_order_of_rules_counts_but_not_that_of_their_fields`. On real engines, the same 20 requests now use
+A tester of this fix found that the fields of one Quark rule look like such a table, so a re-saved file did switch off
+transfers. An object with `input_tensors` is no table now, and that pair transfers 10 of 10 requests again.
+
+**Tests.** `test_order_of_rules_counts_but_not_that_of_their_fields` and its counterpart for Quark. On real engines, the same 20 requests now use
 local prefill and are all right. With equal order they are transferred, and right.
 
 **Cost.** Two copies of a checkpoint that list the same rules in different orders exchange no state, even if no rules

@@ -2,10 +2,12 @@
 
 import contextlib
 import dataclasses
+import threading
 import time
 from unittest import mock
 
 import pytest
+from vllm.v1.request import RequestStatus
 import torch
 
 import kvhandoff
@@ -144,6 +146,24 @@ def test_long_dummy_step_is_no_stall_but_an_endless_one_is(deployments):
     run_until(lambda: not is_stalled(engine))
     run_until(lambda: is_stalled(engine))
     assert time.monotonic() - start_time > 10 * PROGRESS_TIMEOUT
+
+
+def test_empty_step_after_a_stall_ends_it(deployments):
+    """Gateways have cancelled the requests, and send no other while the stall lasts."""
+    engine = deployments.start_rank("kv_producer", 0, True, PROGRESS_TIMEOUT)
+    response = engine.submit_request(PROMPT, 1, {"do_remote_decode": True})
+    worker = engine.ranks[0][0].kv_connector._worker._prefill
+    engine.run_step()
+    run_until(lambda: is_stalled(engine))
+    engine.scheduler.finish_requests(response.request.request_id, RequestStatus.FINISHED_ABORTED)
+    # The worker's thread finishes the step's tasks only after the step.
+    step_end = threading.Event()
+    worker._executor.submit(step_end.wait, 30)
+    engine.run_step()
+    step_end.set()
+    for task in worker._tasks:
+        task.result()
+    assert not is_stalled(engine)
 
 
 def test_hung_step_is_a_stall_although_dummy_steps_surround_it(deployments):

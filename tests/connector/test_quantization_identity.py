@@ -139,6 +139,28 @@ def compute_fingerprint_with_rules(directory, rules, file_name):
     return runner.compute_fingerprint()
 
 
+def test_order_of_the_fields_of_a_quark_rule_does_not_count(model):
+    rule = {"weight": {"dtype": "int8"}, "input_tensors": {"dtype": "int8"}, "bias": None}
+    fingerprints = set()
+    for fields in (rule, dict(sorted(rule.items()))):
+        runner = ModelRunner(model)
+        runner.config.model_config.hf_config.quantization_config = {
+            "quant_method": "quark",
+            "global_quant_config": fields,
+        }
+        fingerprints.add(runner.compute_fingerprint())
+    assert len(fingerprints) == 1
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("VLLM_MARLIN_INPUT_DTYPE", "int8"), ("VLLM_CPU_INT4_W4A8", "0")]
+)
+def test_variable_that_quantizes_activations_counts(model, monkeypatch, name, value):
+    original = ModelRunner(model).compute_fingerprint()
+    monkeypatch.setenv(name, value)
+    assert ModelRunner(model).compute_fingerprint() != original
+
+
 @pytest.mark.parametrize("file_name", ["config.json", "quantize_config.json"])
 def test_order_of_rules_counts_but_not_that_of_their_fields(tmp_path, file_name):
     variants = [

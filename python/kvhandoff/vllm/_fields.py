@@ -3,14 +3,19 @@
 import dataclasses
 from typing import NamedTuple
 
-# Those that change a page's format, the weights or a draft model's input.
+# Those that change a page's format, the weights, the quantization of activations or a draft model's
+# input.
 ENVIRONMENT_VARIABLES = (
+    "VLLM_B12X_MOE_FP4_FORCE_A16",
+    "VLLM_CPU_INT4_W4A8",
     "VLLM_HUMMING_INPUT_QUANT_CONFIG",
     "VLLM_HUMMING_ONLINE_QUANT_CONFIG",
     "VLLM_KIMI_K3_AUX_ATTN_RES_STREAM",
+    "VLLM_MARLIN_INPUT_DTYPE",
     "VLLM_ROCM_MUSE_MOE_ONLINE_QUANT",
     "VLLM_ROCM_SHUFFLE_KV_CACHE_LAYOUT",
     "VLLM_SSM_CONV_STATE_LAYOUT",
+    "VLLM_XPU_INC_WNA16_BACKEND",
 )
 
 

@@ -80,7 +80,8 @@ class PrefillWorker:
         self._sender.get_source().report_progress()
 
     def _scale_progress_timeout(self, factor: int, wait_for_device: DeviceWait) -> None:
-        wait_for_device()
+        # While this task is queued, `finish_step` reports no progress, and no step may follow.
+        self._report_device_progress(wait_for_device)
         self._sender.get_source().set_progress_timeout(factor * self._progress_timeout)
 
     def _publish_part(self, publication: Publication, wait_for_device: DeviceWait) -> None:

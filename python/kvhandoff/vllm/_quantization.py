@@ -23,8 +23,8 @@ def preserve_rule_order(settings: object) -> object:
         return settings
     result = {key: preserve_rule_order(item) for key, item in settings.items()}
     value_types = set(map(type, settings.values()))
-    # A rule that excludes layers needs no settings.
-    is_table = value_types - {bool, type(None)} == {dict}
+    # A rule that excludes layers needs no settings. The fields of one Quark rule look like a table.
+    is_table = value_types - {bool, type(None)} == {dict} and "input_tensors" not in settings
     return list(result.items()) if is_table else result
 
 

@@ -7,8 +7,8 @@ import time
 from unittest import mock
 
 import pytest
-from vllm.v1.request import RequestStatus
 import torch
+from vllm.v1.request import RequestStatus
 
 import kvhandoff
 from agent_protocol import ControlConnection

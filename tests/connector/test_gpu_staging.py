@@ -12,6 +12,7 @@ import torch
 
 from kvhandoff import _native
 from kvhandoff.vllm._messages import (
+    CancelLoad,
     OpenLoad,
     PageMapping,
     PrefillStep,
@@ -81,7 +82,8 @@ def create_handoff(prefill):
     return prefill.nodes.start_node(create_agent).add_request("", "id", 1, 0).handoff
 
 
-def run_handoff(prefill, decode, source_pages, destination_pages, staging_pages, run_model):
+def start_handoff(prefill, decode, source_pages, destination_pages, staging_pages, run_model):
+    """Returns the number of parts."""
     token_count = len(source_pages) * PAGE_SHAPE[1]
     prompt = _native.PagedPrompt(create_handoff(prefill), token_count, b"digest")
     spans = [
@@ -104,11 +106,23 @@ def run_handoff(prefill, decode, source_pages, destination_pages, staging_pages,
             ]
         )
     )
+    return len(publications)
+
+
+def wait_for_load(decode):
     [load] = wait_until(lambda: [load for load in decode.take_report().loads if load.is_done])
-    assert load.failure is None
-    released_parts = []
-    while len(released_parts) < len(publications):
-        released_parts += wait_until(lambda: prefill.take_report().released_parts)
+    return load
+
+
+def wait_for_releases(prefill, part_count):
+    while part_count:
+        part_count -= len(wait_until(lambda: prefill.take_report().released_parts))
+
+
+def run_handoff(prefill, decode, *arguments):
+    part_count = start_handoff(prefill, decode, *arguments)
+    assert wait_for_load(decode).failure is None
+    wait_for_releases(prefill, part_count)
 
 
 @pytest.mark.parametrize("layout", ["LBHNC", "LBNHC", "BLHNC"])
@@ -137,6 +151,50 @@ def test_pages_arrive_after_the_queued_forward_pass(layout, page_count, skipped_
             ):
                 expected[destination_pages] = source[source_pages[skipped_count:]]
                 assert torch.equal(destination, expected)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_load_overlaps_no_other_write_of_its_pages(is_cancelled):
+    """The pages' previous request still has a queued write, and their next one writes at once."""
+    source_layers, destination_layers = create_layers("LBHNC"), create_layers("LBHNC")
+    pages, generator, failures = list(range(300)), random.Random(1), []
+    with (
+        run_worker(source_layers, True) as prefill,
+        run_worker(destination_layers, False) as decode,
+    ):
+        # With a stream of its own, the previous request's write does not delay the source.
+        decode_stream = torch.cuda.Stream()
+        start_step = decode.start_step
+
+        def start_decode_step(step):
+            with torch.cuda.stream(decode_stream):
+                start_step(step)
+
+        decode.start_step = start_decode_step
+        for index in range(20):
+            for layer in source_layers:
+                layer.normal_()
+            torch.cuda.synchronize()
+            with torch.cuda.stream(decode_stream):
+                torch.cuda._sleep(index % 2 * CYCLES_PER_SECOND // 3)
+                for layer in destination_layers:
+                    layer.fill_(1)
+            part_count = start_handoff(prefill, decode, pages, pages, pages, lambda: None)
+            if is_cancelled:
+                time.sleep(generator.uniform(0, 0.5))
+                decode.start_step(Step(decode=[CancelLoad(1, _native.FallbackReason.CANCELLED)]))
+            failures.append(wait_for_load(decode).failure)
+            with torch.cuda.stream(decode_stream):
+                for layer in destination_layers if failures[-1] is not None else ():
+                    layer.fill_(2)
+            prefill.start_step(Step(PrefillStep(cancelled_ids=[1])))
+            wait_for_releases(prefill, part_count)
+            time.sleep(0.1)  # A late copy would run now.
+            torch.cuda.synchronize()
+            for source, destination in zip(source_layers, destination_layers, strict=True):
+                expected = source[pages] if failures[-1] is None else 2
+                assert (destination[pages] == expected).all(), (index, failures[-1])
+    assert any(failure is not None for failure in failures) == is_cancelled
 
 
 @pytest.mark.parametrize(("layer_seconds", "is_stalled"), [([0.5] * 6, False), ([3], True)])

@@ -16,3 +16,6 @@ completed (one run). With two paused engines, 27 of 27 completed in three runs, 
 **What remains.** The third harmless request had started 0.4 s before the cause, so its run times were similar
 (`BystanderOfTwoStallsAtSimilarRunTimesStaysOnTheSecondInstance`). We rejected a move of such requests after their 60 s: the cause
 would move with them and hang a third engine, and they would fail all the same.
+
+**Regression.** An independent tester of this fix saw a request leave its second stall for a worker whose cache was full, restart on the stalled one, and miss its timeout.
+The second move now needs an instance with room (`RepeatedStall.BystanderLeavesTheSecondInstanceOnlyForOneWithRoom`), and the script completes at 20.6 s (one run).

@@ -13,3 +13,7 @@ under the usual conditions: every instance that was asked has done the same, its
 
 **Cost.** The runtime does not tell a close from a reset, so a request whose API connection alone is reset on every instance gets 500 too.
 It has as many attempts as before. The error's text is only in the engine's log, because vLLM does not send it.
+
+**Regression.** An independent tester of this fix reset the API connections of an only decode instance, and 5 valid requests got a final 500 in 20 s.
+A closed stream that is the request's first failure now leads to one more attempt (`ClosedStream.OfTheOnlyInstanceIsSentOnceMoreBeforeStatus500`).
+A request whose connection is reset in two attempts in a row can still get 500.

@@ -10,3 +10,7 @@ keeps the orderly close, because only that connection cancels it, and a lost res
 **Tests.** `AbortedConnection.*`. In the tester's script, 594 of 594 valid requests complete, and 35 sockets are in TIME_WAIT instead of 16,000 (one run).
 
 **Cost.** One more method in `Stream`. Clients that cancel running requests at such a rate still use up the ports.
+
+**Regression.** An independent tester of this fix cancelled a beam search during 100 ms of packet loss, and vLLM ran it for another 35 to 45 s.
+Its agent does not know a beam search, so only the lost reset could have cancelled it. A beam search now keeps the orderly close
+(`AbortedConnection.DoesNotFollowTheCancellationOfABeamSearch`).

@@ -5,10 +5,13 @@ needed 4.4 s for the prompt, and the client got a 503. Staying would have been i
 
 **Cause.** The time of a restart was the paused worker's own estimate, which left out the tokens in its cache.
 
-**Fix.** After such a hit, the restart counts as in time only if the next decode instance, or a prefill instance, is expected to be in time with its own cache.
+**Fix.** After such a hit, and during the first second of a silence, the restart counts as in time only if the next decode instance, or a prefill instance, is expected to be in time with its own cache.
 
-**Tests.** `RestartDeadline.DoesNotCountThePrefixHitOfTheSilentInstance` and the two after it. The tester's script completes with and without a pod (one run each).
+**Tests.** `RestartDeadline.DoesNotCountThePrefixHitOfTheSilentInstance` and the three after it. The tester's script completes with and without a pod (one run each).
 
-**Cost.** If the gateway's prefix index lacks a prefix that another instance has, a request that needs that hit stays on a lost worker.
+**Regression.** The first version applied that rule to the whole outage. An independent tester of it restarted the gateway, whose prefix index was then empty, and
+a turn stayed on a lost worker until its timeout, although the other worker had the prefix. It now moves after that second, and the script completes at 4.8 s (one run).
+
+**Cost.** Such a turn moves 1 s later. A pause of over 1.35 s still moves a turn whose prefix no other instance has (`LongPauseMovesATurnThatNeedsThePrefixHitOfItsInstance`).
 
 **Rejected.** Allowing only local prefill during the first second: a request that a pod's cache can restart would then fail on a hung worker.

@@ -160,6 +160,9 @@ void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
       net::to_microseconds(policy::estimate_time(request.work, min_unit_time) +
                            policy::estimate_time(step_count, initial_step_interval_)));
   report.set_generation_report(arrival.generation_report);
+  report.set_reserved_output_tokens(
+      std::max(arrival.required_memory.cache_tokens, arrival.prompt_tokens) -
+      arrival.prompt_tokens);
   // A request that the gateway is about to reject must not get a valid one refused.
   if (dispatch.has_max_response_us() && report.min_response_us() > dispatch.max_response_us()) {
     release_memory(request);

@@ -420,12 +420,8 @@ void Attempt::send_assignment() {
 
 Duration Attempt::get_first_token_timeout() const {
   const Duration timeout = request_.first_token_deadline - decode_arrival_time_;
-  if (!request_.is_late) return timeout;
   // A handoff may still be in time. Without a deadline, its fallback delays no other request.
-  if (handoff_) return Duration::max();
-  // So may a local prefill for which only the agent's margin leaves no time.
-  const policy::Choice local = get_local_choice();
-  return local.get_total_time() <= timeout ? timeout + local.service_time : timeout;
+  return request_.is_late && handoff_ ? Duration::max() : timeout;
 }
 
 void Attempt::predict_end(const Dispatch& dispatch, Duration remaining_time) {

@@ -156,7 +156,7 @@ void ClientRequest::relay_error() {
       !decode_->get_instance().get_load().is_draining() && failures_.has_only_internal_errors() &&
       (failures_.is_last_attempt(describe_failure().kind) ||
        (!may_be_admitted() && context_.decode_pool.find_instances(has_not_failed).empty()))) {
-    if (!try_resend_media()) relay_confirmed_error("failed");
+    if (!try_resend_request()) relay_confirmed_error("failed");
     return;
   }
   if (status < 400 || status >= 500 || status == 408 || is_accepted_) {
@@ -177,10 +177,11 @@ void ClientRequest::relay_error() {
 
 // A request that is aborted during preprocessing leaves its media in the cache of vLLM's API
 // server, but not in the engine's. The next request with that media gets status 500, which repairs
-// the cache.
-bool ClientRequest::try_resend_media() {
-  if (!body_.has_media() || !attempt_ || attempt_->has_decode_arrival() ||
-      std::exchange(has_resent_media_, true)) {
+// the cache. A single closed stream may have been a reset of its connection.
+bool ClientRequest::try_resend_request() {
+  const bool may_be_cache_miss = body_.has_media() && attempt_ && !attempt_->has_decode_arrival();
+  const bool may_be_reset = decode_->has_replaced_response() && failures_.is_empty();
+  if ((!may_be_cache_miss && !may_be_reset) || std::exchange(has_resent_request_, true)) {
     return false;
   }
   // The other instances may have had the same cache miss, which is no fault.
@@ -318,8 +319,9 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
       instance.get_stall_report_time() < decode_->get_start_time() + timeouts::kDecodeStallTimeout -
                                              2 * timeouts::kAgentCheckInterval;
   const bool is_stall = !is_silent && !has_decode_restarted() && !is_earlier_stall;
+  const bool needs_room = may_be_paused || (is_stall && left_stall_run_time_);
   if ((!is_stall || may_leave_stall()) && !is_too_late &&
-      can_move(/*needs_room=*/may_be_paused, may_be_paused ? body_.get_max_tokens() : 0)) {
+      can_move(needs_room, needs_room ? reserved_output_tokens_ : 0)) {
     if (is_stall) left_stall_run_time_ = hang_run_time_;
     return handle_decode_loss(detail, /*may_be_cause=*/!is_earlier_stall);
   }
@@ -394,8 +396,10 @@ bool ClientRequest::is_restart_too_late(TimePoint now, RestartPath path) const {
   const TimePoint deadline = get_first_token_deadline() + decode_time_ -
                              (path == RestartPath::kBestHandoff ? Duration{} : kRestartMargin);
   if (now + min_response_time_ <= deadline) {
-    // The restart needs that prefix hit again, on its decode or its prefill instance.
-    const auto decode = has_decode_prefix_hit_ ? select_restart_decode() : std::nullopt;
+    // The restart needs that prefix hit again, on its decode or its prefill instance. The prefix
+    // index can lack a hit, so it holds the request only during a short pause.
+    const bool needs_known_hit = has_decode_prefix_hit_ && path == RestartPath::kLocalPrefill;
+    const auto decode = needs_known_hit ? select_restart_decode() : std::nullopt;
     if (!decode || now + decode->service_time + decode_time_ <= deadline) return false;
     path = RestartPath::kBestHandoff;
   }

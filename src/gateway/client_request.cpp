@@ -191,6 +191,7 @@ void ClientRequest::send_to_decode(const policy::Choice& choice) {
   decode_.emplace(context_.runtime, context_.decode_pool,
                   placement_.create_decode_demand(attempt_->get_prefill_instance()), choice,
                   std::bind_front(&ClientRequest::handle_decode_report, this));
+  if (body_.is_beam_search()) decode_->require_orderly_close();
   expects_room_ = choice.has_room;
   placement_.fingerprint = decode_->get_instance().get_hello().fingerprint();
   proto::Dispatch message;
@@ -281,6 +282,7 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   }
   min_response_time_ = min_response_time;
   has_decode_prefix_hit_ = arrived.cached_tokens() > 0;
+  reserved_output_tokens_ = arrived.reserved_output_tokens();
   decode_time_ = from_microseconds(arrived.decode_us());
   if (!is_accepted_ && context_.exit_time &&
       min_response_time > *context_.exit_time - context_.runtime.get_time()) {
@@ -507,10 +509,6 @@ void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
   if (!timeout_ && first_token_time_ != TimePoint{} && is_late_ && state_ != State::kRunning) {
     deadline_ =
         std::max(deadline_, context_.decode_pool.get_last_move_time() + get_default_timeout());
-  }
-  // No first token is reported, so the default timeout runs only while its instance hangs.
-  if (!timeout_ && is_untracked() && hung_time_ == Duration::zero()) {
-    deadline_ = std::max(deadline_, now + context_.options.default_timeout);
   }
   const bool has_deadline = state_ != State::kRunning || (timeout_ && !has_sent_header_);
   if (has_deadline && now + timeouts::kDeliveryMargin >= deadline_) {

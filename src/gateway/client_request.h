@@ -119,8 +119,8 @@ class ClientRequest final : public http::PendingResponse {
   void relay_stream();
   void relay_response();
   void relay_error();
-  /// Returns whether it has restarted a request with media whose status 500 may be a cache miss.
-  [[nodiscard]] bool try_resend_media();
+  /// Returns whether it has restarted a request whose status 500 may not recur.
+  [[nodiscard]] bool try_resend_request();
   /// Handles status 413, which another instance with a larger pool may not give.
   void handle_size_rejection();
   /// Passes the engine's error on, once its agent has answered a poll.
@@ -195,6 +195,8 @@ class ClientRequest final : public http::PendingResponse {
   Duration min_response_time_{};
   /// Whether that time relies on a prefix in the cache of its decode instance.
   bool has_decode_prefix_hit_ = false;
+  /// See `proto::Report::Arrived::reserved_output_tokens`.
+  std::size_t reserved_output_tokens_ = 0;
   /// How long its decode instance expects to need after the first token.
   Duration decode_time_{};
   bool used_transfer_ = false;
@@ -238,7 +240,7 @@ class ClientRequest final : public http::PendingResponse {
   /// The minimum response times of the instances for which the timeout is too short.
   std::map<policy::InstanceId, Duration> late_response_times_;
   bool has_left_slow_instance_ = false;
-  bool has_resent_media_ = false;
+  bool has_resent_request_ = false;
   bool has_sent_header_ = false;
 };
 

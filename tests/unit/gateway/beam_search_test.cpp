@@ -1,4 +1,6 @@
 // vLLM does not pass the dispatch of a beam search to its engine, so the agent never reports it.
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/scripted_fleet.h"
 
 namespace kvhandoff::gateway {
@@ -12,9 +14,9 @@ class BeamSearch : public ScriptedFleet {
   }
 };
 
-TEST_F(BeamSearch, RunsOnceAndOutlastsTheDefaultTimeout) {
+TEST_F(BeamSearch, RunsOnce) {
   start_search(2);
-  world_.run_for(3 * options_.default_timeout);
+  world_.run_for(options_.default_timeout - 1s);
   ASSERT_EQ(get_status(), 0);
   get_decode_call().send_response(200);
   world_.run_for(100ms);
@@ -31,6 +33,13 @@ TEST_F(BeamSearch, LeavesAPausedInstance) {
   EXPECT_NE(&get_decode_call().instance, &decode_calls_.at(0).instance);
 }
 
+// To the gateway, that looks like a long search.
+TEST_F(BeamSearch, EndsByTheDefaultTimeoutIfItsConnectionIsLostSilently) {
+  start_search(2);
+  world_.run_for(options_.default_timeout + 1s);
+  EXPECT_THAT(get_status(), testing::AnyOf(429, 503));
+}
+
 TEST_F(BeamSearch, EndsByItsTimeout) {
   start_search(2, {{"X-Request-Timeout-Ms", "5000"}});
   world_.run_for(5s);
@@ -43,6 +52,14 @@ TEST_F(BeamSearch, EndsIfTheOnlyInstanceStaysStalled) {
   decoders_[0].load.set_is_stalled(true);
   world_.run_for(options_.default_timeout + 1s);
   EXPECT_THAT(get_status(), testing::AnyOf(429, 503));
+}
+
+using KnownIssueOfBeamSearches = BeamSearch;
+
+TEST_F(KnownIssueOfBeamSearches, LongSearchIsRefusedAtTheDefaultTimeout) {
+  start_search(2);
+  world_.run_for(3 * options_.default_timeout);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(), 0), "429");
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Requests that cannot end on a draining decode instance before it exits.
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/scripted_fleet.h"
 
 namespace kvhandoff::gateway {
@@ -111,6 +113,23 @@ TEST_F(DrainingInstance, LosesAResponseThatHasWaitedTooLongForItsPrefill) {
   world_.run_for(300ms);
   EXPECT_FALSE(call.is_open());
   EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+using KnownIssueOfDrains = DrainingInstance;
+
+// After a kill, it would be sent to the other instance again within 100 ms.
+TEST_F(KnownIssueOfDrains, OneRefusalKeepsAResponseOnADrainingInstanceUntilARestartIsTooLate) {
+  start_fleet(0, 2);
+  start_request({.headers = {{"X-Request-Timeout-Ms", "41500"}}});
+  ScriptedInstance& draining = get_decode_call().instance;
+  run_long_generation();
+  start_drain(draining);
+  ASSERT_TRUE(world_.run_until([this] { return decode_calls_.size() == 2; }, 1s));
+  get_decode_call().send_report("refused {}");
+  ASSERT_EQ(&get_decode_call().instance, &draining);
+  run_long_generation();
+  world_.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(decode_calls_.size(), 3), "decode_calls_");
 }
 
 using DrainingGateway = ScriptedFleet;

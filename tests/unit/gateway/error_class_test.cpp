@@ -262,11 +262,21 @@ TEST_F(ClosedStream, AfterItsAdmissionGetsAsManyAttemptsAsAfterAReset) {
   EXPECT_EQ(get_status(), 500);
 }
 
+// It may have been a reset of the connection.
+TEST_F(ClosedStream, OfTheOnlyInstanceIsSentOnceMoreBeforeStatus500) {
+  start_fleet(0, 1);
+  start_stream();
+  close_stream();
+  ASSERT_EQ(get_status(), 0);
+  close_stream();
+  EXPECT_EQ(get_status(), 500);
+}
+
 TEST_F(ClosedStream, OfADeadEngineIsRetryable) {
   start_fleet(0, 1);
   decoders_[0].health_status = 503;
   start_stream();
-  close_stream();
+  for (int index = 0; index < 2 && get_status() == 0; ++index) close_stream();
   EXPECT_EQ(get_status(), 503);
 }
 

@@ -50,6 +50,21 @@ TEST_F(RepeatedStall, BystanderWaitsForAShortSecondStall) {
   EXPECT_EQ(decode_calls_.size(), 2);
 }
 
+TEST_F(RepeatedStall, BystanderLeavesTheSecondInstanceOnlyForOneWithRoom) {
+  start_fleet(0, 3);
+  start_request();
+  stall_after(10s);
+  for (ScriptedInstance& instance : decoders_) {
+    instance.load.set_free_tokens(0);
+    instance.load.set_stream_count(1);
+    instance.send_message();
+  }
+  stall_after(5s, /*timeout=*/10s);
+  ASSERT_EQ(decode_calls_.size(), 2);
+  for (ScriptedInstance& instance : decoders_) instance.load.set_free_tokens(1000);
+  EXPECT_TRUE(world_.run_until([this] { return decode_calls_.size() == 3; }, 5s));
+}
+
 TEST_F(RepeatedStall, BystanderWaitsForItsThirdStall) {
   start_fleet(0, 4);
   start_request();

@@ -24,6 +24,21 @@ class RestartDeadline : public ScriptedFleet {
         "arrived {prompt_tokens: 100 decode_us: 5000000 min_response_us: 5000000}");
     get_decode_call().send_report("first_token {}");
   }
+  /// Its prompt has 100 tokens and its `max_tokens` is 200. Each instance has 200 free tokens.
+  void start_response_with_little_room(int reserved_output_tokens) {
+    start_fleet(0, 2);
+    start_request(
+        {.headers = {{"X-Request-Timeout-Ms", "14000"}}, .extra_fields = R"("max_tokens":200,)"});
+    get_decode_call().send_report(
+        fmt::format("arrived {{prompt_tokens: 100 service_us: 100000 reserved_output_tokens: {}}}",
+                    reserved_output_tokens));
+    get_decode_call().send_report("first_token {}");
+    for (ScriptedInstance& instance : decoders_) {
+      instance.load.set_free_tokens(200);
+      instance.load.set_stream_count(1);
+      instance.send_message();
+    }
+  }
   void pause_instance(Duration delay, Duration duration) {
     world_.run_for(delay);
     simulation::Process& process = get_decode_call().instance.process;
@@ -64,8 +79,18 @@ class RestartDeadline : public ScriptedFleet {
 TEST_F(RestartDeadline, DoesNotCountThePrefixHitOfTheSilentInstance) {
   start_fleet(0, 2);
   start_cached_turn("6000");
-  pause_instance(1s, 1700ms);
+  pause_instance(1s, 1200ms);
   EXPECT_EQ(decode_calls_.size(), 1);
+}
+
+// The prefix index of a new gateway lacks what the other instance has cached.
+TEST_F(RestartDeadline, MayBeMetByAnUnknownPrefixHitAfterALongSilence) {
+  start_fleet(0, 2);
+  start_cached_turn("6000");
+  world_.run_for(1s);
+  get_decode_call().instance.process.pause();
+  world_.run_for(1700ms);
+  EXPECT_EQ(decode_calls_.size(), 2);
 }
 
 TEST_F(RestartDeadline, IsMetByAnUncachedPrefillWithEnoughSlack) {
@@ -104,8 +129,9 @@ TEST_F(RestartDeadline, StillAppliesIfTheInstanceIsLostJustBeforeIt) {
   EXPECT_EQ(get_status(), 503);
 }
 
-TEST_F(RestartDeadline, NeedsNoAdmissionMarginAfterEveryInstanceHasRefused) {
-  EXPECT_GE(move_local_prefill(4500ms).first_token_timeout_us(), 6'000'000);
+// The agent would give any further time to new requests.
+TEST_F(RestartDeadline, IsNotExtendedForARefusedLocalPrefill) {
+  EXPECT_LT(move_local_prefill(5500ms).first_token_timeout_us(), 5'500'000);
 }
 
 TEST_F(RestartDeadline, StillExcludesALocalPrefillThatIsExpectedToBeLate) {
@@ -119,21 +145,32 @@ TEST_F(RestartDeadline, KeepsALocalPrefillAfterADeclinedHandoffDuringALongPause)
 }
 
 TEST_F(RestartDeadline, NeedsRoomForTheOutputDuringAShortPause) {
-  start_fleet(0, 2);
-  start_request(
-      {.headers = {{"X-Request-Timeout-Ms", "14000"}}, .extra_fields = R"("max_tokens":200,)"});
-  get_decode_call().send_report(kArrived);
-  get_decode_call().send_report("first_token {}");
-  for (ScriptedInstance& instance : decoders_) {
-    instance.load.set_free_tokens(200);
-    instance.load.set_stream_count(1);
-    instance.send_message();
-  }
+  start_response_with_little_room(/*reserved_output_tokens=*/200);
   pause_instance(3s, 1200ms);
   EXPECT_EQ(decode_calls_.size(), 1);
 }
 
+TEST_F(RestartDeadline, NeedsNoRoomForOutputThatTheEngineDoesNotReserve) {
+  start_response_with_little_room(/*reserved_output_tokens=*/50);
+  pause_instance(3s, 600ms);
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
 using KnownIssueOfRestarts = RestartDeadline;
+
+TEST_F(KnownIssueOfRestarts, LongPauseMovesATurnThatNeedsThePrefixHitOfItsInstance) {
+  start_fleet(0, 2);
+  start_cached_turn("6000");
+  pause_instance(1s, 1700ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 1), "decode_calls_");
+}
+
+// Its 4 s of prefill would be in time, but the agent adds at least a quarter and refuses it.
+TEST_F(KnownIssueOfRestarts, MovedLocalPrefillNeedsTheAdmissionMargin) {
+  const proto::Assignment& assignment = move_local_prefill(4500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(assignment.first_token_timeout_us(), 5'000'000),
+                          "first_token_timeout_us");
+}
 
 TEST_F(KnownIssueOfRestarts, LongPauseDiscardsAPrefillWhoseCancelledHandoffCountsAsCached) {
   start_fleet(1, 2);

@@ -12,5 +12,4 @@ keeps the orderly close, because only that connection cancels it, and a lost res
 **Cost.** One more method in `Stream`. Clients that cancel running requests at such a rate still use up the ports.
 
 **Regression.** An independent tester of this fix cancelled a beam search during 100 ms of packet loss, and vLLM ran it for another 35 to 45 s.
-Its agent does not know a beam search, so only the lost reset could have cancelled it. A beam search now keeps the orderly close
-(`AbortedConnection.DoesNotFollowTheCancellationOfABeamSearch`).
+Its agent does not know a beam search, so only the lost reset could have cancelled it. The gateway now [refuses beam searches](aborted-beam-search.md).

@@ -259,8 +259,7 @@ bool ClientRequest::handle_output_status(const OutputStatus& status) {
 
 void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_index) {
   const Duration output_silence = entry_->output_silence;
-  absent_time_ =
-      is_absent_ && !is_untracked() ? absent_time_ + timeouts::kGatewayTickInterval : Duration{};
+  absent_time_ = is_absent_ ? absent_time_ + timeouts::kGatewayTickInterval : Duration{};
   if (is_due(tick_index, attempt_ ? timeouts::kPollInterval : timeouts::kOutputPollInterval) &&
       output_silence >= timeouts::kPollInterval) {
     decode_->send_poll();
@@ -278,10 +277,8 @@ void ClientRequest::check_decode_instance(TimePoint now, std::uint64_t tick_inde
   const bool is_silent = instance.is_silent() && output_silence >= defaults::kSilenceTimeout;
   // An API server can keep its connections open after its engine has exited. Nothing can recover.
   if (is_silent && instance.is_refused()) return handle_decode_loss("its engine has exited");
-  const bool is_hung =
-      is_silent || instance.get_load().is_stalled() ||
-      (is_untracked() && instance.get_api_state() != ApiMonitor::State::kResponsive) ||
-      absent_time_ > api_timeout + estimate_tokenization_time();
+  const bool is_hung = is_silent || instance.get_load().is_stalled() ||
+                       absent_time_ > api_timeout + estimate_tokenization_time();
   // Preemption, a parser or `stream_interval` can pause a stream's output, and a repetition can
   // fail it, so silence alone is no cause.
   const bool may_withhold = !filter_.tracks_tokens() && filter_.get_event_count() > 0;

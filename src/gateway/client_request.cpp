@@ -48,6 +48,9 @@ ClientRequest::ClientRequest(Context& context, const http::Request& request, std
       shared_{context, request_id_, body_, placement_},
       arrival_time_(context.runtime.get_time()),
       timeout_(http::read_timeout(request)) {
+  if (context_.options.refuses_beam_search && body_.is_beam_search()) {
+    throw create_beam_search_error();
+  }
   const std::optional<Route> route = select_route();
   Duration prefill_time{};
   Duration decode_time{};
@@ -191,7 +194,6 @@ void ClientRequest::send_to_decode(const policy::Choice& choice) {
   decode_.emplace(context_.runtime, context_.decode_pool,
                   placement_.create_decode_demand(attempt_->get_prefill_instance()), choice,
                   std::bind_front(&ClientRequest::handle_decode_report, this));
-  if (body_.is_beam_search()) decode_->require_orderly_close();
   expects_room_ = choice.has_room;
   placement_.fingerprint = decode_->get_instance().get_hello().fingerprint();
   proto::Dispatch message;
@@ -494,8 +496,7 @@ void ClientRequest::try_next_attempt() {
 
 void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
   // Overdue requests would tell the comparison baseline of a stall, which it must not detect.
-  const bool is_overdue =
-      attempt_ && now > attempt_->get_predicted_end() && !context_.is_baseline && !is_untracked();
+  const bool is_overdue = attempt_ && now > attempt_->get_predicted_end() && !context_.is_baseline;
   if (is_overdue && attempt_->awaits_prefill()) {
     overdue_prefill_expiry_ = now + timeouts::kFallbackReactionTime;
   }

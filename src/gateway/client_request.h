@@ -66,10 +66,6 @@ class ClientRequest final : public http::PendingResponse {
   [[nodiscard]] bool may_be_admitted() const {
     return is_accepted_ || (attempt_ && attempt_->is_assigned());
   }
-  /// Whether the engine may be running the request although its agent calls it absent.
-  [[nodiscard]] bool is_untracked() const {
-    return body_.is_beam_search() && attempt_ && !attempt_->has_decode_arrival();
-  }
   void check_admission(std::optional<Route> route);
   [[nodiscard]] std::optional<Route> select_route();
   /// Returns a decode instance with room and another fingerprint than `decode`, as in an upgrade.

@@ -44,7 +44,7 @@ Dispatch::~Dispatch() {
   if (booking_id_ != 0) {
     instance_.get_output().add_cancelled_ids(id_);
     // An orderly close holds a local port for 60 s, and rejections can be frequent.
-    if (exchange_ && !requires_orderly_close_) exchange_->abort_connection();
+    if (exchange_) exchange_->abort_connection();
   }
   end_prefill();
   instance_.close_dispatch(id_);

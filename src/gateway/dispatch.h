@@ -18,8 +18,6 @@ class Dispatch {
   [[nodiscard]] std::string encode_message(proto::Dispatch message) const;
   /// Call it once. `on_progress` is as for `http::Client::start_exchange`.
   void send_request(http::Request request, Task on_progress);
-  /// For a request that its agent cannot cancel. Unlike a close, a lost reset is not sent again.
-  void require_orderly_close() { requires_orderly_close_ = true; }
   /// Replaces the failed exchange with a complete one that has `response`.
   void replace_response(http::Response response);
   /// The caller fills in the result at once.
@@ -55,7 +53,6 @@ class Dispatch {
   policy::BookingId booking_id_;
   std::unique_ptr<http::Exchange> exchange_;
   bool has_replaced_response_ = false;
-  bool requires_orderly_close_ = false;
 };
 
 }  // namespace kvhandoff::gateway

@@ -4,6 +4,7 @@
 
 #include "gateway/client_request.h"
 #include "gateway/forwarding.h"
+#include "gateway/openai/python_json.h"
 #include "gateway/router_proxy.h"
 #include "http/request_fields.h"
 #include "library/net/periodic_timer.h"
@@ -122,6 +123,10 @@ class FleetGateway final : public Gateway {
                                                            http::Responder& responder) {
     const policy::PromptPrefixes prefixes;
     const std::string model = validate_forwarded_body(request);
+    if (context_.options.refuses_beam_search && request.path == kInvocationsPath &&
+        requests_beam_search(request.path, parse_python_json(request.body).fields)) {
+      throw create_beam_search_error();
+    }
     const auto choice =
         Placement(context_, model, prefixes, 0).select_decode(nullptr, /*accepts_full=*/true);
     if (!choice) throw context_.decode_pool.create_unavailable_error();

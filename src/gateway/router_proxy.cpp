@@ -152,6 +152,9 @@ std::unique_ptr<http::PendingResponse> start_completion(const std::shared_ptr<Ad
                                                         const http::Request& request,
                                                         http::Responder& responder) {
   const json::object fields = parse_python_json(request.body).fields;
+  if (context.options.refuses_beam_search && requests_beam_search(request.path, fields)) {
+    throw create_beam_search_error();
+  }
   const json::value* value = http::find_field(fields, kTransferParameters);
   const json::object* parameters = value != nullptr ? value->if_object() : nullptr;
   const json::value* is_prefill =

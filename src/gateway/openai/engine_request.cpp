@@ -113,6 +113,16 @@ std::vector<http::Header> select_forwarded_headers(const http::Request& request)
   return headers;
 }
 
+bool requests_beam_search(std::string_view path, const json::object& fields) {
+  return (path == kCompletionsPath || path == kChatPath || path == kInvocationsPath) &&
+         is_true(fields, "use_beam_search");
+}
+
+http::RequestError create_beam_search_error() {
+  return {400, "invalid_value", "use_beam_search",
+          "use_beam_search is not supported: vLLM can present an aborted search as complete"};
+}
+
 EngineRequest::EngineRequest(const http::Request& request, const std::string& request_id,
                              bool hashes_prefixes, json::object router_parameters)
     : path_(request.path),
@@ -161,8 +171,7 @@ void EngineRequest::inspect_fields(const json::object& fields) {
   }
   estimated_token_count_ = size.get_token_count();
   has_media_ = size.media_count > 0;
-  is_beam_search_ =
-      is_true(fields, "use_beam_search") && (path_ == kCompletionsPath || path_ == kChatPath);
+  is_beam_search_ = requests_beam_search(path_, fields);
   is_streaming_ = is_true(fields, "stream");
   returns_token_ids_ = is_true(fields, "return_token_ids");
 

@@ -19,11 +19,17 @@ inline constexpr const char* kChatPath = "/v1/chat/completions";
 inline constexpr const char* kCompletionsPath = "/v1/completions";
 inline constexpr const char* kResponsesPath = "/v1/responses";
 inline constexpr const char* kMessagesPath = "/v1/messages";
+inline constexpr const char* kInvocationsPath = "/invocations";
 inline constexpr std::array kHandoffPaths = {kChatPath, kCompletionsPath, kResponsesPath,
                                              kMessagesPath};
 
 /// The headers of a client's request that an engine receives too.
 [[nodiscard]] std::vector<http::Header> select_forwarded_headers(const http::Request& request);
+
+/// Whether vLLM runs a beam search for a body with `fields` on the route `path`.
+[[nodiscard]] bool requests_beam_search(std::string_view path, const boost::json::object& fields);
+/// See `GatewayOptions::refuses_beam_search`.
+[[nodiscard]] http::RequestError create_beam_search_error();
 
 /// A client's completion request, and the requests to engines that follow from it. It validates
 /// nothing but the JSON syntax: the engine judges the fields, and its answer reaches the client.
@@ -49,7 +55,6 @@ class EngineRequest {
   [[nodiscard]] bool has_unreported_stream_errors() const {
     return is_streaming_ && path_ == kResponsesPath;
   }
-  /// vLLM does not pass the dispatch of a beam search to the agent.
   [[nodiscard]] bool is_beam_search() const { return is_beam_search_; }
   [[nodiscard]] bool has_media() const { return has_media_; }
   /// Whether it is one sequence whose prefill another instance can do.

@@ -260,6 +260,7 @@ void run_gateway(NodeOptions options, Backend backend) {
     server.max_body_bytes = std::size_t{32} << 20;
     gateway.max_queue_wait = std::chrono::seconds(10);
     gateway.default_timeout = std::chrono::seconds(60);
+    gateway.refuses_beam_search = true;
   }
   // Over HTTP/1.1, a request has its own connections to a prefill and to a decode instance.
   if (backend != Backend::kFake || settings.engine_protocol != agent::ApiProtocol::kMultiplexed) {

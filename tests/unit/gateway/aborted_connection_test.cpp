@@ -72,15 +72,5 @@ TEST_F(AbortedConnection, DoesNotFollowTheCancellationOfARunningRequest) {
   EXPECT_EQ(get_abort_count(), 0);
 }
 
-TEST_F(AbortedConnection, DoesNotFollowTheCancellationOfABeamSearch) {
-  start_fleet(1, 1);
-  start_request({.extra_fields = R"("use_beam_search":true,)"});
-  world_.run_for(1s);
-  exchanges_.clear();
-  world_.run_for(100ms);
-  ASSERT_FALSE(get_decode_call().is_open());
-  EXPECT_EQ(get_abort_count(), 0);
-}
-
 }  // namespace
 }  // namespace kvhandoff::gateway

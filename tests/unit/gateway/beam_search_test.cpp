@@ -1,6 +1,4 @@
-// vLLM does not pass the dispatch of a beam search to its engine, so the agent never reports it.
-#include <gtest/gtest-spi.h>
-
+// vLLM can answer an aborted beam search with status 200, the finish reason `stop` and other text.
 #include "unit/gateway/scripted_fleet.h"
 
 namespace kvhandoff::gateway {
@@ -8,58 +6,57 @@ namespace {
 
 class BeamSearch : public ScriptedFleet {
  protected:
-  void start_search(int decode_count, const std::vector<http::Header>& headers = {}) {
-    start_fleet(1, decode_count);
-    start_request({.headers = headers, .extra_fields = R"("use_beam_search":true,)"});
+  void start_vllm_fleet() {
+    options_.refuses_beam_search = true;
+    start_fleet(1, 1);
+  }
+  void send_search(const char* path, const char* value = "true") {
+    send_request(
+        {"POST", path, {}, fmt::format(R"({{"prompt":"a","use_beam_search":{}}})", value)});
+  }
+  void expect_rejection() {
+    EXPECT_EQ(get_status(), 400);
+    EXPECT_THAT(exchanges_.back()->get_response().body, testing::HasSubstr("use_beam_search"));
+    EXPECT_TRUE(prefill_calls_.empty());
+    EXPECT_TRUE(decode_calls_.empty());
   }
 };
 
-TEST_F(BeamSearch, RunsOnce) {
-  start_search(2);
-  world_.run_for(options_.default_timeout - 1s);
-  ASSERT_EQ(get_status(), 0);
-  get_decode_call().send_response(200);
-  world_.run_for(100ms);
-  EXPECT_EQ(get_status(), 200);
-  EXPECT_EQ(decode_calls_.size(), 1);
+TEST_F(BeamSearch, IsRejectedOnEveryRouteThatRunsIt) {
+  start_vllm_fleet();
+  for (const char* path : {"/v1/completions", "/v1/chat/completions", "/invocations"}) {
+    for (const char* value : {"true", "1", R"("yes")"}) {
+      SCOPED_TRACE(fmt::format("{} {}", path, value));
+      send_search(path, value);
+      expect_rejection();
+    }
+  }
 }
 
-TEST_F(BeamSearch, LeavesAPausedInstance) {
-  start_search(2);
-  world_.run_for(5s);
-  get_decode_call().instance.process.pause();
-  world_.run_for(600ms);
-  EXPECT_EQ(get_status(), 0);
-  EXPECT_NE(&get_decode_call().instance, &decode_calls_.at(0).instance);
+TEST_F(BeamSearch, IsRejectedBehindAnotherRouter) {
+  start_vllm_fleet();
+  const auto proxy = http::start_server(gateway_process_, {.address = {.port = 8001}});
+  gateway_->add_proxy_routes(*proxy);
+  client_ = http::create_client(world_.start_process("router"), proxy->get_address());
+  send_search("/v1/completions");
+  expect_rejection();
 }
 
-// To the gateway, that looks like a long search.
-TEST_F(BeamSearch, EndsByTheDefaultTimeoutIfItsConnectionIsLostSilently) {
-  start_search(2);
-  world_.run_for(options_.default_timeout + 1s);
-  EXPECT_THAT(get_status(), testing::AnyOf(429, 503));
+TEST_F(BeamSearch, FalseValueIsForwarded) {
+  start_vllm_fleet();
+  std::size_t expected_count = 0;
+  for (const char* value : {"false", "null", "0", R"("false")"}) {
+    send_search("/v1/completions", value);
+    EXPECT_EQ(decode_calls_.size(), ++expected_count) << value;
+  }
 }
 
-TEST_F(BeamSearch, EndsByItsTimeout) {
-  start_search(2, {{"X-Request-Timeout-Ms", "5000"}});
-  world_.run_for(5s);
-  EXPECT_THAT(get_status(), testing::AnyOf(429, 503));
-}
-
-TEST_F(BeamSearch, EndsIfTheOnlyInstanceStaysStalled) {
-  start_search(1);
-  world_.run_for(5s);
-  decoders_[0].load.set_is_stalled(true);
-  world_.run_for(options_.default_timeout + 1s);
-  EXPECT_THAT(get_status(), testing::AnyOf(429, 503));
-}
-
-using KnownIssueOfBeamSearches = BeamSearch;
-
-TEST_F(KnownIssueOfBeamSearches, LongSearchIsRefusedAtTheDefaultTimeout) {
-  start_search(2);
-  world_.run_for(3 * options_.default_timeout);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status(), 0), "429");
+// The fake model ignores the field. The first instance never gets the request.
+TEST_F(BeamSearch, FieldDoesNotKeepARequestOfAnotherEngineOnALostConnection) {
+  start_fleet(0, 2);
+  send_search("/v1/completions");
+  ASSERT_EQ(decode_calls_.size(), 1);
+  EXPECT_TRUE(world_.run_until([this] { return decode_calls_.size() == 2; }, 2s));
 }
 
 }  // namespace

@@ -12,3 +12,6 @@
 **Test.** `WaitingStream.OutlastsTheDefaultTimeoutWhileThoseOfOtherGatewaysResume`. The tester's script completes 64 of 64 with 16 gateways (one run).
 
 **Cost.** One field in the agent's load, `resumed_count`.
+
+**Regression.** An independent tester of this fix ran the new gateway with older workers, which lack that field, and 6 and 3 of 56 streams were cut. The gateway now also
+counts its own moves, as it did before (`OlderAgent.RefusedRequestWaitsWhileAnotherOfItsGatewayResumes`).

@@ -13,3 +13,7 @@ keeps the orderly close, because only that connection cancels it, and a lost res
 
 **Regression.** An independent tester of this fix cancelled a beam search during 100 ms of packet loss, and vLLM ran it for another 35 to 45 s.
 Its agent does not know a beam search, so only the lost reset could have cancelled it. The gateway now [refuses beam searches](aborted-beam-search.md).
+
+**Second regression.** Another tester cancelled a request before its first token during 300 ms of packet loss, and it kept running in 5 of 5 runs. The reset was lost, and the
+agent's cancellation arrived after the first token. The gateway now resets only a dispatch that has no assignment or was refused, and so cannot get a first token
+(`AbortedConnection.DoesNotFollowTheCancellationOfAnAssignedRequest`). So clients that cancel admitted requests at a high rate can use up the ports too.

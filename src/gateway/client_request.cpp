@@ -255,7 +255,7 @@ void ClientRequest::handle_decode_report(const proto::Report* report) {
     if (!report->has_first_token()) return;
     record_state_origin(report->first_token());
     first_token_time_ = context_.runtime.get_time();
-    is_accepted_ = true;
+    if (std::exchange(is_accepted_, true)) context_.decode_pool.record_move(first_token_time_);
     context_.admission.record_first_token(first_token_time_,
                                           first_token_time_ - attempt_->get_predicted_end());
     set_overdue(false);

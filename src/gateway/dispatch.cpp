@@ -31,6 +31,7 @@ Dispatch::Dispatch(Runtime& runtime, InstancePool& pool, const policy::Demand& d
               pool_.get_selector().confirm_booking(booking_id_);
               pool_.update_load(instance_);
             }
+            if (report != nullptr && report->has_refused()) may_be_running_ = false;
             if (report != nullptr && report->has_absent() &&
                 runtime_.get_time() - start_time_ >= timeouts::kMaxIntakeTime) {
               instance_.request_api_probe();
@@ -44,7 +45,7 @@ Dispatch::~Dispatch() {
   if (booking_id_ != 0) {
     instance_.get_output().add_cancelled_ids(id_);
     // An orderly close holds a local port for 60 s, and rejections can be frequent.
-    if (exchange_) exchange_->abort_connection();
+    if (exchange_ && !may_be_running_) exchange_->abort_connection();
   }
   end_prefill();
   instance_.close_dispatch(id_);
@@ -69,6 +70,7 @@ void Dispatch::replace_response(http::Response response) {
 proto::Assignment& Dispatch::add_assignment() {
   proto::Assignment& assignment = *instance_.get_output().add_assignments();
   assignment.set_dispatch_id(id_);
+  may_be_running_ = true;
   return assignment;
 }
 

@@ -53,6 +53,9 @@ class Dispatch {
   policy::BookingId booking_id_;
   std::unique_ptr<http::Exchange> exchange_;
   bool has_replaced_response_ = false;
+  /// It has an assignment and no refusal. After its first token, only an orderly close cancels it:
+  /// the agent ignores the cancellation, and a lost reset is not sent again.
+  bool may_be_running_ = false;
 };
 
 }  // namespace kvhandoff::gateway

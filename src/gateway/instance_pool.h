@@ -44,6 +44,8 @@ class InstancePool {
   [[nodiscard]] std::uint64_t get_outage_count() const { return outage_count_; }
   /// When an agent last reported the first token of a moved request, of any gateway.
   [[nodiscard]] TimePoint get_last_move_time() const { return last_move_time_; }
+  /// For this gateway's own requests, because older agents report no `resumed_count`.
+  void record_move(TimePoint time) { last_move_time_ = time; }
   /// Returns the error for a request that no instance can take. It names a failed API, if any.
   [[nodiscard]] http::RequestError create_unavailable_error() const;
   [[nodiscard]] std::vector<const Instance*> find_instances(

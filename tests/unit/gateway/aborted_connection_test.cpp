@@ -72,5 +72,26 @@ TEST_F(AbortedConnection, DoesNotFollowTheCancellationOfARunningRequest) {
   EXPECT_EQ(get_abort_count(), 0);
 }
 
+// Its first token can precede the cancellation, which the agent then ignores.
+TEST_F(AbortedConnection, DoesNotFollowTheCancellationOfAnAssignedRequest) {
+  start_fleet(0, 1);
+  start_request();
+  get_decode_call().send_report(kArrived);
+  ASSERT_EQ(describe_assignment(), "local after no_pod");
+  exchanges_.clear();
+  world_.run_for(100ms);
+  ASSERT_FALSE(get_decode_call().is_open());
+  EXPECT_EQ(get_abort_count(), 0);
+}
+
+TEST_F(AbortedConnection, FollowsTheRefusalOfAnAssignedRequest) {
+  start_fleet(0, 1);
+  start_request();
+  get_decode_call().send_report(kArrived);
+  get_decode_call().send_report("refused {}");
+  ASSERT_EQ(get_status(), 429);
+  EXPECT_EQ(get_abort_count(), 1);
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

@@ -6,7 +6,7 @@ and 35 tokens. Without the fault it had 72 tokens.
 **Cause.** vLLM marks only the running beams as aborted, and returns the best beams. If those have all ended already, nothing in the response shows the abort.
 The agent does not know the request, so there is no second signal.
 
-**Fix.** With vLLM, `use_beam_search` gets 400 on the completion routes, also behind another router, and on the gateway's `/invocations`.
+**Fix.** With vLLM, `use_beam_search` gets 400 on the completion routes, also behind another router, and on the gateway's `/invocations` and `/v1/chat/completions/batch`.
 
 **Tests.** `BeamSearch.*`.
 

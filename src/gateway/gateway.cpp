@@ -123,7 +123,7 @@ class FleetGateway final : public Gateway {
                                                            http::Responder& responder) {
     const policy::PromptPrefixes prefixes;
     const std::string model = validate_forwarded_body(request);
-    if (context_.options.refuses_beam_search && request.path == kInvocationsPath &&
+    if (context_.options.refuses_beam_search && runs_model &&
         requests_beam_search(request.path, parse_python_json(request.body).fields)) {
       throw create_beam_search_error();
     }

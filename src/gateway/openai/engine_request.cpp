@@ -114,7 +114,8 @@ std::vector<http::Header> select_forwarded_headers(const http::Request& request)
 }
 
 bool requests_beam_search(std::string_view path, const json::object& fields) {
-  return (path == kCompletionsPath || path == kChatPath || path == kInvocationsPath) &&
+  return (path == kCompletionsPath || path == kChatPath || path == kInvocationsPath ||
+          path == "/v1/chat/completions/batch") &&
          is_true(fields, "use_beam_search");
 }
 

@@ -22,9 +22,10 @@ class BeamSearch : public ScriptedFleet {
   }
 };
 
-TEST_F(BeamSearch, IsRejectedOnEveryRouteThatRunsIt) {
+TEST_F(BeamSearch, IsRejectedOnEveryRouteThatHasTheField) {
   start_vllm_fleet();
-  for (const char* path : {"/v1/completions", "/v1/chat/completions", "/invocations"}) {
+  for (const char* path :
+       {"/v1/completions", "/v1/chat/completions", "/invocations", "/v1/chat/completions/batch"}) {
     for (const char* value : {"true", "1", R"("yes")"}) {
       SCOPED_TRACE(fmt::format("{} {}", path, value));
       send_search(path, value);

@@ -6,10 +6,10 @@ and 35 tokens. Without the fault it had 72 tokens.
 **Cause.** vLLM marks only the running beams as aborted, and returns the best beams. If those have all ended already, nothing in the response shows the abort.
 The agent does not know the request, so there is no second signal.
 
-**Fix.** With vLLM, `use_beam_search` gets 400 on the completion routes, also behind another router, and on the gateway's `/invocations` and `/v1/chat/completions/batch`.
+**Fix.** With vLLM, `use_beam_search` gets 400 on the completion routes, `/invocations` and `/v1/chat/completions/batch`, at the gateway and at its proxy.
 
 **Tests.** `BeamSearch.*`.
 
-**Cost.** The gateway no longer serves beam searches. A direct client of an instance, or `/invocations` behind another router, still gets vLLM's own answer.
+**Cost.** The gateway no longer serves beam searches. A direct client of an instance, or a router without the proxy, still gets vLLM's own answer.
 
 **Rejected.** Repeating a search whose instance drains. By our reading, vLLM can send the aborted output before the agent learns of the drain, and `/pause` is no drain.

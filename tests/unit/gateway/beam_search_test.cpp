@@ -39,8 +39,11 @@ TEST_F(BeamSearch, IsRejectedBehindAnotherRouter) {
   const auto proxy = http::start_server(gateway_process_, {.address = {.port = 8001}});
   gateway_->add_proxy_routes(*proxy);
   client_ = http::create_client(world_.start_process("router"), proxy->get_address());
-  send_search("/v1/completions");
-  expect_rejection();
+  for (const char* path : {"/v1/completions", "/invocations", "/v1/chat/completions/batch"}) {
+    SCOPED_TRACE(path);
+    send_search(path);
+    expect_rejection();
+  }
 }
 
 TEST_F(BeamSearch, FalseValueIsForwarded) {

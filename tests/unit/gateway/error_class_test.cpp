@@ -1,4 +1,6 @@
 // Errors that depend on the request, on the instance, or on both.
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/scripted_fleet.h"
 
 namespace kvhandoff::gateway {
@@ -270,6 +272,17 @@ TEST_F(ClosedStream, OfTheOnlyInstanceIsSentOnceMoreBeforeStatus500) {
   ASSERT_EQ(get_status(), 0);
   close_stream();
   EXPECT_EQ(get_status(), 500);
+}
+
+using KnownIssueOfClosedStreams = ClosedStream;
+
+// The gateway cannot tell these closes from those of a failed request. Only they are transient.
+TEST_F(KnownIssueOfClosedStreams, TwoResetsOfAResponsesStreamGiveStatus500) {
+  start_fleet(0, 1);
+  start_stream();
+  close_stream();
+  close_stream();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status(), 500), "500");
 }
 
 TEST_F(ClosedStream, OfADeadEngineIsRetryable) {

@@ -15,3 +15,7 @@ a turn stayed on a lost worker until its timeout, although the other worker had 
 **Cost.** Such a turn moves 1 s later. A pause of over 1.35 s still moves a turn whose prefix no other instance has (`LongPauseMovesATurnThatNeedsThePrefixHitOfItsInstance`).
 
 **Rejected.** Allowing only local prefill during the first second: a request that a pod's cache can restart would then fail on a hung worker.
+
+**Still open.** A third tester showed that the second of waiting fails a turn with under 1.35 s to spare, if its instance is really lost and
+a new gateway does not know another instance's prefix. The fix stays, because a short pause of the only instance with the prefix needs no such
+coincidence. `CachedTurnWithLittleSlackStaysOnALostInstanceOfANewGateway` is the expected failure.

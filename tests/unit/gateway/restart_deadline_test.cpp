@@ -219,6 +219,15 @@ TEST_F(KnownIssueOfRestarts, RefusalOfAMovedRequestCancelsItsRunningHandoff) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(prefill_calls_[1].is_open()), "is_open");
 }
 
+// The other instance may have the prefix too, but a new gateway's index does not know that.
+TEST_F(KnownIssueOfRestarts, CachedTurnWithLittleSlackStaysOnALostInstanceOfANewGateway) {
+  start_fleet(0, 2);
+  start_cached_turn("4500");
+  ASSERT_EQ(decode_calls_.size(), 1);
+  pause_instance(500ms, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 2), "decode_calls_");
+}
+
 // The restart has 1.6 s of slack, and the other instance a queue of 4 s.
 TEST_F(KnownIssueOfRestarts, ShortPauseMovesARequestBehindALongQueue) {
   start_fleet(0, 2);

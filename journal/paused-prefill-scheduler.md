@@ -10,7 +10,10 @@ when those steps end.
 
 **Fix.** A step is no progress if the scheduler is paused while a handoff needs prefill. The stall makes gateways cancel those requests.
 
-**Tests.** `test_paused_prefill_scheduler_is_a_stall_until_it_resumes`. With the tester's script, all 48 requests of three pauses
+A tester of this fix found that with data parallelism and experts, the paused step still got the 30 s timeout of a dummy step. It no longer
+does, and 48 requests of three pauses of such a group ended within 2 s.
+
+**Tests.** `test_paused_scheduler_gets_no_longer_timeout_for_dummy_steps` and `test_paused_prefill_scheduler_is_a_stall_until_it_resumes`. With the tester's script, all 48 requests of three pauses
 ended within 2.7 s, and each pause returned within 1.7 s.
 
 **Cost.** None. The step that cancels the requests ends the stall, so later ones can wait 1.5 s again.

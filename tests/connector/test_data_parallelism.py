@@ -8,6 +8,7 @@ from unittest import mock
 
 import pytest
 import torch
+from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.request import RequestStatus
 
 import kvhandoff
@@ -146,6 +147,14 @@ def test_long_dummy_step_is_no_stall_but_an_endless_one_is(deployments):
     run_until(lambda: not is_stalled(engine))
     run_until(lambda: is_stalled(engine))
     assert time.monotonic() - start_time > 10 * PROGRESS_TIMEOUT
+
+
+def test_paused_scheduler_gets_no_longer_timeout_for_dummy_steps(deployments):
+    engine = deployments.start_rank("kv_producer", 0, True, PROGRESS_TIMEOUT)
+    engine.scheduler.set_pause_state(PauseState.PAUSED_ALL)
+    engine.submit_request(PROMPT, 1, {"do_remote_decode": True})
+    step = engine.scheduler.schedule().kv_connector_metadata.step.prefill
+    assert (step.is_paused, step.precedes_dummy_step) == (True, False)
 
 
 def test_empty_step_after_a_stall_ends_it(deployments):

@@ -61,6 +61,7 @@ class PrefillStep:
     # Whether the scheduler is paused while a handoff needs prefill. The step is then no progress.
     is_paused: bool = False
     # Whether it has no tokens, and vLLM runs a dummy forward pass for the step group afterwards.
+    # False while `is_paused`, because it extends the progress timeout.
     precedes_dummy_step: bool = False
     # Each has the `agent_id`, the prompt and the claim timeout.
     offers: list[tuple[int, _native.PagedPrompt, float]] = field(default_factory=list)

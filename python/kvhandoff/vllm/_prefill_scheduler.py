@@ -168,7 +168,8 @@ class PrefillScheduler:
         # A paused scheduler does not count its requests.
         step.is_paused = not step.has_pending_work and self.has_uncomputed_prompts()
         step_group = self._instance.nodes.options.data_parallel_rank.step_group
-        step.precedes_dummy_step = bool(step_group) and not output.num_scheduled_tokens
+        has_dummy_step = bool(step_group) and not output.num_scheduled_tokens
+        step.precedes_dummy_step = has_dummy_step and not step.is_paused
         return step
 
     def finish_step(self, released_parts: list[PartId]) -> None:

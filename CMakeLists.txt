@@ -6,7 +6,6 @@ option(KVHANDOFF_BUILD_CLUSTER "Build the kvhandoff program" ${PROJECT_IS_TOP_LE
 option(KVHANDOFF_BUILD_TESTS "Build the tests and the examples" ${PROJECT_IS_TOP_LEVEL})
 option(KVHANDOFF_BUILD_PYTHON "Build the Python module" OFF)
 option(KVHANDOFF_BUILD_FUZZERS "Link the fuzz targets with libFuzzer (use the fuzz preset)" OFF)
-option(KVHANDOFF_WITH_UCX "Include the UCX transport, which needs its headers" ${PROJECT_IS_TOP_LEVEL})
 option(KVHANDOFF_INSTALL "Add the install rules" ${PROJECT_IS_TOP_LEVEL})
 
 if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)

@@ -32,7 +32,7 @@ RUN_WITH_VLLM = PYTHONPATH=$(CURDIR)/build/vllm-packages $(VLLM_ENV)/bin/python
 
 .NOTPARALLEL:
 .PHONY: build demo install package wheel test build-tests test-unit test-system test-python \
-  test-package test-connector test-wheels test-newest-ucx bench-peers \
+  test-package test-connector test-wheels bench-peers \
   build-asan build-tsan build-fuzz asan-unit tsan-unit asan-system tsan-system asan-python \
   vllm-scheduler asan tsan mutation-test fuzz lint lint-cpp lint-python format python-tools clean \
   demo-vllm test-vllm vllm-packages help
@@ -104,10 +104,6 @@ test-wheels: ## Install the wheel next to PyTorch for each supported Python; nee
 	@$(INSTALL_PACKAGES) build python test
 	$(PYTHON) -m pytest tests/package/wheel_matrix.py $(PYTEST_FLAGS)
 
-test-newest-ucx: build-tests ## The UCX tests with UCX 1.22 from conda-forge; needs micromamba
-	scripts/install-newest-ucx.sh .cache/newest-ucx
-	LD_LIBRARY_PATH=$(CURDIR)/.cache/newest-ucx/ucx-lib ctest --preset release -R 'ucx_|Ucx'
-
 bench-peers: build-tests ## Compare the transfer with Mooncake and NIXL, from their PyPI wheels
 	$(PYTHON) -m pip install --quiet --no-deps --upgrade --target .cache/peers \
 	  mooncake-transfer-engine-non-cuda==0.3.15 nixl-cu12==1.6.0
@@ -121,8 +117,6 @@ build-tests:
 
 asan: asan-unit asan-python asan-system ## Tests under AddressSanitizer and UBSan
 tsan: tsan-unit tsan-system ## Tests under ThreadSanitizer
-
-asan-%: export LSAN_OPTIONS = suppressions=$(CURDIR)/tests/leak-suppressions.txt:print_suppressions=0
 
 asan-unit tsan-unit: %-unit: build-%
 	ctest --preset $*

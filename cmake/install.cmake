@@ -30,8 +30,8 @@ if(KVHANDOFF_BUILD_CLUSTER)
   set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
   set(CPACK_DEBIAN_PACKAGE_SECTION net)
   set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-  # libucx0 is loaded for `--transport ucx`. The rest is for programs that link the static library.
+  # These are for programs that link the static library.
   set(CPACK_DEBIAN_PACKAGE_RECOMMENDS
-      "libucx0, libfmt-dev, libisal-dev, libprotobuf-dev, libsodium-dev, pkgconf")
+      "libfmt-dev, libisal-dev, libprotobuf-dev, libsodium-dev, pkgconf")
   include(CPack)
 endif()

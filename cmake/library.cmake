@@ -1,15 +1,8 @@
 # libkvhandoff: what an inference engine embeds.
 find_package(Boost 1.81 REQUIRED)
 include(cmake/library_dependencies.cmake)
-if(KVHANDOFF_WITH_UCX)
-  # Only the headers: libucp is loaded when a process selects that transport.
-  pkg_check_modules(ucx REQUIRED ucx)
-  set(ucx_directory library/transport/ucx)
-else()
-  set(ucx_directory library/transport/without_ucx)
-endif()
 
-kvhandoff_list_sources(library_sources library/net library/transport ${ucx_directory}
+kvhandoff_list_sources(library_sources library/net library/transport
                        library/liveness library/transfer library/tracker policy agent paged)
 add_library(kvhandoff STATIC ${library_sources})
 add_library(kvhandoff::kvhandoff ALIAS kvhandoff)
@@ -17,7 +10,6 @@ kvhandoff_add_protos(kvhandoff handshake transfer liveness agent paged)
 target_compile_features(kvhandoff PUBLIC cxx_std_20)
 target_include_directories(kvhandoff PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                            PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_include_directories(kvhandoff SYSTEM PRIVATE ${ucx_INCLUDE_DIRS})
 target_link_libraries(kvhandoff PRIVATE $<BUILD_INTERFACE:Boost::headers> protobuf::libprotobuf
                       fmt::fmt PkgConfig::isal PkgConfig::sodium Threads::Threads ${CMAKE_DL_LIBS})
 

@@ -9,7 +9,7 @@
 
 namespace kvhandoff {
 
-enum class Transport { kTcp, kUcx };
+enum class Transport { kTcp };
 
 struct EventLoopOptions {
   /// Carries `Traffic::kData`. Both ends of a connection use the same one.

@@ -7,7 +7,7 @@ from typing import Generic, Literal, Self, TypeVar
 
 from kvhandoff._events import EventDispatcher, Metrics
 
-Transport = Literal["tcp", "ucx"]
+Transport = Literal["tcp"]
 NativeT = TypeVar("NativeT")
 OptionsT = TypeVar("OptionsT")
 

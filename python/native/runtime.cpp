@@ -8,10 +8,10 @@ namespace {
 
 Runtime* start_runtime(const std::string& transport, std::vector<int> cpu_affinity,
                        EventQueue& events) {
-  if (transport != "tcp" && transport != "ucx") {
-    throw py::value_error(fmt::format("transport must be 'tcp' or 'ucx', got '{}'", transport));
+  if (transport != "tcp") {
+    throw py::value_error(fmt::format("transport must be 'tcp', got '{}'", transport));
   }
-  return start_event_loop({.transport = transport == "ucx" ? Transport::kUcx : Transport::kTcp,
+  return start_event_loop({.transport = Transport::kTcp,
                            .cpu_affinity = std::move(cpu_affinity),
                            .on_event = events.create_sink()})
       .release();

@@ -16,7 +16,7 @@ from support.pause_monitor import PauseMonitor
 from support.role_cluster import RoleCluster, get_loopback_host
 
 DEFAULT_BINARY = Path(__file__).parents[2] / "build" / "bin" / "kvhandoff"
-TRANSPORTS = ["tcp", "ucx"]
+TRANSPORTS = ["tcp"]
 
 
 def pytest_addoption(parser):

@@ -1,7 +1,5 @@
 """A source buffer is never reused under a reader, and abandoned transfers leak no block."""
 
-from pathlib import Path
-
 import pytest
 
 from support.cluster import MAX_SILENCE_TIMEOUT
@@ -169,16 +167,3 @@ def test_oldest_live_offer_does_not_delay_the_release_of_100_newer_ones(start_cl
     cluster.events.assert_absent("release", request_id=oldest.request_id)
     oldest.cancel()
     cluster.assert_promises()
-
-
-def test_default_ucx_shared_memory_has_no_name_that_is_reused_or_left_behind(
-    start_cluster, monkeypatch
-):
-    """A resumed rank wrote through a stale /proc/PID/fd/N into the queue of another connection."""
-    monkeypatch.delenv("UCX_TLS", raising=False)
-    cluster = start_cluster(decode_workers=1, transport="ucx", **MAX_SILENCE_TIMEOUT)
-    assert cluster.complete().path == "transfer"
-
-    mappings = Path(f"/proc/{cluster.get_processes()['decode/0']['pid']}/maps").read_text()
-    assert "/SYSV" in mappings
-    assert "ucx_shm_posix" not in mappings

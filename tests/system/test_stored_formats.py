@@ -56,3 +56,22 @@ def test_earlier_scenario_runs(binary, tmp_path):
     assert result.exit_code == 0, result.output
     faults = result.read_lines("faults.jsonl")
     assert len({fault["action"] for fault in faults if "error" not in fault}) == 10
+
+
+def test_files_that_name_the_removed_ucx_transport_open(binary, record, start_cluster, tmp_path):
+    run_path = record / "run.json"
+    run_path.write_text(run_path.read_text().replace('"transport":"tcp"', '"transport":"ucx"'))
+    assert json.loads(run_path.read_text())["settings"]["transport"] == "ucx"
+    binary.run("check", record)
+    binary.run("report", record)
+    assert json.loads((record / "report.json").read_text())["succeeded"] == 17
+
+    config_path = tmp_path / "settings.toml"
+    config_path.write_text('transport = "ucx"\n')
+    cluster = start_cluster(config=config_path)
+    assert cluster.start_completion().wait_for_end().is_complete
+
+    scenario = {"transport": "ucx", "traffic": {"duration_ms": 500, "requests_per_second": 10}}
+    small_fleet = {"pods": 1, "ranks_per_pod": 1, "decode_workers": 1, "kv_bytes_per_token": 64}
+    result = binary.run_bench(tmp_path, scenario | small_fleet)
+    assert result.exit_code == 0, result.output

@@ -33,7 +33,7 @@ bool ProofWaiter::update_states(Entry& entry) {
 
 void ProofWaiter::poll_entry(std::list<Entry>::iterator entry, bool is_first_poll) {
   const bool is_waiting = update_states(*entry);
-  // No write may follow a release, and a stream such as UCX's can have writes in progress.
+  // No write may follow a release, and a stream can have writes in progress.
   if (!is_waiting) entry->stream.reset();
   for (const Read& read : entry->reads) {
     if (is_first_poll || has_proof(read)) read.on_state(read.state);

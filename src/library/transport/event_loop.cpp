@@ -18,7 +18,6 @@
 #include "library/transport/task_queue.h"
 #include "library/transport/task_slot.h"
 #include "library/transport/tcp_transport.h"
-#include "library/transport/ucx/transport.h"
 #include "os/signal_mask.h"
 
 namespace kvhandoff {
@@ -72,9 +71,6 @@ class EventLoop final : public Runtime {
                       /*carries_payload=*/true} {
     if (sodium_init() < 0) throw std::runtime_error("sodium_init failed");
     const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
-    if (options.transport == Transport::kUcx) {
-      ucx_transport_ = ucx::create_transport(*this, data_context_);
-    }
     thread_ = std::thread([this] { run_loop(); });
     try {
       set_cpu_affinity(thread_, options.cpu_affinity);
@@ -133,15 +129,11 @@ class EventLoop final : public Runtime {
   }
 
   [[nodiscard]] std::unique_ptr<Stream> connect(const Address& address, Traffic traffic) override {
-    if (traffic == Traffic::kData && ucx_transport_) return ucx_transport_->connect(address);
     return connect_tcp(get_tcp_context(traffic), address);
   }
 
   [[nodiscard]] std::unique_ptr<Listener> listen(const Address& address, Traffic traffic,
                                                  AcceptHandler on_accept) override {
-    if (traffic == Traffic::kData && ucx_transport_) {
-      return ucx_transport_->listen(address, std::move(on_accept));
-    }
     return listen_tcp(get_tcp_context(traffic), address, std::move(on_accept));
   }
 
@@ -208,7 +200,6 @@ class EventLoop final : public Runtime {
   ZeroCopySender zero_copy_sender_{on_event_};
   TcpContext control_context_{io_context_, *resolver_, zero_copy_sender_};
   TcpContext data_context_;
-  std::unique_ptr<ucx::Transport> ucx_transport_;
   const int wakeup_descriptor_ = open_eventfd();
   asio::posix::stream_descriptor wakeup_{io_context_, wakeup_descriptor_};
   eventfd_t wakeup_count_ = 0;

@@ -51,8 +51,8 @@ void add_workload_options(CLI::App& command, Settings& settings) {
 }
 
 void add_data_path_options(CLI::App& command, Settings& settings) {
-  add_enum_option(command, "--transport", settings.event_loop.transport,
-                  {{"tcp", Transport::kTcp}, {"ucx", Transport::kUcx}}, "Default: tcp");
+  add_enum_option(command, "--transport", settings.event_loop.transport, {{"tcp", Transport::kTcp}},
+                  "Default: tcp");
   add_enum_option(command, "--memory", settings.memory_mode,
                   {{"pool", MemoryMode::kPool},
                    {"caller", MemoryMode::kCaller},

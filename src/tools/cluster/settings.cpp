@@ -143,8 +143,7 @@ std::vector<SettingDefinition> create_definitions() {
       define_choice("sharding", &S::sharding,
                     {{"single", Sharding::kSingle}, {"striped", Sharding::kStriped}},
                     "Each rank is a prefill instance, or each pod is a tensor-parallel one"),
-      define_choice("transport", &S::transport,
-                    {{"tcp", Transport::kTcp}, {"ucx", Transport::kUcx}}, "Carries KV blocks"),
+      define_choice("transport", &S::transport, {{"tcp", Transport::kTcp}}, "Carries KV blocks"),
       define_choice("liveness", &S::liveness,
                     {{"domain", Liveness::kDomain}, {"connection", Liveness::kConnection}},
                     "`connection` is the baseline: a 30 s timeout and no stall detection"),
@@ -272,8 +271,14 @@ void apply_setting_text(Settings& settings, std::string_view key, std::string_vi
   apply_setting(settings, key, is_number ? number : json::value(text));
 }
 
+void apply_stored_setting(Settings& settings, std::string_view key, const json::value& value) {
+  // Files of releases up to 0.3.0 can name the UCX transport, which TCP replaces.
+  const bool is_ucx = key == "transport" && value == json::value("ucx");
+  apply_setting(settings, key, is_ucx ? json::value("tcp") : value);
+}
+
 void apply_settings(Settings& settings, const json::object& values) {
-  for (const auto& entry : values) apply_setting(settings, entry.key(), entry.value());
+  for (const auto& entry : values) apply_stored_setting(settings, entry.key(), entry.value());
 }
 
 json::object to_json(const Settings& settings) {

@@ -69,7 +69,7 @@ struct SettingDefinition {
   /// The key, with underscores.
   std::string_view name;
   std::string_view description;
-  /// What a value looks like in help text, such as "N" or "tcp|ucx".
+  /// What a value looks like in help text, such as "N" or "pod|host".
   std::string value_name;
   /// Whether the value is a JSON string rather than a number.
   bool is_text = false;
@@ -87,6 +87,9 @@ struct SettingDefinition {
 void apply_setting(Settings& settings, std::string_view key, const boost::json::value& value);
 /// Takes the value as it is written on a command line.
 void apply_setting_text(Settings& settings, std::string_view key, std::string_view text);
+/// Takes a value from a file, and migrates it if only an earlier release could have written it.
+void apply_stored_setting(Settings& settings, std::string_view key,
+                          const boost::json::value& value);
 void apply_settings(Settings& settings, const boost::json::object& values);
 /// Reads a TOML file. Relative paths in it are relative to that file.
 void apply_settings_file(Settings& settings, const std::filesystem::path& path);

@@ -41,7 +41,7 @@ void apply_settings_file(Settings& settings, const std::filesystem::path& path) 
   const toml::table table = parse_table(path);
   for (const auto& [key, node] : table) {
     try {
-      apply_setting(settings, key.str(), convert_to_json(key.str(), node));
+      apply_stored_setting(settings, key.str(), convert_to_json(key.str(), node));
     } catch (const std::invalid_argument& error) {
       throw std::invalid_argument(
           fmt::format("{}:{}: {}", path.string(), key.source().begin.line, error.what()));

@@ -46,8 +46,8 @@ TEST(SettingsTest, BadValuesNameTheirKey) {
                 throws_invalid_argument("pods must be an integer"))
         << text;
   }
-  EXPECT_THAT([&] { apply_setting_text(settings, "transport", "rdma"); },
-              throws_invalid_argument("transport must be one of tcp|ucx, not \"rdma\""));
+  EXPECT_THAT([&] { apply_setting_text(settings, "transport", "ucx"); },
+              throws_invalid_argument("transport must be one of tcp, not \"ucx\""));
   EXPECT_THAT([&] { apply_setting(settings, "pod", 1); },
               throws_invalid_argument("unknown key \"pod\""));
   EXPECT_EQ(settings, Settings{});

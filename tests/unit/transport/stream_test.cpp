@@ -122,7 +122,6 @@ TEST_P(StreamTest, WriterSeesAReaderCloseDuringATransfer) {
   server_.close();
 }
 
-// UCX 1.13 aborts if an endpoint ends while its reply to the peer's setup request is queued.
 TEST_P(StreamTest, EitherSideMayCloseWhileThePayloadPathIsSetUp) {
   const std::vector<std::byte> payload = make_pattern(60'000);
   std::vector<std::byte> buffer(payload.size() + 1);
@@ -157,8 +156,7 @@ TEST_P(StreamTest, ResolvesHostNames) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Transports, StreamTest,
-                         testing::Values(TransportCase{"tcp", Transport::kTcp},
-                                         TransportCase{"ucx_shared_memory", Transport::kUcx}),
+                         testing::Values(TransportCase{"tcp", Transport::kTcp}),
                          testing::PrintToStringParamName());
 
 /// Sends a pooled block, closes, gives the block to another request, and only then reads it.

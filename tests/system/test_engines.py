@@ -61,6 +61,20 @@ def test_full_decode_cache_refuses_requests_until_a_response_ends(start_cluster)
     cluster.assert_promises()
 
 
+@pytest.mark.parametrize("kv_bytes_per_token", [1024, 4096], ids=["io_thread", "kernel_thread"])
+def test_timed_devices_take_the_prefill_time_on_both_paths(start_cluster, kv_bytes_per_token):
+    cluster = start_cluster(device="timed", pods=1, kv_bytes_per_token=kv_bytes_per_token)
+    transferred = cluster.complete_by_transfer(token_count=5000)
+    cluster.inject_fault("kill", "pod/0")
+    cluster.inject_fault("throttle_compute", "decode/0", slowdown=2)
+    cluster.inject_fault("throttle_compute", "decode/1", slowdown=2)
+    recomputed = cluster.complete(token_count=5000)
+
+    assert transferred.event_times_ms[0] - transferred.sent_ms >= 500
+    assert recomputed.event_times_ms[0] - recomputed.sent_ms >= 1000
+    cluster.assert_promises()
+
+
 def test_repeated_prefix_costs_no_prefill_time(start_cluster):
     cluster = start_cluster(prefix_cache_tokens=100_000, **MAX_SILENCE_TIMEOUT)
     prompt = create_prompt(20_000)

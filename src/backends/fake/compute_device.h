@@ -29,4 +29,10 @@ enum class ComputePriority { kDecodeWorker = 10, kRank = 19 };
 [[nodiscard]] std::unique_ptr<ComputeDevice> start_compute_thread(
     Runtime& runtime, ComputePriority priority, const char* thread_name = "compute");
 
+/// A device that waits for each job's `cpu_time` on a timer of `runtime`. `kernel_executor` runs
+/// the kernels meanwhile. If it is null, they run on the runtime's thread and must be short. See
+/// journal/timed-devices.md.
+[[nodiscard]] std::unique_ptr<ComputeDevice> create_timed_device(
+    Runtime& runtime, std::unique_ptr<ComputeDevice> kernel_executor = nullptr);
+
 }  // namespace kvhandoff::model

@@ -22,6 +22,9 @@ inline constexpr Duration kDecodeStepInterval = std::chrono::milliseconds(50);
 inline constexpr std::uint32_t kFullSizeDecodeStepUs = 20'000;
 /// Leaves a fifth of the device to local prefill.
 inline constexpr std::uint32_t kMaxDecodeStepUs = 40'000;
+/// Writing or reading this much state takes a CPU less than a millisecond, so the I/O thread may do
+/// it and save the two wake-ups of a kernel.
+inline constexpr std::size_t kMaxInlineStateBytes = std::size_t{4} << 20;
 
 struct ModelOptions {
   std::size_t kv_bytes_per_token = 131'072;
@@ -30,6 +33,8 @@ struct ModelOptions {
   double prefill_us_per_token = 110;
   /// The device time of one decode step.
   double decode_step_us = 0;
+  /// The most tokens that one prefill step computes. With 0, a step takes a few milliseconds.
+  std::size_t prefill_step_tokens = 0;
 
   /// Equal on two nodes only if they compute the same state and the same output.
   [[nodiscard]] std::string get_fingerprint() const;

@@ -11,14 +11,21 @@ namespace {
 /// journal/turn-cost.md.
 constexpr std::size_t kMaxStepBytes = std::size_t{4} << 20;
 constexpr Duration kMaxStepTime = std::chrono::milliseconds(5);
-constexpr std::size_t kMaxQueuedStepCount = 4;
+constexpr std::size_t kMaxQueuedShortStepCount = 4;
+/// As with vLLM's asynchronous scheduling: the running step and the next one.
+constexpr std::size_t kMaxQueuedLongStepCount = 2;
 /// Applies to the state of a cached prefix while no such write has been measured lately.
 constexpr std::chrono::duration<double> kAssumedCopyTimePerByte{0.25 / (1 << 30)};
 constexpr Duration kCopyCostHorizon = std::chrono::seconds(5);
 
-std::size_t get_max_step_tokens(const ModelOptions& model) {
+std::size_t get_max_copy_tokens(const ModelOptions& model, std::size_t rank_count) {
+  return std::max<std::size_t>(kMaxStepBytes / model.kv_bytes_per_token, 1) * rank_count;
+}
+
+std::size_t get_max_step_tokens(const ModelOptions& model, std::size_t rank_count) {
+  if (model.prefill_step_tokens > 0) return model.prefill_step_tokens;
   const auto token_count = static_cast<std::size_t>(kMaxStepTime / model.get_token_time());
-  return std::max<std::size_t>(std::min(token_count, kMaxStepBytes / model.kv_bytes_per_token), 1);
+  return std::clamp(token_count * rank_count, rank_count, get_max_copy_tokens(model, rank_count));
 }
 
 }  // namespace
@@ -28,7 +35,9 @@ PrefillScheduler::PrefillScheduler(Runtime& runtime, const ModelOptions& model,
     : runtime_(runtime),
       model_(model),
       rank_count_(rank_count),
-      max_step_tokens_(get_max_step_tokens(model) * rank_count),
+      max_step_tokens_(get_max_step_tokens(model, rank_count)),
+      max_copy_tokens_(model.prefill_step_tokens > 0 ? get_max_copy_tokens(model, rank_count)
+                                                     : max_step_tokens_),
       agent_(agent),
       executor_(executor),
       copy_costs_(std::numeric_limits<std::size_t>::digits + 1,
@@ -45,7 +54,9 @@ void PrefillScheduler::add_request(agent::RequestId request_id, std::size_t toke
 }
 
 void PrefillScheduler::submit_steps() {
-  while (queued_step_count_ < kMaxQueuedStepCount) {
+  const std::size_t max_step_count =
+      model_.prefill_step_tokens > 0 ? kMaxQueuedLongStepCount : kMaxQueuedShortStepCount;
+  while (queued_step_count_ < max_step_count) {
     const std::optional<agent::RequestId> request_id = select_request();
     if (!request_id) return;
     submit_step(*request_id);
@@ -79,8 +90,8 @@ void PrefillScheduler::submit_step(agent::RequestId request_id) {
   Job& job = jobs_.at(request_id);
   const std::size_t begin = job.submitted_tokens;
   const bool is_cached = begin < job.cached_tokens;
-  const std::size_t end =
-      std::min(begin + max_step_tokens_, is_cached ? job.cached_tokens : job.token_count);
+  const std::size_t end = is_cached ? std::min(begin + max_copy_tokens_, job.cached_tokens)
+                                    : std::min(begin + max_step_tokens_, job.token_count);
   job.submitted_tokens = end;
   const agent::PrefillChunk chunk{request_id, begin, end};
   if (!is_cached) agent_.start_prefill_step({&chunk, 1});

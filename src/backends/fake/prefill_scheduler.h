@@ -11,8 +11,8 @@
 
 namespace kvhandoff::model {
 
-/// Cuts prompts into steps of a few milliseconds, in the order that the agent states, and keeps a
-/// few steps queued so that the device never idles.
+/// Cuts prompts into steps, in the order that the agent states, and keeps a few steps queued so
+/// that the device never idles.
 class PrefillScheduler {
  public:
   class Executor {
@@ -56,6 +56,8 @@ class PrefillScheduler {
   ModelOptions model_;
   std::size_t rank_count_;
   std::size_t max_step_tokens_;
+  /// The limit for a step that writes the state of cached tokens.
+  std::size_t max_copy_tokens_;
   agent::Agent& agent_;
   Executor& executor_;
   std::map<agent::RequestId, Job> jobs_;

@@ -10,9 +10,6 @@ namespace {
 constexpr std::size_t kMaxWriteBytes = std::size_t{16} << 10;
 /// A decode step or a shorter state waits for the kernel that is reading, for about 5 ms.
 constexpr std::size_t kMaxReadBytes = std::size_t{32} << 20;
-/// Reading a state of this size costs the I/O thread less than a millisecond, and saves the two
-/// wake-ups of a kernel.
-constexpr std::size_t kMaxInlineReadBytes = std::size_t{4} << 20;
 
 /// What the kernels that read one state share.
 struct ReadState {
@@ -98,7 +95,7 @@ void read_state(Devices& devices, BlockList blocks, std::function<void(Decoder)>
   const BlockLayout layout = blocks.get_layout();
   const auto state = std::make_shared<ReadState>(ReadState{
       std::move(blocks), std::vector<Digest>(layout.get_block_count()), std::move(on_done)});
-  if (layout.total_bytes <= kMaxInlineReadBytes) {
+  if (layout.total_bytes <= kMaxInlineStateBytes) {
     state->read_blocks(0, state->digests.size());
     return state->finish_read();
   }

@@ -32,7 +32,10 @@ double compute_default_rate(const TrafficOptions& traffic, const cluster::Settin
       traffic.input_length.mean *
       (model.prefill_us_per_token / 1e6 +
        static_cast<double>(model.kv_bytes_per_token) / kHandoffBytesPerCpuSecond);
-  const double request_seconds = state_seconds + kCpuSecondsPerRequest +
+  const double idle_seconds = settings.device == cluster::Device::kTimed
+                                  ? traffic.input_length.mean * model.prefill_us_per_token / 1e6
+                                  : 0;
+  const double request_seconds = state_seconds - idle_seconds + kCpuSecondsPerRequest +
                                  traffic.output_length.mean * kCpuSecondsPerOutputToken;
   const double device_count = settings.pods == 0 ? settings.decode_workers
                                                  : std::min(settings.pods * settings.ranks_per_pod,

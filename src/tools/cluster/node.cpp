@@ -92,7 +92,14 @@ Runtime& Node::start_runtime() {
 }
 
 model::Devices Node::start_devices(Runtime& runtime, model::ComputePriority priority) const {
-  auto device = model::start_compute_thread(runtime, priority);
+  const model::ModelOptions model = options_.settings.get_model_options();
+  const bool is_timed = options_.settings.device == Device::kTimed;
+  std::unique_ptr<model::ComputeDevice> device;
+  if (!is_timed ||
+      model.get_layout(model.prefill_step_tokens).total_bytes > model::kMaxInlineStateBytes) {
+    device = model::start_compute_thread(runtime, priority);
+  }
+  if (is_timed) device = model::create_timed_device(runtime, std::move(device));
   if (fault_table_ && options_.enable_fault_injection) {
     device = create_throttled_device(std::move(device), *fault_table_, get_node_index());
   }

@@ -129,9 +129,13 @@ std::vector<SettingDefinition> create_definitions() {
                     "Bytes of KV state for each prompt token"),
       define_number("block_bytes", &S::block_bytes, 1, kMaxBlockBytes, "Size of a KV block"),
       define_number("prefill_us_per_token", &S::prefill_us_per_token, 0, 1'000'000,
-                    "CPU time of prefill; default 110 x kv_bytes_per_token / 131072"),
+                    "Device time of prefill; default 110 x kv_bytes_per_token / 131072"),
       define_number("decode_step_us", &S::decode_step_us, 0, model::kMaxDecodeStepUs,
                     "Device time of a decode step; default 20000 x kv_bytes_per_token / 131072"),
+      define_choice("device", &S::device, {{"cpu", Device::kCpu}, {"timed", Device::kTimed}},
+                    "A fake device burns CPU time, or waits for its work's duration"),
+      define_number("prefill_step_tokens", &S::prefill_step_tokens, 1, model::kMaxPromptTokens,
+                    "The most tokens in one prefill step; default 2048 on a timed device"),
       define_number("decode_cache_tokens", &S::decode_cache_tokens, 2, kMaxCacheTokens,
                     "Prompt and output tokens that a decode worker's open responses may hold"),
       define_number("prefix_cache_tokens", &S::prefix_cache_tokens, 0, kMaxCacheTokens,
@@ -205,6 +209,23 @@ void validate_pool_size(std::string_view key, std::optional<std::uint64_t> pool_
   }
 }
 
+/// The device time that one token adds to a step of a prefill instance.
+std::chrono::duration<double> get_instance_token_time(const Settings& settings,
+                                                      const model::ModelOptions& model) {
+  return model.get_token_time() /
+         (settings.sharding == Sharding::kStriped ? settings.ranks_per_pod : 1);
+}
+
+/// A timed device has the token budget of a vLLM step, unless slow tokens would make that step much
+/// longer than on a GPU.
+std::size_t get_default_step_tokens(Device device, const model::ModelOptions& model) {
+  constexpr double kTokenBudget = 2048;
+  constexpr Duration kMaxStepTime = std::chrono::milliseconds(250);
+  if (device == Device::kCpu) return 0;
+  return static_cast<std::size_t>(
+      std::clamp(kMaxStepTime / model.get_token_time(), 1.0, kTokenBudget));
+}
+
 }  // namespace
 
 std::uint64_t Settings::get_rank_count() const {
@@ -219,12 +240,14 @@ model::ModelOptions Settings::get_model_options() const {
   const model::ModelOptions full_size;
   const double scale =
       static_cast<double>(kv_bytes_per_token) / static_cast<double>(full_size.kv_bytes_per_token);
-  return {
+  model::ModelOptions model{
       .kv_bytes_per_token = kv_bytes_per_token,
       .block_bytes = block_bytes,
       .prefill_us_per_token = prefill_us_per_token.value_or(full_size.prefill_us_per_token * scale),
       .decode_step_us = decode_step_us.value_or(
           std::min<double>(model::kFullSizeDecodeStepUs * scale, model::kMaxDecodeStepUs))};
+  model.prefill_step_tokens = prefill_step_tokens.value_or(get_default_step_tokens(device, model));
+  return model;
 }
 
 FailureScope Settings::get_failure_scope() const {
@@ -244,6 +267,15 @@ void Settings::validate() const {
         "block_bytes ({}) is too small for kv_bytes_per_token ({}): the longest prompt would have "
         "more than {} blocks",
         block_bytes, kv_bytes_per_token, kMaxBlockCount));
+  }
+  if (prefill_step_tokens &&
+      *prefill_step_tokens * get_instance_token_time(*this, get_model_options()) >=
+          defaults::kStallTimeout) {
+    throw std::invalid_argument(fmt::format(
+        "prefill_step_tokens ({}) is too large for prefill_us_per_token ({}): a step must be "
+        "shorter than the stall timeout of {} ms",
+        *prefill_step_tokens, get_model_options().prefill_us_per_token,
+        net::to_milliseconds(defaults::kStallTimeout)));
   }
   validate_pool_size("pool_bytes", pool_bytes, block_bytes);
   validate_pool_size("decode_pool_bytes", decode_pool_bytes, block_bytes);

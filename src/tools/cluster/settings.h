@@ -15,6 +15,7 @@
 
 namespace kvhandoff::cluster {
 
+enum class Device { kCpu, kTimed };
 enum class Sharding { kSingle, kStriped };
 enum class Liveness { kDomain, kConnection };
 enum class Admission { kDomainLoss, kQueueLimit };
@@ -32,6 +33,8 @@ struct Settings {
   std::uint64_t block_bytes = std::uint64_t{2} << 20;
   std::optional<double> prefill_us_per_token;
   std::optional<double> decode_step_us;
+  Device device = Device::kCpu;
+  std::optional<std::uint32_t> prefill_step_tokens;
   std::optional<std::uint64_t> decode_cache_tokens;
   std::uint64_t prefix_cache_tokens = 0;
   agent::ApiProtocol engine_protocol = agent::ApiProtocol::kMultiplexed;

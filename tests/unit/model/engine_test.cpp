@@ -112,6 +112,18 @@ TEST_F(Engines, APrefixHitSavesTimeAndKeepsTheOutput) {
               400 * 0.110, 2);
 }
 
+TEST_F(Engines, ACancelledPrefillKeepsItsBlocksForTwoConfiguredSteps) {
+  options.model.prefill_step_tokens = 1000;
+  start_engines();
+  auto exchange = start_request(kPrefillPort, create_body(create_prompt(4000)));
+  world.run_for(50ms);
+  exchange.reset();
+  world.run_for(160ms);
+  EXPECT_GT(nodes[0].get_gauge("pool_blocks_used"), 0);
+  world.run_for(20ms);
+  EXPECT_EQ(nodes[0].get_gauge("pool_blocks_used"), 0);
+}
+
 TEST(PrefixCache, EvictsTheEndOfTheOldestPromptFirst) {
   PrefixCache cache(160);
   cache.add_prompt(create_prompt(96));

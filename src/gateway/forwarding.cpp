@@ -6,6 +6,7 @@
 #include "gateway/body_reservation.h"
 #include "gateway/openai/engine_request.h"
 #include "gateway/openai/python_json.h"
+#include "gateway/openai/request_headers.h"
 #include "gateway/query.h"
 #include "http/request_fields.h"
 
@@ -197,7 +198,7 @@ std::string validate_forwarded_body(const http::Request& request) {
   if (request.method != "POST") return {};
   const json::object fields = parse_python_json(request.body).fields;
   reject_transfer_parameters(fields);
-  return std::string(http::find_string_field(&fields, "model"));
+  return std::string(select_model(request, fields));
 }
 
 http::Request create_forwarded_request(const http::Request& request) {

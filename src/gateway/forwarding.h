@@ -24,7 +24,7 @@ inline constexpr std::array kExecutionPaths = {
     "/v1/chat/completions/batch", "/inference/v1/generate", "/invocations",
     "/generative_scoring",        "/v1/decisions",          "/v1/systemone"};
 
-/// Returns the model that the body names, if any. Throws `http::RequestError` if the body is
+/// Returns the model that the request names, if any. Throws `http::RequestError` if the body is
 /// malformed or has transfer parameters, with which an engine would connect to any address.
 [[nodiscard]] std::string validate_forwarded_body(const http::Request& request);
 

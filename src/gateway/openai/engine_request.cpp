@@ -7,6 +7,7 @@
 
 #include "gateway/openai/prefix_hasher.h"
 #include "gateway/openai/python_json.h"
+#include "gateway/openai/request_headers.h"
 #include "http/request_fields.h"
 #include "kvhandoff/agent/agent.h"
 
@@ -102,17 +103,6 @@ bool is_batch(const json::object& fields) {
 
 }  // namespace
 
-std::vector<http::Header> select_forwarded_headers(const http::Request& request) {
-  std::vector<http::Header> headers;
-  for (const char* name :
-       {"Authorization", http::kRequestIdHeader, "traceparent", "tracestate", "X-Vllm-Priority",
-        "X-Session-ID", "endpoint-load-metrics-format", http::kLastEventIdHeader}) {
-    if (const auto value = request.find_header(name))
-      headers.push_back({name, std::string(*value)});
-  }
-  return headers;
-}
-
 bool requests_beam_search(std::string_view path, const json::object& fields) {
   return (path == kCompletionsPath || path == kChatPath || path == kInvocationsPath ||
           path == "/v1/chat/completions/batch") &&
@@ -133,6 +123,7 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
   json::monotonic_resource memory;
   const http::JsonBody parsed = parse_python_json(body_, &memory);
   inspect_fields(parsed.fields);
+  model_ = select_model(request, parsed.fields);
   estimated_token_count_ += parsed.prompt_token_ids.size();
   if (hashes_prefixes) prefixes_ = hash_prefixes(parsed.fields, parsed.prompt_token_ids);
   std::erase_if(headers_,
@@ -165,7 +156,6 @@ void EngineRequest::inspect_fields(const json::object& fields) {
                              "stop is not supported on this route, whose response would not "
                              "distinguish it from an abort; use stop_token_ids");
   }
-  model_ = http::find_string_field(&fields, "model");
   PromptSize size;
   for (const char* key : kPromptFields) {
     if (const json::value* value = find_field(fields, key)) size.add_value(*value);

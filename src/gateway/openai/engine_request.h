@@ -23,9 +23,6 @@ inline constexpr const char* kInvocationsPath = "/invocations";
 inline constexpr std::array kHandoffPaths = {kChatPath, kCompletionsPath, kResponsesPath,
                                              kMessagesPath};
 
-/// The headers of a client's request that an engine receives too.
-[[nodiscard]] std::vector<http::Header> select_forwarded_headers(const http::Request& request);
-
 /// Whether vLLM runs a beam search for a body with `fields` on the route `path`.
 [[nodiscard]] bool requests_beam_search(std::string_view path, const boost::json::object& fields);
 /// See `GatewayOptions::refuses_beam_search`.

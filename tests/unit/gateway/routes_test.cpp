@@ -263,6 +263,47 @@ TEST_F(Adapters, RequestsGoOnlyToInstancesThatHaveTheAdapter) {
   EXPECT_EQ(get_status(), 503);
 }
 
+TEST_F(Adapters, InvocationGoesToAnInstanceWithTheAdapterOfItsHeader) {
+  start_fleet(0, 3);
+  decoders_[0].publish_adapters({"in_body"});
+  decoders_[2].publish_adapters({"a"});
+  for (int count = 0; count < 4; ++count) {
+    send_request({"POST",
+                  "/invocations",
+                  {{"x-amzn-sagemaker-adapter-identifier", "a"},
+                   {"X-Amzn-SageMaker-Session-Id", "s"},
+                   {"X-data-parallel-rank", "7"}},
+                  R"({"model":"in_body"})"});
+    const EngineCall& call = get_decode_call();
+    EXPECT_EQ(&call.instance, &decoders_[2]);
+    EXPECT_EQ(find_header(call, "X-Amzn-SageMaker-Adapter-Identifier"), "a");
+    EXPECT_EQ(find_header(call, "X-Amzn-SageMaker-Session-Id"), "s");
+    EXPECT_EQ(find_header(call, "X-data-parallel-rank"), "absent");
+  }
+}
+
+TEST_F(Adapters, InvocationIgnoresTheModelOfItsBody) {
+  start_fleet(0, 2);
+  decoders_[1].publish_adapters({"a"});
+  decoders_[1].stop_agent();
+  send_request({"POST", "/invocations", {}, R"({"model":"a"})"});
+  ASSERT_EQ(decode_calls_.size(), 1);
+  EXPECT_EQ(&get_decode_call().instance, &decoders_[0]);
+}
+
+TEST_F(Adapters, OtherRoutesDropTheAdapterHeader) {
+  start_fleet(2, 2);
+  pods_[1].publish_adapters({"a"});
+  decoders_[0].publish_adapters({"b"});
+  decoders_[1].publish_adapters({"a"});
+  start_request({.headers = {{"X-Amzn-SageMaker-Adapter-Identifier", "b"}},
+                 .extra_fields = R"("model":"a",)"});
+  EXPECT_EQ(&get_decode_call().instance, &decoders_[1]);
+  for (const EngineCall* call : {&get_prefill_call(), &get_decode_call()}) {
+    EXPECT_EQ(find_header(*call, "X-Amzn-SageMaker-Adapter-Identifier"), "absent");
+  }
+}
+
 TEST_F(Adapters, UnloadedAdapterCostsOneTryOnEachInstanceUntilItIsLoadedAgain) {
   start_fleet(1, 4);
   pods_[0].publish_adapters({"a"});

@@ -109,7 +109,7 @@ ScriptedInstance::ScriptedInstance(simulation::World& owner, const FailureDomain
   };
   for (const char* path :
        {"/v1/completions", "/v1/chat/completions", "/v1/responses", "/v1/messages", "/tokenize",
-        "/inference/v1/generate", "/v1/audio/transcriptions", "/sleep"}) {
+        "/invocations", "/inference/v1/generate", "/v1/audio/transcriptions", "/sleep"}) {
     api_->add_route("POST", path, http::Access::kPublic, add_call);
   }
   api_->add_route("GET", "/v1/models", http::Access::kPublic,

@@ -4,9 +4,9 @@
 
 #include <map>
 
-#include "gateway/attempt.h"
 #include "gateway/body_reservation.h"
 #include "gateway/forwarding.h"
+#include "gateway/handoff.h"
 #include "gateway/openai/python_json.h"
 #include "http/request_fields.h"
 #include "library/net/periodic_timer.h"
@@ -69,7 +69,7 @@ class AddressRoles {
   std::map<std::string, Entry> entries_;
 };
 
-/// Runs one `Attempt` without a decode instance. It never answers with an error, which the router
+/// Runs one `Handoff` without a decode instance. It never answers with an error, which the router
 /// would pass to its client: after an answer without parameters, the decode instance prefills.
 class ProxiedPrefill final : public http::PendingResponse {
  public:
@@ -81,19 +81,15 @@ class ProxiedPrefill final : public http::PendingResponse {
         body_(request, request_id_, context.prefill_pool.has_prefix_caches(), parameters),
         placement_(context, body_.get_model(), body_.get_prefixes(),
                    body_.get_estimated_token_count()),
-        shared_{
-            .context = context,
-            .id = request_id_,
-            .body = body_,
-            .placement = placement_,
-            .max_wait = Duration::max(),
-            .first_token_deadline = context.runtime.get_time() + context.options.default_timeout,
-            .on_prefill_end = std::bind_front(&ProxiedPrefill::send_response, this)},
-        attempt_(shared_, /*on_overload=*/{}),
+        scope_{context, request_id_, body_, placement_, attempts_},
+        handoff_(scope_, {.max_wait = Duration::max(),
+                          .first_token_deadline =
+                              context.runtime.get_time() + context.options.default_timeout,
+                          .on_prefill_end = std::bind_front(&ProxiedPrefill::send_response, this)}),
         timer_(context.runtime, timeouts::kGatewayTickInterval,
-               [this] { attempt_.check_handoff(is_due(++tick_index_, timeouts::kPollInterval)); }) {
+               [this] { handoff_.check_prefill(is_due(++tick_index_, timeouts::kPollInterval)); }) {
     const auto choice = placement_.select_preferred_prefill(request);
-    choice&& body_.is_transferable() ? attempt_.start_handoff(*choice) : send_response(nullptr);
+    choice&& body_.is_transferable() ? handoff_.start_prefill(*choice) : send_response(nullptr);
     timer_.start();
   }
 
@@ -108,8 +104,9 @@ class ProxiedPrefill final : public http::PendingResponse {
   const std::string request_id_;
   const EngineRequest body_;
   Placement placement_;
-  Attempt::Request shared_;
-  Attempt attempt_;
+  AttemptSequence attempts_;
+  const RequestScope scope_;
+  Handoff handoff_;
   net::PeriodicTimer timer_;
   std::uint64_t tick_index_ = 0;
 };

@@ -16,10 +16,11 @@ void filter_vllm_event(benchmark::State& state) {
   std::string input;
   std::string output;
   while (state.KeepRunningBatch(kStreamEventCount)) {
-    StreamFilter filter(/*tracks_tokens=*/false);
+    StreamHistory history;
+    StreamParser parser(history, /*tracks_tokens=*/false);
     for (int index = 0; index < kStreamEventCount; ++index) {
       output.clear();
-      benchmark::DoNotOptimize(filter.filter_events(input += event, output).state);
+      benchmark::DoNotOptimize(parser.filter_events(input += event, output).state);
     }
   }
 }

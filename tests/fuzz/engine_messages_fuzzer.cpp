@@ -45,12 +45,13 @@ void check_request(std::string_view input) {
 }
 
 void check_stream(std::string_view input, bool tracks_tokens) {
-  gateway::StreamFilter filter(tracks_tokens);
-  for (int attempt = 0; attempt < 2 && filter.can_continue(); ++attempt) {
-    const auto point = filter.start_next_attempt();
+  gateway::StreamHistory history;
+  for (int attempt = 0; attempt < 2 && history.can_continue(); ++attempt) {
+    gateway::StreamParser parser(history, tracks_tokens);
+    const auto point = history.get_resume_point();
     gateway::GenerationReport report{.prompt_token_count = 1, .max_tokens = 100};
     if (point) report = point->expected_report;
-    filter.record_report(boost::json::serialize(
+    parser.record_report(boost::json::serialize(
         boost::json::object{{"prompt_token_count", report.prompt_token_count},
                             {"max_tokens", report.max_tokens},
                             {"model_digest", "model"},
@@ -60,7 +61,7 @@ void check_stream(std::string_view input, bool tracks_tokens) {
     std::string events(input);
     std::string output;
     const bool is_complete =
-        filter.filter_events(events, output).state == gateway::OutputStatus::State::kComplete;
+        parser.filter_events(events, output).state == gateway::OutputStatus::State::kComplete;
     require_invariant(is_complete == ("\n\n" + output).ends_with("\n\ndata: [DONE]\n\n"),
                       "only a complete stream ends with [DONE]");
   }

@@ -69,7 +69,7 @@ MUTATIONS = [
             ),
             # Otherwise the gateway would abandon the load as slow.
             Replacement(
-                "src/gateway/attempt.cpp",
+                "src/gateway/handoff.cpp",
                 "switch_source(FallbackReason::kSlow, choice);",
                 "return;",
             ),
@@ -166,9 +166,9 @@ MUTATIONS = [
             ),
             # Otherwise the gateway could cancel the load before it fails.
             Replacement(
-                "src/gateway/attempt.cpp",
-                "void Attempt::rescue_request(const FallbackCause& cause) {",
-                "void Attempt::rescue_request(const FallbackCause& cause) { return;",
+                "src/gateway/handoff.cpp",
+                "void Handoff::rescue_request(const FallbackCause& cause) {",
+                "void Handoff::rescue_request(const FallbackCause& cause) { return;",
             ),
         ],
         "exactly_once: wrong_output",
@@ -203,7 +203,7 @@ MUTATIONS = [
             Replacement(
                 "src/gateway/client_request.cpp",
                 "check_admission(route);",
-                "deadline_ += std::chrono::hours(1); shared_.max_wait = std::chrono::hours(1);"
+                "deadline_.time += std::chrono::hours(1); max_wait_ = std::chrono::hours(1);"
                 "route ? start_attempt(*route) : check_admission(route);",
             ),
         ],

@@ -10,7 +10,6 @@
 
 #include "gateway/openai/engine_request.h"
 #include "http/request_fields.h"
-#include "library/assertion.h"
 
 namespace kvhandoff::gateway {
 namespace {
@@ -238,7 +237,7 @@ OutputStatus filter_response(std::string& body, std::optional<CacheUsage> cache_
   return status;
 }
 
-const OutputStatus& StreamFilter::filter_events(std::string& input, std::string& output) {
+const OutputStatus& StreamParser::filter_events(std::string& input, std::string& output) {
   history_.prefetch_output();
   std::size_t offset = 0;
   while (status_.state == State::kOpen) {
@@ -252,7 +251,7 @@ const OutputStatus& StreamFilter::filter_events(std::string& input, std::string&
     event.remove_prefix(field_line_.size());
     const bool has_data = event.starts_with(kDataPrefix);
     if (has_data) ++event_count_;
-    if (has_data && history_.lacks_expected_report()) {
+    if (has_data && cursor_.lacks_expected_report()) {
       status_ = {State::kEngineFailed, "it did not report its model"};
     } else if (event == "data: [DONE]" && has_unrepeated_text()) {
       status_ = {State::kDiverged, kDivergedDetail};
@@ -262,11 +261,12 @@ const OutputStatus& StreamFilter::filter_events(std::string& input, std::string&
       append_event(output, "[DONE]");
     } else if (has_data) {
       event.remove_prefix(kDataPrefix.size());
+      cursor_.start_event();
       is_named ? filter_named_event(event, output) : filter_chunk(event, output);
     } else if (!event.starts_with(':') || event.find('\n') != std::string_view::npos) {
       status_ = {State::kEngineFailed,
                  "its stream has an event that is neither data nor a comment"};
-    } else if (has_output_) {
+    } else if (history_.has_output()) {
       // A keep-alive comment. Before the first token it would commit the response to status 200.
       output.append(event).append(kEventEnd);
     }
@@ -277,25 +277,14 @@ const OutputStatus& StreamFilter::filter_events(std::string& input, std::string&
   return status_;
 }
 
-const OutputStatus& StreamFilter::record_report(std::string_view text) {
-  if (!history_.record_report(parse_report(text).value_or(GenerationReport{}))) {
+const OutputStatus& StreamParser::record_report(std::string_view text) {
+  if (!cursor_.record_report(parse_report(text).value_or(GenerationReport{}))) {
     status_ = {State::kEngineFailed, "its report does not match that of the stream"};
   }
   return status_;
 }
 
-std::optional<ResumePoint> StreamFilter::start_next_attempt() {
-  KVHANDOFF_ASSERT(can_continue());
-  status_ = {};
-  held_events_.clear();
-  expects_prompt_ = true;
-  event_count_ = 0;
-  if (has_output_) return history_.start_next_attempt();
-  history_ = {};
-  return std::nullopt;
-}
-
-void StreamFilter::filter_chunk(std::string_view data, std::string& output) {
+void StreamParser::filter_chunk(std::string_view data, std::string& output) {
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): the parser writes before it reads.
   std::array<unsigned char, kChunkBufferBytes> buffer;
   json::monotonic_resource memory(buffer.data(), buffer.size());
@@ -310,7 +299,7 @@ void StreamFilter::filter_chunk(std::string_view data, std::string& output) {
   const bool has_usage_edits = replace_cached_tokens(chunk, cache_usage_) != nullptr;
   if (!tracks_tokens_) return filter_text_chunk(data, chunk, has_usage_edits, output);
   const bool has_other_edits = chunk.erase(kTransferParameters) > 0 || has_usage_edits ||
-                               expects_prompt_ || history_.get_expected_report();
+                               expects_prompt_ || cursor_.get_expected_report();
   track_chunk(chunk, std::move(prompt));
   if (status_.state != State::kOpen) return;
   // Serializing would double the cost of a chunk.
@@ -320,7 +309,7 @@ void StreamFilter::filter_chunk(std::string_view data, std::string& output) {
   append_event(output, json::serialize(chunk));
 }
 
-void StreamFilter::filter_text_chunk(std::string_view data, json::object& chunk,
+void StreamParser::filter_text_chunk(std::string_view data, json::object& chunk,
                                      bool has_usage_edits, std::string& output) {
   const bool has_transfer_parameters = chunk.erase(kTransferParameters) > 0;
   const bool is_text = has_only_text(chunk);
@@ -333,12 +322,12 @@ void StreamFilter::filter_text_chunk(std::string_view data, json::object& chunk,
   if (choice != nullptr) {
     const std::int64_t* index_field = find_count(choice, "index");
     index = index_field != nullptr ? *index_field : 0;
-    const json::object original = history_.has_unrepeated_text(index) ? *choice : json::object();
+    const json::object original = cursor_.has_unrepeated_text(index) ? *choice : json::object();
     // A chat has the prompt's ids outside its choice.
     if (const json::value* prompt = find_field(chunk, "prompt_token_ids");
         prompt && !is_empty(*prompt)) {
       const std::string text = json::serialize(*prompt);
-      const std::optional<std::string_view> new_text = history_.record_text(*index, "prompt", text);
+      const std::optional<std::string_view> new_text = cursor_.record_text(*index, "prompt", text);
       if (!new_text) status_ = {State::kDiverged, kDivergedDetail};
       repeats_prompt = new_text && new_text->empty();
       is_new |= !repeats_prompt;
@@ -347,12 +336,12 @@ void StreamFilter::filter_text_chunk(std::string_view data, json::object& chunk,
     is_new |= record_finish_reason(*index, *choice, is_new);
     has_choice_edits = !original.empty() && original != *choice;
   }
-  if (is_new && history_.has_unrepeated_text(index)) status_ = {State::kDiverged, kDivergedDetail};
+  if (is_new && cursor_.has_unrepeated_text(index)) status_ = {State::kDiverged, kDivergedDetail};
   if (!is_text || status_.state != State::kOpen) history_.forbid_continuation();
   if (status_.state != State::kOpen || (is_repetition() && !is_new)) return;
   const bool has_other_time = restore_creation_time(chunk);
   // They time only this attempt.
-  const bool removes_metrics = history_.get_expected_report() && chunk.contains("metrics");
+  const bool removes_metrics = cursor_.get_expected_report() && chunk.contains("metrics");
   if (!has_transfer_parameters && !has_usage_edits && !has_choice_edits && !has_other_time &&
       !removes_metrics && !repeats_prompt) {
     return append_event(output, data);
@@ -361,13 +350,13 @@ void StreamFilter::filter_text_chunk(std::string_view data, json::object& chunk,
   members.remove_member(kTransferParameters);
   if (removes_metrics) members.remove_member("metrics");
   if (repeats_prompt) members.remove_member("prompt_token_ids");
-  if (has_other_time) members.set_member("created", creation_time_);
+  if (has_other_time) members.set_member("created", history_.get_creation_time());
   if (has_choice_edits) members.set_member("choices", chunk["choices"]);
   if (has_usage_edits) members.set_member("usage", chunk["usage"]);
   append_event(output, members.serialize());
 }
 
-void StreamFilter::filter_named_event(std::string_view data, std::string& output) {
+void StreamParser::filter_named_event(std::string_view data, std::string& output) {
   json::monotonic_resource memory;
   json::value document = inspect_output(data, &memory, status_);
   if (status_.state != State::kOpen) return;
@@ -387,7 +376,7 @@ void StreamFilter::filter_named_event(std::string_view data, std::string& output
   }
   // vLLM also ends the open item of a request that it aborts. Only the next event shows the abort.
   if (type.ends_with(".done") || type == "content_block_stop") return;
-  has_output_ = true;
+  history_.record_output();
   output += held_events_;
   held_events_.clear();
   if (type == "message_stop" || type == "response.completed" || type == "response.incomplete") {
@@ -395,26 +384,26 @@ void StreamFilter::filter_named_event(std::string_view data, std::string& output
   }
 }
 
-void StreamFilter::append_event(std::string& output, std::string_view data,
+void StreamParser::append_event(std::string& output, std::string_view data,
                                 std::string_view data_suffix) {
-  has_output_ = true;
+  history_.record_output();
   output.append(field_line_).append(kDataPrefix).append(data).append(data_suffix).append(kEventEnd);
 }
 
-void StreamFilter::track_chunk(json::object& chunk, std::vector<Token> prompt) {
+void StreamParser::track_chunk(json::object& chunk, std::vector<Token> prompt) {
   json::object* choice = find_only_choice(chunk);
   if (std::exchange(expects_prompt_, false)) {
     // A chat has the prompt in its first chunk. A text has it in the choice.
     const bool is_chat = choice == nullptr || choice->contains("delta");
     TokenIds token_ids;
     if (!extract_token_ids(is_chat ? chunk : *choice, "prompt_token_ids",
-                           keeps_token_ids_ && !has_output_, token_ids)) {
+                           keeps_token_ids_ && !history_.has_output(), token_ids)) {
       prompt.clear();
     } else if (!token_ids.empty()) {
       prompt.assign(token_ids.begin(), token_ids.end());
     }
     if (prompt.empty()) history_.forbid_continuation();
-    if (!history_.record_prompt(std::move(prompt))) {
+    if (!cursor_.record_prompt(std::move(prompt))) {
       status_ = {State::kEngineFailed, "it did not continue from the tokens that the client has"};
       return;
     }
@@ -428,20 +417,20 @@ void StreamFilter::track_chunk(json::object& chunk, std::vector<Token> prompt) {
     history_.record_tokens({token_ids.data(), token_ids.size()});
   }
   restore_creation_time(chunk);
-  const std::optional<GenerationReport>& report = history_.get_expected_report();
+  const std::optional<GenerationReport>& report = cursor_.get_expected_report();
   if (json::object* usage = report ? find_object(chunk, "usage") : nullptr) {
     correct_usage(*usage, report->resumed_token_count);
   }
 }
 
-bool StreamFilter::record_choice_text(std::int64_t index, json::object& choice) {
+bool StreamParser::record_choice_text(std::int64_t index, json::object& choice) {
   json::object* delta = find_object(choice, "delta");
   bool has_new_text = false;
   bool repeats_role = false;
   for (auto& [key, value] : delta != nullptr ? *delta : choice) {
     if (!value.is_string() || (delta == nullptr && key != "text")) continue;
     json::string& text = value.get_string();
-    const std::optional<std::string_view> new_text = history_.record_text(index, key, text);
+    const std::optional<std::string_view> new_text = cursor_.record_text(index, key, text);
     if (!new_text) {
       status_ = {State::kDiverged, kDivergedDetail};
       return false;
@@ -458,7 +447,7 @@ bool StreamFilter::record_choice_text(std::int64_t index, json::object& choice) 
     // A comma follows each id, so a common prefix of two texts consists of whole ids.
     std::string text = json::serialize(token_ids).substr(1);
     text.back() = ',';
-    const std::optional<std::string_view> new_text = history_.record_text(index, key, text);
+    const std::optional<std::string_view> new_text = cursor_.record_text(index, key, text);
     if (!new_text) {
       status_ = {State::kDiverged, kDivergedDetail};
       return false;
@@ -472,7 +461,7 @@ bool StreamFilter::record_choice_text(std::int64_t index, json::object& choice) 
   return has_new_text;
 }
 
-bool StreamFilter::record_finish_reason(std::int64_t index, const json::object& choice,
+bool StreamParser::record_finish_reason(std::int64_t index, const json::object& choice,
                                         bool has_new_output) {
   std::string text;
   for (const char* key : {"finish_reason", "stop_reason"}) {
@@ -482,20 +471,20 @@ bool StreamFilter::record_finish_reason(std::int64_t index, const json::object& 
   // With this terminator, no text is a prefix of another one.
   text += '\n';
   const std::optional<std::string_view> new_text =
-      history_.record_text(index, "finish_reason", text);
-  if (!new_text || (new_text->empty() && has_new_output) || history_.has_unrepeated_text(index)) {
+      cursor_.record_text(index, "finish_reason", text);
+  if (!new_text || (new_text->empty() && has_new_output) || cursor_.has_unrepeated_text(index)) {
     status_ = {State::kDiverged, kDivergedDetail};
     return false;
   }
   return !new_text->empty();
 }
 
-bool StreamFilter::restore_creation_time(json::object& chunk) {
+bool StreamParser::restore_creation_time(json::object& chunk) {
   json::value* created = chunk.if_contains("created");
   if (created == nullptr) return false;
-  if (!has_output_) creation_time_ = *created;
-  if (!history_.get_expected_report() || *created == creation_time_) return false;
-  *created = creation_time_;
+  if (!history_.has_output()) history_.set_creation_time(*created);
+  if (!cursor_.get_expected_report() || *created == history_.get_creation_time()) return false;
+  *created = history_.get_creation_time();
   return true;
 }
 

@@ -42,41 +42,40 @@ struct CacheUsage {
 [[nodiscard]] OutputStatus filter_response(std::string& body,
                                            std::optional<CacheUsage> cache_usage);
 
-/// Passes whole events of a stream through, without kv_transfer_params. With the engines' reports,
-/// it can join the streams of successive attempts into one, as `StreamHistory` describes.
-class StreamFilter {
+/// Parses the stream of one attempt, and passes on the whole events that the client lacks, without
+/// kv_transfer_params. It records them in the `StreamHistory` that all attempts of a request share.
+class StreamParser {
  public:
   /// With `tracks_tokens`, the engine's stream has token ids, and can resume instead of repeating.
-  /// The client's stream has the ids only with `keeps_token_ids`.
-  explicit StreamFilter(bool tracks_tokens, bool keeps_token_ids = false)
-      : tracks_tokens_(tracks_tokens), keeps_token_ids_(keeps_token_ids) {}
+  /// The client's stream has the ids only with `keeps_token_ids`. `history` is as for
+  /// `StreamCursor`.
+  StreamParser(StreamHistory& history, bool tracks_tokens, bool keeps_token_ids = false)
+      : history_(history),
+        cursor_(history),
+        tracks_tokens_(tracks_tokens),
+        keeps_token_ids_(keeps_token_ids) {}
 
   /// Moves the complete events at the front of `input` to `output`, up to one that ends the stream.
   /// An error or an abort is never appended.
   [[nodiscard]] const OutputStatus& filter_events(std::string& input, std::string& output);
-  /// Takes the report of the current attempt, before its first event. No stream continues without
+  /// Takes the report of the attempt, before its first event. No stream continues without
   /// the reports of both attempts.
   const OutputStatus& record_report(std::string_view text);
   /// Records that the client has received none of the output, so the next attempt starts afresh.
-  void discard_output() { has_output_ = false; }
+  void discard_output() { history_ = {}; }
   /// `usage` is as in `filter_response`.
   void set_cache_usage(std::optional<CacheUsage> usage) { cache_usage_ = usage; }
 
   [[nodiscard]] std::optional<CacheUsage> get_cache_usage() const { return cache_usage_; }
   [[nodiscard]] bool tracks_tokens() const { return tracks_tokens_; }
-  [[nodiscard]] bool has_output() const { return has_output_; }
-  [[nodiscard]] bool has_unrepeated_text() const { return history_.has_unrepeated_text(); }
-  /// How many events of the current attempt had data, unlike keep-alive comments.
+  [[nodiscard]] const StreamHistory& get_history() const { return history_; }
+  [[nodiscard]] bool has_unrepeated_text() const { return cursor_.has_unrepeated_text(); }
+  /// How many events have had data, unlike keep-alive comments.
   [[nodiscard]] std::size_t get_event_count() const { return event_count_; }
-  /// Whether another attempt could produce the rest of the stream.
-  [[nodiscard]] bool can_continue() const { return !has_output_ || history_.can_continue(); }
-  /// Expects the stream of a new attempt. Returns where that attempt must resume, or nothing if it
-  /// gets the same request. Requires `can_continue`.
-  [[nodiscard]] std::optional<ResumePoint> start_next_attempt();
 
  private:
   [[nodiscard]] bool is_repetition() const {
-    return !tracks_tokens_ && history_.get_expected_report();
+    return !tracks_tokens_ && cursor_.get_expected_report();
   }
   void filter_chunk(std::string_view data, std::string& output);
   void filter_text_chunk(std::string_view data, boost::json::object& chunk, bool has_usage_edits,
@@ -96,19 +95,17 @@ class StreamFilter {
   /// Gives `chunk` the first attempt's `created`. Returns whether that has changed it.
   bool restore_creation_time(boost::json::object& chunk);
 
+  StreamHistory& history_;
+  StreamCursor cursor_;
   bool tracks_tokens_;
   bool keeps_token_ids_;
-  bool has_output_ = false;
   std::optional<CacheUsage> cache_usage_;
   OutputStatus status_;
-  StreamHistory history_;
   /// The `id:` or `event:` line of the current event, if any.
   std::string field_line_;
   /// Named events that precede the first token or end an item. They wait for the next other event.
   std::string held_events_;
   bool expects_prompt_ = true;
-  /// The `created` field of the first chunk.
-  boost::json::value creation_time_;
   std::size_t event_count_ = 0;
 };
 

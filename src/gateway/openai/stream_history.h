@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/json/value.hpp>
 #include <optional>
 #include <span>
 #include <string>
@@ -25,45 +26,33 @@ struct ResumePoint {
 /// - It *resumes* after the recorded tokens, if the engine reports that they are all of its state.
 /// - It *repeats* the original request, and its output must begin with the recorded text. The whole
 ///   response is then the output of that attempt.
+///
+/// It holds no state of any attempt. Each attempt writes to it through its own `StreamCursor`.
 class StreamHistory {
  public:
-  /// Returns false if the attempt continues the stream with an unexpected `report`.
-  [[nodiscard]] bool record_report(const GenerationReport& report);
-  /// Returns false if a resumed attempt has a prompt other than that of its resume point.
-  [[nodiscard]] bool record_prompt(std::vector<Token> token_ids);
   void record_tokens(std::span<const Token> token_ids) {
     token_ids_.insert(token_ids_.end(), token_ids.begin(), token_ids.end());
   }
-  /// Takes the next part of a choice's field `key`, such as `content`. Returns the suffix of `text`
-  /// that the client does not have yet, or nothing if `text` contradicts what the client has.
-  [[nodiscard]] std::optional<std::string_view> record_text(std::int64_t choice_index,
-                                                            std::string_view key,
-                                                            std::string_view text);
+  /// Records that an event goes to the client.
+  void record_output() { has_output_ = true; }
+  /// Records the `created` field of the first chunk.
+  void set_creation_time(const boost::json::value& time) { creation_time_ = time; }
   /// Starts to load the memory that `record_tokens` writes.
   void prefetch_output() const { __builtin_prefetch(token_ids_.data() + token_ids_.size()); }
   /// Records output that another attempt cannot be checked against, or that ends the generation.
   void forbid_continuation() { is_continuation_forbidden_ = true; }
 
+  [[nodiscard]] bool has_output() const { return has_output_; }
+  [[nodiscard]] const boost::json::value& get_creation_time() const { return creation_time_; }
+  /// Whether another attempt could produce the rest of the stream.
   [[nodiscard]] bool can_continue() const;
-  /// Returns nothing if the next attempt repeats the request. Requires `can_continue`.
-  [[nodiscard]] std::optional<ResumePoint> start_next_attempt();
-  /// Empty unless the attempt continues the stream. A repetition must match only `model_digest`.
-  [[nodiscard]] const std::optional<GenerationReport>& get_expected_report() const {
-    return expected_report_;
-  }
-  [[nodiscard]] bool lacks_expected_report() const {
-    return expected_report_ && !has_expected_report_;
-  }
-  /// Whether the current attempt has yet to generate text that the client has, of one or any
-  /// choice.
-  [[nodiscard]] bool has_unrepeated_text(std::optional<std::int64_t> choice_index = {}) const;
+  /// Returns nothing if the next attempt gets the original request. Requires `can_continue`.
+  [[nodiscard]] std::optional<ResumePoint> get_resume_point() const;
 
  private:
-  struct Field {
-    std::string text;
-    /// How much of `text` the current attempt has generated.
-    std::size_t offset = 0;
-  };
+  friend class StreamCursor;
+  /// The index of a choice, and the key of one of its fields.
+  using FieldId = std::pair<std::int64_t, std::string>;
 
   [[nodiscard]] std::size_t count_output_tokens() const {
     return token_ids_.size() - prompt_token_count_;
@@ -71,14 +60,54 @@ class StreamHistory {
   [[nodiscard]] bool can_resume() const;
   [[nodiscard]] bool can_repeat() const;
 
+  /// The report of the attempt that generated the first output.
   GenerationReport original_report_;
-  std::optional<GenerationReport> expected_report_;
-  bool has_expected_report_ = false;
+  bool has_output_ = false;
   bool is_continuation_forbidden_ = false;
   /// The prompt and the output. A history has either `token_ids_` or `fields_`.
   std::vector<Token> token_ids_;
   std::size_t prompt_token_count_ = 0;
-  boost::container::flat_map<std::pair<std::int64_t, std::string>, Field> fields_;
+  boost::container::flat_map<FieldId, std::string> fields_;
+  boost::json::value creation_time_;
+};
+
+/// The position of one attempt in a `StreamHistory`. The attempt *continues* the stream if the
+/// history had output when the cursor was created. Once an attempt has added output, the cursors of
+/// all other attempts are invalid.
+class StreamCursor {
+ public:
+  /// Requires `history.can_continue()`.
+  explicit StreamCursor(StreamHistory& history);
+
+  /// Returns false if the attempt continues the stream with an unexpected `report`.
+  [[nodiscard]] bool record_report(const GenerationReport& report);
+  /// Call it before each event with data. An empty history becomes that of this attempt.
+  void start_event();
+  /// Returns false if a resumed attempt has a prompt other than that of its resume point.
+  [[nodiscard]] bool record_prompt(std::vector<Token> token_ids);
+  /// Takes the next part of a choice's field `key`, such as `content`. Returns the suffix of `text`
+  /// that the client does not have yet, or nothing if `text` contradicts what the client has.
+  [[nodiscard]] std::optional<std::string_view> record_text(std::int64_t choice_index,
+                                                            std::string_view key,
+                                                            std::string_view text);
+
+  /// Empty unless the attempt continues the stream. A repetition must match only `model_digest`.
+  [[nodiscard]] const std::optional<GenerationReport>& get_expected_report() const {
+    return expected_report_;
+  }
+  [[nodiscard]] bool lacks_expected_report() const {
+    return expected_report_ && !has_expected_report_;
+  }
+  /// Whether the attempt has yet to generate text that the client has, of one or any choice.
+  [[nodiscard]] bool has_unrepeated_text(std::optional<std::int64_t> choice_index = {}) const;
+
+ private:
+  StreamHistory& history_;
+  GenerationReport report_;
+  std::optional<GenerationReport> expected_report_;
+  bool has_expected_report_ = false;
+  /// How many bytes of each field an attempt that continues the stream has generated.
+  boost::container::flat_map<StreamHistory::FieldId, std::size_t> offsets_;
 };
 
 }  // namespace kvhandoff::gateway

@@ -27,14 +27,33 @@ std::string format_report(const GenerationReport& report) {
                           {"resumed_token_count", report.resumed_token_count}});
 }
 
-StreamFilter create_tracking_filter(std::size_t prompt_token_count, bool keeps_token_ids = false) {
-  StreamFilter filter(/*tracks_tokens=*/true, keeps_token_ids);
-  filter.record_report(format_report({.prompt_token_count = prompt_token_count,
-                                      .max_tokens = 10,
-                                      .model_digest = "model",
-                                      .is_resumable = true}));
-  return filter;
-}
+/// One request's history, and the parser of its current attempt.
+class StreamParserTest : public testing::Test {
+ protected:
+  /// Starts the first attempt of a new stream.
+  void start_stream(bool tracks_tokens, bool keeps_token_ids = false) {
+    history_ = {};
+    keeps_token_ids_ = keeps_token_ids;
+    parser_.emplace(history_, tracks_tokens, keeps_token_ids);
+  }
+
+  void start_resumable_stream(std::size_t prompt_token_count, bool keeps_token_ids = false) {
+    start_stream(/*tracks_tokens=*/true, keeps_token_ids);
+    parser_->record_report(format_report({.prompt_token_count = prompt_token_count,
+                                          .max_tokens = 10,
+                                          .model_digest = "model",
+                                          .is_resumable = true}));
+  }
+
+  ResumePoint start_next_attempt() {
+    parser_.emplace(history_, /*tracks_tokens=*/true, keeps_token_ids_);
+    return history_.get_resume_point().value_or(ResumePoint());
+  }
+
+  StreamHistory history_;
+  std::optional<StreamParser> parser_;
+  bool keeps_token_ids_ = false;
+};
 
 TEST(JsonMembers, KeepsTheTextOfOtherMembers) {
   JsonMembers members(R"( { "a" : 1e2 , "b":"},\"",	"c":{"b":[0.10]},"\u0062":null } )");
@@ -44,152 +63,150 @@ TEST(JsonMembers, KeepsTheTextOfOtherMembers) {
   EXPECT_EQ(JsonMembers("{ }").serialize(), "{}");
 }
 
-TEST(StreamFilter, PassesOnlyWholeEventsWhereverTheInputIsSplit) {
+TEST_F(StreamParserTest, PassesOnlyWholeEventsWhereverTheInputIsSplit) {
   const std::string events =
       format_event(R"("text":"a","logprobs":-0.10)") + ": keep-alive\n\n" + "data: [DONE]\n\n";
-  StreamFilter filter(/*tracks_tokens=*/false);
+  start_stream(/*tracks_tokens=*/false);
   std::string input;
   std::string output;
   State state = State::kOpen;
   for (const char character : ": keep-alive\n\n" + events) {
-    state = filter.filter_events(input += character, output).state;
+    state = parser_->filter_events(input += character, output).state;
     ASSERT_TRUE(output.empty() || output.ends_with("\n\n"));
   }
   EXPECT_EQ(output, events);
   EXPECT_EQ(state, State::kComplete);
 }
 
-TEST(StreamFilter, WithholdsAnErrorAndTheDoneEventAfterIt) {
+TEST_F(StreamParserTest, WithholdsAnErrorAndTheDoneEventAfterIt) {
   for (const auto& [data, expected_state] :
        {std::pair(R"({"error":{"code":500,"message":"dead"}})", State::kEngineFailed),
         std::pair(R"({"error":{"code":400}})", State::kRejected),
         std::pair("not JSON", State::kEngineFailed)}) {
     std::string input = fmt::format("data: {}\n\ndata: [DONE]\n\n", data);
     std::string output;
-    EXPECT_EQ(StreamFilter(false).filter_events(input, output).state, expected_state);
+    start_stream(/*tracks_tokens=*/false);
+    EXPECT_EQ(parser_->filter_events(input, output).state, expected_state);
     EXPECT_EQ(output, "");
   }
 }
 
-TEST(StreamFilter, PassesNoDataThatItHasNotInspected) {
+TEST_F(StreamParserTest, PassesNoDataThatItHasNotInspected) {
   std::string input = format_event(R"("text":"a")") + ": comment\ndata: [DONE]\n\n";
   std::string output;
-  EXPECT_EQ(StreamFilter(false).filter_events(input, output).state, State::kEngineFailed);
+  start_stream(/*tracks_tokens=*/false);
+  EXPECT_EQ(parser_->filter_events(input, output).state, State::kEngineFailed);
   EXPECT_EQ(output, format_event(R"("text":"a")"));
 }
 
-TEST(StreamFilter, ResumesAfterAllTokens) {
-  StreamFilter filter = create_tracking_filter(2);
+TEST_F(StreamParserTest, ResumesAfterAllTokens) {
+  start_resumable_stream(2);
   std::string input = format_event(R"("text":"a","prompt_token_ids":[1,2],"token_ids":[3])") +
                       format_event(R"("text":"","token_ids":[4])") +
                       format_event(R"("text":"é","token_ids":[5])") +
                       format_event(R"("text":"","token_ids":[6])");
   std::string output;
-  ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
-  EXPECT_TRUE(filter.can_continue());
-  const ResumePoint point = filter.start_next_attempt().value_or(ResumePoint());
+  ASSERT_EQ(parser_->filter_events(input, output).state, State::kOpen);
+  EXPECT_TRUE(history_.can_continue());
+  const ResumePoint point = start_next_attempt();
   EXPECT_THAT(std::vector(point.token_ids.begin(), point.token_ids.end()),
               ElementsAre(1, 2, 3, 4, 5, 6));
   EXPECT_EQ(point.expected_report.resumed_token_count, 4);
   EXPECT_EQ(point.expected_report.max_tokens, 6);
 }
 
-TEST(StreamFilter, RemovesTokenIdsWhereverTheyAreButNoTextThatResemblesThem) {
-  StreamFilter filter = create_tracking_filter(1);
+TEST_F(StreamParserTest, RemovesTokenIdsWhereverTheyAreButNoTextThatResemblesThem) {
+  start_resumable_stream(1);
   const std::string text = R"("text":",\"token_ids\":[1]")";
   std::string input = format_event(text + R"(,"prompt_token_ids":[1],"token_ids":[2])") +
                       format_event(text + R"(,"token_ids":[3,4])") +
                       format_event(text + R"(, "token_ids": [5])") +
                       format_event(R"("token_ids":[6],)" + text);
   std::string output;
-  ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
+  ASSERT_EQ(parser_->filter_events(input, output).state, State::kOpen);
   EXPECT_EQ(output, fmt::format("{0}{0}{0}{0}", format_event(text)));
 }
 
-TEST(StreamFilter, PassesEventIdsAndTracksAFirstChunkWithRoleAndText) {
-  StreamFilter filter = create_tracking_filter(1);
+TEST_F(StreamParserTest, PassesEventIdsAndTracksAFirstChunkWithRoleAndText) {
+  start_resumable_stream(1);
   const std::string start =
       "id: 0\n"
       R"(data: {"choices":[{"delta":{"role":"a","content":"b"})";
   std::string input = start + R"(,"token_ids":[2]}],"prompt_token_ids":[1]})" + "\n\n";
   std::string output;
-  ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
+  ASSERT_EQ(parser_->filter_events(input, output).state, State::kOpen);
   EXPECT_EQ(output, start + "}]}\n\n");
-  EXPECT_EQ(filter.start_next_attempt().value_or(ResumePoint()).token_ids.size(), 2);
+  EXPECT_EQ(start_next_attempt().token_ids.size(), 2);
 }
 
-TEST(StreamFilter, KeepsRequestedTokenIdsWithoutRepeatingThem) {
-  StreamFilter filter = create_tracking_filter(1, /*keeps_token_ids=*/true);
+TEST_F(StreamParserTest, KeepsRequestedTokenIdsWithoutRepeatingThem) {
+  start_resumable_stream(1, /*keeps_token_ids=*/true);
   const std::string first = format_event(R"("text":"a","token_ids":[2],"prompt_token_ids":[1])");
   std::string input = first;
   std::string output;
-  ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
-  filter.record_report(
-      format_report(filter.start_next_attempt().value_or(ResumePoint()).expected_report));
+  ASSERT_EQ(parser_->filter_events(input, output).state, State::kOpen);
+  const GenerationReport report = start_next_attempt().expected_report;
+  parser_->record_report(format_report(report));
   const std::string without_text = format_event(R"("text":"","token_ids":[4])");
   input = format_event(R"("text":"b","token_ids":[3],"prompt_token_ids":[1,2])") + without_text;
-  ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
+  ASSERT_EQ(parser_->filter_events(input, output).state, State::kOpen);
   EXPECT_EQ(output, first + format_event(R"("text":"b","token_ids":[3])") + without_text);
 }
 
-/// A filter whose client has "ab" from the tokens 2 and 3, and whose second attempt has started.
-class ResumedStreamFilter : public testing::Test {
+/// A stream whose client has "ab" from the tokens 2 and 3, and whose second attempt has started.
+class ResumedStreamParser : public StreamParserTest {
  protected:
   void SetUp() override {
+    start_resumable_stream(1);
     ASSERT_EQ(filter_choice(R"("text":"ab","prompt_token_ids":[1],"token_ids":[2,3])"),
               State::kOpen);
-    start_next_attempt();
+    report_ = start_next_attempt().expected_report;
     output_.clear();
-  }
-
-  void start_next_attempt() {
-    report_ = filter_.start_next_attempt().value_or(ResumePoint()).expected_report;
   }
 
   State filter_choice(std::string_view choice_fields) {
     std::string input = format_event(choice_fields);
-    return filter_.filter_events(input, output_).state;
+    return parser_->filter_events(input, output_).state;
   }
 
-  StreamFilter filter_ = create_tracking_filter(1);
   GenerationReport report_;
   std::string output_;
 };
 
-TEST_F(ResumedStreamFilter, DoesNotFinishWithoutTheReport) {
+TEST_F(ResumedStreamParser, DoesNotFinishWithoutTheReport) {
   EXPECT_EQ(filter_choice(R"("text":"c","prompt_token_ids":[1,2,3],"finish_reason":"stop")"),
             State::kEngineFailed);
   EXPECT_EQ(output_, "");
 }
 
-TEST_F(ResumedStreamFilter, RejectsAnotherResumePoint) {
+TEST_F(ResumedStreamParser, RejectsAnotherResumePoint) {
   --report_.resumed_token_count;
-  EXPECT_EQ(filter_.record_report(format_report(report_)).state, State::kEngineFailed);
+  EXPECT_EQ(parser_->record_report(format_report(report_)).state, State::kEngineFailed);
 }
 
-TEST_F(ResumedStreamFilter, RejectsAnotherPrompt) {
-  filter_.record_report(format_report(report_));
+TEST_F(ResumedStreamParser, RejectsAnotherPrompt) {
+  parser_->record_report(format_report(report_));
   EXPECT_EQ(filter_choice(R"("text":"c","prompt_token_ids":[1,2],"token_ids":[9])"),
             State::kEngineFailed);
   EXPECT_EQ(output_, "");
 }
 
-TEST(StreamFilter, ResumedStreamKeepsItsCreationTimeAndCountsResumedTokensAsOutput) {
-  StreamFilter filter = create_tracking_filter(1);
+TEST_F(StreamParserTest, ResumedStreamKeepsItsCreationTimeAndCountsResumedTokensAsOutput) {
+  start_resumable_stream(1);
   std::string input =
       R"(data: {"created":5,"choices":[{"text":"ab","prompt_token_ids":[1],"token_ids":[2,3]}]})"
       "\n\n";
   std::string output;
-  ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
-  filter.record_report(
-      format_report(filter.start_next_attempt().value_or(ResumePoint()).expected_report));
+  ASSERT_EQ(parser_->filter_events(input, output).state, State::kOpen);
+  const GenerationReport report = start_next_attempt().expected_report;
+  parser_->record_report(format_report(report));
   input =
       R"(data: {"created":9,"choices":[{"text":"c","prompt_token_ids":[1,2,3],"token_ids":[4]}]})"
       "\n\n"
       R"(data: {"created":9,"choices":[],"usage":{"prompt_tokens":3,"completion_tokens":1}})"
       "\n\n";
   output.clear();
-  ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
+  ASSERT_EQ(parser_->filter_events(input, output).state, State::kOpen);
   EXPECT_EQ(output,
             R"(data: {"created":5,"choices":[{"text":"c"}]})"
             "\n\n"
@@ -197,28 +214,28 @@ TEST(StreamFilter, ResumedStreamKeepsItsCreationTimeAndCountsResumedTokensAsOutp
             "\n\n");
 }
 
-TEST(StreamFilter, ResumesOnlyIfTheEngineConfirmsThatTokensAreItsWholeState) {
-  StreamFilter filter(/*tracks_tokens=*/true);
-  filter.record_report(format_report(
+TEST_F(StreamParserTest, ResumesOnlyIfTheEngineConfirmsThatTokensAreItsWholeState) {
+  start_stream(/*tracks_tokens=*/true);
+  parser_->record_report(format_report(
       {.prompt_token_count = 1, .max_tokens = 10, .model_digest = "model", .is_repeatable = true}));
   std::string input = format_event(R"("text":"a","prompt_token_ids":[1],"token_ids":[2])");
   std::string output;
-  ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
-  EXPECT_FALSE(filter.can_continue());
+  ASSERT_EQ(parser_->filter_events(input, output).state, State::kOpen);
+  EXPECT_FALSE(history_.can_continue());
 }
 
-TEST(StreamFilter, CannotResumeWithoutTokenIdsOrAfterTheLastToken) {
+TEST_F(StreamParserTest, CannotResumeWithoutTokenIdsOrAfterTheLastToken) {
   for (const char* choice : {R"("delta":{"content":"a"},"token_ids":null)",
                              R"("delta":{"content":"a"},"token_ids":[3],"finish_reason":"stop")"}) {
-    StreamFilter filter = create_tracking_filter(1);
+    start_resumable_stream(1);
     std::string input =
         R"(data: {"prompt_token_ids":[1],"choices":[{"delta":{"role":"a"},"token_ids":[2]}]})"
         "\n\n";
     std::string output;
-    ASSERT_EQ(filter.filter_events(input, output).state, State::kOpen);
-    EXPECT_TRUE(filter.can_continue());
-    ASSERT_EQ(filter.filter_events(input += format_event(choice), output).state, State::kOpen);
-    EXPECT_FALSE(filter.can_continue()) << choice;
+    ASSERT_EQ(parser_->filter_events(input, output).state, State::kOpen);
+    EXPECT_TRUE(history_.can_continue());
+    ASSERT_EQ(parser_->filter_events(input += format_event(choice), output).state, State::kOpen);
+    EXPECT_FALSE(history_.can_continue()) << choice;
   }
 }
 

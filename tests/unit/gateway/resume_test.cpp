@@ -79,7 +79,7 @@ class Resume : public testing::Test {
     const EngineRequest request(
         {"POST", is_chat ? kChatPath : kCompletionsPath, {}, json::serialize(body)}, "stream",
         /*hashes_prefixes=*/false);
-    StreamFilter filter(/*tracks_tokens=*/false);
+    StreamHistory history;
     std::string output;
     std::size_t time = 0;
     for (Attempt& attempt : attempts) {
@@ -89,10 +89,11 @@ class Resume : public testing::Test {
       stream.events.resize(std::min(stream.events.size(), attempt.event_count));
       // vLLM sends the last chunk and [DONE] together.
       if (stream.events.back().find("finish_reason") != std::string::npos) stream.events.pop_back();
-      State state = filter.record_report(stream.generation_report).state;
-      for (std::string& event : stream.events) state = filter.filter_events(event, output).state;
-      if (state == State::kComplete || state == State::kDiverged || !filter.can_continue()) break;
-      EXPECT_FALSE(filter.start_next_attempt().has_value());
+      StreamParser parser(history, /*tracks_tokens=*/false);
+      State state = parser.record_report(stream.generation_report).state;
+      for (std::string& event : stream.events) state = parser.filter_events(event, output).state;
+      if (state == State::kComplete || state == State::kDiverged || !history.can_continue()) break;
+      EXPECT_FALSE(history.get_resume_point().has_value());
     }
     return output;
   }

@@ -3,73 +3,72 @@
 #include "agent/protocol.h"
 #include "gateway/dispatch.h"
 #include "gateway/handoff_progress.h"
-#include "gateway/openai/engine_request.h"
-#include "gateway/placement.h"
+#include "gateway/request_scope.h"
 
 namespace kvhandoff::gateway {
 
-/// Gets one request's state to a decode instance. It places the prefill, tells the decode agent
-/// where the state comes from, and rescues a handoff that fails or loses time. It ends with the
-/// first token, and outlasts decode instances that refuse the request.
-class Attempt {
+/// Gets one request's KV state to a decode instance. It places the prefill, tells the decode agent
+/// where the state comes from, and replaces a remote prefill that fails or loses time. It has at
+/// most one remote prefill at a time. It ends with the first token, and outlasts the decode
+/// instances that refuse the request.
+class Handoff {
  public:
-  /// What the attempts of one request share.
-  struct Request {
-    Context& context;
-    const std::string& id;
-    const EngineRequest& body;
-    Placement& placement;
-    /// The last number that an attempt has used.
-    std::uint32_t attempt_count = 0;
-    /// The pod first assigned, for X-KV-Pod.
-    std::string first_pod{};
+  struct Options {
     /// A prefill instance may refuse the request if it would wait longer.
     Duration max_wait{};
     TimePoint first_token_deadline{};
-    /// The request is accepted, and no decode instance could reserve time for its fallback.
-    bool is_late = false;
-    /// The prefix hit of the prefill instance whose state was delivered.
-    std::size_t prefill_cached_tokens = 0;
-    /// Set if another router calls the decode instance. It ends the attempt, with the prefill
-    /// instance's response or with null for local prefill, and must not destroy it.
+    /// Gets the wait if no prefill instance will take the request within `max_wait`. It may destroy
+    /// the handoff. It never runs after an assignment, or with `on_prefill_end`.
+    std::function<void(Duration)> on_overload{};
+    /// Set if another router calls the decode instance. It gets the prefill instance's response, or
+    /// null for local prefill, and must not destroy the handoff.
     std::function<void(const http::Response*)> on_prefill_end{};
   };
 
-  /// `on_overload` runs, and may destroy the attempt, if no prefill instance will take the request
-  /// within `max_wait`. It gets the wait. It never runs after an assignment, or for another router.
-  Attempt(Request& request, std::function<void(Duration)> on_overload);
+  /// `request` must outlive the handoff.
+  Handoff(const RequestScope& request, Options options);
 
-  void start_handoff(const policy::Choice& choice);
-  /// `decode` stays valid until the next call, or for as long as the attempt.
+  /// Sends the request to the prefill instance of `choice`.
+  void start_prefill(const policy::Choice& choice);
+  /// `decode` stays valid until the next call, or for as long as the handoff.
   void set_decode(Dispatch& decode);
+  /// `is_late` says that the request is accepted, and no decode instance could reserve time for its
+  /// fallback.
+  void set_first_token_deadline(TimePoint deadline, bool is_late);
   /// Takes the decode agent's reports, except refusals.
   void handle_decode_report(const proto::Report& report);
   /// Call it at each tick.
-  void check_handoff(bool sends_poll);
+  void check_prefill(bool sends_poll);
 
   [[nodiscard]] bool has_decode_arrival() const { return local_choice_.has_value(); }
   /// Whether the decode agent has an assignment, and so may have admitted the request.
   [[nodiscard]] bool is_assigned() const { return is_assigned_; }
   /// Another router needs the response. The gateway itself needs only the computed state.
   [[nodiscard]] bool awaits_prefill() const {
-    return handoff_ && (is_proxied() || !handoff_->progress.is_computed());
+    return prefill_ && (is_proxied() || !prefill_->progress.is_computed());
   }
   /// Whether an instance may have computed a part of the prompt. A prefill needs no assignment.
   [[nodiscard]] bool may_have_computed() const {
-    return is_assigned_ || (handoff_ && handoff_->progress.has_arrived());
+    return is_assigned_ || (prefill_ && prefill_->progress.has_arrived());
   }
   /// The prefix hit of the instance that is to compute the state.
   [[nodiscard]] std::size_t get_cached_token_count() const {
-    return handoff_ ? handoff_->progress.get_cached_token_count() : decode_cached_tokens_;
+    return prefill_ ? prefill_->progress.get_cached_token_count() : decode_cached_tokens_;
   }
-  /// Null without a handoff.
+  /// The prefix hit of the prefill instance whose state was delivered, or 0 without a delivery.
+  [[nodiscard]] std::size_t get_delivered_cached_token_count() const {
+    return delivered_cached_tokens_;
+  }
+  [[nodiscard]] TimePoint get_first_token_deadline() const { return options_.first_token_deadline; }
+  /// Null without a remote prefill.
   [[nodiscard]] const Instance* get_prefill_instance() const;
   /// When prefill would end at the undisturbed speed of its device, as of the latest decision.
   [[nodiscard]] TimePoint get_predicted_end() const { return predicted_end_; }
 
  private:
-  struct Handoff {
-    Handoff(Attempt& attempt, const policy::Choice& choice, std::uint32_t attempt_number);
+  /// One remote prefill, and the transfer of its state.
+  struct Prefill {
+    Prefill(Handoff& handoff, const policy::Choice& choice, std::uint32_t attempt_number);
 
     Dispatch dispatch;
     HandoffProgress progress;
@@ -78,7 +77,7 @@ class Attempt {
     const std::size_t start_index;
     const FailureDomain domain;
     const std::string key;
-    /// That of the first poll since the last report.
+    /// The time of the first poll since the last report.
     std::optional<TimePoint> poll_time;
     bool was_late = false;
   };
@@ -91,23 +90,23 @@ class Attempt {
   void handle_handoff_end(const proto::Report::HandoffEnded& ended);
   void record_delivery();
   void record_link_failure() const;
-  /// Counts the failed handoff in `Placement::prefill_crash_count`, if its prompt was unfinished.
+  /// Counts the failed prefill in `Placement::prefill_crash_count`, if its prompt was unfinished.
   void count_possible_crash();
   /// Whether the device of the prefill instance is much slower than a typical one at present.
   [[nodiscard]] bool has_slow_device() const;
 
   /// Sends the request to another prefill instance before the decode agent knows of this one.
-  void replace_handoff(const policy::Choice& choice);
-  /// Gives up a handoff that has failed.
+  void replace_prefill(const policy::Choice& choice);
+  /// Gives up a remote prefill that has failed.
   void rescue_request(const agent::FallbackCause& cause);
   void rescue_if_slow();
-  /// Returns nothing if local prefill is the best alternative to the handoff.
+  /// Returns nothing if local prefill is the best alternative to `prefill_`.
   [[nodiscard]] std::optional<policy::Choice> select_second_attempt() const;
   void switch_source(const agent::FallbackCause& cause,
                      const std::optional<policy::Choice>& choice);
-  /// Ends the handoff, if any, and notes `cause` for the next assignment.
-  void drop_handoff(const agent::FallbackCause& cause);
-  /// Does nothing until the decode instance, and the instance of a first handoff, have the request.
+  /// Ends `prefill_`, if any, and notes `cause` for the next assignment.
+  void drop_prefill(const agent::FallbackCause& cause);
+  /// Does nothing until the decode instance, and the instance of a first prefill, have the request.
   void send_assignment();
   /// See `proto::Assignment::first_token_timeout_us`.
   [[nodiscard]] Duration get_first_token_timeout() const;
@@ -118,22 +117,25 @@ class Attempt {
   void emit_dispatch_event() const;
   /// Stands in for the decode agent, which does not learn of a proxied request's rescue.
   void emit_proxy_event(std::string_view name, std::string_view reason = {}) const;
-  [[nodiscard]] bool is_proxied() const { return request_.on_prefill_end != nullptr; }
+  [[nodiscard]] bool is_proxied() const { return options_.on_prefill_end != nullptr; }
   [[nodiscard]] TimePoint get_time() const { return context_.runtime.get_time(); }
 
-  Request& request_;
+  const RequestScope& request_;
   Context& context_;
-  std::function<void(Duration)> on_overload_;
+  Options options_;
+  /// See `set_first_token_deadline`.
+  bool is_late_ = false;
   std::uint32_t number_;
   Dispatch* decode_ = nullptr;
-  /// For local prefill. Empty until the decode instance has the request.
+  /// The estimate for local prefill. Empty until the decode instance has the request.
   std::optional<policy::Choice> local_choice_;
   TimePoint decode_arrival_time_;
   std::size_t decode_cached_tokens_ = 0;
-  std::optional<Handoff> handoff_;
+  std::size_t delivered_cached_tokens_ = 0;
+  std::optional<Prefill> prefill_;
   std::uint32_t replacement_count_ = 0;
   std::uint32_t rescue_count_ = 0;
-  /// Why the first handoff, or the one of the last assignment, is not used.
+  /// Why the first prefill, or the one of the last assignment, is not used.
   std::optional<proto::Assignment::Fallback> fallback_;
   bool is_assigned_ = false;
   TimePoint assignment_time_;

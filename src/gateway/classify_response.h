@@ -1,0 +1,81 @@
+// Decides what a decode instance's HTTP response means. The functions are pure, and contain the
+// gateway's knowledge of how vLLM reports errors.
+#pragma once
+
+#include "gateway/openai/output_filter.h"
+#include "http/message.h"
+
+namespace kvhandoff::gateway {
+
+/// How far one attempt has got at its decode instance. An attempt never returns to an earlier
+/// state.
+enum class AttemptState {
+  /// The request has been sent to the instance's API.
+  kDispatched,
+  /// The agent has reported that the engine has the request.
+  kArrived,
+  /// The agent has been sent the source of the KV state, so it may have admitted the request.
+  kAssigned,
+  /// The agent has reported the first token.
+  kGenerating,
+};
+
+/// What is known of one attempt's response. The first four fields are as in `http::Exchange`.
+struct ResponseState {
+  const http::Response& response;
+  bool is_complete = false;
+  std::string_view error{};
+  bool is_connection_refused = false;
+  AttemptState attempt_state = AttemptState::kDispatched;
+  /// The agent's latest report says that the engine does not have the request.
+  bool is_absent = false;
+  bool is_streaming = false;
+  /// The client has received a part of its stream, and therefore its status.
+  bool has_delivered_output = false;
+  /// The route's stream has no error event, and the agent's connection is still open.
+  bool closes_stream_on_error = false;
+};
+
+struct ResponseVerdict {
+  enum class Kind {
+    /// More of the response, or a report of the agent, must arrive first.
+    kPending,
+    /// The body may be parsed. `classify_output` decides on the result.
+    kOutput,
+    kCompleted,
+    /// The instance has no capacity, and has not admitted the request.
+    kRefused,
+    /// The request exceeds the instance's memory. A larger instance may accept it.
+    kTooLarge,
+    /// The status says that the request is invalid on every instance.
+    kInvalid,
+    /// A body with status 200 says so. `detail` is the body for status 400.
+    kInvalidEvent,
+    /// A client error, such as 404, that the settings of this instance alone can cause.
+    kUnconfirmedError,
+    /// Status 500, which either the request or the instance can cause.
+    kInternalError,
+    /// A stream's error event stands for status 500. `detail` is the body for that status.
+    kInternalErrorEvent,
+    /// A stream that was closed before any output stands for status 500.
+    kClosedStream,
+    /// The instance has failed or is unreachable. Another instance may succeed.
+    kLost,
+    /// The attempt has contradicted the delivered output.
+    kDiverged,
+  };
+
+  Kind kind = Kind::kPending;
+  /// Describes the failure, with the instance as its subject.
+  std::string detail{};
+  /// False if the request cannot have made the instance fail.
+  bool may_be_cause = true;
+};
+
+/// Classifies the status and the connection.
+[[nodiscard]] ResponseVerdict classify_response(const ResponseState& state);
+/// Classifies the parsed body of a `kOutput` response. `state` dates from before the parsing.
+[[nodiscard]] ResponseVerdict classify_output(const OutputStatus& output,
+                                              const ResponseState& state);
+
+}  // namespace kvhandoff::gateway

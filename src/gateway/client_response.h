@@ -1,0 +1,32 @@
+#pragma once
+
+#include "gateway/request_scope.h"
+#include "http/server.h"
+
+namespace kvhandoff::gateway {
+
+/// Writes the one response of a request, whichever attempts contribute to it. A stream's status is
+/// sent with its first event, so every earlier error has a status of its own.
+class ClientResponse {
+ public:
+  ClientResponse(const RequestScope& request, http::Responder& responder)
+      : request_(request), responder_(responder) {}
+
+  /// Sends `events`, which may be empty, and may take their memory. `is_last` ends the stream.
+  void write_events(std::string& events, bool is_last, bool used_transfer);
+  /// Sends a whole response. Requires that no stream has started.
+  void send_response(http::Response& response, bool used_transfer = false);
+  /// Sends `error` as the response, or as the last event of a stream that has started.
+  void send_error(http::Response error);
+
+  [[nodiscard]] http::Responder& get_responder() const { return responder_; }
+
+ private:
+  void add_headers(http::Response& response, bool used_transfer) const;
+
+  const RequestScope& request_;
+  http::Responder& responder_;
+  bool has_sent_header_ = false;
+};
+
+}  // namespace kvhandoff::gateway

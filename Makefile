@@ -164,7 +164,7 @@ lint-cpp:
 	cmake --build build-lint --target kvhandoff_proto_headers
 	@clang-format --dry-run --Werror $(CPP_FILES)
 	@printf '%s\n' $(filter %.cpp,$(CPP_FILES)) | \
-	  xargs -P $(JOBS) -n 1 clang-tidy --quiet -p build-lint
+	  xargs -P $(JOBS) -n 1 clang-tidy-22 --quiet -p build-lint
 
 format: python-tools ## Format all C++ and Python files
 	@$(INSTALL_PACKAGES) lint

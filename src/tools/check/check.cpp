@@ -90,6 +90,7 @@ std::string format_result(const CheckResult& result, std::size_t max_violations_
   }
 
   std::vector<std::string> verdict_lines;
+  verdict_lines.reserve(result.false_verdicts.size());
   for (const FalseVerdict& verdict : result.false_verdicts) {
     verdict_lines.push_back(fmt::format("at {:.0f} ms: {} incarnation {} {}: {}", verdict.time_ms,
                                         verdict.pod, verdict.incarnation, verdict.verdict,

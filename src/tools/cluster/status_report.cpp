@@ -240,6 +240,7 @@ std::string format_status(const StatusReport& report) {
   const std::vector<PodSummary> pods = list_pods(report);
   const std::vector<std::string> excluded_pods = describe_excluded_pods(pods);
   std::vector<std::string> faults;
+  faults.reserve(report.cluster.faults.size());
   for (const Fault& fault : report.cluster.faults) faults.push_back(fault.to_string());
   return format_role(report, Kind::kGateway, "gateways") +
          format_role(report, Kind::kDecode, "decode workers") +

@@ -190,6 +190,7 @@ class LoaderProcess {
 
   std::vector<Load> start_background_loads() {
     std::vector<Load> loads;
+    loads.reserve(settings_.background_count);
     for (std::size_t index = 0; index < settings_.background_count; ++index) {
       loads.push_back(start_load(
           settings_.handoffs_per_round + index,

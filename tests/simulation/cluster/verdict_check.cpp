@@ -102,6 +102,7 @@ class VerdictCheck final : public Check {
     Incarnation& vote = pod.votes_by_tracker[tracker.name];
     vote = std::max(vote, event.incarnation.value());
     std::vector<Incarnation> votes;
+    votes.reserve(pod.votes_by_tracker.size());
     for (const auto& [name, incarnation] : pod.votes_by_tracker) votes.push_back(incarnation);
     if (votes.size() < get_majority()) return;
     std::ranges::sort(votes, std::greater{});

@@ -83,6 +83,7 @@ TEST(ScenarioTest, AFaultEndsWithItsDurationOrALaterRestartOrHeal) {
   std::vector<AppliedFault> faults;
   for (const auto& [at_ms, fault] : scenario.faults) faults.push_back({fault, at_ms, at_ms});
   std::vector<std::optional<double>> end_times_ms;
+  end_times_ms.reserve(faults.size());
   for (std::size_t index = 0; index < faults.size(); ++index) {
     end_times_ms.push_back(find_fault_end_ms(faults, index, scenario.settings));
   }

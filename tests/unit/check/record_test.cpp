@@ -128,6 +128,7 @@ TEST_F(RecordFileTest, LeavesOutRequestsThatOtherClientsBeganBeforeTheRun) {
   }
   const Record record = merge_text(text);
   std::vector<std::string_view> request_ids;
+  request_ids.reserve(record.events.size());
   for (const EventRecord& event : record.events) request_ids.push_back(event.request_id);
   EXPECT_THAT(request_ids, testing::ElementsAre("", "r", "later"));
 }

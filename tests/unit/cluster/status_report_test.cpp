@@ -22,6 +22,7 @@ StatusReport create_report(std::uint32_t pods_per_host) {
     if (target.kind == Target::Kind::kSupervisor) report.statuses.back().reset();
   }
   std::vector<PodSummary> pods;
+  pods.reserve(settings.pods);
   for (std::uint32_t index = 0; index < settings.pods; ++index) {
     pods.push_back({.domain = get_pod_domain(settings, index), .verdict = "healthy"});
   }

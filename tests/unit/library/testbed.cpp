@@ -110,6 +110,7 @@ Rank& Testbed::start_rank(SourceOptions options) {
 
 std::vector<Rank*> Testbed::start_pod(const FailureDomain& domain, std::uint32_t rank_count) {
   std::vector<Rank*> ranks;
+  ranks.reserve(rank_count);
   for (std::uint32_t rank = 0; rank < rank_count; ++rank) {
     ranks.push_back(&start_rank({.domain = domain, .rank = rank, .rank_count = rank_count}));
   }

@@ -17,6 +17,7 @@ std::string record_trace(std::uint64_t seed) {
 
 TEST(Simulation, SeedReplaysTheSameRun) {
   std::vector<std::string> traces;
+  traces.reserve(15);
   for (std::uint64_t seed = 0; seed < 15; ++seed) traces.push_back(record_trace(seed));
   // In another order, so that a dependence on addresses or on an earlier run would show.
   for (std::uint64_t seed = traces.size(); seed-- > 0;) {

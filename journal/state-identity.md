@@ -33,7 +33,7 @@ Hosts do not, because each can have other files. Each data parallel engine hashe
 | A cache of digests by size and modification time | Not built: it identifies by metadata again, to save seconds. |
 
 The second read can see other files than the first, and the weights can change later. See
-[checkpoint-replaced-at-start.md](checkpoint-replaced-at-start.md) and [reloaded-weights.md](reloaded-weights.md).
+[checkpoint-replaced-at-start.md](bugs/checkpoint-replaced-at-start.md) and [reloaded-weights.md](bugs/reloaded-weights.md).
 
 ## Adapters
 Hashing the files at the first request is wrong: the worker may have loaded older ones. A hash in the

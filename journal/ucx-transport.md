@@ -1,7 +1,7 @@
 # The UCX transport
 
-The transport now [copies every segment](reset-taken-for-release-proof.md) and uses [only shared
-memory](ucx-unguarded-ports.md). This page describes it before those changes.
+The transport now [copies every segment](bugs/reset-taken-for-release-proof.md) and uses [only shared
+memory](bugs/ucx-unguarded-ports.md). This page describes it before those changes.
 
 ## Problem
 

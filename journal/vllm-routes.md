@@ -13,7 +13,7 @@ and no token ids, so they cannot resume. These details decide whether they fail 
 - `response.created` precedes the first token. The filter holds such events, or a lost decode instance
   could not be replaced.
 - An aborted request ends with the usual last event. Only `"status": "cancelled"`, or a missing
-  `stop_reason`, reveals it. That was wrong for most models: see [aborted-responses.md](aborted-responses.md).
+  `stop_reason`, reveals it. That was wrong for most models: see [aborted-responses.md](bugs/aborted-responses.md).
 - Anthropic's client skips an event without a name, so the gateway's error event has one.
 
 Other routes are forwarded from a list. Forwarding all but a list of administrative routes would open

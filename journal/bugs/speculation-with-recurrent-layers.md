@@ -16,5 +16,5 @@ model's next token served only this combination, and is removed.
 **Test.** `test_recurrent_layers_are_refused`. It replaces the synthetic handoffs of that combination, which passed
 because the synthetic engine has no model runner.
 
-**Cost.** Qwen3-Next, Qwen3.5 and similar models run only without speculation. So [the recipes](recipes.md) that use
+**Cost.** Qwen3-Next, Qwen3.5 and similar models run only without speculation. So [the recipes](../recipes.md) that use
 both are now refused.

@@ -8,7 +8,7 @@
 **Causes.** The second attempt hit the blocks that the first had computed, and its count replaced the first one.
 The header left with the prefill instance's first token, before the load had ended. That token was also a move:
 if rounding made the decode instance choose another one, the stream resumed by token ids, which
-[is not exact](repeated-streams.md).
+[is not exact](../repeated-streams.md).
 
 **Fix.** A moved request reports the smallest prefix hit of its attempts. The first token comes from the decode
 instance, after its agent has said where the state came from. Keeping the early token with a repetition was
@@ -16,5 +16,5 @@ rejected: rounding would then fail streams without any fault, and the header wou
 
 **Tests.** `MovedUsage.*` and `MovedStream.HeaderWaitsForTheOutcomeOfTheLoad`.
 
-**Cost.** A greedy stream's first token is about two decode steps later: 59 ms in [chat-turn.md](chat-turn.md).
+**Cost.** A greedy stream's first token is about two decode steps later: 59 ms in [chat-turn.md](../chat-turn.md).
 The second token is not delayed.

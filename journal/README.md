@@ -1,0 +1,113 @@
+# Journal
+
+Each file here records one design decision: the problem, the options with their figures, and the wrong guesses.
+A file describes the code of its day, and [docs/](../docs) describes today's. [bugs/](bugs) has one report for each bug.
+
+## The main job and its measurement
+
+- [The baseline commit](baseline.md). For the first release only.
+- [Timed devices](timed-devices.md)
+- [The load generator](load-generator.md)
+- [Following the slowest affected request](failover-at-peak.md)
+- [Measuring a fallback storm](storms.md)
+- [The whole fleet on real machines](real-machines.md)
+- [The single serving path on separate machines](many-gateways.md)
+- [A chat benchmark for vLLM on CPUs](chat-benchmark.md)
+- [What an idle fleet costs](idle-cost.md)
+- [The CPU time of a turn](turn-cost.md)
+
+## Liveness
+
+- [Who tells whom that a pod is dead](liveness-topology.md)
+- [Fixed against adaptive timeouts](timeouts.md). Its values are **superseded** by [silence-and-death.md](silence-and-death.md).
+- [Silence quarantines a pod; only longer silence makes it dead](silence-and-death.md)
+- [Timeouts on a network that loses packets](lossy-networks.md)
+- [How a restarted tracker catches up](tracker-catch-up.md)
+- [What a closed heartbeat connection proves](tracker-faults.md)
+- [Names, addresses and fingerprints](identity.md)
+- [The stall bound without help from the caller](engine-progress.md)
+- [A rank whose compute hangs](hung-compute.md)
+- [Name lookups](name-lookups.md)
+
+## Data path
+
+- [Zero-copy sends](zero-copy-sends.md)
+- [Revocable sends: an engine's memory without a copy](revocable-sends.md)
+- [Tuning the data path](data-path-tuning.md)
+- [Fewer wake-ups, and what else was tried beyond the bare loop](data-path-wake-ups.md)
+- [The size of the receive buffer](data-path-socket-buffers.md)
+- [The default congestion control, and the cost of a send between hosts](congestion-control.md)
+- [A load whose offer never comes](missing-offers.md)
+- [Tickets, holds and tensors for a real engine](scheduler-tickets.md)
+- [Default pool sizes and prefaulting](pool-sizing.md)
+- [The UCX transport](ucx-transport.md). **Superseded:** the transport is removed.
+- [How completions reach Python](python-completions.md)
+
+## Placement, admission and rescues
+
+- [Admission, placement and the order of local prefill](admission.md). **Partly superseded:** the reserve holds, but its switch has no effect.
+- [One admission controller](admission-controller.md)
+- [Refusing work when the bottleneck is not prefill](overload.md). **Superseded** by [admission-controller.md](admission-controller.md).
+- [The overdue limit, and a gateway's own CPU](overdue-limit.md)
+- [Admission while the reserve's speed is unknown](unmeasured-reserve.md)
+- [Decode steps and measured costs on a decode worker](decode-step.md)
+- [The fast stall path against hedging](hedging.md)
+- [Rescuing a long prompt within half a second](second-attempts.md). **Partly superseded** by [serving-path.md](serving-path.md): a second attempt uses one instance.
+- [Abandoning a slow transfer within half a second](slow-transfers.md). **Partly superseded** by the one rule of [lost-time.md](lost-time.md).
+- [When a handoff has lost time](lost-time.md)
+- [Late rescues on vLLM](late-rescues.md)
+- [Degraded pods](degraded-domains.md)
+- [The first second of a slow pod](suspect-pods.md)
+- [Pooling the gateways' evidence against a pod](pooled-outliers.md)
+- [Finding decode workers that a gateway cannot use](worker-rotation.md)
+- [The time of a chat turn on vLLM](chat-turn.md)
+- [Auditing the rules of the policy, the agents and the gateway](serving-rule-audit.md)
+
+## Gateway
+
+- [One serving path](serving-path.md)
+- [The gateway in front of vLLM](vllm-gateway.md). **Superseded** by [serving-path.md](serving-path.md).
+- [Streaming tokens from the gateway](token-streaming.md)
+- [Framing and headers for clients that we do not control](http-clients.md)
+- [How gateways call the fake engines](engine-protocol.md)
+- [Failover behind another router](router-proxy.md)
+- [vLLM's other routes, headers and adapters](vllm-routes.md)
+- [Proof that a moved stream is that of one instance](stream-resume.md). **Superseded** by [repeated-streams.md](repeated-streams.md).
+- [A moved vLLM stream had text that no instance generates](repeated-streams.md)
+
+## vLLM connector
+
+- [Getting a real vLLM to run without a GPU](vllm-engine.md)
+- [The connector's design](vllm-connector.md)
+- [Overlapping vLLM's prefill with the transfer](connector-parts.md)
+- [When the connector frees a page](page-lifetime.md)
+- [Unequal rank counts and cache groups](cache-layouts.md)
+- [Data parallelism](data-parallelism.md)
+- [Draft models](draft-models.md)
+- [Identifying KV state by content](state-identity.md)
+- [The connector accepted features whose answers nobody had compared](unverified-model-features.md)
+- [From a staged load's last byte to its first step](staged-loads.md)
+- [The first run of staging on a GPU](staging-on-a-gpu.md)
+- [How many published recipes the connector accepts](recipes.md)
+- [A wheel that loads next to PyTorch](wheel.md)
+
+## Cluster, tests and checks
+
+- [Running 783 processes from one launcher](launcher.md)
+- [Network faults without root](fault-injection.md)
+- [The scheduling class of fake compute](compute-priority.md)
+- [Output that never blocks](nonblocking-output.md)
+- [What `check` trusts](promise-check.md)
+- [Aligning the clocks of several machines](clock-alignment.md)
+- [The seeded simulator](simulator.md)
+- [Simulating the one serving path](simulated-serving-path.md)
+- [The size of the SPIN models](spin-models.md)
+- [System tests](system-tests.md)
+- [Tests on virtual CPUs that lose time](stolen-cpu-time.md)
+- [Detecting one wrong block in a real engine](wrong-block-oracle.md)
+- [The schedule of CI](ci-schedule.md)
+- [The independent promise check](independent-check.md)
+- [An independent check of the library alone](independent-check-library.md)
+- [The independent check of the cluster under external faults](independent-check-cluster.md)
+- [Independent check of the promises on the single serving path](independent-check-serving-path.md)
+- [Independent review of the single serving path](independent-review-serving-path.md)

@@ -3,7 +3,7 @@
 import pytest
 
 from support.client import create_prompt, fetch_text
-from support.cluster import LONG_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT
+from support.cluster import DISTANT_TIMEOUT_MS, LONG_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT
 
 PROTOCOLS = ["multiplexed", "http"]
 
@@ -73,6 +73,32 @@ def test_timed_devices_take_the_prefill_time_on_both_paths(start_cluster, kv_byt
     assert transferred.event_times_ms[0] - transferred.sent_ms >= 500
     assert recomputed.event_times_ms[0] - recomputed.sent_ms >= 1000
     cluster.assert_promises()
+
+
+@pytest.mark.parametrize(
+    ("protocol", "sharding", "word"),
+    [("multiplexed", "striped", "w" * 16), ("http", "single", "w")],
+)
+def test_stream_with_the_longest_prompt_resumes_from_a_transfer(
+    start_cluster, protocol, sharding, word
+):
+    cluster = start_cluster(
+        device="timed",
+        kv_bytes_per_token=16,
+        prefill_us_per_token=1,
+        engine_protocol=protocol,
+        sharding=sharding,
+        **MAX_SILENCE_TIMEOUT,
+    )
+    prompt = "first" + f" {word}" * (1_048_576 - 1)
+    stream = cluster.start_completion(prompt=prompt, max_tokens=40, timeout_ms=DISTANT_TIMEOUT_MS)
+    stream.wait_for_tokens(3)
+    cluster.inject_fault("kill", cluster.get_decode_worker(stream))
+
+    cluster.assert_succeeded(stream)
+    assert stream.path == "transfer"
+    assert cluster.events.wait_for("first_token", attempt=2)["reason"] == "transfer"
+    assert cluster.run_reference(stream.body) == stream.text
 
 
 def test_repeated_prefix_costs_no_prefill_time(start_cluster):

@@ -20,11 +20,11 @@ BAD_REQUESTS = {
     "truncated_json": (b'{"prompt":', {}, 400, "at byte 10"),
     "deep_json": (b"[" * 1_000_000, {}, 400, "64 levels"),
     "bad_token": (b'{"prompt":[1,128000]}', {}, 400, "prompt[1]"),
-    "long_prompt": (json.dumps({"prompt": "a " * 131_073}), {}, 400, "131072"),
+    "long_prompt": (json.dumps({"prompt": "a " * 1_048_577}), {}, 400, "1048576"),
     "bad_timeout": (b'{"prompt":"a"}', {"X-Request-Timeout-Ms": "x"}, 400, "X-Request-Timeout-Ms"),
     "large_header": (b"{}", {"Cookie": "x" * 20_000}, 431, "16384 bytes"),
-    "large_body": (b" " * (5 << 20), {}, 413, "4194304 bytes"),
-    "large_body_not_sent": (None, {"Content-Length": str(10**12)}, 413, "4194304 bytes"),
+    "large_body": (b" " * (33 << 20), {}, 413, "33554432 bytes"),
+    "large_body_not_sent": (None, {"Content-Length": str(10**12)}, 413, "33554432 bytes"),
 }
 
 

@@ -235,6 +235,7 @@ CompletionRequest parse_completion_request(std::string_view body,
   check_unsupported_options(fields);
   const bool is_chat =
       kind ? kind == CompletionKind::kChat : find_field(fields, "messages") != nullptr;
+  const bool is_prompt_tokenized = !is_chat && !parsed.prompt_token_ids.empty();
   CompletionRequest request{
       .kind = is_chat ? CompletionKind::kChat : CompletionKind::kText,
       .prompts = read_prompts(fields, std::move(parsed.prompt_token_ids), is_chat),
@@ -242,7 +243,8 @@ CompletionRequest parse_completion_request(std::string_view body,
       .is_streaming = read_boolean(fields, "", "stream").value_or(false),
       .includes_usage = read_include_usage(fields),
       .includes_event_ids = read_boolean(fields, "", "include_event_ids").value_or(false),
-      .returns_token_ids = read_boolean(fields, "", "return_token_ids").value_or(false)};
+      .returns_token_ids = read_boolean(fields, "", "return_token_ids").value_or(false),
+      .is_prompt_tokenized = is_prompt_tokenized};
   if (const json::value* parameters = find_field(fields, "kv_transfer_params")) {
     read_transfer_parameters(require_object(*parameters, "kv_transfer_params"), request);
   }

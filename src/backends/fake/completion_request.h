@@ -13,6 +13,8 @@ namespace kvhandoff::model {
 inline constexpr std::uint32_t kDefaultMaxTokens = 16;
 inline constexpr std::uint32_t kMaxOutputTokens = 32'768;
 inline constexpr std::size_t kMaxBatchPrompts = 128;
+/// A gateway's limit. It holds the longest prompt with the longest words, or a real model's images.
+inline constexpr std::size_t kMaxBodyBytes = std::size_t{32} << 20;
 
 enum class CompletionKind {
   kChat,  ///< POST /v1/chat/completions
@@ -29,6 +31,7 @@ struct CompletionRequest {
   bool includes_usage = false;
   bool includes_event_ids = false;
   bool returns_token_ids = false;
+  bool is_prompt_tokenized = false;
 
   // From kv_transfer_params.
 

@@ -14,6 +14,7 @@
 #include "backends/fake/prefill_scheduler.h"
 #include "backends/fake/prefix_cache.h"
 #include "backends/fake/state_kernels.h"
+#include "backends/fake/tokenizer.h"
 #include "http/prefetch.h"
 #include "kvhandoff/agent/decode_agent.h"
 #include "library/net/lifetime.h"
@@ -31,6 +32,13 @@ using Seconds = std::chrono::duration<double>;
 constexpr Duration kLoadReportInterval = std::chrono::milliseconds(25);
 /// The longest timeout of a request. The agent and the gateway end a load much sooner.
 constexpr Duration kMaxLoadTime = std::chrono::days(1);
+
+/// A gateway resumes any stream with token ids, so these do not show what its client sends.
+AnswerFormat get_answer_format(const CompletionRequest& request) {
+  if (request.kind == CompletionKind::kChat) return AnswerFormat::kAssistantMessage;
+  return request.is_prompt_tokenized && request.resumed_tokens.empty() ? AnswerFormat::kTokenIds
+                                                                       : AnswerFormat::kText;
+}
 
 class DecodeWorker final : public serving::Role, private PrefillScheduler::Executor {
  public:
@@ -63,7 +71,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
                           .silence_timeout = options_.silence_timeout,
                           .receive_runtimes = options_.receive_runtimes,
                           .on_event = options_.engine.on_event}),
-        scheduler_(runtime, model_, /*rank_count=*/1, agent_, *this),
+        scheduler_(runtime, model_, /*rank_count=*/1, agent_, prefix_cache_, *this),
         stepper_(runtime, *devices_.device, model_.get_decode_step_time(),
                  [this] { return write_tokens(); }),
         load_timer_(runtime, kLoadReportInterval, [this] { report_loads(); }),
@@ -122,13 +130,25 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
   /// The prompts of a batch count as one long prompt, and their tokens start together.
   struct Request {
     CompletionResponse response;
+    /// Empty from the first token on.
     std::vector<std::vector<Token>> prompts;
     std::size_t prompt_tokens = 0;
     std::size_t cached_tokens = 0;
     std::size_t required_cache_tokens = 0;
+    /// One for each prompt.
+    std::vector<PageKeys> keys;
+    AnswerFormat answer_format = AnswerFormat::kText;
+    /// It includes the tokens of earlier attempts.
+    std::uint32_t output_token_count = 0;
     /// Null until the request has its memory.
     std::shared_ptr<State> state{};
     std::vector<Decoder> decoders{};
+
+    /// Returns whether the response has ended.
+    [[nodiscard]] bool write_step() {
+      ++output_token_count;
+      return response.write_step(decoders);
+    }
   };
 
   [[nodiscard]] Duration estimate_first_touch_time(std::size_t byte_count) const {
@@ -159,9 +179,10 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     agent::DecodeArrival arrival = describe_arrival(model_, body);
     check_capacity(body, arrival.required_memory,
                    {options_.decode_cache_tokens, pool_.get_block_count() * model_.block_bytes});
-    if (body.prompts.size() == 1) {
-      arrival.cached_tokens = prefix_cache_.count_cached_tokens(body.prompts.front());
-    }
+    std::vector<PageKeys> keys;
+    keys.reserve(body.prompts.size());
+    for (const auto& prompt : body.prompts) keys.push_back(prefix_cache_.compute_keys(prompt));
+    if (keys.size() == 1) arrival.cached_tokens = prefix_cache_.count_cached_tokens(keys.front());
     arrival.min_prefill_time = estimate_min_prefill_time(arrival);
     arrival.min_step_interval = stepper_.get_min_step_interval();
     report_free_memory();
@@ -171,7 +192,11 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
                               .prompts = std::move(body.prompts),
                               .prompt_tokens = arrival.prompt_tokens,
                               .cached_tokens = arrival.cached_tokens,
-                              .required_cache_tokens = arrival.required_memory.cache_tokens});
+                              .required_cache_tokens = arrival.required_memory.cache_tokens,
+                              .keys = std::move(keys),
+                              .answer_format = get_answer_format(body),
+                              .output_token_count = static_cast<std::uint32_t>(
+                                  body.resumed_tokens.size() + body.skipped_token_count)});
     return http::create_pending_response(
         [this, request_id] { remove_request(request_id, /*is_completed=*/false); });
   }
@@ -180,6 +205,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     const auto entry = requests_.find(request_id);
     if (entry == requests_.end()) return;
     if (entry->second.state) free_cache_tokens_ += entry->second.required_cache_tokens;
+    cache_answers(entry->second);
     requests_.erase(entry);
     streams_.erase(request_id);
     scheduler_.remove_request(request_id);
@@ -190,6 +216,15 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     agent_.remove_request(request_id, is_completed);
     // The end of the response has yet to leave the process.
     if (is_completed) drain_.extend_grace_period(runtime_.get_time());
+  }
+
+  void cache_answers(Request& request) {
+    if (!prefix_cache_.is_enabled() || !request.prompts.empty()) return;
+    for (std::size_t index = 0; index < request.decoders.size(); ++index) {
+      request.keys[index].append_tokens(tokenize_answer(
+          request.decoders[index], request.output_token_count, request.answer_format));
+      prefix_cache_.add_prefix(request.keys[index]);
+    }
   }
 
   void run_commands() {
@@ -281,7 +316,8 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     for (const std::vector<Token>& prompt : request.prompts) {
       request.state->writers.emplace_back(model_, prompt);
     }
-    scheduler_.add_request(request_id, request.prompt_tokens, request.cached_tokens);
+    scheduler_.add_request(request_id, request.prompt_tokens, request.cached_tokens,
+                           request.keys.size() == 1 ? request.keys.front() : PageKeys());
   }
 
   void submit_step(const agent::PrefillChunk& chunk, Duration device_time, Task on_done) override {
@@ -318,10 +354,11 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
   }
 
   void start_stream(RequestId request_id, Request& request) {
-    for (const auto& prompt : std::exchange(request.prompts, {})) prefix_cache_.add_prompt(prompt);
+    request.prompts.clear();
+    for (const PageKeys& keys : request.keys) prefix_cache_.add_prefix(keys);
     report_free_memory();
     agent_.record_first_token(request_id);
-    if (request.response.write_step(request.decoders)) {
+    if (request.write_step()) {
       return remove_request(request_id, /*is_completed=*/true);
     }
     streams_.emplace(request_id, &request);
@@ -338,7 +375,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
         streams_.nth(index + 1)->second->response.prefetch_state();
         __builtin_prefetch(streams_.nth(index + 1)->second->decoders.data());
       }
-      if (request->response.write_step(request->decoders)) {
+      if (request->write_step()) {
         remove_request(request_id, /*is_completed=*/true);
       } else {
         ++index;

@@ -16,7 +16,9 @@ using Digest = std::uint64_t;
 
 inline constexpr std::string_view kModelName = "fake-model";
 inline constexpr Token kVocabularySize = 128'000;
-inline constexpr std::size_t kMaxPromptTokens = 131'072;
+inline constexpr std::size_t kMaxPromptTokens = 1'048'576;
+/// The longest prompt for which default pools and generated traffic are sized.
+inline constexpr std::size_t kDefaultContextTokens = 131'072;
 inline constexpr Duration kDecodeStepInterval = std::chrono::milliseconds(50);
 /// The default `decode_step_us` of a cluster with the default `kv_bytes_per_token`.
 inline constexpr std::uint32_t kFullSizeDecodeStepUs = 20'000;

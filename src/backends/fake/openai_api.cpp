@@ -76,7 +76,7 @@ std::unique_ptr<http::RequestServer> start_api_server(Runtime& runtime,
       .address = {options.agent_address.host, options.api_port},
       .secret = options.secret,
       // To resume a stream, a gateway adds all its tokens to the client's body.
-      .max_body_bytes = 2 * http::ServerOptions().max_body_bytes};
+      .max_body_bytes = 2 * kMaxBodyBytes};
   std::unique_ptr<http::RequestServer> server =
       options.api_protocol == agent::ApiProtocol::kHttp
           ? http::start_server(runtime, server_options)

@@ -19,6 +19,8 @@ namespace {
 using agent::RequestId;
 using http::RequestError;
 
+constexpr std::ptrdiff_t kMaxCommandTokens = net::kMaxMessageBytes / 2 / sizeof(Token);
+
 class PrefillInstance final : public serving::Role,
                               private RankGroup::Observer,
                               private PrefillScheduler::Executor {
@@ -66,7 +68,6 @@ class PrefillInstance final : public serving::Role,
  private:
   /// It lasts until it is cancelled, or its response has ended and its offers are released.
   struct Request {
-    std::vector<Token> prompt;
     /// Empty once the request is computed.
     std::optional<CompletionResponse> response;
     boost::json::object transfer_parameters;
@@ -86,31 +87,31 @@ class PrefillInstance final : public serving::Role,
                                               .endpoints = group_.get_endpoints(),
                                               .can_interleave = true});
     scheduler_.emplace(runtime_, options_.engine.model, group_.get_member_count(), *agent_,
-                       static_cast<Executor&>(*this));
+                       prefix_cache_, static_cast<Executor&>(*this));
   }
 
-  std::unique_ptr<http::PendingResponse> add_request(CompletionRequest body,
+  std::unique_ptr<http::PendingResponse> add_request(const CompletionRequest& body,
                                                      http::Responder& responder) {
     validate_request(body);
-    const std::size_t token_count = body.prompts.front().size();
-    const std::size_t cached_tokens = prefix_cache_.count_cached_tokens(body.prompts.front());
+    const std::span<const Token> prompt = body.prompts.front();
+    PageKeys keys = prefix_cache_.compute_keys(prompt);
+    const std::size_t cached_tokens = prefix_cache_.count_cached_tokens(keys);
     const std::optional<agent::AcceptedPrefill> accepted =
-        agent_->add_request({body.dispatch, body.request_id, token_count, cached_tokens});
+        agent_->add_request({body.dispatch, body.request_id, prompt.size(), cached_tokens});
     // The agent tells the gateway of its refusal, and the gateway closes the request.
     if (!accepted) return std::make_unique<http::PendingResponse>();
 
     const RequestId request_id = accepted->request_id;
     Request& request = requests_[request_id];
     request.response.emplace(responder, body, runtime_.get_wall_time());
-    request.prompt = std::move(body.prompts.front());
     if (body.dispatch.empty() || body.is_proxied) {
       request.transfer_parameters[agent::kDispatchParameter] =
           accepted->handoff.to_dispatch(agent_->get_unit_time());
     }
     auto pending_response =
         http::create_pending_response([this, request_id] { handle_disconnect(request_id); });
-    create_offers(request_id, request, accepted->handoff);
-    scheduler_->add_request(request_id, token_count, cached_tokens);
+    create_offers(request_id, request, prompt, accepted->handoff);
+    scheduler_->add_request(request_id, prompt.size(), cached_tokens, std::move(keys));
     return pending_response;
   }
 
@@ -131,13 +132,20 @@ class PrefillInstance final : public serving::Role,
     }
   }
 
-  void create_offers(RequestId request_id, Request& request, const agent::Handoff& handoff) {
+  void create_offers(RequestId request_id, Request& request, std::span<const Token> prompt,
+                     const agent::Handoff& handoff) {
     const std::vector<Ticket> tickets =
-        create_stripe_tickets(options_.engine.model, handoff, request.prompt);
+        create_stripe_tickets(options_.engine.model, handoff, prompt);
     proto::RankCommand command;
     command.set_request_id(request_id);
+    for (; std::ssize(prompt) > kMaxCommandTokens; prompt = prompt.subspan(kMaxCommandTokens)) {
+      command.mutable_prompt_part()->mutable_tokens()->Assign(prompt.begin(),
+                                                              prompt.begin() + kMaxCommandTokens);
+      for (std::size_t index = 0; index < tickets.size(); ++index)
+        group_.send_command(index, command);
+    }
     proto::RankCommand::Start& start = *command.mutable_start();
-    start.mutable_prompt()->Add(request.prompt.begin(), request.prompt.end());
+    start.mutable_prompt()->Add(prompt.begin(), prompt.end());
     start.set_stripe_count(tickets.size());
     for (std::size_t index = 0; index < tickets.size(); ++index) {
       start.set_stripe_index(index);
@@ -159,10 +167,6 @@ class PrefillInstance final : public serving::Role,
     command.mutable_step()->set_end_token(chunk.end_token);
     command.mutable_step()->set_device_ns(device_time.count());
     group_.submit_step(std::move(command), std::move(on_done));
-    // A submitted step always runs. Its bytes can be delivered, and the request closed, before its
-    // end is reported.
-    std::vector<Token>& prompt = requests_.at(chunk.request_id).prompt;
-    if (chunk.end_token == prompt.size()) prefix_cache_.add_prompt(std::exchange(prompt, {}));
   }
 
   void finish_prefill(RequestId request_id) override {

@@ -31,7 +31,8 @@ std::size_t get_max_step_tokens(const ModelOptions& model, std::size_t rank_coun
 }  // namespace
 
 PrefillScheduler::PrefillScheduler(Runtime& runtime, const ModelOptions& model,
-                                   std::size_t rank_count, agent::Agent& agent, Executor& executor)
+                                   std::size_t rank_count, agent::Agent& agent, PrefixCache& cache,
+                                   Executor& executor)
     : runtime_(runtime),
       model_(model),
       rank_count_(rank_count),
@@ -39,6 +40,7 @@ PrefillScheduler::PrefillScheduler(Runtime& runtime, const ModelOptions& model,
       max_copy_tokens_(model.prefill_step_tokens > 0 ? get_max_copy_tokens(model, rank_count)
                                                      : max_step_tokens_),
       agent_(agent),
+      cache_(cache),
       executor_(executor),
       copy_costs_(std::numeric_limits<std::size_t>::digits + 1,
                   policy::CostEstimator(
@@ -48,9 +50,16 @@ PrefillScheduler::PrefillScheduler(Runtime& runtime, const ModelOptions& model,
       allocation_timer_(runtime.create_timer()) {}
 
 void PrefillScheduler::add_request(agent::RequestId request_id, std::size_t token_count,
-                                   std::size_t cached_tokens) {
-  jobs_.emplace(request_id, Job{token_count, cached_tokens});
+                                   std::size_t cached_tokens, PageKeys keys) {
+  cache_.add_prefix(keys, cached_tokens);
+  jobs_.emplace(request_id, Job{token_count, cached_tokens, std::move(keys)});
   submit_steps();
+}
+
+void PrefillScheduler::remove_request(agent::RequestId request_id) {
+  if (const auto entry = jobs_.extract(request_id)) {
+    cache_.add_prefix(entry.mapped().keys, entry.mapped().submitted_tokens);
+  }
 }
 
 void PrefillScheduler::submit_steps() {
@@ -89,10 +98,15 @@ std::optional<agent::RequestId> PrefillScheduler::select_request() {
 void PrefillScheduler::submit_step(agent::RequestId request_id) {
   Job& job = jobs_.at(request_id);
   const std::size_t begin = job.submitted_tokens;
+  if (begin == 0)
+    job.cached_tokens = std::max(job.cached_tokens, cache_.count_cached_tokens(job.keys));
   const bool is_cached = begin < job.cached_tokens;
   const std::size_t end = is_cached ? std::min(begin + max_copy_tokens_, job.cached_tokens)
                                     : std::min(begin + max_step_tokens_, job.token_count);
   job.submitted_tokens = end;
+  // A submitted step always runs. Its bytes can be delivered, and the request closed, before its
+  // end is reported.
+  if (end == job.token_count) cache_.add_prefix(std::exchange(job.keys, {}));
   const agent::PrefillChunk chunk{request_id, begin, end};
   if (!is_cached) agent_.start_prefill_step({&chunk, 1});
   if (queued_step_count_++ == 0) step_start_ = runtime_.get_time();

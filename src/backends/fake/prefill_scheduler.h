@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "backends/fake/fake_model.h"
+#include "backends/fake/prefix_cache.h"
 #include "kvhandoff/agent/agent.h"
 #include "kvhandoff/policy/cost_estimator.h"
 
@@ -30,11 +31,14 @@ class PrefillScheduler {
 
   /// `rank_count` ranks share the work of each step.
   PrefillScheduler(Runtime& runtime, const ModelOptions& model, std::size_t rank_count,
-                   agent::Agent& agent, Executor& executor);
+                   agent::Agent& agent, PrefixCache& cache, Executor& executor);
 
-  void add_request(agent::RequestId request_id, std::size_t token_count, std::size_t cached_tokens);
-  /// Its queued steps still run. Ignores an unknown request.
-  void remove_request(agent::RequestId request_id) { jobs_.erase(request_id); }
+  /// The first `cached_tokens` cost no device time, nor do further ones that are cached when the
+  /// first step starts. `keys` is empty for a batch.
+  void add_request(agent::RequestId request_id, std::size_t token_count, std::size_t cached_tokens,
+                   PageKeys keys);
+  /// Its queued steps still run, and its computed pages stay cached. Ignores an unknown request.
+  void remove_request(agent::RequestId request_id);
   /// The time to write the state of `cached_tokens`, with a margin. The agent measures none of it.
   [[nodiscard]] Duration estimate_copy_time(std::size_t cached_tokens) const {
     return copy_costs_[std::bit_width(cached_tokens)].estimate_bound(
@@ -45,6 +49,7 @@ class PrefillScheduler {
   struct Job {
     std::size_t token_count = 0;
     std::size_t cached_tokens = 0;
+    PageKeys keys;
     std::size_t submitted_tokens = 0;
   };
 
@@ -59,6 +64,7 @@ class PrefillScheduler {
   /// The limit for a step that writes the state of cached tokens.
   std::size_t max_copy_tokens_;
   agent::Agent& agent_;
+  PrefixCache& cache_;
   Executor& executor_;
   std::map<agent::RequestId, Job> jobs_;
   std::size_t queued_step_count_ = 0;

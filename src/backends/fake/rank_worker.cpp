@@ -57,6 +57,8 @@ std::vector<serving::Gauge> RankWorker::get_gauges() const {
 }
 
 void RankWorker::run_command(const proto::RankCommand& command) {
+  const auto& tokens = command.prompt_part().tokens();
+  prompt_parts_.insert(prompt_parts_.end(), tokens.begin(), tokens.end());
   if (command.has_start()) add_job(command.request_id(), command.start());
   if (command.has_cancel()) cancel_job(command.request_id());
   if (command.has_step()) waiting_steps_.push_back(command);
@@ -65,7 +67,8 @@ void RankWorker::run_command(const proto::RankCommand& command) {
 
 void RankWorker::add_job(agent::RequestId request_id, const proto::RankCommand::Start& start) {
   const ModelOptions& model = options_.engine.model;
-  const std::span<const Token> prompt(start.prompt().data(), start.prompt_size());
+  std::vector<Token> prompt = std::exchange(prompt_parts_, {});
+  prompt.insert(prompt.end(), start.prompt().begin(), start.prompt().end());
   const Stripe stripe{start.stripe_index(), start.stripe_count()};
   Ticket ticket = Ticket::from_bytes(start.ticket());
   if (jobs_.contains(request_id) ||
@@ -102,6 +105,7 @@ void RankWorker::cancel_job(agent::RequestId request_id) {
 }
 
 void RankWorker::cancel_jobs() {
+  prompt_parts_ = {};
   for (const auto& [request_id, job] : jobs_) {
     cancel_job(request_id);
   }

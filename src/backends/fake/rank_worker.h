@@ -61,6 +61,8 @@ class RankWorker {
   Source source_;
   std::unique_ptr<ComputeDevice> device_;
   std::map<agent::RequestId, Job> jobs_;
+  /// The tokens of the next job that have arrived before its start.
+  std::vector<Token> prompt_parts_;
   std::deque<proto::RankCommand> waiting_steps_;
   /// One entry for each step on the device. It is null unless the step is the first of its job.
   std::deque<std::shared_ptr<Output>> queued_steps_;

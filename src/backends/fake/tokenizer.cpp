@@ -62,4 +62,17 @@ std::string generate_text(const Decoder& decoder, std::uint32_t begin_index,
   return text;
 }
 
+std::vector<Token> tokenize_answer(const Decoder& decoder, std::uint32_t token_count,
+                                   AnswerFormat format) {
+  std::vector<Token> tokens;
+  if (format == AnswerFormat::kAssistantMessage) append_role_token("assistant", tokens);
+  if (format != AnswerFormat::kTokenIds) {
+    append_text_tokens(generate_text(decoder, 0, token_count), tokens);
+    return tokens;
+  }
+  for (std::uint32_t index = 0; index < token_count; ++index)
+    tokens.push_back(decoder.get_token(index));
+  return tokens;
+}
+
 }  // namespace kvhandoff::model

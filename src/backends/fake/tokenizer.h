@@ -28,4 +28,11 @@ void append_token_text(Token token, std::string& text);
 [[nodiscard]] std::string generate_text(const Decoder& decoder, std::uint32_t begin_index,
                                         std::uint32_t end_index);
 
+/// How the next turn of a conversation repeats an answer.
+enum class AnswerFormat { kAssistantMessage, kText, kTokenIds };
+
+/// The prompt tokens of the first `token_count` output tokens in such a turn.
+[[nodiscard]] std::vector<Token> tokenize_answer(const Decoder& decoder, std::uint32_t token_count,
+                                                 AnswerFormat format);
+
 }  // namespace kvhandoff::model

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "backends/fake/completion_request.h"
 #include "gateway/gateway.h"
 #include "kvhandoff/tracker.h"
 #include "library/net/periodic_timer.h"
@@ -252,12 +253,12 @@ void run_gateway(NodeOptions options, Backend backend) {
                                   .on_event = node.get_event_sink()};
   gateway.decode_drain_timeout = std::chrono::milliseconds(settings.drain_timeout_ms);
   http::ServerOptions server{.address = {settings.listen_host, settings.port},
-                             .api_key = read_api_key(settings)};
+                             .api_key = read_api_key(settings),
+                             .max_body_bytes = model::kMaxBodyBytes};
   if (backend == Backend::kFake) {
     gateway.fingerprint = settings.get_model_options().get_fingerprint();
   } else {
-    // A real model takes images, and its steps are far longer.
-    server.max_body_bytes = std::size_t{32} << 20;
+    // A real model's steps are far longer.
     gateway.max_queue_wait = std::chrono::seconds(10);
     gateway.default_timeout = std::chrono::seconds(60);
     gateway.refuses_beam_search = true;

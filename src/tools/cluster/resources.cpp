@@ -21,7 +21,7 @@ constexpr std::uint64_t kTypicalPromptTokens = 2400;
 constexpr std::uint64_t kMinTypicalPromptCount = 4;
 constexpr std::uint64_t kMaxGuaranteedPromptBytes = 2 * kGibibyte;
 constexpr std::uint64_t kMaxPoolBytes = 32 * kGibibyte;
-constexpr std::uint64_t kMaxPoolTokens = 32 * model::kMaxPromptTokens;
+constexpr std::uint64_t kMaxPoolTokens = 32 * model::kDefaultContextTokens;
 constexpr std::uint64_t kPrefaultBytesPerCpu = 1280 * kMebibyte;
 constexpr std::uint64_t kMaxTotalPrefaultBytes = 4 * kGibibyte;
 constexpr std::uint64_t kLongPromptTokens = 8192;
@@ -63,22 +63,21 @@ std::uint64_t get_pool_budget(const MachineResources& machine) {
 /// The capacity of a default pool whose share of the memory is smaller than that.
 std::uint64_t get_minimum_capacity(const Settings& settings, const MachineResources& machine) {
   const std::uint64_t typical_bytes = get_allocation_size(settings, kTypicalPromptTokens);
-  const std::uint64_t longest_bytes = get_allocation_size(settings, model::kMaxPromptTokens);
+  const std::uint64_t context_bytes = get_allocation_size(settings, model::kDefaultContextTokens);
   std::uint64_t typical_count = kMinTypicalPromptCount;
-  bool must_fit_longest_prompt =
-      model::kMaxPromptTokens * settings.kv_bytes_per_token <= kMaxGuaranteedPromptBytes;
+  bool must_fit_context =
+      model::kDefaultContextTokens * settings.kv_bytes_per_token <= kMaxGuaranteedPromptBytes;
   if (machine.has_memory_limit) {
     const std::uint64_t total_bytes = typical_bytes * get_pool_count(settings);
     typical_count = std::min(typical_count, get_pool_budget(machine) / total_bytes);
     if (typical_count == 0) {
       throw_memory_error(settings, machine, "to hold one 2,400-token prompt each", total_bytes);
     }
-    // The longest prompt occupies a rank and a decode worker, beside the shares of all pools.
-    must_fit_longest_prompt &=
-        2 * longest_bytes <=
-        machine.memory_bytes / 100 * (kMaxPoolMemoryPercent - kPoolMemoryPercent);
+    // Such a prompt occupies a rank and a decode worker, beside the shares of all pools.
+    must_fit_context &= 2 * context_bytes <=
+                        machine.memory_bytes / 100 * (kMaxPoolMemoryPercent - kPoolMemoryPercent);
   }
-  return std::max(typical_count * typical_bytes, must_fit_longest_prompt ? longest_bytes : 0);
+  return std::max(typical_count * typical_bytes, must_fit_context ? context_bytes : 0);
 }
 
 /// A rank that computes faster than it can send gets up to a whole prompt ahead of its consumer.

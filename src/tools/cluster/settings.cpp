@@ -262,11 +262,11 @@ void Settings::validate() const {
     throw std::invalid_argument(
         fmt::format("port ({}) leaves no consecutive ports for {} gateways", port, gateways));
   }
-  if (model::kMaxPromptTokens * kv_bytes_per_token > kMaxBlockCount * block_bytes) {
+  if (model::kDefaultContextTokens * kv_bytes_per_token > kMaxBlockCount * block_bytes) {
     throw std::invalid_argument(fmt::format(
-        "block_bytes ({}) is too small for kv_bytes_per_token ({}): the longest prompt would have "
+        "block_bytes ({}) is too small for kv_bytes_per_token ({}): {} tokens would have "
         "more than {} blocks",
-        block_bytes, kv_bytes_per_token, kMaxBlockCount));
+        block_bytes, kv_bytes_per_token, model::kDefaultContextTokens, kMaxBlockCount));
   }
   if (prefill_step_tokens &&
       *prefill_step_tokens * get_instance_token_time(*this, get_model_options()) >=

@@ -91,7 +91,7 @@ TEST(TraceFormatsTest, ErrorsNameTheCause) {
       {kAzureHeader + "01-02-24 10:00:00,1,1\n", "line 2: TIMESTAMP must be"},
       {kAzureHeader + "2024-01-02 10:00:00,1.000,1\n", "line 2: ContextTokens must be a whole"},
       {kAzureHeader + "2024-01-02 10:00:00,1,200,1\n", "line 2 has 4 columns"},
-      {kAzureHeader + "2024-01-02 10:00:00,200000,1\n", "--max-input-length"},
+      {kAzureHeader + "2024-01-02 10:00:00,2000000,1\n", "--max-input-length"},
       {kBurstGptHeader + "0,a,1,1,2,b\n5000000,a,1,1,2,b\n",
        "line 3: the request is due after 58 days"},
       {R"({"parent_chat_id":-1,"timestamp":0,"input_length":1,"output_length":1})"

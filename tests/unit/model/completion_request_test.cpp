@@ -51,15 +51,15 @@ TEST(CompletionRequest, MaxCompletionTokensOverridesMaxTokens) {
 }
 
 TEST(CompletionRequest, AcceptsTheLongestPrompt) {
-  EXPECT_EQ(parse_completion_request(format_prompt_of_length(131'072)).prompts.at(0).size(),
-            131'072);
+  EXPECT_EQ(parse_completion_request(format_prompt_of_length(1'048'576)).prompts.at(0).size(),
+            1'048'576);
 }
 
 TEST(CompletionRequest, ResumedTokensDoNotCountTowardsThePromptLimit) {
   const CompletionRequest request =
-      parse_completion_request(format_prompt_of_length(131'075).insert(
+      parse_completion_request(format_prompt_of_length(1'048'579).insert(
           1, R"("kv_transfer_params":{"generated_token_count":3},)"));
-  EXPECT_EQ(request.prompts.at(0).size(), 131'072);
+  EXPECT_EQ(request.prompts.at(0).size(), 1'048'576);
   EXPECT_THAT(request.resumed_tokens, ElementsAre(1, 1, 1));
 }
 
@@ -83,7 +83,7 @@ TEST(CompletionRequest, ErrorsNameTheField) {
       {R"({"prompt":[1,128000]})", "prompt[1] must be a token id"},
       {R"({"prompt":[-1]})", "prompt[0] must be a token id"},
       {R"({"prompt":[1.5]})", "prompt[0] must be a token id"},
-      {format_prompt_of_length(131'073), "prompt has 131073 tokens"},
+      {format_prompt_of_length(1'048'577), "prompt has 1048577 tokens"},
       {R"({"prompt":"a","model":"gpt"})", "model does not exist"},
       {R"({"prompt":"a","model":1})", "model must be a string"},
       {R"({"prompt":"a","n":2})", "n must be 1"},

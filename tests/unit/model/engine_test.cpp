@@ -1,6 +1,5 @@
 #include <numeric>
 
-#include "backends/fake/prefix_cache.h"
 #include "unit/model/engine_fixture.h"
 
 namespace kvhandoff::model {
@@ -124,14 +123,70 @@ TEST_F(Engines, ACancelledPrefillKeepsItsBlocksForTwoConfiguredSteps) {
   EXPECT_EQ(nodes[0].get_gauge("pool_blocks_used"), 0);
 }
 
-TEST(PrefixCache, EvictsTheEndOfTheOldestPromptFirst) {
-  PrefixCache cache(160);
-  cache.add_prompt(create_prompt(96));
-  EXPECT_EQ(cache.count_cached_tokens(create_prompt(97)), 96);
-  EXPECT_EQ(cache.count_cached_tokens(create_prompt(96)), 80);
-  EXPECT_EQ(cache.count_cached_tokens(create_prompt(97, 16)), 0);
-  cache.add_prompt(create_prompt(112, 16));
-  EXPECT_EQ(cache.count_cached_tokens(create_prompt(97)), 48);
+TEST_F(Engines, APrefillInstanceReusesThePagesOfACancelledPrefill) {
+  options.prefix_cache_tokens = 10'000;
+  options.model.prefill_step_tokens = 800;
+  start_engines();
+  auto exchange = start_request(kPrefillPort, create_body(create_prompt(4000)));
+  world.run_for(50ms);
+  exchange.reset();
+  world.run_for(1s);
+  EXPECT_NEAR(expect_transfer(create_prompt(4000)), (4000 - 2 * 800) * 0.110, 2);
+}
+
+TEST_F(Engines, AQueuedPromptHitsThePagesOfAnEarlierOne) {
+  options.prefix_cache_tokens = 10'000;
+  start_engines();
+  const Duration initial_time = cpus.kernel_time;
+  const auto first = start_request(kDecodePort, create_body(create_prompt(1600)));
+  world.run_for(10ms);
+  expect_text(create_body(create_prompt(1700)), create_prompt(1700));
+  EXPECT_NEAR((cpus.kernel_time - initial_time) / 1.0ms, 1700 * 0.110, 15);
+}
+
+class NextTurn : public Engines {
+ protected:
+  static constexpr int kAnswerTokens = 160;
+
+  void SetUp() override {
+    options.prefix_cache_tokens = 10'000;
+    options.model.prefill_us_per_token = 1000;
+    start_engines();
+  }
+
+  /// Returns the only choice.
+  json::value run_first_turn(json::object body) {
+    body["max_tokens"] = kAnswerTokens;
+    body["return_token_ids"] = true;
+    return json::parse(run_decode(run_prefill(body)).body).at("choices").at(0);
+  }
+
+  /// The local prefill of `body` computes at most one page, and waits for at most one probe.
+  void expect_cached_answer(json::object body) {
+    body["max_tokens"] = 1;
+    const TimePoint start_time = world.get_time();
+    EXPECT_EQ(run_decode(body).status, 200);
+    EXPECT_LT(world.get_time() - start_time, 35ms);
+  }
+};
+
+TEST_F(NextTurn, OfAChatHitsTheAssistantMessage) {
+  json::array messages{json::object{{"role", "user"}, {"content", "one two three"}}};
+  messages.push_back(run_first_turn({{"messages", messages}}).at("message"));
+  messages.push_back({{"role", "user"}, {"content", "four"}});
+  expect_cached_answer({{"messages", messages}});
+}
+
+TEST_F(NextTurn, OfATextHitsTheAppendedText) {
+  const std::string text = run_first_turn({{"prompt", "one two"}}).at("text").as_string().c_str();
+  expect_cached_answer({{"prompt", "one two" + text + " three"}});
+}
+
+TEST_F(NextTurn, OfTokenIdsHitsTheAppendedIds) {
+  json::array prompt = run_first_turn({{"prompt", {1, 2}}}).at("token_ids").as_array();
+  prompt.insert(prompt.begin(), {1, 2});
+  prompt.push_back(3);
+  expect_cached_answer({{"prompt", prompt}});
 }
 
 }  // namespace

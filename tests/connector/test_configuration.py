@@ -94,6 +94,13 @@ def test_routed_experts_output_is_refused(model):
         create_worker_connector(config, create_cache_config(config))
 
 
+def test_instance_without_the_plugin_is_refused(model, monkeypatch):
+    config = create_config(model, "kv_consumer")
+    monkeypatch.setenv("VLLM_PLUGINS", "other")
+    with pytest.raises(ValueError, match="VLLM_PLUGINS"):
+        create_worker_connector(config, create_cache_config(config))
+
+
 def test_request_ids_without_randomization_are_refused(model, monkeypatch):
     monkeypatch.setenv("VLLM_DISABLE_REQUEST_ID_RANDOMIZATION", "1")
     config = create_config(model, "kv_consumer")

@@ -58,3 +58,8 @@ def test_adapter_counts_by_its_content(gateway, tmp_path):
     (tmp_path / "0" / "adapter_model.safetensors").write_bytes(b"truncated")
     core.load_adapter(tmp_path / "0")
     assert not fetch_report()["model_digest"]
+
+
+def test_report_has_the_side_effects_that_the_api_server_announces(get_report):
+    assert not get_report()["has_side_effects"]
+    assert get_report(parameters={"has_side_effects": True})["has_side_effects"]

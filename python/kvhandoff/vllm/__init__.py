@@ -13,8 +13,10 @@ def register_connector() -> None:
     """vLLM's plugin entry point. MultiConnector finds a child's metrics by its registered name."""
     from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 
+    from kvhandoff.vllm._api_server import install_api_server_hooks
     from kvhandoff.vllm._checkpoint_files import install_loader_hooks
 
+    install_api_server_hooks()
     install_loader_hooks()
     with contextlib.suppress(ValueError):  # The name is already registered.
         KVConnectorFactory.register_connector("KvHandoffConnector", __name__, "KvHandoffConnector")

@@ -136,6 +136,11 @@ def list_engine_problems(config: VllmConfig) -> list[str]:
             "VLLM_DISABLE_REQUEST_ID_RANDOMIZATION must be unset, or a retry stops the engine "
             "while the first attempt still has its request id"
         )
+    if envs.VLLM_PLUGINS is not None and "kvhandoff" not in envs.VLLM_PLUGINS:
+        problems.append(
+            "VLLM_PLUGINS must include kvhandoff, or the API server can present an aborted "
+            "response as complete"
+        )
     media_config = config.model_config.multimodal_config
     if media_config and media_config.mm_processor_cache_type == "shm":
         problems.append('mm_processor_cache_type must be "lru", or media cannot be compared')

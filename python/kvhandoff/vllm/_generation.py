@@ -5,6 +5,8 @@ import hashlib
 
 from vllm.v1.request import Request
 
+from kvhandoff.vllm._parameters import parse_parameters
+
 
 @dataclasses.dataclass(frozen=True)
 class GenerationReport:
@@ -18,6 +20,7 @@ class GenerationReport:
     # connector cannot see it.
     is_resumable: bool = False
     resumed_token_count: int = 0
+    has_side_effects: bool = False
 
 
 def create_generation_report(
@@ -35,4 +38,5 @@ def create_generation_report(
         model_digest="" if adapter_digest is None else model_digest,
         is_repeatable=sampling is not None
         and (sampling.temperature == 0 or sampling.seed is not None),
+        has_side_effects=parse_parameters(request).has_side_effects,
     )

@@ -1,9 +1,10 @@
 """The `kv_transfer_params` of requests."""
 
 import logging
-from typing import Annotated
+from typing import Annotated, Any
 
 from pydantic import BaseModel, Field, ValidationError
+from vllm.sampling_params import SamplingParams
 from vllm.v1.request import Request
 
 logger = logging.getLogger("vllm.kvhandoff")
@@ -24,6 +25,8 @@ class TransferParameters(BaseModel):
     dispatch: Annotated[str, Field(alias=DISPATCH_PARAMETER, max_length=MAX_DISPATCH_LENGTH)] = ""
     # The gateway sends this prefill request for another router.
     is_proxied: bool = False
+    # The API server sets it if it can run tools for this request.
+    has_side_effects: bool = False
 
     def is_from_gateway(self) -> bool:
         """Another router has no dispatch but the one that a prefill instance returned."""
@@ -32,6 +35,12 @@ class TransferParameters(BaseModel):
     def get_event_request_id(self, request: Request) -> str:
         encoded = (self.request_id or request.request_id).encode(errors="replace")
         return encoded[:MAX_REQUEST_ID_BYTES].decode(errors="ignore")
+
+
+def get_raw_parameters(sampling_params: SamplingParams) -> dict[str, Any]:
+    """For the API server. A change of a result that is not empty reaches the connector."""
+    parameters = (sampling_params.extra_args or {}).get("kv_transfer_params")
+    return parameters if isinstance(parameters, dict) else {}
 
 
 def parse_parameters(request: Request) -> TransferParameters:

@@ -1,0 +1,116 @@
+"""Hooks for /v1/responses, the only route on which vLLM's API server runs tools itself."""
+
+import contextlib
+import functools
+import logging
+from collections.abc import AsyncGenerator, Callable
+from http import HTTPStatus
+from typing import Any, NoReturn
+
+from openai.types.responses import ResponseErrorEvent
+from vllm.entrypoints.openai.responses.serving import OpenAIServingResponses
+from vllm.entrypoints.serve.exception_handling.error_response import create_error_response
+from vllm.exceptions import GenerationError, GracefulHTTPError
+from vllm.sampling_params import SamplingParams
+
+from kvhandoff.vllm._parameters import get_raw_parameters
+
+logger = logging.getLogger("vllm.kvhandoff")
+
+
+def add_tool_guard(generate_turns: Callable[..., Any]) -> Callable[..., Any]:
+    """Keeps a request's tools from running in a prefill, or again in a retry."""
+
+    @functools.wraps(generate_turns)
+    async def generate_guarded_turns(
+        handler: OpenAIServingResponses,
+        *,
+        sampling_params: SamplingParams,
+        context: Any,
+        max_tool_calls: int | None,
+        **kwargs: Any,
+    ) -> AsyncGenerator[Any]:
+        parameters = get_raw_parameters(sampling_params)
+        if parameters.get("do_remote_decode"):
+            max_tool_calls = 0
+        if getattr(context, "available_tools", None) and max_tool_calls != 0:
+            parameters["has_side_effects"] = True
+        turns = generate_turns(
+            handler,
+            sampling_params=sampling_params,
+            context=context,
+            max_tool_calls=max_tool_calls,
+            **kwargs,
+        )
+        try:
+            async with contextlib.aclosing(turns):
+                async for update in turns:
+                    yield update
+        except Exception as error:
+            details = create_error_response(error).error
+            if not getattr(context, "called_tools", None) or details.code == HTTPStatus.BAD_REQUEST:
+                raise
+            # Routers and client libraries retry after status 429 or 5xx by themselves.
+            raise GracefulHTTPError(
+                f"The request failed after a tool call, which a retry repeats: {details.message}",
+                HTTPStatus.FAILED_DEPENDENCY,
+            ) from error
+
+    return generate_guarded_turns
+
+
+def find_original_error(error: Exception) -> Exception:
+    # Each session with a tool server wraps an exception in a group.
+    while isinstance(error, ExceptionGroup) and len(error.exceptions) == 1:
+        error = error.exceptions[0]
+    return error
+
+
+def raise_error(_handler: OpenAIServingResponses, error: GenerationError) -> NoReturn:
+    raise error
+
+
+async def append_error_event(events: AsyncGenerator[Any]) -> AsyncGenerator[Any]:
+    """vLLM only closes a failed stream, which a router can turn into a normal end."""
+    event_count = 0
+    try:
+        async with contextlib.aclosing(events):
+            async for event in events:
+                event_count += 1
+                yield event
+    except Exception as error:
+        original_error = find_original_error(error)
+        if not isinstance(original_error, GenerationError | GracefulHTTPError):
+            logger.exception("A stream of /v1/responses failed")
+        details = create_error_response(original_error).error
+        # OpenAI's client raises an exception only for an event with the member `error`.
+        yield ResponseErrorEvent(
+            type="error",
+            code=details.type,
+            message=details.message,
+            param=details.param,
+            sequence_number=event_count,
+            error=details.model_dump(),
+        )
+
+
+def add_error_reports(create_responses: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(create_responses)
+    async def create_responses_or_error(*args: Any, **kwargs: Any) -> Any:
+        try:
+            result = await create_responses(*args, **kwargs)
+        except Exception as error:
+            if (original_error := find_original_error(error)) is error:
+                raise
+            raise original_error from None
+        return append_error_event(result) if isinstance(result, AsyncGenerator) else result
+
+    return create_responses_or_error
+
+
+def install_responses_hooks() -> None:
+    handler = OpenAIServingResponses
+    handler._generate_with_builtin_tools = add_tool_guard(handler._generate_with_builtin_tools)
+    handler.create_responses = add_error_reports(handler.create_responses)
+    # vLLM's own error event fails its validation, which would replace the original error.
+    handler._convert_generation_error_to_streaming_response = raise_error

@@ -40,6 +40,8 @@ if(KVHANDOFF_BUILD_CLUSTER)
   target_link_libraries(simulate_rescue PRIVATE kvhandoff_simulation)
   add_executable(simulate_prefixes EXCLUDE_FROM_ALL benchmarks/prefix_simulation.cpp)
   target_link_libraries(simulate_prefixes PRIVATE kvhandoff_simulation)
+  add_executable(simulate_sessions EXCLUDE_FROM_ALL benchmarks/session_simulation.cpp)
+  target_link_libraries(simulate_sessions PRIVATE kvhandoff_simulation)
 
   find_package(benchmark REQUIRED)
   add_executable(microbenchmarks EXCLUDE_FROM_ALL benchmarks/model_benchmark.cpp

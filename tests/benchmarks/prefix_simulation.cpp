@@ -101,8 +101,9 @@ void run_case(std::size_t pod_count, std::uint64_t seed, bool loses_pod) {
       }
       std::generate_n(std::back_inserter(prompt), length, [&] { return random() % 1000; });
       prompt_tokens += prompt.size();
-      uncached_tokens += prompt.size() - shared_cache.count_cached_tokens(prompt);
-      shared_cache.add_prompt(prompt);
+      const model::PageKeys keys = shared_cache.compute_keys(prompt);
+      uncached_tokens += prompt.size() - shared_cache.count_cached_tokens(keys);
+      shared_cache.add_prefix(keys);
       const Client& client = simulation.start_request(
           {std::to_string(request_count++), prompt, 5, 0, 11s}, random() % topology.gateway_count);
       turns.push_back({&client, last_turn ? std::string(last_turn->get_pod()) : ""});

@@ -17,7 +17,7 @@ std::string format_chat_content(const ClientRequest& request) {
 }
 
 std::vector<model::Token> get_prompt_tokens(const ClientRequest& request) {
-  if (!request.is_chat) return request.prompt;
+  if (!request.is_chat || !request.messages.empty()) return request.prompt;
   std::vector<model::Token> tokens;
   model::append_role_token("user", tokens);
   model::append_text_tokens(format_chat_content(request), tokens);
@@ -25,10 +25,11 @@ std::vector<model::Token> get_prompt_tokens(const ClientRequest& request) {
 }
 
 http::Request format_request(const ClientRequest& request) {
-  const std::string prompt = request.is_chat
-                                 ? fmt::format(R"("messages":[{{"role":"user","content":"{}"}}])",
-                                               format_chat_content(request))
-                                 : fmt::format(R"("prompt":[{}])", fmt::join(request.prompt, ","));
+  const std::string prompt =
+      !request.messages.empty() ? fmt::format(R"("messages":[{}])", request.messages)
+      : request.is_chat         ? fmt::format(R"("messages":[{{"role":"user","content":"{}"}}])",
+                                              format_chat_content(request))
+                                : fmt::format(R"("prompt":[{}])", fmt::join(request.prompt, ","));
   const bool is_resumed = request.first_token_index > 0;
   // With `ignore_eos` the response has `max_tokens` tokens, as it would from any engine.
   http::Request result{

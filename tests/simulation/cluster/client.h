@@ -24,6 +24,8 @@ struct ClientRequest {
   /// Further members of the body, each followed by a comma.
   std::string extra_fields{};
   std::vector<http::Header> extra_headers{};
+  /// If set, these JSON objects are the messages of a chat request, and `prompt` has their tokens.
+  std::string messages{};
 };
 
 enum class ErrorKind {

@@ -23,7 +23,7 @@ Messages, Cohere, token generation, beam search, audio, decisions and scoring. T
 `repetition`, so an unknown reason fails too. It raises vLLM's own `RetryableRequestError`, for which the routes already have
 handlers. The exception also leaves the tool loop before the call of the cut turn.
 
-[An earlier entry](aborted-transcription-looks-complete.md) rejected this because direct clients see the change. They do:
+[An earlier entry](bugs/aborted-transcription-looks-complete.md) rejected this because direct clients see the change. They do:
 a partial output is no longer returned. But an instance with the connector is a part of a fleet, and a process without the
 connector gets no hook.
 
@@ -43,3 +43,9 @@ connector gets no hook.
 
 `tests/connector/test_api_server.py` runs vLLM's real API server and a real MCP server with a scripted engine core, for 13 kinds
 of request and all five finish reasons. On 0.3.0, all 13 kinds return an aborted answer without an error.
+The same tests pass with vLLM 0.36.0.
+
+`tests/vllm_fleet/test_aborts.py` aborts real generations behind vllm-router, with and without the proxy. It also shows the error
+for a beam search and on the Cohere route, so the gateway serves both again. A beam search is forwarded, because vLLM
+[drops its dispatch](bugs/beam-search-never-accepted.md). The audio routes read from the same method, but have not been
+run with the check, and stay unserved.

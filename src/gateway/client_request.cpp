@@ -56,9 +56,6 @@ ClientRequest::ClientRequest(Context& context, const http::Request& request, std
       response_(scope_, responder),
       arrival_time_(context.runtime.get_time()),
       deadline_{http::read_timeout(request)} {
-  if (context_.options.refuses_beam_search && body_.is_beam_search()) {
-    throw create_beam_search_error();
-  }
   const std::optional<Route> route = select_route();
   Duration prefill_time{};
   Duration decode_time{};
@@ -410,7 +407,7 @@ ResponseVerdict ClientRequest::relay_response() {
 void ClientRequest::handle_client_error(const ResponseVerdict& verdict) {
   Instance& instance = attempt_->get_instance();
   if (instance.remove_unloaded_adapter(body_.get_model(), attempt_->get_response()) &&
-      history_.can_continue()) {
+      attempt_->is_replaceable()) {
     restart_request();
     return try_next_attempt();
   }
@@ -435,8 +432,9 @@ void ClientRequest::handle_internal_error(const std::string& detail) {
   // If every live engine gives this answer, the request is the cause, and a retry would not help.
   // An API server that shuts down gives it to every request.
   const bool is_request_cause =
-      !history_.has_output() && attempt_->get_dispatch().is_attached() &&
-      !instance.get_load().is_draining() && failures_.has_only_internal_errors() &&
+      !history_.has_output() && attempt_->is_replaceable() &&
+      attempt_->get_dispatch().is_attached() && !instance.get_load().is_draining() &&
+      failures_.has_only_internal_errors() &&
       (failures_.is_last_attempt(attempt_->describe_failure().kind) ||
        (!may_be_admitted() && context_.decode_pool.find_instances(has_not_failed).empty()));
   if (!is_request_cause) return handle_decode_loss(detail);
@@ -534,7 +532,7 @@ void ClientRequest::handle_decode_loss(const std::string& detail, bool may_be_ca
   }
   placement_.excluded_decode_ids.push_back(instance.get_id());
   placement_.avoid_deployment(instance);
-  if (!history_.can_continue() || failures_.is_exhausted()) {
+  if (!attempt_->is_replaceable() || failures_.is_exhausted()) {
     return fail_request(failure_message_);
   }
   restart_request();
@@ -743,7 +741,12 @@ void ClientRequest::refuse_request(Duration retry_delay) {
 }
 
 void ClientRequest::fail_request(const std::string& message, std::string_view detail) {
-  send_error({503, "generation_failed", "", message}, "failed", detail);
+  // Client libraries and proxies retry after status 503 by themselves.
+  send_error(attempt_ && attempt_->may_have_side_effects()
+                 ? http::RequestError(424, "tools_may_have_run", "",
+                                      message + "; a retry can repeat the request's tool calls")
+                 : http::RequestError(503, "generation_failed", "", message),
+             "failed", detail);
 }
 
 void ClientRequest::send_error(const http::RequestError& error, std::string_view outcome,

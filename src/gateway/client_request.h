@@ -119,7 +119,7 @@ class ClientRequest final : public http::PendingResponse {
   /// Answers with status 400.
   void reject_timeout(Duration min_response_time);
   void refuse_request(Duration retry_delay);
-  /// Answers with status 503.
+  /// Answers with status 503, or with 424 if a retry could repeat a side effect.
   void fail_request(const std::string& message, std::string_view detail = {});
   /// `outcome` and `detail` are for the `finish` event.
   void send_error(const http::RequestError& error, std::string_view outcome,

@@ -68,6 +68,16 @@ class DecodeAttempt {
   [[nodiscard]] bool has_arrived() const { return get_state() != AttemptState::kDispatched; }
   /// Whether the agent may have admitted the request.
   [[nodiscard]] bool is_assigned() const { return get_state() >= AttemptState::kAssigned; }
+  /// Whether the instance may have run a tool for the request. An engine generates nothing before
+  /// its assignment, but the report of its first token can be lost.
+  [[nodiscard]] bool may_have_side_effects() const {
+    return parser_.get_report().has_side_effects && is_assigned();
+  }
+  /// Whether another attempt may run after or beside this one. Every restart or move requires it,
+  /// unless the agent has refused the request.
+  [[nodiscard]] bool is_replaceable() const {
+    return !may_have_side_effects() && parser_.get_history().can_continue();
+  }
   /// Null in `kGenerating`.
   [[nodiscard]] Handoff* get_handoff() const { return handoff_.get(); }
   [[nodiscard]] Dispatch& get_dispatch() { return dispatch_; }

@@ -18,10 +18,10 @@ inline constexpr std::array kRenderingPaths = {"/tokenize",
                                                "/cohere/v2/chat/render",
                                                "/v1/chat/completions/derender",
                                                "/v1/completions/derender"};
-/// Its POST routes that run the model, apart from `kHandoffPaths`. Those of /v1/audio and
-/// /cohere/v2/chat are left out, because vLLM presents their aborted answers as complete.
+/// Its POST routes that run the model, apart from `kHandoffPaths`. Their responses need no check,
+/// because the instance fails an aborted request: see python/kvhandoff/vllm/_api_server.py.
 inline constexpr std::array kExecutionPaths = {
-    "/v1/chat/completions/batch", "/inference/v1/generate", "/invocations",
+    "/v1/chat/completions/batch", "/inference/v1/generate", "/cohere/v2/chat", "/invocations",
     "/generative_scoring",        "/v1/decisions",          "/v1/systemone"};
 
 /// Returns the model that the request names, if any. Throws `http::RequestError` if the body is

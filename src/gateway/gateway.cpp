@@ -4,7 +4,6 @@
 
 #include "gateway/client_request.h"
 #include "gateway/forwarding.h"
-#include "gateway/openai/python_json.h"
 #include "gateway/router_proxy.h"
 #include "http/request_fields.h"
 #include "library/net/periodic_timer.h"
@@ -112,6 +111,9 @@ class FleetGateway final : public Gateway {
       return send_error(create_overload_error(wait));
     }
     try {
+      if (context_.options.forwards_beam_search && requests_beam_search(request)) {
+        return forward_to_decode(/*runs_model=*/true, request, responder);
+      }
       return std::make_unique<ClientRequest>(context_, request, request_id, responder);
     } catch (const http::RequestError& error) {
       return send_error(error);
@@ -123,10 +125,6 @@ class FleetGateway final : public Gateway {
                                                            http::Responder& responder) {
     const policy::PromptPrefixes prefixes;
     const std::string model = validate_forwarded_body(request);
-    if (context_.options.refuses_beam_search && runs_model &&
-        requests_beam_search(request.path, parse_python_json(request.body).fields)) {
-      throw create_beam_search_error();
-    }
     const auto choice =
         Placement(context_, model, prefixes, 0).select_decode(nullptr, /*accepts_full=*/true);
     if (!choice) throw context_.decode_pool.create_unavailable_error();

@@ -28,8 +28,8 @@ struct GatewayOptions {
   std::size_t max_total_body_bytes = std::size_t{2} << 30;
   /// How long a decode instance is expected to run once it drains.
   Duration decode_drain_timeout = std::chrono::seconds(30);
-  /// Set it for vLLM, whose response does not always show that a beam search was aborted.
-  bool refuses_beam_search = false;
+  /// Set it for vLLM, whose beam search drops the dispatch, so that no agent can report on it.
+  bool forwards_beam_search = false;
   EventSink on_event = ignore_event;
 };
 

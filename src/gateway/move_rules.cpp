@@ -126,7 +126,7 @@ MoveRules::Decision MoveRules::check_suspect_attempt(const DecodeAttempt& attemp
 
 bool MoveRules::try_leave_late_prefill(const DecodeAttempt& attempt) {
   // If all devices share the cause, each move only discards work.
-  if (has_left_slow_instance_ || !history_.can_continue()) return false;
+  if (has_left_slow_instance_ || !attempt.is_replaceable()) return false;
   has_left_slow_instance_ = request_.placement.has_timely_decode(
       attempt.get_instance(), attempt.get_handoff()->get_first_token_deadline());
   return has_left_slow_instance_;
@@ -241,7 +241,7 @@ std::optional<policy::Choice> MoveRules::select_restart_decode(const DecodeAttem
 
 bool MoveRules::can_move(const DecodeAttempt& attempt, bool needs_room,
                          std::size_t output_tokens) const {
-  if (!history_.can_continue()) return false;
+  if (!attempt.is_replaceable()) return false;
   const std::optional<policy::Choice> choice = select_restart_decode(attempt, output_tokens);
   return choice && (choice->has_room || !needs_room) &&
          request_.context.decode_pool.get_instance(choice->instance_id).get_availability() ==

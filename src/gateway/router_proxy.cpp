@@ -132,19 +132,6 @@ std::unique_ptr<http::PendingResponse> forward_to_host(Context& context,
                            fmt::format("no registered instance has the api_address {:?}", host));
 }
 
-void reject_beam_search(const Context& context, std::string_view path, const json::object& fields) {
-  if (context.options.refuses_beam_search && requests_beam_search(path, fields)) {
-    throw create_beam_search_error();
-  }
-}
-
-std::unique_ptr<http::PendingResponse> forward_execution(Context& context,
-                                                         const http::Request& request,
-                                                         http::Responder& responder) {
-  reject_beam_search(context, request.path, parse_python_json(request.body).fields);
-  return forward_to_host(context, request, responder);
-}
-
 /// The proxy serves the requests for a prefill instance whatever its state. A router that marked
 /// all of them unhealthy would refuse requests that decode instances can prefill.
 std::unique_ptr<http::PendingResponse> check_health(const std::shared_ptr<AddressRoles>& roles,
@@ -162,7 +149,6 @@ std::unique_ptr<http::PendingResponse> start_completion(const std::shared_ptr<Ad
                                                         const http::Request& request,
                                                         http::Responder& responder) {
   const json::object fields = parse_python_json(request.body).fields;
-  reject_beam_search(context, request.path, fields);
   const json::value* value = http::find_field(fields, kTransferParameters);
   const json::object* parameters = value != nullptr ? value->if_object() : nullptr;
   const json::value* is_prefill =
@@ -189,7 +175,7 @@ void add_router_proxy_routes(Context& context, http::Server& server) {
   add_routes("GET", std::array{"/load", "/metrics", "/version", "/v1/models", "/kv_event_sources"},
              forward_to_host);
   add_routes("POST", kRenderingPaths, forward_to_host);
-  add_routes("POST", kExecutionPaths, forward_execution);
+  add_routes("POST", kExecutionPaths, forward_to_host);
   add_routes("POST", kHandoffPaths, std::bind_front(start_completion, roles));
 }
 

@@ -10,7 +10,7 @@ namespace {
 const char* get_error_type(unsigned status) {
   if (status == 401) return "authentication_error";
   if (status == 429) return "rate_limit_error";
-  return status >= 500 ? "server_error" : "invalid_request_error";
+  return status >= 500 || status == 424 ? "server_error" : "invalid_request_error";
 }
 
 }  // namespace

@@ -103,15 +103,11 @@ bool is_batch(const json::object& fields) {
 
 }  // namespace
 
-bool requests_beam_search(std::string_view path, const json::object& fields) {
-  return (path == kCompletionsPath || path == kChatPath || path == kInvocationsPath ||
-          path == "/v1/chat/completions/batch") &&
-         is_true(fields, "use_beam_search");
-}
-
-http::RequestError create_beam_search_error() {
-  return {400, "invalid_value", "use_beam_search",
-          "use_beam_search is not supported: vLLM can present an aborted search as complete"};
+bool requests_beam_search(const http::Request& request) {
+  // The search for the name spares other requests a second parse.
+  return (request.path == kCompletionsPath || request.path == kChatPath) &&
+         request.body.find("use_beam_search") != std::string::npos &&
+         is_true(parse_python_json(request.body).fields, "use_beam_search");
 }
 
 EngineRequest::EngineRequest(const http::Request& request, const std::string& request_id,
@@ -149,20 +145,12 @@ void EngineRequest::inspect_fields(const json::object& fields) {
           std::string(key) + " is not supported: instances share no stored responses");
     }
   }
-  // A stop string ends a generation outside the scheduler, as an abort does. See `is_aborted`.
-  if (path_ == kResponsesPath && router_parameters_.empty() && is_set(fields, "stop") &&
-      fields.at("stop") != "") {
-    throw http::RequestError(400, "invalid_value", "stop",
-                             "stop is not supported on this route, whose response would not "
-                             "distinguish it from an abort; use stop_token_ids");
-  }
   PromptSize size;
   for (const char* key : kPromptFields) {
     if (const json::value* value = find_field(fields, key)) size.add_value(*value);
   }
   estimated_token_count_ = size.get_token_count();
   has_media_ = size.media_count > 0;
-  is_beam_search_ = requests_beam_search(path_, fields);
   is_streaming_ = is_true(fields, "stream");
   returns_token_ids_ = is_true(fields, "return_token_ids");
 

@@ -23,10 +23,8 @@ inline constexpr const char* kInvocationsPath = "/invocations";
 inline constexpr std::array kHandoffPaths = {kChatPath, kCompletionsPath, kResponsesPath,
                                              kMessagesPath};
 
-/// Whether vLLM runs a beam search for a body with `fields` on the route `path`.
-[[nodiscard]] bool requests_beam_search(std::string_view path, const boost::json::object& fields);
-/// See `GatewayOptions::refuses_beam_search`.
-[[nodiscard]] http::RequestError create_beam_search_error();
+/// Whether vLLM runs a beam search for `request`. Throws `http::RequestError` if it is malformed.
+[[nodiscard]] bool requests_beam_search(const http::Request& request);
 
 /// A client's completion request, and the requests to engines that follow from it. It validates
 /// nothing but the JSON syntax: the engine judges the fields, and its answer reaches the client.
@@ -52,7 +50,6 @@ class EngineRequest {
   [[nodiscard]] bool has_unreported_stream_errors() const {
     return is_streaming_ && path_ == kResponsesPath;
   }
-  [[nodiscard]] bool is_beam_search() const { return is_beam_search_; }
   [[nodiscard]] bool has_media() const { return has_media_; }
   /// Whether it is one sequence whose prefill another instance can do.
   [[nodiscard]] bool is_transferable() const { return is_transferable_; }
@@ -87,7 +84,6 @@ class EngineRequest {
   std::size_t max_tokens_ = 0;
   policy::PromptPrefixes prefixes_;
   bool is_streaming_ = false;
-  bool is_beam_search_ = false;
   bool has_media_ = false;
   bool is_transferable_ = false;
   bool returns_token_ids_ = false;

@@ -21,6 +21,8 @@ struct GenerationReport {
   bool is_resumable = false;
   /// How many tokens at the end of the prompt the engine takes as output.
   std::size_t resumed_token_count = 0;
+  /// Whether the API server can run tools for the request. A report may omit it.
+  bool has_side_effects = false;
 };
 
 /// Returns nothing unless `text` is a valid report in JSON.

@@ -41,7 +41,8 @@ json::object& get_payload(json::object& event) {
   return event;
 }
 
-/// An instance that shuts down ends its requests with status 200 and the usual last event.
+/// The plugin turns an abort into an error. An API server without it, such as vLLM's Rust frontend,
+/// ends an aborted request with status 200 and the usual last event.
 bool is_aborted(json::object& fields) {
   if (const json::value* choices = find_field(fields, "choices"); choices && choices->is_array()) {
     return std::ranges::any_of(choices->get_array(), [](const json::value& choice) {
@@ -54,8 +55,8 @@ bool is_aborted(json::object& fields) {
     const json::object* message = type == "message" ? &fields : find_object(fields, "delta");
     return find_string_field(message, "stop_reason").empty();
   }
-  // vLLM can call an aborted response completed or incomplete. But it has the connector's
-  // parameters only if the scheduler has ended the generation.
+  // vLLM can call an aborted response completed or incomplete, but only a complete generation has
+  // the connector's parameters.
   json::object& payload = get_payload(fields);
   const std::string_view status = find_string_field(&payload, "status");
   return status == "cancelled" || status == "failed" ||

@@ -68,6 +68,8 @@ class StreamParser {
 
   [[nodiscard]] std::optional<CacheUsage> get_cache_usage() const { return cache_usage_; }
   [[nodiscard]] bool tracks_tokens() const { return tracks_tokens_; }
+  /// It has the defaults until `record_report`.
+  [[nodiscard]] const GenerationReport& get_report() const { return cursor_.get_report(); }
   [[nodiscard]] const StreamHistory& get_history() const { return history_; }
   [[nodiscard]] bool has_unrepeated_text() const { return cursor_.has_unrepeated_text(); }
   /// How many events have had data, unlike keep-alive comments.

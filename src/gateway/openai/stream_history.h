@@ -91,6 +91,7 @@ class StreamCursor {
                                                             std::string_view key,
                                                             std::string_view text);
 
+  [[nodiscard]] const GenerationReport& get_report() const { return report_; }
   /// Empty unless the attempt continues the stream. A repetition must match only `model_digest`.
   [[nodiscard]] const std::optional<GenerationReport>& get_expected_report() const {
     return expected_report_;

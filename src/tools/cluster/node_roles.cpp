@@ -261,7 +261,7 @@ void run_gateway(NodeOptions options, Backend backend) {
     // A real model's steps are far longer.
     gateway.max_queue_wait = std::chrono::seconds(10);
     gateway.default_timeout = std::chrono::seconds(60);
-    gateway.refuses_beam_search = true;
+    gateway.forwards_beam_search = true;
   }
   // Over HTTP/1.1, a request has its own connections to a prefill and to a decode instance.
   if (backend != Backend::kFake || settings.engine_protocol != agent::ApiProtocol::kMultiplexed) {

@@ -182,7 +182,6 @@ TEST_F(Routes, RefusedRequestsReachNoInstance) {
        {std::tuple("/sleep", "{}", 404),
         {"/v1/load_lora_adapter", "{}", 404},
         {"/v1/responses", R"({"background":true})", 400},
-        {"/v1/responses", R"({"stop":["a"]})", 400},
         {"/v1/responses", R"({"previous_response_id":"a"})", 400},
         {"/inference/v1/generate", "[", 400},
         {"/inference/v1/generate", R"({"ec_transfer_params":{}})", 400},
@@ -193,14 +192,22 @@ TEST_F(Routes, RefusedRequestsReachNoInstance) {
   EXPECT_EQ(prefill_calls_.size() + decode_calls_.size(), 0);
 }
 
-TEST_F(Routes, RoutesWhoseAnswersHideAnAbortAreNotServed) {
+TEST_F(Routes, AudioRoutesAreNotServed) {
   start_fleet(0, 1);
-  for (const char* path :
-       {"/v1/audio/transcriptions", "/v1/audio/translations", "/cohere/v2/chat"}) {
+  for (const char* path : {"/v1/audio/transcriptions", "/v1/audio/translations"}) {
     send_request({"POST", path, {}, "{}"});
     EXPECT_EQ(get_status(), 404) << path;
   }
   EXPECT_THAT(decode_calls_, testing::IsEmpty());
+}
+
+TEST_F(Routes, CohereRouteAndStopStringsOfResponsesAreServed) {
+  start_fleet(0, 1);
+  for (const char* path : {"/cohere/v2/chat", "/v1/responses"}) {
+    send_request({"POST", path, {}, R"({"stop":["a"]})"});
+    EXPECT_EQ(get_status(), 0) << path;
+  }
+  EXPECT_EQ(decode_calls_.size(), 2);
 }
 
 TEST_F(Routes, CompletedResponseThatTheSchedulerDidNotEndIsAnAbort) {

@@ -107,9 +107,9 @@ ScriptedInstance::ScriptedInstance(simulation::World& owner, const FailureDomain
     calls_by_id_[dispatch.dispatch_id()] = &call;
     return http::create_pending_response([&call] { call.responder = nullptr; });
   };
-  for (const char* path :
-       {"/v1/completions", "/v1/chat/completions", "/v1/responses", "/v1/messages", "/tokenize",
-        "/invocations", "/inference/v1/generate", "/v1/audio/transcriptions", "/sleep"}) {
+  for (const char* path : {"/v1/completions", "/v1/chat/completions", "/v1/responses",
+                           "/v1/messages", "/tokenize", "/invocations", "/inference/v1/generate",
+                           "/cohere/v2/chat", "/v1/audio/transcriptions", "/sleep"}) {
     api_->add_route("POST", path, http::Access::kPublic, add_call);
   }
   api_->add_route("GET", "/v1/models", http::Access::kPublic,

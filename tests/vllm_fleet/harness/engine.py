@@ -133,6 +133,11 @@ class Engine:
         assert self._worker_pid, f"{self.name} has no worker process"
         os.kill(self._worker_pid, signal_number)
 
+    def abort_requests(self) -> None:
+        """It needs VLLM_SERVER_DEV_MODE."""
+        for path in ("/pause?mode=abort&clear_cache=false", "/resume"):
+            fetch_text(self.url + path, {}, timeout_s=120)
+
     def list_control_ports(self) -> list[int]:
         """Returns the ports on which the API server and the engine core listen."""
         command = [*(self.link.command_prefix if self.link else ()), "ss", "-Hltnp"]

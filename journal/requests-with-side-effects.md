@@ -1,0 +1,43 @@
+# A request whose tools vLLM runs is not repeated
+
+## Problem
+
+With `--tool-server`, vLLM's API server runs tools between the turns of one `/v1/responses` request. The gateway restarts a request
+when its decode instance fails. With a real MCP server that counts its calls, the tool ran twice after an abort and after SIGKILL.
+In a scripted test a slow tool was enough, without any fault: during the call the engine has no request, which the gateway takes
+for a hung API server.
+
+## Which requests have side effects
+
+| Option | Result |
+|---|---|
+| The gateway reads the types in `tools` | It cannot know whether the instance has a tool server. Clients list hosted tools that most fleets ignore, and all those requests would lose their failover. |
+| **The instance says so** | Chosen. The plugin sees the tools that vLLM has enabled for this request, and the flag reaches the gateway in the agent's report of the arrival. |
+
+## From when
+
+| Option | Result |
+|---|---|
+| From the report of the first token, or of a tool call | A partition can lose that report while the instance goes on. |
+| The instance asks the gateway before each call | It would keep the failover until the first call. It needs a channel from the API server to the gateway, which nothing else needs. |
+| **From the assignment** | Chosen. The engine generates nothing before it, and the report of the arrival precedes it. An agent's refusal proves that nothing ran, so admission is unchanged. |
+
+`DecodeAttempt::is_replaceable` is the one predicate for every restart and move.
+
+The cost is that such a request fails if its decode instance is lost during the handoff or the first turn, although no tool has run.
+
+## Status 424
+
+The usual 503 would only move the repetition to the client: OpenAI's library retries after 408, 409, 429 and 5xx by default, and so
+do routers and service meshes. The header `x-should-retry` would stop only the library. The instance gives 424 too, for clients
+behind another router, but only after a call has really begun.
+
+## Prefill requests
+
+A prefill request of one token can hardly contain a call, but a router need not limit the tokens on this route. The plugin
+sets the limit of tool calls to 0 for every request with `do_remote_decode`.
+
+## Tests
+
+`SideEffects.*`, `tests/connector/test_api_server.py`, and `tests/vllm_fleet/test_server_tools.py` with real instances. They use the
+experimental parser context. gpt-oss has its own context class in the same tool loop, and was only read.

@@ -31,6 +31,7 @@ struct Event {
   /// The longest interval without such progress.
   std::optional<Duration> longest_stall{};
   std::optional<TimePoint> deadline{};
+  std::optional<std::uint64_t> token_count{};
 };
 
 /// Receives events on the runtime's thread. It must not block or call back into the library.

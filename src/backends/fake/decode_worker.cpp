@@ -130,6 +130,8 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
   /// The prompts of a batch count as one long prompt, and their tokens start together.
   struct Request {
     CompletionResponse response;
+    /// Its X-Request-Id.
+    std::string name;
     /// Empty from the first token on.
     std::vector<std::vector<Token>> prompts;
     std::size_t prompt_tokens = 0;
@@ -189,6 +191,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     const RequestId request_id = agent_.add_request(arrival);
     requests_.emplace(request_id,
                       Request{.response = {responder, body, runtime_.get_wall_time()},
+                              .name = body.request_id,
                               .prompts = std::move(body.prompts),
                               .prompt_tokens = arrival.prompt_tokens,
                               .cached_tokens = arrival.cached_tokens,
@@ -317,7 +320,8 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
       request.state->writers.emplace_back(model_, prompt);
     }
     scheduler_.add_request(request_id, request.prompt_tokens, request.cached_tokens,
-                           request.keys.size() == 1 ? request.keys.front() : PageKeys());
+                           request.keys.size() == 1 ? request.keys.front() : PageKeys(),
+                           ComputeLog(options_.engine.on_event, {.request_id = request.name}));
   }
 
   void submit_step(const agent::PrefillChunk& chunk, Duration device_time, Task on_done) override {

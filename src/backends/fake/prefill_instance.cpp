@@ -111,7 +111,11 @@ class PrefillInstance final : public serving::Role,
     auto pending_response =
         http::create_pending_response([this, request_id] { handle_disconnect(request_id); });
     create_offers(request_id, request, prompt, accepted->handoff);
-    scheduler_->add_request(request_id, prompt.size(), cached_tokens, std::move(keys));
+    scheduler_->add_request(
+        request_id, prompt.size(), cached_tokens, std::move(keys),
+        ComputeLog(options_.engine.on_event, {.request_id = accepted->handoff.request_id,
+                                              .attempt = accepted->handoff.attempt,
+                                              .domain = options_.domain}));
     return pending_response;
   }
 

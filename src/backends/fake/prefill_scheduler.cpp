@@ -50,15 +50,17 @@ PrefillScheduler::PrefillScheduler(Runtime& runtime, const ModelOptions& model,
       allocation_timer_(runtime.create_timer()) {}
 
 void PrefillScheduler::add_request(agent::RequestId request_id, std::size_t token_count,
-                                   std::size_t cached_tokens, PageKeys keys) {
+                                   std::size_t cached_tokens, PageKeys keys, ComputeLog log) {
   cache_.add_prefix(keys, cached_tokens);
-  jobs_.emplace(request_id, Job{token_count, cached_tokens, std::move(keys)});
+  jobs_.emplace(request_id, Job{token_count, cached_tokens, std::move(keys),
+                                std::make_shared<ComputeLog>(std::move(log))});
   submit_steps();
 }
 
 void PrefillScheduler::remove_request(agent::RequestId request_id) {
   if (const auto entry = jobs_.extract(request_id)) {
     cache_.add_prefix(entry.mapped().keys, entry.mapped().submitted_tokens);
+    entry.mapped().log->close();
   }
 }
 
@@ -107,17 +109,20 @@ void PrefillScheduler::submit_step(agent::RequestId request_id) {
   // A submitted step always runs. Its bytes can be delivered, and the request closed, before its
   // end is reported.
   if (end == job.token_count) cache_.add_prefix(std::exchange(job.keys, {}));
+  job.log->add_step();
+  if (end == job.token_count) job.log->close();
   const agent::PrefillChunk chunk{request_id, begin, end};
   if (!is_cached) agent_.start_prefill_step({&chunk, 1});
   if (queued_step_count_++ == 0) step_start_ = runtime_.get_time();
   const std::size_t charged_bytes = is_cached ? 0 : (end - begin) * model_.kv_bytes_per_token;
   executor_.submit_step(
       chunk, model_.get_prefill_time(charged_bytes) / rank_count_,
-      [this, request_id, is_cached, cost_index = std::bit_width(job.cached_tokens),
+      [this, request_id, is_cached, log = job.log, cost_index = std::bit_width(job.cached_tokens),
        token_count = end - begin, is_last = end == job.token_count] {
         --queued_step_count_;
         const TimePoint now = runtime_.get_time();
         const Duration time = now - std::exchange(step_start_, now);
+        log->finish_step(now - time, now, is_cached ? 0 : token_count);
         is_cached ? copy_costs_[cost_index].add_sample(now, static_cast<double>(token_count), time)
                   : agent_.finish_prefill_step();
         if (is_last && jobs_.erase(request_id) > 0) {

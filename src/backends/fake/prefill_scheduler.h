@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "backends/fake/compute_log.h"
 #include "backends/fake/fake_model.h"
 #include "backends/fake/prefix_cache.h"
 #include "kvhandoff/agent/agent.h"
@@ -36,7 +37,7 @@ class PrefillScheduler {
   /// The first `cached_tokens` cost no device time, nor do further ones that are cached when the
   /// first step starts. `keys` is empty for a batch.
   void add_request(agent::RequestId request_id, std::size_t token_count, std::size_t cached_tokens,
-                   PageKeys keys);
+                   PageKeys keys, ComputeLog log);
   /// Its queued steps still run, and its computed pages stay cached. Ignores an unknown request.
   void remove_request(agent::RequestId request_id);
   /// The time to write the state of `cached_tokens`, with a margin. The agent measures none of it.
@@ -50,6 +51,8 @@ class PrefillScheduler {
     std::size_t token_count = 0;
     std::size_t cached_tokens = 0;
     PageKeys keys;
+    /// The queued steps share it, because they outlast a removed request.
+    std::shared_ptr<ComputeLog> log;
     std::size_t submitted_tokens = 0;
   };
 

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "tools/bench/files.h"
 #include "tools/bench/json_fields.h"
+#include "tools/bench/request_history.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -13,7 +16,8 @@ constexpr Range kCountRange{0, 1e15};
 std::uint64_t parse_refused_count(std::string_view report_text, std::uint64_t request_count) {
   const boost::json::value document = parse_json(report_text);
   JsonFields fields(document, "");
-  const std::uint64_t baseline_count = fields.get_integer("request_count", kCountRange);
+  const std::uint64_t baseline_count = fields.get_integer("request_count", kCountRange) +
+                                       fields.find_integer("unsent", kCountRange).value_or(0);
   if (baseline_count != request_count) {
     fields.throw_error("request_count", fmt::format("is {}, but this run has {} requests",
                                                     baseline_count, request_count));
@@ -24,17 +28,18 @@ std::uint64_t parse_refused_count(std::string_view report_text, std::uint64_t re
   return fields.get_integer("refused", kCountRange);
 }
 
-std::unordered_map<std::uint64_t, double> parse_ttfts(std::string_view requests_text) {
-  std::unordered_map<std::uint64_t, double> ttfts_ms_by_line;
-  visit_json_lines(requests_text, [&](const boost::json::value& value, std::size_t line) {
-    JsonFields fields(value, fmt::format("line {}: ", line));
-    if (const auto first_token_ms = fields.find_number("first_token_ms", kTimeRangeMs)) {
-      ttfts_ms_by_line[fields.get_integer("line", kCountRange)] =
-          *first_token_ms - fields.get_number("sent_ms", kTimeRangeMs);
-    }
-    return true;
-  });
-  return ttfts_ms_by_line;
+void read_prefill_times(const std::filesystem::path& directory, Baseline& baseline) {
+  const check::Record record = check::read_record(directory);
+  if (!record.faults.empty()) {
+    throw std::invalid_argument(fmt::format(
+        "the run in {} has faults; make the baseline with --no-faults", directory.string()));
+  }
+  for (const RequestHistory& history : build_request_histories(record)) {
+    if (history.result != Result::kSucceeded || !history.computed_token_count) continue;
+    baseline.prefill_times_ms_by_line[history.request->line] =
+        get_prefill_ms(record.run.settings,
+                       std::min(*history.computed_token_count, history.request->input_length));
+  }
 }
 
 }  // namespace
@@ -43,9 +48,16 @@ Baseline read_baseline(const std::filesystem::path& report_file, std::uint64_t r
   Baseline baseline{parse_file(report_file, [&](std::string_view text) {
     return parse_refused_count(text, request_count);
   })};
-  const std::filesystem::path requests_file = report_file.parent_path() / "requests.jsonl";
-  if (std::filesystem::exists(requests_file)) {
-    baseline.ttfts_ms_by_line = parse_file(requests_file, parse_ttfts);
+  const std::filesystem::path directory = report_file.parent_path();
+  if (!exists(directory / "requests.jsonl")) return baseline;
+  check::Record record;
+  baseline.requests = check::read_requests(directory / "requests.jsonl", record);
+  for (const check::RequestRecord& request : baseline.requests) {
+    if (request.first_token_ms) baseline.ttfts_ms_by_line[request.line] = get_ttft_ms(request);
+  }
+  if (exists(directory / "run.json") && exists(directory / "events.jsonl") &&
+      exists(directory / "faults.jsonl")) {
+    read_prefill_times(directory, baseline);
   }
   return baseline;
 }

@@ -34,6 +34,7 @@ class ClientStream : public std::enable_shared_from_this<ClientStream> {
         timer_(context) {}
 
   void start() {
+    response_.sent_ms = options_.sent_ms;
     arm_timer();
     error_code open_error;
     socket_.open(options_.endpoint.protocol(), open_error);
@@ -58,7 +59,7 @@ class ClientStream : public std::enable_shared_from_this<ClientStream> {
                         // After a write error, the read finds an early response or the same error.
                         if (self->has_ended_) return;
                         self->response_.send_lag_ms =
-                            self->options_.clock.get_now_ms() - self->request_.timestamp_ms;
+                            self->options_.clock.get_now_ms() - self->options_.sent_ms;
                         std::string().swap(self->options_.message);
                         self->read_response();
                       });
@@ -95,14 +96,13 @@ class ClientStream : public std::enable_shared_from_this<ClientStream> {
   }
 
   [[nodiscard]] double get_timeout_ms() const {
-    return std::max(request_.timestamp_ms + request_.timeout_ms, last_read_ms_) +
+    return std::max(options_.sent_ms + request_.timeout_ms, last_read_ms_) +
            kSilenceAfterDeadlineMs;
   }
 
   void arm_timer() {
-    const double expiry_ms = request_.cancel_after_ms
-                                 ? request_.timestamp_ms + *request_.cancel_after_ms
-                                 : get_timeout_ms();
+    const double expiry_ms =
+        request_.cancel_after_ms ? options_.sent_ms + *request_.cancel_after_ms : get_timeout_ms();
     timer_.expires_at(options_.clock.get_time_point(expiry_ms));
     timer_.async_wait([self = shared_from_this()](error_code /*error*/) { self->handle_timer(); });
   }

@@ -16,6 +16,8 @@ struct ClientStreamOptions {
   /// The whole HTTP request.
   std::string message;
   RunClock clock;
+  /// When the request was due. Its lag, timeout and cancellation count from this time.
+  double sent_ms = 0;
   ResponseParser::GapCallback on_token_gap;
   /// Called once, when `response` is final.
   Task on_end;

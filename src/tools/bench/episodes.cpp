@@ -26,6 +26,14 @@ std::string describe_kind(const FaultRecord& fault) {
   return fault.peer.empty() ? kind : kind + " from " + get_target_type(fault.peer);
 }
 
+bool is_restart(std::string_view action) {
+  return check::is_forced_restart(action) || action == "graceful_restart";
+}
+
+std::string_view get_first_action(const Episode& episode) {
+  return std::string_view(episode.kind).substr(0, episode.kind.find(' '));
+}
+
 void add_fault(const FaultRecord& fault, std::string_view pod, double run_end_ms,
                std::vector<Episode>& pod_episodes) {
   const double end_ms = std::min(fault.end_ms.value_or(run_end_ms), run_end_ms);
@@ -41,9 +49,10 @@ void add_fault(const FaultRecord& fault, std::string_view pod, double run_end_ms
   }
   if (pod_episodes.empty() || pod_episodes.back().end_ms < fault.start_ms) {
     pod_episodes.push_back({std::string(pod), kind, fault.start_ms, end_ms});
-    return;
   }
   Episode& episode = pod_episodes.back();
+  episode.loses_cache |=
+      is_restart(fault.action) || fault.action == "kill" || fault.action == "drain";
   episode.end_ms = std::max(episode.end_ms, end_ms);
   // A restart that ends another fault is the recovery, not a further fault.
   if (!check::is_forced_restart(fault.action) && episode.kind.find(kind) == std::string::npos) {
@@ -191,9 +200,7 @@ void time_reaction(const PodEvents& pod_events, double limit_ms, Episode& episod
     readmit_search_ms = *verdict_ms;
   }
   // A restart is recorded as an instant, but requests can meet it until the pod is back.
-  if (const std::string first_action = episode.kind.substr(0, episode.kind.find(' '));
-      check::is_forced_restart(first_action) || first_action == "graceful_restart" ||
-      first_action == "reset_connections") {
+  if (is_restart(get_first_action(episode)) || get_first_action(episode) == "reset_connections") {
     episode.end_ms = std::max(
         episode.end_ms,
         find_earliest_time(select_events(pod_events.readmissions, readmit_search_ms, limit_ms))
@@ -234,9 +241,35 @@ std::vector<Episode> list_episodes(const check::Record& record) {
       episodes.push_back(pod_episodes[index]);
     }
   }
-  std::stable_sort(episodes.begin(), episodes.end(), [](const auto& left, const auto& right) {
-    return left.start_ms < right.start_ms;
-  });
+  std::ranges::stable_sort(episodes, {}, &Episode::start_ms);
+  return episodes;
+}
+
+std::vector<Episode> list_decode_episodes(const check::Record& record) {
+  std::map<std::string_view, std::vector<Episode>> episodes_by_worker;
+  for (const FaultRecord& fault : record.faults) {
+    if (fault.error.empty() && fault.action != "heal" &&
+        get_target_type(fault.target) == "decode") {
+      add_fault(fault, fault.target, record.run.end_ms, episodes_by_worker[fault.target]);
+    }
+  }
+  std::map<std::string_view, EventList> starts_by_node;
+  for (const EventRecord& event : record.events) {
+    if (event.event == "node_start") starts_by_node[event.node].push_back(&event);
+  }
+  std::vector<Episode> episodes;
+  for (auto& [worker, worker_episodes] : episodes_by_worker) {
+    for (Episode& episode : worker_episodes) {
+      // A restart is recorded as an instant, but it lasts until the new process starts.
+      if (is_restart(get_first_action(episode))) {
+        const auto start_ms = find_earliest_time(
+            select_events(starts_by_node[worker], episode.start_ms, record.run.end_ms));
+        episode.end_ms = std::max(episode.end_ms, start_ms.value_or(0));
+      }
+      episodes.push_back(episode);
+    }
+  }
+  std::ranges::stable_sort(episodes, {}, &Episode::start_ms);
   return episodes;
 }
 

@@ -12,6 +12,7 @@ namespace kvhandoff::bench {
 /// One fault on one pod, or several that overlap in time. A rank's fault counts against its pod.
 /// If a host is the failure domain, it counts against each pod of that host.
 struct Episode {
+  /// In an episode of `list_decode_episodes`, the decode worker.
   std::string pod;
   /// Each distinct action and type of target, such as "pause supervisor + kill rank".
   std::string kind;
@@ -28,6 +29,8 @@ struct Episode {
   std::optional<double> last_view_ms;
   /// From `end_ms` to the pod's next transfer.
   std::optional<double> recovery_ms;
+  /// Whether a process of the node ended, and its prefix cache with it.
+  bool loses_cache = false;
 };
 
 /// "rank" for "pod/3/rank/5", "host" for "host/1", and so on.
@@ -35,6 +38,9 @@ struct Episode {
 
 /// Sorted by `start_ms`.
 [[nodiscard]] std::vector<Episode> list_episodes(const check::Record& record);
+
+/// The same for decode workers, without the reaction times.
+[[nodiscard]] std::vector<Episode> list_decode_episodes(const check::Record& record);
 
 /// Whether [start_ms, end_ms] overlaps the episode.
 [[nodiscard]] inline bool overlaps_episode(const Episode& episode, double start_ms, double end_ms) {

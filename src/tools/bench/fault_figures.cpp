@@ -17,17 +17,17 @@ struct AffectedRequest {
   const RequestHistory* history;
   const Handoff* handoff;
   const Episode* episode;
+  /// The unloaded prefill time of the tokens that it would have computed without the fault.
+  double prefill_ms;
 
   /// `kNeverMs` if no token arrived.
   [[nodiscard]] double get_added_ttft_ms() const {
     const check::RequestRecord& request = *history->request;
     return request.first_token_ms.value_or(kNeverMs) -
-           std::max(episode->start_ms, request.sent_ms) - history->prefill_ms;
+           std::max(episode->start_ms, request.sent_ms) - prefill_ms;
   }
-  [[nodiscard]] double get_ttft_ms() const {
-    return history->request->first_token_ms.value_or(kNeverMs) - history->request->sent_ms;
-  }
-  [[nodiscard]] double get_extra_wait_ms() const { return get_ttft_ms() - history->prefill_ms; }
+  [[nodiscard]] double get_ttft_ms() const { return bench::get_ttft_ms(*history->request); }
+  [[nodiscard]] double get_extra_wait_ms() const { return get_ttft_ms() - prefill_ms; }
   /// `kNeverMs` if it did not fall back.
   [[nodiscard]] double get_fallback_delay_ms() const {
     return std::max(0.0, handoff->fallback_ms - std::max(episode->start_ms, handoff->assigned_ms));
@@ -45,9 +45,10 @@ struct FaultImpact {
 
 class ImpactIndex {
  public:
-  explicit ImpactIndex(const RunAnalysis& analysis)
+  ImpactIndex(const RunAnalysis& analysis, const std::optional<Baseline>& baseline)
       : assignments(analysis.histories, analysis.record.run.settings.pods),
-        episodes_(analysis.episodes) {
+        episodes_(analysis.episodes),
+        baseline_(baseline) {
     for (const Episode& episode : episodes_) {
       episodes_by_pod_[episode.pod].push_back(&episode);
       total.episodes.push_back(&episode);
@@ -90,13 +91,20 @@ class ImpactIndex {
     }
   }
 
+  [[nodiscard]] double get_fault_free_prefill_ms(const RequestHistory& history) const {
+    const std::uint64_t line = history.request->line;
+    return baseline_ && baseline_->prefill_times_ms_by_line.contains(line)
+               ? baseline_->prefill_times_ms_by_line.at(line)
+               : history.prefill_ms;
+  }
+
   /// A request counts once, for the first episode that it met.
   bool add_if_affected(const RequestHistory& history) {
     for (const Handoff& handoff : history.handoffs) {
       if (handoff.was_refused) continue;
       for (const Episode* episode : episodes_by_pod_[handoff.pod]) {
         if (!overlaps_episode(*episode, handoff.assigned_ms, handoff.end_ms)) continue;
-        total.requests.push_back({&history, &handoff, episode});
+        total.requests.push_back({&history, &handoff, episode, get_fault_free_prefill_ms(history)});
         by_kind[episode->kind].requests.push_back(total.requests.back());
         ++affected_counts[episode];
         return true;
@@ -115,6 +123,7 @@ class ImpactIndex {
   }
 
   const std::vector<Episode>& episodes_;
+  const std::optional<Baseline>& baseline_;
   std::map<std::string_view, std::vector<const Episode*>> episodes_by_pod_;
 };
 
@@ -295,7 +304,7 @@ double get_miss_share(const FaultImpact& kind, const FaultImpact& total) {
 
 json::object compute_fault_figures(const RunAnalysis& analysis,
                                    const std::optional<Baseline>& baseline) {
-  ImpactIndex index(analysis);
+  ImpactIndex index(analysis, baseline);
   const double miss_count = count_refusal_misses(analysis, index.total, baseline);
   json::object kinds;
   for (const auto& [kind, impact] : index.by_kind) {

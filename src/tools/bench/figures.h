@@ -7,6 +7,7 @@
 
 #include "tools/bench/baseline.h"
 #include "tools/bench/episodes.h"
+#include "tools/bench/paired_turns.h"
 #include "tools/bench/request_history.h"
 #include "tools/bench/statistics.h"
 #include "tools/bench/token_gaps.h"
@@ -20,16 +21,26 @@ struct RunAnalysis {
       : record(run_record),
         histories(build_request_histories(record)),
         episodes(list_episodes(record)),
+        decode_episodes(list_decode_episodes(record)),
         token_gaps(std::move(gaps)) {}
 
   const check::Record& record;
   std::vector<RequestHistory> histories;
   std::vector<Episode> episodes;
+  std::vector<Episode> decode_episodes;
   std::vector<TokenGapInterval> token_gaps;
 };
 
 [[nodiscard]] boost::json::object to_json(const Percentiles& percentiles);
 [[nodiscard]] boost::json::object summarize_values(std::vector<double> values);
+/// Null if `denominator` is 0.
+template <typename Numerator, typename Denominator>
+[[nodiscard]] boost::json::value compute_ratio(Numerator numerator, Denominator denominator) {
+  if (denominator == 0) return nullptr;
+  return static_cast<double>(numerator) / static_cast<double>(denominator);
+}
+/// `transfer`, `second_attempt`, `planned_local`, `local_fallback`, or `none` without a token.
+[[nodiscard]] std::string_view get_path_name(const RequestHistory& history);
 
 /// Counts, rates and latencies of all requests.
 [[nodiscard]] boost::json::object compute_traffic_figures(const RunAnalysis& analysis);
@@ -41,6 +52,20 @@ struct RunAnalysis {
 /// `episodes`. Without `baseline`, every refusal during a fault is a miss.
 [[nodiscard]] boost::json::object compute_fault_figures(const RunAnalysis& analysis,
                                                         const std::optional<Baseline>& baseline);
+
+/// `sessions`: session goodput and paired waits. `turns` are those of `list_paired_turns`.
+[[nodiscard]] boost::json::object compute_session_figures(const RunAnalysis& analysis,
+                                                          std::span<const PairedTurn> turns,
+                                                          const std::optional<Baseline>& baseline);
+
+/// `work`: tokens, bytes and paths of the requests after the warm-up.
+[[nodiscard]] boost::json::object compute_work_figures(const RunAnalysis& analysis);
+
+/// `ttft_phases`: the parts of the TTFT of all turns and of the affected ones.
+[[nodiscard]] boost::json::object compute_phase_figures(std::span<const PairedTurn> turns);
+
+/// `devices`: the busy share of each role's devices after the warm-up.
+[[nodiscard]] boost::json::object compute_device_figures(const RunAnalysis& analysis);
 
 /// `cpu_seconds` of the whole cluster, and `roles`.
 [[nodiscard]] boost::json::object compute_resource_figures(const check::Record& record);

@@ -22,15 +22,31 @@ std::string_view get_category(const RequestHistory& history) {
   return history.request->path == "transfer" ? "transfer" : "local_prefill";
 }
 
+double round_time(double time_ms) {
+  return std::round(time_ms * 10) / 10;
+}
+
 /// Rows instead of objects, which would triple the size of a page with 100,000 requests.
 json::array list_request_rows(const RunAnalysis& analysis) {
-  const auto round_time = [](double time_ms) { return std::round(time_ms * 10) / 10; };
   json::array rows;
   for (const RequestHistory& history : analysis.histories) {
     const check::RequestRecord& request = *history.request;
     const double wait_ms = request.first_token_ms.value_or(request.end_ms) - request.sent_ms;
     rows.push_back(json::array{request.request_id, round_time(request.sent_ms), round_time(wait_ms),
                                get_category(history), request.pod, request.input_length});
+  }
+  return rows;
+}
+
+/// The wait is null for a turn without a correct response.
+json::array list_paired_rows(std::span<const PairedTurn> turns) {
+  json::array rows;
+  for (const PairedTurn& turn : turns) {
+    if (!turn.paired_wait_ms) continue;
+    rows.push_back(
+        json::array{round_time(turn.request->sent_ms),
+                    turn.request->correct ? to_nullable(std::round(*turn.paired_wait_ms)) : nullptr,
+                    turn.is_affected() ? 1 : 0});
   }
   return rows;
 }
@@ -74,9 +90,11 @@ json::object describe_run(const check::RunInfo& run) {
 
 }  // namespace
 
-std::string render_html_report(const RunAnalysis& analysis, const json::object& figures) {
+std::string render_html_report(const RunAnalysis& analysis, const json::object& figures,
+                               std::span<const PairedTurn> turns) {
   json::object data{{"run", describe_run(analysis.record.run)}, {"report", figures}};
   data["requests"] = list_request_rows(analysis);
+  data["paired_turns"] = list_paired_rows(turns);
   data["liveness_events"] = list_liveness_events(analysis.record);
   data["other_faults"] = list_other_faults(analysis.record);
   // Without '<', no string can close the script element. The page inserts strings only as text.

@@ -20,6 +20,8 @@ namespace {
 
 /// 50,000 token events each second. journal/load-generator.md has the cost of one event.
 constexpr std::size_t kStreamsPerWorker = 2500;
+/// About 100 MB of request bodies each second.
+constexpr double kPromptTokensPerWorkerSecond = 20e6;
 constexpr std::size_t kMaxWorkerCount = 64;
 constexpr std::size_t kReservedDescriptorCount = 32;
 /// Workers get unequal shares of the open streams, and streams may run past their deadline.
@@ -58,8 +60,14 @@ std::size_t compute_worker_count(const Trace& trace) {
   // A stalled cluster keeps every request open until its deadline.
   const std::size_t stalled_count =
       count_peak_streams(trace, [](const TraceRequest& request) { return request.timeout_ms; });
-  const std::size_t count = 1 + std::max(stream_count / kStreamsPerWorker,
-                                         stalled_count * kDescriptorSlackFactor / usable_count);
+  double token_count = 0;
+  for (const TraceRequest& request : trace) token_count += request.input_length;
+  const double duration_s = 1 + trace.back().timestamp_ms / 1000;
+  const std::size_t count =
+      1 +
+      std::max({stream_count / kStreamsPerWorker,
+                static_cast<std::size_t>(token_count / duration_s / kPromptTokensPerWorkerSecond),
+                stalled_count * kDescriptorSlackFactor / usable_count});
   return std::min(count, kMaxWorkerCount);
 }
 

@@ -20,7 +20,7 @@ struct LoadProgress {
   std::uint64_t error_count = 0;
 };
 
-/// Replays a trace in an open loop. It uses worker processes instead of threads, because the
+/// Replays a trace. It uses worker processes instead of threads, because the
 /// descriptor limit applies to each process. No worker outlives this object or its thread.
 class LoadGenerator {
  public:

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <filesystem>
+#include <limits>
 #include <string>
 #include <vector>
 
+#include "tools/bench/chat_prompts.h"
 #include "tools/bench/trace.h"
 
 namespace kvhandoff::bench {
@@ -19,6 +21,10 @@ struct GatewayOutage {
 struct LoadPlan {
   /// Not empty.
   const Trace& trace;
+  ChatPrompts chat_prompts;
+  /// As in `Scenario`.
+  double cutoff_ms = std::numeric_limits<double>::infinity();
+  bool sends_session_ids = false;
   std::size_t gateway_count = 1;
   std::vector<GatewayOutage> gateway_outages;
   std::string request_id_prefix = "request-";

@@ -8,6 +8,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <limits>
+#include <memory>
+#include <unordered_map>
 
 #include "tools/bench/client_stream.h"
 #include "tools/bench/token_gaps.h"
@@ -20,11 +22,20 @@ namespace asio = boost::asio;
 /// How long a worker avoids a gateway after a connection to it failed.
 constexpr double kGatewayBackoffMs = 1000;
 
-std::string build_request_body(const TraceRequest& request) {
+std::string build_request_body(const LoadPlan& plan, std::size_t index) {
+  const TraceRequest& request = plan.trace[index];
+  std::string body = fmt::format(
+      FMT_COMPILE(
+          R"({{"model":"fake-model","stream":true,"include_event_ids":true,"max_tokens":{},)"),
+      request.output_length);
+  if (request.find_messages() != nullptr) {
+    plan.chat_prompts.append_messages(index, body += R"("messages":[)");
+    body += "]}";
+    return body;
+  }
   // Building a json::array of the token ids would cost more CPU time than the gateway's refusal.
-  return fmt::format(FMT_COMPILE(R"({{"model":"fake-model","stream":true,"include_event_ids":true,)"
-                                 R"("max_tokens":{},"prompt":[{}]}})"),
-                     request.output_length, fmt::join(build_prompt(request), ","));
+  return body +
+         fmt::format(FMT_COMPILE(R"("prompt":[{}]}})"), fmt::join(build_prompt(request), ","));
 }
 
 class LoadWorker {
@@ -33,9 +44,17 @@ class LoadWorker {
       : options_(options),
         trace_(options.plan.trace),
         token_gaps_(options.plan.output_directory),
-        next_send_index_(options.worker_index),
         next_gateway_index_(options.worker_index),
-        gateway_retry_times_ms_(options.gateways.size()) {}
+        gateway_retry_times_ms_(options.gateways.size()) {
+    std::size_t scheduled_count = 0;
+    for (std::size_t index = 0; index < trace_.size(); ++index) {
+      if (trace_[index].is_follow_up()) {
+        follow_up_indices_[trace_[index].find_previous_index().value_or(index)] = index;
+      } else if (scheduled_count++ % options.worker_count == options.worker_index) {
+        scheduled_indices_.push_back(index);
+      }
+    }
+  }
 
   void run() {
     advance_schedule();
@@ -44,37 +63,63 @@ class LoadWorker {
   }
 
  private:
-  [[nodiscard]] double get_timestamp_ms(std::size_t index) const {
-    return index < trace_.size() ? trace_[index].timestamp_ms
-                                 : std::numeric_limits<double>::infinity();
+  /// `position` is an index of `scheduled_indices_`.
+  [[nodiscard]] double get_timestamp_ms(std::size_t position) const {
+    return position < scheduled_indices_.size() ? trace_[scheduled_indices_[position]].timestamp_ms
+                                                : std::numeric_limits<double>::infinity();
   }
 
-  [[nodiscard]] std::size_t get_next_prepare_index() const {
-    return next_send_index_ + prepared_bodies_.size() * options_.worker_count;
+  [[nodiscard]] std::size_t get_next_prepare_position() const {
+    return next_send_position_ + prepared_bodies_.size();
   }
 
   /// Sends what is due, and prepares at most one more body before it lets reads run.
   void advance_schedule() {
     const double now_ms = options_.clock.get_now_ms();
-    while (!prepared_bodies_.empty() && get_timestamp_ms(next_send_index_) <= now_ms) {
-      send_request(next_send_index_, prepared_bodies_.front());
+    while (!prepared_bodies_.empty() && get_timestamp_ms(next_send_position_) <= now_ms) {
+      send_request(scheduled_indices_[next_send_position_], get_timestamp_ms(next_send_position_),
+                   prepared_bodies_.front());
       prepared_bodies_.pop_front();
-      next_send_index_ += options_.worker_count;
+      ++next_send_position_;
     }
-    if (next_send_index_ >= trace_.size()) return;
+    if (next_send_position_ >= scheduled_indices_.size()) return;
     // Bodies that are due are all prepared now. One for each turn of a busy loop would fall behind.
-    while (get_timestamp_ms(get_next_prepare_index()) <= now_ms + kPrepareAheadMs / 2) {
+    while (get_timestamp_ms(get_next_prepare_position()) <= now_ms + kPrepareAheadMs / 2) {
       prepare_next_body();
     }
-    if (get_timestamp_ms(get_next_prepare_index()) <= now_ms + kPrepareAheadMs) prepare_next_body();
+    if (get_timestamp_ms(get_next_prepare_position()) <= now_ms + kPrepareAheadMs)
+      prepare_next_body();
     timer_.expires_at(options_.clock.get_time_point(
-        std::min(get_timestamp_ms(next_send_index_),
-                 get_timestamp_ms(get_next_prepare_index()) - kPrepareAheadMs)));
+        std::min(get_timestamp_ms(next_send_position_),
+                 get_timestamp_ms(get_next_prepare_position()) - kPrepareAheadMs)));
     timer_.async_wait([this](boost::system::error_code /*error*/) { advance_schedule(); });
   }
 
   void prepare_next_body() {
-    prepared_bodies_.push_back(build_request_body(trace_[get_next_prepare_index()]));
+    prepared_bodies_.push_back(
+        build_request_body(options_.plan, scheduled_indices_[get_next_prepare_position()]));
+  }
+
+  /// A response that ended early counts as lasting its generation time, so that refusals do not
+  /// raise the rate of a conversation.
+  void schedule_follow_up(std::size_t ended_index, double sent_ms) {
+    const auto entry = follow_up_indices_.find(ended_index);
+    if (entry == follow_up_indices_.end()) return;
+    const Response& response = options_.responses[ended_index];
+    double end_ms = response.end_ms;
+    if (response.outcome != Outcome::kCompleted && response.outcome != Outcome::kCancelled) {
+      end_ms =
+          std::max(end_ms, sent_ms + get_generation_time_ms(trace_[ended_index].output_length));
+    }
+    const std::size_t index = entry->second;
+    const Turn turn = trace_[index].turn.value_or(Turn());
+    const double due_ms = std::max(turn.earliest_ms, end_ms + turn.delay_ms.value_or(0));
+    if (due_ms > options_.plan.cutoff_ms) return;
+    auto timer =
+        std::make_shared<asio::steady_timer>(context_, options_.clock.get_time_point(due_ms));
+    timer->async_wait([this, timer, index, due_ms](boost::system::error_code /*error*/) {
+      send_request(index, due_ms, build_request_body(options_.plan, index));
+    });
   }
 
   [[nodiscard]] bool is_gateway_down(std::size_t gateway_index, double time_ms) const {
@@ -99,19 +144,24 @@ class LoadWorker {
   [[nodiscard]] std::string build_message(const TraceRequest& request,
                                           const GatewayEndpoint& gateway,
                                           std::string_view body) const {
-    const std::string& api_key = options_.plan.api_key;
+    const LoadPlan& plan = options_.plan;
+    std::string headers;
+    if (!plan.api_key.empty()) headers += fmt::format("Authorization: Bearer {}\r\n", plan.api_key);
+    if (plan.sends_session_ids && request.turn) {
+      headers += fmt::format("X-Session-ID: {}session-{}\r\n", plan.request_id_prefix,
+                             request.turn->conversation);
+    }
     return fmt::format(
-        "POST /v1/completions HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\n"
+        "POST /v1/{}completions HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\n"
         "Content-Length: {}\r\nX-Request-Id: {}\r\nX-Request-Timeout-Ms: {:.0f}\r\n{}\r\n{}",
-        gateway.authority.c_str(), body.size(), options_.plan.get_request_id(request),
-        request.timeout_ms, api_key.empty() ? "" : "Authorization: Bearer " + api_key + "\r\n",
-        body);
+        request.find_messages() != nullptr ? "chat/" : "", gateway.authority.c_str(), body.size(),
+        plan.get_request_id(request), request.timeout_ms, headers, body);
   }
 
-  void send_request(std::size_t index, std::string_view body) {
+  void send_request(std::size_t index, double sent_ms, std::string_view body) {
     const TraceRequest& request = trace_[index];
     Response& response = options_.responses[index];
-    response.gateway_index = select_gateway(request.timestamp_ms);
+    response.gateway_index = select_gateway(sent_ms);
     GatewayEndpoint& gateway = options_.gateways[response.gateway_index];
     asio::ip::tcp::endpoint endpoint = gateway.endpoint;
     if (const std::uint16_t port = std::atomic_ref(gateway.moved_port)) endpoint.port(port);
@@ -121,11 +171,16 @@ class LoadWorker {
                         {.endpoint = endpoint,
                          .message = build_message(request, gateway, body),
                          .clock = options_.clock,
+                         .sent_ms = sent_ms,
                          .on_token_gap =
                              [this, &response](double now_ms, double gap_ms) {
                                token_gaps_.add_gap(response.path.c_str(), now_ms, gap_ms);
                              },
-                         .on_end = [this, &response] { count_response(response); }});
+                         .on_end =
+                             [this, &response, index, sent_ms] {
+                               count_response(response);
+                               schedule_follow_up(index, sent_ms);
+                             }});
   }
 
   void count_response(const Response& response) {
@@ -149,9 +204,13 @@ class LoadWorker {
   TokenGapWriter token_gaps_;
   asio::io_context context_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE};
   asio::steady_timer timer_{context_};
-  /// The bodies of this worker's requests from `next_send_index_` on.
+  /// This worker's requests that have a fixed time, in order.
+  std::vector<std::size_t> scheduled_indices_;
+  /// By the index of the previous turn.
+  std::unordered_map<std::size_t, std::size_t> follow_up_indices_;
+  /// The bodies of the scheduled requests from `next_send_position_` on.
   std::deque<std::string> prepared_bodies_;
-  std::size_t next_send_index_;
+  std::size_t next_send_position_ = 0;
   std::size_t next_gateway_index_;
   std::vector<double> gateway_retry_times_ms_;
 };

@@ -34,7 +34,8 @@ struct LoadCounters {
 
 struct LoadWorkerOptions {
   const LoadPlan& plan;
-  /// This worker sends every `worker_count`th request, from `worker_index` on.
+  /// This worker sends every `worker_count`th request that has a fixed time, from `worker_index`
+  /// on, and their follow-ups.
   std::size_t worker_index = 0;
   std::size_t worker_count = 1;
   RunClock clock;

@@ -80,13 +80,15 @@ class LocalRun {
                                launcher_.get_nodes().size(), times_.ready_ms / 1000,
                                scenario_.trace.size()));
     times_.clock = load.start(launcher_.get_gateway_addresses());
+    const double start_steal_seconds = read_steal_seconds();
     apply_load(load);
+    times_.steal_seconds = read_steal_seconds() - start_steal_seconds;
     const boost::json::object final_state = wait_for_drain();
     add_samples();
     times_.end_ms = times_.clock.get_now_ms();
     launcher_.stop();
 
-    write_run_info(directory_, scenario_, times_);
+    write_run_info(directory_, scenario_, times_, load.get_responses());
     write_faults(directory_, faults_, scenario_.settings);
     write_final_state(final_state);
     append_optional_lines(directory_ / "samples.jsonl", sample_lines_);
@@ -182,6 +184,9 @@ check::Record run_local_scenario(const Scenario& scenario,
   StagedRecord staged_record(output_directory);
   const cluster::Settings& settings = scenario.settings;
   const LoadPlan plan{.trace = scenario.trace,
+                      .chat_prompts = ChatPrompts(scenario.trace, settings.get_model_options()),
+                      .cutoff_ms = scenario.cutoff_ms,
+                      .sends_session_ids = scenario.sends_session_ids,
                       .gateway_count = settings.gateways,
                       .gateway_outages = list_gateway_outages(scenario.faults, settings),
                       .api_key = cluster::read_api_key(settings),

@@ -1,10 +1,12 @@
 #include "tools/bench/node_sampling.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <ctime>
 #include <fstream>
+#include <sstream>
 
 #include "tools/cluster/node_status.h"
 
@@ -104,6 +106,25 @@ FinalState fetch_final_state(std::span<const cluster::NodeInfo> nodes, std::uint
   }
   state.document = {{"time_ms", clock.get_now_ms()}, {"nodes", entries}, {"pods", verdicts}};
   return state;
+}
+
+double read_steal_seconds() {
+  constexpr int kStealColumn = 8;
+  cpu_set_t allowed_cpus;
+  if (sched_getaffinity(0, sizeof(allowed_cpus), &allowed_cpus) != 0) return 0;
+  std::ifstream file("/proc/stat");
+  double tick_count = 0;
+  std::string line;
+  // The first line is the sum over all CPUs. A line "cpuN ..." for each CPU follows.
+  for (std::getline(file, line); std::getline(file, line) && line.starts_with("cpu");) {
+    std::istringstream columns(line.substr(3));
+    std::size_t cpu_index = 0;
+    double value = 0;
+    columns >> cpu_index;
+    for (int column = 0; column < kStealColumn; ++column) columns >> value;
+    if (columns && CPU_ISSET(cpu_index, &allowed_cpus)) tick_count += value;
+  }
+  return tick_count / static_cast<double>(sysconf(_SC_CLK_TCK));
 }
 
 }  // namespace kvhandoff::bench

@@ -24,4 +24,7 @@ struct FinalState {
 [[nodiscard]] FinalState fetch_final_state(std::span<const cluster::NodeInfo> nodes,
                                            std::uint64_t block_bytes, const RunClock& clock);
 
+/// The time since boot for which the hypervisor withheld the CPUs that this process may use.
+[[nodiscard]] double read_steal_seconds();
+
 }  // namespace kvhandoff::bench

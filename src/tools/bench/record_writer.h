@@ -18,6 +18,8 @@ struct RunTimes {
   RunClock clock;
   double ready_ms = 0;
   double end_ms = 0;
+  /// The CPU time that the hypervisor withheld during the traffic.
+  double steal_seconds = 0;
 };
 
 /// Reserves disk space for the files of the three functions below. Each must then be written.
@@ -27,7 +29,7 @@ void reserve_sample_space(const std::filesystem::path& directory, const Scenario
                           std::size_t node_count);
 
 void write_run_info(const std::filesystem::path& directory, const Scenario& scenario,
-                    const RunTimes& times);
+                    const RunTimes& times, std::span<const Response> responses);
 
 /// Checks each response against the reference model, and writes requests.jsonl.
 void write_requests(const LoadPlan& plan, const model::ModelOptions& model,

@@ -10,6 +10,7 @@
 
 #include "tools/bench/files.h"
 #include "tools/bench/load_generator.h"
+#include "tools/bench/node_sampling.h"
 #include "tools/bench/progress.h"
 #include "tools/bench/record_writer.h"
 #include "tools/cluster/credentials.h"
@@ -71,20 +72,26 @@ check::Record run_remote_scenario(const Scenario& scenario, std::span<const Addr
   }
   StagedRecord staged_record(output_directory);
   // The nodes' event files may also hold the requests of other runs.
-  const LoadPlan plan{.trace = scenario.trace,
-                      .gateway_count = gateways.size(),
-                      .request_id_prefix = fmt::format("run-{:08x}-", std::random_device()()),
-                      .api_key = cluster::read_api_key(scenario.settings),
-                      .output_directory = staged_record.get_path()};
+  const LoadPlan plan{
+      .trace = scenario.trace,
+      .chat_prompts = ChatPrompts(scenario.trace, scenario.settings.get_model_options()),
+      .cutoff_ms = scenario.cutoff_ms,
+      .sends_session_ids = scenario.sends_session_ids,
+      .gateway_count = gateways.size(),
+      .request_id_prefix = fmt::format("run-{:08x}-", std::random_device()()),
+      .api_key = cluster::read_api_key(scenario.settings),
+      .output_directory = staged_record.get_path()};
   LoadGenerator load(plan);
   reserve_record_space(staged_record.get_path(), scenario);
   RunTimes times{.clock = load.start(gateways)};
   {
     const os::ScopedSignalMask interrupt_guard = defer_interrupts();
+    const double start_steal_seconds = read_steal_seconds();
     wait_for_load(load, times.clock, scenario.traffic_end_ms);
+    times.steal_seconds = read_steal_seconds() - start_steal_seconds;
   }
   times.end_ms = times.clock.get_now_ms() + kRemoteDrainMs;
-  write_run_info(staged_record.get_path(), scenario, times);
+  write_run_info(staged_record.get_path(), scenario, times, load.get_responses());
   write_faults(staged_record.get_path(), {}, scenario.settings);
   print_progress("Checking every output against the reference model");
   write_requests(plan, scenario.settings.get_model_options(), load.get_responses());

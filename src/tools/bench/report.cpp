@@ -1,13 +1,12 @@
 #include "tools/bench/report.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <map>
 
 #include "tools/bench/figures.h"
 #include "tools/bench/files.h"
 #include "tools/bench/html_report.h"
+#include "tools/bench/json_format.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -15,8 +14,6 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::size_t kMaxListedViolationCount = 100;
-/// Above this p99, the latencies say as much about the load generator as about the cluster.
-constexpr double kSendLagWarningMs = 100;
 
 void append_fields(const json::object& fields, json::object& target) {
   target.insert(fields.begin(), fields.end());
@@ -69,34 +66,6 @@ json::array list_degradations(const check::Record& record) {
   return periods;
 }
 
-double get_number(const json::value& figures, std::string_view pointer) {
-  return figures.at_pointer(pointer).to_number<double>();
-}
-
-std::string format_percentiles(const json::value& figures, const std::string& pointer) {
-  if (get_number(figures, pointer + "/count") == 0) return "none";
-  return fmt::format("p50 {:.0f}, p99 {:.0f}, max {:.0f} ms", get_number(figures, pointer + "/p50"),
-                     get_number(figures, pointer + "/p99"), get_number(figures, pointer + "/max"));
-}
-
-std::string format_fault_kind(std::string_view kind, const json::value& impact) {
-  if (get_number(impact, "/count") + get_number(impact, "/refusal_miss_count") == 0) {
-    return fmt::format("\nFault: {}\n  affected        no request\n  detection       {}\n", kind,
-                       format_percentiles(impact, "/detection_ms"));
-  }
-  return fmt::format(
-      "\nFault: {}\n"
-      "  affected        {} requests, and {:.0f} refusals counted as misses\n"
-      "  fault goodput   {:.1f}% within 500 ms, {:.1f}% within 1 s\n"
-      "  detection       {}\n  fallback delay  {}\n  added TTFT      {}\n  raw TTFT        {}\n"
-      "  bystander TTFT  {}\n",
-      kind, get_number(impact, "/count"), get_number(impact, "/refusal_miss_count"),
-      100 * get_number(impact, "/fault_goodput_500ms"), 100 * get_number(impact, "/fault_goodput"),
-      format_percentiles(impact, "/detection_ms"), format_percentiles(impact, "/fallback_delay_ms"),
-      format_percentiles(impact, "/added_ttft_ms"), format_percentiles(impact, "/ttft_ms"),
-      format_percentiles(impact, "/bystander_ttft_ms"));
-}
-
 }  // namespace
 
 Report write_reports(const check::Record& record, const OutputDirectory& directory,
@@ -116,45 +85,24 @@ Report write_reports(const check::Record& record, const OutputDirectory& directo
   figures["degradations"] = list_degradations(record);
   figures["ready_ms"] = record.run.ready_ms;
   append_fields(compute_fault_figures(analysis, baseline), figures);
+  const std::vector<PairedTurn> turns = list_paired_turns(analysis, baseline);
+  figures["sessions"] = compute_session_figures(analysis, turns, baseline);
+  figures["work"] = compute_work_figures(analysis);
+  figures["ttft_phases"] = compute_phase_figures(turns);
+  figures["devices"] = compute_device_figures(analysis);
+  figures["unsent"] = record.run.unsent_count;
+  figures["steal_seconds"] = to_nullable(record.run.steal_seconds);
   append_fields(compute_resource_figures(record), figures);
-  const auto cpu_seconds = figures.at("cpu_seconds").to_number<double>();
   figures["goodput_per_cpu_second"] =
-      cpu_seconds > 0 ? json::value(figures.at("good_turn_count").to_number<double>() / cpu_seconds)
-                      : json::value(nullptr);
+      compute_ratio(figures.at("good_turn_count").to_number<double>(),
+                    figures.at("cpu_seconds").to_number<double>());
   append_fields(describe_check_result(result), figures);
   figures["timeline"] = compute_timeline(analysis);
 
   write_json_file(directory.get_replaceable_path("report.json"), figures);
   write_file(directory.get_replaceable_path("report.html"),
-             [&](std::ostream& file) { file << render_html_report(analysis, figures); });
+             [&](std::ostream& file) { file << render_html_report(analysis, figures, turns); });
   return report;
-}
-
-std::string format_summary(const Report& report) {
-  const json::value figures = report.figures;
-  const auto get_figure = [&](std::string_view pointer) { return get_number(figures, pointer); };
-  std::string text = fmt::format(
-      "Requests        {}: {} succeeded, {} refused, {} failed, {} rejected, {} cancelled\n"
-      "Outputs         {} wrong; {} fell back\n"
-      "Goodput         {:.1f} of {:.1f} turns/s offered; {} open streams at the peak\n"
-      "TTFT            {}\nInter-token     {}\nFalse verdicts  {}\n",
-      get_figure("/request_count"), get_figure("/succeeded"), get_figure("/refused"),
-      get_figure("/failed"), get_figure("/rejected"), get_figure("/cancelled"),
-      get_figure("/wrong_output"), get_figure("/fallback_count"), get_figure("/goodput"),
-      get_figure("/offered_per_second"), get_figure("/peak_open_streams"),
-      format_percentiles(figures, "/ttft_ms"), format_percentiles(figures, "/inter_token_ms"),
-      report.check_result ? fmt::to_string(get_figure("/false_verdict_count")) : "not checked");
-  if (get_figure("/send_lag_ms/p99") > kSendLagWarningMs) {
-    text += fmt::format("warning: requests were sent late ({}), and latencies include that lag\n",
-                        format_percentiles(figures, "/send_lag_ms"));
-  }
-  for (const auto& kind : figures.at("fault_kinds").as_object()) {
-    text += format_fault_kind(kind.key(), kind.value());
-  }
-  return text + "\n" +
-         (report.check_result ? check::format_result(*report.check_result)
-                              : "The record has no node events, so only outputs were checked. Add "
-                                "them with `kvhandoff report --events`.\n");
 }
 
 }  // namespace kvhandoff::bench

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include "tools/bench/trace.h"
-
 namespace kvhandoff::bench {
 namespace {
 
@@ -45,6 +43,11 @@ void apply_attempt_event(const check::EventRecord& event, Handoff& handoff) {
 }
 
 void apply_event(const check::EventRecord& event, RequestHistory& history) {
+  history.events.push_back(&event);
+  if (event.event == "compute_end") {
+    history.computed_token_count =
+        history.computed_token_count.value_or(0) + event.tokens.value_or(0);
+  }
   if (event.event == "finish" && event.reason == "failed" && history.result == Result::kRefused) {
     history.result = Result::kFailed;
   }
@@ -59,16 +62,29 @@ void apply_event(const check::EventRecord& event, RequestHistory& history) {
 
 }  // namespace
 
+bool RequestHistory::is_planned_local() const {
+  return std::ranges::count(handoffs, "short_prefill", &Handoff::fallback_reason) > 0;
+}
+
+double get_prefill_ms(const check::RunSettings& settings, std::uint64_t token_count) {
+  return static_cast<double>(token_count) * settings.prefill_us_per_token / 1000;
+}
+
+double get_least_prefill_ms(const check::RunSettings& settings,
+                            const check::RequestRecord& request) {
+  const bool can_hit = settings.prefix_cache_tokens > 0 && request.conversation != 0;
+  return get_prefill_ms(
+      settings, can_hit ? request.new_length.value_or(request.input_length) : request.input_length);
+}
+
 std::vector<RequestHistory> build_request_histories(const check::Record& record) {
   const check::RunSettings& settings = record.run.settings;
-  const model::ModelOptions model{settings.kv_bytes_per_token, settings.block_bytes,
-                                  settings.prefill_us_per_token};
   std::vector<RequestHistory> histories;
   std::unordered_map<std::string_view, std::size_t> indices_by_id;
   for (const check::RequestRecord& request : record.requests) {
     indices_by_id[request.request_id] = histories.size();
     histories.push_back(
-        {&request, classify_request(request), get_prefill_time_ms(model, request.input_length)});
+        {&request, classify_request(request), get_least_prefill_ms(settings, request)});
   }
   for (const check::EventRecord& event : record.events) {
     const auto entry = indices_by_id.find(event.request_id);

@@ -35,10 +35,30 @@ struct RequestHistory {
   const check::RequestRecord* request = nullptr;
   /// A 429 or 503 after admission is `kFailed`, and so is a wrong output.
   Result result = Result::kFailed;
-  /// The unloaded local-prefill time of the prompt.
+  /// `get_least_prefill_ms` of the request.
   double prefill_ms = 0;
   std::vector<Handoff> handoffs;
+  /// In order of time.
+  std::vector<const check::EventRecord*> events;
+  /// By all attempts together. Empty if no event of the request has a token count.
+  std::optional<std::uint64_t> computed_token_count;
+
+  /// Whether the gateway chose local prefill because that was faster, and not as a fallback.
+  [[nodiscard]] bool is_planned_local() const;
 };
+
+/// `kNeverMs` if no token arrived.
+[[nodiscard]] inline double get_ttft_ms(const check::RequestRecord& request) {
+  return request.first_token_ms.value_or(kNeverMs) - request.sent_ms;
+}
+
+/// The prefill time of `token_count` tokens on an idle device.
+[[nodiscard]] double get_prefill_ms(const check::RunSettings& settings, std::uint64_t token_count);
+
+/// The prefill time of a turn's new tokens. It is that of the whole prompt without prefix caches,
+/// and outside a conversation.
+[[nodiscard]] double get_least_prefill_ms(const check::RunSettings& settings,
+                                          const check::RequestRecord& request);
 
 /// One for each of `record.requests`, in the same order. It points into `record`.
 [[nodiscard]] std::vector<RequestHistory> build_request_histories(const check::Record& record);

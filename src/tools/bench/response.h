@@ -24,6 +24,8 @@ struct Response {
   Outcome outcome = Outcome::kFailed;
   int status = 0;
   std::size_t gateway_index = 0;
+  /// When the request was due. Empty if it was not sent.
+  std::optional<double> sent_ms;
   std::optional<double> send_lag_ms;
   std::optional<double> first_token_ms;
   double end_ms = 0;

@@ -38,6 +38,12 @@ const json::string* find_string(const json::value& document, std::string_view po
   return value == nullptr ? nullptr : value->if_string();
 }
 
+/// The text of a completion chunk or of a chat chunk.
+const json::string* find_text(const json::value& event) {
+  const json::string* text = find_string(event, "/choices/0/text");
+  return text != nullptr ? text : find_string(event, "/choices/0/delta/content");
+}
+
 Outcome classify_error_status(int status) {
   if (status == 429 || status == 503) return Outcome::kRefused;
   return status >= 400 && status < 500 ? Outcome::kRejected : Outcome::kFailed;
@@ -136,7 +142,7 @@ class ResponseParser::Impl {
     const json::value event = json::parse(data, error, &resource);
     if (error) {
       set_error("an event is not JSON: " + error.message());
-    } else if (const json::string* text = find_string(event, "/choices/0/text")) {
+    } else if (const json::string* text = find_text(event)) {
       if (!text->empty()) add_text(*text, now_ms);
     } else if (const json::string* message = find_string(event, "/error/message")) {
       set_error(*message);

@@ -8,7 +8,7 @@
 
 namespace kvhandoff::bench {
 
-/// Turns the bytes of one streamed /v1/completions response into a `Response`. It does no I/O, and
+/// Turns the bytes of one streamed completion or chat into a `Response`. It does no I/O, and
 /// no heap allocation for each token.
 class ResponseParser {
  public:

@@ -16,6 +16,8 @@ constexpr Range kRateRange{0, 1e6};
 constexpr double kDefaultDurationMs = 10'000;
 /// Traffic continues this long after the last fault, so that the record shows the recovery.
 constexpr double kRecoveryMarginMs = 4000;
+/// How far conversations may fall behind their planned times before their last turns are dropped.
+constexpr double kDefaultMaxOverrunMs = 30'000;
 /// Default pools hold any prompt of this size.
 constexpr double kMaxDefaultPromptBytes = 1 << 30;
 
@@ -83,6 +85,28 @@ TrafficBursts read_bursts(JsonFields& fields) {
   return bursts;
 }
 
+ConversationOptions read_conversations(JsonFields& fields) {
+  constexpr double kMaxTurnCount = 10'000;
+  constexpr double kMaxThinkMs = 86'400e3;
+  ConversationOptions options;
+  const auto read_field = [&](std::string_view name, double maximum, LengthDistribution& target) {
+    read_distribution(fields, name, {.supported_maximum = maximum, .default_factor = 16}, target);
+  };
+  read_field("turn_count", kMaxTurnCount, options.turn_count);
+  read_field("message_length", model::kMaxPromptTokens, options.message_length);
+  read_field("think_ms", kMaxThinkMs, options.think_ms);
+  read_field("system_prompt_length", model::kMaxPromptTokens, options.system_prompt_length);
+  options.activity_sigma =
+      fields.find_number("activity_sigma", {0, 4}).value_or(options.activity_sigma);
+  options.system_prompt_count =
+      fields.find_integer("system_prompt_count", {0, 1e6}).value_or(options.system_prompt_count);
+  options.max_prompt_length = fields.find_integer("max_prompt_length", {2, model::kMaxPromptTokens})
+                                  .value_or(options.max_prompt_length);
+  options.preload_ms = fields.find_number("preload_ms", kTimeRangeMs).value_or(0);
+  fields.reject_unread_fields();
+  return options;
+}
+
 /// Without `phases`, the traffic is one phase with the same keys.
 std::vector<TrafficPhase> read_phases(JsonFields& fields, const TrafficPhase& default_phase) {
   const double rate = fields.find_number("requests_per_second", kRateRange)
@@ -99,11 +123,12 @@ std::vector<TrafficPhase> read_phases(JsonFields& fields, const TrafficPhase& de
   return phases;
 }
 
-double get_default_duration_ms(const FaultPlan& faults) {
+double get_default_duration_ms(const FaultPlan& faults, double start_ms) {
   double duration_ms = kDefaultDurationMs;
   for (const auto& [at_ms, fault] : faults) {
     const auto length_ms = fault.duration.value_or(std::chrono::milliseconds(0)).count();
-    duration_ms = std::max(duration_ms, at_ms + static_cast<double>(length_ms) + kRecoveryMarginMs);
+    duration_ms = std::max(duration_ms,
+                           at_ms - start_ms + static_cast<double>(length_ms) + kRecoveryMarginMs);
   }
   return duration_ms;
 }
@@ -116,14 +141,26 @@ TrafficOptions read_traffic(JsonFields& fields, const Scenario& scenario,
   read_distribution(fields, "input_length",
                     {.supported_maximum = model::kMaxPromptTokens,
                      .default_factor = 16,
-                     .default_limit = kMaxDefaultPromptBytes / kv_bytes_per_token},
+                     .default_limit = std::min<double>(kMaxDefaultPromptBytes / kv_bytes_per_token,
+                                                       model::kDefaultContextTokens)},
                     traffic.input_length);
   read_distribution(fields, "output_length",
                     {.supported_maximum = model::kMaxOutputTokens, .default_factor = 3},
                     traffic.output_length);
-  traffic.phases =
-      read_phases(fields, {get_default_duration_ms(scenario.faults),
-                           compute_default_rate(traffic, scenario.settings, inputs.cpu_count)});
+  TrafficPhase default_phase{get_default_duration_ms(scenario.faults, 0),
+                             compute_default_rate(traffic, scenario.settings, inputs.cpu_count)};
+  if (auto conversations = fields.find_object("conversations")) {
+    for (const char* key : {"conversation_count", "cancel_fraction"}) {
+      if (fields.find_value(key) != nullptr) {
+        fields.throw_error(key, "cannot be combined with conversations");
+      }
+    }
+    const ConversationOptions& options =
+        traffic.conversations.emplace(read_conversations(*conversations));
+    default_phase = {get_default_duration_ms(scenario.faults, options.preload_ms),
+                     default_phase.requests_per_second / options.turn_count.mean};
+  }
+  traffic.phases = read_phases(fields, default_phase);
   for (TrafficPhase& phase : traffic.phases) phase.requests_per_second *= inputs.rate_scale;
   if (auto bursts = fields.find_object("bursts")) traffic.bursts = read_bursts(*bursts);
   traffic.conversation_count =
@@ -140,14 +177,19 @@ void add_traffic(JsonFields& root, ScenarioInputs& inputs, Scenario& scenario) {
   const boost::json::value defaults{{"bursts", boost::json::object()}};
   JsonFields fields = root.find_object("traffic").value_or(JsonFields(defaults, "traffic."));
   const TrafficOptions traffic = read_traffic(fields, scenario, inputs);
-  scenario.warmup_ms = fields.find_number("warmup_ms", kTimeRangeMs).value_or(0);
+  const bool has_preload = traffic.conversations && !inputs.trace;
+  scenario.warmup_ms = fields.find_number("warmup_ms", kTimeRangeMs)
+                           .value_or(has_preload ? traffic.conversations->preload_ms : 0);
+  const double max_overrun_ms =
+      fields.find_number("max_overrun_ms", kTimeRangeMs).value_or(kDefaultMaxOverrunMs);
   fields.reject_unread_fields();
   if (inputs.trace) {
     scenario.trace = *std::move(inputs.trace);
     scenario.traffic_end_ms = scenario.trace.back().timestamp_ms;
   } else {
     scenario.trace = generate_trace(traffic, scenario.settings.get_model_options());
-    for (const TrafficPhase& phase : traffic.phases) scenario.traffic_end_ms += phase.duration_ms;
+    scenario.traffic_end_ms = traffic.get_end_ms();
+    scenario.cutoff_ms = scenario.traffic_end_ms + max_overrun_ms;
   }
   if (scenario.warmup_ms > scenario.traffic_end_ms) {
     fields.throw_error("warmup_ms", fmt::format("is {}, but the traffic ends at {} ms",

@@ -4,6 +4,7 @@
 #include <boost/json/object.hpp>
 #include <filesystem>
 #include <functional>
+#include <limits>
 #include <optional>
 
 #include "tools/bench/fault_plan.h"
@@ -19,6 +20,9 @@ struct Scenario {
   double warmup_ms = 0;
   /// The planned end of the arrivals, which is not before the last request.
   double traffic_end_ms = 0;
+  /// A follow-up that is due after this time is not sent, which bounds a run that falls behind.
+  double cutoff_ms = std::numeric_limits<double>::infinity();
+  bool sends_session_ids = false;
 };
 
 /// What the command line and the machine add to a scenario file.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace kvhandoff::bench {
 namespace {
@@ -25,6 +26,11 @@ Percentiles compute_percentiles(std::vector<double> values) {
     return *position;
   };
   return {values.size(), select_percentile(50), select_percentile(99), select_percentile(100)};
+}
+
+double compute_mean(std::span<const double> values) {
+  if (values.empty()) return 0;
+  return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
 }
 
 void Histogram::add_value(double value_ms, std::uint64_t count) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -16,6 +17,9 @@ struct Percentiles {
 };
 
 [[nodiscard]] Percentiles compute_percentiles(std::vector<double> values);
+
+/// 0 if `values` is empty.
+[[nodiscard]] double compute_mean(std::span<const double> values);
 
 /// The center and the count of each bucket that is not empty, in ascending order.
 using HistogramBuckets = std::vector<std::pair<double, std::uint64_t>>;

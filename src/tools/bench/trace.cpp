@@ -7,12 +7,14 @@
 #include <cmath>
 #include <random>
 #include <stdexcept>
+#include <unordered_map>
 
 #include "backends/fake/completion_request.h"
 #include "tools/bench/csv_trace.h"
 #include "tools/bench/files.h"
 #include "tools/bench/json_fields.h"
 #include "tools/bench/run_clock.h"
+#include "tools/bench/trace_sessions.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -90,10 +92,11 @@ class JsonTraceReader {
           "in seconds; pass --timestamp-unit ms or --timestamp-unit s");
     }
     for (TraceRequest& request : trace) {
-      request.timestamp_ms *=
-          options_.timestamp_unit_ms.value_or(is_bailian_ == true ? kSecondMs : 1);
+      request.timestamp_ms *= options_.time_scale * options_.timestamp_unit_ms.value_or(
+                                                        is_bailian_ == true ? kSecondMs : 1);
       if (has_small_blocks) request.hash_block_tokens = kBailianHashBlockTokens;
     }
+    sessions_.link_turns(trace, options_.time_scale);
     return trace;
   }
 
@@ -107,8 +110,8 @@ class JsonTraceReader {
                          "seconds, with Mooncake's, in milliseconds; pass --timestamp-unit");
     }
     is_bailian_ = is_bailian;
-    TraceRequest request{.line = line,
-                         .timestamp_ms = fields.get_number("timestamp", kTimeRangeMs)};
+    TraceRequest request{.line = line};
+    sessions_.read_timing(fields, request);
     const Range length_range{is_bailian ? 0.0 : 1.0, kMaxRecordedLength};
     const std::uint64_t input_length = fields.get_integer("input_length", length_range);
     set_lengths(request, input_length, fields.get_integer("output_length", length_range), options_);
@@ -127,6 +130,7 @@ class JsonTraceReader {
   }
 
   const TraceOptions& options_;
+  TraceSessions sessions_;
   /// Empty before the first line.
   std::optional<bool> is_bailian_;
   /// Whether `hash_ids` of every line so far has one id for each 16 tokens.
@@ -145,7 +149,9 @@ Trace read_csv_trace(std::string_view text, const TraceOptions& options) {
     start_ms = std::min(start_ms, row.time_ms);
     return trace.size() < options.max_request_count;
   });
-  for (TraceRequest& request : trace) request.timestamp_ms -= start_ms;
+  for (TraceRequest& request : trace) {
+    request.timestamp_ms = (request.timestamp_ms - start_ms) * options.time_scale;
+  }
   return trace;
 }
 
@@ -165,8 +171,7 @@ Trace parse_trace(std::string_view text, const TraceOptions& options) {
   Trace trace = first_character == '{' ? JsonTraceReader(options).read_trace(text)
                                        : read_csv_trace(text, options);
   if (trace.empty()) throw std::invalid_argument("the trace has no requests");
-  for (TraceRequest& request : trace) request.timestamp_ms *= options.time_scale;
-  std::ranges::stable_sort(trace, {}, &TraceRequest::timestamp_ms);
+  sort_trace(trace);
   if (const TraceRequest& last = trace.back(); last.timestamp_ms > kTimeRangeMs.maximum) {
     throw std::invalid_argument(fmt::format(
         "line {}: the request is due after {:.0f} days, but a run lasts at most 30; use "
@@ -176,15 +181,32 @@ Trace parse_trace(std::string_view text, const TraceOptions& options) {
   return trace;
 }
 
+void sort_trace(Trace& trace) {
+  std::ranges::stable_sort(trace, {}, &TraceRequest::timestamp_ms);
+  // The index and the number of each conversation's latest turn.
+  std::unordered_map<std::size_t, std::pair<std::optional<std::size_t>, std::uint32_t>> last_turns;
+  for (std::size_t index = 0; index < trace.size(); ++index) {
+    std::optional<Turn>& turn = trace[index].turn;
+    if (!turn) continue;
+    auto& [last_index, last_number] = last_turns[turn->conversation];
+    turn->previous_index = std::exchange(last_index, index);
+    turn->number = ++last_number;
+  }
+}
+
+std::uint64_t get_unique_block_seed(const TraceRequest& request, std::size_t block_index) {
+  const std::size_t max_block_count = model::kMaxPromptTokens / request.hash_block_tokens + 1;
+  return kUniqueBlockSeed + request.line * max_block_count + block_index;
+}
+
 std::vector<model::Token> build_prompt(const TraceRequest& request) {
   std::vector<model::Token> prompt(request.input_length);
   const std::size_t block_tokens = request.hash_block_tokens;
-  const std::size_t max_block_count = model::kMaxPromptTokens / block_tokens;
   for (std::size_t begin = 0; begin < prompt.size(); begin += block_tokens) {
     const std::size_t block_index = begin / block_tokens;
     std::mt19937_64 random(block_index < request.hash_ids.size()
                                ? request.hash_ids[block_index]
-                               : kUniqueBlockSeed + request.line * max_block_count + block_index);
+                               : get_unique_block_seed(request, block_index));
     const std::size_t end = std::min(prompt.size(), begin + block_tokens);
     for (std::size_t index = begin; index < end; ++index) {
       prompt[index] = static_cast<model::Token>(random() % model::kVocabularySize);

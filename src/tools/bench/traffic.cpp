@@ -4,9 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
 #include <random>
 #include <stdexcept>
+
+#include "tools/bench/conversation_traffic.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -14,51 +15,6 @@ namespace {
 constexpr double kMaxGeneratedRequestCount = 10e6;
 /// How long after its unloaded prefill time a request may still be in its handoff.
 constexpr double kHandoffMarginMs = 50;
-
-double get_normal_cdf(double value) {
-  return std::erfc(-value / std::numbers::sqrt2) / 2;
-}
-
-/// Solves E[min(X, maximum)] = mean for the location of the log-normal X, by bisection.
-double compute_location(const LengthDistribution& distribution) {
-  const double sigma = distribution.sigma;
-  if (sigma == 0) return std::log(distribution.mean);
-  const double log_maximum = std::log(distribution.maximum);
-  double low = -50;
-  double high = 50;
-  for (int step = 0; step < 60; ++step) {
-    const double location = (low + high) / 2;
-    const double z_score = (log_maximum - location) / sigma;
-    const double mean = std::exp(location + sigma * sigma / 2) * get_normal_cdf(z_score - sigma) +
-                        distribution.maximum * get_normal_cdf(-z_score);
-    (mean < distribution.mean ? low : high) = location;
-  }
-  return low;
-}
-
-class LengthSampler {
- public:
-  explicit LengthSampler(const LengthDistribution& distribution)
-      : distribution_(distribution), location_(compute_location(distribution)) {}
-
-  std::uint32_t draw_length(std::mt19937_64& random) {
-    const double length = std::round(std::exp(location_ + distribution_.sigma * normal_(random)));
-    return static_cast<std::uint32_t>(std::clamp<double>(length, 1, distribution_.maximum));
-  }
-
- private:
-  LengthDistribution distribution_;
-  double location_;
-  std::normal_distribution<double> normal_;
-};
-
-std::discrete_distribution<std::size_t> create_zipf_distribution(std::size_t count) {
-  std::vector<double> weights(count);
-  for (std::size_t index = 0; index < count; ++index) {
-    weights[index] = 1.0 / static_cast<double>(index + 1);
-  }
-  return {weights.begin(), weights.end()};
-}
 
 /// Draws arrivals at the burst rate, and thins them outside the bursts.
 std::vector<double> draw_arrival_times(const TrafficOptions& options, std::mt19937_64& random) {
@@ -75,11 +31,7 @@ std::vector<double> draw_arrival_times(const TrafficOptions& options, std::mt199
       const bool is_in_burst =
           std::fmod(time_ms, bursts.interval_ms) >= bursts.interval_ms - bursts.duration_ms;
       if (is_in_burst || is_kept_outside_burst(random)) times_ms.push_back(time_ms);
-      if (static_cast<double>(times_ms.size()) > kMaxGeneratedRequestCount) {
-        throw std::invalid_argument(fmt::format(
-            "traffic has more than {} requests; lower requests_per_second or duration_ms",
-            kMaxGeneratedRequestCount));
-      }
+      check_request_count(static_cast<double>(times_ms.size()));
     }
   }
   return times_ms;
@@ -94,10 +46,8 @@ double draw_cancel_delay_ms(const TraceRequest& request, const model::ModelOptio
   return std::uniform_real_distribution<double>(0, limit_ms)(random);
 }
 
-}  // namespace
-
-Trace generate_trace(const TrafficOptions& options, const model::ModelOptions& model) {
-  std::mt19937_64 random(options.seed);
+Trace generate_requests(const TrafficOptions& options, const model::ModelOptions& model,
+                        std::mt19937_64& random) {
   LengthSampler input_lengths(options.input_length);
   LengthSampler output_lengths(options.output_length);
   auto conversations = create_zipf_distribution(options.conversation_count);
@@ -113,13 +63,41 @@ Trace generate_trace(const TrafficOptions& options, const model::ModelOptions& m
     for (std::size_t index = 0; index < (request.input_length - 1) / kHashBlockTokens; ++index) {
       request.hash_ids.push_back(conversation * model::kMaxPromptTokens + index);
     }
-    request.timeout_ms = std::ceil(options.timeout_ms.value_or(
-        options.first_token_timeout_ms + get_generation_time_ms(request.output_length)));
+    request.timeout_ms = options.get_timeout_ms(request.output_length);
     if (is_cancelled(random)) {
       request.cancel_after_ms = draw_cancel_delay_ms(request, model, random);
     }
     trace.push_back(std::move(request));
   }
+  return trace;
+}
+
+}  // namespace
+
+double TrafficOptions::get_end_ms() const {
+  double end_ms = conversations ? conversations->preload_ms : 0;
+  for (const TrafficPhase& phase : phases) end_ms += phase.duration_ms;
+  return end_ms;
+}
+
+double TrafficOptions::get_timeout_ms(std::uint32_t token_count, double prefill_ms) const {
+  return std::ceil(timeout_ms.value_or(first_token_timeout_ms + prefill_ms +
+                                       get_generation_time_ms(token_count)));
+}
+
+void check_request_count(double request_count) {
+  if (request_count <= kMaxGeneratedRequestCount) return;
+  throw std::invalid_argument(
+      fmt::format("traffic has more than {} requests; lower requests_per_second or duration_ms",
+                  kMaxGeneratedRequestCount));
+}
+
+Trace generate_trace(const TrafficOptions& options, const model::ModelOptions& model) {
+  std::mt19937_64 random(options.seed);
+  Trace trace = options.conversations
+                    ? generate_conversations(options, *options.conversations, model,
+                                             draw_arrival_times(options, random), random)
+                    : generate_requests(options, model, random);
   if (trace.empty()) {
     throw std::invalid_argument(
         "traffic has no requests; raise requests_per_second or duration_ms");

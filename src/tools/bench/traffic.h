@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "tools/bench/length_sampler.h"
 #include "tools/bench/trace.h"
 
 namespace kvhandoff::bench {
@@ -22,12 +23,22 @@ struct TrafficBursts {
   double factor = 3;
 };
 
-/// A log-normal distribution, clamped to [1, maximum], whose mean after clamping is `mean`.
-struct LengthDistribution {
-  double mean = 0;
-  std::uint32_t maximum = 0;
-  /// The standard deviation of the logarithm. With 0, every length is `mean`.
-  double sigma = 0;
+/// Makes each arrival the first turn of a conversation.
+struct ConversationOptions {
+  LengthDistribution turn_count{.mean = 10, .maximum = 160, .sigma = 1};
+  /// Of each user message but the first.
+  LengthDistribution message_length{.mean = 200, .maximum = 3200, .sigma = 1};
+  LengthDistribution think_ms{.mean = 5000, .maximum = 80'000, .sigma = 0.7};
+  /// The think times of one conversation share a log-normal factor with this sigma and a mean of 1.
+  double activity_sigma = 0.7;
+  /// Conversations pick one by Zipf's law. With 0 they have none.
+  std::size_t system_prompt_count = 16;
+  LengthDistribution system_prompt_length{.mean = 500, .maximum = 8000, .sigma = 0.5};
+  /// A conversation ends before the turn whose prompt would be longer.
+  std::uint32_t max_prompt_length = model::kDefaultContextTokens;
+  /// If positive, the phases begin at this time, in the steady state of the first phase. Until
+  /// then, each conversation that is open in that state sends its history as one cold prompt.
+  double preload_ms = 0;
 };
 
 struct TrafficOptions {
@@ -44,7 +55,16 @@ struct TrafficOptions {
   /// The share of requests whose client disconnects: half of them around the handoff, and half
   /// during the generation.
   double cancel_fraction = 0;
+  std::optional<ConversationOptions> conversations;
+
+  /// The planned end of the arrivals.
+  [[nodiscard]] double get_end_ms() const;
+  /// The timeout of a request whose first token may need `prefill_ms` of computation.
+  [[nodiscard]] double get_timeout_ms(std::uint32_t token_count, double prefill_ms = 0) const;
 };
+
+/// Throws std::invalid_argument if `request_count` is more than a trace can hold.
+void check_request_count(double request_count);
 
 /// Returns the same trace for the same arguments. Throws std::invalid_argument if it would be empty
 /// or too large to hold.

@@ -17,8 +17,7 @@ constexpr double kMaxTimelineEntryCount = 600;
 bool is_good_turn(const RequestHistory& history) {
   const check::RequestRecord& request = *history.request;
   return history.result == Result::kSucceeded &&
-         request.first_token_ms.value_or(kNeverMs) - request.sent_ms <=
-             history.prefill_ms + kGoodTtftOverPrefillMs &&
+         get_ttft_ms(request) <= history.prefill_ms + kGoodTtftOverPrefillMs &&
          request.p99_token_gap_ms.value_or(0) <= kGoodTokenGapMs;
 }
 
@@ -38,11 +37,9 @@ struct RequestTotals {
       ttfts_over_prefill_ms.push_back(ttfts_ms.back() - history.prefill_ms);
     }
     bool fell_back = false;
-    bool is_planned_local = false;
+    const bool is_planned_local = history.is_planned_local();
     for (const Handoff& handoff : history.handoffs) {
-      if (handoff.fallback_reason == "short_prefill") {
-        is_planned_local = true;
-      } else if (handoff.fallback_ms != kNeverMs) {
+      if (handoff.fallback_ms != kNeverMs && handoff.fallback_reason != "short_prefill") {
         fell_back = true;
         ++fallback_reason_counts[std::string(handoff.fallback_reason)];
       }

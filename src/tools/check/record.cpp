@@ -17,19 +17,20 @@ namespace kvhandoff::check {
 BOOST_DESCRIBE_STRUCT(RunSettings, (),
                       (pods, ranks_per_pod, pods_per_host, decode_workers, gateways, trackers,
                        kv_bytes_per_token, block_bytes, prefill_us_per_token, prefix_cache_tokens,
-                       sharding, transport, liveness, failure_domain))
+                       sharding, transport, liveness, failure_domain, decode_step_us))
 BOOST_DESCRIBE_STRUCT(RunInfo, (),
                       (settings, clock_id, zero_monotonic_ms, zero_unix_ms, request_count,
-                       warmup_ms, traffic_end_ms, end_ms, ready_ms, cpu_count))
+                       unsent_count, warmup_ms, traffic_end_ms, end_ms, ready_ms, cpu_count,
+                       steal_seconds))
 BOOST_DESCRIBE_STRUCT(RequestRecord, (),
                       (line, request_id, gateway, input_length, output_length, sent_ms, send_lag_ms,
                        deadline_ms, status, outcome, path, pod, first_token_ms, end_ms, token_count,
                        sequence_error_count, correct, wrong_output, max_token_gap_ms,
-                       p99_token_gap_ms, retry_after_s, error))
+                       p99_token_gap_ms, retry_after_s, error, new_length, conversation, turn))
 BOOST_DESCRIBE_STRUCT(EventRecord, (),
                       (time_ms, node, event, request_id, attempt, host, pod, rank, incarnation,
-                       verdict, reason, detail, peer, bytes, last_progress_ms, longest_stall_ms,
-                       deadline_ms, uncertainty_ms))
+                       verdict, reason, detail, peer, bytes, tokens, last_progress_ms,
+                       longest_stall_ms, deadline_ms, uncertainty_ms))
 BOOST_DESCRIBE_STRUCT(FaultRecord, (),
                       (action, target, peer, bytes_per_second, duration_ms, start_ms, applied_ms,
                        end_ms, pods, error))
@@ -72,9 +73,7 @@ Record read_record_without_events(const fs::path& directory) {
       throw std::invalid_argument("field pods_per_host must be at least 1, got 0");
     }
   });
-  record.requests = read_rows<RequestRecord>(
-      directory / "requests.jsonl", record,
-      {"request_id", "sent_ms", "deadline_ms", "status", "outcome", "end_ms", "correct"});
+  record.requests = read_requests(directory / "requests.jsonl", record);
   record.faults = read_rows<FaultRecord>(directory / "faults.jsonl", record,
                                          {"action", "target", "start_ms", "applied_ms"});
   if (const fs::path path = directory / "samples.jsonl"; fs::exists(path)) {
@@ -240,6 +239,12 @@ bool is_forced_restart(std::string_view action) {
 std::string_view Record::intern_string(std::string_view text) {
   const auto entry = strings_->find(text);
   return entry != strings_->end() ? *entry : *strings_->emplace(text).first;
+}
+
+std::vector<RequestRecord> read_requests(const fs::path& path, Record& record) {
+  return read_rows<RequestRecord>(
+      path, record,
+      {"request_id", "sent_ms", "deadline_ms", "status", "outcome", "end_ms", "correct"});
 }
 
 Record read_record(const fs::path& directory) {

@@ -28,6 +28,7 @@ struct RunSettings {
   std::string transport = "tcp";
   std::string liveness = "domain";
   std::string failure_domain = "pod";
+  double decode_step_us = 0;
 
   /// A record of vLLM instances has none of the fake model's settings.
   [[nodiscard]] bool is_fake_model() const { return kv_bytes_per_token > 0; }
@@ -41,11 +42,13 @@ struct RunInfo {
   double zero_monotonic_ms = 0;
   double zero_unix_ms = 0;
   std::uint64_t request_count = 0;
+  std::uint64_t unsent_count = 0;
   double warmup_ms = 0;
   double traffic_end_ms = 0;
   double end_ms = 0;
   double ready_ms = 0;
   std::uint32_t cpu_count = 0;
+  std::optional<double> steal_seconds;
 };
 
 /// A line of requests.jsonl. An absent or null string is empty, here and below.
@@ -72,6 +75,10 @@ struct RequestRecord {
   std::optional<double> p99_token_gap_ms;
   std::optional<double> retry_after_s;
   std::string error;
+  std::optional<std::uint64_t> new_length;
+  /// Both are 0 outside a conversation.
+  std::uint64_t conversation = 0;
+  std::uint32_t turn = 0;
 };
 
 /// A line of events.jsonl. Its strings are literals or come from `Record::intern_string`.
@@ -91,6 +98,7 @@ struct EventRecord {
   std::string_view detail;
   std::string_view peer;
   std::optional<std::uint64_t> bytes;
+  std::optional<std::uint64_t> tokens;
   std::optional<double> last_progress_ms;
   std::optional<double> longest_stall_ms;
   std::optional<double> deadline_ms;
@@ -167,6 +175,10 @@ class Record {
 
   std::shared_ptr<StringSet> strings_ = std::make_shared<StringSet>();
 };
+
+/// Reads a requests.jsonl, and throws as `read_record` does.
+[[nodiscard]] std::vector<RequestRecord> read_requests(const std::filesystem::path& path,
+                                                       Record& record);
 
 /// Reads a run's directory, in which only samples.jsonl and final_state.json are optional. Throws
 /// std::runtime_error that names the file, the line and the field. In the result, a replacement has

@@ -25,6 +25,7 @@ namespace fs = std::filesystem;
 
 /// As a shell reports a process that a signal ended.
 constexpr int kSignalExitCodeBase = 128;
+constexpr const char* kBaselineDirectoryName = "no-faults";
 
 struct BenchOptions {
   fs::path scenario_file;
@@ -36,6 +37,8 @@ struct BenchOptions {
   SettingsFlags settings;
   std::vector<std::string> gateway_urls;
   bool omit_faults = false;
+  bool is_paired = false;
+  bool sends_session_ids = false;
 };
 
 struct ReportOptions {
@@ -73,6 +76,7 @@ bench::Scenario load_scenario(const BenchOptions& options) {
                                  ? build_scenario("{}")
                                  : bench::parse_file(options.scenario_file, build_scenario);
   if (options.omit_faults) scenario.faults.clear();
+  scenario.sends_session_ids = options.sends_session_ids;
   return scenario;
 }
 
@@ -87,20 +91,48 @@ std::optional<bench::Baseline> load_baseline(const fs::path& file, std::uint64_t
   return bench::read_baseline(file, request_count);
 }
 
-void publish_reports(const check::Record& record, const bench::OutputDirectory& directory,
+/// Returns whether the run passed.
+bool publish_reports(const check::Record& record, const bench::OutputDirectory& directory,
                      const std::optional<bench::Baseline>& baseline) {
   const bench::Report report = bench::write_reports(record, directory, baseline);
   fmt::print("{}Report: {}\n", bench::format_summary(report),
              (directory.get_path() / "report.html").string());
   // Without events only outputs are checked, and a run without any output has shown nothing.
   const bool is_untested = !report.check_result && report.figures.at("succeeded") == 0;
-  if (report.violation_count > 0 || is_untested) throw CLI::RuntimeError(1);
+  return report.violation_count == 0 && !is_untested;
+}
+
+/// Runs `scenario` without its faults into a subdirectory, and then with them. Returns whether both
+/// runs passed.
+bool run_paired_scenario(const bench::Scenario& scenario, const fs::path& output_directory) {
+  if (scenario.faults.empty()) {
+    throw std::invalid_argument("--paired needs a scenario with faults or random_faults");
+  }
+  const bench::OutputDirectory directory(output_directory);
+  const bench::OutputDirectory baseline_directory(output_directory / kBaselineDirectoryName);
+  bench::Scenario baseline_scenario = scenario;
+  baseline_scenario.faults.clear();
+  bench::print_progress("Run 1 of 2: without faults");
+  const bool has_baseline_passed =
+      publish_reports(bench::run_local_scenario(baseline_scenario, baseline_directory),
+                      baseline_directory, std::nullopt);
+  const bench::Baseline baseline =
+      bench::read_baseline(baseline_directory.get_path() / "report.json", scenario.trace.size());
+  // The load generator's processes inherit this buffer.
+  std::ignore = std::fflush(stdout);
+  bench::print_progress("\nRun 2 of 2: with faults");
+  return publish_reports(bench::run_local_scenario(scenario, directory), directory, baseline) &&
+         has_baseline_passed;
 }
 
 void run_bench(const BenchOptions& options) {
   // A reader of the progress lines that goes away, such as `head`, must not end the run.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   const bench::Scenario scenario = load_scenario(options);
+  if (options.is_paired) {
+    if (!run_paired_scenario(scenario, options.output_directory)) throw CLI::RuntimeError(1);
+    return;
+  }
   const auto baseline =
       load_baseline(options.baseline_file, scenario.trace.size(), options.output_directory);
   std::vector<Address> gateways;
@@ -109,9 +141,10 @@ void run_bench(const BenchOptions& options) {
     gateways.push_back(bench::parse_gateway_url(url));
   }
   const bench::OutputDirectory directory(options.output_directory);
-  publish_reports(gateways.empty() ? bench::run_local_scenario(scenario, directory)
-                                   : bench::run_remote_scenario(scenario, gateways, directory),
-                  directory, baseline);
+  const check::Record record = gateways.empty()
+                                   ? bench::run_local_scenario(scenario, directory)
+                                   : bench::run_remote_scenario(scenario, gateways, directory);
+  if (!publish_reports(record, directory, baseline)) throw CLI::RuntimeError(1);
 }
 
 void run_report(const ReportOptions& options) {
@@ -121,17 +154,19 @@ void run_report(const ReportOptions& options) {
       options.event_paths.empty()
           ? check::read_record(options.directory)
           : bench::import_events(directory, bench::list_event_files(options.event_paths));
-  publish_reports(record, directory,
-                  load_baseline(options.baseline_file, record.requests.size(), options.directory));
+  const auto baseline = load_baseline(
+      options.baseline_file, record.requests.size() + record.run.unsent_count, options.directory);
   // As for `check`, a record without events is incomplete.
-  if (record.events.empty()) throw CLI::RuntimeError(1);
+  if (!publish_reports(record, directory, baseline) || record.events.empty()) {
+    throw CLI::RuntimeError(1);
+  }
 }
 
 void add_baseline_flag(CLI::App& command, fs::path& file) {
   command
       .add_option("--baseline-report", file,
-                  "report.json of the same run with --no-faults. Only refusals beyond its count "
-                  "lower the fault goodput; without it, every refusal during a fault does")
+                  "report.json of the same run with --no-faults. It supplies the paired waits, and "
+                  "only refusals beyond its count lower the fault goodput")
       ->check(CLI::ExistingFile);
 }
 
@@ -151,7 +186,7 @@ void add_traffic_flags(CLI::App& command, BenchOptions& options) {
   add_trace_flag("--max-requests", options.trace.max_request_count, count_range,
                  "Use only this many requests from the start of the file");
   add_trace_flag("--time-scale", options.trace.time_scale, factor_range,
-                 "Multiply timestamps: 0.1 replays ten times faster");
+                 "Multiply timestamps and delays: 0.1 replays ten times faster");
   add_trace_flag("--input-length-scale", options.trace.input_length_scale, factor_range,
                  "Multiply input lengths");
   add_trace_flag("--output-length-scale", options.trace.output_length_scale, factor_range,
@@ -169,6 +204,10 @@ void add_traffic_flags(CLI::App& command, BenchOptions& options) {
           "The unit of the trace's numeric timestamps; default: that of its format")
       ->check(CLI::IsMember({"ms", "s"}))
       ->needs(trace)
+      ->group("Traffic");
+  command
+      .add_flag("--send-session-id", options.sends_session_ids,
+                "Name each turn's conversation in X-Session-ID")
       ->group("Traffic");
   command.add_option("--seed", options.inputs.seed, "Replace the seed of the generated traffic")
       ->excludes(trace)
@@ -196,6 +235,11 @@ void add_bench_command(CLI::App& app) {
                    "Drive the running cluster at this URL instead of starting one; repeatable. The "
                    "settings must be that cluster's")
       ->type_name("URL");
+  command
+      ->add_flag(
+          "--paired", options->is_paired,
+          "Run the traffic without faults into no-faults/ first, and compare each turn with it")
+      ->excludes("--no-faults", "--baseline-report", "--gateway");
   add_traffic_flags(*command, *options);
   options->settings.add_flags(*command);
   command->get_option("--port")->default_str("0");

@@ -90,6 +90,7 @@ void add_common_fields(const Event& event, FieldWriter& writer) {
   writer.add_string("detail", event.detail);
   writer.add_string("peer", event.peer);
   writer.add_integer("bytes", event.byte_count);
+  writer.add_integer("tokens", event.token_count);
   writer.add_duration("longest_stall_ms", event.longest_stall);
 }
 

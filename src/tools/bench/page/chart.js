@@ -1,4 +1,4 @@
-// Three panels on one time axis: TTFT, a lane for each pod, and open streams. It is a canvas,
+// Panels on one time axis: TTFT, paired waits, a lane for each pod, and open streams. It is a canvas,
 // because 100,000 SVG elements would make the page unusable.
 const CATEGORY_COLORS = {
   transfer: "#2f6fd0", local_prefill: "#ee7f11", cancelled: "#a3abb6", refused: "#9350c4", failed: "#d1201a",
@@ -24,7 +24,8 @@ const laneNames = new Set([
 const laneIndices = new Map([...laneNames].map((name, index) => [name, index]));
 const laneHeight = Math.max(3, Math.min(18, Math.floor(540 / laneNames.size)));
 const scatterPanel = { top: 24, height: 300 };
-const lanePanel = { top: 350, height: laneHeight * laneNames.size };
+const pairedPanel = pairedTurns.length > 0 ? { top: 378, height: 240 } : null;
+const lanePanel = { top: pairedPanel ? 648 : 350, height: laneHeight * laneNames.size };
 const streamPanel = { top: lanePanel.top + lanePanel.height + 28, height: 50 };
 const chartHeight = streamPanel.top + streamPanel.height + 24;
 const fullRange = { startMs: 0, endMs: Math.max(1000, data.run.traffic_end_ms * 1.01) };
@@ -86,7 +87,7 @@ function drawAxes() {
   const stepMs = [1, 2, 5, 10].map((factor) => factor * 10 ** Math.floor(Math.log10(minimumStepMs)))
     .find((step) => step >= minimumStepMs);
   for (let timeMs = Math.ceil(range.startMs / stepMs) * stepMs; getX(timeMs) < width - 20; timeMs += stepMs) {
-    for (const panel of [scatterPanel, streamPanel]) {
+    for (const panel of [scatterPanel, pairedPanel, streamPanel].filter(Boolean)) {
       drawRectangle("#eef0f3", getX(timeMs), panel.top, 1, panel.height);
       drawText(formatTime(timeMs + 0), getX(timeMs), panel.top + panel.height + 12, "center");
     }
@@ -174,6 +175,7 @@ function drawChart() {
   context.font = "12px system-ui, sans-serif";
   context.textBaseline = "middle";
   drawAxes();
+  if (pairedPanel) drawPairedWaits(pairedPanel);
   context.rect(LABEL_WIDTH, 0, width, chartHeight);
   context.clip();
   drawFaults();

@@ -192,9 +192,3 @@ function renderCostTables() {
     "Most descriptors in a process": (row) => formatNumber(row.max_process_descriptor_count),
   });
 }
-
-renderHeader();
-renderTiles();
-renderFaultTables();
-renderPromiseTables();
-renderCostTables();

@@ -18,8 +18,8 @@ spec:
   template:
     metadata: {labels: *labels}
     spec:
-      # Above drain_timeout_ms, which is 30 s by default.
-      terminationGracePeriodSeconds: 40
+      # Above drain_timeout_ms, which is 30 minutes by default. It exits after its last response.
+      terminationGracePeriodSeconds: 1810
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       topologySpreadConstraints:

@@ -492,27 +492,25 @@ void DecodeCore::answer_poll(std::span<const RequestId> request_ids) {
   update_late_prefills();
   for (const RequestId request_id : request_ids) {
     const Request& request = requests_.at(request_id);
-    if (request.state == State::kAborted) {
-      add_report(request.origin).mutable_absent();
-      continue;
-    }
-    if (is_confirmed_late(request)) {
-      add_report(request.origin).mutable_late();
-      continue;
-    }
+    proto::Report& report = add_report(request.origin);
+    report.set_is_admitted(request.admitted_attempt.has_value());
     const std::optional<LoadProgress>& progress = request.progress;
-    if (request.state != State::kLoading || !progress ||
-        progress->received_bytes >= progress->total_bytes) {
-      add_report(request.origin).mutable_running();
-      continue;
+    if (request.state == State::kAborted) {
+      report.mutable_absent();
+    } else if (is_confirmed_late(request)) {
+      report.mutable_late();
+    } else if (request.state != State::kLoading || !progress ||
+               progress->received_bytes >= progress->total_bytes) {
+      report.mutable_running();
+    } else {
+      proto::Report::Loading& loading = *report.mutable_loading();
+      loading.set_attempt(request.attempt);
+      loading.set_received_share(static_cast<float>(progress->received_bytes) /
+                                 static_cast<float>(progress->total_bytes));
+      loading.set_remaining_us(net::to_microseconds(progress->remaining_time.value_or(Duration{})));
+      loading.set_silence_us(net::to_microseconds(progress->silence));
+      loading.set_age_us(net::to_microseconds(get_time() - request.progress_time));
     }
-    proto::Report::Loading& report = *add_report(request.origin).mutable_loading();
-    report.set_attempt(request.attempt);
-    report.set_received_share(static_cast<float>(progress->received_bytes) /
-                              static_cast<float>(progress->total_bytes));
-    report.set_remaining_us(net::to_microseconds(progress->remaining_time.value_or(Duration{})));
-    report.set_silence_us(net::to_microseconds(progress->silence));
-    report.set_age_us(net::to_microseconds(get_time() - request.progress_time));
   }
 }
 

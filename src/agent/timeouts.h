@@ -85,6 +85,11 @@ inline constexpr Duration kLastResortTimeout = seconds(60);
 /// An agent aborts a running request whose gateway has been silent for this long. It cannot tell a
 /// lost gateway from its own isolation, during which the gateway waits for it.
 inline constexpr Duration kDetachedRequestTimeout = kLastResortTimeout + seconds(4);
+/// A stream whose status has been sent gets a comment whenever it has been idle for this long.
+inline constexpr Duration kKeepAliveInterval = seconds(1);
+/// An admitted stream gets its status after this long without a first token. It is below the usual
+/// idle timeouts of proxies, which are 30 s and more.
+inline constexpr Duration kMaxStatusDelay = seconds(15);
 /// A gateway ends a request this long before its deadline, so that the client learns of it in time.
 inline constexpr Duration kDeliveryMargin = milliseconds(50);
 

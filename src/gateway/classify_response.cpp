@@ -28,7 +28,9 @@ ResponseVerdict classify_error_status(const ResponseState& state) {
   if (status < 400 || status > 500 || status == 408) {
     return {kLost, std::move(detail), /*may_be_cause=*/status != 503};
   }
-  return {status == 400 || status == 422 ? kInvalid : kUnconfirmedError, std::move(detail)};
+  if (status != 400 && status != 422) return {kUnconfirmedError, std::move(detail)};
+  return {state.attempt_state == AttemptState::kDispatched ? kInvalid : kInvalidOutput,
+          std::move(detail)};
 }
 
 }  // namespace
@@ -57,7 +59,11 @@ ResponseVerdict classify_output(const OutputStatus& output, const ResponseState&
     case OutputStatus::State::kDiverged:
       return {kDiverged, output.detail};
     case OutputStatus::State::kRejected:
-      return {state.has_delivered_output ? kLost : kInvalidEvent, output.detail};
+      // Delivered output proves the request valid, so a rejection at a later arrival is a failure.
+      if (state.has_delivered_output && state.attempt_state != AttemptState::kGenerating) {
+        return {kLost, output.detail};
+      }
+      return {kInvalidEvent, output.detail};
     case OutputStatus::State::kEngineFailed:
       // vLLM sends status 200 before the engine has the request, and a later 500 as an event.
       if (state.is_streaming && !state.has_delivered_output && !output.internal_error.empty() &&

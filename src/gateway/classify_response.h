@@ -47,9 +47,13 @@ struct ResponseVerdict {
     kRefused,
     /// The request exceeds the instance's memory. A larger instance may accept it.
     kTooLarge,
-    /// The status says that the request is invalid on every instance.
+    /// The API server has rejected the request before the engine had it.
     kInvalid,
-    /// A body with status 200 says so. `detail` is the body for status 400.
+    /// The engine has taken the request, and its API server has rejected the generated output, such
+    /// as tool arguments that are no JSON object. A single instance would give the client this
+    /// answer.
+    kInvalidOutput,
+    /// A body with status 200 has an error that stands for status 400. `detail` is that error.
     kInvalidEvent,
     /// A client error, such as 404, that the settings of this instance alone can cause.
     kUnconfirmedError,

@@ -89,7 +89,11 @@ ClientRequest::ClientRequest(Context& context, const http::Request& request, std
 
 ClientRequest::~ClientRequest() {
   if (state_ == State::kFinished) return;
-  finish_request(response_.get_responder().is_server_stopping() ? "failed" : "cancelled");
+  if (!response_.get_responder().is_server_stopping()) {
+    finish_request("cancelled");
+    return;
+  }
+  send_error(create_shutdown_error(), "failed");
 }
 
 void ClientRequest::enter_state(State state) {
@@ -273,8 +277,7 @@ void ClientRequest::handle_decode_arrival(const proto::Report& report) {
   const Duration decode_time = from_microseconds(arrived.decode_us());
   if (!is_accepted_ && context_.exit_time &&
       min_response_time > *context_.exit_time - context_.runtime.get_time()) {
-    return send_error({503, "shutting_down", "", "the gateway exits before the response would end"},
-                      "refused");
+    return send_error(create_shutdown_error(), "refused");
   }
   // The queue of its prefill is not known yet, so the limit for it stands in.
   const TimePoint end_time = context_.runtime.get_time() + context_.options.max_queue_wait +
@@ -364,6 +367,8 @@ void ClientRequest::handle_verdict(const ResponseVerdict& verdict) {
     case VerdictKind::kInvalid:
     case VerdictKind::kUnconfirmedError:
       return handle_client_error(verdict);
+    case VerdictKind::kInvalidOutput:
+      return relay_confirmed_error("rejected");
     case VerdictKind::kInvalidEvent:
       response_.send_error({.status = 400, .body = verdict.detail});
       return finish_request("rejected");
@@ -390,6 +395,7 @@ ResponseVerdict ClientRequest::relay_stream() {
       clear_earlier_failures(/*has_new_output=*/true);
     }
   }
+  if (!context_.events.empty()) entry_->client_silence = {};
   response_.write_events(context_.events, verdict.kind == VerdictKind::kCompleted,
                          attempt_->has_used_transfer());
   return std::move(verdict);
@@ -638,6 +644,18 @@ void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
   attempt_->handle_tick(tick_index, entry_->output_silence);
   execute_decision(
       move_rules_.check_attempt(*attempt_, now, entry_->output_silence, refusal_count_ > 0));
+}
+
+void ClientRequest::send_keep_alive(TimePoint now) {
+  if (body_.is_streaming() && !response_.has_sent_status()) {
+    // The status costs later errors their own, so it waits for as long as proxies allow. An
+    // engine's comment shows that its operator has set a shorter interval.
+    const bool is_due = now - arrival_time_ >= timeouts::kMaxStatusDelay ||
+                        (attempt_ && attempt_->has_keep_alive_comment());
+    if (!is_due || !(is_accepted_ || (attempt_ && attempt_->is_admitted()))) return;
+  }
+  entry_->client_silence = {};
+  if (body_.is_streaming()) response_.write_comment();
 }
 
 bool ClientRequest::check_deadline(TimePoint now) {

@@ -31,6 +31,9 @@ class ClientRequest final : public http::PendingResponse {
 
   /// Call it at each tick, unless it is running and has recent output. `tick_index` counts ticks.
   void check_progress(TimePoint now, std::uint64_t tick_index);
+  /// Call it while the client's connection is idle. It writes a comment if the request is a stream
+  /// that can no longer be refused.
+  void send_keep_alive(TimePoint now);
   /// Starts one of `Context::held_requests`, or refuses it.
   void release_hold();
   [[nodiscard]] Duration get_prefill_time() const { return prefill_time_; }

@@ -14,6 +14,10 @@ constexpr int kPassingRatio = 2;
 
 }  // namespace
 
+http::RequestError create_shutdown_error() {
+  return {503, "shutting_down", "", "the gateway exits before the response would end"};
+}
+
 bool Context::try_start_request(const ClientRequest& request) {
   // The comparison baseline holds none.
   if (is_baseline) return true;

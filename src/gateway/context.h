@@ -20,11 +20,16 @@ class ClientRequest;
   return tick_index % (interval / timeouts::kGatewayTickInterval) == 0;
 }
 
+/// The error for a request that cannot end before its gateway exits.
+[[nodiscard]] http::RequestError create_shutdown_error();
+
 /// What each tick reads of every request. A tick touches no other memory of a stream with output.
 struct RequestEntry {
   ClientRequest& request;
   /// The time since the last output or change of state, counted in ticks.
   Duration output_silence{};
+  /// The time since the last write to the client, counted in ticks.
+  Duration client_silence{};
   bool is_running = false;
 };
 

@@ -39,6 +39,7 @@ DecodeAttempt::ReportKind DecodeAttempt::record_report(const proto::Report* repo
     if (report->has_arrived()) assign_further_sequence();
     return ReportKind::kNone;
   }
+  is_admitted_ |= report->is_admitted();
   if (report->has_refused()) return ReportKind::kRefusal;
   if (report->has_arrived()) return ReportKind::kArrival;
   if (report->has_late()) return ReportKind::kLatePrefill;

@@ -66,6 +66,12 @@ class DecodeAttempt {
   [[nodiscard]] bool is_generating() const { return handoff_ == nullptr; }
   /// Whether the engine has the request, or has had it.
   [[nodiscard]] bool has_arrived() const { return get_state() != AttemptState::kDispatched; }
+  /// Whether the agent has confirmed the admission in the answer to a poll.
+  [[nodiscard]] bool is_admitted() const { return is_admitted_; }
+  /// Whether the engine has sent a comment while its stream waits for the first token.
+  [[nodiscard]] bool has_keep_alive_comment() const {
+    return get_response().status == 200 && get_response().body.starts_with(':');
+  }
   /// Whether the agent may have admitted the request.
   [[nodiscard]] bool is_assigned() const { return get_state() >= AttemptState::kAssigned; }
   /// Whether the instance may have run a tool for the request. An engine generates nothing before
@@ -122,6 +128,7 @@ class DecodeAttempt {
   TimePoint first_token_time_;
   Duration absent_time_{};
   bool is_absent_ = false;
+  bool is_admitted_ = false;
   const bool expects_room_;
   bool used_transfer_ = false;
   bool has_extended_output_ = false;

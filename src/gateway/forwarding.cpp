@@ -58,6 +58,10 @@ class ForwardedRequest final : public http::PendingResponse {
               .to_response());
     });
   }
+  ~ForwardedRequest() override {
+    if (responder_.is_server_stopping() && (exchange_ || query_))
+      end_response(create_shutdown_error().to_response());
+  }
 
  private:
   [[nodiscard]] http::Exchange& get_exchange() const {

@@ -150,6 +150,8 @@ class FleetGateway final : public Gateway {
     for (auto next = context_.requests.begin(); next != context_.requests.end();) {
       RequestEntry& entry = *next++;
       entry.output_silence += timeouts::kGatewayTickInterval;
+      entry.client_silence += timeouts::kGatewayTickInterval;
+      if (entry.client_silence >= timeouts::kKeepAliveInterval) entry.request.send_keep_alive(now);
       if (entry.is_running && entry.output_silence <= timeouts::kOutputPollInterval) continue;
       entry.request.check_progress(now, tick_index_);
     }

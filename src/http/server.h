@@ -54,6 +54,7 @@ class Responder {
   /// cannot break one response leaves that to `data`.
   virtual void break_stream(std::string_view data) { end_stream(data); }
   /// For the destructor of a `PendingResponse`: whether the destruction of a `Server` is the cause.
+  /// The destructor may then end the response. The client gets what the socket takes at once.
   [[nodiscard]] virtual bool is_server_stopping() const { return false; }
 };
 

@@ -34,6 +34,7 @@ def test_stream_cut_by_the_drain_timeout_is_recorded_as_failed(start_role_cluste
         completion = wait_until(start_stream, "an accepted stream")
         cluster.send_signal("SIGTERM", target)
         assert not completion.wait_for_end().is_complete
+        assert completion.error["code"] == "shutting_down"
         wait_until(lambda: not cluster.is_running(target), f"{target} to exit")
         return cluster.events.find_written("finish", request_id=completion.request_id)
 

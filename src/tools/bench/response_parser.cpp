@@ -24,6 +24,8 @@ namespace json = boost::json;
 
 /// Bounds one event line or error body.
 constexpr std::size_t kMaxBufferedBytes = std::size_t{4} << 20;
+/// Replaces the header in a stream whose status has preceded its first token.
+constexpr std::string_view kPathComment = ": X-KV-Path: ";
 
 std::optional<int> parse_integer(std::string_view text) {
   int value = 0;
@@ -126,6 +128,8 @@ class ResponseParser::Impl {
       const std::string_view line = std::string_view(body).substr(begin, end - begin);
       if (line.starts_with("id: ")) event_id_ = parse_integer(line.substr(4));
       if (line.starts_with("data: ")) read_event_data(line.substr(6), now_ms);
+      if (line.starts_with(kPathComment))
+        assign_printable_text(response_.path, line.substr(kPathComment.size()));
       if (line.empty()) check_event_id();
     }
     body.erase(0, begin);

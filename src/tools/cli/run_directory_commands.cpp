@@ -47,7 +47,10 @@ void inject_fault(const fs::path& run_directory, const cluster::Fault& fault) {
   const cluster::Settings settings = cluster::read_cluster_state(run_directory).settings;
   cluster::send_fault(run_directory, fault);
   if (fault.action == FaultAction::kGracefulRestart) {
-    const Duration timeout = std::chrono::milliseconds(settings.drain_timeout_ms) + kReadyTimeout;
+    using enum cluster::Target::Kind;
+    const bool has_gateway = fault.target.kind == kGateway || fault.target.kind == kAll;
+    const Duration timeout = kReadyTimeout + (has_gateway ? settings.get_gateway_drain_timeout()
+                                                          : settings.get_drain_timeout());
     if (!wait_for_nodes(run_directory, fault.target, timeout, cluster::TargetPhase::kReady)) {
       throw std::runtime_error(fault.target.to_string() + " did not become ready again");
     }

@@ -9,6 +9,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "library/net/call.h"
+#include "library/net/units.h"
 #include "os/limits.h"
 #include "os/signals.h"
 #include "tools/cluster/credentials.h"
@@ -177,12 +178,13 @@ int Node::wait_for_stop_signal(Runtime& runtime, const Service& service) const {
 }
 
 void Node::drain_service(Runtime& runtime, Service& service) const {
-  const std::chrono::milliseconds timeout(options_.settings.drain_timeout_ms);
+  const Duration timeout = service.get_drain_timeout(options_.settings);
   const TimePoint deadline = runtime.get_time() + timeout;
   runtime.run_and_wait([&] { service.start_drain(); });
   while (!net::call_on(runtime, [&] { return service.is_drained(); })) {
     if (runtime.get_time() >= deadline) {
-      spdlog::warn("exiting with open requests after drain_timeout_ms ({})", timeout.count());
+      spdlog::warn("exiting with open requests after drain_timeout_ms ({})",
+                   net::to_milliseconds(timeout));
       return;
     }
     // A rank gets a terminal's SIGINT twice: directly, and as SIGTERM from its supervisor.

@@ -56,6 +56,9 @@ class Service : public serving::Role {
   [[nodiscard]] virtual std::vector<FailureDomain> get_degraded_domains() const { return {}; }
   /// False for a gateway that is not connected to every engine instance of the topology.
   [[nodiscard]] virtual bool has_all_instances() const { return true; }
+  [[nodiscard]] virtual Duration get_drain_timeout(const Settings& settings) const {
+    return settings.get_drain_timeout();
+  }
 };
 
 /// One process: its telemetry, event loops, admin endpoints and signals. Use it on the main thread.

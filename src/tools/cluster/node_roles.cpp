@@ -161,15 +161,18 @@ class GatewayService final : public Service {
   [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
     return gateway_->get_gauges();
   }
+  [[nodiscard]] Duration get_drain_timeout(const Settings& settings) const override {
+    return settings.get_gateway_drain_timeout();
+  }
   /// A load balancer sends requests until it has noticed that this gateway is not ready.
   void start_drain() override {
     is_stopping_ = true;
     server_->disable_keep_alive();
-    gateway_->set_exit_time(runtime_.get_time() +
-                            std::chrono::milliseconds(settings_.drain_timeout_ms));
+    const Duration timeout = get_drain_timeout(settings_);
+    gateway_->set_exit_time(runtime_.get_time() + timeout);
     // At least half of the drain timeout remains for the last requests.
-    const std::chrono::milliseconds delay(
-        std::min(settings_.shutdown_delay_ms, settings_.drain_timeout_ms / 2));
+    const Duration delay =
+        std::min<Duration>(std::chrono::milliseconds(settings_.shutdown_delay_ms), timeout / 2);
     shutdown_timer_->start(delay, [this] {
       server_->stop_accepting();
       gateway_->start_drain();
@@ -251,7 +254,7 @@ void run_gateway(NodeOptions options, Backend backend) {
                                   .secret = read_secret(settings),
                                   .failure_scope = settings.get_failure_scope(),
                                   .on_event = node.get_event_sink()};
-  gateway.decode_drain_timeout = std::chrono::milliseconds(settings.drain_timeout_ms);
+  gateway.decode_drain_timeout = settings.get_drain_timeout();
   http::ServerOptions server{.address = {settings.listen_host, settings.port},
                              .api_key = read_api_key(settings),
                              .max_body_bytes = model::kMaxBodyBytes};

@@ -176,7 +176,8 @@ std::vector<SettingDefinition> create_definitions() {
       define_number("max_queue_wait_ms", &S::max_queue_wait_ms, 1, kMaxTimeoutMs,
                     "The longest wait for a rank that a gateway accepts under sustained load"),
       define_number("drain_timeout_ms", &S::drain_timeout_ms, 0, kMaxTimeoutMs,
-                    "A node exits this long after SIGTERM even if it still has requests"),
+                    "A node exits this long after SIGTERM even if it still has requests; "
+                    "default: 30 minutes for a gateway, and otherwise 30 s"),
       define_number("shutdown_delay_ms", &S::shutdown_delay_ms, 0, kMaxTimeoutMs,
                     "After SIGTERM a gateway reports not ready, but takes requests for this long"),
       define_number("receive_threads", &S::receive_threads, 0, 64,

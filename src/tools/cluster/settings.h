@@ -51,13 +51,21 @@ struct Settings {
   std::optional<std::uint32_t> silence_timeout_ms;
   std::optional<std::uint32_t> heartbeat_timeout_ms;
   std::optional<std::uint32_t> max_queue_wait_ms;
-  std::uint32_t drain_timeout_ms = 30'000;
+  std::optional<std::uint32_t> drain_timeout_ms;
   std::uint32_t shutdown_delay_ms = 5000;
   std::optional<std::uint32_t> receive_threads;
   std::optional<std::uint32_t> max_streams;
   std::string secret_file;
   std::string api_key_file;
 
+  /// The drain timeout of every role but the gateway.
+  [[nodiscard]] Duration get_drain_timeout() const {
+    return std::chrono::milliseconds(drain_timeout_ms.value_or(30'000));
+  }
+  /// No other node can take over a gateway's streams, so its default covers long answers.
+  [[nodiscard]] Duration get_gateway_drain_timeout() const {
+    return std::chrono::milliseconds(drain_timeout_ms.value_or(1'800'000));
+  }
   [[nodiscard]] std::uint32_t get_host_count() const;
   [[nodiscard]] std::uint64_t get_rank_count() const;
   [[nodiscard]] model::ModelOptions get_model_options() const;

@@ -110,8 +110,7 @@ class Supervisor {
   void drain_ranks() {
     if (kill_time_ || has_failed_) return;
     signal_ranks(SIGTERM);
-    kill_time_ = Clock::now() + std::chrono::milliseconds(options_.node.settings.drain_timeout_ms) +
-                 kExitTimeout;
+    kill_time_ = Clock::now() + options_.node.settings.get_drain_timeout() + kExitTimeout;
   }
 
   void kill_ranks(const std::string& reason) {

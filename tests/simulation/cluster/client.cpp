@@ -111,6 +111,11 @@ void Client::read_events(std::string& body) {
   for (std::size_t end = 0; (end = body.find("\n\n", offset)) != std::string::npos;
        offset = end + 2) {
     const std::string_view event = std::string_view(body).substr(offset, end - offset);
+    if (constexpr std::string_view kPathComment = ": X-KV-Path: ";
+        event.starts_with(kPathComment)) {
+      exchange_->get_response().headers.push_back(
+          {"X-KV-Path", std::string(event.substr(kPathComment.size()))});
+    }
     const std::size_t data_offset = event.find(kDataField);
     if (data_offset == std::string_view::npos) continue;
     expect(!has_done_event_ && !error_kind_, "an event came after the last one");

@@ -1,4 +1,6 @@
 // When a stream moves, and what its response states. resume_test.cpp checks the stream's content.
+#include <boost/algorithm/string/erase.hpp>
+
 #include "unit/gateway/scripted_fleet.h"
 
 namespace kvhandoff::gateway {
@@ -75,7 +77,8 @@ TEST_F(MovedStream, RepeatsTheOriginalRequestHoweverLongThatTakes) {
     world_.run_for(200ms);
   }
   get_decode_call().send_event(format_chunk("ab"));
-  EXPECT_EQ(get_body(), old_body + "data: " + format_chunk("b") + "\n\n");
+  EXPECT_EQ(boost::erase_all_copy(get_body(), ": keep-alive\n\n"),
+            old_body + "data: " + format_chunk("b") + "\n\n");
   EXPECT_EQ(decode_calls_.size(), 2);
 }
 

@@ -17,3 +17,6 @@ It has as many attempts as before. The error's text is only in the engine's log,
 **Regression.** An independent tester of this fix reset the API connections of an only decode instance, and 5 valid requests got a final 500 in 20 s.
 A closed stream that is the request's first failure now leads to one more attempt (`ClosedStream.OfTheOnlyInstanceIsSentOnceMoreBeforeStatus500`).
 A request whose connection is reset in two attempts in a row can still get 500.
+
+**Replaced.** The instance now [sends an error event](../aborts-fail-in-the-instance.md) on this route. So a closed stream is a reset again, and
+the rule and its regression are gone.

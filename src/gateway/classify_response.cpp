@@ -37,7 +37,6 @@ ResponseVerdict classify_error_status(const ResponseState& state) {
 
 ResponseVerdict classify_response(const ResponseState& state) {
   if (state.response.status == 200) {
-    if (state.closes_stream_on_error && !state.error.empty()) return {kClosedStream};
     // Output waits for the agent's report of the first token, which says where the KV state came
     // from. A response for which the engine has generated nothing gets no such report.
     if (state.attempt_state == AttemptState::kGenerating ||

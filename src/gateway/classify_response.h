@@ -32,8 +32,6 @@ struct ResponseState {
   bool is_streaming = false;
   /// The client has received a part of its stream, and therefore its status.
   bool has_delivered_output = false;
-  /// The route's stream has no error event, and the agent's connection is still open.
-  bool closes_stream_on_error = false;
 };
 
 struct ResponseVerdict {
@@ -61,8 +59,6 @@ struct ResponseVerdict {
     kInternalError,
     /// A stream's error event stands for status 500. `detail` is the body for that status.
     kInternalErrorEvent,
-    /// A stream that was closed before any output stands for status 500.
-    kClosedStream,
     /// The instance has failed or is unreachable. Another instance may succeed.
     kLost,
     /// The attempt has contradicted the delivered output.

@@ -374,7 +374,6 @@ void ClientRequest::handle_verdict(const ResponseVerdict& verdict) {
       return finish_request("rejected");
     case VerdictKind::kInternalError:
     case VerdictKind::kInternalErrorEvent:
-    case VerdictKind::kClosedStream:
       return handle_internal_error(verdict.detail);
     case VerdictKind::kLost:
       return handle_decode_loss(verdict.detail, verdict.may_be_cause);
@@ -449,14 +448,10 @@ void ClientRequest::handle_internal_error(const std::string& detail) {
 
 // A request that is aborted during preprocessing leaves its media in the cache of vLLM's API
 // server, but not in the engine's. The next request with that media gets status 500, which repairs
-// the cache. A single closed stream may have been a reset of its connection.
+// the cache.
 bool ClientRequest::try_resend_request() {
   const bool may_be_cache_miss = body_.has_media() && !attempt_->has_arrived();
-  const bool may_be_reset =
-      attempt_->get_dispatch().has_replaced_response() && failures_.is_empty();
-  if ((!may_be_cache_miss && !may_be_reset) || std::exchange(has_resent_request_, true)) {
-    return false;
-  }
+  if (!may_be_cache_miss || std::exchange(has_resent_request_, true)) return false;
   // The other instances may have had the same cache miss, which is no fault.
   unconfirmed_errors_.clear();
   restart_request();
@@ -530,8 +525,7 @@ void ClientRequest::handle_decode_loss(const std::string& detail, bool may_be_ca
         {.instance_id = instance.get_id(), .kind = FailureHistory::Kind::kSilence});
     max_failed_run_time_ = std::max(max_failed_run_time_, now - attempt_->get_first_token_time());
   }
-  if (failure.kind == FailureHistory::Kind::kApiError ||
-      failure.kind == FailureHistory::Kind::kClosedStream) {
+  if (failure.kind == FailureHistory::Kind::kApiError) {
     unconfirmed_errors_.emplace_back(instance.get_id(), attempt_->get_dispatch().get_start_time());
   } else {
     attempt_->get_dispatch().record_result(Outcome::kError);
@@ -759,17 +753,18 @@ void ClientRequest::refuse_request(Duration retry_delay) {
 }
 
 void ClientRequest::fail_request(const std::string& message, std::string_view detail) {
-  // Client libraries and proxies retry after status 503 by themselves.
-  send_error(attempt_ && attempt_->may_have_side_effects()
-                 ? http::RequestError(424, "tools_may_have_run", "",
-                                      message + "; a retry can repeat the request's tool calls")
-                 : http::RequestError(503, "generation_failed", "", message),
-             "failed", detail);
+  send_error({503, "generation_failed", "", message}, "failed", detail);
 }
 
 void ClientRequest::send_error(const http::RequestError& error, std::string_view outcome,
                                std::string_view detail) {
-  response_.send_error(error.to_response());
+  http::Response response = error.to_response();
+  // Client libraries and proxies retry after status 503 by themselves.
+  if (response.status == 503 && attempt_ && attempt_->may_have_side_effects()) {
+    const std::string message = fmt::format("{}; a retry can repeat its tool calls", error.what());
+    response = http::RequestError(424, "tools_may_have_run", "", message).to_response();
+  }
+  response_.send_error(std::move(response));
   finish_request(outcome, detail);
 }
 

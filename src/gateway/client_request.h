@@ -122,9 +122,10 @@ class ClientRequest final : public http::PendingResponse {
   /// Answers with status 400.
   void reject_timeout(Duration min_response_time);
   void refuse_request(Duration retry_delay);
-  /// Answers with status 503, or with 424 if a retry could repeat a side effect.
+  /// Answers with status 503.
   void fail_request(const std::string& message, std::string_view detail = {});
-  /// `outcome` and `detail` are for the `finish` event.
+  /// Status 503 becomes 424 if a retry could repeat a side effect. `outcome` and `detail` are for
+  /// the `finish` event.
   void send_error(const http::RequestError& error, std::string_view outcome,
                   std::string_view detail = {});
   void finish_request(std::string_view outcome, std::string_view detail = {});

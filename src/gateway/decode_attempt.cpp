@@ -75,7 +75,6 @@ void DecodeAttempt::handle_tick(std::uint64_t tick_index, Duration output_silenc
 
 ResponseState DecodeAttempt::get_response_state() const {
   http::Exchange& exchange = dispatch_.get_exchange();
-  const bool has_output = parser_.get_history().has_output();
   return {.response = exchange.get_response(),
           .is_complete = exchange.is_complete(),
           .error = exchange.get_error(),
@@ -83,19 +82,7 @@ ResponseState DecodeAttempt::get_response_state() const {
           .attempt_state = get_state(),
           .is_absent = is_absent_,
           .is_streaming = request_.body.is_streaming(),
-          .has_delivered_output = has_output,
-          .closes_stream_on_error = !has_output && request_.body.has_unreported_stream_errors() &&
-                                    dispatch_.is_attached()};
-}
-
-ResponseVerdict DecodeAttempt::inspect_response() {
-  ResponseVerdict verdict = classify_response(get_response_state());
-  if (verdict.kind != VerdictKind::kClosedStream) return verdict;
-  dispatch_.replace_response(
-      http::RequestError(500, "engine_error", "",
-                         "the engine closed the stream before any output; its log has the error")
-          .to_response());
-  return classify_response(get_response_state());
+          .has_delivered_output = parser_.get_history().has_output()};
 }
 
 DecodeAttempt::StreamProgress DecodeAttempt::read_stream(std::string& events) {
@@ -154,7 +141,6 @@ Duration DecodeAttempt::estimate_tokenization_time() const {
 FailureHistory::Kind DecodeAttempt::get_failure_kind() const {
   using enum FailureHistory::Kind;
   const http::Exchange& exchange = dispatch_.get_exchange();
-  if (dispatch_.has_replaced_response()) return kClosedStream;
   if (!exchange.is_complete()) {
     return exchange.get_error().empty() && dispatch_.is_attached() ? kOther : kConnectionLoss;
   }

@@ -50,8 +50,9 @@ class DecodeAttempt {
   /// Call it at each tick. It polls the agent while the attempt has no output.
   void handle_tick(std::uint64_t tick_index, Duration output_silence);
 
-  /// Never returns `kClosedStream`: it replaces such a response with status 500.
-  [[nodiscard]] ResponseVerdict inspect_response();
+  [[nodiscard]] ResponseVerdict inspect_response() const {
+    return classify_response(get_response_state());
+  }
   /// Parses a `kOutput` stream, and writes the events that the client lacks to `events`. It
   /// replaces a `kInternalErrorEvent` response with status 500.
   [[nodiscard]] StreamProgress read_stream(std::string& events);

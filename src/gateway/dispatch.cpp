@@ -4,19 +4,6 @@
 #include "agent/timeouts.h"
 
 namespace kvhandoff::gateway {
-namespace {
-
-class CompletedExchange final : public http::Exchange {
- public:
-  explicit CompletedExchange(http::Response response) {
-    response_ = std::move(response);
-    is_complete_ = true;
-  }
-
-  [[nodiscard]] bool has_connected() const override { return true; }
-};
-
-}  // namespace
 
 Dispatch::Dispatch(Runtime& runtime, InstancePool& pool, const policy::Demand& demand,
                    const policy::Choice& choice, Instance::ReportHandler on_report)
@@ -59,12 +46,6 @@ std::string Dispatch::encode_message(proto::Dispatch message) const {
 
 void Dispatch::send_request(http::Request request, Task on_progress) {
   exchange_ = instance_.start_exchange(std::move(request), std::move(on_progress));
-}
-
-void Dispatch::replace_response(http::Response response) {
-  instance_.request_api_probe();
-  exchange_ = std::make_unique<CompletedExchange>(std::move(response));
-  has_replaced_response_ = true;
 }
 
 proto::Assignment& Dispatch::add_assignment() {

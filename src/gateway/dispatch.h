@@ -18,8 +18,6 @@ class Dispatch {
   [[nodiscard]] std::string encode_message(proto::Dispatch message) const;
   /// Call it once. `on_progress` is as for `http::Client::start_exchange`.
   void send_request(http::Request request, Task on_progress);
-  /// Replaces the failed exchange with a complete one that has `response`.
-  void replace_response(http::Response response);
   /// The caller fills in the result at once.
   [[nodiscard]] proto::Assignment& add_assignment();
   /// Asks the agent for a report.
@@ -32,7 +30,6 @@ class Dispatch {
 
   [[nodiscard]] Instance& get_instance() const { return instance_; }
   [[nodiscard]] http::Exchange& get_exchange() const { return *exchange_; }
-  [[nodiscard]] bool has_replaced_response() const { return has_replaced_response_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   /// Those of the instance and of its pool at the start time.
   [[nodiscard]] std::uint64_t get_outage_count() const { return outage_count_; }
@@ -52,7 +49,6 @@ class Dispatch {
   /// 0 after `end_prefill`.
   policy::BookingId booking_id_;
   std::unique_ptr<http::Exchange> exchange_;
-  bool has_replaced_response_ = false;
   /// It has an assignment and no refusal. After its first token, only an orderly close cancels it:
   /// the agent ignores the cancellation, and a lost reset is not sent again.
   bool may_be_running_ = false;

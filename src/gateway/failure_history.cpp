@@ -15,21 +15,16 @@ constexpr std::size_t kMaxAttemptCount = 10;
 constexpr std::int64_t kRunTimeToleranceDivisor = 10;
 constexpr Duration kMinRunTimeTolerance = std::chrono::milliseconds(50);
 
-bool is_connection_loss(FailureHistory::Kind kind) {
-  return kind == FailureHistory::Kind::kConnectionLoss ||
-         kind == FailureHistory::Kind::kClosedStream;
-}
-
 /// Whether a failure of `kind` counts only if an outage of its instance follows.
 bool needs_outage(FailureHistory::Kind kind) {
-  return is_connection_loss(kind) || kind == FailureHistory::Kind::kApiError;
+  return kind == FailureHistory::Kind::kConnectionLoss || kind == FailureHistory::Kind::kApiError;
 }
 
 }  // namespace
 
 bool FailureHistory::awaits_outages() const {
-  return has_repeated_point() ||
-         (failures_.size() + 1 >= kMaxFailureCount && is_connection_loss(failures_.back().kind));
+  return has_repeated_point() || (failures_.size() + 1 >= kMaxFailureCount &&
+                                  failures_.back().kind == Kind::kConnectionLoss);
 }
 
 bool FailureHistory::is_exhausted() const {
@@ -47,8 +42,7 @@ bool FailureHistory::is_last_attempt(Kind kind) const {
 
 bool FailureHistory::has_only_internal_errors() const {
   return std::ranges::all_of(failures_, [&](const Failure& failure) {
-    return (failure.kind == Kind::kApiError || failure.kind == Kind::kInternalError ||
-            failure.kind == Kind::kClosedStream) &&
+    return (failure.kind == Kind::kApiError || failure.kind == Kind::kInternalError) &&
            !has_outage(failure);
   });
 }

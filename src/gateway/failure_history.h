@@ -20,9 +20,6 @@ class FailureHistory {
     kApiError,
     /// The instance answered with status 500 later.
     kInternalError,
-    /// A stream that has no error event ended before any output. That is an internal error or a
-    /// reset, so it counts as `kConnectionLoss` does.
-    kClosedStream,
     kOther,
   };
   /// What the instance was doing for the request.

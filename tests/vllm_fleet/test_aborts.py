@@ -92,3 +92,10 @@ def test_stop_string_completes_a_response(gateway_url):
     response = fetch_json(gateway_url + "/v1/responses", body, TIMEOUT_S)
     assert response["status"] == "completed"
     assert response["usage"]["output_tokens"] < 10
+
+
+def test_failed_stream_of_responses_gets_status_500(gateway_url):
+    body = LONG_RESPONSE | {"stream": True, "top_k": 2**70}  # The engine cannot encode it.
+    with pytest.raises(urllib.error.HTTPError, match="500") as error:
+        fetch_text(gateway_url + "/v1/responses", body, TIMEOUT_S)
+    error.value.close()

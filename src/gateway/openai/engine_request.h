@@ -46,10 +46,6 @@ class EngineRequest {
   /// Empty without `hashes_prefixes`.
   [[nodiscard]] const policy::PromptPrefixes& get_prefixes() const { return prefixes_; }
   [[nodiscard]] bool is_streaming() const { return is_streaming_; }
-  /// Whether the engine reports an error in this stream only by closing the connection.
-  [[nodiscard]] bool has_unreported_stream_errors() const {
-    return is_streaming_ && path_ == kResponsesPath;
-  }
   [[nodiscard]] bool has_media() const { return has_media_; }
   /// Whether it is one sequence whose prefill another instance can do.
   [[nodiscard]] bool is_transferable() const { return is_transferable_; }

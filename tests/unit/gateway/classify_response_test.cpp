@@ -32,12 +32,9 @@ TEST(ClassifyResponse, MeaningOfAStatusDependsOnTheStateOfTheAttempt) {
   }
 }
 
-TEST(ClassifyResponse, ClosedStreamIsAnInternalErrorOnlyOnARouteWithoutErrorEvents) {
+TEST(ClassifyResponse, ClosedStreamIsALoss) {
   const http::Response response;
-  ResponseState state{.response = response, .error = "closed"};
-  EXPECT_EQ(classify_response(state).kind, kLost);
-  state.closes_stream_on_error = true;
-  EXPECT_EQ(classify_response(state).kind, kClosedStream);
+  EXPECT_EQ(classify_response({.response = response, .error = "closed"}).kind, kLost);
 }
 
 TEST(ClassifyOutput, InternalErrorEventStandsForAStatusOnlyBeforeAnyOutput) {

@@ -1,6 +1,4 @@
 // Errors that depend on the request, on the instance, or on both.
-#include <gtest/gtest-spi.h>
-
 #include "unit/gateway/scripted_fleet.h"
 
 namespace kvhandoff::gateway {
@@ -239,57 +237,40 @@ class ClosedStream : public ErrorClass {
   }
 };
 
-TEST_F(ClosedStream, OfEveryEngineReachesTheClientAsStatus500) {
+TEST_F(ClosedStream, IsAResetAndNoErrorOfTheRequest) {
+  start_fleet(0, 1);
+  start_stream();
+  for (int index = 0; index < 2; ++index) {
+    get_decode_call().send_report(kArrived);
+    close_stream();
+  }
+  EXPECT_EQ(get_status(), 0);
+  EXPECT_EQ(decode_calls_.size(), 3);
+}
+
+TEST_F(ClosedStream, WithTheErrorEventOfEveryEngineReachesTheClientAsStatus500) {
   start_fleet(0, 3);
   for (int index = 0; index < 10; ++index) {
     http::Exchange& exchange = start_stream();
     for (int call_index = 0; call_index < 3; ++call_index) {
       ASSERT_EQ(get_status(), 0);
-      close_stream();
+      EngineCall& call = get_decode_call();
+      call.send_named_event(R"({"type":"response.created"})");
+      call.send_named_event(R"({"type":"error","error":{"code":500,"message":"top_k"}})");
+      call.responder->end_stream("");
+      world_.run_for(200ms);
     }
     ASSERT_EQ(get_status(), 500);
-    EXPECT_THAT(exchange.get_response().body, testing::HasSubstr("engine_error"));
+    EXPECT_THAT(exchange.get_response().body, testing::HasSubstr("top_k"));
   }
   EXPECT_EQ(events_.count_events("worker_degraded"), 0);
-}
-
-TEST_F(ClosedStream, AfterItsAdmissionGetsAsManyAttemptsAsAfterAReset) {
-  start_fleet(0, 3);
-  start_stream();
-  for (int index = 0; index < 10; ++index) {
-    ASSERT_EQ(get_status(), 0);
-    get_decode_call().send_report(kArrived);
-    close_stream();
-  }
-  EXPECT_EQ(get_status(), 500);
-}
-
-// It may have been a reset of the connection.
-TEST_F(ClosedStream, OfTheOnlyInstanceIsSentOnceMoreBeforeStatus500) {
-  start_fleet(0, 1);
-  start_stream();
-  close_stream();
-  ASSERT_EQ(get_status(), 0);
-  close_stream();
-  EXPECT_EQ(get_status(), 500);
-}
-
-using KnownIssueOfClosedStreams = ClosedStream;
-
-// The gateway cannot tell these closes from those of a failed request. Only they are transient.
-TEST_F(KnownIssueOfClosedStreams, TwoResetsOfAResponsesStreamGiveStatus500) {
-  start_fleet(0, 1);
-  start_stream();
-  close_stream();
-  close_stream();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status(), 500), "500");
 }
 
 TEST_F(ClosedStream, OfADeadEngineIsRetryable) {
   start_fleet(0, 1);
   decoders_[0].health_status = 503;
   start_stream();
-  for (int index = 0; index < 2 && get_status() == 0; ++index) close_stream();
+  for (int index = 0; index < 10 && get_status() == 0; ++index) close_stream();
   EXPECT_EQ(get_status(), 503);
 }
 

@@ -66,6 +66,12 @@ TEST_P(SideEffects, RequestIsNotRepeatedIfTheReportOfItsFirstTokenMayBeLost) {
   expect_final_error();
 }
 
+TEST_P(SideEffects, ExitOfTheGatewayIsNotRetryable) {
+  start_tool_generation();
+  server_.reset();
+  expect_final_error();
+}
+
 TEST_P(SideEffects, RequestWaitsForAPausedInstance) {
   start_tool_generation();
   get_decode_call().instance.answers_polls = false;

@@ -45,6 +45,7 @@ if(KVHANDOFF_BUILD_CLUSTER)
 
   find_package(benchmark REQUIRED)
   add_executable(microbenchmarks EXCLUDE_FROM_ALL benchmarks/model_benchmark.cpp
+                 benchmarks/prefix_index_benchmark.cpp
                  benchmarks/stream_filter_benchmark.cpp benchmarks/streaming_benchmark.cpp)
   target_link_libraries(microbenchmarks PRIVATE kvhandoff_gateway kvhandoff_model kvhandoff_os benchmark::benchmark_main)
 endif()

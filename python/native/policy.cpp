@@ -40,8 +40,10 @@ OwnedDemand create_demand(std::uint32_t token_count,
                           const std::vector<std::pair<std::uint64_t, double>>& prefixes,
                           bool is_urgent, std::string prefill_host,
                           std::optional<std::uint64_t> affinity_key,
-                          std::vector<InstanceId> excluded_ids) {
+                          std::vector<InstanceId> excluded_ids,
+                          std::optional<std::uint64_t> session_key) {
   OwnedDemand result;
+  result.prefixes->session_key = session_key;
   for (const auto& [key, share] : prefixes) {
     if (require_non_negative("the share of a prefix", share) > 1) {
       throw py::value_error(fmt::format("the share of a prefix must be at most 1, got {}", share));
@@ -72,7 +74,12 @@ void bind_selector_values(py::module_& module) {
   py::class_<OwnedDemand>(module, "Demand", "What one request needs of an instance.")
       .def(py::init(&create_demand), py::kw_only(), arg("token_count"),
            arg("prefixes") = py::tuple(), arg("is_urgent") = false, arg("prefill_host") = "",
-           arg("affinity_key") = py::none(), arg("excluded_ids") = py::tuple());
+           arg("affinity_key") = py::none(), arg("excluded_ids") = py::tuple(),
+           arg("session_key") = py::none());
+  py::class_<policy::History>(module, "History", "The start of a prompt that an instance holds.")
+      .def_readonly("instance_id", &policy::History::instance_id)
+      .def_readonly("token_count", &policy::History::token_count)
+      .def_readonly("key", &policy::History::key);
   py::class_<Choice>(module, "Choice", "An instance, and the forecast of prefill there.")
       .def_readonly("instance_id", &Choice::instance_id)
       .def_readonly("cached_share", &Choice::cached_share)
@@ -121,6 +128,18 @@ void bind_selector(py::module_& module) {
           [](InstanceSelector& self, InstanceId instance_id, const std::vector<std::uint64_t>& keys,
              std::uint32_t new_tokens) { self.add_prefixes(instance_id, keys, new_tokens); },
           arg("instance_id"), arg("keys"), arg("new_tokens"))
+      .def(
+          "remove_prefixes",
+          [](InstanceSelector& self, InstanceId instance_id,
+             const std::vector<std::uint64_t>& keys) { self.remove_prefixes(instance_id, keys); },
+          arg("instance_id"), arg("keys"))
+      .def("clear_prefixes", &InstanceSelector::clear_prefixes, arg("instance_id"))
+      .def(
+          "find_histories",
+          [](const InstanceSelector& self, const OwnedDemand& owned, std::size_t max_count) {
+            return self.find_histories(owned.demand, max_count);
+          },
+          arg("demand"), arg("max_count"))
       .def("remove_instance", &InstanceSelector::remove_instance, arg("instance_id"))
       .def(
           "select_instance",

@@ -40,6 +40,7 @@ void AgentCore::Connection::handle_open() {
   hello.set_prefix_cache_tokens(options.prefix_cache_tokens);
   core_.write_hello(hello);
   *output->mutable_adapters() = core_.adapters_;
+  prefix_changes = core_.prefix_directory_.create_snapshot();
 }
 
 void AgentCore::Connection::handle_message(const proto::GatewayMessage& message) {
@@ -160,11 +161,13 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
   connection.first_open_id = message.first_open_id();
   connection.cancelled_ids.erase(connection.cancelled_ids.begin(),
                                  connection.cancelled_ids.lower_bound(connection.first_open_id));
+  for (const proto::CachedPrefix& prompt : message.cached_prefixes()) {
+    add_cached_prompt(connection, prompt);
+  }
   for (const auto& [index, other] : server_.get_connections()) {
-    if (message.cached_prefixes().empty() && message.outlier_notices().empty()) break;
+    if (message.outlier_notices().empty()) break;
     if (other.get() == &connection || !other->is_open()) continue;
     proto::AgentMessage& output = get_output(*other);
-    output.mutable_cached_prefixes()->MergeFrom(message.cached_prefixes());
     // The results of a gateway with a lossy link say nothing of this instance.
     if (connection.own_loss.is_lossy() ||
         (connection.own_loss.needs_samples() && !connection.other_loss.needs_samples())) {
@@ -188,6 +191,17 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
     }
   }
   answer_poll(request_ids);
+}
+
+// Most turns continue a conversation that all gateways know to be here. Their changes wait for the
+// next message to each gateway, so a gateway gets no message for them.
+void AgentCore::add_cached_prompt(const Connection& sender, const proto::CachedPrefix& prompt) {
+  const auto [changes, is_urgent] = prefix_directory_.add_prompt(prompt);
+  for (const auto& [index, connection] : server_.get_connections()) {
+    if (!connection->is_open()) continue;
+    std::ranges::copy(changes, std::back_inserter(connection->prefix_changes));
+    if (is_urgent && connection.get() != &sender) get_output(*connection);
+  }
 }
 
 void AgentCore::schedule_flush() {
@@ -228,6 +242,7 @@ void AgentCore::flush_output() {
     if (is_broadcast && connection->is_open() && !connection->output) connection->output.emplace();
     if (!connection->output) continue;
     *connection->output->mutable_load() = load;
+    write_prefix_changes(connection->prefix_changes, *connection->output);
     connection->send(*connection->output);
     connection->output.reset();
     connection->loss_check_time =

@@ -5,6 +5,7 @@
 
 #include "agent/device_meter.h"
 #include "agent/loss_meter.h"
+#include "agent/prefix_directory.h"
 #include "agent/protocol.h"
 #include "library/net/periodic_timer.h"
 #include "library/net/server.h"
@@ -48,6 +49,8 @@ class AgentCore {
     std::set<std::uint64_t> cancelled_ids;
     /// Sent at the end of this turn of the event loop.
     std::optional<proto::AgentMessage> output;
+    /// What the gateway's copy of `prefix_directory_` lacks. Any message takes some along.
+    PrefixDirectory::Changes prefix_changes;
     /// It grows only at checks, so a pause of this process does not count.
     Duration silence{};
     /// The part of `silence` with open requests. A gateway polls an idle instance rarely.
@@ -132,6 +135,7 @@ class AgentCore {
  private:
   proto::AgentMessage& get_output(Connection& connection);
   void handle_message(Connection& connection, const proto::GatewayMessage& message);
+  void add_cached_prompt(const Connection& sender, const proto::CachedPrefix& prompt);
   void flush_output();
   void measure_packet_loss(TimePoint now);
   /// Loss that one of several connections explains has its cause at that gateway.
@@ -142,6 +146,7 @@ class AgentCore {
   void abort_dispatch(std::uint64_t dispatch_id);
 
   proto::AgentMessage::Adapters adapters_;
+  PrefixDirectory prefix_directory_{options_.prefix_cache_tokens};
   bool is_draining_ = false;
   bool is_flush_scheduled_ = false;
   /// What all gateways were last told.

@@ -60,12 +60,25 @@ void Dispatch::send_poll() {
   instance_.get_output().add_polled_ids(id_);
 }
 
-void Dispatch::publish_prefixes(const policy::PromptPrefixes& prefixes, std::size_t new_tokens) {
-  if (instance_.get_hello().prefix_cache_tokens() == 0) return;
-  pool_.get_selector().add_prefixes(instance_.get_id(), prefixes.keys, new_tokens);
+void Dispatch::publish_prefixes(const PromptKeys& keys, const proto::Report::Arrived& arrived) {
+  const proto::AgentMessage::Hello& hello = instance_.get_hello();
+  std::vector<std::uint64_t> recorded = hello.is_prefill() ? keys.prefill_keys : keys.decode_keys;
+  if (hello.prefix_cache_tokens() == 0 || recorded.empty()) return;
+  // The longest known prefix tells the agent which earlier turn this one replaces.
+  policy::InstanceSelector& selector = pool_.get_selector();
+  const auto is_instance = [&](policy::InstanceId id) { return id == instance_.get_id(); };
+  for (const auto& history :
+       selector.find_histories({.prefixes = &keys, .accepts = is_instance}, 1)) {
+    if (std::ranges::count(recorded, history.key) == 0) {
+      recorded.insert(recorded.begin(), history.key);
+    }
+  }
+  selector.add_prefixes(instance_.get_id(), recorded, /*new_tokens=*/0);
   proto::CachedPrefix& message = *instance_.get_output().add_cached_prefixes();
-  message.mutable_keys()->Add(prefixes.keys.begin(), prefixes.keys.end());
-  message.set_new_tokens(new_tokens);
+  message.mutable_keys()->Add(recorded.begin(), recorded.end());
+  message.set_prompt_tokens(arrived.prompt_tokens());
+  message.set_new_tokens(arrived.prompt_tokens() -
+                         std::min(arrived.cached_tokens(), arrived.prompt_tokens()));
 }
 
 void Dispatch::end_prefill() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/instance_pool.h"
+#include "gateway/openai/prefix_hasher.h"
 
 namespace kvhandoff::gateway {
 
@@ -22,8 +23,8 @@ class Dispatch {
   [[nodiscard]] proto::Assignment& add_assignment();
   /// Asks the agent for a report.
   void send_poll();
-  /// Tells all gateways that the instance caches the prompt.
-  void publish_prefixes(const policy::PromptPrefixes& prefixes, std::size_t new_tokens);
+  /// Tells the agent, and through it all gateways, that the instance caches the prompt.
+  void publish_prefixes(const PromptKeys& keys, const proto::Report::Arrived& arrived);
   /// The request needs no more prefill, and its agent no cancellation.
   void end_prefill();
   void record_result(Outcome outcome) const;

@@ -25,10 +25,6 @@ policy::Choice to_choice(const Instance& instance, const proto::Report::Arrived&
           .service_time = from_microseconds(arrived.service_us())};
 }
 
-std::size_t count_uncached_tokens(const proto::Report::Arrived& arrived) {
-  return arrived.prompt_tokens() - std::min(arrived.cached_tokens(), arrived.prompt_tokens());
-}
-
 /// Whether `cause` counts against the prefill instance, so that another one may do better.
 bool is_source_failure(const FallbackCause& cause) {
   const auto* reason = std::get_if<FallbackReason>(&cause);
@@ -141,7 +137,7 @@ void Handoff::handle_prefill_arrival(const proto::Report::Arrived& arrived) {
       return replace_prefill(*other);
     }
   }
-  prefill_->dispatch.publish_prefixes(request_.body.get_prefixes(), count_uncached_tokens(arrived));
+  prefill_->dispatch.publish_prefixes(request_.body.get_prefixes(), arrived);
   if (!is_assigned_) send_assignment();
 }
 
@@ -234,7 +230,7 @@ void Handoff::handle_decode_arrival(const proto::Report::Arrived& arrived) {
   local_choice_ = to_choice(decode_->get_instance(), arrived);
   decode_arrival_time_ = get_time();
   decode_cached_tokens_ = arrived.cached_tokens();
-  decode_->publish_prefixes(request_.body.get_prefixes(), count_uncached_tokens(arrived));
+  decode_->publish_prefixes(request_.body.get_prefixes(), arrived);
   for (const auto& [instance_id, start_time] : std::exchange(unconfirmed_errors_, {})) {
     context_.prefill_pool.record_result(instance_id, start_time, Outcome::kError);
   }

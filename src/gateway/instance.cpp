@@ -20,6 +20,10 @@ constexpr Duration kMaxResetTime = timeouts::kReconnectInterval + timeouts::kPol
 static_assert(kMaxResetTime + timeouts::kGatewayTickInterval < defaults::kSilenceTimeout,
               "a request that waits for the silence timeout sees the outage");
 
+std::span<const std::uint64_t> to_span(const google::protobuf::RepeatedField<std::uint64_t>& keys) {
+  return {keys.data(), static_cast<std::size_t>(keys.size())};
+}
+
 }  // namespace
 
 Instance::Instance(InstancePool& pool, policy::InstanceId id, const std::string& address)
@@ -125,12 +129,12 @@ void Instance::handle_message(const proto::AgentMessage& message) {
   if (!message.ready_request_ids().empty()) {
     ready_request_ids_ = {message.ready_request_ids().begin(), message.ready_request_ids().end()};
   }
-  if (assess_availability() != availability_) pool_.update_selector(*this);
-  for (const proto::CachedPrefix& prefix : message.cached_prefixes()) {
-    pool_.selector_.add_prefixes(id_,
-                                 {prefix.keys().data(), prefix.keys().data() + prefix.keys_size()},
-                                 prefix.new_tokens());
+  if (message.has_hello() || assess_availability() != availability_) pool_.update_selector(*this);
+  for (const proto::CachedPrefix& change : message.cached_prefixes()) {
+    pool_.selector_.add_prefixes(id_, to_span(change.keys()), change.new_tokens());
+    pool_.selector_.remove_prefixes(id_, to_span(change.removed_keys()));
   }
+  has_more_prefixes_ = message.has_more_prefixes();
   for (const proto::OutlierNotice& notice : message.outlier_notices()) {
     pool_.handle_notice(*this, notice);
   }
@@ -179,7 +183,9 @@ void Instance::handle_api_change() {
 }
 
 void Instance::handle_disconnect(const std::string& /*description*/) {
-  has_hello_ = false;
+  has_hello_ = has_more_prefixes_ = false;
+  // The next connection may be to a restarted instance. Its agent sends the keys that it has.
+  pool_.selector_.clear_prefixes(id_);
   api_monitor_.stop_probing();
   output_.reset();
   if (!silence_) silence_.emplace();

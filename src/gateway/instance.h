@@ -109,6 +109,8 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   Listing listing_;
   /// Whether the open connection has had a hello from the expected kind of instance.
   bool has_hello_ = false;
+  /// The latest `AgentMessage::has_more_prefixes`.
+  bool has_more_prefixes_ = false;
   /// Whether an instance of its `Hello::step_group` has failed.
   bool has_group_failed_ = false;
   proto::AgentMessage::Hello hello_;

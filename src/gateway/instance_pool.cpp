@@ -9,6 +9,9 @@ namespace kvhandoff::gateway {
 
 using policy::InstanceRole;
 
+/// A tick fetches further prefixes from this many agents, so that their answers take a few ms.
+constexpr std::size_t kMaxPrefixPollCount = 32;
+
 InstancePool::InstancePool(Runtime& runtime, const GatewayOptions& options, InstanceRole role,
                            Duration poll_timeout)
     : runtime_(runtime),
@@ -106,9 +109,14 @@ void InstancePool::check_step_groups() {
 }
 
 void InstancePool::check_instances(bool has_quorum) {
+  std::size_t prefix_poll_count = 0;
   for (auto entry = instances_.begin(); entry != instances_.end();) {
     Instance& instance = *entry->second;
     instance.check_connection();
+    if (instance.has_more_prefixes_ && !instance.silence_ &&
+        ++prefix_poll_count <= kMaxPrefixPollCount) {
+      instance.send_poll();
+    }
     // Trackers also unlist an instance that has only paused, and may fail before they list it
     // again.
     if (instance.listing_.is_listed || !has_quorum || !instance.dispatches_.empty() ||

@@ -12,6 +12,10 @@ namespace {
 
 /// A selection compares this many instances at random, beside those that it prefers.
 constexpr std::size_t kSampleSize = 24;
+/// It also compares this many holders of the prompt's prefixes, and as many of its session key.
+constexpr std::size_t kHolderCount = 6;
+/// The part of the uncached prefill that an instance with the session key is expected to save.
+constexpr double kSessionSavingShare = 0.25;
 /// Each affinity key prefers this many instances. A step down their order costs this many streams.
 constexpr std::size_t kPreferredCount = 8;
 constexpr double kStreamsPerPreference = 3;
@@ -29,6 +33,10 @@ Duration get_remaining_time(TimePoint now, TimePoint end) {
   return std::max(end, now) - now;
 }
 
+std::size_t count_cached_tokens(const Demand& demand, double cached_share) {
+  return static_cast<std::size_t>(cached_share * static_cast<double>(demand.token_count));
+}
+
 TimePoint extend_queue(TimePoint now, TimePoint end, Duration time) {
   return now + std::min(get_remaining_time(now, end) + time, kMaxQueueTime);
 }
@@ -37,8 +45,11 @@ TimePoint extend_queue(TimePoint now, TimePoint end, Duration time) {
 
 void InstanceSelector::update_instance(InstanceId instance_id, const InstanceInfo& info) {
   if (const Instance* old = find_instance(instance_id); old && old->info.domain != info.domain) {
-    remove_instance(instance_id);
+    const std::uint64_t cache_position = old->cache_position;
+    erase_instance(instance_id);
+    instances_[instance_id].cache_position = cache_position;
   }
+  if (info.prefix_cache_tokens == 0) clear_prefixes(instance_id);
   Instance& instance = instances_[instance_id];
   instance.id = instance_id;
   instance.info = info;
@@ -55,6 +66,11 @@ void InstanceSelector::update_instance(InstanceId instance_id, const InstanceInf
 }
 
 void InstanceSelector::remove_instance(InstanceId instance_id) {
+  clear_prefixes(instance_id);
+  erase_instance(instance_id);
+}
+
+void InstanceSelector::erase_instance(InstanceId instance_id) {
   const auto entry = instances_.extract(instance_id);
   if (!entry) return;
   std::erase(sorted_, &entry.mapped());
@@ -84,10 +100,35 @@ void InstanceSelector::update_load(TimePoint now, InstanceId instance_id,
 
 void InstanceSelector::add_prefixes(InstanceId instance_id, std::span<const std::uint64_t> keys,
                                     std::size_t new_tokens) {
-  if (Instance* instance = find_instance(instance_id)) {
-    prefix_index_.add_prefixes(instance_id, keys, instance->cache_position);
-    instance->cache_position += new_tokens;
+  Instance* instance = find_instance(instance_id);
+  if (instance == nullptr || instance->info.prefix_cache_tokens == 0) return;
+  prefix_index_.add_prefixes(instance_id, keys, instance->cache_position);
+  instance->cache_position += new_tokens;
+  if (instance->cache_position > instance->info.prefix_cache_tokens) {
+    prefix_index_.expire_prefixes(instance_id,
+                                  instance->cache_position - instance->info.prefix_cache_tokens);
   }
+}
+
+void InstanceSelector::remove_prefixes(InstanceId instance_id,
+                                       std::span<const std::uint64_t> keys) {
+  prefix_index_.remove_prefixes(instance_id, keys);
+}
+
+std::vector<History> InstanceSelector::find_histories(const Demand& demand,
+                                                      std::size_t max_count) const {
+  std::vector<History> histories;
+  if (demand.prefixes == nullptr) return histories;
+  const PromptPrefixes& prefixes = *demand.prefixes;
+  const PrefixIndex::Lookup lookup = prefix_index_.look_up_keys(prefixes.keys);
+  // Requests with one shared prefix get different holders of it.
+  const std::uint64_t seed = prefixes.keys.empty() ? 0 : prefixes.keys.back();
+  for (const auto& [instance_id, key_index] :
+       lookup.find_matches(max_count, seed, demand.accepts)) {
+    histories.push_back({instance_id, count_cached_tokens(demand, prefixes.shares.at(key_index)),
+                         prefixes.keys[key_index]});
+  }
+  return histories;
 }
 
 std::optional<Choice> InstanceSelector::select_instance(TimePoint now, const Demand& demand) {
@@ -96,16 +137,31 @@ std::optional<Choice> InstanceSelector::select_instance(TimePoint now, const Dem
   std::tuple<bool, bool, bool, Duration> best_rank;
   // A short prompt is in time even on a slow link.
   const bool can_be_trial = !demand.is_urgent && demand.token_count >= mean_token_count_;
+  PrefixIndex::Lookup holders;
+  PrefixIndex::Lookup session_holders;
+  if (const PromptPrefixes* prefixes = demand.prefixes) {
+    holders = prefix_index_.look_up_keys(prefixes->keys);
+    if (prefixes->session_key) {
+      session_holders = prefix_index_.look_up_keys({&*prefixes->session_key, 1});
+    }
+  }
   // Returns whether the instance is fully usable.
   const auto visit_instance = [&](const Instance& instance, std::size_t preference_index,
                                   bool is_first_sample = false) {
     const InstanceInfo& info = instance.info;
     if (info.availability == Availability::kUnavailable) return false;
-    const Choice choice = create_choice(now, demand, instance);
+    const std::optional<std::size_t> key_index = holders.find_key_index(instance.id);
+    const Choice choice = create_choice(now, demand, instance,
+                                        key_index ? demand.prefixes->shares.at(*key_index) : 0);
+    // A session key affects only the order, so no deadline or refusal depends on it.
+    Choice expected = choice;
+    if (session_holders.find_key_index(instance.id)) {
+      expected.service_time = estimate_time(1 - kSessionSavingShare, choice.service_time);
+    }
     const bool is_full = role_ == InstanceRole::kPrefill ? choice.published_wait > demand.max_wait
                                                          : !choice.has_room;
     std::tuple rank(info.availability == Availability::kLastResort, false, is_full,
-                    compute_cost(now, demand, instance, choice, preference_index,
+                    compute_cost(now, demand, instance, expected, preference_index,
                                  is_first_sample ? 0 : mean_stream_count_ - kMaxStreamDeficit));
     // The other checks miss the cache, and cannot make the instance the best one.
     if (role_ == InstanceRole::kDecode && best && rank >= best_rank) {
@@ -143,34 +199,31 @@ std::optional<Choice> InstanceSelector::select_instance(TimePoint now, const Dem
     ++usable_count;
     if (role_ == InstanceRole::kPrefill && shuffled_[index]->queue_end <= now) break;
   }
-  if (demand.prefixes != nullptr) {
-    for (const InstanceId instance_id : prefix_index_.find_instances(*demand.prefixes)) {
-      if (const Instance* instance = find_instance(instance_id)) visit_instance(*instance, 0);
+  // The sample's first id is random, so each selection compares other holders of a shared prefix.
+  const std::uint64_t seed = shuffled_.empty() ? 0 : shuffled_.front()->id;
+  for (const PrefixIndex::Lookup* lookup : {&holders, &session_holders}) {
+    for (const PrefixMatch& match : lookup->find_matches(kHolderCount, seed, demand.accepts)) {
+      visit_instance(instances_.at(match.instance_id), 0);
     }
   }
   return best;
 }
 
 Choice InstanceSelector::create_choice(TimePoint now, const Demand& demand,
-                                       const Instance& instance) const {
+                                       const Instance& instance, double cached_share) const {
   const bool goes_first = demand.is_urgent && role_ == InstanceRole::kPrefill;
   Choice choice{
       .instance_id = instance.id,
+      .cached_share = cached_share,
       .wait = get_remaining_time(now, goes_first ? instance.urgent_queue_end : instance.queue_end),
       .published_wait = get_remaining_time(now, instance.queue_end - instance.booked_time),
       .has_room = instance.booked_tokens + demand.token_count < instance.load.free_tokens};
-  if (const std::size_t capacity = instance.info.prefix_cache_tokens;
-      capacity > 0 && demand.prefixes != nullptr) {
-    choice.cached_share = prefix_index_.find_cached_share(
-        instance.id, *demand.prefixes, std::max(instance.cache_position, capacity) - capacity);
-  }
   // An idle instance's figure is old, and only a request can renew it.
   UnitTime unit_time = instance.load.unit_time;
   if (unit_time == UnitTime::zero() || instance.queue_end <= now) unit_time = typical_unit_time_;
   if (unit_time == UnitTime::zero()) unit_time = kAssumedUnitTime;
   const WorkModel& model = instance.info.work_model;
-  const auto cached_tokens =
-      static_cast<std::size_t>(choice.cached_share * static_cast<double>(demand.token_count));
+  const std::size_t cached_tokens = count_cached_tokens(demand, cached_share);
   choice.service_time = estimate_time(
       model.step_work + model.count_work(cached_tokens, demand.token_count), unit_time);
   const Duration min_wait = get_remaining_time(now, instance.urgent_queue_end);

@@ -75,6 +75,22 @@ def test_request_follows_its_cached_prefix():
     assert choice.service_time == pytest.approx(0.25)
 
 
+def test_histories_of_several_instances_are_found_until_they_are_removed():
+    selector = create_selector(instance_count=8, prefix_cache_tokens=10_000)
+    selector.add_prefixes(2, [11], new_tokens=0)
+    selector.add_prefixes(5, [12, 99], new_tokens=0)
+    demand = Demand(token_count=1000, prefixes=[(11, 0.5), (12, 0.75)])
+    histories = selector.find_histories(demand, max_count=4)
+    assert [(each.instance_id, each.token_count, each.key) for each in histories] == [
+        (5, 750, 12),
+        (2, 500, 11),
+    ]
+    selector.remove_prefixes(5, [12])
+    selector.clear_prefixes(2)
+    assert selector.find_histories(demand, max_count=4) == []
+    assert selector.select_instance(NOW, Demand(token_count=1000, session_key=99)).instance_id == 5
+
+
 def test_failing_pod_is_degraded():
     selector = create_selector(instance_count=4)
     changes = [

@@ -81,6 +81,14 @@ struct Choice {
   [[nodiscard]] Duration get_total_time() const { return wait + service_time; }
 };
 
+/// The start of a prompt that one instance probably has in its cache.
+struct History {
+  InstanceId instance_id = 0;
+  std::size_t token_count = 0;
+  /// The key of that prefix.
+  std::uint64_t key = 0;
+};
+
 using BookingId = std::uint64_t;
 
 /// Selects among the instances of one role.
@@ -99,11 +107,20 @@ class InstanceSelector {
   /// Adds the instance if it is new.
   void update_instance(InstanceId instance_id, const InstanceInfo& info);
   void update_load(TimePoint now, InstanceId instance_id, const InstanceLoad& load);
-  /// Records that the instance has cached a prompt, of which `new_tokens` were new to it.
+  /// Records that the instance has cached a prompt, of which `new_tokens` were new to it. The keys
+  /// expire after `prefix_cache_tokens` further new tokens. A router that knows the evictions
+  /// passes 0, and calls `remove_prefixes`.
   void add_prefixes(InstanceId instance_id, std::span<const std::uint64_t> keys,
                     std::size_t new_tokens);
+  void remove_prefixes(InstanceId instance_id, std::span<const std::uint64_t> keys);
+  /// For an instance that has lost its cache, as in a restart.
+  void clear_prefixes(InstanceId instance_id) { prefix_index_.remove_instance(instance_id); }
   void remove_instance(InstanceId instance_id);
 
+  /// Up to `max_count` instances that hold a prefix of the prompt, the longest first. It heeds
+  /// `Demand::accepts`, but neither load nor availability: a draining instance can be a source.
+  [[nodiscard]] std::vector<History> find_histories(const Demand& demand,
+                                                    std::size_t max_count) const;
   /// Returns nothing if no instance is acceptable. It reserves nothing.
   [[nodiscard]] std::optional<Choice> select_instance(TimePoint now, const Demand& demand);
   /// Counts a request that is on its way to the instance, on top of the published load.
@@ -167,12 +184,14 @@ class InstanceSelector {
   };
 
   [[nodiscard]] Instance* find_instance(InstanceId instance_id);
-  [[nodiscard]] Choice create_choice(TimePoint now, const Demand& demand,
-                                     const Instance& instance) const;
+  [[nodiscard]] Choice create_choice(TimePoint now, const Demand& demand, const Instance& instance,
+                                     double cached_share) const;
   /// Lower is better. `preference_index` is the instance's position for `Demand::affinity_key`.
   [[nodiscard]] Duration compute_cost(TimePoint now, const Demand& demand, const Instance& instance,
                                       const Choice& choice, std::size_t preference_index,
                                       double min_stream_count) const;
+  /// Keeps the instance's prefixes.
+  void erase_instance(InstanceId instance_id);
   void update_domain(const FailureDomain& domain);
   void update_averages(TimePoint now);
 

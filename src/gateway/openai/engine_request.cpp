@@ -5,7 +5,6 @@
 #include <boost/beast/core/string.hpp>
 #include <boost/json/monotonic_resource.hpp>
 
-#include "gateway/openai/prefix_hasher.h"
 #include "gateway/openai/python_json.h"
 #include "gateway/openai/request_headers.h"
 #include "http/request_fields.h"
@@ -17,10 +16,6 @@ namespace {
 namespace json = boost::json;
 using http::find_field;
 using namespace std::string_view_literals;
-
-constexpr std::size_t kBytesPerToken = 4;
-/// The assumed length of an image or another part of a message that is not text.
-constexpr std::size_t kMediaTokenCount = 1000;
 
 /// For these fields 0 is a value, and not the same as null.
 constexpr std::array kFieldsWithZeroValue = {"logprobs"sv, "prompt_logprobs"sv, "seed"sv};
@@ -74,8 +69,7 @@ struct PromptSize {
       for (const json::value& element : *elements) add_value(element);
     } else if (const json::object* members = value.if_object()) {
       for (const auto& [key, member] : *members) {
-        if (key.ends_with("_url") || key.ends_with("_embeds") || key == "input_audio" ||
-            (key == "source" && member.is_object())) {
+        if (is_media_member(key, member)) {
           ++media_count;
         } else {
           add_value(member);
@@ -121,7 +115,10 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
   inspect_fields(parsed.fields);
   model_ = select_model(request, parsed.fields);
   estimated_token_count_ += parsed.prompt_token_ids.size();
-  if (hashes_prefixes) prefixes_ = hash_prefixes(parsed.fields, parsed.prompt_token_ids);
+  if (hashes_prefixes) {
+    prefixes_ = hash_prefixes(parsed.fields, parsed.prompt_token_ids,
+                              request.find_header(kSessionHeader).value_or(""));
+  }
   std::erase_if(headers_,
                 [](const http::Header& header) { return header.name == http::kRequestIdHeader; });
   if (const auto id = select_id_header(request, parsed.fields, request_id)) {

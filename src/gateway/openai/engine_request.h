@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "gateway/openai/json_members.h"
+#include "gateway/openai/prefix_hasher.h"
 #include "gateway/openai/stream_history.h"
 #include "http/message.h"
-#include "kvhandoff/policy/prefix_index.h"
 
 namespace kvhandoff::gateway {
 
@@ -44,7 +44,7 @@ class EngineRequest {
   /// 0 if the request states no limit.
   [[nodiscard]] std::size_t get_max_tokens() const { return max_tokens_; }
   /// Empty without `hashes_prefixes`.
-  [[nodiscard]] const policy::PromptPrefixes& get_prefixes() const { return prefixes_; }
+  [[nodiscard]] const PromptKeys& get_prefixes() const { return prefixes_; }
   [[nodiscard]] bool is_streaming() const { return is_streaming_; }
   [[nodiscard]] bool has_media() const { return has_media_; }
   /// Whether it is one sequence whose prefill another instance can do.
@@ -78,7 +78,7 @@ class EngineRequest {
   std::string model_;
   std::size_t estimated_token_count_ = 0;
   std::size_t max_tokens_ = 0;
-  policy::PromptPrefixes prefixes_;
+  PromptKeys prefixes_;
   bool is_streaming_ = false;
   bool has_media_ = false;
   bool is_transferable_ = false;

@@ -11,11 +11,28 @@ namespace kvhandoff::gateway {
 /// The fields that make up a prompt on any route, in the usual order of chat templates.
 inline constexpr std::array kPromptFields = {"system", "instructions", "tools", "documents",
                                              "prompt", "messages",     "input"};
+inline constexpr const char* kSessionHeader = "X-Session-ID";
+
+/// These two estimate the length of a prompt that is not tokenized. The second is for an image or
+/// another part of a message that is not text.
+inline constexpr std::size_t kBytesPerToken = 4;
+inline constexpr std::size_t kMediaTokenCount = 1000;
+/// Whether the member `key` of an object in a prompt is such a part.
+[[nodiscard]] bool is_media_member(std::string_view key, const boost::json::value& value);
+
+/// The keys to look up for a prompt, and the few under which its holders are recorded.
+struct PromptKeys : policy::PromptPrefixes {
+  /// For an instance that has computed the prompt, and for one that has also generated the answer.
+  /// The last key of each is that of the longest prefix.
+  std::vector<std::uint64_t> prefill_keys;
+  std::vector<std::uint64_t> decode_keys;
+};
 
 /// Hashes the prefixes of a request's prompt without tokenizing it. The next turn of a conversation
-/// begins with the same keys, however its JSON is spaced. `token_ids` follow the content of
-/// `fields`.
-[[nodiscard]] policy::PromptPrefixes hash_prefixes(const boost::json::object& fields,
-                                                   std::span<const std::uint32_t> token_ids = {});
+/// looks up the keys that this one records, however its JSON is spaced. `token_ids` follow the
+/// content of `fields`. An empty `session_id` gives no session key.
+[[nodiscard]] PromptKeys hash_prefixes(const boost::json::object& fields,
+                                       std::span<const std::uint32_t> token_ids = {},
+                                       std::string_view session_id = {});
 
 }  // namespace kvhandoff::gateway

@@ -207,6 +207,36 @@ TEST_F(Selector, ConversationStaysWithItsCacheUntilThatIsOverwritten) {
   }
 }
 
+TEST_F(Selector, FindsTheHistoriesOfSeveralInstances) {
+  create_instances(InstanceRole::kPrefill, 20);
+  prefixes_ = {{1, 2, 3, 4}, {0.25, 0.5, 0.75, 1}};
+  for (InstanceId id = 1; id <= 3; ++id) selector_.add_prefixes(id, {&id, 1}, 0);
+  const auto is_history = [](InstanceId id) { return testing::FieldsAre(id, 256 * id, id); };
+  set_availability(3, Availability::kUnavailable);
+  EXPECT_THAT(selector_.find_histories(demand_, 2), ElementsAre(is_history(3), is_history(2)));
+  selector_.update_instance(1, {{"other", "other"}, Availability::kAvailable, {}, 100'000});
+  selector_.clear_prefixes(3);
+  EXPECT_THAT(selector_.find_histories(demand_, 4), ElementsAre(is_history(2), is_history(1)));
+  selector_.remove_prefixes(2, prefixes_.keys);
+  EXPECT_THAT(selector_.find_histories(demand_, 4), ElementsAre(is_history(1)));
+  selector_.remove_instance(1);
+  EXPECT_THAT(selector_.find_histories(demand_, 4), testing::IsEmpty());
+}
+
+TEST_F(Selector, SessionKeyAttractsARequestButChangesNoEstimate) {
+  for (const InstanceRole role : {InstanceRole::kPrefill, InstanceRole::kDecode}) {
+    create_instances(role, 200);
+    prefixes_ = {{1}, {0.9}, /*session_key=*/5};
+    selector_.add_prefixes(7, {&*prefixes_.session_key, 1}, 0);
+    selector_.add_wait(now_, 7, 100ms);
+    EXPECT_EQ(select_instance().instance_id, 7);
+    EXPECT_EQ(select_instance().cached_share, 0);
+    EXPECT_EQ(select_instance().service_time, 1s);
+    selector_.add_prefixes(8, prefixes_.keys, 0);
+    EXPECT_EQ(select_instance().instance_id, 8);
+  }
+}
+
 TEST_F(Selector, InstanceWithoutAPrefixCacheHasNoHits) {
   selector_.update_instance(0, {{"host", "pod"}, Availability::kAvailable});
   prefixes_ = {{1}, {1}};

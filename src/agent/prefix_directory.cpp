@@ -1,0 +1,110 @@
+#include "agent/prefix_directory.h"
+
+#include <algorithm>
+#include <span>
+
+namespace kvhandoff::agent {
+namespace {
+
+constexpr std::size_t kMaxMessageKeyCount = 1024;
+/// It keeps the sums of token counts from overflowing.
+constexpr std::uint64_t kMaxPromptTokens = std::uint64_t{1} << 32;
+
+using KeyField = google::protobuf::RepeatedField<std::uint64_t>;
+
+/// Appends changes that have `keys` in `get_field`, each of which fits into a message.
+void append_changes(std::span<const std::uint64_t> keys,
+                    KeyField* (proto::CachedPrefix::*get_field)(),
+                    PrefixDirectory::Changes& changes) {
+  while (!keys.empty()) {
+    const auto part = keys.first(std::min(keys.size(), kMaxMessageKeyCount));
+    auto change = std::make_shared<proto::CachedPrefix>();
+    ((*change).*get_field)()->Add(part.begin(), part.end());
+    changes.push_back(std::move(change));
+    keys = keys.subspan(part.size());
+  }
+}
+
+}  // namespace
+
+PrefixDirectory::Update PrefixDirectory::add_prompt(const proto::CachedPrefix& prompt) {
+  if (prompt.keys().empty()) return {};
+  const std::size_t key_count = std::min<std::size_t>(prompt.keys_size(), kMaxPromptKeyCount);
+  const std::size_t new_tokens = std::min(prompt.new_tokens(), kMaxPromptTokens);
+  Record record{{prompt.keys().end() - static_cast<std::ptrdiff_t>(key_count), prompt.keys().end()},
+                std::clamp<std::uint64_t>(prompt.prompt_tokens(), new_tokens, kMaxPromptTokens),
+                new_tokens};
+  std::vector<std::uint64_t> added_keys;
+  for (const std::uint64_t key : record.keys) {
+    if (reference_counts_[key]++ == 0) added_keys.push_back(key);
+  }
+
+  // A prompt that has the last key of a record continues that conversation.
+  std::vector<std::uint64_t> removed_keys;
+  std::size_t known_tokens = 0;
+  for (const std::uint64_t key : record.keys) {
+    const auto entry = records_by_last_key_.find(key);
+    if (entry == records_by_last_key_.end()) continue;
+    const Record& earlier = *entry->second;
+    const std::size_t shared_tokens = earlier.prompt_tokens - earlier.own_tokens;
+    record.own_tokens = std::max(
+        record.own_tokens, record.prompt_tokens - std::min(shared_tokens, record.prompt_tokens));
+    known_tokens = std::max(known_tokens, earlier.prompt_tokens);
+    remove_record(entry->second, removed_keys);
+  }
+  Update update{.changes = {},
+                .is_urgent = !added_keys.empty() && 4 * known_tokens <= 3 * record.prompt_tokens};
+  token_count_ += record.own_tokens;
+  key_count_ += key_count;
+  records_.push_front(std::move(record));
+  records_by_last_key_[records_.front().keys.back()] = records_.begin();
+
+  // A record stays while any part of it may be cached. To expect a hit wrongly costs a short wait,
+  // but to forget one costs the whole history.
+  while (records_.size() > 1 && (token_count_ - records_.back().own_tokens >= capacity_tokens_ ||
+                                 key_count_ > kMaxKeyCount)) {
+    remove_record(std::prev(records_.end()), removed_keys);
+  }
+  append_changes(added_keys, &proto::CachedPrefix::mutable_keys, update.changes);
+  append_changes(removed_keys, &proto::CachedPrefix::mutable_removed_keys, update.changes);
+  return update;
+}
+
+void PrefixDirectory::remove_record(std::list<Record>::iterator record,
+                                    std::vector<std::uint64_t>& removed_keys) {
+  for (const std::uint64_t key : record->keys) {
+    const auto entry = reference_counts_.find(key);
+    if (--entry->second > 0) continue;
+    reference_counts_.erase(entry);
+    removed_keys.push_back(key);
+  }
+  token_count_ -= record->own_tokens;
+  key_count_ -= record->keys.size();
+  records_by_last_key_.erase(record->keys.back());
+  records_.erase(record);
+}
+
+PrefixDirectory::Changes PrefixDirectory::create_snapshot() const {
+  // The last key alone finds a conversation's next turn, so those keys go first.
+  std::vector<std::uint64_t> keys;
+  keys.reserve(reference_counts_.size());
+  for (const Record& record : records_) keys.push_back(record.keys.back());
+  for (const auto& [key, count] : reference_counts_) {
+    if (!records_by_last_key_.contains(key)) keys.push_back(key);
+  }
+  Changes changes;
+  append_changes(keys, &proto::CachedPrefix::mutable_keys, changes);
+  return changes;
+}
+
+void write_prefix_changes(PrefixDirectory::Changes& changes, proto::AgentMessage& message) {
+  for (std::size_t key_count = 0; !changes.empty(); changes.pop_front()) {
+    const proto::CachedPrefix& change = *changes.front();
+    key_count += change.keys_size() + change.removed_keys_size();
+    if (key_count > kMaxMessageKeyCount) break;
+    *message.add_cached_prefixes() = change;
+  }
+  message.set_has_more_prefixes(!changes.empty());
+}
+
+}  // namespace kvhandoff::agent

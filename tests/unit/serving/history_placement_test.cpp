@@ -1,0 +1,96 @@
+// Gateways know which instances hold the history of a conversation.
+#include <set>
+
+#include "unit/serving/traffic_fixture.h"
+
+namespace kvhandoff::simulation {
+namespace {
+
+class HistoryPlacement : public TrafficFixture {
+ protected:
+  void start_fleet(std::size_t cache_tokens = 1'000'000) {
+    start_cluster({.pod_count = 8,
+                   .ranks_per_pod = 1,
+                   .worker_count = 4,
+                   .gateway_count = 2,
+                   .rank_pool_blocks = 256,
+                   .worker_pool_blocks = 256,
+                   .prefix_cache_tokens = cache_tokens},
+                  FaultExtent::kAnyNode);
+  }
+  /// Each prompt of a conversation starts with the earlier ones.
+  Client& start_turn(model::Token conversation, std::size_t token_count,
+                     std::size_t gateway_index = 0, std::vector<http::Header> headers = {}) {
+    return simulation_->start_request({.request_id = "turn-" + std::to_string(++turn_count_),
+                                       .prompt = std::vector(token_count, conversation + 1000),
+                                       .extra_headers = std::move(headers)},
+                                      gateway_index);
+  }
+  void restart_nodes(const std::string& target) {
+    start_fault({.kind = FaultKind::kKill, .target = target, .duration = 100ms});
+  }
+
+  int turn_count_ = 0;
+};
+
+TEST_F(HistoryPlacement, AnotherGatewayFindsTheNextTurnAtOnce) {
+  start_fleet();
+  expect_completion(start_turn(0, 1000));
+  for (std::size_t index = 1; index <= 6; ++index) {
+    EXPECT_LT(expect_completion(start_turn(0, 1000 + 100 * index, index % 2)), 350ms);
+  }
+}
+
+// Each agent has more keys than one message takes, and the oldest conversation's come last.
+TEST_F(HistoryPlacement, RestartedGatewayLearnsEveryHistory) {
+  start_cluster(
+      {.pod_count = 2,
+       .ranks_per_pod = 1,
+       .worker_count = 2,
+       .model = {.kv_bytes_per_token = 1, .block_bytes = 4096, .prefill_us_per_token = 20},
+       .prefix_cache_tokens = 10'000'000},
+      FaultExtent::kAnyNode);
+  for (model::Token conversation = 0; conversation < 400; ++conversation) {
+    expect_completion(start_turn(conversation, 2000));
+  }
+  restart_nodes("gateway");
+  simulation_->run_for(500ms);
+  const Duration device_time = get_fleet().get_shared_cpus().kernel_time;
+  // A prompt that ends within the earlier one has none of its last keys.
+  for (model::Token conversation = 0; conversation < 400; ++conversation) {
+    expect_completion(start_turn(conversation, 1500));
+  }
+  EXPECT_LT(get_fleet().get_shared_cpus().kernel_time - device_time, 400 * 20 * 20us);
+}
+
+TEST_F(HistoryPlacement, RestartedInstanceAttractsNoTurn) {
+  start_fleet();
+  Clients first_turns;
+  for (model::Token conversation = 0; conversation < 8; ++conversation) {
+    first_turns.push_back(&start_turn(conversation, 500));
+    expect_completion(*first_turns.back());
+  }
+  for (const char* target : {"pod", "decode"}) restart_nodes(target);
+  simulation_->run_for(10s);
+  int return_count = 0;
+  for (model::Token conversation = 0; conversation < 8; ++conversation) {
+    Client& client = start_turn(conversation, 600);
+    expect_completion(client);
+    return_count += client.get_pod() == first_turns[conversation]->get_pod() ? 1 : 0;
+  }
+  EXPECT_LE(return_count, 4);
+}
+
+TEST_F(HistoryPlacement, SessionHeaderKeepsPromptsWithoutACommonPrefixOnOneInstance) {
+  start_fleet();
+  std::set<std::string> pods;
+  for (model::Token index = 0; index < 6; ++index) {
+    Client& client = start_turn(index, 200, index % 2, {{"X-Session-ID", std::string(4000, 's')}});
+    expect_completion(client);
+    pods.insert(client.get_pod());
+  }
+  EXPECT_EQ(pods.size(), 1);
+}
+
+}  // namespace
+}  // namespace kvhandoff::simulation

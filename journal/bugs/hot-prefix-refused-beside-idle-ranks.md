@@ -12,7 +12,8 @@ rank's queue at 1 s, so the queue never reached the length at which the prefix s
 **Test.** `HotPrefix.SpreadsBeforeItsQueueGetsARequestRefused`.
 
 **Cost.** More ranks compute the prefix, and the request that does so can take longer than it would have waited. While all of them have a queue beyond the limit, requests are still refused:
-9 of 180 in the original case, against 32 and 44 before (`KnownIssueOfHotPrefix.RequestsAreRefusedWhileItSpreads`).
+9 of 180 in the original case, against 32 and 44 before. Those refusals ended when decode instances that hold the prefix
+[took such requests](../history-in-place.md).
 
 **What failed.** Passing the limit to the first selection had no effect, because the arrival itself lowers that limit.
 Spreading at `max_queue_wait_ms` already (15c2a2e) left only 3 of 180 refusals. But an independent tester of that change

@@ -155,8 +155,8 @@ void ClientRequest::set_overdue(bool is_overdue, bool has_overdue_prefill) {
   update_count(context_.overdue_prefill_count, has_overdue_prefill_, has_overdue_prefill);
 }
 
-std::optional<ClientRequest::Route> ClientRequest::select_route() {
-  std::optional<policy::Choice> prefill =
+std::optional<Route> ClientRequest::select_route() {
+  const std::optional<policy::Choice> prefill =
       body_.is_transferable() && !is_late_ ? placement_.select_prefill() : std::nullopt;
   if (prefill) {
     if (const auto decode =
@@ -165,8 +165,7 @@ std::optional<ClientRequest::Route> ClientRequest::select_route() {
       if (const auto other = decode->has_room ? std::nullopt : select_other_fingerprint(instance)) {
         return Route{*other};
       }
-      if (placement_.prefers_local(instance, *decode, *prefill)) prefill.reset();
-      return Route{*decode, prefill};
+      return placement_.select_route({*decode, prefill});
     }
   }
   const std::optional<policy::Choice> decode = placement_.select_decode(nullptr);

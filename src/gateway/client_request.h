@@ -46,12 +46,6 @@ class ClientRequest final : public http::PendingResponse {
  private:
   enum class State { kHeld, kDispatched, kRunning, kRetrying, kFinished };
 
-  struct Route {
-    policy::Choice decode;
-    /// Empty for local prefill.
-    std::optional<policy::Choice> prefill;
-  };
-
   // Admission and placement.
   /// Asserts that the request holds exactly what `state` needs.
   void enter_state(State state);

@@ -242,7 +242,7 @@ void Handoff::handle_decode_arrival(const proto::Report::Arrived& arrived) {
   if (!remote) {
     drop_prefill(request_.body.is_transferable() ? SkipReason::kNoPod
                                                  : SkipReason::kNotTransferable);
-  } else if (placement.prefers_local(decode_->get_instance(), *local_choice_, *remote)) {
+  } else if (!placement.select_route({*local_choice_, remote}, /*has_request=*/true).prefill) {
     drop_prefill(SkipReason::kShortPrefill);
   } else {
     start_prefill(*remote);

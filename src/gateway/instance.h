@@ -57,6 +57,8 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   /// ticks, so a pause of this gateway does not count.
   [[nodiscard]] Duration get_silence() const { return silence_.value_or(Duration{}); }
   [[nodiscard]] bool is_silent() const;
+  /// Whether it is disconnected, silent or stalled, or the trackers say that it is lost.
+  [[nodiscard]] bool has_failed() const;
   /// Whether the silence is long enough to replace the control connection.
   [[nodiscard]] bool is_reconnection_due() const;
   /// Keeps that connection open at the next tick.
@@ -100,7 +102,6 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   void check_connection();
   [[nodiscard]] Duration get_reconnect_timeout() const;
   void report_detached_dispatches();
-  [[nodiscard]] bool has_failed() const;
   [[nodiscard]] policy::Availability assess_availability() const;
 
   InstancePool& pool_;

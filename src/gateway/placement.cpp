@@ -5,10 +5,16 @@
 namespace kvhandoff::gateway {
 namespace {
 
-/// A prompt counts as cached from this share on. Its suffix may take as long as this many steps.
-constexpr double kMinCachedShare = 0.5;
-constexpr int kMaxSuffixSteps = 4;
+/// Local prefill slows each running stream until it ends. That time counts with this weight for
+/// each stream, up to the maximum. See journal/history-in-place.md.
+constexpr double kStreamDelayWeight = 0.5;
+constexpr double kMaxStreamDelayWeight = 2;
 constexpr std::size_t kMaxPrefillCrashCount = 2;
+
+/// A shorter hit is typically a system prompt, which a prefill instance has too.
+bool has_history(const policy::Choice& choice) {
+  return choice.cached_share >= 0.5;
+}
 
 }  // namespace
 
@@ -44,6 +50,12 @@ std::optional<policy::Choice> Placement::select_preferred_prefill(
 
 std::optional<policy::Choice> Placement::select_decode(const Instance* prefill,
                                                        bool accepts_full) const {
+  return select_decode(prefill, accepts_full, std::nullopt);
+}
+
+std::optional<policy::Choice> Placement::select_decode(
+    const Instance* prefill, bool accepts_full,
+    std::optional<policy::InstanceId> required_id) const {
   const TimePoint now = context_.runtime.get_time();
   std::vector<policy::InstanceId> avoided_ids;
   if (prefill != nullptr) {
@@ -51,9 +63,9 @@ std::optional<policy::Choice> Placement::select_decode(const Instance* prefill,
   }
   avoided_ids.insert(avoided_ids.end(), avoided_decode_ids_.begin(), avoided_decode_ids_.end());
   policy::Demand decode_demand = create_decode_demand(prefill);
-  std::optional<policy::InstanceId> required_id;
+  std::optional<policy::InstanceId> reserving_id;
   decode_demand.accepts = [&](policy::InstanceId instance_id) {
-    if (required_id && instance_id != required_id) return false;
+    if (instance_id != reserving_id.value_or(required_id.value_or(instance_id))) return false;
     const auto reservation = room_reservations.find(instance_id);
     if (reservation != room_reservations.end() && !reservation->second) return false;
     const Instance& instance = context_.decode_pool.get_instance(instance_id);
@@ -64,7 +76,7 @@ std::optional<policy::Choice> Placement::select_decode(const Instance* prefill,
     if (instance.get_load().is_draining() && !demand.is_urgent && has_available_decode()) {
       return false;
     }
-    return has_model(instance) && (accepts_full || required_id || !instance.get_load().is_full()) &&
+    return has_model(instance) && (accepts_full || reserving_id || !instance.get_load().is_full()) &&
            std::ranges::count(excluded_decode_ids, instance_id) == 0 &&
            std::ranges::count(avoided_ids, instance_id) == 0 &&
            (!fingerprint || own_fingerprint == fingerprint) &&
@@ -73,9 +85,9 @@ std::optional<policy::Choice> Placement::select_decode(const Instance* prefill,
   InstancePool& pool = context_.decode_pool;
   for (const auto& [instance_id, has_room] : room_reservations) {
     if (!has_room || !is_decode_available(instance_id)) continue;
-    required_id = instance_id;
+    reserving_id = instance_id;
     if (auto choice = pool.get_selector().select_instance(now, decode_demand)) return choice;
-    required_id.reset();
+    reserving_id.reset();
   }
   const std::optional<policy::Choice> choice =
       pool.get_selector().select_instance(now, decode_demand);
@@ -162,17 +174,69 @@ policy::Demand Placement::create_decode_demand(const Instance* prefill) const {
   return decode_demand;
 }
 
-// A decode instance's spare compute is the reserve for failures, and its streams feel any prefill.
-// So beyond one step's worth, it takes only a cached prompt's suffix, or the work of lost
-// instances.
-bool Placement::prefers_local(const Instance& decode, const policy::Choice& local,
-                              const policy::Choice& remote) const {
-  if (local.get_total_time() >= remote.get_total_time() + estimate_delivery_time()) return false;
-  const Duration step_interval = net::from_microseconds(decode.get_load().step_interval_us());
-  if (local.cached_share >= kMinCachedShare &&
-      local.get_total_time() <= kMaxSuffixSteps * step_interval) {
-    return true;
+std::vector<HistorySource> Placement::find_histories(std::size_t max_count) const {
+  std::vector<HistorySource> sources;
+  for (const InstancePool* pool : {&context_.decode_pool, &context_.prefill_pool}) {
+    policy::Demand source_demand = demand;
+    source_demand.accepts = [&](policy::InstanceId instance_id) {
+      const Instance& instance = pool->get_instance(instance_id);
+      return !instance.has_failed() && has_model(instance) &&
+             (!fingerprint || instance.get_hello().fingerprint() == fingerprint) &&
+             std::ranges::count(excluded_hosts, instance.get_listing().domain.host) == 0;
+    };
+    for (const auto& history : pool->get_selector().find_histories(source_demand, max_count)) {
+      sources.push_back({&pool->get_instance(history.instance_id), history.token_count});
+    }
   }
+  std::ranges::stable_sort(sources, std::greater{}, &HistorySource::token_count);
+  return sources;
+}
+
+std::optional<policy::Choice> Placement::select_history_holder() const {
+  for (const auto& [instance, token_count] : find_histories(/*max_count=*/2)) {
+    if (2 * token_count < demand.token_count) break;
+    if (instance->get_hello().is_prefill() || !is_decode_available(instance->get_id()) ||
+        context_.decode_pool.get_selector().is_limited(instance->get_listing().domain)) {
+      continue;
+    }
+    const auto choice = select_decode(nullptr, /*accepts_full=*/false, instance->get_id());
+    if (choice && choice->has_room) return choice;
+  }
+  return std::nullopt;
+}
+
+Route Placement::select_route(const Route& handoff, bool has_request) const {
+  Route best = handoff;
+  const auto compare_route = [&](const Route& route) {
+    if (estimate_cost(route) < estimate_cost(best)) best = route;
+  };
+  const policy::Choice& local = handoff.decode;
+  if (has_history(local) || may_use_reserve(local, handoff.prefill.value())) compare_route({local});
+  // Its streams can outweigh a hit when the decode instance is chosen for a handoff.
+  if (!has_history(local) && !has_request && room_reservations.empty()) {
+    if (const auto holder = select_history_holder()) compare_route({*holder});
+  }
+  return best;
+}
+
+Duration Placement::estimate_cost(const Route& route) const {
+  if (route.prefill) return route.prefill->get_total_time() + estimate_delivery_time();
+  const Duration time = route.decode.get_total_time();
+  // The streams' delay is the known price of the reserve, which `may_use_reserve` has released.
+  if (!has_history(route.decode)) return time;
+  const auto& load = context_.decode_pool.get_instance(route.decode.instance_id).get_load();
+  const auto stream_count =
+      static_cast<double>(load.stream_count() - std::min(load.pending_count(), load.stream_count()));
+  return time +
+         policy::estimate_time(std::min(kStreamDelayWeight * stream_count, kMaxStreamDelayWeight),
+                               time);
+}
+
+// A decode instance's spare compute is the reserve for failures. So it takes a prompt that it lacks
+// only in place of lost instances, or if that is one step's work and the queues are long.
+bool Placement::may_use_reserve(const policy::Choice& local, const policy::Choice& remote) const {
+  const Duration step_interval = net::from_microseconds(
+      context_.decode_pool.get_instance(local.instance_id).get_load().step_interval_us());
   if (context_.prefill_pool.get_lost_share() > 0) {
     return remote.wait > step_interval && local.wait <= step_interval;
   }

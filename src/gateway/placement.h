@@ -7,6 +7,19 @@
 
 namespace kvhandoff::gateway {
 
+/// One plan for getting a prompt's state to a decode instance.
+struct Route {
+  policy::Choice decode;
+  /// Empty for local prefill.
+  std::optional<policy::Choice> prefill;
+};
+
+/// An instance of either role that probably has the first `token_count` tokens of a prompt cached.
+struct HistorySource {
+  const Instance* instance = nullptr;
+  std::size_t token_count = 0;
+};
+
 /// Selects instances for one request, and remembers which of them have failed it.
 class Placement {
  public:
@@ -41,9 +54,12 @@ class Placement {
   /// Makes `select_decode` prefer the instances that share neither steps nor an API with `failed`.
   void avoid_deployment(const Instance& failed);
   [[nodiscard]] policy::Demand create_decode_demand(const Instance* prefill) const;
-  /// Whether local prefill on `decode` is the better way, although `remote` has not failed.
-  [[nodiscard]] bool prefers_local(const Instance& decode, const policy::Choice& local,
-                                   const policy::Choice& remote) const;
+  /// Up to `max_count` instances of each role that answer and have the request's model and
+  /// fingerprint, the longest history first. Draining instances count, and excluded hosts do not.
+  [[nodiscard]] std::vector<HistorySource> find_histories(std::size_t max_count) const;
+  /// Returns the cheapest of `handoff` and local prefill on its decode instance. Unless that
+  /// instance `has_request`, local prefill on another one that holds the history competes too.
+  [[nodiscard]] Route select_route(const Route& handoff, bool has_request = false) const;
   /// After a large loss of capacity, overtaking would leave the whole backlog to the long prompts,
   /// and the short ones would see no queue that makes them use the decode instances.
   [[nodiscard]] bool keeps_order() const { return context_.prefill_pool.get_lost_share() > 0.1; }
@@ -67,6 +83,17 @@ class Placement {
   std::map<policy::InstanceId, bool> room_reservations;
 
  private:
+  /// As the public overload. If `required_id` is set, no other instance is acceptable.
+  [[nodiscard]] std::optional<policy::Choice> select_decode(
+      const Instance* prefill, bool accepts_full,
+      std::optional<policy::InstanceId> required_id) const;
+  /// Local prefill on the available decode instance that holds most of the prompt, if it has room.
+  [[nodiscard]] std::optional<policy::Choice> select_history_holder() const;
+  /// The time to the first token, and the delay that the route causes to running streams.
+  [[nodiscard]] Duration estimate_cost(const Route& route) const;
+  /// Whether a prompt that the instance of `local` lacks may use its reserve for failures.
+  [[nodiscard]] bool may_use_reserve(const policy::Choice& local,
+                                     const policy::Choice& remote) const;
   [[nodiscard]] bool is_decode_available(policy::InstanceId instance_id) const;
 
   Context& context_;

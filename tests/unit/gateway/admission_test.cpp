@@ -267,7 +267,7 @@ TEST_F(Arrival, IdleDecodeInstanceReplacesALostPodButNotADrainingOne) {
   EXPECT_TRUE(starts_handoff(100, 900ms, 1ms));
 }
 
-TEST_F(Arrival, ShortSuffixOfACachedPromptIsPrefilledLocally) {
+TEST_F(Arrival, SuffixOfACachedPromptIsPrefilledLocallyIfThatCostsLess) {
   start_fleet(1, 1);
   decoders_[0].hello.set_prefix_cache_tokens(100'000);
   reconnect_instance(decoders_[0]);
@@ -276,7 +276,33 @@ TEST_F(Arrival, ShortSuffixOfACachedPromptIsPrefilledLocally) {
   get_decode_call().send_report(kArrived);
   EXPECT_EQ(pods_[0].prefix_message_count, 0);
   EXPECT_FALSE(starts_handoff(1074, 100ms));
-  EXPECT_TRUE(starts_handoff(1524, 100ms));
+  EXPECT_FALSE(starts_handoff(1724, 100ms));
+  // The suffix then takes 2.1 s with the streams' delay, and the whole prompt 1.8 s with its wait.
+  decoders_[0].load.set_stream_count(10);
+  EXPECT_TRUE(starts_handoff(1724, 100ms));
+  EXPECT_FALSE(starts_handoff(1724, 900ms));
+  EXPECT_FALSE(starts_handoff(1524, 100ms));
+  EXPECT_TRUE(starts_handoff(1524, 100ms, 100ms));
+}
+
+TEST_F(Arrival, UsesTheHistoryOfABusyDecodeInstanceOnlyIfNoPrefillInstanceHasIt) {
+  start_fleet(1, 2);
+  for (ScriptedInstance* instance : {&pods_[0], &decoders_[0], &decoders_[1]}) {
+    instance->hello.set_prefix_cache_tokens(100'000);
+    reconnect_instance(*instance);
+  }
+  start_request({.token_count = 1024});
+  get_prefill_call().send_report(kArrived);
+  get_decode_call().send_report(kArrived);
+  ScriptedInstance& holder = get_decode_call().instance;
+  holder.load.set_stream_count(100);
+  holder.send_message();
+  EXPECT_TRUE(starts_handoff(1124, 0ms));
+  EXPECT_NE(&get_decode_call().instance, &holder);
+  // Its agent has no keys on the new connection.
+  reconnect_instance(pods_[0]);
+  EXPECT_FALSE(starts_handoff(1124, 0ms));
+  EXPECT_EQ(&get_decode_call().instance, &holder);
 }
 
 TEST_F(Arrival, ReturnsToThePrefillInstanceThatHasItsPrefix) {

@@ -1,6 +1,4 @@
 // An accepted request finishes if some path can finish it, and only overload is refused.
-#include <gtest/gtest-spi.h>
-
 #include "unit/serving/traffic_fixture.h"
 
 namespace kvhandoff::simulation {
@@ -70,12 +68,9 @@ class HotPrefix : public TrafficFixture {
   }
 };
 
-using KnownIssueOfHotPrefix = HotPrefix;
-
-TEST_F(KnownIssueOfHotPrefix, RequestsAreRefusedWhileItSpreads) {
+TEST_F(HotPrefix, GetsNoRequestRefusedWhileItSpreads) {
   const RequestOptions request = start_cluster_with_prefix();
-  const auto error_count = wait_for_requests(send_traffic({10s, 167ms, request})).error_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0), "error_count");
+  EXPECT_EQ(wait_for_requests(send_traffic({10s, 167ms, request})).error_count, 0);
 }
 
 TEST_F(HotPrefix, SpreadsBeforeItsQueueGetsARequestRefused) {

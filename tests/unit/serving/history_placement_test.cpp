@@ -81,6 +81,15 @@ TEST_F(HistoryPlacement, RestartedInstanceAttractsNoTurn) {
   EXPECT_LE(return_count, 4);
 }
 
+TEST_F(HistoryPlacement, TurnAfterTheLossOfItsPodComputesOnlyItsNewTokens) {
+  start_fleet();
+  Client& first = start_turn(0, 4000);
+  expect_completion(first);
+  start_fault({.kind = FaultKind::kKill, .target = first.get_pod(), .duration = 5s});
+  simulation_->run_for(1s);
+  EXPECT_LT(expect_completion(start_turn(0, 4600, /*gateway_index=*/1)), 1s);
+}
+
 TEST_F(HistoryPlacement, SessionHeaderKeepsPromptsWithoutACommonPrefixOnOneInstance) {
   start_fleet();
   std::set<std::string> pods;

@@ -14,6 +14,8 @@ namespace {
 
 /// An agent publishes this many of the jobs that shorter ones may overtake.
 constexpr int kMaxPublishedJobCount = 8;
+/// The prefill time that it assumes of a cached turn for that purpose.
+constexpr Duration kCachedTurnTime = std::chrono::milliseconds(250);
 
 class PrefillCore final : public AgentCore {
  public:
@@ -37,10 +39,13 @@ class PrefillCore final : public AgentCore {
     job.is_urgent = dispatch.is_urgent();
     job.keeps_order = dispatch.keeps_order();
     job.priority = arrival.priority;
+    job.is_cached_turn = 2 * arrival.cached_tokens >= arrival.prompt_tokens;
     job.max_delay = net::from_microseconds(dispatch.max_delay_us());
     // Under overload, shorter prompts keep coming, so they may add only half of the wait limit.
+    // That does not apply to cached turns, whose alternative is to compute their history elsewhere.
     const Duration max_wait = net::from_microseconds(dispatch.max_wait_us());
-    job.reserved_delay = std::max(job.max_delay / 4, job.max_delay - max_wait / 2);
+    job.urgent_delay = job.max_delay / 4;
+    job.reserved_delay = std::max(job.urgent_delay, job.max_delay - max_wait / 2);
     const policy::UnitTime unit_time = std::min(meter_.get_recent_unit_time(get_time()),
                                                 get_max_unit_time(job.has_adapter ? 1 : 0));
     const Duration service_time = policy::estimate_time(job.remaining_work, unit_time);
@@ -147,9 +152,13 @@ class PrefillCore final : public AgentCore {
     bool is_urgent = false;
     bool keeps_order = false;
     std::int64_t priority = 0;
-    /// How much longer other jobs may delay it, and the part that only urgent ones may use.
+    /// Whether most of the prompt is cached.
+    bool is_cached_turn = false;
+    /// How much longer other jobs may delay it; the part that only urgent jobs and cached turns may
+    /// use; and the part that only urgent jobs may use.
     Duration max_delay{};
     Duration reserved_delay{};
+    Duration urgent_delay{};
     /// The end of its latest chunk, or 0 before the first.
     std::size_t submitted_end = 0;
     TimePoint next_chunk_deadline = TimePoint::max();
@@ -223,9 +232,11 @@ class PrefillCore final : public AgentCore {
           policy::kPrefillOvertakingFactor * job.remaining_work <= other.remaining_work;
       const bool precedes =
           job.priority == other.priority ? is_shorter : job.priority < other.priority;
-      const bool overtakes =
-          job.is_urgent ? can_delay(other, service_time)
-                        : precedes && can_delay(other, service_time + other.reserved_delay);
+      const Duration reserved_delay =
+          job.is_cached_turn ? other.urgent_delay : other.reserved_delay;
+      const bool overtakes = job.is_urgent
+                                 ? can_delay(other, service_time)
+                                 : precedes && can_delay(other, service_time + reserved_delay);
       if (!overtakes) break;
       position.work_ahead -= other.remaining_work;
     }
@@ -275,8 +286,11 @@ class PrefillCore final : public AgentCore {
          job != queue_.rend() && load.overtakable_us_size() < kMaxPublishedJobCount; ++job) {
       const Duration time =
           policy::estimate_time((*job)->remaining_work, policy::UnitTime(load.unit_seconds()));
-      if (time <= timeouts::kMaxQueueDrift || !can_delay(**job, (*job)->reserved_delay + time / 4))
-        break;
+      // With a cache, the figure is for cached turns. Another prompt learns its wait on arrival.
+      const Duration delay = options_.prefix_cache_tokens > 0
+                                 ? (*job)->urgent_delay + std::min(time / 4, kCachedTurnTime)
+                                 : (*job)->reserved_delay + time / 4;
+      if (time <= timeouts::kMaxQueueDrift || !can_delay(**job, delay)) break;
       load.add_overtakable_us(net::to_microseconds(time));
     }
   }

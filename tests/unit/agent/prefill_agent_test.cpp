@@ -11,6 +11,7 @@ struct JobOptions {
   Duration max_wait = 1h;
   Duration max_delay = 1h;
   std::int64_t priority = 0;
+  std::size_t cached_tokens = 0;
 };
 
 class Prefill : public AgentFixture<PrefillAgent> {
@@ -24,8 +25,8 @@ class Prefill : public AgentFixture<PrefillAgent> {
     message.set_is_urgent(job.is_urgent);
     message.set_max_wait_us(to_microseconds(job.max_wait));
     message.set_max_delay_us(to_microseconds(job.max_delay));
-    const auto accepted =
-        agent_->add_request({create_dispatch(message), "", job.token_count, 0, job.priority});
+    const auto accepted = agent_->add_request(
+        {create_dispatch(message), "", job.token_count, job.cached_tokens, job.priority});
     return accepted ? accepted->request_id : 0;
   }
 
@@ -146,6 +147,19 @@ TEST_F(Prefill, ShortJobsAddAtMostHalfOfTheWaitLimitToALongOne) {
   add_job({.max_wait = 1s});
   for (int index = 0; index < 3; ++index) add_job({.token_count = 200});
   EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(2, 3, 1, 4));
+}
+
+TEST_F(Prefill, CachedTurnsOvertakeALongJobUntilItsDeadlineIsNear) {
+  options_.agent.listen_address.port = ++last_port_;
+  options_.agent.prefix_cache_tokens = 100'000;
+  start_agent(options_);
+  add_job({.token_count = 20'000, .max_wait = 1s, .max_delay = 4s});
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(poll_load().overtakable_us_size(), index + 1);
+    add_job({.token_count = 10'900, .cached_tokens = 10'000});
+  }
+  add_job({.token_count = 10'900, .cached_tokens = 10'000});
+  EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(2, 3, 4, 1, 5));
 }
 
 TEST_F(Prefill, OvertakenJobGetsAChunkBeforeItsLoadWouldStall) {

@@ -51,7 +51,10 @@ class PrefillCore final : public AgentCore {
     const Duration service_time = policy::estimate_time(job.remaining_work, unit_time);
     const auto [position, work_ahead] = find_position(job, service_time);
     const Duration wait = estimate_queue_time(work_ahead);
-    if (has_gateway && wait > max_wait) {
+    // A refusal would make another instance compute the cached prefix.
+    const Duration saved_time =
+        policy::estimate_time(options_.work_model.count_work(0, arrival.cached_tokens), unit_time);
+    if (has_gateway && wait - saved_time > max_wait) {
       add_report(origin).mutable_refused()->set_retry_us(net::to_microseconds(wait));
       return std::nullopt;
     }

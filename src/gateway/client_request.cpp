@@ -121,9 +121,17 @@ void ClientRequest::check_admission(std::optional<Route> route) {
   // A prefix hit can outweigh a queue that is too long, while other instances are idle.
   if (wait > max_wait_ && route->prefill && route->prefill->cached_share > 0) {
     placement_.max_prefill_wait = max_wait_ - hold_time;
-    route = select_route();
-    if (!route) return refuse_without_route();
-    wait = hold_time + route->prefill.value_or(route->decode).published_wait;
+    const std::optional<Route> other = select_route();
+    if (!other) return refuse_without_route();
+    const policy::Choice alternative = other->prefill.value_or(other->decode);
+    wait = hold_time + alternative.published_wait;
+    // The alternative decides the admission. But computing a history again lengthens a queue that
+    // moves further turns, so the request stays with its cache if that ends sooner.
+    if (alternative.get_total_time() <= route->prefill->get_total_time()) {
+      route = other;
+    } else {
+      placement_.max_prefill_wait = Duration::max();
+    }
   }
   if (wait > max_wait_ || arrival_time_ + wait > deadline_.time) return refuse_request(wait);
   if (is_next && context_.try_start_request(*this)) {

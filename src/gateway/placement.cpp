@@ -76,7 +76,8 @@ std::optional<policy::Choice> Placement::select_decode(
     if (instance.get_load().is_draining() && !demand.is_urgent && has_available_decode()) {
       return false;
     }
-    return has_model(instance) && (accepts_full || reserving_id || !instance.get_load().is_full()) &&
+    return has_model(instance) &&
+           (accepts_full || reserving_id || !instance.get_load().is_full()) &&
            std::ranges::count(excluded_decode_ids, instance_id) == 0 &&
            std::ranges::count(avoided_ids, instance_id) == 0 &&
            (!fingerprint || own_fingerprint == fingerprint) &&
@@ -225,11 +226,10 @@ Duration Placement::estimate_cost(const Route& route) const {
   // The streams' delay is the known price of the reserve, which `may_use_reserve` has released.
   if (!has_history(route.decode)) return time;
   const auto& load = context_.decode_pool.get_instance(route.decode.instance_id).get_load();
-  const auto stream_count =
-      static_cast<double>(load.stream_count() - std::min(load.pending_count(), load.stream_count()));
-  return time +
-         policy::estimate_time(std::min(kStreamDelayWeight * stream_count, kMaxStreamDelayWeight),
-                               time);
+  const auto stream_count = static_cast<double>(
+      load.stream_count() - std::min(load.pending_count(), load.stream_count()));
+  return time + policy::estimate_time(
+                    std::min(kStreamDelayWeight * stream_count, kMaxStreamDelayWeight), time);
 }
 
 // A decode instance's spare compute is the reserve for failures. So it takes a prompt that it lacks

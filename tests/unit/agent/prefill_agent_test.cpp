@@ -162,6 +162,12 @@ TEST_F(Prefill, CachedTurnsOvertakeALongJobUntilItsDeadlineIsNear) {
   EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(2, 3, 4, 1, 5));
 }
 
+TEST_F(Prefill, PrefixHitExtendsTheWaitLimitByTheTimeThatItSaves) {
+  add_job({.token_count = 3000, .max_delay = 0s});
+  EXPECT_EQ(add_job({.token_count = 2000, .max_wait = 1s, .cached_tokens = 1900}), 0);
+  EXPECT_NE(add_job({.token_count = 2200, .max_wait = 1s, .cached_tokens = 2100}), 0);
+}
+
 TEST_F(Prefill, OvertakenJobGetsAChunkBeforeItsLoadWouldStall) {
   run_step({add_job(), 0, 100}, 100ms);
   const RequestId urgent_id = add_job({.is_urgent = true});

@@ -317,6 +317,29 @@ TEST_F(Arrival, ReturnsToThePrefillInstanceThatHasItsPrefix) {
   }
 }
 
+TEST_F(Arrival, WaitsBeyondTheLimitForItsHistoryIfThatEndsSooner) {
+  start_fleet(2, 1);
+  for (ScriptedInstance& pod : pods_) {
+    pod.hello.set_prefix_cache_tokens(100'000);
+    reconnect_instance(pod);
+  }
+  start_request({.token_count = 5000});
+  get_prefill_call().send_report(kArrived);
+  ScriptedInstance& holder = get_prefill_call().instance;
+  const auto stays_after_wait = [&](Duration wait) {
+    exchanges_.clear();
+    publish_wait(holder, wait);
+    start_request({.token_count = 5100});
+    EXPECT_EQ(get_status(), 0);
+    return &get_prefill_call().instance == &holder;
+  };
+  EXPECT_TRUE(stays_after_wait(4s));
+  EXPECT_FALSE(stays_after_wait(6s));
+  for (ScriptedInstance& pod : pods_) publish_wait(pod, 4s);
+  start_request({.token_count = 5100});
+  EXPECT_EQ(get_status(), 429);
+}
+
 TEST_F(Arrival, StaysWithOneFingerprintDuringAnUpgrade) {
   start_fleet(2, 2);
   for (ScriptedInstance* instance : {&pods_[1], &decoders_[1]}) {

@@ -12,7 +12,9 @@ PROTOCOLS = ["multiplexed", "http"]
 @pytest.mark.parametrize("sharding", ["single", "striped"])
 def test_stream_with_ignored_fields_resumes_from_a_transfer(start_cluster, protocol, sharding):
     cluster = start_cluster(engine_protocol=protocol, sharding=sharding, **LONG_SILENCE_TIMEOUT)
-    stream = cluster.start_completion(max_tokens=30, last_event_id=2, stop=["x"], seed=1)
+    beginning = cluster.complete(max_tokens=3)
+    fields = beginning.body | {"max_tokens": 30, "stop": ["x"], "seed": 1}
+    stream = cluster.start_completion(**fields, last_event_id=beginning.last_event_id)
     stream.wait_for_tokens(3)
     cluster.inject_fault("kill", cluster.get_decode_worker(stream))
 

@@ -80,10 +80,19 @@ def test_client_resumes_on_another_gateway_with_last_event_id(start_cluster, act
     assert not first_part.wait_for_end().is_complete
 
     second_part = cluster.complete(
-        **first_part.body, gateway_index=1, last_event_id=first_part.event_ids[-1]
+        **first_part.body, gateway_index=1, last_event_id=first_part.last_event_id
     )
     assert first_part.text + second_part.text == cluster.model.compute_text(first_part.body)
     cluster.assert_promises()
+
+
+def test_client_cannot_resume_on_another_model(start_cluster):
+    first_part = start_cluster(block_bytes=1 << 16).complete(max_tokens=5)
+    second_part = start_cluster(block_bytes=1 << 17).start_completion(
+        **first_part.body | {"max_tokens": 10}, last_event_id=first_part.last_event_id
+    )
+    assert second_part.wait_for_end().status == 400
+    assert second_part.error["code"] == "stream_mismatch"
 
 
 def test_partitioned_gateway_serves_again_afterwards(start_cluster):

@@ -47,6 +47,8 @@ struct CompletionRequest {
   std::string request_id{};
   /// How many output tokens the client has according to Last-Event-ID. At most `max_tokens`.
   std::uint32_t skipped_token_count = 0;
+  /// The second part of every event id. Set only if the request has or asks for an id.
+  Digest stream_digest = 0;
 
   [[nodiscard]] const char* get_prompt_field() const {
     return kind == CompletionKind::kChat ? "messages" : "prompt";

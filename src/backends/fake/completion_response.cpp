@@ -6,6 +6,7 @@
 #include <boost/json/serialize.hpp>
 #include <utility>
 
+#include "backends/fake/event_id.h"
 #include "backends/fake/tokenizer.h"
 
 namespace kvhandoff::model {
@@ -65,6 +66,7 @@ CompletionResponse::CompletionResponse(http::Responder& responder, const Complet
     : responder_(responder),
       object_prefix_(format_object_prefix(request, wall_time)),
       usage_(format_usage(request)),
+      stream_digest_(request.stream_digest),
       begin_index_(request.resumed_tokens.size() + request.skipped_token_count),
       next_index_(begin_index_),
       end_index_(request.resumed_tokens.size() + request.max_tokens),
@@ -104,7 +106,7 @@ void CompletionResponse::append_token_event(std::size_t choice_index, Token toke
   const std::string prompt_member = std::exchange(prompt_members_[choice_index], {});
   events.reserve(events.size() + prompt_member.size() + kEventBytes);
   if (includes_event_ids_) {
-    append_integer(next_index_, events += "id: ");
+    append_event_id(next_index_, stream_digest_, events += "id: ");
     events += '\n';
   }
   events.append("data: ").append(object_prefix_);

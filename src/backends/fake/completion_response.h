@@ -42,6 +42,7 @@ class CompletionResponse {
   std::string usage_;
   /// For each choice, the member `prompt_token_ids` and a comma, if it is requested and not sent.
   std::vector<std::string> prompt_members_;
+  Digest stream_digest_;
   std::uint32_t begin_index_;
   std::uint32_t next_index_;
   std::uint32_t end_index_;

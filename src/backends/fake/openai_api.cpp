@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
+#include "backends/fake/event_id.h"
 #include "http/request_fields.h"
 #include "library/net/server.h"
 
@@ -13,31 +14,29 @@ namespace {
 
 namespace json = boost::json;
 using http::Access;
-using http::kLastEventIdHeader;
 
 /// The wake-ups of the device and of the I/O thread.
 constexpr Duration kStepOverhead = std::chrono::microseconds(100);
 
 CompletionRequest read_request(const http::Request& request, CompletionKind kind,
-                               Runtime& runtime) {
+                               const ModelOptions& model, Runtime& runtime) {
   CompletionRequest result = parse_completion_request(request.body, kind);
   result.request_id = http::read_request_id(request, runtime);
-  const auto last_index =
-      http::read_integer_header(request, kLastEventIdHeader, 0, result.max_tokens - 1);
-  if (last_index && result.prompts.size() > 1) {
-    throw http::RequestError(
-        400, "invalid_header", kLastEventIdHeader,
-        fmt::format("{} cannot resume a batch of prompts", kLastEventIdHeader));
+  const std::string_view last_event_id = request.find_header(http::kLastEventIdHeader).value_or("");
+  if (result.includes_event_ids || !last_event_id.empty()) {
+    result.stream_digest = compute_stream_digest(model, result.prompts.front());
   }
-  if (last_index) result.skipped_token_count = *last_index + 1;
+  if (!last_event_id.empty()) {
+    result.skipped_token_count = parse_event_id(last_event_id, result) + 1;
+  }
   return result;
 }
 
-http::Handler create_route_handler(Runtime& runtime, CompletionKind kind,
+http::Handler create_route_handler(Runtime& runtime, CompletionKind kind, const ModelOptions& model,
                                    const CompletionHandler& handler) {
-  return [&runtime, kind, handler](const http::Request& request, http::Responder& responder) {
+  return [&runtime, kind, model, handler](const http::Request& request, http::Responder& responder) {
     try {
-      return handler(read_request(request, kind, runtime), responder);
+      return handler(read_request(request, kind, model, runtime), responder);
     } catch (const std::invalid_argument& error) {
       throw http::RequestError(400, "invalid_value", "kv_transfer_params", error.what());
     }
@@ -51,12 +50,12 @@ void add_json_route(http::RequestServer& server, std::string path, const json::o
 
 }  // namespace
 
-void add_openai_routes(http::RequestServer& server, Runtime& runtime,
+void add_openai_routes(http::RequestServer& server, Runtime& runtime, const ModelOptions& model,
                        const CompletionHandler& handler) {
   server.add_route("POST", "/v1/chat/completions", Access::kRequiresApiKey,
-                   create_route_handler(runtime, CompletionKind::kChat, handler));
+                   create_route_handler(runtime, CompletionKind::kChat, model, handler));
   server.add_route("POST", "/v1/completions", Access::kRequiresApiKey,
-                   create_route_handler(runtime, CompletionKind::kText, handler));
+                   create_route_handler(runtime, CompletionKind::kText, model, handler));
   const json::object entry{
       {"id", kModelName},
       {"object", "model"},
@@ -81,7 +80,7 @@ std::unique_ptr<http::RequestServer> start_api_server(Runtime& runtime,
       options.api_protocol == agent::ApiProtocol::kHttp
           ? http::start_server(runtime, server_options)
           : http::start_multiplexed_server(runtime, server_options);
-  add_openai_routes(*server, runtime, handler);
+  add_openai_routes(*server, runtime, options.model, handler);
   return server;
 }
 

@@ -12,7 +12,7 @@ using CompletionHandler = std::function<std::unique_ptr<http::PendingResponse>(
     CompletionRequest request, http::Responder& responder)>;
 
 /// Adds the /v1 routes of docs/http-api.md.
-void add_openai_routes(http::RequestServer& server, Runtime& runtime,
+void add_openai_routes(http::RequestServer& server, Runtime& runtime, const ModelOptions& model,
                        const CompletionHandler& handler);
 
 /// Serves those routes in `options.api_protocol`, only to clients that have `options.secret`.

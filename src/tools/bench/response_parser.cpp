@@ -126,7 +126,7 @@ class ResponseParser::Impl {
     for (std::size_t end = 0; (end = body.find('\n', begin)) != std::string::npos;
          begin = end + 1) {
       const std::string_view line = std::string_view(body).substr(begin, end - begin);
-      if (line.starts_with("id: ")) event_id_ = parse_integer(line.substr(4));
+      if (line.starts_with("id: ")) event_id_ = parse_integer(line.substr(4, line.find('-') - 4));
       if (line.starts_with("data: ")) read_event_data(line.substr(6), now_ms);
       if (line.starts_with(kPathComment))
         assign_printable_text(response_.path, line.substr(kPathComment.size()));

@@ -5,6 +5,7 @@
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
 
+#include "backends/fake/event_id.h"
 #include "backends/fake/tokenizer.h"
 
 namespace kvhandoff::simulation {
@@ -24,7 +25,7 @@ std::vector<model::Token> get_prompt_tokens(const ClientRequest& request) {
   return tokens;
 }
 
-http::Request format_request(const ClientRequest& request) {
+http::Request format_request(const ClientRequest& request, const model::ModelOptions& model) {
   const std::string prompt =
       !request.messages.empty() ? fmt::format(R"("messages":[{}])", request.messages)
       : request.is_chat         ? fmt::format(R"("messages":[{{"role":"user","content":"{}"}}])",
@@ -41,7 +42,9 @@ http::Request format_request(const ClientRequest& request) {
                           prompt, request.max_tokens, request.is_streaming)};
   result.headers.push_back({"X-Request-Id", request.request_id});
   if (is_resumed) {
-    result.headers.push_back({"Last-Event-ID", std::to_string(request.first_token_index - 1)});
+    http::Header& header = result.headers.emplace_back(http::Header{.name = "Last-Event-ID"});
+    model::append_event_id(request.first_token_index - 1,
+                           model::compute_stream_digest(model, get_prompt_tokens(request)), header.value);
   }
   if (request.timeout) {
     result.headers.push_back(
@@ -79,7 +82,7 @@ Client::Client(Fleet& fleet, const Member& gateway, const ClientRequest& request
     return;
   }
   exchange_ = http::create_client(runtime_, gateway.address)
-                  ->start_exchange(format_request(request), [this] { read_response(); });
+                  ->start_exchange(format_request(request, fleet.get_topology().model), [this] { read_response(); });
 }
 
 void Client::disconnect() {
@@ -123,7 +126,7 @@ void Client::read_events(std::string& body) {
     has_done_event_ = data == "[DONE]";
     if (!has_done_event_) read_object(data);
     if (data_offset == 0) continue;
-    expect(event.starts_with(fmt::format("id: {}\n", next_token_index_ - 1)),
+    expect(event.starts_with(fmt::format("id: {}-", next_token_index_ - 1)),
            "an event's id is not the index of its last token");
   }
   body.erase(0, offset);

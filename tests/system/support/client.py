@@ -37,6 +37,10 @@ def fetch_text(url: str) -> tuple[int, str]:
         return response.status, response.read().decode()
 
 
+def parse_token_index(event_id: str) -> int:
+    return int(event_id.partition("-")[0])
+
+
 class Completion:
     """One streaming POST to /v1/completions. A thread fills in the attributes as data arrives.
 
@@ -46,12 +50,14 @@ class Completion:
     def __init__(self, gateway_url: str, body: dict[str, Any], headers: Mapping[str, str]) -> None:
         self.body = body
         self.request_id = headers["X-Request-Id"]
-        self.first_token_index = int(headers.get("Last-Event-ID", -1)) + 1
+        last_event_id = headers.get("Last-Event-ID")
+        self.first_token_index = 0 if last_event_id is None else parse_token_index(last_event_id) + 1
         self.status: int | None = None
         self.headers = http.client.HTTPMessage()
         self.text = ""
         self.token_ids: list[int] = []
-        # The SSE `id` and the arrival time of each event that carried text.
+        self.last_event_id: str | None = None
+        # The token index in the SSE `id`, and the arrival time, of each event that carried text.
         self.event_ids: list[int] = []
         self.event_times_ms: list[float] = []
         # The OpenAI error object, or the exception that broke the connection.
@@ -149,7 +155,8 @@ class Completion:
             for key in ("prompt_token_ids", "token_ids"):
                 self.token_ids += chunk["choices"][0].get(key, [])
             self.event_times_ms.append(get_time_ms())
-            self.event_ids.append(int(fields["id"]))
+            self.last_event_id = fields["id"]
+            self.event_ids.append(parse_token_index(fields["id"]))
 
 
 class Traffic:

@@ -112,7 +112,7 @@ class Cluster(ABC):
         *,
         prompt: list[int] | str | None = None,
         timeout_ms: int | None = None,
-        last_event_id: int | None = None,
+        last_event_id: str | None = None,
         gateway_index: int | None = None,
         gateway_url: str | None = None,
         withholds_last_byte: bool = False,

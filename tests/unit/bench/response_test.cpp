@@ -23,7 +23,7 @@ const std::string kEnd = format_chunk("data: [DONE]\n\n") + format_chunk("");
 /// An event with the reference's tokens [begin_index, end_index).
 std::string format_event(std::uint32_t begin_index, std::uint32_t end_index) {
   const auto decoder = model::compute_reference(kModel, build_prompt(kRequest));
-  return format_chunk(fmt::format("id: {}\ndata: {{\"choices\":[{{\"text\":\"{}\"}}]}}\n\n",
+  return format_chunk(fmt::format("id: {}-1f\ndata: {{\"choices\":[{{\"text\":\"{}\"}}]}}\n\n",
                                   end_index - 1,
                                   model::generate_text(decoder, begin_index, end_index)));
 }

@@ -10,6 +10,7 @@ namespace {
 namespace json = boost::json;
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::StartsWith;
 
 /// The values of the event-stream lines that start with `prefix`.
 std::vector<std::string> get_field_values(const std::string& body, std::string_view prefix) {
@@ -25,6 +26,12 @@ std::vector<std::string> get_field_values(const std::string& body, std::string_v
 class OpenAiApi : public EngineFixture {
  protected:
   void SetUp() override { start_engines(); }
+
+  /// The ids of the whole stream of `body`.
+  std::vector<std::string> list_event_ids(json::object body) {
+    body["include_event_ids"] = true;
+    return get_field_values(run_decode(body).body, "id: ");
+  }
 
   const std::vector<Token> chat_prompt{95531, 12054, 115134};
   json::object chat_body = json::parse(R"({"messages":[{"role":"user","content":"Hello, world"}],
@@ -57,11 +64,14 @@ TEST_F(OpenAiApi, ContinuesAChatAfterItsResumedTokensAndLastEventId) {
   const Decoder decoder = compute_reference(options.model, chat_prompt);
   json::array token_ids(chat_prompt.begin(), chat_prompt.end());
   token_ids.emplace_back(decoder.get_token(1));
+  json::object original_body = chat_body;
+  original_body["max_tokens"] = 3;
+  const std::vector<std::string> ids = list_event_ids(original_body);
   chat_body["return_token_ids"] = true;
   chat_body["include_event_ids"] = true;
   chat_body["kv_transfer_params"] = {{"prompt_token_ids", token_ids}, {"generated_token_count", 1}};
-  const std::string body = run_decode(chat_body, {{"Last-Event-ID", "0"}}).body;
-  EXPECT_THAT(get_field_values(body, "id: "), ElementsAre("2"));
+  const std::string body = run_decode(chat_body, {{"Last-Event-ID", ids.at(0)}}).body;
+  EXPECT_THAT(get_field_values(body, "id: "), ElementsAre(ids.at(2)));
   const json::value chunk = json::parse(get_field_values(body, "data: ").at(0));
   EXPECT_EQ(chunk.at("prompt_token_ids"), token_ids);
   EXPECT_EQ(chunk.at_pointer("/choices/0/token_ids/0"), decoder.get_token(2));
@@ -70,20 +80,31 @@ TEST_F(OpenAiApi, ContinuesAChatAfterItsResumedTokensAndLastEventId) {
 }
 
 TEST_F(OpenAiApi, ResumesAfterLastEventId) {
-  const auto resume_after = [this](const char* id) {
+  const auto resume_after = [this](const std::string& id) {
     return run_decode(
         json::parse(R"({"prompt":[1,2],"max_tokens":3,"stream":true,"include_event_ids":true})"),
         {{"Last-Event-ID", id}});
   };
-  EXPECT_THAT(get_field_values(resume_after("0").body, "id: "), ElementsAre("1", "2"));
-  EXPECT_THAT(get_field_values(resume_after("1").body, "data: "),
+  const std::vector<std::string> ids =
+      list_event_ids({{"prompt", {1, 2}}, {"max_tokens", 4}, {"stream", true}});
+  ASSERT_THAT(ids, ElementsAre(StartsWith("0-"), StartsWith("1-"), StartsWith("2-"), StartsWith("3-")));
+  EXPECT_THAT(get_field_values(resume_after(ids[0]).body, "id: "), ElementsAre(ids[1], ids[2]));
+  EXPECT_THAT(get_field_values(resume_after(ids[1]).body, "data: "),
               ElementsAre(testing::HasSubstr(get_expected_text({1, 2}, 2, 3).c_str()), "[DONE]"));
-  EXPECT_EQ(resume_after("2").body, "data: [DONE]\n\n");
-  for (const char* id : {"3", "-1"}) {
+  EXPECT_EQ(resume_after(ids[2]).body, "data: [DONE]\n\n");
+  for (const std::string& id : std::vector<std::string>{ids[3], "-1", "1", "1-", ids[0] + "x"}) {
     const http::Response response = resume_after(id);
-    EXPECT_EQ(response.status, 400);
+    EXPECT_EQ(response.status, 400) << id;
     EXPECT_EQ(json::parse(response.body).at_pointer("/error/param"), "Last-Event-ID");
   }
+}
+
+TEST_F(OpenAiApi, DoesNotResumeTheStreamOfAnotherPrompt) {
+  const std::string id = list_event_ids(chat_body).at(0);
+  chat_body["messages"] = json::parse(R"([{"role":"user","content":"Hello, you"}])");
+  const http::Response response = run_decode(chat_body, {{"Last-Event-ID", id}});
+  ASSERT_EQ(response.status, 400);
+  EXPECT_EQ(json::parse(response.body).at_pointer("/error/code"), "stream_mismatch");
 }
 
 TEST_F(OpenAiApi, AnswersABatchWithOneChoiceForEachPrompt) {

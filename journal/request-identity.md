@@ -30,3 +30,26 @@ had been following a field that vLLM ignores. Only administrative routes read qu
 The model's digest alone was not enough: a client that rebuilds its body, say with a new date in the system prompt, gets
 the same splice. So the digest covers the prompt's tokens. It omits `max_tokens`, which changes no token and which the gateway
 lowers when it moves a stream. The status is 400, because OpenAI's SDK retries 409.
+
+## Media
+The connector already put the tensors' hash into the engine's keys. But the API server's preprocessor cache comes first,
+and on a hit it discards the request's own image.
+
+| Option | Result |
+|---|---|
+| Remove `uuid` in the gateway | Other routers and direct clients keep the bug. |
+| Scope `uuid` by `cache_salt` | Clients without a salt share one scope, and a tenant's own reused name still selects old bytes. |
+| Turn the preprocessor cache off | Correct, but every turn of a conversation preprocesses all its images again. |
+| **Drop the `uuid` in the instance's renderer** | vLLM then hashes the content, and the cache keeps working. |
+
+An item with a name and no content gets 400. Behind a gateway it only ever worked if the same instance was chosen again.
+The same holds for the metadata that stands for a separate encoder's output, whose key vLLM's example proxy takes from the client.
+
+A search for other client-chosen keys found two more:
+
+- `/inference/v1/generate` takes preprocessed tensors with `mm_hashes`. The engine core overwrites the entry of that hash, so
+  a client could replace the pixels that everyone else's later requests get for a known image. The hashes now come from the tensors.
+- The Rust frontend passes the `uuid` on as the identifier, which the connector kept for an encoder cache connector. This was read, not run.
+
+These are harmless: request ids get a random suffix, stored responses are refused at the gateway, adapters are hashed, and the EXIF
+`ImageID` counts only as a Python object, which no file produces. `VLLM_MEDIA_CACHE`, which is off by default, caches downloads by URL.

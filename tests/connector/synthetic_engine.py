@@ -89,11 +89,10 @@ def create_config(model, role, extra_config=None, policy="recompute", **argument
     defaults = {"block_size": BLOCK_SIZE, "max_model_len": 1024, "max_num_batched_tokens": 128}
     return EngineArgs(
         model=str(model),
-        skip_tokenizer_init=True,
         enforce_eager=True,
         max_num_seqs=16,
         kv_transfer_config=transfer_config,
-        **defaults | arguments,
+        **defaults | {"skip_tokenizer_init": True} | arguments,
     ).create_engine_config()
 
 

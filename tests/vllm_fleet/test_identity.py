@@ -8,6 +8,7 @@ import re
 import secrets
 import shutil
 import sys
+import urllib.error
 from pathlib import Path
 
 import pytest
@@ -184,3 +185,41 @@ def test_images(start_instance, model_directory, tmp_path):
     red = create_image_content("red")
     for _ in range(2):  # The second time, the image comes from vLLM's processor cache.
         assert decode.run_decode(prefill.run_prefill(red), red) == "transfer"
+
+
+def test_client_identifier_selects_no_other_image(start_instance, model_directory, tmp_path):
+    model = write_vision_model(tmp_path / "model", model_directory)
+    instance = start_instance("kv_consumer", model, "--enable-scale-out")
+    wait_until_ready(instance)
+
+    def post_json(path, body):
+        return fetch_json(instance.url + path, body, TIMEOUT_S)
+
+    def complete_chat(color, **fields):
+        content = create_image_content(color, **fields)
+        return get_logprobs(instance.complete_chat(content, logprobs=True, ignore_eos=True))
+
+    def render_chat(color):
+        messages = [{"role": "user", "content": create_image_content(color)}]
+        return post_json("/v1/chat/completions/render", {"messages": messages, "max_tokens": 1})
+
+    expected = {color: pytest.approx(complete_chat(color), abs=1e-3) for color in ("red", "blue")}
+    assert complete_chat("red", uuid="photo") == expected["red"] != complete_chat("blue")
+    assert complete_chat("blue", uuid="photo") == expected["blue"]
+
+    # Plain vLLM would store the blue tensors as those of the red image.
+    request = render_chat("blue")
+    request["features"]["mm_hashes"] = render_chat("red")["features"]["mm_hashes"]
+    # vLLM's range includes the tokens around the image, with which its engine would stop.
+    [placeholder] = request["features"]["mm_placeholders"]["image"]
+    placeholder |= {"offset": placeholder["offset"] + 2, "length": 16}
+    post_json("/inference/v1/generate", request)
+    assert complete_chat("red") == expected["red"]
+
+    request["features"] |= {"kwargs_data": None, "mm_metadata": None}
+    for send_without_content in (
+        lambda: complete_chat("red", uuid="photo", image_url=None),
+        lambda: post_json("/inference/v1/generate", request),
+    ):
+        with pytest.raises(urllib.error.HTTPError, match="400"):
+            send_without_content()

@@ -15,9 +15,11 @@ def register_connector() -> None:
 
     from kvhandoff.vllm._api_server import install_api_server_hooks
     from kvhandoff.vllm._checkpoint_files import install_loader_hooks
+    from kvhandoff.vllm._media_keys import install_media_hooks
 
     install_api_server_hooks()
     install_loader_hooks()
+    install_media_hooks()
     with contextlib.suppress(ValueError):  # The name is already registered.
         KVConnectorFactory.register_connector("KvHandoffConnector", __name__, "KvHandoffConnector")
 

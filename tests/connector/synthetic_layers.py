@@ -38,6 +38,8 @@ class AttentionLayer:
     head_count: int | None = None
     sliding_window: int | None = None
     attention_chunk_size: int | None = None
+    # `run_step` supports only "auto".
+    cache_dtype: str = "auto"
 
     def create_spec(self, config):
         rank_count = config.parallel_config.tensor_parallel_size
@@ -48,7 +50,8 @@ class AttentionLayer:
             else HEAD_COUNT,
             "max_tp_shards": self.head_count,
             "head_size": HEAD_SIZE,
-            "dtype": torch.bfloat16,
+            "dtype": torch.bfloat16 if self.cache_dtype == "auto" else torch.uint8,
+            "kv_quant_mode": kv_cache_interface.get_kv_quant_mode(self.cache_dtype),
         }
         kind, parameters = "FullAttention", {}
         if self.sliding_window:
@@ -103,13 +106,11 @@ class RecurrentLayer:
     """`kind` is "GDN_ATTN" or "MAMBA2", which order their convolution's channels differently."""
 
     kind: str = "GDN_ATTN"
-    module_class: type | None = None
     KEY_HEAD_COUNT, VALUE_HEAD_COUNT, HEAD_SIZE, ROW_COUNT = 4, 8, 8, 3
 
     def create_module(self):
         """Returns an uninitialized instance of vLLM's class for the layer."""
-        default_class = MambaMixer2 if self.kind == "MAMBA2" else QwenGatedDeltaNetAttention
-        return object.__new__(self.module_class or default_class)
+        return object.__new__(MambaMixer2 if self.kind == "MAMBA2" else QwenGatedDeltaNetAttention)
 
     def create_spec(self, config):
         is_cached = config.cache_config.enable_prefix_caching

@@ -3,8 +3,6 @@
 import pytest
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.multi_connector import MultiConnector
-from vllm.model_executor.layers.mamba.gdn.kimi_gdn_linear_attn import KimiGatedDeltaNetAttention
-from vllm.model_executor.layers.mamba.linear.base import LinearAttention
 
 from kvhandoff.vllm._configuration import create_options
 from synthetic_engine import Engine, create_cache_config, create_config, create_worker_connector
@@ -106,17 +104,6 @@ def test_request_ids_without_randomization_are_refused(model, monkeypatch):
     config = create_config(model, "kv_consumer")
     with pytest.raises(ValueError, match="VLLM_DISABLE_REQUEST_ID_RANDOMIZATION"):
         create_worker_connector(config, create_cache_config(config))
-
-
-@pytest.mark.parametrize(
-    ("kind", "module_class"),
-    [("LINEAR", LinearAttention), ("GDN_ATTN", KimiGatedDeltaNetAttention)],
-)
-def test_unverified_recurrent_layer_is_refused(model, kind, module_class):
-    config = create_config(model, "kv_consumer")
-    layers = [AttentionLayer(), AttentionLayer(), RecurrentLayer(kind, module_class)]
-    with pytest.raises(ValueError, match=f"recurrent layer .* but one is {module_class.__name__}"):
-        create_worker_connector(config, create_cache_config(config, layers=layers))
 
 
 def test_prefix_match_unit_is_refused_only_with_several_cache_groups(model):

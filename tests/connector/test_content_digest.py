@@ -8,7 +8,7 @@ import pytest
 import safetensors.torch
 import torch
 from vllm import SamplingParams
-from vllm.config import MultiModalConfig
+from vllm.config import ECTransferConfig, MultiModalConfig
 from vllm.lora.request import LoRARequest
 from vllm.multimodal import inputs
 from vllm.utils.hashing import sha256
@@ -226,6 +226,14 @@ def test_reused_media_uuid_hits_no_cached_state_of_another_image(config):
     assert requests[0].block_hashes == requests[1].block_hashes
     assert set(requests[0].block_hashes).isdisjoint(requests[2].block_hashes)
     assert images[0].identifier == images[1].identifier != images[2].identifier
+
+
+def test_encoder_cache_connector_gets_no_uuid_of_the_rust_frontend(config):
+    config.ec_transfer_config = ECTransferConfig()
+    image = create_image("uuid", 1)
+    image.mm_hash = "content"
+    compute_digest(config, image)
+    assert image.identifier == "content"
 
 
 def test_media_without_content_match_nothing(config):

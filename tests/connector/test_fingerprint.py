@@ -11,12 +11,20 @@ import safetensors.torch
 import torch
 from vllm.config.quantization import QuantizationConfigArgs
 from vllm.model_executor.model_loader import DefaultModelLoader
+from vllm.platforms import current_platform
+from vllm.platforms.interface import DeviceCapability
 from vllm.v1.worker.utils import allocate_kv_cache
 
 from kvhandoff.vllm import register_connector
 from kvhandoff.vllm._identity import compute_fingerprint
-from synthetic_engine import create_cache_config, create_config, read_checkpoints, write_model
-from synthetic_layers import create_layer_without_weights
+from synthetic_engine import (
+    DEFAULT_LAYERS,
+    create_cache_config,
+    create_config,
+    read_checkpoints,
+    write_model,
+)
+from synthetic_layers import AttentionLayer, create_layer_without_weights
 
 # Longer than the resolution of file timestamps.
 TIMESTAMP_STEP_S = 0.02
@@ -29,10 +37,10 @@ class KnownIssueError(Exception):
 class ModelRunner:
     """Calls `compute_fingerprint` as vLLM's model runner does."""
 
-    def __init__(self, directory, module=None, layout="LBHNC", **arguments):
+    def __init__(self, directory, module=None, layout="LBHNC", layers=DEFAULT_LAYERS, **arguments):
         self.config = create_config(directory, "kv_producer", **arguments)
         self._module = module or torch.nn.Module()
-        self._cache_config = create_cache_config(self.config, layout=layout)
+        self._cache_config = create_cache_config(self.config, layout=layout, layers=layers)
         self.load_model()
 
     def load_model(self):
@@ -283,6 +291,28 @@ def test_layers_that_skip_cache_quantization(model):
         runner.config.cache_config.kv_cache_dtype_skip_layers = layers
         fingerprints.append(runner.compute_fingerprint())
     assert fingerprints[0] == fingerprints[1] != fingerprints[2]
+
+
+@pytest.mark.parametrize(
+    ("cache_dtype", "depends_on_fp8_format", "depends_on_generation"),
+    [("auto", False, False), ("fp8", True, False), ("fp8_per_token_head", True, True)],
+)
+def test_quantized_cache_depends_on_the_hardware(
+    model, monkeypatch, cache_dtype, depends_on_fp8_format, depends_on_generation
+):
+    """vLLM stores every FP8 format as uint8, and one attention backend can serve them all."""
+    runner = ModelRunner(model, layers=[AttentionLayer(cache_dtype=cache_dtype)] * 3)
+
+    def get_device_fingerprint(fp8_dtype, generation):
+        capability = DeviceCapability(generation, 0)
+        monkeypatch.setattr(type(current_platform), "fp8_dtype", lambda _: fp8_dtype)
+        monkeypatch.setattr(type(current_platform), "get_device_capability", lambda _: capability)
+        return runner.compute_fingerprint()
+
+    original = get_device_fingerprint(torch.float8_e4m3fn, 9)
+    assert get_device_fingerprint(torch.float8_e4m3fn, 9) == original
+    assert (get_device_fingerprint(torch.float8_e4m3fnuz, 9) != original) == depends_on_fp8_format
+    assert (get_device_fingerprint(torch.float8_e4m3fn, 10) != original) == depends_on_generation
 
 
 def test_online_quantization_settings(model):

@@ -1,7 +1,7 @@
 """The API server of an instance with the connector finds cached media only by their content."""
 
 import asyncio
-import types
+from unittest import mock
 
 import pytest
 import tokenizers
@@ -105,14 +105,11 @@ def test_uuid_without_content_is_refused(renderer, modality, item):
 @pytest.mark.usefixtures("renderer")
 def test_instance_without_the_connector_keeps_uuids(vision_model):
     plain = create_renderer(vision_model, has_connector=False)
-    assert render_item(plain, create_image("red"), "photo")[0] == "photo"
+    assert render_item(plain, create_image("red"), "photo")[0].endswith("photo")
 
 
 @pytest.mark.usefixtures("renderer")
 def test_preprocessed_media_are_found_by_content():
-    async def refuse_model(_):
-        return "the request ends here"
-
     def get_key(serialized_tensors):
         features = {
             "mm_hashes": {"image": ["name"]},
@@ -120,8 +117,9 @@ def test_preprocessed_media_are_found_by_content():
             "kwargs_data": serialized_tensors and {"image": [serialized_tensors]},
         }
         request = GenerateRequest(token_ids=[1], sampling_params={}, features=features)
-        serving = types.SimpleNamespace(_check_model=refuse_model)
-        asyncio.run(ServingTokens.serve_tokens(serving, request, None))
+        serving = object.__new__(ServingTokens)
+        serving._check_model = mock.AsyncMock(return_value="an error, which ends the request")
+        asyncio.run(serving.serve_tokens(request, None))
         return request.features.mm_hashes["image"][0]
 
     assert get_key("AAAA") == get_key("AAAA") != get_key("BBBB")

@@ -41,7 +41,8 @@ void fuzz_input(std::string_view input) {
   options.max_body_bytes = 1024;
   const auto server = http::start_server(runtime, options);
   model::add_openai_routes(
-      *server, runtime, {}, [&](const model::CompletionRequest& request, http::Responder& responder) {
+      *server, runtime, {},
+      [&](const model::CompletionRequest& request, http::Responder& responder) {
         return std::make_unique<Generation>(runtime, request, responder);
       });
 

@@ -13,15 +13,14 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
 from vllm.v1.kv_cache_interface import KVCacheConfig
 
 from kvhandoff._native import Retention
-from kvhandoff.vllm._cache_groups import get_layer_specs, get_retention
+from kvhandoff.vllm._architectures import RankCounts, find_rank_counts, get_architecture_name
+from kvhandoff.vllm._cache_groups import get_retention
 from kvhandoff.vllm._options import Options
 
 STATELESS_SPECULATION_METHODS = ("ngram", "ngram_gpu", "suffix")
 # All state of these is in further layers of the KV cache.
 DRAFT_MODEL_METHODS = ("eagle", "eagle3", "mtp", "draft_model", "dflash")
 SPECULATION_METHODS = STATELESS_SPECULATION_METHODS + DRAFT_MODEL_METHODS
-# vLLM's classes for which answers after a transfer were compared with those of a plain instance.
-RECURRENT_LAYER_CLASSES = ("MambaMixer2", "QwenGatedDeltaNetAttention", "ShortConv")
 
 
 def is_local_host(host: str) -> bool:
@@ -157,14 +156,6 @@ def list_group_problems(config: VllmConfig, group: Any, group_count: int) -> lis
         retention, _ = get_retention(group)
     except ValueError as error:
         return [str(error)]
-    if retention == Retention.STATE:
-        layers = config.compilation_config.static_forward_context
-        return [
-            f"each recurrent layer must be one of {RECURRENT_LAYER_CLASSES}, but one is "
-            f"{type(layers[name]).__name__}"
-            for name in get_layer_specs(group)
-            if all(cls.__name__ not in RECURRENT_LAYER_CLASSES for cls in type(layers[name]).mro())
-        ]
     method = getattr(config.speculative_config, "method", None)
     if method == "draft_model" and retention != Retention.ALL and group_count > 1:
         return [
@@ -196,6 +187,19 @@ def list_cache_problems(config: VllmConfig, cache_config: KVCacheConfig) -> list
     return sorted(problems)
 
 
+def list_architecture_problems(config: VllmConfig) -> list[str]:
+    rank_count = config.parallel_config.tensor_parallel_size
+    compared_counts = find_rank_counts(config.model_config, create_options(config).comparison_file)
+    if compared_counts and (rank_count == 1 or compared_counts != RankCounts.ONE):
+        return []
+    return [
+        f"answers of the architecture {get_architecture_name(config.model_config)} after a handoff "
+        f"were never compared with a plain instance's at tensor_parallel_size {rank_count}; run "
+        f"`python -m kvhandoff.vllm.compare --model MODEL --rank-counts {rank_count} {rank_count} "
+        "--comparison-file FILE`, and set comparison_file to FILE"
+    ]
+
+
 def check_configuration(config: VllmConfig, cache_config: KVCacheConfig) -> None:
     """Raises ValueError with every setting that the connector cannot serve.
 
@@ -205,5 +209,6 @@ def check_configuration(config: VllmConfig, cache_config: KVCacheConfig) -> None
     top_level_config = get_current_vllm_config().kv_transfer_config
     problems = list_transfer_problems(top_level_config, config.kv_transfer_config.is_kv_consumer)
     problems += list_engine_problems(config) + list_cache_problems(config, cache_config)
+    problems += list_architecture_problems(config)
     if problems:
         raise ValueError(f"KvHandoffConnector cannot serve this instance: {'; '.join(problems)}")

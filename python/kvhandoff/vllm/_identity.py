@@ -18,13 +18,16 @@ import vllm
 from blake3 import blake3
 from vllm import envs
 from vllm.config import LoadConfig, ModelConfig, VllmConfig
+from vllm.platforms import current_platform
 from vllm.utils.jsontree import json_iter_leaves
-from vllm.v1.kv_cache_interface import KVCacheConfig, KVCacheSpec, MambaSpec
+from vllm.v1.kv_cache_interface import KVCacheConfig, KVCacheSpec, MambaSpec, MLAAttentionSpec
 from vllm.v1.request import Request
 
 from kvhandoff.vllm._adapters import AdapterRegistry, AdapterVersion
+from kvhandoff.vllm._architectures import RankCounts, find_rank_counts
 from kvhandoff.vllm._cache_groups import get_layer_specs
 from kvhandoff.vllm._callers import find_caller, find_draft_model, find_executor, find_model
+from kvhandoff.vllm._configuration import create_options
 from kvhandoff.vllm._fields import ENVIRONMENT_VARIABLES, get_compared_values
 from kvhandoff.vllm._hashing import hash_value, normalize_value
 from kvhandoff.vllm._quantization import hash_quantization_settings, preserve_nested_rule_order
@@ -112,17 +115,30 @@ def describe_draft_model(config: VllmConfig) -> dict[str, object] | None:
     return factors | describe_model(config, draft_config, load_config, model)
 
 
+def describe_encoding(spec: Any, cache: torch.Tensor) -> str:
+    """vLLM gives a quantized cache an integer type, whose meaning depends on the hardware."""
+    if cache.is_floating_point():
+        return ""
+    # FP8 is E4M3FNUZ on AMD's MI300 and E4M3FN elsewhere, and the values differ by a factor of 2.
+    encoding = f" {current_platform.device_type} {current_platform.fp8_dtype()}"
+    if spec.kv_quant_mode.name == "FP8_PER_TENSOR" and not isinstance(spec, MLAAttentionSpec):
+        return encoding
+    # Other formats have scales in the page, which each generation's kernels store in their own way.
+    return f"{encoding} {getattr(current_platform.get_device_capability(), 'major', None)}"
+
+
 def describe_layers(
     config: VllmConfig, specs: dict[str, KVCacheSpec], caches: dict[str, torch.Tensor]
 ) -> dict[str, str]:
     """Maps each format of one head's page to a digest of the names of the layers that have it."""
     formats: dict[str, set[str]] = {}
     for name, spec in specs.items():
-        # The dimensions are block, head, token and channel.
-        description = f"{caches[name].dtype} {tuple(caches[name].shape[2:])}"
         if isinstance(spec, MambaSpec):  # Its tensor has the bytes of all heads as one channel.
             # One backend serves all platforms, but the CPU kernel transposes each head's state.
             description = f"{spec.mamba_type.name} {spec.dtypes} {config.device_config.device_type}"
+        else:  # The dimensions are block, head, token and channel.
+            cache = caches[name]
+            description = f"{cache.dtype} {tuple(cache.shape[2:])}{describe_encoding(spec, cache)}"
         if (layer := config.compilation_config.static_forward_context.get(name)) is not None:
             description += f" {layer.get_attn_backend().get_name()}"
             # The CPU backend packs a page differently for each instruction set.
@@ -172,6 +188,9 @@ def compute_fingerprint(
             for group in kv_cache_config.kv_cache_groups
         ],
     }
+    comparison_file = create_options(config).comparison_file
+    if find_rank_counts(config.model_config, comparison_file) != RankCounts.ANY:
+        factors["rank_count"] = config.parallel_config.tensor_parallel_size
     fingerprint = hash_value(factors)[:32]
     duration = time.monotonic() - start_time
     logger.info("KV handoff fingerprint %s (%.2f s) of %s", fingerprint, duration, factors)
@@ -256,6 +275,8 @@ class RequestIdentifier:
             if feature.data and not self._keeps_media_identifiers:
                 feature.identifier = weights.cache_salt + digest + feature.identifier
                 feature.mm_hash = feature.mm_hash and weights.cache_salt + digest + feature.mm_hash
+            elif feature.mm_hash and not feature.identifier.endswith(feature.mm_hash):
+                feature.identifier = feature.mm_hash  # vLLM's Rust frontend has passed on a uuid.
         if salt := weights.cache_salt + (adapter.cache_salt if adapter else ""):
             salt_cache_keys(request, salt)
         if salt or media_digests:

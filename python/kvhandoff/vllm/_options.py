@@ -52,6 +52,8 @@ class Options:
     staging_bytes: int | None = None
     # A prefill instance makes enough offers for decode instances with this many ranks.
     max_decode_ranks: int = 8
+    # Further architectures to accept, from `python -m kvhandoff.vllm.compare`.
+    comparison_file: Path | None = None
     # Not a key: `resolve_options` sets it.
     data_parallel_rank: DataParallelRank = field(default_factory=DataParallelRank)
 

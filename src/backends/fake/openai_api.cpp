@@ -34,13 +34,14 @@ CompletionRequest read_request(const http::Request& request, CompletionKind kind
 
 http::Handler create_route_handler(Runtime& runtime, CompletionKind kind, const ModelOptions& model,
                                    const CompletionHandler& handler) {
-  return [&runtime, kind, model, handler](const http::Request& request, http::Responder& responder) {
-    try {
-      return handler(read_request(request, kind, model, runtime), responder);
-    } catch (const std::invalid_argument& error) {
-      throw http::RequestError(400, "invalid_value", "kv_transfer_params", error.what());
-    }
-  };
+  return
+      [&runtime, kind, model, handler](const http::Request& request, http::Responder& responder) {
+        try {
+          return handler(read_request(request, kind, model, runtime), responder);
+        } catch (const std::invalid_argument& error) {
+          throw http::RequestError(400, "invalid_value", "kv_transfer_params", error.what());
+        }
+      };
 }
 
 void add_json_route(http::RequestServer& server, std::string path, const json::object& body) {

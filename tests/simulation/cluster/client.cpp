@@ -44,7 +44,8 @@ http::Request format_request(const ClientRequest& request, const model::ModelOpt
   if (is_resumed) {
     http::Header& header = result.headers.emplace_back(http::Header{.name = "Last-Event-ID"});
     model::append_event_id(request.first_token_index - 1,
-                           model::compute_stream_digest(model, get_prompt_tokens(request)), header.value);
+                           model::compute_stream_digest(model, get_prompt_tokens(request)),
+                           header.value);
   }
   if (request.timeout) {
     result.headers.push_back(
@@ -82,7 +83,8 @@ Client::Client(Fleet& fleet, const Member& gateway, const ClientRequest& request
     return;
   }
   exchange_ = http::create_client(runtime_, gateway.address)
-                  ->start_exchange(format_request(request, fleet.get_topology().model), [this] { read_response(); });
+                  ->start_exchange(format_request(request, fleet.get_topology().model),
+                                   [this] { read_response(); });
 }
 
 void Client::disconnect() {

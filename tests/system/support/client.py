@@ -51,7 +51,9 @@ class Completion:
         self.body = body
         self.request_id = headers["X-Request-Id"]
         last_event_id = headers.get("Last-Event-ID")
-        self.first_token_index = 0 if last_event_id is None else parse_token_index(last_event_id) + 1
+        self.first_token_index = (
+            0 if last_event_id is None else parse_token_index(last_event_id) + 1
+        )
         self.status: int | None = None
         self.headers = http.client.HTTPMessage()
         self.text = ""

@@ -87,7 +87,8 @@ TEST_F(OpenAiApi, ResumesAfterLastEventId) {
   };
   const std::vector<std::string> ids =
       list_event_ids({{"prompt", {1, 2}}, {"max_tokens", 4}, {"stream", true}});
-  ASSERT_THAT(ids, ElementsAre(StartsWith("0-"), StartsWith("1-"), StartsWith("2-"), StartsWith("3-")));
+  ASSERT_THAT(ids,
+              ElementsAre(StartsWith("0-"), StartsWith("1-"), StartsWith("2-"), StartsWith("3-")));
   EXPECT_THAT(get_field_values(resume_after(ids[0]).body, "id: "), ElementsAre(ids[1], ids[2]));
   EXPECT_THAT(get_field_values(resume_after(ids[1]).body, "data: "),
               ElementsAre(testing::HasSubstr(get_expected_text({1, 2}, 2, 3).c_str()), "[DONE]"));

@@ -154,8 +154,7 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
     connection.cancelled_ids.insert(dispatch_id);
   }
   for (const std::uint64_t dispatch_id : message.retained_ids()) {
-    const auto [begin, end] = detached_requests_.equal_range(dispatch_id);
-    for (auto entry = begin; entry != end; ++entry) entry->second.silence = {};
+    if (!connection.find_request(dispatch_id)) reattach_dispatch(connection, dispatch_id);
   }
   for (const std::uint64_t dispatch_id : message.abandoned_ids()) abort_dispatch(dispatch_id);
   connection.first_open_id = message.first_open_id();
@@ -182,10 +181,9 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
   get_output(connection).set_answers_poll(true);
   std::vector<RequestId> request_ids;
   for (const std::uint64_t dispatch_id : message.polled_ids()) {
+    if (!connection.find_request(dispatch_id)) reattach_dispatch(connection, dispatch_id);
     if (const auto id = connection.find_request(dispatch_id)) {
       request_ids.push_back(*id);
-    } else if (detached_requests_.contains(dispatch_id)) {
-      add_report({&connection, dispatch_id}).mutable_running();
     } else {
       add_report({&connection, dispatch_id}).mutable_absent();
     }
@@ -311,6 +309,13 @@ void AgentCore::close_silent_connections() {
     }
   }
   for (Connection* connection : silent_connections) connection->close({});
+}
+
+void AgentCore::detach_dispatch(std::uint64_t dispatch_id) {
+  for (const auto& [index, connection] : server_.get_connections()) {
+    while (const auto request_id = connection->find_request(dispatch_id))
+      detach_request(*request_id);
+  }
 }
 
 void AgentCore::abort_dispatch(std::uint64_t dispatch_id) {

@@ -82,7 +82,7 @@ class AgentCore {
 
   struct DetachedRequest {
     RequestId request_id = 0;
-    /// The time since its connection had a message, or a gateway named it in `retained_ids`.
+    /// The time since its connection had a message.
     Duration silence{};
   };
 
@@ -94,9 +94,11 @@ class AgentCore {
   virtual void handle_assignment(RequestId /*request_id*/, const proto::Assignment& /*message*/) {}
   /// The request's gateway has given it up.
   virtual void cancel_request(RequestId request_id) = 0;
-  /// Like `cancel_request`, and the request must forget its connection.
+  /// The request must forget its connection, which has ended.
   virtual void detach_request(RequestId request_id) = 0;
-  /// Its gateway has abandoned it on a later connection, or has not retained it for
+  /// The gateway of `connection` has named a dispatch that has no request on that connection.
+  virtual void reattach_dispatch(Connection& /*connection*/, std::uint64_t /*dispatch_id*/) {}
+  /// Its gateway has abandoned it on a later connection, or has not reattached it for
   /// `kDetachedRequestTimeout`.
   virtual void abort_detached_request(RequestId /*request_id*/) {}
   [[nodiscard]] virtual Duration get_busy_gateway_timeout() const;
@@ -110,6 +112,8 @@ class AgentCore {
 
   /// Null if `dispatch` names no open connection, or is cancelled.
   [[nodiscard]] Connection* find_connection(const proto::Dispatch& dispatch) const;
+  /// Detaches the dispatch's requests from any connection whose end has not arrived yet.
+  void detach_dispatch(std::uint64_t dispatch_id);
   /// Removes the request from its connection.
   static void release_origin(Origin& origin, RequestId request_id);
   /// The caller fills in the result at once. It is discarded if `origin` has no connection.

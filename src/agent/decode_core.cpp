@@ -7,6 +7,10 @@
 namespace kvhandoff::agent {
 namespace {
 
+/// Covers a lost connection of 20 s at 200 responses a second. A gateway relays an older response
+/// without knowing where its KV state came from.
+constexpr std::size_t kMaxEndedRequestCount = 4096;
+
 Duration to_reference_time(double work) {
   return policy::estimate_time(work, kReferenceUnitTime);
 }
@@ -317,6 +321,7 @@ void DecodeCore::start_load(Request& request, Handoff handoff, const FallbackCau
 
 void DecodeCore::start_local_prefill(Request& request, const FallbackCause& cause) {
   request.state = State::kLocal;
+  request.local_cause = cause;
   schedule_.start_local_prefill(get_time(), request.id);
   emit_event("fallback", request, to_string(cause));
   send_command(request, {.kind = Command::Kind::kPrefill}, cause);
@@ -424,10 +429,11 @@ void DecodeCore::record_first_token(RequestId request_id, std::size_t stored_tok
   Request* request = find_request(request_id);
   if (request == nullptr || request->state >= State::kRunning) return;
   const bool used_transfer = request->state == State::kLoaded;
-  proto::Report::FirstToken& report = *add_report(request->origin).mutable_first_token();
+  proto::Report::FirstToken& report = request->first_token.emplace();
   report.set_used_transfer(used_transfer);
   report.set_stored_tokens(stored_tokens);
   report.set_attempt(request->attempt);
+  *add_report(request->origin).mutable_first_token() = report;
   emit_event("first_token", *request, used_transfer ? "transfer" : "local_prefill");
   end_pending(*request, State::kRunning);
   ++running_count_;
@@ -442,11 +448,33 @@ void DecodeCore::cancel_request(RequestId request_id) {
 }
 
 void DecodeCore::detach_request(RequestId request_id) {
-  cancel_request(request_id);
-  Origin& origin = requests_.at(request_id).origin;
+  Request& request = requests_.at(request_id);
+  // Without an admission it has no progress to lose, and it would hold memory while it waits.
+  if (request.state == State::kArrived) cancel_request(request_id);
+  Origin& origin = request.origin;
   detached_requests_.emplace(origin.dispatch_id,
                              DetachedRequest{request_id, origin.connection->silence});
   release_origin(origin, request_id);
+}
+
+void DecodeCore::reattach_dispatch(Connection& connection, std::uint64_t dispatch_id) {
+  const Origin origin{&connection, dispatch_id};
+  for (EndedRequest& ended : ended_requests_) {
+    if (ended.dispatch_id != dispatch_id || ended.connection_id == connection.id) continue;
+    ended.connection_id = connection.id;
+    *add_report(origin).mutable_first_token() = ended.first_token;
+  }
+  detach_dispatch(dispatch_id);
+  const auto [begin, end] = detached_requests_.equal_range(dispatch_id);
+  for (auto entry = begin; entry != end; ++entry) {
+    Request& request = requests_.at(entry->second.request_id);
+    request.origin = origin;
+    connection.request_ids.emplace(dispatch_id, request.id);
+    // A request in kFailed reports its fallback soon, so these two are all that can be lost.
+    if (request.state == State::kLocal) report_handoff_end(request, request.local_cause);
+    if (request.first_token) *add_report(origin).mutable_first_token() = *request.first_token;
+  }
+  detached_requests_.erase(begin, end);
 }
 
 void DecodeCore::abort_detached_request(RequestId request_id) {
@@ -460,6 +488,12 @@ void DecodeCore::remove_request(RequestId request_id, bool is_completed) {
   Request* request = find_request(request_id);
   if (request == nullptr) return;
   end_request(*request);
+  if (const Origin& origin = request->origin; request->first_token && origin.dispatch_id != 0) {
+    if (ended_requests_.size() == kMaxEndedRequestCount) ended_requests_.pop_front();
+    ended_requests_.push_back({origin.dispatch_id,
+                               origin.connection != nullptr ? origin.connection->id : 0,
+                               *request->first_token});
+  }
   release_origin(request->origin, request_id);
   const auto [begin, end] = detached_requests_.equal_range(request->origin.dispatch_id);
   const auto detached = std::find_if(

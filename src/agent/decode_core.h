@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 
 #include "agent/agent_core.h"
@@ -60,8 +61,9 @@ class DecodeCore final : public AgentCore {
   /// | kRunning  | the end of the response        |                                              |
   /// | kAborted  | the engine to remove it        |                                              |
   ///
-  /// The first five are *pending*, and become kAborted if the gateway gives up or is lost. The
-  /// three after kArrived hold a reservation. kRunning becomes kAborted if the gateway stays lost.
+  /// The first five are *pending*, and become kAborted if the gateway gives up. The three after
+  /// kArrived hold a reservation. The end of its connection aborts a request only in kArrived. An
+  /// admitted one goes on, and is aborted if no gateway reattaches it.
   enum class State { kArrived, kLoading, kFailed, kLocal, kLoaded, kRunning, kAborted };
 
   struct Request {
@@ -111,6 +113,18 @@ class DecodeCore final : public AgentCore {
     FallbackReason failure = FallbackReason::kCancelled;
     /// When the engine's loop last reported the load, or `failure` was set.
     TimePoint report_time{};
+    /// Why the request is in kLocal.
+    FallbackCause local_cause{};
+    std::optional<proto::Report::FirstToken> first_token{};
+  };
+
+  /// A request that the engine has removed after its first token. The report of that token may have
+  /// been lost with its connection, while the response has reached the gateway.
+  struct EndedRequest {
+    std::uint64_t dispatch_id = 0;
+    /// The connection on which `first_token` was last sent, or 0.
+    std::uint64_t connection_id = 0;
+    proto::Report::FirstToken first_token;
   };
 
   void write_hello(proto::AgentMessage::Hello& hello) const override;
@@ -118,6 +132,7 @@ class DecodeCore final : public AgentCore {
   void handle_assignment(RequestId request_id, const proto::Assignment& message) override;
   void cancel_request(RequestId request_id) override;
   void detach_request(RequestId request_id) override;
+  void reattach_dispatch(Connection& connection, std::uint64_t dispatch_id) override;
   void abort_detached_request(RequestId request_id) override;
   [[nodiscard]] std::vector<std::string> renew_room_reservations(
       const proto::GatewayMessage& message) override;
@@ -185,6 +200,8 @@ class DecodeCore final : public AgentCore {
   const Duration initial_step_interval_;
   std::unordered_map<RequestId, Request> requests_;
   std::map<RequestId, Request*> pending_requests_;
+  /// The latest ones, oldest first.
+  std::deque<EndedRequest> ended_requests_;
   /// Includes every request with a `deferred_assignment`.
   std::set<RequestId> deferred_ids_;
   std::size_t running_count_ = 0;

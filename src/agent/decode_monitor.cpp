@@ -183,6 +183,7 @@ void DecodeCore::check_requests(Duration idle_time) {
 }
 
 void DecodeCore::write_hello(proto::AgentMessage::Hello& hello) const {
+  hello.set_retains_admitted_requests(true);
   if (!capacity_) return;
   hello.set_max_cache_tokens(capacity_->cache_tokens);
   hello.set_max_staging_bytes(capacity_->staging_bytes);

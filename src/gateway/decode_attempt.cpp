@@ -32,7 +32,8 @@ DecodeAttempt::ReportKind DecodeAttempt::record_report(const proto::Report* repo
   is_absent_ = report != nullptr && report->has_absent();
   if (is_absent_ && has_response) return ReportKind::kResponse;
   if (report == nullptr) {
-    if (!is_generating()) return ReportKind::kDisconnection;
+    if (!is_generating())
+      return survives_disconnection() ? ReportKind::kNone : ReportKind::kDisconnection;
     return has_response ? ReportKind::kResponse : ReportKind::kNone;
   }
   if (is_generating()) {
@@ -45,6 +46,13 @@ DecodeAttempt::ReportKind DecodeAttempt::record_report(const proto::Report* repo
   if (report->has_late()) return ReportKind::kLatePrefill;
   handoff_->handle_decode_report(*report);
   return report->has_first_token() ? ReportKind::kFirstToken : ReportKind::kNone;
+}
+
+// A connection that ends without a preceding silence usually ends with its process.
+bool DecodeAttempt::survives_disconnection() const {
+  const Instance& instance = get_instance();
+  return is_assigned() && instance.get_hello().retains_admitted_requests() &&
+         instance.is_reconnection_due();
 }
 
 void DecodeAttempt::assign_further_sequence() {

@@ -19,7 +19,7 @@ class DecodeAttempt {
     kNone,
     /// The report can change the result of `classify_response`.
     kResponse,
-    /// The control connection has closed before the first token.
+    /// The control connection has closed before the first token, and that ends the attempt.
     kDisconnection,
     kRefusal,
     kArrival,
@@ -116,6 +116,8 @@ class DecodeAttempt {
  private:
   [[nodiscard]] ResponseState get_response_state() const;
   [[nodiscard]] FailureHistory::Kind get_failure_kind() const;
+  /// Whether the attempt goes on without its control connection. Its next poll reattaches it.
+  [[nodiscard]] bool survives_disconnection() const;
   /// Tells the agent to compute a sequence that the engine has started after the first token.
   void assign_further_sequence();
 

@@ -220,7 +220,6 @@ void Instance::report_detached_dispatches() {
 }
 
 void Instance::check_connection() {
-  const bool keeps_connection = std::exchange(is_reconnection_postponed_, false) && has_hello_;
   if (get_silence() < timeouts::kPollInterval) api_monitor_.handle_tick();
   count_outages();
   if (has_hello_ && !is_silent()) report_detached_dispatches();
@@ -233,12 +232,10 @@ void Instance::check_connection() {
   }
   if (*silence_ == Duration::zero()) reset_silence();
   *silence_ += timeouts::kGatewayTickInterval;
-  if (!keeps_connection) {
-    if (has_hello_ && is_reconnection_due()) {
-      handle_close({net::CloseCause::kLocal, "it answers no poll"});
-    }
-    poll(get_reconnect_timeout());
+  if (has_hello_ && is_reconnection_due()) {
+    handle_close({net::CloseCause::kLocal, "it answers no poll"});
   }
+  poll(get_reconnect_timeout());
   if (assess_availability() != availability_) pool_.update_selector(*this);
 }
 

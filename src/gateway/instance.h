@@ -61,8 +61,6 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   [[nodiscard]] bool has_failed() const;
   /// Whether the silence is long enough to replace the control connection.
   [[nodiscard]] bool is_reconnection_due() const;
-  /// Keeps that connection open at the next tick.
-  void postpone_reconnection() { is_reconnection_postponed_ = true; }
   [[nodiscard]] ApiMonitor::State get_api_state() const { return api_monitor_.get_state(); }
   /// Empty while the API is responsive.
   [[nodiscard]] std::string describe_api_failure() const;
@@ -138,7 +136,6 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   /// Empty while the instance is connected and has answered its polls.
   std::optional<Duration> silence_ = Duration{};
   Duration time_since_poll_{};
-  bool is_reconnection_postponed_ = false;
   net::Lifetime lifetime_;
 };
 

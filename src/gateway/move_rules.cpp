@@ -77,7 +77,7 @@ MoveRules::Decision MoveRules::check_attempt(const DecodeAttempt& attempt, TimeP
 
 MoveRules::Decision MoveRules::check_suspect_attempt(const DecodeAttempt& attempt, TimePoint now,
                                                      bool is_silent, bool is_hung) {
-  Instance& instance = attempt.get_instance();
+  const Instance& instance = attempt.get_instance();
   // Repeated pauses must not discard every attempt, so the wait is as long as the attempt has run.
   if (is_silent && has_moved_for_silence_ && attempt.is_generating() && !deadline_.timeout &&
       hung_time_ <
@@ -108,13 +108,10 @@ MoveRules::Decision MoveRules::check_suspect_attempt(const DecodeAttempt& attemp
     if (is_stall) left_stall_run_time_ = hang_run_time_;
     return {kAbandon, detail, /*may_be_cause=*/!is_earlier_stall};
   }
-  // The agent cancels the requests without a first token when their connection ends.
-  if (is_silent && !attempt.is_generating()) {
-    if (is_too_late && depends_on_silent_instance(attempt, now)) {
-      instance.postpone_reconnection();
-    } else if (instance.is_reconnection_due()) {
-      return {kAbandon, detail};
-    }
+  // Beyond a reconnection, a request without a first token waits only for its last chance.
+  if (is_silent && !attempt.is_generating() && instance.is_reconnection_due() &&
+      !(is_too_late && depends_on_silent_instance(attempt, now))) {
+    return {kAbandon, detail};
   }
   const bool is_past_deadline = deadline_.timeout && deadline_.is_due(now);
   if (is_hung && attempt.is_generating() &&

@@ -121,13 +121,12 @@ TEST_F(Decode, FallsBackByItselfInTimeForTheDeadline) {
   EXPECT_THAT(take_commands(), ElementsAre(kPrefill));
 }
 
-TEST_F(Decode, LostConnectionAbortsPendingRequestsAndKeepsStreams) {
+TEST_F(Decode, LostConnectionAbortsOnlyTheRequestsThatAreNotAdmitted) {
   const RequestId stream_id = start_stream();
-  const RequestId load_id = start_load();
+  start_load();
+  add_request();
   const std::string stale_dispatch = create_dispatch();
   disconnect_gateways();
-  EXPECT_THAT(take_commands(), ElementsAre(kCancelLoad));
-  agent_->finish_load(load_id, std::nullopt);
   std::ignore = agent_->add_request({.dispatch = stale_dispatch});
   EXPECT_THAT(take_commands(), ElementsAre(kAbort, kAbort));
   gateway_ = &connect_gateway();

@@ -125,14 +125,16 @@ TEST_F(HungInstance, KeepsAPrefillThatCannotRestartInTimeDuringALongPause) {
   EXPECT_EQ(get_status(), 200);
 }
 
-TEST_F(HungInstance, GetsANewConnectionOnceThatPrefillIsLateToo) {
+TEST_F(HungInstance, GetsANewConnectionAndKeepsThatPrefillUntilItIsLateToo) {
   start_long_prefill(4500ms);
-  const ScriptedInstance& instance = get_decode_call().instance;
-  get_decode_call().instance.answers_polls = false;
-  world_.run_for(3800ms);
-  EXPECT_EQ(instance.connection_count, 1);
+  const EngineCall& call = get_decode_call();
+  call.instance.answers_polls = false;
+  world_.run_for(1500ms);
+  EXPECT_EQ(call.instance.connection_count, 2);
+  world_.run_for(2300ms);
+  EXPECT_TRUE(call.is_open());
   world_.run_for(500ms);
-  EXPECT_EQ(instance.connection_count, 2);
+  EXPECT_FALSE(call.is_open());
 }
 
 TEST_F(HungInstance, KeepsNoOtherRequestForTheSakeOfThatPrefill) {

@@ -132,6 +132,7 @@ ScriptedInstance::ScriptedInstance(simulation::World& owner, const FailureDomain
                                                              .fingerprint = fingerprint});
     *hello.mutable_sources() = agent::encode_sources(std::array{source->get_endpoint()}, "");
   } else {
+    hello.set_retains_admitted_requests(true);
     load.set_free_tokens(1'000'000);
     load.set_step_interval_us(20'000);
     watcher = std::make_unique<FleetWatcher>(

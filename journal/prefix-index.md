@@ -31,6 +31,10 @@ changed the answer, the estimate is one answer too high, and the agent's report 
 order. It sends changes of its key set, removals included, and the whole set on each new connection. That one mechanism
 serves a new gateway, a restarted instance and eviction. The set arrives 1,024 keys at a time, each conversation's last key first.
 
+**A prompt is recorded when it arrives,** so that parallel requests follow it, and taken back if it is cancelled early. At first I left such
+records, taking a wrong hit for cheap. But a request that four decode instances had refused then seemed cached on all four, and its retry
+waited 3 s for a rank that had never started it.
+
 **A turn that stays on its instance causes no message.** The other gateways already route that conversation there, so its
 changes wait for the next poll or load report, at most 4 s. Until then they overestimate its suffix by a turn. A prompt of which over a
 quarter is new to the directory goes out at once.
@@ -100,7 +104,7 @@ tools that a later message adds or removes, and the reasoning of earlier turns. 
 - The directory errs towards a hit: a record stays while any part may be cached, and the last answer and running requests take no room in
   it. A wrong hit costs a short wait, and a forgotten one the history. Correcting it from reported misses was not built, because one miss that a
   template causes would condemn every older record.
-- A prompt is recorded when it arrives, also if it is then cancelled.
+- A cancelled prompt's record is taken back, but the older records that it has displaced do not return.
 - The answer to a prompt without messages is not counted.
 - `X-Session-ID` only discounts an instance's uncached work by a quarter in the ranking. Taking it as a hit would let a client that uses
   one id for everything distort deadlines and refusals.

@@ -161,7 +161,7 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
   connection.cancelled_ids.erase(connection.cancelled_ids.begin(),
                                  connection.cancelled_ids.lower_bound(connection.first_open_id));
   for (const proto::CachedPrefix& prompt : message.cached_prefixes()) {
-    add_cached_prompt(connection, prompt);
+    update_directory(connection, prompt);
   }
   for (const auto& [index, other] : server_.get_connections()) {
     if (message.outlier_notices().empty()) break;
@@ -193,12 +193,21 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
 
 // Most turns continue a conversation that all gateways know to be here. Their changes wait for the
 // next message to each gateway, so a gateway gets no message for them.
-void AgentCore::add_cached_prompt(const Connection& sender, const proto::CachedPrefix& prompt) {
-  const auto [changes, is_urgent] = prefix_directory_.add_prompt(prompt);
+void AgentCore::update_directory(const Connection& sender, const proto::CachedPrefix& prompt) {
+  const PrefixDirectory::Update update = prefix_directory_.add_prompt(prompt);
+  send_prefix_changes(update.changes, update.is_urgent, &sender);
+  for (const std::uint64_t key : prompt.removed_keys()) {
+    send_prefix_changes(prefix_directory_.cancel_prompt(key), /*is_urgent=*/true, nullptr);
+  }
+}
+
+void AgentCore::send_prefix_changes(const PrefixDirectory::Changes& changes, bool is_urgent,
+                                    const Connection* informed) {
+  if (changes.empty()) return;
   for (const auto& [index, connection] : server_.get_connections()) {
     if (!connection->is_open()) continue;
     std::ranges::copy(changes, std::back_inserter(connection->prefix_changes));
-    if (is_urgent && connection.get() != &sender) get_output(*connection);
+    if (is_urgent && connection.get() != informed) get_output(*connection);
   }
 }
 

@@ -139,7 +139,10 @@ class AgentCore {
  private:
   proto::AgentMessage& get_output(Connection& connection);
   void handle_message(Connection& connection, const proto::GatewayMessage& message);
-  void add_cached_prompt(const Connection& sender, const proto::CachedPrefix& prompt);
+  void update_directory(const Connection& sender, const proto::CachedPrefix& prompt);
+  /// If `is_urgent`, every gateway but the one of `informed` gets a message at once.
+  void send_prefix_changes(const PrefixDirectory::Changes& changes, bool is_urgent,
+                           const Connection* informed);
   void flush_output();
   void measure_packet_loss(TimePoint now);
   /// Loss that one of several connections explains has its cause at that gateway.

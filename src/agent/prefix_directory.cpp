@@ -34,54 +34,90 @@ PrefixDirectory::Update PrefixDirectory::add_prompt(const proto::CachedPrefix& p
   Record record{{prompt.keys().end() - static_cast<std::ptrdiff_t>(key_count), prompt.keys().end()},
                 std::clamp<std::uint64_t>(prompt.prompt_tokens(), new_tokens, kMaxPromptTokens),
                 new_tokens};
-  std::vector<std::uint64_t> added_keys;
-  for (const std::uint64_t key : record.keys) {
-    if (reference_counts_[key]++ == 0) added_keys.push_back(key);
-  }
+  record.is_cancellable = 4 * new_tokens >= record.prompt_tokens;
+  KeyChanges changes;
+  count_keys(record, changes);
 
   // A prompt that has the last key of a record continues that conversation.
-  std::vector<std::uint64_t> removed_keys;
   std::size_t known_tokens = 0;
   for (const std::uint64_t key : record.keys) {
     const auto entry = records_by_last_key_.find(key);
     if (entry == records_by_last_key_.end()) continue;
-    const Record& earlier = *entry->second;
+    Record earlier = remove_record(entry->second, changes);
     const std::size_t shared_tokens = earlier.prompt_tokens - earlier.own_tokens;
     record.own_tokens = std::max(
         record.own_tokens, record.prompt_tokens - std::min(shared_tokens, record.prompt_tokens));
     known_tokens = std::max(known_tokens, earlier.prompt_tokens);
-    remove_record(entry->second, removed_keys);
+    // An equal prompt may still be in the queue. Any other one is valid only if it was a hit.
+    if (record.is_cancellable &&
+        (key == record.keys.back() ||
+         2 * (record.prompt_tokens - new_tokens) >= earlier.prompt_tokens)) {
+      earlier.previous.reset();
+      record.previous = std::make_unique<Record>(std::move(earlier));
+    }
   }
-  Update update{.changes = {},
-                .is_urgent = !added_keys.empty() && 4 * known_tokens <= 3 * record.prompt_tokens};
-  token_count_ += record.own_tokens;
-  key_count_ += key_count;
-  records_.push_front(std::move(record));
-  records_by_last_key_[records_.front().keys.back()] = records_.begin();
+  const bool is_urgent =
+      !changes.added_keys.empty() && 4 * known_tokens <= 3 * record.prompt_tokens;
+  insert_record(std::move(record));
 
   // A record stays while any part of it may be cached. To expect a hit wrongly costs a short wait,
   // but to forget one costs the whole history.
   while (records_.size() > 1 && (token_count_ - records_.back().own_tokens >= capacity_tokens_ ||
                                  key_count_ > kMaxKeyCount)) {
-    remove_record(std::prev(records_.end()), removed_keys);
+    remove_record(std::prev(records_.end()), changes);
   }
-  append_changes(added_keys, &proto::CachedPrefix::mutable_keys, update.changes);
-  append_changes(removed_keys, &proto::CachedPrefix::mutable_removed_keys, update.changes);
-  return update;
+  return {changes.encode_changes(), is_urgent};
 }
 
-void PrefixDirectory::remove_record(std::list<Record>::iterator record,
-                                    std::vector<std::uint64_t>& removed_keys) {
+PrefixDirectory::Changes PrefixDirectory::cancel_prompt(std::uint64_t last_key) {
+  const auto entry = records_by_last_key_.find(last_key);
+  if (entry == records_by_last_key_.end() || !entry->second->is_cancellable) return {};
+  KeyChanges changes;
+  std::unique_ptr<Record> previous = std::move(entry->second->previous);
+  if (previous && previous->keys.back() != last_key &&
+      records_by_last_key_.contains(previous->keys.back())) {
+    previous.reset();
+  }
+  if (previous) count_keys(*previous, changes);
+  remove_record(entry->second, changes);
+  if (previous) insert_record(std::move(*previous));
+  return changes.encode_changes();
+}
+
+void PrefixDirectory::count_keys(const Record& record, KeyChanges& changes) {
+  for (const std::uint64_t key : record.keys) {
+    if (reference_counts_[key]++ == 0) changes.added_keys.push_back(key);
+  }
+}
+
+void PrefixDirectory::insert_record(Record record) {
+  token_count_ += record.own_tokens;
+  key_count_ += record.keys.size();
+  records_.push_front(std::move(record));
+  records_by_last_key_[records_.front().keys.back()] = records_.begin();
+}
+
+PrefixDirectory::Record PrefixDirectory::remove_record(std::list<Record>::iterator record,
+                                                       KeyChanges& changes) {
   for (const std::uint64_t key : record->keys) {
     const auto entry = reference_counts_.find(key);
     if (--entry->second > 0) continue;
     reference_counts_.erase(entry);
-    removed_keys.push_back(key);
+    changes.removed_keys.push_back(key);
   }
   token_count_ -= record->own_tokens;
   key_count_ -= record->keys.size();
   records_by_last_key_.erase(record->keys.back());
+  Record removed = std::move(*record);
   records_.erase(record);
+  return removed;
+}
+
+PrefixDirectory::Changes PrefixDirectory::KeyChanges::encode_changes() const {
+  Changes changes;
+  append_changes(added_keys, &proto::CachedPrefix::mutable_keys, changes);
+  append_changes(removed_keys, &proto::CachedPrefix::mutable_removed_keys, changes);
+  return changes;
 }
 
 PrefixDirectory::Changes PrefixDirectory::create_snapshot() const {

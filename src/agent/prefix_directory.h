@@ -30,6 +30,9 @@ class PrefixDirectory {
   explicit PrefixDirectory(std::size_t capacity_tokens) : capacity_tokens_(capacity_tokens) {}
 
   [[nodiscard]] Update add_prompt(const proto::CachedPrefix& prompt);
+  /// Reverts `add_prompt` for the prompt with `last_key`, unless the instance had most of it
+  /// cached. The records that it has displaced do not return.
+  [[nodiscard]] Changes cancel_prompt(std::uint64_t last_key);
   /// The changes that lead from the empty set to the present one, with the latest prompts first.
   [[nodiscard]] Changes create_snapshot() const;
 
@@ -39,9 +42,24 @@ class PrefixDirectory {
     std::size_t prompt_tokens = 0;
     /// Without the prefix that another conversation had cached before its first turn.
     std::size_t own_tokens = 0;
+    /// Whether a large part of the prompt was not cached at its arrival.
+    bool is_cancellable = false;
+    /// For a cancellable record: the one that it has replaced, if that was valid.
+    std::unique_ptr<Record> previous{};
   };
 
-  void remove_record(std::list<Record>::iterator record, std::vector<std::uint64_t>& removed_keys);
+  /// The keys that have gained their first record, and those that have lost their last one.
+  struct KeyChanges {
+    std::vector<std::uint64_t> added_keys;
+    std::vector<std::uint64_t> removed_keys;
+
+    [[nodiscard]] Changes encode_changes() const;
+  };
+
+  /// Its keys must be counted already, and its last key must be that of no other record.
+  void insert_record(Record record);
+  void count_keys(const Record& record, KeyChanges& changes);
+  Record remove_record(std::list<Record>::iterator record, KeyChanges& changes);
 
   std::size_t capacity_tokens_;
   /// The most recently used is first.

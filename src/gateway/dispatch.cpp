@@ -2,6 +2,7 @@
 
 #include "agent/protocol.h"
 #include "agent/timeouts.h"
+#include "library/net/units.h"
 
 namespace kvhandoff::gateway {
 
@@ -19,6 +20,7 @@ Dispatch::Dispatch(Runtime& runtime, InstancePool& pool, const policy::Demand& d
               pool_.update_load(instance_);
             }
             if (report != nullptr && report->has_refused()) may_be_running_ = false;
+            if (report != nullptr && report->has_computed()) retraction_end_ = TimePoint::min();
             if (report != nullptr && report->has_absent() &&
                 runtime_.get_time() - start_time_ >= timeouts::kMaxIntakeTime) {
               instance_.request_api_probe();
@@ -31,6 +33,9 @@ Dispatch::~Dispatch() {
   if (exchange_ && !exchange_->get_error().empty()) instance_.request_api_probe();
   if (booking_id_ != 0) {
     instance_.get_output().add_cancelled_ids(id_);
+    if (runtime_.get_time() < retraction_end_ && is_attached()) {
+      instance_.get_output().add_cached_prefixes()->add_removed_keys(published_key_);
+    }
     // An orderly close holds a local port for 60 s, and rejections can be frequent.
     if (exchange_ && !may_be_running_) exchange_->abort_connection();
   }
@@ -76,6 +81,12 @@ void Dispatch::publish_prefixes(const PromptKeys& keys, const proto::Report::Arr
   selector.add_prefixes(instance_.get_id(), recorded, /*new_tokens=*/0);
   proto::CachedPrefix& message = *instance_.get_output().add_cached_prefixes();
   message.mutable_keys()->Add(recorded.begin(), recorded.end());
+  published_key_ = recorded.back();
+  // A prefill instance keeps the part that it has computed.
+  retraction_end_ = hello.is_prefill()
+                        ? runtime_.get_time() + net::from_microseconds(arrived.wait_us()) +
+                              net::from_microseconds(arrived.service_us()) / 4
+                        : TimePoint::max();
   message.set_prompt_tokens(arrived.prompt_tokens());
   message.set_new_tokens(arrived.prompt_tokens() -
                          std::min(arrived.cached_tokens(), arrived.prompt_tokens()));

@@ -23,7 +23,8 @@ class Dispatch {
   [[nodiscard]] proto::Assignment& add_assignment();
   /// Asks the agent for a report.
   void send_poll();
-  /// Tells the agent, and through it all gateways, that the instance caches the prompt.
+  /// Tells the agent, and through it all gateways, that the instance caches the prompt. If the
+  /// request is cancelled before the instance has much of its state, they learn that too.
   void publish_prefixes(const PromptKeys& keys, const proto::Report::Arrived& arrived);
   /// The request needs no more prefill, and its agent no cancellation.
   void end_prefill();
@@ -53,6 +54,9 @@ class Dispatch {
   /// It has an assignment and no refusal. After its first token, only an orderly close cancels it:
   /// the agent ignores the cancellation, and a lost reset is not sent again.
   bool may_be_running_ = false;
+  /// The last published key. A cancellation before `retraction_end_` takes that publication back.
+  std::uint64_t published_key_ = 0;
+  TimePoint retraction_end_ = TimePoint::min();
 };
 
 }  // namespace kvhandoff::gateway

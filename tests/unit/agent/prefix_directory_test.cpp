@@ -25,6 +25,11 @@ class Directory : public AgentFixture<PrefillAgent> {
     prompt.set_new_tokens(new_tokens);
     send_message(message);
   }
+  void cancel_prompt(std::uint64_t last_key) {
+    proto::GatewayMessage message;
+    message.add_cached_prefixes()->add_removed_keys(last_key);
+    send_message(message);
+  }
   /// The gateway's copy of the directory.
   static std::set<std::uint64_t> get_keys(const Gateway& gateway) {
     std::set<std::uint64_t> keys;
@@ -56,6 +61,30 @@ TEST_F(Directory, NextTurnReplacesItsRecordAndCostsOtherGatewaysNoMessage) {
   add_prompt({1, 4, 5}, 2400, 1200);
   EXPECT_THAT(get_keys(other), ElementsAre(1, 4, 5));
   EXPECT_THAT(poll_keys(), ElementsAre(1, 4, 5));
+}
+
+TEST_F(Directory, CancelledPromptLeavesWhatWasCachedBeforeIt) {
+  start_directory(100'000);
+  add_prompt({1, 2}, 1000, 1000);
+  add_prompt({2, 3}, 5000, 4000);
+  cancel_prompt(3);
+  EXPECT_THAT(get_keys(*gateway_), ElementsAre(1, 2));
+  add_prompt({2, 4}, 1100, 100);
+  cancel_prompt(4);
+  EXPECT_THAT(poll_keys(), ElementsAre(2, 4));
+  // The miss shows that the earlier turns are gone.
+  add_prompt({4, 5}, 1200, 1200);
+  cancel_prompt(5);
+  EXPECT_THAT(get_keys(*gateway_), IsEmpty());
+}
+
+TEST_F(Directory, EqualPromptsStayUntilBothAreCancelled) {
+  start_directory(100'000);
+  for (int index = 0; index < 2; ++index) add_prompt({1, 2}, 1000, 1000);
+  cancel_prompt(2);
+  EXPECT_THAT(poll_keys(), ElementsAre(1, 2));
+  for (int index = 0; index < 2; ++index) cancel_prompt(2);
+  EXPECT_THAT(poll_keys(), IsEmpty());
 }
 
 TEST_F(Directory, HitsDisplaceAnIdleConversation) {

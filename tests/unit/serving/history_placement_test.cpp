@@ -81,6 +81,21 @@ TEST_F(HistoryPlacement, RestartedInstanceAttractsNoTurn) {
   EXPECT_LE(return_count, 4);
 }
 
+TEST_F(HistoryPlacement, CancelledPromptAttractsNoTurn) {
+  start_fleet();
+  std::set<std::string> pods;
+  for (int index = 0; index < 8; ++index) {
+    Client& client = start_turn(0, 4000);
+    simulation_->run_for(10ms);
+    client.disconnect();
+    simulation_->run_for(200ms);
+  }
+  // With a recorded history, a turn asks its decode instance first, and names no pod yet.
+  for (const auto& logged : events_->find_events("dispatch")) pods.insert(logged.event.domain.pod);
+  EXPECT_FALSE(pods.contains(""));
+  EXPECT_GT(pods.size(), 2);
+}
+
 TEST_F(HistoryPlacement, TurnAfterTheLossOfItsPodComputesOnlyItsNewTokens) {
   start_fleet();
   Client& first = start_turn(0, 4000);

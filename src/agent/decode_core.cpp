@@ -1,4 +1,3 @@
-// The requests of a decode agent, from their arrival to their first token.
 #include "agent/decode_core.h"
 
 #include "agent/timeouts.h"
@@ -25,7 +24,7 @@ std::string get_reservation_host(const Handoff& handoff) {
 
 DecodeCore::DecodeCore(Runtime& runtime, DecodeAgentOptions options)
     : AgentCore(runtime, std::move(options.agent)),
-      max_stream_count_(options.max_stream_count),
+      capacity_(options.max_stream_count),
       initial_step_interval_(options.initial_step_interval),
       scheduler_(schedule_, timeouts::kFallbackReactionTime),
       step_interval_({.prior_time_per_unit = initial_step_interval_, .prior_unit_count = 1}),
@@ -44,13 +43,14 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
       origin.connection != nullptr ? origin.connection->find_request(origin.dispatch_id)
                                    : std::nullopt;
   const bool is_repeated = first_id.has_value();
+  RoomReservations& reservations = capacity_.get_reservations();
   // A repeated dispatch can arrive only between the engine's steps.
-  room_reservations_.remove_expired_reservations(get_time() - meter_.get_intake_delay(get_time()));
-  if (dispatch.is_accepted()) room_reservations_.remove_reservation(dispatch.request_id());
+  reservations.remove_expired_reservations(get_time() - meter_.get_intake_delay(get_time()));
+  if (dispatch.is_accepted()) reservations.remove_reservation(dispatch.request_id());
   // An idle instance takes any batch.
   const std::size_t sequence_count =
-      std::max<std::size_t>(std::min(arrival.sequence_count, max_stream_count_), 1);
-  const std::optional<std::string_view> shortage = find_shortage(
+      std::max<std::size_t>(std::min(arrival.sequence_count, capacity_.get_max_stream_count()), 1);
+  const std::optional<std::string_view> shortage = capacity_.find_shortage(
       arrival.required_memory, sequence_count, dispatch.is_accepted(), dispatch.is_short());
 
   const RequestId request_id = ++last_request_id_;
@@ -64,14 +64,10 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
       .work = model.step_work +
               std::max(model.count_work(arrival.cached_tokens, arrival.prompt_tokens), 1.0),
       .min_prefill_time = arrival.min_prefill_time,
-      .extra_stream_count = sequence_count - 1,
-      .unallocated_memory = arrival.required_memory,
+      .claim = capacity_.add_claim(arrival.required_memory, sequence_count),
       .arrival_time = get_time(),
       .is_accepted = dispatch.is_accepted()};
   pending_requests_.emplace(request_id, &request);
-  extra_stream_count_ += request.extra_stream_count;
-  unallocated_memory_.cache_tokens += arrival.required_memory.cache_tokens;
-  unallocated_memory_.staging_bytes += arrival.required_memory.staging_bytes;
   if (origin.connection != nullptr) {
     origin.connection->request_ids.emplace(origin.dispatch_id, request_id);
   }
@@ -87,62 +83,17 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
     cancel_request(request_id);
   } else if (shortage) {
     if (dispatch.needs_reservation()) {
-      room_reservations_.add_reservation(
+      reservations.add_reservation(
           dispatch.request_id(),
           {arrival.required_memory, sequence_count, get_time() + timeouts::kRoomReservationTimeout,
            dispatch.allows_backfill()});
     }
     refuse_request(request, *shortage, /*reserves_room=*/dispatch.needs_reservation());
   } else {
-    if (!dispatch.is_accepted() && dispatch.is_short() &&
-        !room_reservations_.get_entries().empty()) {
-      request.backfill_tokens = arrival.required_memory.cache_tokens;
-    }
+    if (!dispatch.is_accepted() && dispatch.is_short()) capacity_.record_backfill(request.claim);
     report_arrival(request, arrival, dispatch);
   }
   return request_id;
-}
-
-RoomReservations::Entry DecodeCore::sum_active_reservations(bool is_short) const {
-  RoomReservations::Entry sum;
-  if (room_reservations_.get_entries().empty()) return sum;
-  // These two are without the backfill. Staging memory is left out, because it is soon free.
-  std::size_t stream_count = count_streams();
-  std::size_t free_tokens = get_unreserved_memory().cache_tokens;
-  for (const auto& [request_id, request] : requests_) {
-    if (!request.backfill_tokens || request.state == State::kAborted) continue;
-    stream_count -= std::min(stream_count, 1 + request.extra_stream_count);
-    free_tokens += *request.backfill_tokens;
-  }
-  for (const auto& [request_id, entry] : room_reservations_.get_entries()) {
-    const bool waits_for_older_requests =
-        stream_count > 0 && (stream_count + entry.stream_count > max_stream_count_ ||
-                             entry.memory.cache_tokens > free_tokens);
-    if (is_short && entry.allows_backfill && waits_for_older_requests) continue;
-    sum.stream_count += entry.stream_count;
-    sum.memory.cache_tokens += entry.memory.cache_tokens;
-    sum.memory.staging_bytes += entry.memory.staging_bytes;
-  }
-  return sum;
-}
-
-std::optional<std::string_view> DecodeCore::find_shortage(Memory required_memory,
-                                                          std::size_t sequence_count,
-                                                          bool is_accepted, bool is_short) const {
-  std::size_t stream_count = count_streams();
-  if (!is_accepted) {
-    const RoomReservations::Entry reserved = sum_active_reservations(is_short);
-    stream_count += reserved.stream_count;
-    required_memory.cache_tokens += reserved.memory.cache_tokens;
-    required_memory.staging_bytes += reserved.memory.staging_bytes;
-  }
-  if (stream_count + sequence_count > max_stream_count_) return "streams";
-  const Memory unreserved = get_unreserved_memory();
-  if (stream_count > 0 && (required_memory.cache_tokens > unreserved.cache_tokens ||
-                           required_memory.staging_bytes > unreserved.staging_bytes)) {
-    return "memory";
-  }
-  return std::nullopt;
 }
 
 void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
@@ -169,7 +120,7 @@ void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
       arrival.prompt_tokens);
   // A request that the gateway is about to reject must not get a valid one refused.
   if (dispatch.has_max_response_us() && report.min_response_us() > dispatch.max_response_us()) {
-    release_memory(request);
+    capacity_.release_memory(request.claim);
   }
 }
 
@@ -510,7 +461,7 @@ void DecodeCore::remove_request(RequestId request_id, bool is_completed) {
 
 void DecodeCore::end_request(Request& request) {
   if (request.state == State::kRunning && --running_count_ == 0) last_step_time_.reset();
-  extra_stream_count_ -= std::exchange(request.extra_stream_count, 0);
+  capacity_.release_claim(request.claim);
   end_pending(request, State::kAborted);
 }
 
@@ -518,7 +469,7 @@ void DecodeCore::end_pending(Request& request, State state) {
   request.state = state;
   pending_requests_.erase(request.id);
   schedule_.release(request.id);
-  release_memory(request);
+  capacity_.release_memory(request.claim);
   schedule_flush();
 }
 
@@ -571,6 +522,136 @@ std::vector<RequestId> DecodeCore::get_prefill_order(std::size_t max_count) cons
     }
   }
   return order;
+}
+
+void DecodeCore::set_free_memory(Memory free_memory,
+                                 std::span<const RequestId> allocated_requests) {
+  capacity_.set_free_memory(free_memory);
+  has_new_memory_report_ = true;
+  for (const RequestId request_id : allocated_requests) {
+    if (Request* request = find_request(request_id)) capacity_.release_memory(request->claim);
+  }
+}
+
+std::vector<std::string> DecodeCore::renew_room_reservations(const proto::GatewayMessage& message) {
+  return capacity_.renew_reservations(message, get_time());
+}
+
+void DecodeCore::finish_prefill_step() {
+  meter_.finish_step(get_time());
+  record_progress();
+  schedule_flush();
+}
+
+void DecodeCore::record_decode_step() {
+  const TimePoint now = get_time();
+  if (last_step_time_) {
+    const Duration max_interval = step_interval_.estimate_mean(now, 1) + timeouts::kMaxCountedPause;
+    step_interval_.add_sample(now, 1, std::min(now - *last_step_time_, max_interval));
+  }
+  if (running_count_ > 0) last_step_time_ = now;
+  record_progress();
+}
+
+void DecodeCore::record_progress() {
+  progress_timer_.record_input();
+  set_stalled(false);
+}
+
+void DecodeCore::set_stalled(bool is_stalled) {
+  if (std::exchange(is_stalled_, is_stalled) == is_stalled) return;
+  options_.on_event({.name = is_stalled ? "engine_stall" : "engine_stall_end", .time = get_time()});
+  schedule_flush();
+}
+
+void DecodeCore::update_late_prefills() {
+  const std::set<RequestId> late_ids = find_late_prefills(schedule_, meter_, get_time());
+  for (const auto& [request_id, request] : pending_requests_) {
+    if (!late_ids.contains(request_id)) {
+      request->late_forecast_time.reset();
+    } else if (!request->late_forecast_time) {
+      request->late_forecast_time = get_time();
+    }
+  }
+}
+
+bool DecodeCore::is_confirmed_late(const Request& request) const {
+  return request.state == State::kLocal && request.late_forecast_time &&
+         get_time() - *request.late_forecast_time >= timeouts::kLateConfirmationTime;
+}
+
+bool DecodeCore::try_extend_load(Request& request) {
+  const TimePoint now = get_time();
+  if (request.state != State::kLoading || !request.progress) return false;
+  if (!request.completion_deadline) {
+    const auto received_bytes = static_cast<double>(request.progress->received_bytes);
+    const auto missing_bytes = static_cast<double>(request.progress->total_bytes) - received_bytes;
+    // At the load's mean rate.
+    if (missing_bytes * (now - request.load_start_time) >=
+        received_bytes * timeouts::kLoadCompletionTime) {
+      return false;
+    }
+    request.completion_deadline = now + timeouts::kLoadCompletionTime;
+  }
+  return now < *request.completion_deadline;
+}
+
+void DecodeCore::check_requests(Duration idle_time) {
+  const TimePoint now = get_time();
+  update_slowdown();
+  retry_deferred_assignments();
+  for (const RequestId request_id : scheduler_.select_late_handoffs(now)) {
+    if (try_extend_load(requests_.at(request_id))) continue;
+    schedule_.record_handoff(now, /*is_delivered=*/false);
+    fall_back(requests_.at(request_id), FallbackReason::kDeadline);
+  }
+  update_late_prefills();
+  const bool has_reported_memory = std::exchange(has_new_memory_report_, false);
+  bool has_work = running_count_ > 0 || meter_.is_busy();
+  for (const auto& [request_id, request] : pending_requests_) {
+    if (request->state == State::kFailed &&
+        now - request->report_time >= timeouts::kAssignmentTimeout) {
+      fall_back(*request, request->failure);
+    }
+    // A load that has all its bytes waits for a copy to the device, and one that is no longer
+    // reported waits for the engine's next step. So does one that has not started, unless the
+    // engine runs and has no memory for it.
+    const std::optional<LoadProgress>& progress = request->progress;
+    const bool waits_for_engine =
+        request->state == State::kLoading &&
+        (progress ? progress->received_bytes >= progress->total_bytes ||
+                        now - request->report_time > timeouts::kLoadReportTimeout
+                  : !has_reported_memory);
+    has_work |=
+        waits_for_engine || request->state == State::kLocal || request->state == State::kLoaded;
+  }
+  const double step_work = std::max(meter_.count_open_work(),
+                                    options_.work_model.count_work(0, options_.group_step_tokens));
+  const Duration step_time = policy::estimate_time(step_work, meter_.get_sustained_unit_time(now)) +
+                             step_interval_.estimate_mean(now, 1);
+  if (idle_time > timeouts::kDecodeStallTimeout + step_time) set_stalled(true);
+  // An engine that has removed its requests runs again, and only new ones can show its progress.
+  if (!has_work && (!is_stalled_ || requests_.size() == pending_requests_.size()))
+    record_progress();
+  if (!has_work && requests_.empty()) progress_timer_.stop();
+}
+
+void DecodeCore::write_hello(proto::AgentMessage::Hello& hello) const {
+  hello.set_retains_admitted_requests(true);
+  const Memory total_memory = capacity_.get_total_memory().value_or(Memory{});
+  hello.set_max_cache_tokens(total_memory.cache_tokens);
+  hello.set_max_staging_bytes(total_memory.staging_bytes);
+}
+
+void DecodeCore::write_load(proto::AgentMessage::Load& load) const {
+  const std::size_t stream_count = capacity_.get_stream_count();
+  load.set_is_stalled(is_stalled_);
+  load.set_stream_count(stream_count);
+  load.set_pending_count(pending_requests_.size());
+  load.set_resumed_count(resumed_count_);
+  load.set_is_full(stream_count >= capacity_.get_max_stream_count());
+  load.set_free_tokens(capacity_.get_unreserved_memory().cache_tokens);
+  load.set_step_interval_us(net::to_microseconds(step_interval_.estimate_mean(get_time(), 1)));
 }
 
 Duration DecodeCore::get_queue_time() const {

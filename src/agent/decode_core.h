@@ -5,15 +5,13 @@
 #include <map>
 
 #include "agent/agent_core.h"
-#include "agent/room_reservations.h"
+#include "agent/decode_capacity.h"
+#include "agent/schedule_forecast.h"
 #include "kvhandoff/agent/decode_agent.h"
 #include "kvhandoff/policy/fallback_scheduler.h"
 #include "library/net/silence_timer.h"
 
 namespace kvhandoff::agent {
-
-/// The schedule holds work as its time at this speed, and scales it by the measured one.
-inline constexpr policy::UnitTime kReferenceUnitTime = std::chrono::microseconds(1);
 
 /// Implements `DecodeAgent` on the runtime's thread.
 class DecodeCore final : public AgentCore {
@@ -41,7 +39,9 @@ class DecodeCore final : public AgentCore {
   void record_first_token(RequestId request_id, std::size_t stored_tokens);
   void record_decode_step();
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
-  [[nodiscard]] bool needs_speed_sample() const;
+  [[nodiscard]] bool needs_speed_sample() const {
+    return agent::needs_speed_sample(schedule_, get_time());
+  }
 
   void start_prefill_step(std::span<const PrefillChunk> chunks) override;
   void finish_prefill_step() override;
@@ -76,15 +76,10 @@ class DecodeCore final : public AgentCore {
     /// That of local prefill.
     double work = 0;
     Duration min_prefill_time{};
-    /// Its sequences beyond the first, until it ends.
-    std::size_t extra_stream_count = 0;
-    /// What the engine has yet to allocate for it.
-    Memory unallocated_memory;
+    DecodeCapacity::Claim claim;
     TimePoint arrival_time;
     /// See `proto::Dispatch::is_accepted`.
     bool is_accepted = false;
-    /// Its cache tokens, if it was a short new request that arrived during a room reservation.
-    std::optional<std::size_t> backfill_tokens{};
 
     State state = State::kArrived;
     FailureDomain domain{};
@@ -149,14 +144,6 @@ class DecodeCore final : public AgentCore {
                                             const policy::Reservation& reservation);
   /// Returns false if it has refused the request.
   [[nodiscard]] bool try_admit(Request& request, const policy::Reservation& reservation);
-  /// The sum of the room reservations that a new request must leave free at present.
-  /// `is_short` is `proto::Dispatch::is_short`.
-  [[nodiscard]] RoomReservations::Entry sum_active_reservations(bool is_short) const;
-  /// Returns the `reason` of the `refuse` event, or nothing if the instance has room.
-  [[nodiscard]] std::optional<std::string_view> find_shortage(Memory required_memory,
-                                                              std::size_t sequence_count,
-                                                              bool is_accepted,
-                                                              bool is_short = false) const;
   void refuse_request(Request& request, std::string_view reason, bool reserves_room = false);
   void start_load(Request& request, Handoff handoff, const FallbackCause& cause);
   void start_local_prefill(Request& request, const FallbackCause& cause);
@@ -169,11 +156,8 @@ class DecodeCore final : public AgentCore {
   void close_load(Request& request);
   void end_request(Request& request);
   void end_pending(Request& request, State state);
-  void release_memory(Request& request);
 
   void check_requests(Duration idle_time);
-  /// The local prefills that will miss their deadlines at the device's present speed.
-  [[nodiscard]] std::set<RequestId> find_late_prefills() const;
   void update_late_prefills();
   /// Whether the forecast of a miss has lasted. On a shared CPU, the speed of the last steps varies
   /// severalfold within 300 ms, and a move for such a spike discards work that was in time.
@@ -189,14 +173,10 @@ class DecodeCore final : public AgentCore {
   [[nodiscard]] policy::Reservation create_local_reservation(const Request& request) const;
   [[nodiscard]] Duration estimate_local_wait(const Request& request) const;
   [[nodiscard]] Duration estimate_service_time(const Request& request) const;
-  [[nodiscard]] Memory get_unreserved_memory() const;
-  [[nodiscard]] std::size_t count_streams() const {
-    return pending_requests_.size() + running_count_ + extra_stream_count_;
-  }
   void emit_event(std::string_view name, const Request& request,
                   std::string_view reason = {}) const;
 
-  const std::size_t max_stream_count_;
+  DecodeCapacity capacity_;
   const Duration initial_step_interval_;
   std::unordered_map<RequestId, Request> requests_;
   std::map<RequestId, Request*> pending_requests_;
@@ -206,20 +186,14 @@ class DecodeCore final : public AgentCore {
   std::set<RequestId> deferred_ids_;
   std::size_t running_count_ = 0;
   std::uint64_t resumed_count_ = 0;
-  std::size_t extra_stream_count_ = 0;
   RequestId last_request_id_ = 0;
   std::vector<Command> commands_;
   std::atomic<bool> may_have_commands_ = false;
   net::Lifetime lifetime_;
   /// Counts the calls of `take_commands`.
   std::uint64_t batch_index_ = 0;
-  Memory free_memory_;
-  /// The first `free_memory_`, which precedes all requests.
-  std::optional<Memory> capacity_;
   /// Whether `set_free_memory` was called since the last `check_requests`.
   bool has_new_memory_report_ = false;
-  Memory unallocated_memory_;
-  RoomReservations room_reservations_;
   policy::ReservationSchedule schedule_;
   policy::FallbackScheduler scheduler_;
 

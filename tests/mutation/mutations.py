@@ -76,7 +76,7 @@ MUTATIONS = [
             # Otherwise a decode worker that measures a slowdown would abandon the load to meet the
             # request's deadline.
             Replacement(
-                "src/agent/decode_monitor.cpp",
+                "src/agent/decode_core.cpp",
                 "if (try_extend_load(requests_.at(request_id))) continue;",
                 "continue;",
             ),

@@ -34,7 +34,7 @@ RUN make package
 FROM ${BASE_IMAGE} AS program
 RUN --mount=type=bind,from=package,source=/source/build,target=/build \
     apt-get update && \
-    apt-get install --yes --no-install-recommends /build/kvhandoff_*.deb && \
+    apt-get install --yes --no-install-recommends /build/kvhandoff_*.deb ibverbs-providers && \
     rm -rf /var/lib/apt/lists/*
 USER 10001
 ENTRYPOINT ["kvhandoff"]

@@ -32,7 +32,7 @@ RUN_WITH_VLLM = PYTHONPATH=$(CURDIR)/build/vllm-packages $(VLLM_ENV)/bin/python
 
 .NOTPARALLEL:
 .PHONY: build demo install package wheel test build-tests test-unit test-system test-python \
-  test-package test-connector test-wheels bench-peers \
+  test-package test-connector test-rdma test-wheels bench-peers \
   build-asan build-tsan build-fuzz asan-unit tsan-unit asan-system tsan-system asan-python \
   vllm-scheduler asan tsan mutation-test fuzz lint lint-cpp lint-python format python-tools clean \
   demo-vllm test-vllm vllm-packages help
@@ -78,6 +78,10 @@ test-package: build-tests ## Tests of the installed library, the Debian package 
 test-connector: build-tests vllm-scheduler ## Tests of the vLLM connector against vLLM's scheduler
 	PYTHONPATH=$(CURDIR)/build/python .cache/vllm-$(VLLM_VERSION)/bin/python -m pytest \
 	  tests/connector $(PYTEST_FLAGS)
+
+test-rdma: build-tests ## Tests of the RDMA transport, on a software device in an emulated machine
+	@$(INSTALL_PACKAGES) rdma
+	tests/rdma/run-tests.sh $(PYTEST_FLAGS)
 
 vllm-scheduler:
 	@$(INSTALL_PACKAGES) python

@@ -30,8 +30,8 @@ if(KVHANDOFF_BUILD_CLUSTER)
   set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
   set(CPACK_DEBIAN_PACKAGE_SECTION net)
   set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-  # These are for programs that link the static library.
+  # `--transport rdma` loads ibverbs-providers. The rest is for programs that link the static library.
   set(CPACK_DEBIAN_PACKAGE_RECOMMENDS
-      "libfmt-dev, libisal-dev, libprotobuf-dev, libsodium-dev, pkgconf")
+      "ibverbs-providers, libfmt-dev, libisal-dev, libprotobuf-dev, libsodium-dev, pkgconf")
   include(CPack)
 endif()

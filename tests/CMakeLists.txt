@@ -9,7 +9,7 @@ function(kvhandoff_add_unit_tests NAME)
   target_link_libraries(${NAME}_test PRIVATE GTest::gtest_main GTest::gmock ${ARGN})
   # These suites run threads against real timeouts, so CTest leaves them a CPU for each side.
   set(cpu_count 1)
-  if(NAME MATCHES "^(transport|telemetry)$")
+  if(NAME MATCHES "^(transport|rdma|telemetry)$")
     set(cpu_count 2)
   endif()
   gtest_discover_tests(${NAME}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${NAME}
@@ -18,6 +18,7 @@ endfunction()
 
 add_subdirectory(simulation)
 kvhandoff_add_unit_tests(transport kvhandoff_internal)
+kvhandoff_add_unit_tests(rdma kvhandoff_internal)
 kvhandoff_add_unit_tests(world kvhandoff_world)
 kvhandoff_add_unit_tests(policy kvhandoff_internal)
 kvhandoff_add_unit_tests(agent kvhandoff_world)

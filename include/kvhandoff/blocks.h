@@ -30,6 +30,9 @@ struct BlockLayout {
 };
 
 class PoolStorage;
+namespace rdma {
+class Memory;
+}  // namespace rdma
 
 /// The blocks of one request, in order. Whoever holds the list may use the memory, so the library
 /// takes it for as long as I/O can touch it. Destroying a pooled list returns its blocks.
@@ -59,6 +62,7 @@ class BlockList {
   friend class BlockPool;
   friend class PagedCache;
   friend class PooledBlocks;
+  friend class rdma::Memory;
 
   BlockLayout layout_;
   /// Null for a reserved block that has not been used yet.
@@ -69,6 +73,8 @@ class BlockList {
   std::shared_ptr<void> owner_;
   std::shared_ptr<PoolStorage> pool_;
   std::optional<bool> is_process_private_;
+  /// Null for a pooled list.
+  std::shared_ptr<rdma::Memory> rdma_memory_;
 };
 
 struct BlockPoolOptions {
@@ -107,6 +113,8 @@ class BlockPool {
   [[nodiscard]] std::size_t get_touched_block_count() const;
 
  private:
+  friend class rdma::Memory;
+
   std::shared_ptr<PoolStorage> storage_;
 };
 

@@ -54,6 +54,8 @@ class PagedCache {
   [[nodiscard]] std::size_t get_blocks_per_page() const { return first_page_blocks_.size(); }
 
  private:
+  friend class rdma::Memory;
+
   struct Block {
     std::byte* address;
     /// The distance to the same block of the next page.
@@ -66,6 +68,7 @@ class PagedCache {
   std::size_t block_bytes_ = 0;
   std::vector<Block> first_page_blocks_;
   bool is_process_private_ = false;
+  std::shared_ptr<rdma::Memory> rdma_memory_;
 };
 
 }  // namespace kvhandoff

@@ -13,6 +13,10 @@
 
 namespace kvhandoff {
 
+namespace rdma {
+class Context;
+}  // namespace rdma
+
 /// A one-shot timer. Use it on the runtime's thread only. Destroying it cancels it, which is also
 /// allowed inside its own task.
 class Timer {
@@ -82,6 +86,9 @@ class Stream {
   /// Whether the peer reads borrowed payload by address. Detaching the pages does not protect such
   /// a reader, so a source never lends it any.
   [[nodiscard]] virtual bool is_one_sided() const = 0;
+  /// Whether the next payload has to pass through `write_some`, even if the connection has an RDMA
+  /// link. A stream that alters or meters payload needs that.
+  [[nodiscard]] virtual bool intercepts_payload() const { return false; }
 
   // A stream that leaves these four as they are makes its caller copy memory that needs a bounded
   // release time.
@@ -143,6 +150,8 @@ class Runtime {
   /// Throws std::system_error if `address` cannot be bound.
   [[nodiscard]] virtual std::unique_ptr<Listener> listen(const Address& address, Traffic traffic,
                                                          AcceptHandler on_accept) = 0;
+  /// Null unless the runtime has `Transport::kRdma`. A decorator returns that of its inner runtime.
+  [[nodiscard]] virtual rdma::Context* get_rdma_context() { return nullptr; }
 };
 
 }  // namespace kvhandoff

@@ -24,6 +24,7 @@ _LOG_LEVELS = {
             "engine_stall",
             "fast_path_degraded",
             "lookup_failed",
+            "rdma_failover",
             "suspect",
             "verdict",
         ],

@@ -60,7 +60,7 @@ class Tracker(Node[_native.Tracker]):
     """One voter on the liveness of pods, as `kvhandoff tracker` runs it.
 
     The arguments are those of `TrackerOptions` in kvhandoff/tracker.h, and None keeps its default.
-    `transport` is the one that the sources use, because the tracker probes their data ports.
+    `transport` has no effect: a tracker probes over TCP, and needs no RDMA device.
     """
 
     def __init__(
@@ -84,6 +84,6 @@ class Tracker(Node[_native.Tracker]):
             heartbeat_timeout=heartbeat_timeout,
             event_queue=events.queue,
         )
-        runtime = _native.Runtime(transport, (), events.queue)
+        runtime = _native.Runtime("tcp" if transport == "rdma" else transport, (), events.queue)
         super().__init__(_native.Tracker(runtime, options), events)
         self.address = self._get_native().get_address()

@@ -8,7 +8,7 @@ from kvhandoff import _native
 from kvhandoff._completion import Dispatcher, Operation
 from kvhandoff._events import EventDispatcher, EventHandler
 from kvhandoff._native import cancel_load_on_exception
-from kvhandoff._node import Node, Transport, set_options
+from kvhandoff._node import TransferNode, Transport, set_options
 
 
 class FallbackError(Exception):
@@ -112,7 +112,7 @@ class Load(Operation[None], Coroutine[Any, None, None]):
             raise FallbackError(outcome, detail)
 
 
-class Loader(Node[_native.Loader]):
+class Loader(TransferNode[_native.Loader]):
     """Loads tickets into the caller's memory.
 
     The arguments are those of `LoaderOptions` in kvhandoff/loader.h, and None keeps its default.
@@ -133,6 +133,7 @@ class Loader(Node[_native.Loader]):
         stall_timeout: float | None = None,
         receive_thread_count: int = 0,
         transport: Transport = "tcp",
+        rdma: _native.RdmaOptions | None = None,
         cpu_affinity: Iterable[int] = (),
         on_event: EventHandler | None = None,
     ) -> None:
@@ -141,7 +142,7 @@ class Loader(Node[_native.Loader]):
         events = EventDispatcher(on_event)
         cpus = list(cpu_affinity)
         runtime, *receive_runtimes = (
-            _native.Runtime(transport, cpus, events.queue)
+            _native.Runtime(transport, cpus, events.queue, rdma or _native.RdmaOptions())
             for _ in range(1 + max(receive_thread_count, 0))
         )
         watcher_options = set_options(
@@ -167,7 +168,7 @@ class Loader(Node[_native.Loader]):
         native = _native.Loader(runtime, options, (watcher, receive_runtimes))
         self._watcher = watcher
         self._dispatcher = Dispatcher(native)
-        super().__init__(native, events)
+        super().__init__(native, events, receive_runtimes or [runtime])
 
     def start_load(
         self,
@@ -258,6 +259,12 @@ class Loader(Node[_native.Loader]):
     def _end_operations(self) -> None:
         for load in self._dispatcher.get_operations():
             load._abandon()
+
+    def list_peer_transports(self) -> list[_native.PeerTransport]:
+        """Returns the transport of each connected source. It is empty with the transport "tcp"."""
+        with self._lock:
+            self._get_native()
+            return _native.list_peer_transports(self._runtimes)
 
     def _shut_down(self) -> None:
         super()._shut_down()

@@ -5,9 +5,10 @@ import os
 import threading
 from typing import Generic, Literal, Self, TypeVar
 
+from kvhandoff import _native
 from kvhandoff._events import EventDispatcher, Metrics
 
-Transport = Literal["tcp"]
+Transport = Literal["tcp", "rdma"]
 NativeT = TypeVar("NativeT")
 OptionsT = TypeVar("OptionsT")
 
@@ -83,3 +84,27 @@ class Node(Generic[NativeT]):
         if self._is_closed or self._native is None:
             raise RuntimeError(f"{type(self).__name__} is closed")
         return self._native
+
+
+class TransferNode(Node[NativeT]):
+    """A node that sends or receives payload on `runtimes`."""
+
+    def __init__(
+        self, native: NativeT, events: EventDispatcher, runtimes: list[_native.Runtime]
+    ) -> None:
+        self._runtimes = runtimes
+        super().__init__(native, events)
+
+    def register_cache(self, cache: _native.PagedCache) -> None:
+        """Pins `cache` for the RDMA device now, which its first transfer would otherwise do.
+
+        Raises RuntimeError if the memlock limit is too low. Does nothing with the transport "tcp".
+        """
+        with self._lock:
+            self._get_native()
+            for index in range(len(self._runtimes)):
+                self._runtimes[index].register_cache(cache)
+
+    def _shut_down(self) -> None:
+        super()._shut_down()
+        self._runtimes = []

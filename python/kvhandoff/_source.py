@@ -8,7 +8,7 @@ from typing import Self
 from kvhandoff import _native
 from kvhandoff._completion import Dispatcher, Operation
 from kvhandoff._events import EventDispatcher, EventHandler
-from kvhandoff._node import Node, Transport, set_options
+from kvhandoff._node import TransferNode, Transport, set_options
 
 
 class Offer(Operation[bool]):
@@ -62,7 +62,7 @@ class Offer(Operation[bool]):
         return outcome == "delivered"
 
 
-class Source(Node[_native.Source]):
+class Source(TransferNode[_native.Source]):
     """Serves one rank's offers and sends its heartbeats.
 
     The arguments are those of `SourceOptions` in kvhandoff/source.h, and None keeps its default.
@@ -89,6 +89,7 @@ class Source(Node[_native.Source]):
         window_bytes: int | None = None,
         borrow_caller_memory: bool | None = None,
         transport: Transport = "tcp",
+        rdma: _native.RdmaOptions | None = None,
         cpu_affinity: Iterable[int] = (),
         on_event: EventHandler | None = None,
     ) -> None:
@@ -112,10 +113,11 @@ class Source(Node[_native.Source]):
             window_bytes=window_bytes,
             borrow_caller_memory=borrow_caller_memory,
         )
-        runtime = _native.Runtime(transport, list(cpu_affinity), events.queue)
+        rdma = rdma or _native.RdmaOptions(rank=rank or 0)
+        runtime = _native.Runtime(transport, list(cpu_affinity), events.queue, rdma)
         native = _native.Source(runtime, options)
         self._dispatcher = Dispatcher(native)
-        super().__init__(native, events)
+        super().__init__(native, events, [runtime])
         self.endpoint = self._get_native().get_endpoint()
         self.address = self.endpoint.address
 

@@ -1,26 +1,57 @@
 #include "bindings.h"
 #include "completion_queue.h"
 #include "event_queue.h"
+#include "exported_blocks.h"
 #include "kvhandoff/event_loop.h"
 
 namespace kvhandoff::python {
 namespace {
 
 Runtime* start_runtime(const std::string& transport, std::vector<int> cpu_affinity,
-                       EventQueue& events) {
-  if (transport != "tcp") {
-    throw py::value_error(fmt::format("transport must be 'tcp', got '{}'", transport));
+                       EventQueue& events, const RdmaOptions& rdma) {
+  if (transport != "tcp" && transport != "rdma") {
+    throw py::value_error(fmt::format("transport must be 'tcp' or 'rdma', got '{}'", transport));
   }
-  return start_event_loop({.transport = Transport::kTcp,
+  return start_event_loop({.transport = transport == "rdma" ? Transport::kRdma : Transport::kTcp,
                            .cpu_affinity = std::move(cpu_affinity),
-                           .on_event = events.create_sink()})
+                           .on_event = events.create_sink(),
+                           .rdma = rdma})
       .release();
+}
+
+void bind_rdma(py::module_& module) {
+  const RdmaOptions defaults;
+  py::class_<RdmaOptions>(module, "RdmaOptions", "As `RdmaOptions` in kvhandoff/event_loop.h.")
+      .def(py::init<std::string, std::string, std::size_t, std::uint8_t, std::size_t>(),
+           py::kw_only(), py::arg("device") = defaults.device,
+           py::arg("pci_address") = defaults.pci_address, py::arg("rank") = defaults.rank,
+           py::arg("traffic_class") = defaults.traffic_class,
+           py::arg("max_queue_pair_count") = defaults.max_queue_pair_count);
+
+  py::class_<PeerTransport>(module, "PeerTransport", "How the payload of one source arrives.")
+      .def_property_readonly("address",
+                             [](const PeerTransport& self) { return self.address.to_string(); })
+      .def_property_readonly("transport",
+                             [](const PeerTransport& self) { return to_string(self.transport); })
+      .def_property_readonly("detail",
+                             [](const PeerTransport& self) { return decode_text(self.detail); })
+      .def_readonly("rdma_bytes", &PeerTransport::rdma_bytes)
+      .def_readonly("tcp_bytes", &PeerTransport::tcp_bytes);
+  module.def("list_peer_transports", &list_peer_transports, ReleaseGil());
 }
 
 }  // namespace
 
 void bind_runtime(py::module_& module) {
-  ThreadedClass<Runtime>(module, "Runtime").def(py::init(&start_runtime));
+  ThreadedClass<Runtime> runtime_class(module, "Runtime");
+  bind_rdma(module);
+  runtime_class
+      .def(py::init(&start_runtime), py::arg("transport"), py::arg("cpus"), py::arg("events"),
+           py::arg("rdma") = RdmaOptions{})
+      .def(
+          "register_cache",
+          [](Runtime& self, const ExportedCache& cache) { register_memory(self, cache.cache); },
+          ReleaseGil());
 
   py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")
       .def(py::init())

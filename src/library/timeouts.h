@@ -107,6 +107,20 @@ static_assert(defaults::kIdleTimeout < kSourceIdleTimeout &&
                   2 * defaults::kIdleProbeInterval < kSourceIdleTimeout,
               "clients close their idle connections before the source does");
 
+// RDMA links.
+
+/// Loads use TCP during the setup of a link, so it only bounds how long a queue pair is held.
+inline constexpr Duration kRdmaSetupTimeout = seconds(10);
+/// After a link fails, the delay before the next one to that source doubles between these two.
+inline constexpr Duration kMinRdmaRetryDelay = seconds(1);
+inline constexpr Duration kMaxRdmaRetryDelay = seconds(64);
+/// A link costs milliseconds to set up, so its connection stays open at least this long when idle.
+inline constexpr Duration kMinRdmaIdleTimeout = seconds(45);
+
+static_assert(kMinRdmaIdleTimeout < kSourceIdleTimeout);
+static_assert(defaults::kSilenceTimeout / 3 + kReadCheckInterval < defaults::kSilenceTimeout / 2,
+              "a failed link is replaced by TCP before its silence is reported to the trackers");
+
 // Leases.
 
 /// How long a tracker's answer counts, from the time that the request was sent.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "kvhandoff/event_loop.h"
 #include "library/net/call.h"
 #include "library/net/callback.h"
 #include "paged/load_reporter.h"
@@ -28,12 +29,20 @@ bool has_replicas(const Layout& layout) {
   });
 }
 
+RankCache register_cache(Runtime& runtime, const LoaderOptions& options, RankCache cache) {
+  register_memory(runtime, cache.get_pages());
+  for (Runtime* receive_runtime : options.receive_runtimes) {
+    if (receive_runtime != nullptr) register_memory(*receive_runtime, cache.get_pages());
+  }
+  return cache;
+}
+
 }  // namespace
 
 Receiver::Receiver(Runtime& runtime, ReceiverOptions options, RankCache cache)
     : runtime_(runtime),
       options_(std::move(options)),
-      cache_(std::move(cache)),
+      cache_(register_cache(runtime, options_.loader, std::move(cache))),
       loader_(std::make_unique<Loader>(runtime, options_.loader)),
       relay_(has_replicas(cache_.get_layout())
                  ? std::make_unique<Relay>(runtime, options_, cache_,

@@ -2,13 +2,16 @@
 
 #include <stdexcept>
 
+#include "kvhandoff/event_loop.h"
 #include "library/net/call.h"
 #include "paged/transfers.h"
 
 namespace kvhandoff::paged {
 
 Sender::Sender(Runtime& runtime, SourceOptions options, RankCache cache)
-    : runtime_(runtime), cache_(std::move(cache)), source_(runtime, std::move(options)) {}
+    : runtime_(runtime), cache_(std::move(cache)), source_(runtime, std::move(options)) {
+  register_memory(runtime, cache_.get_pages());
+}
 
 Sender::~Sender() {
   runtime_.run_and_wait([this] {

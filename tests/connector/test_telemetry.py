@@ -42,6 +42,12 @@ def test_metrics(prefill, decode):
     assert read_metric("loaded_bytes_total") == 4 * PAGE_BYTES
     assert read_metric("load_seconds_count") == 1
 
+    telemetry = Telemetry("decode", None)
+    for event, expected_value in (("rdma_connect", 1), ("rdma_failover", 0)):
+        telemetry.handle_event({"event": event, "peer": "192.0.2.1:1"})
+        metrics.observe({"samples": telemetry.take_samples()})
+        assert read_metric("peer_uses_rdma", peer="192.0.2.1:1") == expected_value
+
 
 def test_event_files(start_engine, tmp_path):
     secret_file = tmp_path / "secret"

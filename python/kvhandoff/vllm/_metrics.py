@@ -61,6 +61,13 @@ class PrometheusMetrics(KVConnectorPromMetrics):
             "Cache blocks of finished requests that wait for a decode instance.",
             multiprocess_mode="mostrecent",
         )
+        self._peer_uses_rdma = create_metric(
+            gauge,
+            "peer_uses_rdma",
+            "1 if the last RDMA link to a prefill rank has connected, and 0 if it has failed.",
+            "peer",
+            multiprocess_mode="mostrecent",
+        )
         self._load_seconds = create_metric(
             histogram,
             "load_seconds",
@@ -79,6 +86,8 @@ class PrometheusMetrics(KVConnectorPromMetrics):
             labels = [*self.per_engine_labelvalues[engine_idx], *label_values]
             if name == "held_blocks":
                 self._held_blocks.labels(*labels).set(value)
+            elif name == "peer_uses_rdma":
+                self._peer_uses_rdma.labels(*labels).set(value)
             elif name == "load_seconds":
                 self._load_seconds.labels(*labels).observe(value)
             else:

@@ -17,7 +17,11 @@ NativeT = TypeVar("NativeT")
 class Nodes:
     """Owns the objects that `start_node` creates, and the process's telemetry."""
 
-    def __init__(self, options: Options, name: str, fingerprint: str) -> None:
+    def __init__(
+        self, options: Options, name: str, fingerprint: str, rdma: _native.RdmaOptions | None = None
+    ) -> None:
+        """Without `rdma`, the nodes use TCP."""
+        self._rdma = rdma
         self.options = options
         self.fingerprint = fingerprint
         self.telemetry = Telemetry(name, options.event_file)
@@ -27,7 +31,9 @@ class Nodes:
     def start_node(self, create_native: Callable[["NodeContext"], NativeT]) -> NativeT:
         """Returns a weak proxy, so that closing `resources` destroys the object at once."""
         events = EventDispatcher(self.telemetry.handle_event)
-        native = create_native(NodeContext(self.options, self.fingerprint, events.queue))
+        native = create_native(
+            NodeContext(self.options, self.fingerprint, events.queue, self._rdma)
+        )
         self.resources.enter_context(Node(native, events))
         return cast(NativeT, weakref.proxy(native))
 
@@ -35,7 +41,14 @@ class Nodes:
 class NodeContext:
     """One I/O thread, and the native options that follow from the connector's."""
 
-    def __init__(self, options: Options, fingerprint: str, events: _native.EventQueue) -> None:
+    def __init__(
+        self,
+        options: Options,
+        fingerprint: str,
+        events: _native.EventQueue,
+        rdma: _native.RdmaOptions | None,
+    ) -> None:
+        self._rdma = rdma
         self._options = options
         self._events = events
         self.runtime = self.create_runtime()
@@ -46,7 +59,9 @@ class NodeContext:
         }
 
     def create_runtime(self) -> _native.Runtime:
-        return _native.Runtime(self._options.transport, [], self._events)
+        if self._rdma is None:
+            return _native.Runtime("tcp", [], self._events)
+        return _native.Runtime("rdma", [], self._events, self._rdma)
 
     def create_source_options(self, rank: int, worker_count: int) -> _native.SourceOptions:
         """Rank `worker_count` is the engine core process."""

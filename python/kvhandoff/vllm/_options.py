@@ -43,6 +43,9 @@ class Options:
     # The engine core serves /readyz on it, plus its data parallel rank. None disables that.
     admin_port: int | None = None
     transport: Transport = "tcp"
+    # Empty means the active port that is nearest to each rank's accelerator.
+    rdma_device: str = ""
+    rdma_traffic_class: int = 0
     event_file: Path | None = None
     # Only behind another router. The decode instance claims the offers when the request arrives, so
     # this has to cover that router, and the tokenizer and one step of that instance.
@@ -56,6 +59,10 @@ class Options:
     comparison_file: Path | None = None
     # Not a key: `resolve_options` sets it.
     data_parallel_rank: DataParallelRank = field(default_factory=DataParallelRank)
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.rdma_traffic_class <= 255:
+            raise ValueError(f"rdma_traffic_class is {self.rdma_traffic_class}, expected 0 to 255")
 
     def get_instance_name(self) -> str:
         rank = self.data_parallel_rank

@@ -64,6 +64,10 @@ class Telemetry:
     def handle_event(self, event: dict[str, Any]) -> None:
         """Takes an event in the format of docs/events.md, without its `node`."""
         self.add_sample("events", event["event"], event.get("reason", ""))
+        if event["event"] in ("rdma_connect", "rdma_failover"):
+            self.add_sample(
+                "peer_uses_rdma", event["peer"], value=int(event["event"] == "rdma_connect")
+            )
         if self._writer is not None:
             with contextlib.suppress(queue.Full):
                 self._events.put_nowait(event | {"node": self._node})

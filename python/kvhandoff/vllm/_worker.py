@@ -1,5 +1,7 @@
 """Assembles the connector's objects in one worker process. It needs PyTorch, but not vLLM."""
 
+import torch
+
 from kvhandoff import _native
 from kvhandoff.vllm._decode_worker import DecodeWorker
 from kvhandoff.vllm._messages import Step, StepReport, WorkerInfo
@@ -7,6 +9,28 @@ from kvhandoff.vllm._nodes import Nodes
 from kvhandoff.vllm._options import Options
 from kvhandoff.vllm._pages import Pages
 from kvhandoff.vllm._prefill_worker import PrefillWorker
+
+
+def find_pci_address() -> str:
+    """Returns that of this process's GPU, or "" if it has none or PyTorch does not report it."""
+    if not torch.cuda.is_initialized():
+        return ""
+    properties = torch.cuda.get_device_properties(torch.cuda.current_device())
+    if not hasattr(properties, "pci_bus_id"):
+        return ""
+    domain, bus, device = properties.pci_domain_id, properties.pci_bus_id, properties.pci_device_id
+    return f"{domain:04x}:{bus:02x}:{device:02x}.0"
+
+
+def create_rdma_options(options: Options, rank: int, rank_count: int) -> _native.RdmaOptions | None:
+    if options.transport != "rdma":
+        return None
+    return _native.RdmaOptions(
+        device=options.rdma_device,
+        pci_address=find_pci_address(),
+        rank=options.data_parallel_rank.index * rank_count + rank,
+        traffic_class=options.rdma_traffic_class,
+    )
 
 
 class Worker:
@@ -24,7 +48,9 @@ class Worker:
         is_on_one_host: bool = True,
     ) -> None:
         name = options.get_node_name(rank, rank_count, is_producer)
-        self.nodes = Nodes(options, name, fingerprint)
+        self.nodes = Nodes(
+            options, name, fingerprint, create_rdma_options(options, rank, rank_count)
+        )
         host_cache = pages.host_cache
         cache = _native.RankCache(host_cache, groups, rank, rank_count, options.max_decode_ranks)
         self._prefill = PrefillWorker(self.nodes, pages, cache) if is_producer else None

@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "kvhandoff/blocks.h"
+#include "library/rdma/memory.h"
 #include "library/transfer/pool_storage.h"
 
 namespace kvhandoff {
@@ -82,6 +83,9 @@ PoolStorage::PoolStorage(const BlockPoolOptions& options)
   const std::size_t page_bytes = get_page_bytes();
   for (std::size_t offset = 0; offset < prefault_bytes; offset += page_bytes) base_[offset] = {};
   used_block_count_ = prefault_bytes / stride_bytes_;
+  if (!options.is_unpinned) {
+    rdma_memory_ = std::make_unique<rdma::Memory>(std::vector{MutableBytes(base_, pool_bytes)});
+  }
 }
 
 PoolStorage::~PoolStorage() {

@@ -29,6 +29,7 @@ class BlockStripe {
     return std::min(skipped_count * layout_.block_bytes, layout_.total_bytes);
   }
   [[nodiscard]] const BlockLayout& get_layout() const { return layout_; }
+  [[nodiscard]] const BlockList& get_blocks() const { return *blocks_; }
   [[nodiscard]] std::size_t get_stripe_count() const { return stripe_count_; }
 
   /// Calls `visit(bytes)` for the part of each block that lies in [begin, end).

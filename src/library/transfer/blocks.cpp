@@ -78,7 +78,8 @@ BlockList::BlockList(BlockList&& other) noexcept
       held_end_(other.held_end_.exchange(0)),
       owner_(std::move(other.owner_)),
       pool_(std::move(other.pool_)),
-      is_process_private_(other.is_process_private_) {}
+      is_process_private_(other.is_process_private_),
+      rdma_memory_(std::move(other.rdma_memory_)) {}
 
 BlockList& BlockList::operator=(BlockList&& other) noexcept {
   BlockList replaced(std::move(other));
@@ -89,6 +90,7 @@ BlockList& BlockList::operator=(BlockList&& other) noexcept {
   owner_.swap(replaced.owner_);
   pool_.swap(replaced.pool_);
   is_process_private_ = replaced.is_process_private_;
+  rdma_memory_.swap(replaced.rdma_memory_);
   return *this;
 }
 

@@ -10,6 +10,7 @@
 #include "library/net/callback.h"
 #include "library/net/handshake.h"
 #include "library/net/units.h"
+#include "library/rdma/context.h"
 #include "library/transfer/load_table.h"
 #include "library/transfer/validation.h"
 
@@ -52,7 +53,22 @@ std::string_view to_string(FallbackReason reason) {
 }
 
 class Loader::Impl : public transfer::LoadTable {
-  using LoadTable::LoadTable;
+ public:
+  Impl(Runtime& runtime, LoaderOptions options)
+      : LoadTable(runtime, options),
+        receive_runtimes_(options.receive_runtimes.empty() ? std::vector{&runtime}
+                                                           : std::move(options.receive_runtimes)) {}
+
+  /// Thread-safe.
+  void register_destination(BlockList& destination) const {
+    for (Runtime* runtime : receive_runtimes_) {
+      if (rdma::Context* context = runtime->get_rdma_context())
+        context->register_blocks(destination);
+    }
+  }
+
+ private:
+  const std::vector<Runtime*> receive_runtimes_;
 };
 
 Loader::Loader(Runtime& runtime, LoaderOptions options) : runtime_(runtime) {
@@ -71,6 +87,8 @@ Loader::~Loader() {
 
 LoadId Loader::start_load(const Ticket& ticket, BlockList destination, const LoadOptions& options,
                           LoadCallback on_done) {
+  // Registration can take longer than a heartbeat, so it runs on the caller's thread.
+  impl_->register_destination(destination);
   return net::call_on(runtime_, [&] {
     return impl_->start_load(ticket, std::move(destination), options, std::move(on_done));
   });

@@ -1,5 +1,6 @@
 // The producer's handle. It reaches the runtime's thread only through lock-free posts.
 #include "kvhandoff/source.h"
+#include "library/rdma/context.h"
 #include "library/transfer/offer_table.h"
 
 namespace kvhandoff {
@@ -36,6 +37,7 @@ const Ticket& Offer::get_ticket() const {
 }
 
 void Offer::attach(BlockList blocks) {
+  if (rdma::Context* context = state_->runtime.get_rdma_context()) context->register_blocks(blocks);
   state_->blocks->attach(std::move(blocks));
 }
 

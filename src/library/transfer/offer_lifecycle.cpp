@@ -21,7 +21,8 @@ std::optional<ReleaseProof> find_release_proof(const SendState& state) {
   if (!state.is_connection_closed) return std::nullopt;
   if (state.is_revocable)
     return state.is_revoked ? std::optional(ReleaseProof::kRevoked) : std::nullopt;
-  if (!state.is_borrowed) return ReleaseProof::kCopied;
+  if (!state.is_borrowed)
+    return state.has_used_rdma ? ReleaseProof::kRevoked : ReleaseProof::kCopied;
   // The end of the connection is no proof by itself: a firewall can reset it under a live reader.
   if (state.is_detachable) return ReleaseProof::kDetached;
   return std::nullopt;

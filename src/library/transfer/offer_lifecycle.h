@@ -23,6 +23,8 @@ struct SendState {
   /// The stream may reference such bytes until it has revoked them.
   bool is_revocable = false;
   bool is_revoked = false;
+  /// The connection's RDMA link has carried bytes. It is fenced before the connection closes.
+  bool has_used_rdma = false;
   bool is_connection_closed = false;
 };
 

@@ -138,7 +138,7 @@ void OfferTable::claim_offer(SendConnection& connection, const proto::ConsumerMe
       [this, blocks = entry->state->blocks](std::size_t acknowledged_bytes) {
         if (options_.recycle_delivered_blocks) blocks->recycle_blocks(acknowledged_bytes);
       },
-      read.first_block_index() * read.block_bytes());
+      read.first_block_index() * read.block_bytes(), read.accepts_rdma());
 }
 
 void OfferTable::resume_offer(const Capability& capability) {

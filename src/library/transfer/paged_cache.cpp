@@ -7,6 +7,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "library/rdma/memory.h"
 #include "library/transfer/shared_memory.h"
 
 namespace kvhandoff {
@@ -128,7 +129,7 @@ PagedCache::PagedCache(std::span<const CacheLayer> layers, std::optional<std::si
                                             kMaxBlocksPerPage));
   }
   require_disjoint_ranges(ranges, layers, page_count_);
-  std::vector<ConstBytes> extents;
+  std::vector<MutableBytes> extents;
   for (const Range& range : ranges) {
     std::byte* const last_page_address =
         range.address + static_cast<std::int64_t>(page_count_ - 1) * range.page_stride;
@@ -138,7 +139,9 @@ PagedCache::PagedCache(std::span<const CacheLayer> layers, std::optional<std::si
       first_page_blocks_.push_back({range.address + offset, range.page_stride});
     }
   }
-  is_process_private_ = transfer::is_process_private(extents);
+  is_process_private_ =
+      transfer::is_process_private(std::vector<ConstBytes>(extents.begin(), extents.end()));
+  rdma_memory_ = std::make_shared<rdma::Memory>(std::move(extents));
 }
 
 BlockLayout PagedCache::get_layout(std::span<const std::int64_t> page_indices) const {
@@ -171,6 +174,7 @@ BlockList PagedCache::select_pages(std::span<const std::int64_t> page_indices,
   }
   BlockList blocks(layout, std::move(addresses), std::move(owner));
   blocks.is_process_private_ = is_process_private_;
+  blocks.rdma_memory_ = rdma_memory_;
   return blocks;
 }
 
@@ -180,6 +184,7 @@ PagedCache PagedCache::select_ranges(std::span<const std::size_t> offsets,
   cache.page_count_ = page_count_;
   cache.block_bytes_ = range_bytes;
   cache.is_process_private_ = is_process_private_;
+  cache.rdma_memory_ = rdma_memory_;
   const std::size_t page_bytes = get_blocks_per_page() * block_bytes_;
   const auto has_gap = [this](const Block& block, const Block& next) {
     return next.address != block.address + block_bytes_ || next.page_stride != block.page_stride;

@@ -31,6 +31,8 @@ class PoolStorage {
   [[nodiscard]] std::size_t get_block_count() const { return block_count_; }
   [[nodiscard]] std::size_t get_free_block_count() const { return free_block_count_; }
   [[nodiscard]] std::size_t get_touched_block_count() const;
+  /// Null if the pool has `is_unpinned`.
+  [[nodiscard]] rdma::Memory* get_rdma_memory() const { return rdma_memory_.get(); }
 
  private:
   /// Unmaps the pages of the blocks at `min_offset` and beyond with `discard`. Returns false if the
@@ -48,6 +50,7 @@ class PoolStorage {
   MutableBytes mapping_;
   /// The first huge page boundary in `mapping_`.
   std::byte* base_ = nullptr;
+  std::unique_ptr<rdma::Memory> rdma_memory_;
 
   /// One bit for each address, set while it is assigned. There is no lock, because a low-priority
   /// compute thread that held it could block the I/O thread.

@@ -19,7 +19,7 @@ constexpr std::size_t kDiscardBufferBytes = std::size_t{64} << 10;
 constexpr std::size_t kParallelReceiveBufferBytes = std::size_t{16} << 20;
 
 proto::ConsumerMessage create_read_message(ReadId read_id, const ReadRequest& request,
-                                           const ReceiveOptions& options) {
+                                           const ReceiveOptions& options, bool accepts_rdma) {
   proto::ConsumerMessage message;
   if (request.is_probe) {
     message.mutable_probe()->set_read_id(read_id);
@@ -41,6 +41,7 @@ proto::ConsumerMessage create_read_message(ReadId read_id, const ReadRequest& re
   read.set_first_block_index(request.destination.get_begin_offset() / read.block_bytes());
   read.set_may_precede_offer(request.may_precede_offer);
   read.set_instance_id(request.instance_id);
+  read.set_accepts_rdma(accepts_rdma);
   return message;
 }
 
@@ -64,14 +65,22 @@ void ReceiveConnection::start_read(ReadId read_id, ReadRequest request) {
   KVHANDOFF_ASSERT(read_id > last_read_id_);
   last_read_id_ = read_id;
   const TimePoint now = get_runtime().get_time();
-  send(create_read_message(read_id, request, options_));
+  rdma::Context* const context = get_runtime().get_rdma_context();
+  const rdma::Registration* const registration =
+      context != nullptr ? context->find_registration(request.destination.get_blocks()) : nullptr;
+  send(create_read_message(read_id, request, options_, registration != nullptr));
+  if (registration != nullptr) {
+    if (!rdma_receiver_) create_rdma_receiver(*context);
+    rdma_receiver_->open_link();
+  }
   const BlockChecksummer checksummer(request.identity, request.destination);
   reads_.emplace(read_id, Read{.request = std::move(request),
                                .checksummer = checksummer,
                                .start_time = now,
                                .stall_clock = StallClock(now),
                                .published_bytes = checksummer.get_offset(),
-                               .checked_offset = checksummer.get_offset()});
+                               .checked_offset = checksummer.get_offset(),
+                               .registration = registration});
   if (reads_.size() == 1) {
     idle_timer_->cancel();
     silence_timer_.start();
@@ -114,6 +123,8 @@ void ReceiveConnection::end_read(ReadId read_id, ReadOutcome outcome) {
     proto::ConsumerMessage message;
     message.mutable_cancel()->set_read_id(read_id);
     queue(message);
+    // The cancellation precedes the end of the link, so the source does not resend this read.
+    if (rdma_receiver_) rdma_receiver_->end_read(read_id);
     // The source needs the deferred acknowledgements to release the read's blocks.
     send_acknowledge(false);
   }
@@ -129,6 +140,10 @@ void ReceiveConnection::end_read(ReadId read_id, ReadOutcome outcome) {
   read.request.on_done(outcome);
 }
 
+void ReceiveConnection::handle_open() {
+  if (rdma_receiver_) rdma_receiver_->open_link();
+}
+
 void ReceiveConnection::handle_input() {
   silence_timer_.record_input();
   // The input may end every read before the overdue timer runs.
@@ -139,6 +154,8 @@ void ReceiveConnection::handle_message(const proto::SourceMessage& message) {
   if (message.has_revocation_token()) get_stream().permit_revocation(message.revocation_token());
   if (message.has_unavailable()) handle_unavailable(message.unavailable());
   if (message.has_pong()) handle_pong(message.pong());
+  if (message.has_rdma() && rdma_receiver_) rdma_receiver_->handle_message(message.rdma());
+  if (message.has_chunk() && message.chunk().rdma_bytes() > 0) handle_rdma_chunk(message.chunk());
 }
 
 void ReceiveConnection::handle_unavailable(const proto::SourceMessage::Unavailable& unavailable) {
@@ -167,6 +184,7 @@ void ReceiveConnection::handle_pong(const proto::SourceMessage::Pong& pong) {
   // The pong may have queued behind payload, so it is only as recent as its ping.
   const TimePoint ping_time =
       std::min(open_time_ + net::from_microseconds(pong.ping_time_us()), get_runtime().get_time());
+  if (rdma_receiver_) rdma_receiver_->record_pong(ping_time);
   unanswered_ping_time_ = last_ping_time_ - ping_time < std::chrono::milliseconds(1)
                               ? TimePoint::max()
                               : std::min(ping_time + timeouts::kPingInterval, last_ping_time_);
@@ -187,28 +205,37 @@ void ReceiveConnection::handle_message_with_payload(const proto::SourceMessage& 
                                                     std::size_t payload_bytes) {
   if (!message.has_chunk()) return reject("payload follows a message that is not a chunk");
   const proto::SourceMessage::Chunk& chunk = message.chunk();
-  // Such a read could start while the payload arrives, and would then get it without these checks.
-  if (chunk.read_id() > last_read_id_) {
-    return reject(fmt::format("a chunk has read_id {}, but the last read is {}", chunk.read_id(),
-                              last_read_id_));
+  if (rdma_receiver_ && rdma_receiver_->get_chunk_count() > 0) {
+    return reject("payload over TCP overtakes a chunk of the RDMA link");
   }
+  if (!accept_chunk(chunk, payload_bytes)) return;
   chunk_read_id_ = chunk.read_id();
   chunk_remaining_bytes_ = payload_bytes;
   chunk_defers_acknowledge_ = chunk.defers_acknowledge();
   expected_checksums_.assign(chunk.checksums().begin(), chunk.checksums().end());
   computed_checksums_.clear();
+}
 
+bool ReceiveConnection::accept_chunk(const proto::SourceMessage::Chunk& chunk,
+                                     std::size_t byte_count) {
+  // Such a read could start while the payload arrives, and would then get it without these checks.
+  if (chunk.read_id() > last_read_id_) {
+    reject(fmt::format("a chunk has read_id {}, but the last read is {}", chunk.read_id(),
+                       last_read_id_));
+    return false;
+  }
   // Read ids are never reused, so a chunk of an abandoned read cannot match a later one.
-  const auto entry = reads_.find(chunk_read_id_);
-  if (entry == reads_.end()) return;
+  const auto entry = reads_.find(chunk.read_id());
+  if (entry == reads_.end()) return true;
   Read& read = entry->second;
-  const std::size_t offset = read.checksummer.get_offset();
+  const std::size_t offset = read.checksummer.get_offset() + read.announced_bytes;
   const std::size_t total_bytes = read.request.destination.get_layout().total_bytes;
   if (chunk.offset() != offset || chunk.published_bytes() > total_bytes ||
-      offset + payload_bytes > chunk.published_bytes()) {
-    return reject(fmt::format(
+      offset + byte_count > chunk.published_bytes()) {
+    reject(fmt::format(
         "a chunk has {} bytes at offset {} with {} published, expected offset {} of {} bytes",
-        payload_bytes, chunk.offset(), chunk.published_bytes(), offset, total_bytes));
+        byte_count, chunk.offset(), chunk.published_bytes(), offset, total_bytes));
+    return false;
   }
   if (offset == read.request.destination.get_begin_offset() &&
       options_.receives_stripes_in_parallel && read.request.destination.get_stripe_count() > 1) {
@@ -217,6 +244,62 @@ void ReceiveConnection::handle_message_with_payload(const proto::SourceMessage& 
   read.published_bytes = chunk.published_bytes();
   read.is_ready = false;
   read.requires_payload = true;
+  return true;
+}
+
+void ReceiveConnection::create_rdma_receiver(rdma::Context& context) {
+  rdma_receiver_.emplace(
+      context, *this, address_, options_.silence_timeout / 3,
+      RdmaReceiver::Callbacks{
+          .on_progress = std::bind_front(&ReceiveConnection::record_rdma_progress, this),
+          .on_chunk = std::bind_front(&ReceiveConnection::verify_rdma_chunk, this),
+          .send_acknowledge = [this] { send_acknowledge(false); },
+          .on_close =
+              [this] {
+                for (auto& [read_id, read] : reads_) read.announced_bytes = 0;
+              }});
+}
+
+void ReceiveConnection::handle_rdma_chunk(const proto::SourceMessage::Chunk& chunk) {
+  // The source withdraws the chunks that it announced before it learned of a link's end.
+  if (!rdma_receiver_ || !rdma_receiver_->is_link_ready(chunk.rdma_link_id())) return;
+  if (rdma_receiver_->get_chunk_count() >= rdma::kMaxChunkCount) {
+    return reject(fmt::format("the RDMA link has more than {} chunks", rdma::kMaxChunkCount));
+  }
+  if (!accept_chunk(chunk, chunk.rdma_bytes())) return;
+  RdmaReceiver::Chunk pending_chunk{
+      chunk.read_id(), chunk.rdma_bytes(), {chunk.checksums().begin(), chunk.checksums().end()}};
+  if (const auto entry = reads_.find(chunk.read_id()); entry != reads_.end()) {
+    Read& read = entry->second;
+    const BlockStripe& destination = read.request.destination;
+    const std::size_t end = chunk.offset() + chunk.rdma_bytes();
+    if (read.registration == nullptr || destination.limit_range_end(chunk.offset(), end) != end) {
+      return reject("a chunk of the RDMA link has too many blocks, or its read does not accept it");
+    }
+    destination.visit_range(chunk.offset(), end,
+                            [&](ConstBytes bytes) { pending_chunk.buffers.push_back(bytes); });
+    pending_chunk.registration = read.registration;
+    read.announced_bytes += chunk.rdma_bytes();
+  }
+  rdma_receiver_->add_chunk(std::move(pending_chunk));
+}
+
+void ReceiveConnection::record_rdma_progress(ReadId read_id, std::size_t byte_count) {
+  handle_input();
+  monitor_.record_payload(byte_count, rdma::kMaxMessageBytes);
+  // The clock keeps its longest stall, so a late completion does not revive a stalled read.
+  reads_.at(read_id).stall_clock.record_progress(get_runtime().get_time());
+}
+
+void ReceiveConnection::verify_rdma_chunk(const RdmaReceiver::Chunk& chunk) {
+  received_payload_bytes_ += chunk.byte_count;
+  if (chunk.buffers.empty()) return;
+  chunk_read_id_ = chunk.read_id;
+  expected_checksums_ = chunk.checksums;
+  computed_checksums_.clear();
+  Read& read = reads_.at(chunk.read_id);
+  read.announced_bytes -= chunk.byte_count;
+  verify_payload(read, chunk.byte_count);
 }
 
 void ReceiveConnection::get_payload_buffers(std::size_t max_bytes,
@@ -237,6 +320,7 @@ void ReceiveConnection::handle_payload(std::size_t byte_count) {
   monitor_.record_payload(byte_count, get_awaited_payload_bytes());
   received_payload_bytes_ += byte_count;
   chunk_remaining_bytes_ -= byte_count;
+  if (rdma_receiver_) rdma_receiver_->record_tcp_payload(byte_count);
   if (const auto entry = reads_.find(chunk_read_id_); entry != reads_.end()) {
     verify_payload(entry->second, byte_count);
   } else {
@@ -277,7 +361,8 @@ void ReceiveConnection::send_acknowledge(bool requests_pong) {
 
 void ReceiveConnection::start_idle_timer() {
   silence_timer_.stop();
-  idle_timer_->start(options_.idle_timeout, [this] { close({}); });
+  const Duration min_timeout = rdma_receiver_ ? timeouts::kMinRdmaIdleTimeout : Duration{};
+  idle_timer_->start(std::max(options_.idle_timeout, min_timeout), [this] { close({}); });
 }
 
 void ReceiveConnection::check_progress(Duration input_silence) {
@@ -299,8 +384,13 @@ void ReceiveConnection::check_progress(Duration input_silence) {
   const LinkMonitor::Assessment link =
       monitor_.assess(silence_timer_.get_observed_time(), input_silence, has_backlog,
                       backlog.read_count < reads_.size());
-  if (link.needs_ping || now - last_acknowledge_time_ >= timeouts::kMaxAcknowledgeInterval) {
-    send_acknowledge(link.needs_ping);
+  bool needs_ping = link.needs_ping;
+  if (rdma_receiver_) {
+    needs_ping |= rdma_receiver_->check_progress(link.elapsed_time);
+    rdma_receiver_->open_link();
+  }
+  if (needs_ping || now - last_acknowledge_time_ >= timeouts::kMaxAcknowledgeInterval) {
+    send_acknowledge(needs_ping);
   }
   for (auto& [read_id, read] : reads_) sample_read(read, link, backlog);
   if (!options_.detects_stalls) return;
@@ -382,6 +472,7 @@ bool ReceiveConnection::is_stalled(const Read& read, TimePoint now) const {
 }
 
 void ReceiveConnection::handle_close(const net::CloseReason& reason) {
+  rdma_receiver_.reset();
   const TimePoint now = get_runtime().get_time();
   record_activity(now);
   // A healthy source disconnects a paused consumer. If the source has failed, the next load shows

@@ -11,6 +11,7 @@
 #include "library/net/channel.h"
 #include "library/net/silence_timer.h"
 #include "library/transfer/block_checksummer.h"
+#include "library/transfer/rdma_receiver.h"
 #include "library/transfer/stall_detector.h"
 
 namespace kvhandoff::transfer {
@@ -111,6 +112,10 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
     /// Set by `abandon_read_if_unresponsive`.
     std::optional<FallbackReason> verdict{};
     SlowReadDetector slow_detector{};
+    /// Null if the destination cannot receive from the RDMA link.
+    const rdma::Registration* registration = nullptr;
+    /// The bytes beyond the checksummer's offset that are announced on that link.
+    std::size_t announced_bytes = 0;
 
     [[nodiscard]] bool has_backlog() const {
       return is_ready || checksummer.get_offset() < published_bytes;
@@ -126,6 +131,7 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
     std::size_t remaining_bytes = 0;
   };
 
+  void handle_open() override;
   void handle_input() override;
   void handle_message(const proto::SourceMessage& message) override;
   void handle_message_with_payload(const proto::SourceMessage& message,
@@ -136,6 +142,13 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
 
   void handle_unavailable(const proto::SourceMessage::Unavailable& unavailable);
   void handle_pong(const proto::SourceMessage::Pong& pong);
+  /// Checks an announced chunk, and records it for its read. Returns false if it has closed the
+  /// connection.
+  [[nodiscard]] bool accept_chunk(const proto::SourceMessage::Chunk& chunk, std::size_t byte_count);
+  void create_rdma_receiver(rdma::Context& context);
+  void handle_rdma_chunk(const proto::SourceMessage::Chunk& chunk);
+  void record_rdma_progress(ReadId read_id, std::size_t byte_count);
+  void verify_rdma_chunk(const RdmaReceiver::Chunk& chunk);
   void verify_payload(Read& read, std::size_t byte_count);
   void end_read(ReadId read_id, ReadOutcome outcome);
   void send_acknowledge(bool requests_pong);
@@ -178,6 +191,8 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   FallbackReason close_failure_ = FallbackReason::kConnectionFailed;
   net::SilenceTimer silence_timer_;
   std::unique_ptr<Timer> idle_timer_;
+  /// Exists from the first read with a registered destination on.
+  std::optional<RdmaReceiver> rdma_receiver_;
 };
 
 }  // namespace kvhandoff::transfer

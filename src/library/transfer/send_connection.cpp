@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "library/timeouts.h"
 #include "library/transfer/pool_storage.h"
@@ -43,6 +44,7 @@ void SendConnection::handle_input() {
 
 void SendConnection::handle_message(const proto::ConsumerMessage& message) {
   if (message.has_acknowledge()) return handle_acknowledge(message.acknowledge());
+  if (message.has_rdma()) return handle_rdma_message(message.rdma());
   if (message.has_cancel()) stop_send(message.cancel().read_id());
   // A connection that only holds offers, or whose reads precede their offers, is not idle.
   if (sends_.empty()) schedule_check();
@@ -76,9 +78,21 @@ void SendConnection::handle_acknowledge(const proto::ConsumerMessage::Acknowledg
   // If the socket's buffer holds a whole window, only the wait for the window shows a slow link.
   if (is_window_full() && !has_pending_payload()) adapt_chunk_size();
   acknowledged_payload_bytes_ = payload_bytes;
+  release_chunks();
+  if (acknowledge.requests_pong()) send_pong(acknowledge.ping_time_us());
+  if (sends_.empty() && acknowledge.requests_pong()) schedule_check();
+  send_chunks();
+}
+
+void SendConnection::release_chunks() {
   while (!unacknowledged_chunks_.empty() &&
-         unacknowledged_chunks_.front().payload_end <= payload_bytes) {
+         unacknowledged_chunks_.front().payload_end <= acknowledged_payload_bytes_) {
     const UnacknowledgedChunk chunk = unacknowledged_chunks_.front();
+    if (rdma_sender_ && rdma_sender_->is_in_use(chunk.payload_end)) {
+      if (!completion_wait_time_) completion_wait_time_ = silence_timer_.get_observed_time();
+      return;
+    }
+    completion_wait_time_.reset();
     unacknowledged_chunks_.pop_front();
     Send& send = sends_.at(chunk.read_id);
     send.state.acknowledged_bytes += chunk.byte_count;
@@ -87,20 +101,58 @@ void SendConnection::handle_acknowledge(const proto::ConsumerMessage::Acknowledg
       stop_send(chunk.read_id);
     }
   }
-  if (acknowledge.requests_pong()) send_pong(acknowledge.ping_time_us());
-  if (sends_.empty() && acknowledge.requests_pong()) schedule_check();
+}
+
+void SendConnection::handle_rdma_message(const proto::RdmaMessage& message) {
+  if (message.has_address() && !rdma_sender_) {
+    rdma_sender_.emplace(get_runtime().get_rdma_context(), *this, message, [this] {
+      release_chunks();
+      send_chunks();
+    });
+    return;
+  }
+  // The consumer also closes a link whose setup has failed before it could send the address.
+  if (message.has_close()) return close_rdma_link();
+  if (!rdma_sender_ || message.link_id() != rdma_sender_->get_link_id() ||
+      !rdma_sender_->handle_message(message)) {
+    reject(fmt::format("a message for RDMA link_id {} is out of order", message.link_id()));
+  }
+}
+
+void SendConnection::close_rdma_link() {
+  rdma_sender_.reset();
+  release_chunks();
+  // A chunk over TCP follows one of the link only after its acknowledgement, so the link's
+  // unacknowledged chunks are the last ones.
+  std::set<std::uint64_t> read_ids;
+  while (!unacknowledged_chunks_.empty() && unacknowledged_chunks_.back().uses_rdma) {
+    const UnacknowledgedChunk chunk = unacknowledged_chunks_.back();
+    unacknowledged_chunks_.pop_back();
+    sends_.at(chunk.read_id).state.sent_bytes -= chunk.byte_count;
+    sent_payload_bytes_ -= chunk.byte_count;
+    read_ids.insert(chunk.read_id);
+  }
+  if (acknowledged_payload_bytes_ > sent_payload_bytes_) {
+    return reject("the consumer acknowledged a part of a chunk of the RDMA link");
+  }
+  rdma_payload_end_ = 0;
+  acknowledge_request_bytes_ = std::min(acknowledge_request_bytes_, sent_payload_bytes_);
+  for (const std::uint64_t read_id : read_ids) {
+    sends_.at(read_id).is_stopped ? stop_send(read_id) : resume_send(read_id);
+  }
   send_chunks();
 }
 
 void SendConnection::start_send(std::uint64_t read_id,
                                 std::shared_ptr<const PublishedBlocks> blocks,
                                 SendStateHandler on_state, ProgressHandler on_progress,
-                                std::size_t begin_offset) {
+                                std::size_t begin_offset, bool accepts_rdma) {
   sends_.emplace(read_id,
                  Send{.blocks = std::move(blocks),
                       .on_state = std::move(on_state),
                       .on_progress = std::move(on_progress),
-                      .state = {.sent_bytes = begin_offset, .acknowledged_bytes = begin_offset}});
+                      .state = {.sent_bytes = begin_offset, .acknowledged_bytes = begin_offset},
+                      .accepts_rdma = accepts_rdma});
   if (sends_.size() == 1) schedule_check();
   resume_send(read_id);
 }
@@ -160,14 +212,32 @@ void SendConnection::send_chunks() {
     Send& send = entry->second;
     send.is_queued = !send.is_stopped && send.blocks->poll_bytes_beyond(send.state.sent_bytes);
     if (!send.is_queued) continue;
+    const rdma::Registration* registration = find_registration(send);
+    // Payload over TCP must not overtake that of the link. The acknowledgement resumes the loop.
+    if (registration == nullptr && acknowledged_payload_bytes_ < rdma_payload_end_) {
+      send_queue_.push_front({read_id, get_runtime().get_time() - timeouts::kMaxPreemptionTime});
+      break;
+    }
     send_queue_.push_back({read_id, get_runtime().get_time()});
-    send_chunk(read_id, send);
+    send_chunk(read_id, send, registration);
     if (!has_pending_payload()) adapt_chunk_size();
   }
+  // The announcements of the link's chunks share a system call.
+  if (rdma_sender_) flush();
+}
+
+const rdma::Registration* SendConnection::find_registration(const Send& send) const {
+  if (!send.accepts_rdma || !rdma_sender_ || !rdma_sender_->is_ready() ||
+      get_stream().intercepts_payload()) {
+    return nullptr;
+  }
+  return get_runtime().get_rdma_context()->find_registration(send.blocks->get_blocks());
 }
 
 bool SendConnection::is_window_full() const {
-  return sent_payload_bytes_ - acknowledged_payload_bytes_ >= options_.window_bytes;
+  return sent_payload_bytes_ - acknowledged_payload_bytes_ >= options_.window_bytes ||
+         (acknowledged_payload_bytes_ < rdma_payload_end_ &&
+          unacknowledged_chunks_.size() >= rdma::kMaxChunkCount);
 }
 
 std::uint64_t SendConnection::dequeue_next_read() {
@@ -186,7 +256,8 @@ std::uint64_t SendConnection::dequeue_next_read() {
   return read_id;
 }
 
-void SendConnection::send_chunk(std::uint64_t read_id, Send& send) {
+void SendConnection::send_chunk(std::uint64_t read_id, Send& send,
+                                const rdma::Registration* registration) {
   const BlockStripe stripe(send.blocks->get_blocks());
   const std::size_t published_bytes = send.blocks->get_published_bytes();
   const std::size_t begin = send.state.sent_bytes;
@@ -205,18 +276,26 @@ void SendConnection::send_chunk(std::uint64_t read_id, Send& send) {
   std::vector<ConstBytes> payload;
   stripe.visit_range(begin, end, [&](ConstBytes bytes) { payload.push_back(bytes); });
 
-  const WriteMode mode = select_write_mode(send);
   send.state.sent_bytes = end;
   last_chunk_bytes_ = end - begin;
   last_chunk_time_ = get_runtime().get_time();
   sent_payload_bytes_ += last_chunk_bytes_;
+  unacknowledged_chunks_.push_back(
+      {read_id, last_chunk_bytes_, sent_payload_bytes_, registration != nullptr});
+  if (registration != nullptr) {
+    send.state.has_used_rdma = true;
+    rdma_payload_end_ = acknowledge_request_bytes_ = sent_payload_bytes_;
+    rdma_sender_->add_chunk({std::move(payload), registration, end - begin, sent_payload_bytes_});
+    chunk.set_rdma_bytes(last_chunk_bytes_);
+    chunk.set_rdma_link_id(rdma_sender_->get_link_id());
+    return queue(message);
+  }
   // Each acknowledgement wakes this thread, so it asks for two in a window.
   chunk.set_defers_acknowledge(end < published_bytes &&
                                sent_payload_bytes_ - acknowledge_request_bytes_ <
                                    options_.window_bytes / 2);
   if (!chunk.defers_acknowledge()) acknowledge_request_bytes_ = sent_payload_bytes_;
-  unacknowledged_chunks_.push_back({read_id, last_chunk_bytes_, sent_payload_bytes_});
-  send_with_payload(message, std::move(payload), mode);
+  send_with_payload(message, std::move(payload), select_write_mode(send));
 }
 
 WriteMode SendConnection::select_write_mode(Send& send) {
@@ -268,7 +347,15 @@ void SendConnection::schedule_check() {
   }
 }
 
+void SendConnection::check_rdma_completions() {
+  if (completion_wait_time_ && silence_timer_.get_observed_time() - *completion_wait_time_ >=
+                                   options_.consumer_timeout / 2) {
+    rdma_sender_->fail_link("the consumer has received a chunk whose send does not complete");
+  }
+}
+
 void SendConnection::check_consumer(Duration silence) {
+  check_rdma_completions();
   if (sends_.empty()) return schedule_check();
   if (silence < options_.consumer_timeout) return;
 
@@ -296,6 +383,8 @@ void SendConnection::handle_stream_release(std::unique_ptr<Stream> stream) {
 }
 
 void SendConnection::handle_close(const net::CloseReason& reason) {
+  rdma_sender_.reset();
+  release_chunks();
   std::vector<ProofWaiter::Read> reads;
   for (auto& [read_id, send] : std::exchange(sends_, {})) {
     send.state.is_connection_closed = true;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "kvhandoff/source.h"
 #include "kvhandoff/transfer.pb.h"
@@ -13,6 +14,7 @@
 #include "library/transfer/progress_monitor.h"
 #include "library/transfer/proof_waiter.h"
 #include "library/transfer/published_blocks.h"
+#include "library/transfer/rdma_sender.h"
 
 namespace kvhandoff::transfer {
 
@@ -48,7 +50,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   void start_send(
       std::uint64_t read_id, std::shared_ptr<const PublishedBlocks> blocks,
       SendStateHandler on_state, ProgressHandler on_progress = [](std::size_t) {},
-      std::size_t begin_offset = 0);
+      std::size_t begin_offset = 0, bool accepts_rdma = false);
   void send_unavailable(std::uint64_t read_id, proto::SourceMessage::Unavailable::Cause cause =
                                                    proto::SourceMessage::Unavailable::NO_OFFER);
   /// More bytes were published.
@@ -64,6 +66,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
     SendStateHandler on_state;
     ProgressHandler on_progress;
     SendState state;
+    bool accepts_rdma = false;
     bool is_queued = false;
     bool is_stopped = false;
   };
@@ -78,6 +81,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
     std::size_t byte_count;
     /// The connection's payload count after this chunk.
     std::uint64_t payload_end;
+    bool uses_rdma;
   };
 
   void handle_open() override;
@@ -87,17 +91,25 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   void handle_stream_release(std::unique_ptr<Stream> stream) override;
   void handle_close(const net::CloseReason& reason) override;
   void handle_acknowledge(const proto::ConsumerMessage::Acknowledge& acknowledge);
+  void handle_rdma_message(const proto::RdmaMessage& message);
+  /// Ends the chunks that the consumer has acknowledged and that the RDMA device no longer reads.
+  void release_chunks();
+  /// Fences the link, and queues the bytes of its unacknowledged chunks again.
+  void close_rdma_link();
 
   void send_pong(std::uint64_t ping_time_us = 0);
   void send_chunks();
   [[nodiscard]] bool is_window_full() const;
   std::uint64_t dequeue_next_read();
-  void send_chunk(std::uint64_t read_id, Send& send);
+  /// Null if the next chunk of `send` uses TCP.
+  [[nodiscard]] const rdma::Registration* find_registration(const Send& send) const;
+  void send_chunk(std::uint64_t read_id, Send& send, const rdma::Registration* registration);
   /// Records in `send.state` what its release will need.
   WriteMode select_write_mode(Send& send);
   void adapt_chunk_size();
   void stop_send(std::uint64_t read_id);
   void schedule_check();
+  void check_rdma_completions();
   void check_consumer(Duration silence);
 
   const SourceOptions& options_;
@@ -122,6 +134,12 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   bool is_revocation_prepared_ = false;
   /// Set only while the channel closes.
   std::unique_ptr<Stream> released_stream_;
+  /// The payload count after the last chunk of the RDMA link.
+  std::uint64_t rdma_payload_end_ = 0;
+  /// The observed time since which the first chunk is acknowledged, but has no send completion.
+  std::optional<TimePoint> completion_wait_time_;
+  /// It is destroyed before `sends_`, whose blocks the device reads.
+  std::optional<RdmaSender> rdma_sender_;
 };
 
 }  // namespace kvhandoff::transfer

@@ -14,6 +14,8 @@
 #include <stdexcept>
 #include <thread>
 
+#include "library/rdma/context.h"
+#include "library/rdma/verbs.h"
 #include "library/transport/cpu_affinity.h"
 #include "library/transport/task_queue.h"
 #include "library/transport/task_slot.h"
@@ -60,7 +62,8 @@ int open_eventfd() {
 
 class EventLoop final : public Runtime {
  public:
-  explicit EventLoop(const EventLoopOptions& options)
+  /// `verbs` is null for `Transport::kTcp`.
+  EventLoop(const EventLoopOptions& options, const rdma::Verbs* verbs)
       : on_event_([sink = options.on_event](const Event& event) {
           try {
             if (sink) sink(event);
@@ -71,6 +74,7 @@ class EventLoop final : public Runtime {
                       /*carries_payload=*/true} {
     if (sodium_init() < 0) throw std::runtime_error("sodium_init failed");
     const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
+    if (verbs != nullptr) rdma_context_.emplace(*this, io_context_, *verbs, options, on_event_);
     thread_ = std::thread([this] { run_loop(); });
     try {
       set_cpu_affinity(thread_, options.cpu_affinity);
@@ -135,6 +139,10 @@ class EventLoop final : public Runtime {
   [[nodiscard]] std::unique_ptr<Listener> listen(const Address& address, Traffic traffic,
                                                  AcceptHandler on_accept) override {
     return listen_tcp(get_tcp_context(traffic), address, std::move(on_accept));
+  }
+
+  [[nodiscard]] rdma::Context* get_rdma_context() override {
+    return rdma_context_ ? &*rdma_context_ : nullptr;
   }
 
  private:
@@ -205,14 +213,26 @@ class EventLoop final : public Runtime {
   eventfd_t wakeup_count_ = 0;
   TaskQueue tasks_;
   bool are_tasks_scheduled_ = false;
+  /// Its setup thread posts to this loop, so it follows the members that `post` uses.
+  std::optional<rdma::Context> rdma_context_;
   std::thread thread_;
 };
 
 }  // namespace
 }  // namespace transport
 
+std::string_view to_string(Transport transport) {
+  return transport == Transport::kRdma ? "rdma" : "tcp";
+}
+
 std::unique_ptr<Runtime> start_event_loop(const EventLoopOptions& options) {
-  return std::make_unique<transport::EventLoop>(options);
+  return std::make_unique<transport::EventLoop>(
+      options, options.transport == Transport::kRdma ? &rdma::load_verbs() : nullptr);
+}
+
+std::unique_ptr<Runtime> rdma::start_event_loop(const EventLoopOptions& options,
+                                                const Verbs& verbs) {
+  return std::make_unique<transport::EventLoop>(options, &verbs);
 }
 
 }  // namespace kvhandoff

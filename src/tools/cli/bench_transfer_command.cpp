@@ -4,6 +4,8 @@
 #include <map>
 
 #include "kvhandoff/ticket.h"
+#include "tools/cluster/credentials.h"
+#include "tools/transfer_bench/remote_pair.h"
 #include "tools/transfer_bench/transfer_bench.h"
 
 namespace kvhandoff::cli {
@@ -51,8 +53,12 @@ void add_workload_options(CLI::App& command, Settings& settings) {
 }
 
 void add_data_path_options(CLI::App& command, Settings& settings) {
-  add_enum_option(command, "--transport", settings.event_loop.transport, {{"tcp", Transport::kTcp}},
-                  "Default: tcp");
+  add_enum_option(command, "--transport", settings.event_loop.transport,
+                  {{"tcp", Transport::kTcp}, {"rdma", Transport::kRdma}}, "Default: tcp");
+  command.add_option("--rdma-device", settings.event_loop.rdma.device,
+                     "NAME[:PORT[:GID_INDEX]]. Default: the nearest active port");
+  command.add_option("--rdma-traffic-class", settings.event_loop.rdma.traffic_class,
+                     "Traffic class of RoCE packets");
   add_enum_option(command, "--memory", settings.memory_mode,
                   {{"pool", MemoryMode::kPool},
                    {"caller", MemoryMode::kCaller},
@@ -82,8 +88,27 @@ void add_bench_transfer_command(CLI::App& app) {
   add_workload_options(*command, *settings);
   add_data_path_options(*command, *settings);
   const CLI::Option* json_flag = command->add_flag("--json")->description("Print one JSON object");
-  command->callback([settings, json_flag] {
-    const transfer_bench::Result result = transfer_bench::run_benchmark(*settings);
+  CLI::Option* serve = command->add_option("--serve")
+                           ->type_name("HOST:PORT")
+                           ->description(
+                               "Be the source of a pair between two hosts, at this address; the "
+                               "secret is $KVHANDOFF_SECRET");
+  const CLI::Option* connect =
+      command->add_option("--connect")
+          ->type_name("HOST:PORT")
+          ->excludes(serve)
+          ->description("Be its loader. Both commands need the same address, sizes and counts");
+  command->callback([settings, json_flag, serve, connect] {
+    settings->is_remote = *serve || *connect;
+    if (*serve) {
+      return transfer_bench::serve_handoffs(*settings, Address::parse(serve->as<std::string>()),
+                                            cluster::read_secret({}));
+    }
+    const transfer_bench::Result result =
+        *connect
+            ? transfer_bench::load_handoffs(*settings, Address::parse(connect->as<std::string>()),
+                                            cluster::read_secret({}))
+            : transfer_bench::run_benchmark(*settings);
     std::cout << (*json_flag ? format_json(*settings, result) : format_text(result)) << '\n';
   });
 }

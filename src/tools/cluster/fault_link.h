@@ -79,6 +79,11 @@ class FaultLink : public std::enable_shared_from_this<FaultLink> {
     return inner_ ? inner_->get_packet_counts() : std::nullopt;
   }
   [[nodiscard]] bool is_one_sided() const { return inner_ && inner_->is_one_sided(); }
+  /// A held link needs no interception: without its announcements, the RDMA link stops too.
+  [[nodiscard]] bool intercepts_payload() const {
+    const LinkEffects effects = get_effects();
+    return effects.is_corrupted || effects.drops_large_packets || effects.bytes_per_second != 0;
+  }
   /// Drops the pending tasks. The connection ends with the last reference to the link.
   void close();
 

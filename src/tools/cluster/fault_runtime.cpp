@@ -30,6 +30,7 @@ class FaultStream final : public Stream {
     return link_->get_packet_counts();
   }
   [[nodiscard]] bool is_one_sided() const override { return link_->is_one_sided(); }
+  [[nodiscard]] bool intercepts_payload() const override { return link_->intercepts_payload(); }
 
  private:
   std::shared_ptr<FaultLink> link_;

@@ -71,8 +71,9 @@ NodeStatus get_status(const std::string& node_name, const Service& service) {
 
 }  // namespace
 
-Node::Node(NodeOptions options)
+Node::Node(NodeOptions options, std::optional<std::size_t> rdma_rank)
     : options_(prepare_process(std::move(options))),
+      rdma_rank_(rdma_rank),
       telemetry_({.node_name = options_.name,
                   .event_file = options_.event_file,
                   .log_level = options_.log_level,
@@ -83,8 +84,14 @@ Node::Node(NodeOptions options)
 Node::~Node() = default;
 
 Runtime& Node::start_runtime() {
+  const Settings& settings = options_.settings;
   Runtime& event_loop = *event_loops_.emplace_back(start_event_loop(
-      {.transport = options_.settings.transport, .on_event = telemetry_.get_event_sink()}));
+      {.transport = rdma_rank_ ? settings.transport : Transport::kTcp,
+       .on_event = telemetry_.get_event_sink(),
+       .rdma = {
+           .device = settings.rdma_device,
+           .rank = rdma_rank_.value_or(0),
+           .traffic_class = static_cast<std::uint8_t>(settings.rdma_traffic_class.value_or(0))}}));
   if (!fault_table_) return event_loop;
   Runtime& runtime = *alias_runtimes_.emplace_back(create_alias_runtime(event_loop, *fault_table_));
   if (!options_.enable_fault_injection) return runtime;
@@ -119,8 +126,12 @@ std::uint32_t Node::get_node_index() const {
   return *node_index;
 }
 
-void Node::run_service(const std::function<std::unique_ptr<Service>(Runtime&)>& create_service) {
+void Node::run_service(const std::function<std::unique_ptr<Service>(Runtime&)>& create_service,
+                       const BlockPool* pool) {
   Runtime& runtime = start_runtime();
+  for (const std::unique_ptr<Runtime>& event_loop : event_loops_) {
+    if (pool != nullptr) register_memory(*event_loop, *pool);
+  }
   // The admin port bypasses the fault table, so that a partitioned node can still be inspected.
   Runtime& admin_runtime = *event_loops_.back();
   std::unique_ptr<Service> service;
@@ -138,11 +149,20 @@ void Node::run_service(const std::function<std::unique_ptr<Service>(Runtime&)>& 
 }
 
 void Node::add_admin_routes(http::Server& server, const Service& service) {
-  telemetry_.add_admin_routes(server, service);
+  telemetry_.add_admin_routes(server, service, [this] { return list_peers(); });
   server.add_get_route("/status", http::Access::kRequiresApiKey, [this, &service] {
-    return http::Response{.body =
-                              boost::json::serialize(get_status(options_.name, service).to_json())};
+    NodeStatus status = get_status(options_.name, service);
+    status.peers = list_peers();
+    return http::Response{.body = boost::json::serialize(status.to_json())};
   });
+}
+
+std::vector<PeerTransport> Node::list_peers() const {
+  std::vector<Runtime*> runtimes;
+  runtimes.reserve(event_loops_.size());
+  for (const std::unique_ptr<Runtime>& event_loop : event_loops_)
+    runtimes.push_back(event_loop.get());
+  return list_peer_transports(runtimes);
 }
 
 std::unique_ptr<http::Server> Node::start_admin_server(Runtime& runtime, const Service& service) {

@@ -64,8 +64,9 @@ class Service : public serving::Role {
 /// One process: its telemetry, event loops, admin endpoints and signals. Use it on the main thread.
 class Node {
  public:
-  /// Blocks the stop signals, so create it before any other thread.
-  explicit Node(NodeOptions options);
+  /// Blocks the stop signals, so create it before any other thread. A node that transfers blocks
+  /// has an `RdmaOptions::rank`; any other uses only TCP.
+  explicit Node(NodeOptions options, std::optional<std::size_t> rdma_rank = std::nullopt);
   ~Node();
 
   [[nodiscard]] const NodeOptions& get_options() const { return options_; }
@@ -79,7 +80,9 @@ class Node {
   void add_admin_routes(http::Server& server, const Service& service);
 
   /// Creates the service on a new runtime, and serves until a stop signal and the drain after it.
-  void run_service(const std::function<std::unique_ptr<Service>(Runtime&)>& create_service);
+  /// It first registers `pool`, if there is one, with the transport of each runtime.
+  void run_service(const std::function<std::unique_ptr<Service>(Runtime&)>& create_service,
+                   const BlockPool* pool = nullptr);
 
  private:
   [[nodiscard]] std::unique_ptr<http::Server> start_admin_server(Runtime& runtime,
@@ -87,9 +90,12 @@ class Node {
   /// The index of this node in the rules of the fault table.
   [[nodiscard]] std::uint32_t get_node_index() const;
   [[nodiscard]] int wait_for_stop_signal(Runtime& runtime, const Service& service) const;
+  /// One entry for each source of this node's loads. Empty unless the transport is RDMA.
+  [[nodiscard]] std::vector<PeerTransport> list_peers() const;
   void drain_service(Runtime& runtime, Service& service) const;
 
   NodeOptions options_;
+  std::optional<std::size_t> rdma_rank_;
   telemetry::Telemetry telemetry_;
   std::optional<FaultTable> fault_table_;
   std::vector<std::unique_ptr<Runtime>> event_loops_;

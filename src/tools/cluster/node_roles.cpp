@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 #include <tuple>
 
 #include "backends/fake/completion_request.h"
@@ -34,6 +35,14 @@ Settings get_local_topology(const NodeOptions& options) {
 void lower_priority(const NodeOptions& options) {
   constexpr int kNiceIncrement = 5;
   if (options.notifies_launcher) std::ignore = ::nice(kNiceIncrement);
+}
+
+/// The number that ends a name such as "decode/3", or 0.
+std::size_t parse_node_index(std::string_view name) {
+  std::size_t index = 0;
+  name.remove_prefix(name.find_last_not_of("0123456789") + 1);
+  std::from_chars(name.begin(), name.end(), index);
+  return index;
 }
 
 BlockPool create_pool(const NodeOptions& options, PoolOwner owner) {
@@ -224,7 +233,8 @@ void run_tracker(NodeOptions options) {
 
 void run_decode_worker(NodeOptions options) {
   lower_priority(options);
-  Node node(std::move(options));
+  const std::size_t index = parse_node_index(options.name);
+  Node node(std::move(options), index);
   const NodeOptions& node_options = node.get_options();
   const Settings& settings = node_options.settings;
   model::DecodeWorkerOptions worker{.engine = create_engine_options(node, settings.port),
@@ -241,10 +251,13 @@ void run_decode_worker(NodeOptions options) {
   worker.first_touch_time_per_byte =
       estimate_first_touch_time_per_byte(pool.get_touched_block_count() * settings.block_bytes,
                                          std::chrono::steady_clock::now() - prefault_start);
-  node.run_service([&](Runtime& runtime) {
-    return std::make_unique<WorkerService>(model::create_decode_worker(
-        runtime, node.start_devices(runtime, model::ComputePriority::kDecodeWorker), pool, worker));
-  });
+  node.run_service(
+      [&](Runtime& runtime) {
+        return std::make_unique<WorkerService>(model::create_decode_worker(
+            runtime, node.start_devices(runtime, model::ComputePriority::kDecodeWorker), pool,
+            worker));
+      },
+      &pool);
 }
 
 void run_gateway(NodeOptions options, Backend backend) {
@@ -279,7 +292,7 @@ void run_gateway(NodeOptions options, Backend backend) {
 
 void run_prefill_rank(NodeOptions options, const RankOptions& rank, PodStatusTable& pod_status) {
   lower_priority(options);
-  Node node(std::move(options));
+  Node node(std::move(options), rank.rank);
   const Settings& settings = node.get_options().settings;
   const model::PrefillRankOptions role{.engine = create_engine_options(node, rank.agent_port),
                                        .domain = rank.domain,
@@ -288,13 +301,16 @@ void run_prefill_rank(NodeOptions options, const RankOptions& rank, PodStatusTab
                                        .data_address = {settings.listen_host, rank.data_port},
                                        .group_address = rank.group_address};
   BlockPool pool = create_pool(node.get_options(), PoolOwner::kRank);
-  node.run_service([&](Runtime& runtime) -> std::unique_ptr<Service> {
-    auto engine = model::create_prefill_rank(
-        runtime, node.start_devices(runtime, model::ComputePriority::kRank), pool, role);
-    if (rank.rank == 0)
-      return std::make_unique<FirstRankService>(runtime, std::move(engine), pod_status);
-    return std::make_unique<SiblingRankService>(runtime, std::move(engine), pod_status, rank.rank);
-  });
+  node.run_service(
+      [&](Runtime& runtime) -> std::unique_ptr<Service> {
+        auto engine = model::create_prefill_rank(
+            runtime, node.start_devices(runtime, model::ComputePriority::kRank), pool, role);
+        if (rank.rank == 0)
+          return std::make_unique<FirstRankService>(runtime, std::move(engine), pod_status);
+        return std::make_unique<SiblingRankService>(runtime, std::move(engine), pod_status,
+                                                    rank.rank);
+      },
+      &pool);
   pod_status.record_exit(rank.rank);
 }
 

@@ -30,6 +30,14 @@ PodSummary parse_pod(const json::value& pod) {
           .connected_rank_count = pod.at("connected_rank_count").to_number<std::size_t>()};
 }
 
+PeerTransport parse_peer(const json::value& peer) {
+  return {.address = Address::parse(json::value_to<std::string>(peer.at("address"))),
+          .transport = peer.at("transport") == "rdma" ? Transport::kRdma : Transport::kTcp,
+          .detail = json::value_to<std::string>(peer.at("detail")),
+          .rdma_bytes = peer.at("rdma_bytes").to_number<std::uint64_t>(),
+          .tcp_bytes = peer.at("tcp_bytes").to_number<std::uint64_t>()};
+}
+
 /// One GET /status, which proceeds while its context runs.
 class StatusQuery {
  public:
@@ -96,6 +104,9 @@ NodeStatus NodeStatus::from_json(const json::object& object) {
   if (const json::value* names = object.if_contains("degraded_pods")) {
     status.degraded_pods = json::value_to<std::vector<std::string>>(*names);
   }
+  if (const json::value* peers = object.if_contains("peers")) {
+    for (const json::value& peer : peers->as_array()) status.peers.push_back(parse_peer(peer));
+  }
   return status;
 }
 
@@ -109,11 +120,20 @@ json::object NodeStatus::to_json() const {
     const auto integer = json::value(value).to_number<std::int64_t>(error);
     gauge_object[name] = error ? json::value(value) : json::value(integer);
   }
+  json::array peer_array;
+  for (const PeerTransport& peer : peers) {
+    peer_array.emplace_back(json::object{{"address", peer.address.to_string()},
+                                         {"transport", to_string(peer.transport)},
+                                         {"detail", peer.detail},
+                                         {"rdma_bytes", peer.rdma_bytes},
+                                         {"tcp_bytes", peer.tcp_bytes}});
+  }
   return {{"node", node},
           {"ready", is_ready},
           {"gauges", std::move(gauge_object)},
           {"pods", std::move(pod_array)},
-          {"degraded_pods", json::value_from(degraded_pods)}};
+          {"degraded_pods", json::value_from(degraded_pods)},
+          {"peers", std::move(peer_array)}};
 }
 
 PodSummary summarize_pod(const PodStatus& pod) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "kvhandoff/event_loop.h"
 #include "kvhandoff/fleet_watcher.h"
 
 namespace kvhandoff::cluster {
@@ -31,6 +32,8 @@ struct NodeStatus {
   std::vector<PodSummary> pods;
   /// Gateways only: the pods that get less work because they are slow.
   std::vector<std::string> degraded_pods;
+  /// Decode workers with the RDMA transport only: their sources.
+  std::vector<PeerTransport> peers;
 
   /// Throws std::exception if `object` has another shape.
   static NodeStatus from_json(const boost::json::object& object);

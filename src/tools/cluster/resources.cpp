@@ -132,7 +132,8 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
   // An unpinned pool rounds each block up to whole pages, which would exceed the capacity.
   BlockPoolOptions options{
       .block_bytes = settings.block_bytes,
-      .is_unpinned = settings.block_bytes % static_cast<std::size_t>(::sysconf(_SC_PAGESIZE)) == 0};
+      .is_unpinned = settings.transport == Transport::kTcp &&
+                     settings.block_bytes % static_cast<std::size_t>(::sysconf(_SC_PAGESIZE)) == 0};
   const std::optional<std::uint64_t> configured_bytes =
       is_decode_worker && settings.decode_pool_bytes ? settings.decode_pool_bytes
                                                      : settings.pool_bytes;
@@ -150,6 +151,10 @@ BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
         std::min({share, kMaxPoolBytes, useful_bytes, kMaxBlockCount * settings.block_bytes});
     options.capacity_bytes =
         std::max(options.resident_bytes, get_minimum_capacity(sharers, machine));
+    // RDMA pins the whole capacity, so it cannot overcommit the memory.
+    if (settings.transport == Transport::kRdma) {
+      options.capacity_bytes = std::max(options.resident_bytes, settings.block_bytes);
+    }
   }
   const std::uint64_t default_prefault_bytes =
       std::min(get_default_prefault_bytes(settings, owner, machine), options.resident_bytes);

@@ -40,6 +40,8 @@ struct Settings {
   agent::ApiProtocol engine_protocol = agent::ApiProtocol::kMultiplexed;
   Sharding sharding = Sharding::kSingle;
   Transport transport = Transport::kTcp;
+  std::string rdma_device;
+  std::optional<std::uint32_t> rdma_traffic_class;
   Liveness liveness = Liveness::kDomain;
   FailureScope failure_domain = FailureScope::kPod;
   Admission admission = Admission::kDomainLoss;

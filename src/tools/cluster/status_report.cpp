@@ -186,6 +186,27 @@ std::string format_degraded_pods(std::span<const std::optional<NodeStatus>> stat
   return format_section("Degraded pods", lines);
 }
 
+/// Empty unless the transport is RDMA.
+std::string format_transports(std::span<const std::optional<NodeStatus>> statuses) {
+  std::size_t rdma_count = 0;
+  std::vector<std::string> lines;
+  for (const std::optional<NodeStatus>& status : statuses) {
+    if (!status) continue;
+    for (const PeerTransport& peer : status->peers) {
+      if (peer.transport == Transport::kRdma) {
+        ++rdma_count;
+      } else {
+        lines.push_back(fmt::format("{} from {}: {}", status->node, peer.address.to_string(),
+                                    peer.detail.empty() ? "no RDMA link is open" : peer.detail));
+      }
+    }
+  }
+  if (rdma_count == 0 && lines.empty()) return {};
+  return fmt::format("\n{} of {} pairs of a decode worker and a rank use RDMA\n", rdma_count,
+                     rdma_count + lines.size()) +
+         format_section("Loads over TCP", lines);
+}
+
 }  // namespace
 
 StatusReport collect_status(const std::filesystem::path& run_directory) {
@@ -224,8 +245,11 @@ json::object to_json(const StatusReport& report) {
     json::object process{{"target", node.target.to_string()},
                          {"state", get_process_state(report, index)}};
     if (node.pid) process["pid"] = *node.pid;
-    if (const auto& status = report.statuses[index])
-      process["gauges"] = status->to_json()["gauges"];
+    if (const auto& status = report.statuses[index]) {
+      json::object node_status = status->to_json();
+      process["gauges"] = std::move(node_status["gauges"]);
+      if (!status->peers.empty()) process["peers"] = std::move(node_status["peers"]);
+    }
     processes.emplace_back(std::move(process));
   }
   json::array faults;
@@ -249,7 +273,7 @@ std::string format_status(const StatusReport& report) {
          fmt::format("\n{} of {} pods are healthy (ok, with their open requests)",
                      pods.size() - excluded_pods.size(), pods.size()) +
          format_pod_grid(report, pods) + format_section("Excluded pods", excluded_pods) +
-         format_degraded_pods(report.statuses) +
+         format_degraded_pods(report.statuses) + format_transports(report.statuses) +
          format_section("Processes", list_unready_processes(report)) +
          format_section("Injected faults", faults);
 }
@@ -258,6 +282,8 @@ std::string format_status(const NodeStatus& status) {
   std::string text =
       fmt::format("{} is {}\n", status.node, status.is_ready ? "ready" : "not ready");
   for (const auto& [name, value] : status.gauges) text += fmt::format("  {:<27} {}\n", name, value);
+  const std::vector<std::optional<NodeStatus>> statuses{status};
+  text += format_transports(statuses);
   if (status.pods.empty()) return text + "\nIt lists no pod.\n";
 
   std::map<std::string, std::vector<std::string>> cells_by_host;
@@ -270,8 +296,7 @@ std::string format_status(const NodeStatus& status) {
   for (const auto& [host, cells] : cells_by_host) {
     text += fmt::format("  {}: {}\n", host, fmt::join(cells, ", "));
   }
-  return text + format_section("Excluded pods", excluded_pods) +
-         format_degraded_pods(std::vector<std::optional<NodeStatus>>{status});
+  return text + format_section("Excluded pods", excluded_pods) + format_degraded_pods(statuses);
 }
 
 }  // namespace kvhandoff::cluster

@@ -13,11 +13,11 @@
 namespace kvhandoff::telemetry {
 namespace {
 
-constexpr std::array<std::string_view, 13> kWarningEvents{
-    "verdict",        "worker_lost",        "connection_rejected", "connect_failed",
-    "lookup_failed",  "fast_path_degraded", "pod_degraded",        "pod_restored",
-    "mismatch",       "engine_stall",       "engine_stall_end",    "worker_degraded",
-    "worker_restored"};
+constexpr std::array<std::string_view, 14> kWarningEvents{
+    "verdict",         "worker_lost",        "connection_rejected", "connect_failed",
+    "lookup_failed",   "fast_path_degraded", "pod_degraded",        "pod_restored",
+    "mismatch",        "engine_stall",       "engine_stall_end",    "worker_degraded",
+    "worker_restored", "rdma_failover"};
 
 spdlog::level::level_enum parse_level(const std::string& name) {
   const spdlog::level::level_enum level = spdlog::level::from_str(name);

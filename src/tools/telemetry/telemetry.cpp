@@ -50,6 +50,18 @@ void add_server_metrics(Families& families, const http::ServerStatistics& statis
   }
 }
 
+void add_peer_metrics(Families& families, const std::vector<PeerTransport>& peers) {
+  if (peers.empty()) return;
+  auto& family = families.emplace_back(prometheus::MetricFamily{
+      .name = "kvhandoff_peer_uses_rdma",
+      .help = "1 if the payload of the source uses RDMA, and 0 if it uses TCP.",
+      .type = prometheus::MetricType::Gauge});
+  for (const PeerTransport& peer : peers) {
+    family.metric.push_back({.label = {{"peer", peer.address.to_string()}},
+                             .gauge = {peer.transport == Transport::kRdma ? 1.0 : 0.0}});
+  }
+}
+
 http::Response create_text_response(unsigned status, std::string text) {
   return {.status = status, .content_type = "text/plain; charset=utf-8", .body = std::move(text)};
 }
@@ -82,13 +94,14 @@ struct Telemetry::Outputs {
     metrics.record_event(event);
   }
 
-  [[nodiscard]] std::string format_metrics(const http::Server& server,
-                                           const serving::Role& role) const {
+  [[nodiscard]] std::string format_metrics(const http::Server& server, const serving::Role& role,
+                                           const std::vector<PeerTransport>& peers) const {
     Families families = metrics.collect_families();
     add_gauge(families, {"ready", "1 if /readyz succeeds.", role.is_ready() ? 1.0 : 0.0});
     add_gauge(families, {"configured_trackers", "The length of the tracker list.",
                          static_cast<double>(tracker_count)});
     for (const serving::Gauge& gauge : role.get_gauges()) add_gauge(families, gauge);
+    add_peer_metrics(families, peers);
     add_server_metrics(families, server.get_statistics());
     add_counter(families, "kvhandoff_dropped_log_lines_total",
                 "Log lines dropped because standard error blocked.", log.get_dropped_line_count());
@@ -115,7 +128,8 @@ EventSink Telemetry::get_event_sink() {
   return [this](const Event& event) { outputs_->record_event(event); };
 }
 
-void Telemetry::add_admin_routes(http::Server& server, const serving::Role& role) {
+void Telemetry::add_admin_routes(http::Server& server, const serving::Role& role,
+                                 const std::function<std::vector<PeerTransport>()>& list_peers) {
   server.add_get_route("/healthz", http::Access::kPublic, [&role] {
     return role.is_healthy() ? create_text_response(200, "ok\n")
                              : create_text_response(503, "the engine is stalled\n");
@@ -124,10 +138,12 @@ void Telemetry::add_admin_routes(http::Server& server, const serving::Role& role
     return role.is_ready() ? create_text_response(200, "ready\n")
                            : create_text_response(503, "not ready\n");
   });
-  server.add_get_route("/metrics", http::Access::kRequiresApiKey, [this, &server, &role] {
-    return http::Response{.content_type = "text/plain; version=0.0.4; charset=utf-8",
-                          .body = outputs_->format_metrics(server, role)};
-  });
+  server.add_get_route(
+      "/metrics", http::Access::kRequiresApiKey, [this, &server, &role, list_peers] {
+        const auto peers = list_peers ? list_peers() : std::vector<PeerTransport>();
+        return http::Response{.content_type = "text/plain; version=0.0.4; charset=utf-8",
+                              .body = outputs_->format_metrics(server, role, peers)};
+      });
 }
 
 }  // namespace kvhandoff::telemetry

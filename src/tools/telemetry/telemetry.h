@@ -6,7 +6,7 @@
 #include <string>
 
 #include "http/server.h"
-#include "kvhandoff/event.h"
+#include "kvhandoff/event_loop.h"
 #include "serving/role.h"
 
 namespace kvhandoff::telemetry {
@@ -39,7 +39,8 @@ class Telemetry {
 
   /// Adds GET /metrics, /healthz and /readyz. `role` is on the server's runtime and outlives
   /// `server`. For a further route, call `server.add_get_route`.
-  void add_admin_routes(http::Server& server, const serving::Role& role);
+  void add_admin_routes(http::Server& server, const serving::Role& role,
+                        const std::function<std::vector<PeerTransport>()>& list_peers = nullptr);
 
  private:
   struct Outputs;

@@ -9,7 +9,6 @@
 #include "os/files.h"
 
 namespace kvhandoff::transfer_bench {
-namespace {
 
 std::shared_ptr<std::byte> map_caller_memory(std::size_t byte_count, bool use_small_pages) {
   void* const memory =
@@ -22,8 +21,6 @@ std::shared_ptr<std::byte> map_caller_memory(std::size_t byte_count, bool use_sm
   return {static_cast<std::byte*>(memory),
           [byte_count](std::byte* address) { ::munmap(address, byte_count); }};
 }
-
-}  // namespace
 
 void fill_block(MutableBytes block, std::uint64_t seed) {
   constexpr std::uint64_t kSeedMultiplier = 0xD1342543DE82EF95;
@@ -44,10 +41,11 @@ HandoffMemory::HandoffMemory(const Settings& settings, BlockLayout layout) : lay
         map_caller_memory(kBackgroundMemoryBytes + layout.block_bytes, settings.use_small_pages);
   }
   if (settings.memory_mode == MemoryMode::kPool) {
-    pool_.emplace(BlockPoolOptions{.block_bytes = layout.block_bytes,
-                                   .capacity_bytes = byte_count,
-                                   .prefault_bytes = SIZE_MAX,
-                                   .is_unpinned = true});
+    pool_.emplace(
+        BlockPoolOptions{.block_bytes = layout.block_bytes,
+                         .capacity_bytes = byte_count,
+                         .prefault_bytes = SIZE_MAX,
+                         .is_unpinned = settings.event_loop.transport == Transport::kTcp});
     return;
   }
   caller_memory_ = map_caller_memory(byte_count, settings.use_small_pages);

@@ -2,15 +2,14 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
 #include <future>
 #include <stdexcept>
 #include <thread>
 #include <utility>
 
-#include "kvhandoff/loader.h"
 #include "kvhandoff/source.h"
 #include "os/cpu_time.h"
+#include "tools/transfer_bench/bench_loader.h"
 
 namespace kvhandoff::transfer_bench {
 namespace {
@@ -19,8 +18,6 @@ namespace {
 constexpr std::size_t kPublishBytes = std::size_t{512} << 10;
 /// Lets the background loads fill their windows before the first measured load starts.
 constexpr auto kBackgroundRampTime = std::chrono::milliseconds(50);
-/// An oversubscribed machine should give a low figure, not a fallback.
-constexpr auto kTimeout = std::chrono::seconds(60);
 
 class SourceProcess {
  public:
@@ -31,8 +28,10 @@ class SourceProcess {
         pair_index_(pair_index),
         rank_(rank),
         memory_(settings, get_stripe(settings.handoff_bytes)),
-        runtime_(start_event_loop(settings.event_loop)),
-        source_(*runtime_, make_options()) {}
+        runtime_(start_runtime()),
+        source_(*runtime_, make_options()) {
+    memory_.register_pool(*runtime_);
+  }
 
   void run_round(std::size_t round_index) {
     const Duration publish_start = os::get_cpu_time(CLOCK_PROCESS_CPUTIME_ID);
@@ -64,14 +63,15 @@ class SourceProcess {
     return BlockLayout{settings_.block_bytes, total_bytes}.get_stripe(rank_, settings_.rank_count);
   }
 
+  [[nodiscard]] std::unique_ptr<Runtime> start_runtime() const {
+    EventLoopOptions options = settings_.event_loop;
+    options.rdma.rank = rank_ + 1;
+    return start_event_loop(options);
+  }
+
   [[nodiscard]] SourceOptions make_options() const {
-    SourceOptions options{.domain = {.host = "host", .pod = "pod"},
-                          .rank = static_cast<std::uint32_t>(rank_),
-                          .rank_count = static_cast<std::uint32_t>(settings_.rank_count),
-                          .progress_timeout = 10 * kTimeout,
-                          .claim_timeout = 10 * kTimeout,
-                          .consumer_timeout = kTimeout};
-    if (settings_.window_bytes > 0) options.window_bytes = settings_.window_bytes;
+    SourceOptions options = create_source_options(settings_);
+    options.rank = static_cast<std::uint32_t>(rank_);
     return options;
   }
 
@@ -123,77 +123,37 @@ class LoaderProcess {
       : settings_(settings),
         shared_state_(shared_state),
         pair_index_(pair_index),
-        memory_(settings, {settings.block_bytes, settings.handoff_bytes}) {
-    LoaderOptions options{.silence_timeout = kTimeout, .stall_timeout = kTimeout};
-    for (std::size_t index = 0; index < settings.receive_thread_count; ++index) {
-      runtimes_.push_back(start_event_loop(settings.event_loop));
-      if (settings.receive_thread_count > 1) {
-        options.receive_runtimes.push_back(runtimes_.back().get());
-      }
-    }
-    loader_.emplace(*runtimes_.front(), std::move(options));
-  }
+        memory_(settings, {settings.block_bytes, settings.handoff_bytes}),
+        loader_(settings, memory_) {}
 
   void run_round(std::size_t round_index) {
     const Duration transfer_start = os::get_cpu_time(CLOCK_PROCESS_CPUTIME_ID);
     shared_state_.wait_at_barrier();
     std::vector<Load> background_loads = start_background_loads();
-    const std::vector<BlockList> handoffs = load_handoffs(round_index);
+    const std::vector<BlockList> handoffs = loader_.load_handoffs(
+        [this](std::size_t index) { return shared_state_.load_ticket(pair_index_, index); },
+        shared_state_.get_intervals(round_index)
+            .subspan(pair_index_ * settings_.handoffs_per_round));
+    round_index == 0 ? loader_.wait_for_transport() : loader_.require_transport();
     cancel_background_loads(background_loads);
     shared_state_.wait_at_barrier();
     Result usage{.transfer_cpu_time = os::get_cpu_time(CLOCK_PROCESS_CPUTIME_ID) - transfer_start};
     for (std::size_t index = 0; index < handoffs.size(); ++index) {
-      usage.verified_bytes += verify_handoff(handoffs[index], round_index, index);
+      usage.verified_bytes += verify_handoff(
+          handoffs[index], shared_state_.get_block_seed(round_index, pair_index_, index, 0));
     }
     shared_state_.add_usage(round_index, usage);
   }
 
  private:
-  struct Load {
-    LoadId id;
-    std::future<LoadResult> result;
-  };
-
-  Load start_load(std::size_t offer_index, BlockList destination, LoadInterval& interval) {
-    const Ticket ticket = shared_state_.load_ticket(pair_index_, offer_index);
-    const auto promise = std::make_shared<std::promise<LoadResult>>();
-    std::future<LoadResult> future = promise->get_future();
-    interval.start = std::chrono::steady_clock::now();
-    return {loader_->start_load(ticket, std::move(destination), {.timeout = kTimeout},
-                                [promise, &interval](LoadResult result) {
-                                  interval.end = std::chrono::steady_clock::now();
-                                  promise->set_value(std::move(result));
-                                }),
-            std::move(future)};
-  }
-
-  std::vector<BlockList> load_handoffs(std::size_t round_index) {
-    const std::size_t handoff_count = settings_.handoffs_per_round;
-    const auto intervals =
-        shared_state_.get_intervals(round_index).subspan(pair_index_ * handoff_count);
-    std::vector<Load> loads;
-    for (std::size_t index = 0; index < handoff_count; ++index) {
-      loads.push_back(start_load(index, memory_.allocate_handoff(index), intervals[index]));
-      if (settings_.is_sequential) loads.back().result.wait();
-    }
-    std::vector<BlockList> handoffs;
-    for (Load& load : loads) {
-      LoadResult result = load.result.get();
-      if (result.fallback_reason) {
-        throw std::runtime_error(
-            fmt::format("a load fell back: {}", to_string(*result.fallback_reason)));
-      }
-      handoffs.push_back(std::move(result.blocks));
-    }
-    return handoffs;
-  }
+  using Load = BenchLoader::Load;
 
   std::vector<Load> start_background_loads() {
     std::vector<Load> loads;
     loads.reserve(settings_.background_count);
     for (std::size_t index = 0; index < settings_.background_count; ++index) {
-      loads.push_back(start_load(
-          settings_.handoffs_per_round + index,
+      loads.push_back(loader_.start_load(
+          shared_state_.load_ticket(pair_index_, settings_.handoffs_per_round + index),
           memory_.allocate_background({settings_.block_bytes, settings_.background_bytes}),
           background_interval_));
     }
@@ -203,7 +163,7 @@ class LoaderProcess {
 
   void cancel_background_loads(std::vector<Load>& loads) {
     for (Load& load : loads) {
-      loader_->cancel_load(load.id);
+      loader_.cancel_load(load.id);
       if (load.result.get().fallback_reason != FallbackReason::kCancelled) {
         throw std::runtime_error(
             "a background load ended before the round did: raise --background-bytes or lower "
@@ -212,31 +172,12 @@ class LoaderProcess {
     }
   }
 
-  /// Compares every byte with what the source wrote, independently of the library's checksums.
-  [[nodiscard]] std::size_t verify_handoff(const BlockList& blocks, std::size_t round_index,
-                                           std::size_t handoff_index) const {
-    std::vector<std::byte> expected(blocks.get_block(0).size());
-    std::size_t verified_bytes = 0;
-    for (std::size_t index = 0; index < blocks.get_layout().get_block_count(); ++index) {
-      const ConstBytes actual = blocks.get_block(index);
-      fill_block(expected,
-                 shared_state_.get_block_seed(round_index, pair_index_, handoff_index, index));
-      if (std::memcmp(actual.data(), expected.data(), actual.size()) != 0) {
-        throw std::runtime_error(
-            fmt::format("block {} of handoff {} differs from the source's", index, handoff_index));
-      }
-      verified_bytes += actual.size();
-    }
-    return verified_bytes;
-  }
-
   const Settings& settings_;
   const SharedState& shared_state_;
   std::size_t pair_index_;
   HandoffMemory memory_;
   LoadInterval background_interval_;
-  std::vector<std::unique_ptr<Runtime>> runtimes_;
-  std::optional<Loader> loader_;
+  BenchLoader loader_;
 };
 
 template <typename Process>

@@ -73,19 +73,9 @@ Result SharedState::get_result() const {
   Result result{.verified_bytes = totals_.verified_bytes,
                 .transfer_cpu_time = Duration(totals_.transfer_cpu_nanoseconds),
                 .publish_cpu_time = Duration(totals_.publish_cpu_nanoseconds)};
-  std::vector<Duration> handoff_times;
-  for (std::size_t round_index = 1; round_index <= settings_.round_count; ++round_index) {
-    LoadInterval round{TimePoint::max(), TimePoint::min()};
-    for (const LoadInterval& load : get_intervals(round_index)) {
-      round = {std::min(round.start, load.start), std::max(round.end, load.end)};
-      handoff_times.push_back(load.end - load.start);
-    }
-    result.wall_time += round.end - round.start;
-  }
-  std::sort(handoff_times.begin(), handoff_times.end());
-  result.median_handoff_time = handoff_times[handoff_times.size() / 2];
-  result.p99_handoff_time = handoff_times[handoff_times.size() * 99 / 100];
-  result.max_handoff_time = handoff_times.back();
+  const std::size_t load_count = settings_.pair_count * settings_.handoffs_per_round;
+  add_load_times(intervals_.get_elements().subspan(load_count, settings_.round_count * load_count),
+                 load_count, result);
   return result;
 }
 

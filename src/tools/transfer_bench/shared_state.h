@@ -14,11 +14,6 @@
 
 namespace kvhandoff::transfer_bench {
 
-struct LoadInterval {
-  TimePoint start;
-  TimePoint end;
-};
-
 /// Round 0 is the warm-up. In each round, all processes meet at the barrier after the sources have
 /// produced their offers, and again after the transfers. So producing and verifying the bytes
 /// never competes with the timed part.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/json.hpp>
 #include <stdexcept>
 
@@ -42,18 +43,6 @@ void validate_memory_size(const Settings& settings) {
   }
 }
 
-void validate_settings(const Settings& settings) {
-  validate_handoff_size(settings, "--handoff-bytes", settings.handoff_bytes);
-  if (settings.background_count > 0) {
-    validate_handoff_size(settings, "--background-bytes", settings.background_bytes);
-  }
-  if (settings.memory_mode == MemoryMode::kPool &&
-      (settings.is_scattered || settings.use_small_pages)) {
-    throw std::invalid_argument("--scatter and --small-pages need --memory caller");
-  }
-  validate_memory_size(settings);
-}
-
 double get_gigabytes_per_second(const Result& result, Duration time) {
   return static_cast<double>(result.verified_bytes) / static_cast<double>(time.count());
 }
@@ -63,6 +52,48 @@ double to_milliseconds(Duration time) {
 }
 
 }  // namespace
+
+void validate_settings(const Settings& settings) {
+  validate_handoff_size(settings, "--handoff-bytes", settings.handoff_bytes);
+  if (settings.background_count > 0) {
+    validate_handoff_size(settings, "--background-bytes", settings.background_bytes);
+  }
+  if (settings.memory_mode == MemoryMode::kPool &&
+      (settings.is_scattered || settings.use_small_pages)) {
+    throw std::invalid_argument("--scatter and --small-pages need --memory caller");
+  }
+  if (settings.background_count > 0 && settings.event_loop.transport == Transport::kRdma) {
+    throw std::invalid_argument("--background needs --transport tcp");
+  }
+  validate_memory_size(settings);
+}
+
+SourceOptions create_source_options(const Settings& settings) {
+  SourceOptions options{.domain = {.host = "host", .pod = "pod"},
+                        .rank_count = static_cast<std::uint32_t>(settings.rank_count),
+                        .progress_timeout = 10 * kTimeout,
+                        .claim_timeout = 10 * kTimeout,
+                        .consumer_timeout = kTimeout};
+  if (settings.window_bytes > 0) options.window_bytes = settings.window_bytes;
+  return options;
+}
+
+void add_load_times(std::span<const LoadInterval> loads, std::size_t loads_per_round,
+                    Result& result) {
+  std::vector<Duration> handoff_times;
+  for (; !loads.empty(); loads = loads.subspan(loads_per_round)) {
+    LoadInterval round{TimePoint::max(), TimePoint::min()};
+    for (const LoadInterval& load : loads.first(loads_per_round)) {
+      round = {std::min(round.start, load.start), std::max(round.end, load.end)};
+      handoff_times.push_back(load.end - load.start);
+    }
+    result.wall_time += round.end - round.start;
+  }
+  std::sort(handoff_times.begin(), handoff_times.end());
+  result.median_handoff_time = handoff_times[handoff_times.size() / 2];
+  result.p99_handoff_time = handoff_times[handoff_times.size() * 99 / 100];
+  result.max_handoff_time = handoff_times.back();
+}
 
 Result run_benchmark(const Settings& settings) {
   validate_settings(settings);

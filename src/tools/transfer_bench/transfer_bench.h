@@ -1,11 +1,16 @@
 // Measures the library alone, between process pairs on this machine.
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "kvhandoff/event_loop.h"
+#include "kvhandoff/source.h"
 
 namespace kvhandoff::transfer_bench {
+
+/// An oversubscribed machine should give a low figure, not a fallback.
+inline constexpr auto kTimeout = std::chrono::seconds(60);
 
 enum class MemoryMode {
   kPool,
@@ -35,6 +40,8 @@ struct Settings {
   /// 0 keeps the library's default.
   std::size_t window_bytes = 0;
   EventLoopOptions event_loop;
+  /// The source and the loader are separate commands.
+  bool is_remote = false;
 };
 
 /// Totals over all pairs and rounds, without the warm-up round.
@@ -50,6 +57,18 @@ struct Result {
   Duration p99_handoff_time{};
   Duration max_handoff_time{};
 };
+
+struct LoadInterval {
+  TimePoint start;
+  TimePoint end;
+};
+
+/// Throws std::invalid_argument.
+void validate_settings(const Settings& settings);
+[[nodiscard]] SourceOptions create_source_options(const Settings& settings);
+/// Sets the wall time and the percentiles of `result` from the loads of all timed rounds.
+void add_load_times(std::span<const LoadInterval> loads, std::size_t loads_per_round,
+                    Result& result);
 
 /// Forks, so the process must have only one thread. Throws std::invalid_argument on bad settings,
 /// and std::runtime_error if a load falls back or a byte differs.

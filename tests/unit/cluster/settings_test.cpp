@@ -47,7 +47,7 @@ TEST(SettingsTest, BadValuesNameTheirKey) {
         << text;
   }
   EXPECT_THAT([&] { apply_setting_text(settings, "transport", "ucx"); },
-              throws_invalid_argument("transport must be one of tcp, not \"ucx\""));
+              throws_invalid_argument("transport must be one of tcp|rdma, not \"ucx\""));
   EXPECT_THAT([&] { apply_setting(settings, "pod", 1); },
               throws_invalid_argument("unknown key \"pod\""));
   EXPECT_EQ(settings, Settings{});

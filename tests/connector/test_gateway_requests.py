@@ -263,16 +263,24 @@ def test_decode_refuses_pages_that_a_running_response_will_need(gateway, prefill
     assert decode.control.load.free_tokens == 33 * 32
 
 
-def test_requests_of_a_lost_gateway_fail_and_free_their_pages(gateway, prefill, decode):
+@pytest.mark.parametrize("closes_api_connection", [False, True])
+def test_requests_of_a_lost_gateway_end_and_free_their_pages(
+    gateway, prefill, decode, closes_api_connection
+):
     source, request = gateway.start_handoff(prefill, decode, PROMPT)
     run_steps(prefill, STEPS_PER_PART)
     run_until(lambda: get_received_share(request) == 0.5, decode)
     decode.control.close()
     prefill.control.close()
+    if closes_api_connection:
+        decode.abort_request(request.response)
     run_for(0.1, decode)
     run_until_empty(prefill, decode, timeout=3)
     assert source.response.request.status == RequestStatus.FINISHED_ERROR
-    assert request.response.request.status == RequestStatus.FINISHED_ERROR
+    if closes_api_connection:
+        assert request.response.request.status == RequestStatus.FINISHED_ABORTED
+    else:
+        assert_computed_locally(request.response)
 
 
 def test_request_that_cannot_use_cached_state_is_computed_at_once(gateway, prefill, decode):

@@ -145,7 +145,12 @@ class Stream:
         self._has_token_or_end.set()
 
     def _receive_events(self, lines: Iterable[bytes]) -> None:
-        for data in (line[6:].strip() for line in lines if line.startswith(b"data: ")):
+        for line in lines:
+            if line.startswith(b": X-KV-Path: "):
+                self.headers["X-KV-Path"] = line.split()[-1].decode()
+            if not line.startswith(b"data: "):
+                continue
+            data = line[6:].strip()
             if data == b"[DONE]":
                 self.outcome = "completed"
                 return

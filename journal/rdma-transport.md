@@ -33,7 +33,8 @@ links with payload are fenced together, spin briefly for the flush first.
 
 `tests/unit/rdma/fence_test.cpp` runs each of the four fences against the product and against a mutant whose destruction is deferred. Packets
 are dropped until the memory is reused, and the peer is paused so that its own fence hides nothing. So the mutant violates every time, on the mock
-and on Soft-RoCE.
+and on Soft-RoCE. The tests also block the setup threads: at first they did not, and that thread's destruction of the queue pair could have hidden a
+product without any fence.
 
 ## Where it sits
 
@@ -60,6 +61,18 @@ delays the fallback by an unbounded time on a slow fabric. The next link opens w
 A receiver sees no error when packets stop, and the sender's retries take 0.5 s or, on Soft-RoCE with `retry_cnt` 7, never end. So the consumer pings over
 TCP after 25 ms without payload. A pong without payload means the fabric: it fails over at 100 ms, before the report to the trackers at 150 ms. Without a pong
 the ordinary silence timeout applies. Trackers probe over TCP only, so no fabric fault yields a verdict.
+
+With the default timeouts in the guest, a load of 256 KiB took 13-19 ms, and 115-127 ms if every RDMA packet was dropped (7 runs; an eighth, the first
+after the boot, showed no failover and took 14 ms, probably because it had no link yet). None fell back, and the next load took 9-13 ms over TCP.
+
+## Cost for TCP
+
+`bench-transfer --rounds 4` on two CPUs of a busy machine, four alternating runs, in GB for each CPU-second:
+
+| Memory | Before | After |
+|---|---|---|
+| Pool | 3.33-4.63 | 4.35-4.64 |
+| The caller's | 3.70-4.23 | 3.77-4.22 |
 
 ## Smaller decisions
 

@@ -45,12 +45,17 @@ class RdmaFence : public RdmaFixture, public testing::WithParamInterface<bool> {
     if (GetParam()) DeferredDestruction::apply_to(verbs_);
   }
   ~RdmaFence() override {
+    setup_resume_.set_value();
     stop_nodes();
     DeferredDestruction::run_calls();
   }
 
   /// Starts a load of 'S' into 'D', whose sends and receives are posted and whose packets are lost.
   Handoff start_blocked_handoff(const std::function<void(const LoadResult&)>& on_done = nullptr) {
+    // A setup thread destroys each queue pair a little later, which would hide a missing fence.
+    for (Runtime* runtime : {source_runtime_.get(), loader_runtime_.get()}) {
+      runtime->get_rdma_context()->post_setup_task([resumed = setup_resumed_] { resumed.wait(); });
+    }
     drop_packets(true);
     Handoff handoff = create_offer(*source_pool_->allocate(kMebibyte));
     fill_blocks(handoff.offer.get_blocks(), 'S');
@@ -76,6 +81,8 @@ class RdmaFence : public RdmaFixture, public testing::WithParamInterface<bool> {
     for (const MutableBytes block : source_blocks_) std::ranges::fill(block, std::byte{'N'});
   }
 
+  std::promise<void> setup_resume_;
+  std::shared_future<void> setup_resumed_ = setup_resume_.get_future();
   std::vector<MutableBytes> source_blocks_;
   std::vector<MutableBytes> destination_blocks_;
 };

@@ -324,7 +324,8 @@ void add_queue_functions(Verbs& verbs) {
 }  // namespace
 
 MockFabric::MockFabric() {
-  state.emplace(*this).thread = std::jthread([](const std::stop_token& stop_token) {
+  state.emplace(*this);
+  state->thread = std::jthread([](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
       move_messages();
       std::this_thread::sleep_for(std::chrono::microseconds(50));

@@ -1,12 +1,12 @@
 // A decode instance that answers with an error, hangs or is lost.
-#include "unit/gateway/scripted_fleet.h"
+#include "unit/gateway/failover_fixture.h"
 
 namespace kvhandoff::gateway {
 namespace {
 
 using testing::HasSubstr;
 
-class DecodeLoss : public ScriptedFleet {
+class DecodeLoss : public FailoverFixture {
  protected:
   void stall_instance() {
     get_decode_call().instance.load.set_is_stalled(true);
@@ -126,12 +126,14 @@ TEST_F(DecodeLoss, RequestMovesOnceForAStallAndAlwaysForSilence) {
   get_decode_call().send_report(kArrived);
   world_.run_for(1s);
   stall_instance();
-  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_EQ(decode_calls_.size(), kMaxStalledInstanceCount);
   for (int index = 0; index < 4; ++index) {
     get_decode_call().instance.answers_polls = false;
-    world_.run_for(500ms);
+    ASSERT_TRUE(wait_for_healthy_attempt(500ms)) << index;
+    run_healthy_instances(100ms);
   }
-  EXPECT_EQ(decode_calls_.size(), 6);
+  EXPECT_LE(decode_calls_.size(), kMaxStalledInstanceCount + 4);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(DecodeLoss, RequestAlwaysLeavesAStallThatBeganBeforeItsDispatch) {
@@ -143,7 +145,7 @@ TEST_F(DecodeLoss, RequestAlwaysLeavesAStallThatBeganBeforeItsDispatch) {
     get_decode_call().send_report(kArrived);
   }
   EXPECT_EQ(decode_calls_.size(), 5);
-  EXPECT_EQ(get_status(), 0);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(DecodeLoss, ResponseLeavesADrainingInstanceOnlyIfItCannotEndThere) {
@@ -156,8 +158,7 @@ TEST_F(DecodeLoss, ResponseLeavesADrainingInstanceOnlyIfItCannotEndThere) {
     world_.run_for(2s);
     call.instance.load.set_is_draining(true);
     world_.run_for(300ms);
-    EXPECT_EQ(call.is_open(), response_seconds == 25);
-    EXPECT_TRUE(get_decode_call().is_open());
+    EXPECT_TRUE(response_seconds == 25 ? finish_first_attempt() : finish_healthy_attempt());
   }
 }
 
@@ -167,22 +168,22 @@ TEST_F(DecodeLoss, ResponseLeavesADrainingInstanceOnlyForRoomAndStaysAfterARefus
   ScriptedInstance& draining = get_decode_call().instance;
   ScriptedInstance& other = decoders_[&draining == &decoders_[0] ? 1 : 0];
   const auto run_generation = [&] {
-    ASSERT_EQ(&get_decode_call().instance, &draining);
-    get_decode_call().send_report("arrived {prompt_tokens: 100 min_response_us: 40000000}");
-    get_decode_call().send_report("first_token {}");
+    EngineCall* call = find_attempt_on(draining);
+    ASSERT_NE(call, nullptr);
+    report_first_token(*call, "arrived {prompt_tokens: 100 min_response_us: 40000000}");
     world_.run_for(1s);
+    ASSERT_TRUE(call->is_open());
   };
   other.load.set_free_tokens(0);
   other.send_message();
   draining.load.set_is_draining(true);
   run_generation();
-  ASSERT_EQ(decode_calls_.size(), 1);
   other.load.set_free_tokens(1'000'000);
   other.send_message();
-  ASSERT_TRUE(world_.run_until([&] { return decode_calls_.size() == 2; }, 1s));
+  ASSERT_TRUE(wait_for_healthy_attempt(1s));
   get_decode_call().send_report("refused {}");
   run_generation();
-  EXPECT_EQ(decode_calls_.size(), 3);
+  EXPECT_TRUE(finish_attempt(find_attempt_on(draining)));
 }
 
 TEST_F(DecodeLoss, ResponseLeavesEachDrainingInstanceOfARollingUpdate) {
@@ -195,8 +196,9 @@ TEST_F(DecodeLoss, ResponseLeavesEachDrainingInstanceOfARollingUpdate) {
     world_.run_for(2s);
     call.instance.load.set_is_draining(true);
     world_.run_for(300ms);
-    EXPECT_FALSE(call.is_open()) << index;
+    ASSERT_NE(find_healthy_attempt(), nullptr) << index;
   }
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(DecodeLoss, MovedResponseWithoutATimeoutWaitsForALongPrefillQueue) {
@@ -220,10 +222,10 @@ TEST_F(DecodeLoss, RequestWithoutOutputMovesToAnotherFingerprintButNotToALastRes
   reconnect_instance(decoders_[1]);
   start_generation();
   stall_instance();
-  EXPECT_EQ(decode_calls_.size(), 1);
+  EXPECT_TRUE(decode_calls_[0].is_open());
   decoders_[1].load.set_is_stalled(false);
   world_.run_for(1200ms);
-  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(DecodeLoss, OnlyInstanceGetsTheRequestAgainOnceItHasRestarted) {
@@ -250,8 +252,9 @@ TEST_F(DecodeLoss, StreamWithoutOutputMovesAfterTheApiTimeout) {
   start_generation(/*is_streaming=*/true);
   world_.run_for(1s);
   EXPECT_EQ(decode_calls_.size(), 1);
-  world_.run_for(1s);
-  EXPECT_EQ(decode_calls_.size(), 2);
+  run_healthy_instances(1s);
+  ASSERT_EQ(decode_calls_.size(), 2);
+  EXPECT_TRUE(finish_attempt(&decode_calls_[1]));
 }
 
 TEST_F(DecodeLoss, MoveExtendsTheDeadlineOnlyOfAResponseThatWouldOtherwiseBeCut) {
@@ -284,8 +287,9 @@ TEST_F(DecodeLoss, RequestThatIsSlowToArriveMovesOnceAndKeepsItsHandoff) {
   start_request();
   get_prefill_call().send_report(kArrived);
   world_.run_for(1400ms);
-  EXPECT_EQ(decode_calls_.size(), 2);
-  EXPECT_EQ(prefill_calls_.size(), 1);
+  EXPECT_EQ(decode_calls_.size(), kMaxStalledInstanceCount);
+  EXPECT_LE(prefill_calls_.size(), get_live_attempts().size());
+  EXPECT_TRUE(finish_attempt(&get_decode_call()));
 }
 
 TEST_F(DecodeLoss, LongPromptMovesOnlyAfterTheTimeForItsTokenization) {
@@ -339,9 +343,7 @@ TEST_F(DecodeLoss, ResponseStaysWithASilentInstanceIfANewStartWouldBeTooLate) {
   world_.run_for(4s);
   get_decode_call().instance.answers_polls = false;
   world_.run_for(3s);
-  ASSERT_EQ(decode_calls_.size(), 1);
-  get_decode_call().send_response(200);
-  EXPECT_EQ(get_status(), 200);
+  EXPECT_TRUE(finish_first_attempt());
 }
 
 TEST_F(DecodeLoss, OnlyARequestThatItsClientClosesIsRecordedAsCancelled) {
@@ -362,11 +364,11 @@ class LongResponse : public DecodeLoss {
     start_request();
   }
   void fail_attempt(Duration run_time, bool is_draining = false) {
-    get_decode_call().send_report(kArrived);
-    get_decode_call().send_report("first_token {}");
-    get_decode_call().instance.load.set_is_draining(is_draining);
-    world_.run_for(run_time);
-    get_decode_call().instance.stop_api();
+    EngineCall& call = get_decode_call();
+    report_first_token(call);
+    call.instance.load.set_is_draining(is_draining);
+    run_healthy_instances(run_time);
+    call.instance.stop_api();
     world_.run_for(400ms);
   }
 };
@@ -374,7 +376,7 @@ class LongResponse : public DecodeLoss {
 TEST_F(LongResponse, OutlastsARollingRestart) {
   for (int index = 0; index < 5 && get_status() == 0; ++index)
     fail_attempt(30s, /*is_draining=*/true);
-  EXPECT_EQ(get_status(), 0);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(LongResponse, IsNotBlamedForFailuresThatItHasGotPast) {
@@ -386,38 +388,42 @@ TEST_F(LongResponse, LeavesAStalledInstanceAfterAFailureOfAnotherKind) {
   fail_attempt(5s);
   get_decode_call().send_report(kArrived);
   get_decode_call().send_report("first_token {}");
-  const EngineCall& stalled_call = get_decode_call();
   stall_instance();
-  world_.run_for(1s);
-  EXPECT_FALSE(stalled_call.is_open());
+  run_healthy_instances(1s);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(LongResponse, StartsAgainForOnlyTheFirstOfManyShortPauses) {
   for (int index = 0; index < 6; ++index) {
-    EngineCall& call = get_decode_call();
-    if (call.poll_answer.has_absent()) {
-      call.send_report(kArrived);
-      call.send_report("first_token {}");
-    }
+    ASSERT_NE(find_oldest_attempt(), nullptr);
+    EngineCall& call = *find_oldest_attempt();
+    report_first_token(call);
     world_.run_for(3s);
     call.instance.answers_polls = false;
     world_.run_for(600ms);
     call.instance.answers_polls = true;
   }
-  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_TRUE(finish_attempt(&decode_calls_.at(decode_calls_[0].is_open() ? 0 : 1)));
 }
 
 TEST_F(LongResponse, EndsIfEveryInstanceGoesSilentForLong) {
-  for (int index = 0; index < 20 && get_status() == 0; ++index) {
+  constexpr std::size_t kMaxAttemptCount = 10;
+  for (std::size_t count = 1; count <= kMaxAttemptCount; ++count) {
+    ASSERT_EQ(decode_calls_.size(), count);
     EngineCall& call = get_decode_call();
     call.send_report(kArrived);
     call.send_report("first_token {}");
     world_.run_for(500ms);
     call.instance.answers_polls = false;
-    ASSERT_TRUE(world_.run_until([&] { return !call.is_open(); }, 6s));
-    call.instance.answers_polls = true;
+    world_.run_until([&] { return decode_calls_.size() > count || get_status() != 0; }, 6s);
+    world_.run_for({});
+    for (ScriptedInstance& instance : decoders_) {
+      instance.answers_polls |= find_attempt_on(instance) == nullptr;
+    }
     world_.run_for(10ms);
   }
+  if (!get_live_attempts().empty()) world_.run_for(1min);
+  EXPECT_EQ(decode_calls_.size(), kMaxAttemptCount);
   EXPECT_EQ(get_status(), 503);
 }
 

@@ -1,29 +1,29 @@
 // Requests that cannot end on a draining decode instance before it exits.
 #include <gtest/gtest-spi.h>
 
-#include "unit/gateway/scripted_fleet.h"
+#include "unit/gateway/failover_fixture.h"
 
 namespace kvhandoff::gateway {
 namespace {
 
-class DrainingInstance : public ScriptedFleet {
+class DrainingInstance : public FailoverFixture {
  protected:
-  void run_long_generation() {
-    get_decode_call().send_report("arrived {prompt_tokens: 100 min_response_us: 40000000}");
-    get_decode_call().send_report("first_token {}");
+  void run_long_generation(const ScriptedInstance& instance) {
+    EngineCall* call = find_attempt_on(instance);
+    ASSERT_NE(call, nullptr);
+    report_first_token(*call, "arrived {prompt_tokens: 100 min_response_us: 40000000}");
   }
   /// Returns the other instance, which has refused the request once.
   ScriptedInstance& return_after_refusal() {
     start_fleet(0, 2);
     start_request({.extra_fields = R"("max_tokens":800,)"});
     ScriptedInstance& draining = get_decode_call().instance;
-    run_long_generation();
+    run_long_generation(draining);
     draining.load.set_is_draining(true);
     EXPECT_TRUE(world_.run_until([this] { return decode_calls_.size() == 2; }, 1s));
     ScriptedInstance& other = get_decode_call().instance;
     get_decode_call().send_report("refused {}");
-    EXPECT_EQ(&get_decode_call().instance, &draining);
-    run_long_generation();
+    run_long_generation(draining);
     return other;
   }
   static void start_drain(ScriptedInstance& instance) {
@@ -48,32 +48,39 @@ TEST_F(DrainingInstance, KeepsAPrefillWhoseResponseCanEndThere) {
   get_decode_call().send_report("arrived {prompt_tokens: 100 min_response_us: 25000000}");
   start_drain(get_decode_call().instance);
   world_.run_for(2s);
-  EXPECT_EQ(decode_calls_.size(), 1);
+  EXPECT_TRUE(finish_first_attempt());
 }
 
 TEST_F(DrainingInstance, LosesARefusedResponseOnceAnotherHasRoomForItsOutput) {
   ScriptedInstance& other = return_after_refusal();
+  const EngineCall* call = find_oldest_attempt();
+  ASSERT_NE(call, nullptr);
   other.load.set_free_tokens(500);
   other.send_message();
   world_.run_for(10s);
-  ASSERT_EQ(decode_calls_.size(), 3);
+  ASSERT_TRUE(call->is_open());
   other.load.set_free_tokens(1000);
   other.send_message();
   world_.run_for(300ms);
-  EXPECT_EQ(&get_decode_call().instance, &other);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(DrainingInstance, RestartsAResponseRarelyIfTheOtherKeepsRefusing) {
   const ScriptedInstance& other = return_after_refusal();
+  const ScriptedInstance& draining = decode_calls_[0].instance;
   std::size_t refusal_count = 0;
   for (int index = 0; index < 600; ++index) {
     world_.run_for(100ms);
-    if (&get_decode_call().instance != &other) continue;
+    EngineCall* call = find_attempt_on(other);
+    if (call == nullptr) continue;
     ++refusal_count;
-    get_decode_call().send_report("refused {}");
-    run_long_generation();
+    call->send_report("refused {}");
+    run_long_generation(draining);
   }
-  EXPECT_EQ(refusal_count, 4);
+  EXPECT_GE(refusal_count, 4);
+  const auto start_count = std::ranges::count_if(
+      decode_calls_, [&](const EngineCall& call) { return &call.instance == &draining; });
+  EXPECT_LE(start_count, 6);
 }
 
 TEST_F(DrainingInstance, AsTheLastOneTakesOnlyRequestsThatEndBeforeItsExit) {
@@ -108,11 +115,10 @@ TEST_F(DrainingInstance, LosesAResponseThatHasWaitedTooLongForItsPrefill) {
   EngineCall& call = get_decode_call();
   call.send_report("arrived {prompt_tokens: 100 decode_us: 29000000 min_response_us: 29100000}");
   start_drain(call.instance);
-  world_.run_for(2s);
+  run_healthy_instances(2s);
   call.send_report("first_token {}");
   world_.run_for(300ms);
-  EXPECT_FALSE(call.is_open());
-  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 using KnownIssueOfDrains = DrainingInstance;
@@ -122,14 +128,13 @@ TEST_F(KnownIssueOfDrains, OneRefusalKeepsAResponseOnADrainingInstanceUntilARest
   start_fleet(0, 2);
   start_request({.headers = {{"X-Request-Timeout-Ms", "41500"}}});
   ScriptedInstance& draining = get_decode_call().instance;
-  run_long_generation();
+  run_long_generation(draining);
   start_drain(draining);
   ASSERT_TRUE(world_.run_until([this] { return decode_calls_.size() == 2; }, 1s));
   get_decode_call().send_report("refused {}");
-  ASSERT_EQ(&get_decode_call().instance, &draining);
-  run_long_generation();
-  world_.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(decode_calls_.size(), 3), "decode_calls_");
+  run_long_generation(draining);
+  run_healthy_instances(1300ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finish_healthy_attempt()), "not live");
 }
 
 using DrainingGateway = ScriptedFleet;

@@ -1,10 +1,10 @@
 // Whether a request leaves a decode instance that is silent or stalled.
-#include "unit/gateway/scripted_fleet.h"
+#include "unit/gateway/failover_fixture.h"
 
 namespace kvhandoff::gateway {
 namespace {
 
-class HungInstance : public ScriptedFleet {
+class HungInstance : public FailoverFixture {
  protected:
   /// Returns the instance that has refused the request, 3 s after the other one has admitted it.
   ScriptedInstance& admit_after_refusal() {
@@ -37,13 +37,6 @@ class HungInstance : public ScriptedFleet {
         "arrived {prompt_tokens: 100 service_us: 5000000 decode_us: 2000000 "
         "min_response_us: 7000000}");
     world_.run_for(run_time);
-  }
-  void pause_instance(Duration duration) {
-    simulation::Process& process = get_decode_call().instance.process;
-    process.pause();
-    world_.run_for(duration);
-    process.resume();
-    world_.run_for(100ms);
   }
   void stall_instance() {
     get_decode_call().instance.load.set_is_stalled(true);
@@ -80,22 +73,21 @@ TEST_F(HungInstance, KeepsARequestThatTheOtherInstanceHasFailed) {
   get_decode_call().send_report(kArrived);
   world_.run_for(3s);
   stall_instance();
-  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_TRUE(finish_attempt(&decode_calls_.at(1)));
 }
 
 TEST_F(HungInstance, LosesAResponseThatOnlyAHandoffCanRestartInTime) {
   start_fleet(1, 2);
   start_long_response();
-  get_decode_call().instance.process.pause();
-  world_.run_for(1600ms);
-  EXPECT_EQ(decode_calls_.size(), 2);
+  start_pause(1600ms);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(HungInstance, KeepsThatResponseDuringAShortPause) {
   start_fleet(1, 2);
   start_long_response();
   pause_instance(900ms);
-  EXPECT_EQ(decode_calls_.size(), 1);
+  EXPECT_TRUE(finish_first_attempt());
 }
 
 TEST_F(HungInstance, KeepsAResponseWhoseRestartNeedsThePrefixOfACancelledPrefill) {
@@ -104,7 +96,7 @@ TEST_F(HungInstance, KeepsAResponseWhoseRestartNeedsThePrefixOfACancelledPrefill
   reconnect_instance(pods_[0]);
   start_long_response(/*uses_transfer=*/false, /*token_count=*/5000);
   pause_instance(3s);
-  EXPECT_EQ(decode_calls_.size(), 1);
+  EXPECT_TRUE(finish_first_attempt());
 }
 
 TEST_F(HungInstance, LosesAResponseWhoseHandoffIsInTimeWithoutThatPrefix) {
@@ -113,16 +105,13 @@ TEST_F(HungInstance, LosesAResponseWhoseHandoffIsInTimeWithoutThatPrefix) {
   reconnect_instance(pods_[0]);
   start_long_response(/*uses_transfer=*/false, /*token_count=*/600);
   stall_instance();
-  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(HungInstance, KeepsAPrefillThatCannotRestartInTimeDuringALongPause) {
   start_long_prefill(4500ms);
   pause_instance(1700ms);
-  ASSERT_EQ(decode_calls_.size(), 1);
-  get_decode_call().send_report("first_token {}");
-  get_decode_call().send_event();
-  EXPECT_EQ(get_status(), 200);
+  EXPECT_TRUE(finish_first_attempt());
 }
 
 TEST_F(HungInstance, GetsANewConnectionAndKeepsThatPrefillUntilItIsLateToo) {
@@ -161,20 +150,20 @@ TEST_F(HungInstance, LosesALocalPrefillWhosePromptAPrefillInstanceMayHaveCached)
   get_prefill_call().send_report("computed {}");
   fail_load(FallbackReason::kDeadline, /*is_local=*/true);
   world_.run_for(4500ms);
-  pause_instance(1700ms);
-  EXPECT_EQ(decode_calls_.size(), 2);
+  start_pause(1700ms);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(HungInstance, KeepsAStreamWhoseFirstTokenWouldBeLateAfterARestart) {
   start_long_prefill(4500ms);
   pause_instance(600ms);
-  EXPECT_EQ(decode_calls_.size(), 1);
+  EXPECT_TRUE(finish_first_attempt());
 }
 
 TEST_F(HungInstance, LosesAStreamWhoseFirstTokenIsInTimeAfterARestart) {
   start_long_prefill(3s);
-  pause_instance(600ms);
-  EXPECT_EQ(decode_calls_.size(), 2);
+  start_pause(600ms);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(HungInstance, KeepsAPrefillDuringAShortPauseIfNoOtherInstanceHasRoom) {
@@ -186,7 +175,7 @@ TEST_F(HungInstance, KeepsAPrefillDuringAShortPauseIfNoOtherInstanceHasRoom) {
   }
   world_.run_for(100ms);
   pause_instance(600ms);
-  EXPECT_EQ(decode_calls_.size(), 1);
+  EXPECT_TRUE(finish_first_attempt());
 }
 
 }  // namespace

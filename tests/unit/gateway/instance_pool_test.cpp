@@ -70,8 +70,7 @@ TEST_P(RankThatTakesInNothing, LosesItsRequestToAnotherDeployment) {
   publish_wait(decoders_[8], 5s);
   start_request();
   ASSERT_NE(&get_decode_call().instance, &decoders_[8]);
-  world_.run_for(500ms);
-  EXPECT_EQ(decode_calls_.size(), 2);
+  ASSERT_TRUE(world_.run_until([this] { return decode_calls_.size() == 2; }, 500ms));
   EXPECT_EQ(&get_decode_call().instance, &decoders_[8]);
 }
 

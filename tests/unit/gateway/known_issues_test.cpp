@@ -1,12 +1,12 @@
 // The README's known issues of the gateway. Each test fails once its issue is fixed.
 #include <gtest/gtest-spi.h>
 
-#include "unit/gateway/scripted_fleet.h"
+#include "unit/gateway/failover_fixture.h"
 
 namespace kvhandoff::gateway {
 namespace {
 
-class KnownIssue : public ScriptedFleet {};
+class KnownIssue : public FailoverFixture {};
 
 TEST_F(KnownIssue, RequestThatCrashesEnginesBeforeItsArrivalStopsThreeDecodeInstances) {
   start_fleet(0, 3);
@@ -50,10 +50,9 @@ TEST_F(KnownIssue, ResponseWithoutSlackStaysOnALostInstance) {
   get_prefill_call().send_report("computed {}");
   get_decode_call().send_report("first_token {used_transfer: true attempt: 1}");
   world_.run_for(9s);
-  get_decode_call().instance.process.pause();
-  world_.run_for(5s);
+  start_pause(850ms);
   ASSERT_EQ(get_status(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 2), "decode_calls_");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finish_healthy_attempt()), "not live");
 }
 
 TEST_F(KnownIssue, NewGatewayAsksOnlyFourInstancesForAPrefix) {

@@ -1,12 +1,12 @@
 // A request that meets stalls on several decode instances, as their cause or as a bystander.
 #include <gtest/gtest-spi.h>
 
-#include "unit/gateway/scripted_fleet.h"
+#include "unit/gateway/failover_fixture.h"
 
 namespace kvhandoff::gateway {
 namespace {
 
-class RepeatedStall : public ScriptedFleet {
+class RepeatedStall : public FailoverFixture {
  protected:
   /// The agent reports the stall `run_time` after the first token. Returns after a move, or after
   /// `timeout`.
@@ -37,7 +37,7 @@ TEST_F(RepeatedStall, BystanderWithATimeoutLeavesSooner) {
   start_request({.headers = {{"X-Request-Timeout-Ms", "20000"}}});
   stall_after(10s);
   stall_after(5s, /*timeout=*/1500ms);
-  EXPECT_EQ(decode_calls_.size(), 3);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(RepeatedStall, BystanderWaitsForAShortSecondStall) {
@@ -45,9 +45,9 @@ TEST_F(RepeatedStall, BystanderWaitsForAShortSecondStall) {
   start_request();
   stall_after(10s);
   stall_after(5s, /*timeout=*/4s);
-  get_decode_call().instance.load.set_is_stalled(false);
-  world_.run_for(10s);
-  EXPECT_EQ(decode_calls_.size(), 2);
+  for (ScriptedInstance& instance : decoders_) instance.load.set_is_stalled(false);
+  run_healthy_instances(10s);
+  EXPECT_TRUE(finish_attempt(&decode_calls_.at(decode_calls_[0].is_open() ? 0 : 1)));
 }
 
 TEST_F(RepeatedStall, BystanderLeavesTheSecondInstanceOnlyForOneWithRoom) {
@@ -60,9 +60,10 @@ TEST_F(RepeatedStall, BystanderLeavesTheSecondInstanceOnlyForOneWithRoom) {
     instance.send_message();
   }
   stall_after(5s, /*timeout=*/10s);
-  ASSERT_EQ(decode_calls_.size(), 2);
+  ASSERT_TRUE(decode_calls_[0].is_open() || decode_calls_.at(1).is_open());
   for (ScriptedInstance& instance : decoders_) instance.load.set_free_tokens(1000);
-  EXPECT_TRUE(world_.run_until([this] { return decode_calls_.size() == 3; }, 5s));
+  ASSERT_TRUE(wait_for_healthy_attempt(5s));
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(RepeatedStall, BystanderWaitsForItsThirdStall) {
@@ -78,7 +79,7 @@ TEST_F(RepeatedStall, CauseStallsOnlyTwoInstancesAlthoughTheirStepTimesDiffer) {
   start_request();
   stall_after(11s);
   stall_after(8s, /*timeout=*/70s);
-  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_EQ(decode_calls_.size(), kMaxStalledInstanceCount);
   EXPECT_EQ(get_status(), 503);
 }
 
@@ -90,7 +91,7 @@ TEST_F(RepeatedStall, CauseStallsOnlyTwoInstancesAroundItsFirstToken) {
   world_.run_for(1100ms);
   get_decode_call().instance.load.set_is_stalled(true);
   world_.run_for(70s);
-  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_EQ(decode_calls_.size(), kMaxStalledInstanceCount);
 }
 
 using KnownIssueOfStalls = RepeatedStall;

@@ -1,12 +1,12 @@
 // An admitted request with a timeout, when a restart on another decode instance is barely in time.
 #include <gtest/gtest-spi.h>
 
-#include "unit/gateway/scripted_fleet.h"
+#include "unit/gateway/failover_fixture.h"
 
 namespace kvhandoff::gateway {
 namespace {
 
-class RestartDeadline : public ScriptedFleet {
+class RestartDeadline : public FailoverFixture {
  protected:
   /// Its 3 s of decode follow a prefix hit. Another decode instance needs 4 s for the prompt.
   void start_cached_turn(const std::string& timeout_ms) {
@@ -39,14 +39,6 @@ class RestartDeadline : public ScriptedFleet {
       instance.send_message();
     }
   }
-  void pause_instance(Duration delay, Duration duration) {
-    world_.run_for(delay);
-    simulation::Process& process = get_decode_call().instance.process;
-    process.pause();
-    world_.run_for(duration);
-    process.resume();
-    world_.run_for(100ms);
-  }
   /// The agent declines the handoff of a stream with 5 s of prefill, and then pauses for 1.7 s.
   void pause_after_declined_handoff() {
     start_request(
@@ -56,7 +48,8 @@ class RestartDeadline : public ScriptedFleet {
         "arrived {prompt_tokens: 5000 service_us: 5000000 min_response_us: 5000000}");
     publish_wait(get_decode_call().instance, 5s);
     fail_load(FallbackReason::kDeadline, /*is_local=*/true);
-    pause_instance(4500ms, 1700ms);
+    world_.run_for(4500ms);
+    pause_instance(1700ms);
   }
   /// Returns the assignment of a local prefill of 4 s, which is moved with `remaining_time` left.
   const proto::Assignment& move_local_prefill(Duration remaining_time) {
@@ -79,8 +72,9 @@ class RestartDeadline : public ScriptedFleet {
 TEST_F(RestartDeadline, DoesNotCountThePrefixHitOfTheSilentInstance) {
   start_fleet(0, 2);
   start_cached_turn("6000");
-  pause_instance(1s, 1200ms);
-  EXPECT_EQ(decode_calls_.size(), 1);
+  world_.run_for(1s);
+  pause_instance(1200ms);
+  EXPECT_TRUE(finish_first_attempt());
 }
 
 // The prefix index of a new gateway lacks what the other instance has cached.
@@ -88,16 +82,16 @@ TEST_F(RestartDeadline, MayBeMetByAnUnknownPrefixHitAfterALongSilence) {
   start_fleet(0, 2);
   start_cached_turn("6000");
   world_.run_for(1s);
-  get_decode_call().instance.process.pause();
-  world_.run_for(1700ms);
-  EXPECT_EQ(decode_calls_.size(), 2);
+  start_pause(1700ms);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(RestartDeadline, IsMetByAnUncachedPrefillWithEnoughSlack) {
   start_fleet(0, 2);
   start_cached_turn("9000");
-  pause_instance(1s, 600ms);
-  EXPECT_EQ(decode_calls_.size(), 2);
+  world_.run_for(1s);
+  start_pause(600ms);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 TEST_F(RestartDeadline, IsMetByThePrefixHitOfAPrefillInstance) {
@@ -105,16 +99,18 @@ TEST_F(RestartDeadline, IsMetByThePrefixHitOfAPrefillInstance) {
   pods_[0].hello.set_prefix_cache_tokens(100000);
   reconnect_instance(pods_[0]);
   start_cached_turn("5300");
-  pause_instance(1s, 600ms);
-  EXPECT_EQ(decode_calls_.size(), 2);
+  world_.run_for(1s);
+  start_pause(600ms);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 // The silence is noticed after 350 to 450 ms, and the restart would have 50 to 150 ms to spare.
 TEST_F(RestartDeadline, LeavesTimeForARefusalAndTheDelivery) {
   start_fleet(0, 2);
   start_response();
-  pause_instance(2500ms, 600ms);
-  EXPECT_EQ(decode_calls_.size(), 1);
+  world_.run_for(2500ms);
+  pause_instance(600ms);
+  EXPECT_TRUE(finish_first_attempt());
 }
 
 TEST_F(RestartDeadline, StillAppliesIfTheInstanceIsLostJustBeforeIt) {
@@ -141,19 +137,21 @@ TEST_F(RestartDeadline, StillExcludesALocalPrefillThatIsExpectedToBeLate) {
 TEST_F(RestartDeadline, KeepsALocalPrefillAfterADeclinedHandoffDuringALongPause) {
   start_fleet(1, 2);
   pause_after_declined_handoff();
-  EXPECT_EQ(decode_calls_.size(), 1);
+  EXPECT_TRUE(finish_first_attempt());
 }
 
 TEST_F(RestartDeadline, NeedsRoomForTheOutputDuringAShortPause) {
   start_response_with_little_room(/*reserved_output_tokens=*/200);
-  pause_instance(3s, 1200ms);
-  EXPECT_EQ(decode_calls_.size(), 1);
+  world_.run_for(3s);
+  pause_instance(1200ms);
+  EXPECT_TRUE(finish_first_attempt());
 }
 
 TEST_F(RestartDeadline, NeedsNoRoomForOutputThatTheEngineDoesNotReserve) {
   start_response_with_little_room(/*reserved_output_tokens=*/50);
-  pause_instance(3s, 600ms);
-  EXPECT_EQ(decode_calls_.size(), 2);
+  world_.run_for(3s);
+  start_pause(600ms);
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 using KnownIssueOfRestarts = RestartDeadline;
@@ -161,8 +159,9 @@ using KnownIssueOfRestarts = RestartDeadline;
 TEST_F(KnownIssueOfRestarts, LongPauseMovesATurnThatNeedsThePrefixHitOfItsInstance) {
   start_fleet(0, 2);
   start_cached_turn("6000");
-  pause_instance(1s, 1700ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 1), "decode_calls_");
+  world_.run_for(1s);
+  pause_instance(1700ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finish_first_attempt()), "finish_first_attempt");
 }
 
 // Its 4 s of prefill would be in time, but the agent adds at least a quarter and refuses it.
@@ -177,7 +176,7 @@ TEST_F(KnownIssueOfRestarts, LongPauseDiscardsAPrefillWhoseCancelledHandoffCount
   pods_[0].hello.set_prefix_cache_tokens(100000);
   reconnect_instance(pods_[0]);
   pause_after_declined_handoff();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 1), "decode_calls_");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finish_first_attempt()), "finish_first_attempt");
 }
 
 // It needs 5 s, and has 4 s left. Another moved request may need its room.
@@ -224,8 +223,9 @@ TEST_F(KnownIssueOfRestarts, CachedTurnWithLittleSlackStaysOnALostInstanceOfANew
   start_fleet(0, 2);
   start_cached_turn("4500");
   ASSERT_EQ(decode_calls_.size(), 1);
-  pause_instance(500ms, 3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 2), "decode_calls_");
+  world_.run_for(500ms);
+  start_pause(900ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finish_healthy_attempt()), "not live");
 }
 
 // The restart has 1.6 s of slack, and the other instance a queue of 4 s.
@@ -235,8 +235,9 @@ TEST_F(KnownIssueOfRestarts, ShortPauseMovesARequestBehindALongQueue) {
   for (ScriptedInstance& instance : decoders_) {
     if (&instance != &get_decode_call().instance) publish_wait(instance, 4s);
   }
-  pause_instance(1s, 600ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 1), "decode_calls_");
+  world_.run_for(1s);
+  pause_instance(600ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finish_first_attempt()), "finish_first_attempt");
 }
 
 }  // namespace

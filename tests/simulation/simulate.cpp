@@ -6,6 +6,7 @@
 #include <csignal>
 #include <iostream>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "simulation/cluster/scale_report.h"
@@ -14,11 +15,14 @@
 namespace kvhandoff::simulation {
 namespace {
 
+constexpr std::ptrdiff_t kExampleSeedCount = 5;
+
 struct Options {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
   unsigned job_count = 1;
   bool prints_trace = false;
+  std::string scenario_kind = "general";
 };
 
 /// Formatted in advance, because a signal handler may only write it.
@@ -39,11 +43,13 @@ class SeedRunner {
     const auto start_time = std::chrono::steady_clock::now();
     {
       std::vector<std::jthread> jobs;
+      jobs.reserve(options_.job_count);
       for (unsigned job = 0; job < options_.job_count; ++job)
         jobs.emplace_back([this] { run_job(); });
     }
     const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
     for (const auto& [name, count] : event_counts_) fmt::print("{:>12} {}\n", count, name);
+    print_failover_summary();
     fmt::print("{} of {} seeds failed; {} steps in {:.1f} s\n", failure_count_, options_.seed_count,
                step_count_, elapsed.count());
     return failure_count_ == 0;
@@ -54,14 +60,33 @@ class SeedRunner {
     for (std::uint64_t index = next_index_++; index < options_.seed_count; index = next_index_++) {
       const std::uint64_t seed = options_.first_seed + index;
       crash_message = fmt::format("seed {}: crashed\n", seed);
-      record_result(seed, run_seed(seed, options_.prints_trace ? &std::cout : nullptr));
+      record_result(seed, run_seed(seed, options_.prints_trace ? &std::cout : nullptr,
+                                   options_.scenario_kind == "failover" ? generate_failover_scenario
+                                                                        : generate_scenario));
     }
+  }
+
+  void print_failover_summary() const {
+    std::size_t avoidable_count = 0;
+    for (const auto& [name, seeds] : seeds_by_cause_) {
+      fmt::print("{:>12} avoidable failures: {}, as in seeds {}\n", seeds.size(), name,
+                 fmt::join(seeds.begin(),
+                           std::ranges::next(seeds.begin(), kExampleSeedCount, seeds.end()), ", "));
+      avoidable_count += seeds.size();
+    }
+    fmt::print("{} accepted requests met a decode fault; {} failed, {} avoidably\n",
+               failover_.affected_count, failover_.failed_count, avoidable_count);
   }
 
   void record_result(std::uint64_t seed, const SeedResult& result) {
     const std::scoped_lock lock(mutex_);
     for (const auto& [name, count] : result.event_counts) event_counts_[name] += count;
     step_count_ += result.step_count;
+    failover_.affected_count += result.failover.affected_count;
+    failover_.failed_count += result.failover.failed_count;
+    for (const AvoidableFailure& failure : result.failover.avoidable_failures) {
+      seeds_by_cause_[failure.cause.name].insert(seed);
+    }
     if (result.violation.empty()) return;
     ++failure_count_;
     std::cout << fmt::format("seed {}: {}\n", seed, result.violation);
@@ -71,6 +96,9 @@ class SeedRunner {
   std::atomic<std::uint64_t> next_index_ = 0;
   std::mutex mutex_;
   EventCounts event_counts_;
+  FailoverResult failover_;
+  /// A seed occurs once for each of its failed requests.
+  std::map<std::string_view, std::multiset<std::uint64_t>> seeds_by_cause_;
   std::uint64_t step_count_ = 0;
   std::uint64_t failure_count_ = 0;
 };
@@ -86,6 +114,9 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.first_seed, "The first seed")->check(CLI::NonNegativeNumber);
   app.add_option("--seeds", options.seed_count, "How many seeds to run")
       ->check(CLI::PositiveNumber);
+  app.add_option("--scenario", options.scenario_kind,
+                 "general: any fault of any node; failover: tight deadlines and decode faults")
+      ->check(CLI::IsMember({"general", "failover"}));
   auto* jobs = app.add_option("--jobs", options.job_count, "Threads")->check(CLI::Range(1, 1024));
   app.add_flag("--trace", options.prints_trace, "Print the scenario and every event")
       ->excludes(jobs);

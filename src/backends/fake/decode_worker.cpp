@@ -57,7 +57,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
                                               model_.get_token_time() / model_.get_prefill_share(),
                                               [this] { run_commands(); }),
                 .max_stream_count = options_.max_stream_count,
-                .initial_step_interval = kDecodeStepInterval}),
+                .initial_step_interval = options_.initial_step_interval}),
         fleet_watcher_(runtime, {.trackers = options_.engine.trackers,
                                  .secret = options_.engine.secret,
                                  .fingerprint = model_.get_fingerprint(),
@@ -75,7 +75,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
         stepper_(runtime, *devices_.device, model_.get_decode_step_time(),
                  [this] { return write_tokens(); }),
         load_timer_(runtime, kLoadReportInterval, [this] { report_loads(); }),
-        probe_(runtime, *devices_.device, model_, stepper_, agent_) {
+        probe_(runtime, *devices_.device, model_, stepper_, agent_, options_.samples_speed) {
     report_free_memory();
   }
 
@@ -187,6 +187,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     if (keys.size() == 1) arrival.cached_tokens = prefix_cache_.count_cached_tokens(keys.front());
     arrival.min_prefill_time = estimate_min_prefill_time(arrival);
     arrival.min_step_interval = stepper_.get_min_step_interval();
+    if (options_.edit_arrival) options_.edit_arrival(arrival);
     report_free_memory();
     const RequestId request_id = agent_.add_request(arrival);
     requests_.emplace(request_id,

@@ -12,8 +12,9 @@ namespace kvhandoff::model {
 /// agent that other programs have taken the device.
 class DeviceProbe {
  public:
+  /// Without `samples_speed`, only `submit_step` runs a step.
   DeviceProbe(Runtime& runtime, ComputeDevice& device, const ModelOptions& model,
-              const DecodeStepper& stepper, agent::DecodeAgent& agent)
+              const DecodeStepper& stepper, agent::DecodeAgent& agent, bool samples_speed)
       : runtime_(runtime),
         device_(device),
         stepper_(stepper),
@@ -22,16 +23,17 @@ class DeviceProbe {
         chunk_{.end_token = std::min(kMaxTokenCount,
                                      static_cast<std::size_t>(kMaxTime / model.get_token_time()))},
         device_time_(model.get_prefill_time(chunk_.end_token * model.kv_bytes_per_token)),
+        samples_speed_(samples_speed && device_time_ >= kMinTime),
         timer_(runtime.create_timer()) {
-    if (device_time_ < kMinTime) return;
+    if (!samples_speed_) return;
     // Workers that share CPUs must not all probe their devices at the same moment.
     schedule_step(Duration(net::generate_random<std::uint32_t>(runtime)) % kInterval);
   }
 
   /// Call it while loads are open. Their fallbacks need a recent sample of the device's speed.
   void refresh_sample() {
-    if (device_time_ >= kMinTime && runtime_.get_time() - end_time_ >= kMaxSampleAge &&
-        !is_running_ && agent_.needs_speed_sample()) {
+    if (samples_speed_ && runtime_.get_time() - end_time_ >= kMaxSampleAge && !is_running_ &&
+        agent_.needs_speed_sample()) {
       probe_if_idle();
     }
   }
@@ -74,7 +76,7 @@ class DeviceProbe {
     const bool has_recovered = time < 2 * device_time_ / prefill_share_ && 2 * time < expected_time;
     repeat_count_ = is_slower || has_recovered ? repeat_count_ + 1 : 0;
     if (repeat_count_ > kMaxRepeatCount) repeat_count_ = 0;
-    if (repeat_count_ > 0 && device_time_ >= kMinTime) probe_if_idle();
+    if (repeat_count_ > 0 && samples_speed_) probe_if_idle();
   }
 
   void schedule_step(Duration delay) {
@@ -92,6 +94,7 @@ class DeviceProbe {
   /// It names no request.
   agent::PrefillChunk chunk_;
   Duration device_time_;
+  bool samples_speed_;
   std::unique_ptr<Timer> timer_;
   bool is_running_ = false;
   /// That of the last step.

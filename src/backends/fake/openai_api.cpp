@@ -88,7 +88,7 @@ std::unique_ptr<http::RequestServer> start_api_server(Runtime& runtime,
 agent::AgentOptions create_agent_options(const EngineOptions& options,
                                          const http::RequestServer& api_server,
                                          policy::UnitTime token_time, Task on_update) {
-  return {
+  agent::AgentOptions result{
       .listen_address = options.agent_address,
       .advertised_host = options.advertised_host,
       .secret = options.secret,
@@ -101,6 +101,8 @@ agent::AgentOptions create_agent_options(const EngineOptions& options,
       .prefix_cache_tokens = options.prefix_cache_tokens,
       .on_update = std::move(on_update),
       .on_event = options.on_event};
+  if (options.edit_agent_options) options.edit_agent_options(result);
+  return result;
 }
 
 }  // namespace kvhandoff::model

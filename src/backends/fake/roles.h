@@ -2,6 +2,7 @@
 // agent that makes its decisions.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,7 +10,7 @@
 
 #include "backends/fake/compute_device.h"
 #include "backends/fake/fake_model.h"
-#include "kvhandoff/agent/agent.h"
+#include "kvhandoff/agent/decode_agent.h"
 #include "kvhandoff/default_timeouts.h"
 #include "serving/role.h"
 
@@ -29,6 +30,8 @@ struct EngineOptions {
   /// How many recent prompt tokens cost no device time again.
   std::size_t prefix_cache_tokens = 0;
   EventSink on_event = ignore_event;
+  /// If set, it changes what the agent is told, so that a test can model another engine.
+  std::function<void(agent::AgentOptions&)> edit_agent_options{};
 };
 
 struct PrefillRankOptions {
@@ -54,6 +57,10 @@ struct DecodeWorkerOptions {
   std::chrono::duration<double> first_touch_time_per_byte{};
   /// Passed to `LoaderOptions`.
   std::vector<Runtime*> receive_runtimes{};
+  /// These three let a test model another engine, as `EngineOptions::edit_agent_options` does.
+  Duration initial_step_interval = kDecodeStepInterval;
+  bool samples_speed = true;
+  std::function<void(agent::DecodeArrival&)> edit_arrival{};
 };
 
 struct Devices {

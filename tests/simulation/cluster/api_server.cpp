@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "http/request_fields.h"
+#include "simulation/cluster/vllm_profile.h"
+
 namespace kvhandoff::simulation {
 namespace {
 
@@ -54,7 +57,29 @@ class ApiServer::Relay final : public http::PendingResponse {
     if (const auto response = owner_.on_request ? owner_.on_request(request_) : std::nullopt) {
       return responder_.send_response(*response);
     }
+    std::string& body = request_.body;
+    if (const auto offset = body.find(kOutputLengthMember); offset != std::string::npos) {
+      constexpr std::string_view kLimitMember = R"("max_completion_tokens":)";
+      static_assert(kLimitMember.size() == kOutputLengthMember.size(),
+                    "Content-Length stays valid");
+      body.replace(offset, kLimitMember.size(), kLimitMember);
+    }
+    if (body.find(kSampledMember) != std::string::npos) {
+      owner_.sampled_request_ids_.insert(http::read_request_id(request_, owner_.process_));
+      sampler_.emplace();
+    }
     exchange_ = owner_.client_->start_exchange(std::move(request_), [this] { relay_output(); });
+  }
+
+  void sample_text(std::string& body) {
+    for (const std::string_view key : {R"("text":")", R"("content":")"}) {
+      for (std::size_t offset = 0; (offset = body.find(key, offset)) != std::string::npos;) {
+        offset += key.size();
+        const std::size_t size = body.find('"', offset) - offset;
+        body.replace(offset, size,
+                     sampler_->add_suffixes(body.substr(offset, size), owner_.random_));
+      }
+    }
   }
 
   void relay_output() {
@@ -63,6 +88,7 @@ class ApiServer::Relay final : public http::PendingResponse {
     const std::string& error = exchange_->get_error();
     has_ended_ = exchange_->is_complete() || !error.empty();
     if (!has_ended_ && !response.content_type.starts_with("text/event-stream")) return;
+    if (sampler_) sample_text(response.body);
     if (owner_.on_output) owner_.on_output(response.body);
     if (std::exchange(has_sent_header_, true)) {
       has_ended_ ? responder_.end_stream(response.body) : responder_.write_chunk(response.body);
@@ -79,13 +105,15 @@ class ApiServer::Relay final : public http::PendingResponse {
   http::Responder& responder_;
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<http::Exchange> exchange_;
+  std::optional<Sampler> sampler_;
   bool has_sent_header_ = false;
   bool has_ended_ = false;
 };
 
 ApiServer::ApiServer(World& world, Process& engine_process, const model::EngineOptions& options,
                      Duration start_delay)
-    : process_(world.start_process(engine_process.get_node().name)),
+    : random_(world.get_random()),
+      process_(world.start_process(engine_process.get_node().name)),
       loopback_(world, process_),
       engine_runtime_(std::make_unique<EngineRuntime>(world, engine_process, options.api_port)),
       start_timer_(process_.create_timer()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "backends/fake/roles.h"
 #include "http/client.h"
@@ -10,7 +11,8 @@
 namespace kvhandoff::simulation {
 
 /// An API server in a process of its own, as vLLM has. It relays each request to the fake engine on
-/// its node, so the two can fail separately. It applies the API faults of `HostConditions`.
+/// its node, so the two can fail separately. It applies the API faults of `HostConditions`, and the
+/// body members of vllm_profile.h.
 class ApiServer {
  public:
   ApiServer(World& world, Process& engine_process, const model::EngineOptions& options,
@@ -22,6 +24,9 @@ class ApiServer {
   [[nodiscard]] Runtime& get_engine_runtime() { return *engine_runtime_; }
   [[nodiscard]] Process& get_process() { return process_; }
   [[nodiscard]] std::size_t get_open_request_count() const { return open_request_count_; }
+  [[nodiscard]] bool is_sampled(const std::string& request_id) const {
+    return sampled_request_ids_.contains(request_id);
+  }
 
   /// Sees each request, and may change it. If it returns a response, the engine gets no request.
   std::function<std::optional<http::Response>(http::Request&)> on_request;
@@ -33,10 +38,12 @@ class ApiServer {
 
   void start_listening(const model::EngineOptions& options);
 
+  Random& random_;
   Process& process_;
   LoopbackRuntime loopback_;
   std::unique_ptr<Runtime> engine_runtime_;
   std::size_t open_request_count_ = 0;
+  std::set<std::string> sampled_request_ids_;
   std::unique_ptr<http::Client> client_;
   std::unique_ptr<http::RequestServer> server_;
   std::unique_ptr<Timer> start_timer_;

@@ -1,10 +1,12 @@
 // Checks of the promises. They share no decision code with the system.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 
 #include "simulation/cluster/client.h"
+#include "simulation/cluster/known_failures.h"
 #include "simulation/cluster/scenario.h"
 
 namespace kvhandoff::simulation {
@@ -14,6 +16,13 @@ inline constexpr Duration kPromisedBound = std::chrono::seconds(2);
 
 /// The ground truth that a check compares events with.
 struct CheckContext {
+  /// Returns null for a request that a test has sent without a `Client`.
+  [[nodiscard]] const Client* find_client(const std::string& request_id) const {
+    const auto client =
+        std::ranges::find(clients.rbegin(), clients.rend(), request_id, &Client::get_request_id);
+    return client == clients.rend() ? nullptr : &*client;
+  }
+
   World& world;
   Fleet& fleet;
   const FaultInjector& faults;
@@ -34,12 +43,16 @@ class Check {
   virtual void check_timeouts() {}
   /// Describes work that a live process has started and not ended, if there is any.
   [[nodiscard]] virtual std::string find_unfinished_work() const { return ""; }
+  /// Runs when every request has ended.
+  virtual void check_outcomes(FailoverResult& /*result*/) const {}
 };
 
 /// Each request, admission, offer and load ends exactly once, and decode uses only complete loads.
 [[nodiscard]] std::unique_ptr<Check> create_lifecycle_check(const CheckContext& context);
 /// Nothing waits past its deadline, and a failure needs more than one lost host.
 [[nodiscard]] std::unique_ptr<Check> create_deadline_check(const CheckContext& context);
+/// An accepted request fails only if neither staying nor restarting would have been in time.
+[[nodiscard]] std::unique_ptr<Check> create_failover_check(const CheckContext& context);
 /// A client gets an engine's 500 only if no decode worker without a fault could have answered.
 [[nodiscard]] std::unique_ptr<Check> create_internal_error_check(const CheckContext& context);
 /// No load goes 2 s without payload from any one of its ranks.

@@ -25,26 +25,30 @@ std::vector<model::Token> get_prompt_tokens(const ClientRequest& request) {
   return tokens;
 }
 
-http::Request format_request(const ClientRequest& request, const model::ModelOptions& model) {
+http::Request format_request(const ClientRequest& request, const Topology& topology) {
   const std::string prompt =
       !request.messages.empty() ? fmt::format(R"("messages":[{}])", request.messages)
       : request.is_chat         ? fmt::format(R"("messages":[{{"role":"user","content":"{}"}}])",
                                               format_chat_content(request))
                                 : fmt::format(R"("prompt":[{}])", fmt::join(request.prompt, ","));
   const bool is_resumed = request.first_token_index > 0;
-  // With `ignore_eos` the response has `max_tokens` tokens, as it would from any engine.
+  // With `ignore_eos` the response has `max_tokens` tokens, as it would from any engine. With the
+  // vLLM profile, neither the gateway nor the agent learns that length.
+  const std::string_view length_member =
+      topology.has_vllm_profile ? kOutputLengthMember : R"("ignore_eos":true,"max_tokens":)";
   http::Request result{
       .method = "POST",
       .path = request.is_chat ? "/v1/chat/completions" : "/v1/completions",
       .headers = request.extra_headers,
-      .body = fmt::format(R"({{{}{}{},"ignore_eos":true,"max_tokens":{},"stream":{}}})",
-                          request.extra_fields, is_resumed ? R"("include_event_ids":true,)" : "",
-                          prompt, request.max_tokens, request.is_streaming)};
+      .body = fmt::format(R"({{{}{}{}{},{}{},"stream":{}}})", request.extra_fields,
+                          request.is_sampled ? kSampledMember : "",
+                          is_resumed ? R"("include_event_ids":true,)" : "", prompt, length_member,
+                          request.max_tokens, request.is_streaming)};
   result.headers.push_back({"X-Request-Id", request.request_id});
   if (is_resumed) {
     http::Header& header = result.headers.emplace_back(http::Header{.name = "Last-Event-ID"});
     model::append_event_id(request.first_token_index - 1,
-                           model::compute_stream_digest(model, get_prompt_tokens(request)),
+                           model::compute_stream_digest(topology.model, get_prompt_tokens(request)),
                            header.value);
   }
   if (request.timeout) {
@@ -71,11 +75,9 @@ Client::Client(Fleet& fleet, const Member& gateway, const ClientRequest& request
                ViolationSink on_violation)
     : runtime_(fleet.get_client_runtime()),
       gateway_(gateway),
-      request_id_(request.request_id),
-      prompt_token_count_(request.prompt.size()),
-      max_tokens_(request.max_tokens),
-      is_streaming_(request.is_streaming),
-      reference_(model::compute_reference(fleet.get_topology().model, get_prompt_tokens(request))),
+      request_(request),
+      prompt_(get_prompt_tokens(request)),
+      reference_(model::compute_reference(fleet.get_topology().model, prompt_)),
       on_violation_(std::move(on_violation)),
       next_token_index_(request.first_token_index) {
   if (!gateway.is_alive()) {
@@ -83,7 +85,7 @@ Client::Client(Fleet& fleet, const Member& gateway, const ClientRequest& request
     return;
   }
   exchange_ = http::create_client(runtime_, gateway.address)
-                  ->start_exchange(format_request(request, fleet.get_topology().model),
+                  ->start_exchange(format_request(request, fleet.get_topology()),
                                    [this] { read_response(); });
 }
 
@@ -94,7 +96,7 @@ void Client::disconnect() {
 void Client::read_response() {
   http::Response& response = exchange_->get_response();
   if (state_ == State::kWaiting) pod_ = get_header(response, "X-KV-Pod");
-  if (response.status == 200 && is_streaming_) {
+  if (response.status == 200 && request_.is_streaming) {
     read_events(response.body);
   } else if (exchange_->is_complete()) {
     read_object(response.body);
@@ -104,7 +106,7 @@ void Client::read_response() {
     end_request(State::kDisconnected);
   } else if (exchange_->is_complete()) {
     const bool looks_complete =
-        next_token_index_ == max_tokens_ && has_done_event_ == is_streaming_;
+        next_token_index_ == request_.max_tokens && has_done_event_ == request_.is_streaming;
     expect(error_kind_ ? !has_done_event_ : looks_complete, "the response has no clear end");
     end_request(error_kind_ ? State::kError : State::kCompleted);
   }
@@ -160,11 +162,14 @@ void Client::check_tokens(std::string_view text) {
     first_token_time_ = last_token_time_ = now;
   }
   max_token_gap_ = std::max(max_token_gap_, now - std::exchange(last_token_time_, now));
+  const std::optional<std::string> words =
+      request_.is_sampled ? sampler_.remove_suffixes(text) : std::string(text);
+  if (!words) return expect(false, "the text does not continue the sample");
   std::string expected_text;
-  while (expected_text.size() < text.size() && next_token_index_ < max_tokens_) {
+  while (expected_text.size() < words->size() && next_token_index_ < request_.max_tokens) {
     model::append_token_text(reference_.get_token(next_token_index_++), expected_text);
   }
-  expect(text == expected_text, "the text differs from the reference");
+  expect(*words == expected_text, "the text differs from the reference");
 }
 
 void Client::record_error(std::string_view code) {
@@ -188,8 +193,8 @@ void Client::record_error(std::string_view code) {
 
 void Client::expect(bool condition, std::string_view message) {
   if (condition) return;
-  on_violation_(
-      fmt::format("output: {}: request {}, token {}", message, request_id_, next_token_index_));
+  on_violation_(fmt::format("output: {}: request {}, token {}", message, request_.request_id,
+                            next_token_index_));
 }
 
 void Client::end_request(State state) {

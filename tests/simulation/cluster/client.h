@@ -4,6 +4,7 @@
 #include <string>
 
 #include "simulation/cluster/fleet.h"
+#include "simulation/cluster/vllm_profile.h"
 
 namespace kvhandoff::simulation {
 
@@ -21,6 +22,8 @@ struct ClientRequest {
   std::optional<Duration> timeout{};
   bool is_streaming = true;
   bool is_chat = false;
+  /// It needs `Topology::has_vllm_profile`.
+  bool is_sampled = false;
   /// Further members of the body, each followed by a comma.
   std::string extra_fields{};
   std::vector<http::Header> extra_headers{};
@@ -54,10 +57,14 @@ class Client {
   void disconnect();
 
   [[nodiscard]] const Member& get_gateway() const { return gateway_; }
-  [[nodiscard]] const std::string& get_request_id() const { return request_id_; }
-  [[nodiscard]] std::size_t get_prompt_token_count() const { return prompt_token_count_; }
+  [[nodiscard]] const std::string& get_request_id() const { return request_.request_id; }
+  [[nodiscard]] const ClientRequest& get_request() const { return request_; }
+  /// The tokens that an engine derives from the request.
+  [[nodiscard]] std::span<const model::Token> get_prompt() const { return prompt_; }
+  [[nodiscard]] std::size_t get_prompt_token_count() const { return prompt_.size(); }
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool has_ended() const { return state_ >= State::kCompleted; }
+  [[nodiscard]] bool has_output() const { return next_token_index_ > request_.first_token_index; }
   [[nodiscard]] bool has_used_transfer() const { return used_transfer_; }
   [[nodiscard]] const std::string& get_pod() const { return pod_; }
   [[nodiscard]] std::uint32_t get_next_token_index() const { return next_token_index_; }
@@ -79,13 +86,12 @@ class Client {
 
   Runtime& runtime_;
   const Member& gateway_;
-  const std::string request_id_;
-  const std::size_t prompt_token_count_;
-  const std::uint32_t max_tokens_;
-  const bool is_streaming_;
+  const ClientRequest request_;
+  const std::vector<model::Token> prompt_;
   const model::Decoder reference_;
   const ViolationSink on_violation_;
   std::unique_ptr<http::Exchange> exchange_;
+  Sampler sampler_;
   State state_ = State::kWaiting;
   std::uint32_t next_token_index_;
   bool has_done_event_ = false;

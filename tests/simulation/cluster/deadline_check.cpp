@@ -23,6 +23,7 @@ class DeadlineCheck final : public Check {
     if (event.name == "request" && event.deadline) {
       requests_[event.request_id] = {
           .gateway = &member,
+          .client = context_.find_client(event.request_id),
           .start_time = context_.world.get_time(),
           .deadline = *event.deadline - member.process->get_clock_offset()};
       return;
@@ -40,10 +41,10 @@ class DeadlineCheck final : public Check {
     if (event.name == "first_token") request->second.has_first_token = true;
     if (event.name != "finish") return;
 
+    // With faults on any node, the failover check judges each failure.
     if (context_.fault_extent != FaultExtent::kAnyNode && request->second.is_accepted &&
         event.reason != "completed" && event.reason != "cancelled" &&
-        !(is_first_token_timeout(request->first, request->second) &&
-          is_delayed_by_loss(request->second))) {
+        !(is_first_token_timeout(request->second) && is_delayed_by_loss(request->second))) {
       context_.on_violation(
           fmt::format("failure: accepted request {} ended as {}", event.request_id, event.reason));
     }
@@ -62,6 +63,7 @@ class DeadlineCheck final : public Check {
  private:
   struct Request {
     const Member* gateway = nullptr;
+    const Client* client = nullptr;
     TimePoint start_time;
     TimePoint deadline;
     TimePoint worker_deadline{};
@@ -72,13 +74,15 @@ class DeadlineCheck final : public Check {
   };
 
   /// Whether a request that ends now has reached its deadline, and its client has no token.
-  [[nodiscard]] bool is_first_token_timeout(const std::string& request_id,
-                                            const Request& request) const {
+  [[nodiscard]] bool is_first_token_timeout(const Request& request) const {
     return context_.world.get_time() >= request.deadline - kDelayAllowance &&
-           std::ranges::any_of(context_.clients, [&](const Client& client) {
-             return client.get_request_id() == request_id &&
-                    client.get_state() == Client::State::kWaiting;
-           });
+           request.client != nullptr && request.client->get_state() == Client::State::kWaiting;
+  }
+
+  /// Whether the client has set a timeout and has no output. A worker's first token is none.
+  [[nodiscard]] static bool awaits_output_with_timeout(const Request& request) {
+    return request.client != nullptr && request.client->get_request().timeout &&
+           request.client->get_state() == Client::State::kWaiting;
   }
 
   /// Whether a retransmission between the gateway and a worker of `request` delayed the dispatch,
@@ -97,7 +101,10 @@ class DeadlineCheck final : public Check {
     const TimePoint now = context_.world.get_time();
     if (now <= request.deadline) return;
     // After several failures, a stream that produces tokens is late rather than cut.
-    if (request.has_first_token && context_.fault_extent == FaultExtent::kAnyNode) return;
+    if (request.has_first_token && context_.fault_extent == FaultExtent::kAnyNode &&
+        !awaits_output_with_timeout(request)) {
+      return;
+    }
     const NetworkOptions& network = context_.world.get_network().get_options();
     const Duration allowance =
         kDelayAllowance + (is_delayed_by_loss(request) ? 2 * network.retransmission_delay : 0s);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "simulation/cluster/vllm_profile.h"
+
 namespace kvhandoff::simulation {
 
 namespace {
@@ -23,6 +25,15 @@ bool is_target(const Member& member, std::string_view target) {
 }
 
 }  // namespace
+
+Topology add_vllm_profile(Topology topology) {
+  constexpr Duration kStepTime = std::chrono::milliseconds(200);
+  topology.has_vllm_profile = topology.has_api_servers = true;
+  topology.api_protocol = agent::ApiProtocol::kHttp;
+  topology.model.prefill_step_tokens =
+      static_cast<std::size_t>(kStepTime / topology.model.get_token_time());
+  return topology;
+}
 
 Fleet::Fleet(World& world, Topology topology, FleetObserver observer)
     : world_(world), topology_(std::move(topology)), observer_(std::move(observer)) {
@@ -227,6 +238,7 @@ void Fleet::create_role(Member& member) {
          .max_queue_wait = topology_.max_queue_wait,
          .default_timeout = topology_.default_timeout,
          .max_total_body_bytes = topology_.max_total_body_bytes,
+         .decode_drain_timeout = topology_.decode_drain_timeout,
          .on_event = on_event});
     member.server_runtime = std::make_unique<LoopbackRuntime>(world_, process);
     member.server = http::start_server(
@@ -247,6 +259,7 @@ void Fleet::create_engine(Member& member, EventSink on_event) {
                                .api_protocol = topology_.api_protocol,
                                .prefix_cache_tokens = topology_.prefix_cache_tokens,
                                .on_event = std::move(on_event)};
+  if (topology_.has_vllm_profile) apply_vllm_profile(options);
   if (member.has_other_model) ++options.model.kv_bytes_per_token;
   if (topology_.has_api_servers && (member.rank == 0 || !topology_.is_striped)) {
     member.api_server =
@@ -263,12 +276,16 @@ void Fleet::create_engine(Member& member, EventSink on_event) {
   model::Devices devices{
       std::make_unique<VirtualDevice>(world_.get_network(), *member.process, shared_cpus_)};
   if (!is_rank) {
+    model::DecodeWorkerOptions worker_options{.engine = options,
+                                              .name = member.advertised_name,
+                                              .max_stream_count = topology_.max_stream_count,
+                                              .decode_cache_tokens = topology_.decode_cache_tokens};
+    if (topology_.has_vllm_profile) {
+      apply_vllm_profile(worker_options,
+                         std::bind_front(&ApiServer::is_sampled, member.api_server.get()));
+    }
     member.role =
-        model::create_decode_worker(runtime, std::move(devices), *member.pool,
-                                    {.engine = options,
-                                     .name = member.advertised_name,
-                                     .max_stream_count = topology_.max_stream_count,
-                                     .decode_cache_tokens = topology_.decode_cache_tokens});
+        model::create_decode_worker(runtime, std::move(devices), *member.pool, worker_options);
     return;
   }
   model::PrefillRankOptions rank_options{

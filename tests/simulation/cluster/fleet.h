@@ -34,6 +34,8 @@ struct Topology {
   /// Each pod is one tensor-parallel instance.
   bool is_striped = false;
   agent::ApiProtocol api_protocol = agent::ApiProtocol::kHttp;
+  /// See vllm_profile.h. It needs `has_api_servers`.
+  bool has_vllm_profile = false;
   /// Each instance has an `ApiServer`, which the faults of the API need.
   bool has_api_servers = false;
   /// How long after its engine such a server starts to listen.
@@ -42,6 +44,7 @@ struct Topology {
   int shared_cpu_count = 0;
   Duration max_queue_wait = gateway::GatewayOptions{}.max_queue_wait;
   Duration default_timeout = gateway::GatewayOptions{}.default_timeout;
+  Duration decode_drain_timeout = gateway::GatewayOptions{}.decode_drain_timeout;
   std::size_t max_total_body_bytes = gateway::GatewayOptions{}.max_total_body_bytes;
   /// Gateways use the instances of any model, and not only those of `model`.
   bool accepts_any_model = false;
@@ -52,6 +55,9 @@ struct Topology {
   /// Nodes know the trackers by DNS names, which lets trackers change their addresses.
   bool uses_dns = false;
 };
+
+/// Gives the engines of `topology` the vLLM profile, with HTTP and with long prefill steps.
+[[nodiscard]] Topology add_vllm_profile(Topology topology);
 
 enum class RoleKind { kTracker, kRank, kWorker, kGateway };
 

@@ -249,7 +249,7 @@ Scenario generate_scenario(std::uint64_t seed) {
     scenario.faults.push_back(draw_fault(random, scenario));
   }
   std::ranges::stable_sort(scenario.faults, {}, &PlannedFault::start_offset);
-  for (const auto& [start_offset, fault] : scenario.faults) {
+  for (const auto& [start_offset, fault, request_id] : scenario.faults) {
     scenario.duration = std::max(scenario.duration, start_offset + fault.duration);
     if (needs_api_server(fault.kind)) scenario.topology.has_api_servers = true;
   }
@@ -275,14 +275,25 @@ std::string describe_scenario(const Scenario& scenario) {
       std::array{"none", "one_host", "trackers", "any_node"}.at(
           static_cast<std::size_t>(scenario.fault_extent)));
   text += fmt::format(
-      "engines: multiplexed={} api_servers={} decode_cache_tokens={} max_streams={} "
+      "engines: vllm_profile={} multiplexed={} api_servers={} decode_cache_tokens={} "
+      "max_streams={} "
       "prefix_cache_tokens={} decode_step_us={} shared_cpus={} max_queue_wait_ms={}\n",
-      topology.api_protocol == agent::ApiProtocol::kMultiplexed, topology.has_api_servers,
-      topology.decode_cache_tokens, topology.max_stream_count, topology.prefix_cache_tokens,
-      topology.model.decode_step_us, topology.shared_cpu_count, topology.max_queue_wait / 1ms);
-  for (const auto& [start_offset, fault] : scenario.faults) {
-    text += fmt::format("fault: {:.1f} to {:.1f} ms {}\n", to_milliseconds(start_offset),
-                        to_milliseconds(start_offset + fault.duration), describe_fault(fault));
+      topology.has_vllm_profile, topology.api_protocol == agent::ApiProtocol::kMultiplexed,
+      topology.has_api_servers, topology.decode_cache_tokens, topology.max_stream_count,
+      topology.prefix_cache_tokens, topology.model.decode_step_us, topology.shared_cpu_count,
+      topology.max_queue_wait / 1ms);
+  for (const PlannedRequest& planned : scenario.requests) {
+    const ClientRequest& request = planned.request;
+    text += fmt::format(
+        "request: {:.1f} ms {} prompt_tokens={} max_tokens={} stream={} sampled={} timeout_ms={}\n",
+        to_milliseconds(planned.start_offset), request.request_id, request.prompt.size(),
+        request.max_tokens, request.is_streaming, request.is_sampled,
+        request.timeout.value_or(0s) / 1ms);
+  }
+  for (const auto& [start_offset, fault, request_id] : scenario.faults) {
+    text += fmt::format("fault: {:.1f} to {:.1f} ms {}{}\n", to_milliseconds(start_offset),
+                        to_milliseconds(start_offset + fault.duration), describe_fault(fault),
+                        request_id.empty() ? "" : ", or the worker of " + request_id);
   }
   return text;
 }

@@ -31,6 +31,8 @@ struct PlannedRequest {
 struct PlannedFault {
   Duration start_offset{};
   Fault fault;
+  /// If a decode worker has admitted this request, that worker replaces the target.
+  std::string request_id{};
 };
 
 struct Scenario {
@@ -43,7 +45,11 @@ struct Scenario {
   std::vector<PlannedFault> faults;
 };
 
+/// Any traffic, with any fault of any node.
 [[nodiscard]] Scenario generate_scenario(std::uint64_t seed);
+/// A few long requests with tight deadlines, and faults of their decode workers.
+[[nodiscard]] Scenario generate_failover_scenario(std::uint64_t seed);
+using ScenarioGenerator = Scenario (*)(std::uint64_t seed);
 /// A few lines for the start of a trace.
 [[nodiscard]] std::string describe_scenario(const Scenario& scenario);
 

@@ -60,8 +60,8 @@ Simulation::Simulation(std::uint64_t seed, const Topology& topology, const Netwo
                              faults_,      clients_,
                              fault_extent, std::bind_front(&Simulation::report_violation, this)};
   for (const auto create_check :
-       {create_lifecycle_check, create_deadline_check, create_internal_error_check,
-        create_stall_check, create_verdict_check}) {
+       {create_lifecycle_check, create_deadline_check, create_failover_check,
+        create_internal_error_check, create_stall_check, create_verdict_check}) {
     checks_.push_back(create_check(context));
   }
   for (Member* member : fleet_.find_members("")) fleet_.restart_member(*member);
@@ -83,6 +83,7 @@ void Simulation::handle_event(const Member& member, const Event& event) {
       !label.empty()) {
     ++event_counts_[fmt::format("{} {}", event.name, label)];
   }
+  if (event.name == "admit") workers_by_request_[event.request_id] = member.name;
   for (const auto& check : checks_) check->observe_event(member, event);
   if (on_event_) on_event_(member, event);
 }
@@ -187,6 +188,26 @@ void Simulation::check_pods_serve() {
   });
 }
 
+void Simulation::require_ends(Duration timeout, bool includes_sampled) {
+  require_within(timeout, [=, this] {
+    const auto client = std::ranges::find_if(clients_, [=](const Client& other) {
+      return !other.has_ended() &&
+             (includes_sampled || !other.get_request().is_sampled || !other.has_output());
+    });
+    return client == clients_.end() ? "" : "request " + client->get_request_id() + " never ends";
+  });
+}
+
+void Simulation::check_outcomes() {
+  if (!violation_.empty()) return;
+  failover_result_ = {};
+  for (const auto& check : checks_) check->check_outcomes(failover_result_);
+  for (const auto& [cause, description] : failover_result_.avoidable_failures) {
+    const std::string message = fmt::format("failover: {}: {}", cause.name, description);
+    cause.is_expected ? write_trace("KNOWN ISSUE", message) : report_violation(message);
+  }
+}
+
 void Simulation::check_recovery() {
   const TimePoint start_time = world_.get_time();
   TimePoint last_retransmission_time = start_time;
@@ -201,10 +222,10 @@ void Simulation::check_recovery() {
   // The simulated pools are smaller than one window, so those blocks can be all that a rank has.
   if (world_.get_network().get_options().is_one_sided) fleet_.restore_abandoned_nodes();
   check_pods_serve();
-  require_within(kRecoveryTimeout, [this] {
-    const auto client = std::ranges::find_if_not(clients_, &Client::has_ended);
-    return client == clients_.end() ? "" : "request " + client->get_request_id() + " never ends";
-  });
+  require_ends(kRecoveryTimeout, /*includes_sampled=*/!kCutsSampledStreams);
+  // A sampled stream cannot move, so it waits a minute even for an engine that has lost it.
+  require_ends(90s, /*includes_sampled=*/true);
+  check_outcomes();
   const Members members = fleet_.find_members("");
   require_within(kRecoveryTimeout, [&]() -> std::string {
     for (const Member* member : members) {
@@ -243,20 +264,25 @@ void Simulation::run_scenario(const Scenario& scenario) {
     });
   }
   for (const PlannedFault& planned : scenario.faults) {
-    world_.schedule_task(planned.start_offset, [this, &planned] { start_fault(planned.fault); });
+    world_.schedule_task(planned.start_offset, [this, &planned] {
+      Fault fault = planned.fault;
+      const auto worker = workers_by_request_.find(planned.request_id);
+      if (worker != workers_by_request_.end()) fault.target = worker->second;
+      start_fault(fault);
+    });
   }
   run_for(scenario.duration);
   check_recovery();
 }
 
-SeedResult run_seed(std::uint64_t seed, std::ostream* trace) {
-  const Scenario scenario = generate_scenario(seed);
+SeedResult run_seed(std::uint64_t seed, std::ostream* trace, ScenarioGenerator generate) {
+  const Scenario scenario = generate(seed);
   if (trace != nullptr) *trace << describe_scenario(scenario);
   Simulation simulation(seed, scenario.topology, scenario.network, scenario.fault_extent, trace);
   simulation.wait_until_healthy(kStartupTimeout);
   simulation.run_scenario(scenario);
   return {simulation.get_violation(), simulation.get_event_counts(),
-          simulation.get_world().get_step_count()};
+          simulation.get_world().get_step_count(), simulation.get_failover_result()};
 }
 
 }  // namespace kvhandoff::simulation

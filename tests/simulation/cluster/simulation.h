@@ -24,6 +24,8 @@ class Simulation {
   /// The first broken promise, or empty. Its text up to the colon names the promise.
   [[nodiscard]] const std::string& get_violation() const { return violation_; }
   [[nodiscard]] const EventCounts& get_event_counts() const { return event_counts_; }
+  /// Complete after `check_recovery`.
+  [[nodiscard]] const FailoverResult& get_failover_result() const { return failover_result_; }
   /// Also reports each event to `on_event`.
   void set_event_listener(std::function<void(const Member&, const Event&)> on_event);
 
@@ -51,6 +53,9 @@ class Simulation {
   void require_within(Duration timeout, const std::function<std::string()>& find_problem);
   /// Starts a request of a few tokens on the next gateway.
   const Client& start_probe();
+  /// Without `includes_sampled`, a sampled stream that has output may stay open.
+  void require_ends(Duration timeout, bool includes_sampled);
+  void check_outcomes();
   void check_pods_serve();
   void check_service_is_normal();
 
@@ -59,6 +64,9 @@ class Simulation {
   TimePoint trace_zero_ = world_.get_time();
   std::string violation_;
   EventCounts event_counts_;
+  FailoverResult failover_result_;
+  /// For each request, the name of the worker that admitted it last.
+  std::map<std::string, std::string> workers_by_request_;
   std::function<void(const Member&, const Event&)> on_event_;
   std::vector<std::unique_ptr<Check>> checks_;
   std::deque<Client> clients_;
@@ -70,9 +78,11 @@ struct SeedResult {
   std::string violation;
   EventCounts event_counts;
   std::uint64_t step_count = 0;
+  FailoverResult failover;
 };
 
 /// Generates the scenario of `seed` and runs it.
-[[nodiscard]] SeedResult run_seed(std::uint64_t seed, std::ostream* trace = nullptr);
+[[nodiscard]] SeedResult run_seed(std::uint64_t seed, std::ostream* trace = nullptr,
+                                  ScenarioGenerator generate = generate_scenario);
 
 }  // namespace kvhandoff::simulation

@@ -130,7 +130,7 @@ TEST_F(DecodeLoss, RequestMovesOnceForAStallAndAlwaysForSilence) {
   for (int index = 0; index < 4; ++index) {
     get_decode_call().instance.answers_polls = false;
     ASSERT_TRUE(wait_for_healthy_attempt(500ms)) << index;
-    run_healthy_instances(100ms);
+    world_.run_for(100ms);
   }
   EXPECT_LE(decode_calls_.size(), kMaxStalledInstanceCount + 4);
   EXPECT_TRUE(finish_healthy_attempt());

@@ -22,6 +22,7 @@ struct RequestOptions {
   std::size_t shared_prefix_tokens = 0;
   bool is_streaming = true;
   bool is_chat = false;
+  bool is_sampled = false;
   /// Further members of the body, each followed by a comma.
   std::string extra_fields{};
 };
@@ -62,6 +63,7 @@ class ClusterFixture : public ::testing::Test {
                                        .timeout = options.timeout,
                                        .is_streaming = options.is_streaming,
                                        .is_chat = options.is_chat,
+                                       .is_sampled = options.is_sampled,
                                        .extra_fields = options.extra_fields},
                                       options.gateway_index);
   }

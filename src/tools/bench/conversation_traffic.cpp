@@ -15,6 +15,9 @@ constexpr double kSimulatedDurationCount = 30;
 constexpr double kMaxPrimingMs = 3000;
 constexpr double kPrimingIntervalMs = 5;
 constexpr std::uint32_t kPrimingLength = 256;
+/// Added to the timeout of a preloaded history. With that of a user's turn, decode workers refuse
+/// many of them, because local prefill could not replace a host full of long prompts in time.
+constexpr double kPreloadExtraTimeoutMs = 600'000;
 
 /// The turns of one conversation, in order.
 using Conversation = std::vector<TraceRequest>;
@@ -126,6 +129,7 @@ class ConversationPlanner {
     for (Conversation& turns : conversations) {
       turns.front().timestamp_ms =
           start_ms + (options_.preload_ms - start_ms) * sent_length / total_length;
+      turns.front().timeout_ms += kPreloadExtraTimeoutMs;
       sent_length += get_length(turns);
       if (std::optional<Turn>& turn = turns[1].turn) {
         turn->delay_ms = 0;

@@ -39,8 +39,9 @@ function renderSessionTiles() {
   if (sessions.conversation_count === 0) return;
   if (sessions.baseline !== null && sessions.affected.count > 0) {
     appendTile("Session goodput", sessions.goodput === null ? "void" : formatShare(sessions.goodput),
-      sessions.void_reason ?? `of ${formatNumber(sessions.affected.count)} affected turns; others ` +
-        formatOptionalShare(sessions.others.good_share), !(sessions.goodput >= 0.99));
+      (sessions.void_reason ?? `of ${formatNumber(sessions.affected.count)} affected turns; others ` +
+        formatOptionalShare(sessions.others.good_share)) + `; ${report.false_verdict_count} false verdicts`,
+      sessions.goodput === null || sessions.goodput < 0.99);
   }
   if (report.work.computed_over_new !== null) {
     appendTile("Computed over new tokens", formatNumber(report.work.computed_over_new, 2),
@@ -50,11 +51,11 @@ function renderSessionTiles() {
 
 function renderSessionTables() {
   if (pairedTurns.length === 0) return;
-  const formatWait = ({ paired_wait_ms: waits }, key) => (waits[key] === null ? "no token" : formatPercentile(waits, key));
+  const formatWait = ({ paired_wait_ms: waits }, key) => (waits[key] === null ? "no\u00a0token" : formatPercentile(waits, key));
   const columns = {
     Turns: (row) => row.name,
     Count: (row) => formatNumber(row.count),
-    "Correct within 1 s": (row) => formatOptionalShare(row.good_share),
+    "Correct within\u00a01\u00a0s": (row) => formatOptionalShare(row.good_share),
     "Paired wait p50": (row) => formatWait(row, "p50"),
     p99: (row) => formatWait(row, "p99"),
     Refused: (row) => formatNumber(row.refused),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <queue>
 #include <utility>
 
 namespace kvhandoff::bench {
@@ -117,20 +118,29 @@ class ConversationPlanner {
   }
 
  private:
-  /// Sends the histories at a constant token rate, longest first, so that all end at about the same
-  /// time. The second request of each conversation keeps its planned time.
-  void schedule_preload(double start_ms, std::vector<Conversation>& conversations) const {
+  /// Sends the histories longest first, with the fewest at once that end them by `preload_ms` on
+  /// idle devices. The second request of each conversation keeps its planned time.
+  void schedule_preload(double priming_ms, std::vector<Conversation>& conversations) const {
     for (Conversation& turns : conversations) move_answer_to_prompt(turns.front());
     const auto get_length = [](const Conversation& turns) { return turns.front().input_length; };
     std::ranges::stable_sort(conversations, std::greater(), get_length);
     double total_length = 0;
     for (const Conversation& turns : conversations) total_length += get_length(turns);
-    double sent_length = 0;
+    // The first histories start within `priming_ms` after the priming.
+    const double duration_ms = options_.preload_ms - 2 * priming_ms;
+    const int concurrency = static_cast<int>(
+        std::clamp(std::ceil(get_prefill_time_ms(model_, 1000) * total_length / 1000 / duration_ms),
+                   1.0, static_cast<double>(conversations.size() + 1)));
+    std::priority_queue<double, std::vector<double>, std::greater<>> start_times_ms;
+    for (int index = 0; index < concurrency; ++index) {
+      start_times_ms.push(priming_ms + priming_ms * index / concurrency);
+    }
     for (Conversation& turns : conversations) {
-      turns.front().timestamp_ms =
-          start_ms + (options_.preload_ms - start_ms) * sent_length / total_length;
+      const double start_ms = start_times_ms.top();
+      start_times_ms.pop();
+      start_times_ms.push(start_ms + duration_ms * concurrency * get_length(turns) / total_length);
+      turns.front().timestamp_ms = start_ms;
       turns.front().timeout_ms += kPreloadExtraTimeoutMs;
-      sent_length += get_length(turns);
       if (std::optional<Turn>& turn = turns[1].turn) {
         turn->delay_ms = 0;
         turn->earliest_ms = turns[1].timestamp_ms;

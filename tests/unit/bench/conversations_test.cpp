@@ -7,9 +7,11 @@
 
 #include "backends/fake/completion_request.h"
 #include "backends/fake/tokenizer.h"
+#include "os/files.h"
 #include "tools/bench/chat_prompts.h"
 #include "tools/bench/new_tokens.h"
 #include "tools/bench/scenario.h"
+#include "tools/bench/statistics.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -111,7 +113,19 @@ TEST(ConversationsTest, PreloadStartsTheTrafficAtItsSteadyRate) {
   }
   ASSERT_EQ(turn_counts.size(), 6);
   for (const auto& [interval, count] : turn_counts) EXPECT_NEAR(count, 10'000, 600) << interval;
-  EXPECT_NEAR(preloaded_lengths.at(1) / preloaded_lengths.at(4), 1, 0.02);
+  EXPECT_NEAR(preloaded_lengths.at(1) / preloaded_lengths.at(3), 1, 0.02);
+}
+
+TEST(ConversationsTest, PreloadNeedsNoMoreDevicesThanItsMeanLoad) {
+  const Scenario scenario = build_scenario(
+      parse_json(os::read_file(KVHANDOFF_SCENARIO_DIRECTORY "/agents_pod_loss.json")), {});
+  std::vector<std::pair<double, double>> prefills;
+  for (const TraceRequest& request : scenario.trace) {
+    if (request.timestamp_ms >= 75'000 || !request.turn) continue;
+    prefills.emplace_back(request.timestamp_ms, request.timestamp_ms + request.input_length * 0.11);
+    ASSERT_LT(prefills.back().second, scenario.warmup_ms);
+  }
+  EXPECT_LT(compute_peak_overlap(prefills), 0.9 * 128);
 }
 
 TEST(ConversationsTest, NoPromptExceedsTheLimit) {

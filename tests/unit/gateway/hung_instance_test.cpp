@@ -122,7 +122,8 @@ TEST_F(HungInstance, GetsANewConnectionAndKeepsThatPrefillUntilItIsLateToo) {
   EXPECT_EQ(call.instance.connection_count, 2);
   world_.run_for(2300ms);
   EXPECT_TRUE(call.is_open());
-  world_.run_for(500ms);
+  world_.run_for(700ms);
+  EXPECT_EQ(get_status(), 503);
   EXPECT_FALSE(call.is_open());
 }
 

@@ -47,6 +47,9 @@ Each of these made the oracle demand too much, and showed as an unclassified fai
 - A gateway knows which rank has a prefix. A restarted one did not.
 - A restart goes to the worker without any fault. It can go to one that has just returned with an empty cache.
 
+A response that is no stream must now have its answer by the deadline after any fault. That first allowed 75 ms, and failed in
+one seed after a gateway's pause: a gateway checks a request only 125 ms after its first token. It now allows the 250 ms of the guarantee.
+
 Without any probe, a hung worker of the vLLM profile looked healthy once its request was cancelled. It keeps the one step
 that shows a hang, and only stops sampling its speed.
 

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 /// Deadlines cross the network as durations, so a worker's is later than the gateway's by the
 /// delay. This covers the largest round trip without loss, and one decode step.
 constexpr Duration kDelayAllowance = 75ms;
+/// The allowance of docs/guarantees.md. A gateway checks a request only 125 ms after its output.
+constexpr Duration kGeneratingAllowance = 250ms;
 
 class DeadlineCheck final : public Check {
  public:
@@ -101,13 +103,13 @@ class DeadlineCheck final : public Check {
     const TimePoint now = context_.world.get_time();
     if (now <= request.deadline) return;
     // After several failures, a stream that produces tokens is late rather than cut.
-    if (request.has_first_token && context_.fault_extent == FaultExtent::kAnyNode &&
-        !awaits_output_with_timeout(request)) {
-      return;
-    }
+    const bool may_be_late =
+        request.has_first_token && context_.fault_extent == FaultExtent::kAnyNode;
+    if (may_be_late && !awaits_output_with_timeout(request)) return;
     const NetworkOptions& network = context_.world.get_network().get_options();
     const Duration allowance =
-        kDelayAllowance + (is_delayed_by_loss(request) ? 2 * network.retransmission_delay : 0s);
+        (may_be_late ? kGeneratingAllowance : kDelayAllowance) +
+        (is_delayed_by_loss(request) ? 2 * network.retransmission_delay : 0s);
     if (now <=
         std::max(request.deadline, context_.faults.get_resume_time(*request.gateway)) + allowance) {
       return;

@@ -34,7 +34,7 @@ links with payload are fenced together, spin briefly for the flush first.
 `tests/unit/rdma/fence_test.cpp` runs each of the four fences against the product and against a mutant whose destruction is deferred. Packets
 are dropped until the memory is reused, and the peer is paused so that its own fence hides nothing. So the mutant violates every time, on the mock
 and on Soft-RoCE. The tests also block the setup threads: at first they did not, and that thread's destruction of the queue pair could have hidden a
-product without any fence.
+product without any fence. With `stop_access` emptied, all four now fail. So does the test of lost acknowledgements if a release ignores the send completion.
 
 ## Where it sits
 
@@ -81,6 +81,11 @@ after the boot, showed no failover and took 14 ms, probably because it had no li
 - A forked child shares the device's descriptor. Destroying its copy of a pool would deregister the parent's memory, so handles check the process id.
 - Fault injection cannot see payload on a link. `corrupt_data`, `throttle_data` and `drop_large_packets` therefore send the affected chunks over TCP.
   `freeze_data` and `partition` hold the announcements and credits, which stops the link.
+
+## The connector
+
+Sixteen of the connector's transfer tests passed once in the guest with the transport `rdma`, under vLLM's real scheduler. Only one of them, with several
+prompts, moved payload over a link: the others' small loads ended on TCP before their link was ready. Importing vLLM there took minutes, so no model ran.
 
 ## Open
 

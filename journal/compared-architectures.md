@@ -29,8 +29,8 @@ kernels, and one rank count against another. A control replaces 16 prompt tokens
 
 | Models | Error | Tolerance | Control |
 |---|---|---|---|
-| Random, float32 | at most 2.3e-6 | 2e-4 | 0.03 to 0.46 |
-| Random DeepSeek-V4, bfloat16 | 0.016 | 0.041 | 0.21 |
+| 71 random ones, float32 | at most 2.5e-6 | 2e-4 | 0.026 to 0.42 |
+| 6 random ones, bfloat16 | 0.015 to 0.029 | 0.036 to 0.063 | 0.24 to 0.48 |
 | SmolLM2-135M, bfloat16, 1 and 3 ranks | 0.074 | 0.139 | 0.60 |
 | The same with two of its 30 layers exchanged in the transfer | 0.47 | 0.139 | 0.60 |
 

@@ -19,3 +19,9 @@ not add up. That correction is limited to 10 ms, because a pause would otherwise
 
 2,048 tokens are vLLM's smaller default budget for a step, and take 225 ms. Two steps are queued, as
 with its asynchronous scheduling. The four of a CPU device would delay an urgent prompt by 900 ms.
+
+## Cost
+The brief's 712 devices ran once on 6 CPUs, with 256 bytes for each token and 1,000 turns/s offered.
+That was too few CPUs: 13,962 of 25,020 turns were served, all correctly, and the rest refused. Ranks used
+4.0 ms of CPU time for each served turn, and decode workers 4.3 ms, transfers and heartbeats included.
+On CPU devices the prefill alone costs 264 ms.

@@ -5,11 +5,12 @@ import gc
 import itertools
 import os
 import secrets
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
-from support.cluster import MAX_SILENCE_TIMEOUT
 from support.command import Binary, assert_no_sanitizer_report
 from support.launched_cluster import LaunchedCluster
 from support.pause_monitor import PauseMonitor
@@ -78,6 +79,23 @@ def pause_monitor():
 
 
 @pytest.fixture
+def start_busy_loops(exit_stack):
+    """A function that starts a busy loop on each CPU of this process, and returns the processes."""
+
+    def start():
+        processes = []
+        for cpu in os.sched_getaffinity(0):
+            process = subprocess.Popen([sys.executable, "-c", "while True: pass"])
+            exit_stack.callback(process.wait)
+            exit_stack.callback(process.kill)
+            os.sched_setaffinity(process.pid, {cpu})
+            processes.append(process)
+        return processes
+
+    return start
+
+
+@pytest.fixture
 def start_cluster(binary, tmp_path, exit_stack):
     """A function that runs `up` with its keyword arguments as flags, until it is ready."""
     cluster_numbers = itertools.count()
@@ -97,7 +115,7 @@ def shared_cluster(binary, tmp_path_factory):
     """One cluster for the tests of a module that inject no fault."""
     directory = tmp_path_factory.mktemp("shared")
     with scan_logs_afterwards(directory), contextlib.ExitStack() as stack:
-        cluster = LaunchedCluster(binary, directory / "run", MAX_SILENCE_TIMEOUT)
+        cluster = LaunchedCluster(binary, directory / "run", {})
         stack.callback(cluster.stop)
         cluster.wait_until_ready()
         yield cluster

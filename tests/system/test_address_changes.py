@@ -2,7 +2,6 @@
 
 import pytest
 
-from support.cluster import MAX_SILENCE_TIMEOUT
 from support.network_namespace import enter_test_network
 from support.waiting import wait_until
 
@@ -68,6 +67,7 @@ def test_check_and_report_follow_moved_and_replaced_nodes(binary, tmp_path):
         ("move", "pod/1"),
     ]
     scenario = {
+        "device": "timed",
         "gateways": 2,
         "kv_bytes_per_token": 1024,
         "block_bytes": 65_536,
@@ -89,7 +89,7 @@ def test_check_and_report_follow_moved_and_replaced_nodes(binary, tmp_path):
 
 def test_advertised_ipv6_host_may_have_brackets(start_role_cluster, exit_stack):
     exit_stack.enter_context(enter_test_network())
-    cluster = start_role_cluster(**MAX_SILENCE_TIMEOUT)
+    cluster = start_role_cluster()
     cluster.start_pod(0, listen_host="[::1]", advertised_host="[::1]", admin_host="[::1]")
     cluster.wait_until_ready("pod/0")
     assert cluster.complete().path == "transfer"

@@ -7,7 +7,6 @@ import time
 
 import pytest
 
-from support.cluster import DISTANT_TIMEOUT_MS, MAX_SILENCE_TIMEOUT
 from support.processes import get_process_state
 from support.waiting import wait_until
 
@@ -66,16 +65,10 @@ def test_demo_reports_the_wait_and_correct_outputs(binary, tmp_path):
 def test_trace_replay_records_every_line(binary, tmp_path):
     trace = [
         {"timestamp": 400, "input_length": 700, "output_length": 3, "hash_ids": [1, 2]},
-        {
-            "timestamp": 0,
-            "input_length": 131_072,
-            "output_length": 1,
-            "hash_ids": [1],
-            "timeout_ms": DISTANT_TIMEOUT_MS,
-        },
+        {"timestamp": 0, "input_length": 131_072, "output_length": 1, "hash_ids": [1]},
         {"timestamp": 200, "input_length": 1, "output_length": 100, "timeout_ms": 10},
     ]
-    result = binary.run_bench(tmp_path, SETTINGS | MAX_SILENCE_TIMEOUT, trace, time_scale=0.5)
+    result = binary.run_bench(tmp_path, SETTINGS | {"device": "timed"}, trace, time_scale=0.5)
     assert result.exit_code == 0, result.output
     rows = [
         (row["line"], row["sent_ms"], row["outcome"], row["correct"], row["path"])

@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from support.client import fetch_text
-from support.cluster import MAX_SILENCE_TIMEOUT
 from support.command import format_flags
 from support.promises import assert_no_verdict
 from support.role_cluster import get_loopback_host
@@ -98,7 +97,7 @@ def test_rank_serves_and_exits_while_its_event_file_is_blocked(start_role_cluste
     fifo_path = tmp_path / "events.fifo"
     os.mkfifo(fifo_path)
     with fifo_path.open("r+b", buffering=0) as fifo:
-        cluster = start_role_cluster(**MAX_SILENCE_TIMEOUT)
+        cluster = start_role_cluster()
         cluster.start_pod(0, event_file=fifo_path)
         cluster.wait_until_ready("pod/0")
         fill_pipe(fifo.fileno())

@@ -2,7 +2,6 @@
 
 import pytest
 
-from support.cluster import MAX_SILENCE_TIMEOUT
 from support.promises import PROMISE_MS, assert_no_verdict
 from support.socket_queues import peek_largest_receive_queue
 from support.waiting import get_time_ms, sleep_until, wait_until
@@ -42,10 +41,7 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     The gateway is paused together with the consumer. Otherwise it would move the request to the
     other worker, and whatever the paused one reads would never reach a client.
     """
-    cluster = start_cluster(**SMALL_POOLS, transport=transport, **MAX_SILENCE_TIMEOUT)
-    cluster.default_gateway_index = cluster.start_baseline_gateway()
-    gateway = f"gateway/{cluster.default_gateway_index}"
-    other_gateway_index = cluster.start_baseline_gateway()
+    cluster = start_cluster(**SMALL_POOLS, gateways=2, transport=transport)
     # With its data connection already open, a worker claims an offer as soon as it has the ticket.
     if connection == "open":
         wait_until(lambda: connect_workers(cluster) == 2, "a transfer to each worker")
@@ -58,7 +54,7 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     cluster.events.wait_for("transfer_start", request_id=completion.request_id)
     cluster.events.wait_for(phase_event, request_id=completion.request_id)
     worker = cluster.get_decode_worker(completion)
-    pause_ms = cluster.send_signal("SIGSTOP", gateway, worker)
+    pause_ms = cluster.send_signal("SIGSTOP", "gateway/0", worker)
     cluster.events.assert_absent("transfer_end", request_id=completion.request_id)
     assert (worker in connected_workers) == (connection == "open")
 
@@ -69,7 +65,7 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
     sleep_until(pause_ms + max(LEASE_MS, CONSUMER_TIMEOUT_MS) + 500)
     reuse_ms = get_time_ms()
     while count_transferred_bytes(cluster, reuse_ms) < POOL_BYTES:
-        cluster.complete_by_transfer(token_count=4000, gateway_index=other_gateway_index)
+        cluster.complete_by_transfer(token_count=4000, gateway_index=1)
     if phase == "during_the_read":
         releases = cluster.events.find("release", request_id=completion.request_id)
         assert [release["reason"] for release in releases] == ["detached"]
@@ -78,7 +74,7 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
         assert len(unread_bytes) >= MIN_UNREAD_BYTES
         is_intact = peek_largest_receive_queue(worker_pid).startswith(unread_bytes)
         assert is_intact, "the bytes in the paused worker's socket changed"
-    cluster.send_signal("SIGCONT", worker, gateway)
+    cluster.send_signal("SIGCONT", worker, "gateway/0")
 
     cluster.assert_all_succeeded()
     # A mismatch means that a worker has read a reused block.
@@ -89,10 +85,7 @@ def test_consumer_paused_past_its_lease_never_uses_reused_blocks(
 
 def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_cluster, transport):
     """https://github.com/sgl-project/sglang/issues/24527: a late write hit another request."""
-    cluster = start_cluster(
-        **SMALL_POOLS, decode_workers=1, transport=transport, **MAX_SILENCE_TIMEOUT
-    )
-    gateway_index = cluster.start_baseline_gateway()
+    cluster = start_cluster(**SMALL_POOLS, decode_workers=1, transport=transport)
     # Unlike a frozen link, a slow one keeps the connection open, with the rest of a chunk on it.
     abandoned, prefill = cluster.start_long_transfer()
     cluster.inject_fault("throttle_data", prefill["pod"], bytes_per_second=4000)
@@ -100,9 +93,13 @@ def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_clu
     cluster.assert_succeeded(abandoned)
 
     # The pool is too small for both requests, so this one uses the same blocks.
-    successor = cluster.start_completion(8000, timeout_ms=60_000, gateway_index=gateway_index)
-    cluster.events.wait_for("admit", request_id=successor.request_id)
+    successor = cluster.start_completion(8000, timeout_ms=60_000)
+    cluster.events.wait_for("transfer_start", request_id=successor.request_id)
+    # The gateway would rightly rescue this request too, if the `fault` command starts slowly.
+    cluster.send_signal("SIGSTOP", "gateway/0")
     cluster.inject_fault("heal", prefill["pod"])
+    cluster.events.wait_for("transfer_end", request_id=successor.request_id)
+    cluster.send_signal("SIGCONT", "gateway/0")
     cluster.assert_succeeded(successor)
     late_bytes = cluster.events.wait_for("late_bytes", after_ms=abandon["time_ms"])
     assert late_bytes["bytes"] > 0
@@ -115,9 +112,7 @@ def test_late_bytes_of_an_abandoned_load_do_not_reach_the_next_request(start_clu
 
 def test_cancelled_loads_from_a_pod_that_then_dies_return_their_blocks(start_cluster, transport):
     """https://github.com/vllm-project/vllm/issues/46283: aborted loads were held permanently."""
-    cluster = start_cluster(
-        **SMALL_POOLS, decode_workers=1, transport=transport, **MAX_SILENCE_TIMEOUT
-    )
+    cluster = start_cluster(**SMALL_POOLS, decode_workers=1, transport=transport)
     # Each request takes two thirds of the pool, so one leak would refuse the next request.
     for _ in range(4):
         completion, _ = cluster.start_long_transfer()
@@ -150,10 +145,7 @@ def test_exit_of_a_paused_consumer_releases_its_blocks(start_cluster, transport)
 
 def test_oldest_live_offer_does_not_delay_the_release_of_100_newer_ones(start_cluster):
     """https://github.com/vllm-project/vllm/issues/58222: expiry stopped at the first live lease."""
-    cluster = start_cluster(
-        pods=1, ranks_per_pod=1, max_queue_wait_ms=60_000, **MAX_SILENCE_TIMEOUT
-    )
-    cluster.default_gateway_index = cluster.start_baseline_gateway()
+    cluster = start_cluster(pods=1, ranks_per_pod=1, max_queue_wait_ms=60_000)
     oldest, _ = cluster.start_long_transfer(token_count=60_000, timeout_ms=120_000)
     newer = [cluster.start_completion(token_count=1000, timeout_ms=120_000) for _ in range(100)]
     for completion in newer:

@@ -1,27 +1,13 @@
 """A decode worker's device: hung, shared with other programs, or busy with local prefill."""
 
-import contextlib
-import os
-import subprocess
-import sys
-
 import pytest
 
 from support.client import fetch_text
-from support.cluster import MAX_SILENCE_TIMEOUT
 from support.deadlines import (
     assert_ended_within,
     assert_finished_or_refused,
-    assert_refused_as_overload,
-)
-from support.known_issues import (
-    KnownIssueError,
-    may_miss_deadlines,
-    raise_if_late,
-    split_late_beside_busy_loops,
 )
 from support.promises import PROMISE_MS, assert_token_gaps
-from support.run_queue_monitor import RunQueueMonitor
 from support.thread_stop import stop_thread
 from support.waiting import get_time_ms, sleep_until, wait_until
 
@@ -29,7 +15,7 @@ from support.waiting import get_time_ms, sleep_until, wait_until
 def test_requests_leave_a_worker_whose_compute_hangs_and_its_probes_fail(
     start_cluster, pause_monitor
 ):
-    cluster = start_cluster(pods=1, ranks_per_pod=1, decode_workers=2)
+    cluster = start_cluster(device="cpu", pods=1, ranks_per_pod=1, decode_workers=2)
     completion, _ = cluster.start_long_transfer(timeout_ms=8000)
     worker = cluster.get_decode_worker(completion)
     process = cluster.get_processes()[worker]
@@ -39,7 +25,7 @@ def test_requests_leave_a_worker_whose_compute_hangs_and_its_probes_fail(
 
     with stop_thread(process["pid"], "compute"):
         cluster.assert_succeeded(completion)
-        assert_ended_within(cluster, pause_monitor, completion, 8000)
+        assert_ended_within(pause_monitor, completion, 8000)
         assert cluster.events.wait_for("first_token")["node"] != worker
         assert get_probe_statuses() == [503, 503]
         assert cluster.get_decode_worker(cluster.complete()) != worker
@@ -48,17 +34,14 @@ def test_requests_leave_a_worker_whose_compute_hangs_and_its_probes_fail(
     cluster.assert_promises()
 
 
-@may_miss_deadlines
 def test_no_accepted_request_is_late_while_other_programs_take_every_cpu(
-    start_cluster, pause_monitor, exit_stack
+    start_cluster, pause_monitor, start_busy_loops
 ):
-    cluster = start_cluster(decode_step_us=20_000)
-    run_queue_monitor = exit_stack.enter_context(contextlib.closing(RunQueueMonitor(cluster)))
-    for cpu in os.sched_getaffinity(0):
-        busy_loop = subprocess.Popen([sys.executable, "-c", "while True: pass"])
-        exit_stack.callback(busy_loop.wait)
-        exit_stack.callback(busy_loop.kill)
-        os.sched_setaffinity(busy_loop.pid, {cpu})
+    cluster = start_cluster(decode_step_us=20_000, prefill_us_per_token=300)
+    start_busy_loops()
+    # Busy loops do not slow down timed devices. The settings and these faults stand for that.
+    for pod in ("pod/0", "pod/1"):
+        cluster.inject_fault("throttle_compute", pod, slowdown=10)
     # An idle worker measures its device once a second.
     start_ms = get_time_ms() + PROMISE_MS
     completions = []
@@ -66,22 +49,13 @@ def test_no_accepted_request_is_late_while_other_programs_take_every_cpu(
         sleep_until(start_ms + 100 * index)
         completions.append(cluster.start_completion(1000, max_tokens=20, timeout_ms=8000))
 
-    late, others = split_late_beside_busy_loops(
-        cluster, pause_monitor, run_queue_monitor, completions, 8000
-    )
-    refused = assert_finished_or_refused(cluster, pause_monitor, others, 8000)
-    assert_refused_as_overload(pause_monitor, refused)
+    refused = assert_finished_or_refused(cluster, pause_monitor, completions, 8000)
+    assert {completion.status for completion in refused} == {429}
     assert len(completions) - len(refused) >= 3
     cluster.assert_promises()
-    raise_if_late(late)
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(
-    raises=KnownIssueError,
-    strict=False,
-    reason="first touches of memory can take far longer than admission assumes",
-)
 def test_long_prompt_on_untouched_memory_is_in_time_or_refused_at_once(start_cluster):
     cluster = start_cluster(
         pods=1,
@@ -91,25 +65,15 @@ def test_long_prompt_on_untouched_memory_is_in_time_or_refused_at_once(start_clu
         block_bytes=None,
         prefill_us_per_token=0,
         prefault_bytes=0,
-        **MAX_SILENCE_TIMEOUT,
+        device="cpu",
     )
     # Writing these 2 GiB takes 0.5 s at the nominal rate, and the first touches take longer.
     body = {"token_count": 131_072, "max_tokens": 1}
     tight = cluster.start_completion(timeout_ms=900, **body).wait_for_end()
     assert tight.status == 429, tight
     cluster.events.assert_absent("admit")
-    cluster.default_gateway_index = cluster.start_baseline_gateway()
     control = cluster.start_completion(**body).wait_for_end()
-    if control.is_complete:
-        return
-    is_late = control.has_deadline_error and cluster.events.find("admit")
-    assert is_late or control.status == 429, control
-    # The request is slow, and does not hang. A worker that has measured that may predict minutes.
-    cluster.wait_until_idle()
-    retry = cluster.start_completion(timeout_ms=3_600_000, **control.body).wait_for_end()
-    assert retry.is_complete, retry
-    if is_late:
-        raise KnownIssueError(f"an admitted request missed its deadline: {control}")
+    assert control.is_complete, control
 
 
 def test_local_prefill_uses_only_the_time_between_decode_steps(start_cluster, pause_monitor):

@@ -3,6 +3,7 @@
 import json
 
 SETTINGS = {
+    "device": "timed",
     "pods": 3,
     "ranks_per_pod": 2,
     "decode_workers": 3,

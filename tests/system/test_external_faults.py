@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from support.network_namespace import POD_HOST, SERVING_HOST, enter_test_network
-from support.promises import PROMISE_MS, assert_fell_back_or_was_rescued, assert_no_verdict
+from support.promises import PROMISE_MS, assert_fell_back, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until
 
 ALL_PACKETS = ""
@@ -18,19 +18,12 @@ def network(start_role_cluster, secret_file, exit_stack):
     cluster = start_role_cluster(SERVING_HOST, secret_file=secret_file)
     data_ports = cluster.start_pod(0, 2, namespace.get_command_prefix(), listen_host=POD_HOST)
     cluster.wait_until_ready("pod/0")
-    cluster.assert_succeeded(cluster.wait_for_transfer("pod/0"))
+    cluster.complete_by_transfer()
     return cluster, namespace, data_ports
 
 
-def start_unrescued_transfer(cluster):
-    """Only a load that meets a fault of the data path gets it found within PROMISE_MS."""
-    return cluster.start_long_transfer(gateway_index=cluster.start_baseline_gateway())
-
-
-def assert_exclusion_and_recovery(
-    cluster, pause_monitor, namespace, completion, fault_ms, expected_verdict
-):
-    assert_fell_back_or_was_rescued(cluster, pause_monitor, completion, fault_ms)
+def assert_exclusion_and_recovery(cluster, namespace, completion, fault_ms, expected_verdict):
+    assert_fell_back(cluster, completion, fault_ms)
     verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict=expected_verdict)
     assert verdict["time_ms"] - fault_ms <= PROMISE_MS
     with cluster.generate_traffic():
@@ -48,41 +41,35 @@ def assert_exclusion_and_recovery(
     [(ALL_PACKETS, ALL_PACKETS), (None, ALL_PACKETS)],
     ids=["both_directions", "only_from_the_pod"],
 )
-def test_partitioned_host_is_declared_dead_and_readmitted(
-    network, pause_monitor, incoming, outgoing
-):
+def test_partitioned_host_is_declared_dead_and_readmitted(network, incoming, outgoing):
     cluster, namespace, _ = network
     completion, _ = cluster.start_long_transfer()
     fault_ms = get_time_ms()
     namespace.drop_packets(incoming, outgoing)
 
-    assert_exclusion_and_recovery(cluster, pause_monitor, namespace, completion, fault_ms, "dead")
+    assert_exclusion_and_recovery(cluster, namespace, completion, fault_ms, "dead")
 
 
-def test_blocked_data_port_is_quarantined_while_heartbeats_continue(network, pause_monitor):
+def test_blocked_data_port_is_quarantined_while_heartbeats_continue(network):
     """Reproduces https://github.com/sgl-project/sglang/issues/23342."""
     cluster, namespace, data_ports = network
-    completion, prefill = start_unrescued_transfer(cluster)
+    completion, prefill = cluster.start_long_transfer()
     data_port = data_ports[prefill["rank"]]
     fault_ms = get_time_ms()
     namespace.drop_packets(f"tcp dport {data_port}", f"tcp sport {data_port}")
 
-    assert_exclusion_and_recovery(
-        cluster, pause_monitor, namespace, completion, fault_ms, "quarantined"
-    )
+    assert_exclusion_and_recovery(cluster, namespace, completion, fault_ms, "quarantined")
     assert_no_verdict(cluster, verdict="dead")
 
 
-def test_link_that_drops_only_large_packets_is_quarantined(network, pause_monitor):
+def test_link_that_drops_only_large_packets_is_quarantined(network):
     """As with an MTU mismatch, connections open and small messages pass, but blocks do not."""
     cluster, namespace, _ = network
-    completion, _ = start_unrescued_transfer(cluster)
+    completion, _ = cluster.start_long_transfer()
     fault_ms = get_time_ms()
     namespace.drop_packets(None, "meta length > 1000")
 
-    assert_exclusion_and_recovery(
-        cluster, pause_monitor, namespace, completion, fault_ms, "quarantined"
-    )
+    assert_exclusion_and_recovery(cluster, namespace, completion, fault_ms, "quarantined")
     assert_no_verdict(cluster, verdict="dead")
 
 

@@ -2,13 +2,11 @@
 
 import pytest
 
-from support.cluster import LONG_SILENCE_TIMEOUT
 from support.promises import PROMISE_MS, assert_fell_back, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until
 
 ACTIONS = ["kill", "restart", "pause", "partition", "freeze_data", "throttle_data", "corrupt_data"]
-# A request must fall back only once, so no loss of CPU time may get its second attempt rescued.
-SETTINGS = {"pods": 4, "pods_per_host": 2, "ranks_per_pod": 2, **LONG_SILENCE_TIMEOUT}
+SETTINGS = {"pods": 4, "pods_per_host": 2, "ranks_per_pod": 2}
 
 
 def run_prefill_fault(cluster, action, target_kind):

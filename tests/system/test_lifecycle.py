@@ -4,7 +4,6 @@ import signal
 
 import pytest
 
-from support.cluster import MAX_SILENCE_TIMEOUT
 from support.processes import get_process_state
 from support.promises import PROMISE_MS
 from support.waiting import get_time_ms, wait_until
@@ -20,9 +19,7 @@ def wait_for_exits(pids):
 
 
 def test_cluster_json_lists_every_process_once_all_are_ready(start_cluster):
-    cluster = start_cluster(
-        pods=2, ranks_per_pod=3, decode_workers=1, gateways=2, trackers=1, **MAX_SILENCE_TIMEOUT
-    )
+    cluster = start_cluster(pods=2, ranks_per_pod=3, decode_workers=1, gateways=2, trackers=1)
     expected_targets = {"decode/0", "gateway/0", "gateway/1", "tracker/0"} | {
         f"pod/{pod}/{process}"
         for pod in range(2)
@@ -49,7 +46,7 @@ def test_stopping_up_leaves_no_process_even_if_some_are_paused(start_cluster, si
 
 @pytest.mark.parametrize("process", ["rank/1", "supervisor"])
 def test_exit_of_one_process_ends_its_pod_which_stays_down_until_restart(start_cluster, process):
-    cluster = start_cluster(**MAX_SILENCE_TIMEOUT)
+    cluster = start_cluster()
     pids = get_pids(cluster, "pod/0/")
     kill_ms = cluster.send_signal("SIGKILL", f"pod/0/{process}")
 

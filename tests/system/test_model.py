@@ -3,7 +3,6 @@
 import pytest
 
 from support.client import create_prompt
-from support.cluster import MAX_SILENCE_TIMEOUT
 from support.fake_model import FakeModel, decode_text, tokenize_request
 
 MIB = 1 << 20
@@ -52,11 +51,11 @@ def test_transfer_and_local_prefill_match_the_python_model_for_uneven_sizes(
         kv_bytes_per_token=kv_bytes_per_token,
         block_bytes=block_bytes,
         sharding=sharding,
-        **MAX_SILENCE_TIMEOUT,
     )
-    options = {"max_tokens": 2, "gateway_index": cluster.start_baseline_gateway()}
     prompts = [create_prompt(token_count) for token_count in (1, 2, 17, 500)]
-    assert {cluster.complete(prompt=prompt, **options).path for prompt in prompts} == {"transfer"}
+    assert {cluster.complete(prompt=prompt, max_tokens=2).path for prompt in prompts} == {
+        "transfer"
+    }
     cluster.inject_fault("kill", "pod/0")
     local_completions = [cluster.complete(prompt=prompt, max_tokens=2) for prompt in prompts]
 
@@ -81,18 +80,15 @@ def test_2400_tokens_move_300_mib_and_give_one_output_on_every_path(start_cluste
     defaults = dict.fromkeys(["kv_bytes_per_token", "block_bytes", "prefill_us_per_token"])
     cluster = start_cluster(
         **defaults,
+        device="cpu",
         pool_bytes=320 * MIB,
         pods=1,
         ranks_per_pod=1,
         decode_workers=1,
         transport=transport,
-        **MAX_SILENCE_TIMEOUT,
     )
     prompt = create_prompt(2400)
-    gateway_index = cluster.start_baseline_gateway()
-    transferred = cluster.complete_by_transfer(
-        prompt=prompt, max_tokens=16, gateway_index=gateway_index
-    )
+    transferred = cluster.complete_by_transfer(prompt=prompt, max_tokens=16)
     cluster.wait_until_idle()
     cluster.inject_fault("kill", "pod/0")
     recomputed = cluster.complete(prompt=prompt, max_tokens=16)

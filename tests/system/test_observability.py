@@ -9,7 +9,6 @@ from collections import defaultdict
 from pathlib import Path
 
 from support.client import fetch_text
-from support.cluster import MAX_SILENCE_TIMEOUT
 from support.waiting import wait_until
 
 REPOSITORY = Path(__file__).parents[2]
@@ -45,8 +44,11 @@ def start_prometheus(cluster, directory, exit_stack):
     with log_path.open("w") as log_file:
         process = exit_stack.enter_context(subprocess.Popen(command, stderr=log_file))
     exit_stack.callback(process.kill)
+    # Two threads log these messages, in either order.
     address = wait_until(
-        lambda: re.search(r'"Listening on" address=(\S+).*is ready', log_path.read_text(), re.S),
+        lambda: re.search(
+            r'\A(?=.*is ready).*"Listening on" address=(\S+)', log_path.read_text(), re.S
+        ),
         "Prometheus to be ready",
     )[1]
 
@@ -80,7 +82,7 @@ def test_every_role_is_healthy_and_its_metrics_are_valid_and_documented(shared_c
 def test_prometheus_scrapes_every_role_and_alerts_on_a_dead_pod(
     start_cluster, tmp_path, exit_stack
 ):
-    cluster = start_cluster(**MAX_SILENCE_TIMEOUT)
+    cluster = start_cluster()
     evaluate_query = start_prometheus(cluster, tmp_path, exit_stack)
     for _ in range(3):
         cluster.complete()
@@ -105,7 +107,7 @@ def test_prometheus_scrapes_every_role_and_alerts_on_a_dead_pod(
 def test_default_logs_have_a_requests_story_and_a_verdicts_evidence_but_no_api_key(
     start_cluster, secret_file
 ):
-    cluster = start_cluster(api_key_file=secret_file, **MAX_SILENCE_TIMEOUT)
+    cluster = start_cluster(api_key_file=secret_file)
     request = urllib.request.Request(
         cluster.gateways[0] + "/v1/completions",
         b'{"prompt":"confidential words","max_tokens":2}',

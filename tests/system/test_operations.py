@@ -8,7 +8,6 @@ import subprocess
 import pytest
 
 from support.client import fetch_text, open_connection
-from support.cluster import MAX_SILENCE_TIMEOUT
 from support.command import format_flags
 from support.network_namespace import POD_HOST, SERVING_HOST, enter_test_network
 from support.waiting import wait_until
@@ -124,7 +123,7 @@ def test_defaults_follow_the_cpu_quota(binary, tmp_path, create_cgroup_prefix):
 
 
 def test_gateway_reports_not_ready_and_keeps_serving_after_sigterm(start_cluster):
-    cluster = start_cluster(**MAX_SILENCE_TIMEOUT)
+    cluster = start_cluster()
     ready_url = cluster.gateways[0] + "/readyz"
     cluster.send_signal("SIGTERM", "gateway/0")
     wait_until(lambda: fetch_text(ready_url)[0] == 503, "/readyz to fail")

@@ -5,7 +5,6 @@ import json
 import socket
 
 from support.client import create_prompt, open_connection
-from support.cluster import MAX_SILENCE_TIMEOUT
 from support.waiting import wait_until
 
 DECODE_API_PORT = 20_998
@@ -22,7 +21,7 @@ def post_completion(url, target_url, body):
 def test_router_gets_a_handoff_while_a_pod_runs_and_none_after_it_dies(start_role_cluster):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         proxy_port = listener.getsockname()[1]
-    cluster = start_role_cluster(**MAX_SILENCE_TIMEOUT)
+    cluster = start_role_cluster()
     cluster.start_pod(0)
     cluster.start_decode_worker(1, api_port=DECODE_API_PORT)
     cluster.start_gateway(1, proxy_port=proxy_port)

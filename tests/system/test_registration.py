@@ -5,7 +5,6 @@ import json
 import time
 
 from support.client import fetch_text
-from support.cluster import MAX_SILENCE_TIMEOUT
 from support.waiting import wait_until
 
 
@@ -21,7 +20,7 @@ def get_listed_pods(cluster):
 
 
 def test_nodes_with_another_model_get_no_work_and_log_both_values(start_role_cluster):
-    cluster = start_role_cluster(kv_bytes_per_token=1024, **MAX_SILENCE_TIMEOUT)
+    cluster = start_role_cluster(kv_bytes_per_token=1024)
     cluster.start_pod(0)
     cluster.wait_until_ready("pod/0")
     cluster.start_pod(1, kv_bytes_per_token=2048)
@@ -53,7 +52,7 @@ def test_drained_pod_leaves_the_view_of_the_gateway(start_cluster):
 
 
 def test_resets_at_every_tracker_cause_no_vote_and_no_fallback(start_cluster):
-    cluster = start_cluster(pods=3, ranks_per_pod=1, decode_workers=1, **MAX_SILENCE_TIMEOUT)
+    cluster = start_cluster(pods=3, ranks_per_pod=1, decode_workers=1)
     with cluster.generate_traffic():
         for _ in range(8):
             for tracker in cluster.get_targets("tracker/"):

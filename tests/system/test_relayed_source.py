@@ -7,7 +7,7 @@ import queue
 import pytest
 
 from support.client import create_prompt
-from support.cluster import LONG_SILENCE_TIMEOUT, MODEL_SETTINGS
+from support.cluster import MODEL_SETTINGS
 from support.promises import PROMISE_MS, assert_fell_back, assert_no_verdict
 from support.relay import DataRelay, Relay, forward_block, forward_consumer_message
 from support.role_cluster import FIRST_PORT, get_loopback_host
@@ -23,18 +23,9 @@ API_PORT = FIRST_PORT - 1
 
 
 @pytest.fixture
-def timeouts():
-    """With these, the relay's action ends a load, and no rescue competes with it."""
-    return LONG_SILENCE_TIMEOUT
-
-
-with_default_timeouts = pytest.mark.parametrize("timeouts", [{}], ids=["default_timeouts"])
-
-
-@pytest.fixture
-def relayed(start_role_cluster, exit_stack, timeouts):
+def relayed(start_role_cluster, exit_stack):
     """A cluster with one rank, the relay of its data port, and the relays of all its ports."""
-    cluster = start_role_cluster(pool_bytes=POOL_BYTES, decode_pool_bytes=POOL_BYTES, **timeouts)
+    cluster = start_role_cluster(pool_bytes=POOL_BYTES, decode_pool_bytes=POOL_BYTES)
     relay_host = get_loopback_host(1)
     (port,) = cluster.start_pod(0, advertised_host=relay_host, api_ports=API_PORT)
     data_relay = DataRelay((relay_host, port), (cluster.host, port), BLOCK_BYTES)
@@ -45,16 +36,6 @@ def relayed(start_role_cluster, exit_stack, timeouts):
         exit_stack.callback(relays[name].close)
     cluster.wait_until_ready("pod/0")
     return cluster, data_relay, relays
-
-
-@pytest.fixture
-def without_rescues(relayed):
-    """Clients use a gateway that lets a handoff lose 30 s, so only the worker ends a load."""
-    cluster, _, _ = relayed
-    cluster.start_gateway(1, liveness="connection")
-    cluster.wait_until_ready()
-    cluster.events.wait_for("node_start", node="gateway/1")
-    wait_until(lambda: cluster.get_metrics("gateway/1")["kvhandoff_prefill_instances"], "the rank")
 
 
 def send_request_and_assert_fallback(cluster):
@@ -79,14 +60,13 @@ def replace_block(data_relay, block_index, handle_block):
     data_relay.on_block = on_block
 
 
-@with_default_timeouts
 @pytest.mark.parametrize("port", ["data", "agent", "api"])
 @pytest.mark.parametrize("is_connected", [False, True], ids=["handshake", "request"])
 def test_source_that_accepts_but_never_answers_is_abandoned(relayed, port, is_connected):
     """https://github.com/vllm-project/vllm/issues/56823: no deadline before the transfer began."""
     cluster, data_relay, relays = relayed
     if is_connected:
-        cluster.assert_succeeded(cluster.wait_for_transfer("pod/0", token_count=TOKEN_COUNT))
+        cluster.complete_by_transfer(token_count=TOKEN_COUNT)
     relays[port].freeze()
 
     send_request_and_assert_fallback(cluster)
@@ -94,7 +74,6 @@ def test_source_that_accepts_but_never_answers_is_abandoned(relayed, port, is_co
     assert_recovery(cluster, data_relay)
 
 
-@with_default_timeouts
 @pytest.mark.parametrize(
     ("block_index", "withheld_bytes"),
     [(0, BLOCK_BYTES), (3, BLOCK_BYTES // 2), (BLOCK_COUNT - 1, 1)],
@@ -227,7 +206,6 @@ def test_decode_never_starts_on_incomplete_state(relayed, misbehave, block_index
 
 
 @pytest.mark.parametrize("origin", ["previous_index", "other_request"])
-@pytest.mark.usefixtures("without_rescues")
 def test_valid_block_with_its_valid_checksum_is_rejected_in_another_position(relayed, origin):
     """https://github.com/wtdcode/vllm-backport/issues/33: corrupt tokens came with status 200."""
     cluster, data_relay, _ = relayed
@@ -246,7 +224,6 @@ def test_valid_block_with_its_valid_checksum_is_rejected_in_another_position(rel
     assert_recovery(cluster, data_relay)
 
 
-@pytest.mark.usefixtures("without_rescues")
 def test_refused_data_connection_falls_back(relayed):
     """https://github.com/vllm-project/vllm/issues/35943, with a refused connection."""
     cluster, data_relay, _ = relayed
@@ -264,7 +241,6 @@ def test_refused_data_connection_falls_back_behind_a_gateway_that_rescues(relaye
     cluster.assert_promises()
 
 
-@pytest.mark.usefixtures("without_rescues")
 def test_full_sender_queue_after_an_idle_gap_falls_back(relayed):
     """https://github.com/kvcache-ai/Mooncake/issues/4209: a full lane queue after 5 s of idling."""
     cluster, data_relay, _ = relayed
@@ -281,7 +257,6 @@ def test_full_sender_queue_after_an_idle_gap_falls_back(relayed):
     assert_recovery(cluster, data_relay)
 
 
-@pytest.mark.usefixtures("without_rescues")
 def test_late_blocks_of_a_cancelled_load_are_discarded_during_the_next_load(relayed):
     """https://github.com/sgl-project/sglang/issues/24527: a late write hit another request."""
     cluster, data_relay, _ = relayed
@@ -309,7 +284,6 @@ def test_late_blocks_of_a_cancelled_load_are_discarded_during_the_next_load(rela
     cluster.assert_promises()
 
 
-@pytest.mark.usefixtures("without_rescues")
 def test_duplicated_acknowledgements_and_cancels_release_each_offer_once(relayed):
     """https://github.com/sgl-project/sglang/pull/38961, with duplicated messages."""
     cluster, data_relay, _ = relayed
@@ -326,7 +300,6 @@ def test_duplicated_acknowledgements_and_cancels_release_each_offer_once(relayed
     assert_recovery(cluster, data_relay)
 
 
-@pytest.mark.usefixtures("without_rescues")
 def test_lost_acknowledgements_never_count_as_a_release_proof(relayed):
     """https://github.com/sgl-project/sglang/pull/38961: a timeout freed blocks without the ack."""
     cluster, data_relay, _ = relayed

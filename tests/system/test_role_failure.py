@@ -3,9 +3,7 @@
 import pytest
 
 from support.client import fetch_text
-from support.cluster import LONG_SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT
 from support.deadlines import assert_ended_within
-from support.known_issues import KnownIssueError
 from support.promises import PROMISE_MS, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until, wait_until
 
@@ -59,7 +57,7 @@ def test_loss_of_the_only_decode_worker_gives_retryable_errors_by_the_deadline(
     assert isinstance(stream.error, dict), "the stream must end with an error event"
     request = cluster.events.wait_for("request", request_id=stream.request_id)
     assert round(request["deadline_ms"] - request["time_ms"]) <= 4000
-    assert_ended_within(cluster, pause_monitor, stream, 4000)
+    assert_ended_within(pause_monitor, stream, 4000)
     refused = cluster.start_completion().wait_for_end()
     assert refused.status == 503
     assert int(refused.headers["Retry-After"]) >= 0
@@ -96,7 +94,7 @@ def test_client_cannot_resume_on_another_model(start_cluster):
 
 
 def test_partitioned_gateway_serves_again_afterwards(start_cluster):
-    cluster = start_cluster(gateways=2, **LONG_SILENCE_TIMEOUT)
+    cluster = start_cluster(gateways=2)
     cluster.start_completion(max_tokens=40).wait_for_tokens(2)
     cluster.inject_fault("partition", "gateway/0", duration_ms=2000)
 
@@ -109,7 +107,7 @@ def test_partitioned_gateway_serves_again_afterwards(start_cluster):
 
 @pytest.mark.parametrize("action", LOSS_ACTIONS)
 def test_loss_of_one_tracker_changes_nothing(start_cluster, action):
-    cluster = start_cluster(**MAX_SILENCE_TIMEOUT)
+    cluster = start_cluster()
     with cluster.generate_traffic():
         fault_ms = cluster.inject_fault(action, "tracker/0")
         sleep_until(fault_ms + PROMISE_MS + 500)
@@ -125,7 +123,7 @@ def test_loss_of_one_tracker_changes_nothing(start_cluster, action):
 
 @pytest.mark.parametrize("action", ["pause", "partition"])
 def test_tracker_that_returns_evicts_no_healthy_pod(start_cluster, action):
-    cluster = start_cluster(**MAX_SILENCE_TIMEOUT)
+    cluster = start_cluster()
     with cluster.generate_traffic():
         for tracker in cluster.get_targets("tracker/"):
             fault_ms = cluster.inject_fault(action, tracker, duration_ms=1000)
@@ -182,38 +180,22 @@ def drain_and_restart(cluster, process, target):
     return cluster.inject_fault("restart", target)
 
 
-@pytest.mark.xfail(
-    raises=KnownIssueError, strict=False, reason="other programs on shared CPUs cause refusals"
-)
-def test_rolling_restart_of_every_pod_causes_no_error_and_no_fallback(start_cluster, pause_monitor):
-    cluster = start_cluster(pods=3, **MAX_SILENCE_TIMEOUT)
+def test_rolling_restart_of_every_pod_causes_no_error_and_no_fallback(start_cluster):
+    cluster = start_cluster(pods=3)
     with cluster.generate_traffic(token_count=400):
         cluster.start_long_transfer()
         for pod in ("pod/0", "pod/1", "pod/2"):
             restart_ms = drain_and_restart(cluster, f"{pod}/supervisor", pod)
             cluster.events.wait_for("transfer_end", restart_ms, pod=pod)
 
-    # The traffic needs 2 CPUs at first, so paused CPUs can overload the ranks. The gateway then
-    # prefers a worker's device, and refuses requests.
-    symptoms = cluster.events.find("fallback")
-    start_ms = cluster.completions[0].sent_ms
-    for completion in cluster.completions:
-        if completion.status == 429 and pause_monitor.has_cpu_loss(start_ms, completion.end_ms):
-            cluster.events.assert_absent("admit", request_id=completion.request_id)
-            symptoms.append(completion)
-        else:
-            cluster.assert_succeeded(completion)
-    for fallback in cluster.events.find("fallback"):
-        assert fallback["reason"] == "short_prefill", fallback
-        assert pause_monitor.has_cpu_loss(start_ms, fallback["time_ms"]), fallback
+    cluster.assert_all_succeeded()
+    cluster.events.assert_absent("fallback")
     assert_no_verdict(cluster)
     cluster.assert_promises()
-    if symptoms:
-        raise KnownIssueError(f"refusals or local prefills after a CPU pause: {symptoms}")
 
 
 def test_rolling_restart_of_every_decode_worker_interrupts_no_stream(start_cluster):
-    cluster = start_cluster(**MAX_SILENCE_TIMEOUT)
+    cluster = start_cluster()
     with cluster.generate_traffic(max_tokens=10):
         cluster.events.wait_for("first_token")
         for worker in cluster.get_targets("decode/"):

@@ -6,7 +6,6 @@ import urllib.parse
 
 import pytest
 
-from support.cluster import MAX_SILENCE_TIMEOUT
 from support.promises import assert_no_verdict
 from support.wire import FRAME_HEADER, Frame, FrameSocket, parse_address
 
@@ -46,7 +45,7 @@ def test_non_loopback_address_requires_a_credential(binary, tmp_path, shared_clu
 
 @pytest.mark.parametrize("secret", [b"", b"wrong secret"], ids=["no_secret", "wrong_secret"])
 def test_peer_without_the_secret_can_neither_read_nor_evict(start_cluster, secret_file, secret):
-    cluster = start_cluster(pods=1, secret_file=secret_file, **MAX_SILENCE_TIMEOUT)
+    cluster = start_cluster(pods=1, secret_file=secret_file)
     data_address = get_address(cluster, "pod/0/rank/0", "data_address")
     with contextlib.closing(FrameSocket.connect(data_address)) as authorized_peer:
         authorized_peer.send_handshake(secret_file.read_bytes())
@@ -76,7 +75,7 @@ def test_peer_without_the_secret_can_neither_read_nor_evict(start_cluster, secre
 
 
 def test_pod_with_another_secret_does_not_join(start_role_cluster, secret_file, tmp_path):
-    cluster = start_role_cluster(secret_file=secret_file, **MAX_SILENCE_TIMEOUT)
+    cluster = start_role_cluster(secret_file=secret_file)
     other_secret_file = tmp_path / "other_secret"
     other_secret_file.write_text(secret_file.read_text()[::-1])
     cluster.start_pod(0)
@@ -107,7 +106,7 @@ def test_secret_and_prompt_appear_in_no_log_event_or_command_line(start_cluster,
 
 
 def test_cooperative_faults_are_refused_unless_enabled(start_cluster):
-    cluster = start_cluster(pods=1, enable_fault_injection=False, **MAX_SILENCE_TIMEOUT)
+    cluster = start_cluster(pods=1, enable_fault_injection=False)
     for action in ("partition", "freeze_data", "corrupt_data"):
         result = cluster.binary.run(
             "fault", action, "pod/0", check=False, run_dir=cluster.run_directory
@@ -137,7 +136,7 @@ def test_bad_frame_closes_only_its_own_connection(shared_cluster, target, addres
         (True, FRAME_HEADER.pack(0, 2**32 - 1)),
         (True, Frame(b"\xff" * 16).encode()),
     ]
-    completion, _ = cluster.start_long_transfer(gateway_index=cluster.start_baseline_gateway())
+    completion, _ = cluster.start_long_transfer()
     for is_after_handshake, data in bad_inputs:
         with contextlib.closing(
             FrameSocket.connect(get_address(cluster, target, address_key))

@@ -1,17 +1,11 @@
 """A dead, paused or frozen prefill pod, and its readmission."""
 
-import contextlib
-import os
-
 import pytest
 
 from support.client import create_prompt
-from support.cluster import LONG_SILENCE_TIMEOUT
-from support.known_issues import KnownIssueError
 from support.promises import (
     PROMISE_MS,
     assert_fell_back,
-    assert_fell_back_or_was_rescued,
     assert_no_verdict,
     assert_token_gaps,
 )
@@ -36,8 +30,8 @@ def kill_rank_zero_under_load(cluster):
     The supervisor and the siblings are paused first, so that their sockets stay open as those of a
     vanished pod do. Killing all of them would reset every connection at once.
     """
-    # The pod finishes 100 prefills a second on any machine, so that the requests accumulate.
-    token_count = 500 * min(RANK_COUNT, len(os.sched_getaffinity(0)))
+    # The pod finishes 100 prefills a second, so that the requests accumulate.
+    token_count = 500 * RANK_COUNT
     # A gateway queues deeply on the ranks only after it has seen them work in parallel.
     for completion in [cluster.start_completion(token_count) for _ in range(4 * RANK_COUNT)]:
         completion.wait_for_end()
@@ -62,35 +56,8 @@ def kill_rank_zero_under_load(cluster):
     return fault_ms, in_flight
 
 
-may_refuse_the_burst = pytest.mark.xfail(
-    raises=KnownIssueError, strict=False, reason="other programs on shared CPUs cause refusals"
-)
-
-
-@contextlib.contextmanager
-def assert_storm_succeeded(cluster, pause_monitor, fault_ms):
-    """Each request succeeded. If a measured pause got one refused before `fault_ms`, that raises
-    KnownIssueError after the block, whose assertions must still hold.
-
-    The burst queues about 70 prefills on each rank, so the speed that a paused rank measures can
-    predict a wait beyond even a distant deadline.
-    """
-    start_ms = cluster.completions[0].sent_ms
-    for completion in cluster.completions:
-        if completion.wait_for_end().status != 429:
-            cluster.assert_succeeded(completion)
-            continue
-        assert completion.sent_ms < fault_ms, completion
-        assert pause_monitor.has_cpu_loss(start_ms, completion.end_ms), completion
-        cluster.events.assert_absent("admit", request_id=completion.request_id)
-    yield
-    if refusals := [completion for completion in cluster.completions if completion.status == 429]:
-        raise KnownIssueError(f"refusals after a CPU pause: {refusals}")
-
-
 @pytest.mark.heavy
-@may_refuse_the_burst
-def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_cluster, pause_monitor):
+def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_cluster):
     """Reproduces https://github.com/vllm-project/vllm/issues/56828."""
     cluster = start_cluster(**STORM_SETTINGS)
     fault_ms, in_flight = kill_rank_zero_under_load(cluster)
@@ -98,23 +65,20 @@ def test_one_dead_rank_excludes_its_pod_with_400_transfers_in_flight(start_clust
         verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="dead")
         sleep_until(verdict["time_ms"] + PROMISE_MS + 500)
 
-    with assert_storm_succeeded(cluster, pause_monitor, fault_ms):
-        assert verdict["time_ms"] - fault_ms <= PROMISE_MS
-        cluster.events.assert_absent("dispatch", verdict["time_ms"] + PROMISE_MS, pod="pod/0")
-        ends = cluster.events.find("transfer_end") + cluster.events.find("fallback")
-        for start in in_flight:
-            # A transfer whose last bytes were already in the socket may still complete.
-            (end,) = (end for end in ends if end["request_id"] == start["request_id"])
-            assert end["time_ms"] - fault_ms <= PROMISE_MS
-        cluster.send_signal("SIGKILL", "pod/0/supervisor")
-        cluster.assert_promises()
+    cluster.assert_all_succeeded()
+    assert verdict["time_ms"] - fault_ms <= PROMISE_MS
+    cluster.events.assert_absent("dispatch", verdict["time_ms"] + PROMISE_MS, pod="pod/0")
+    ends = cluster.events.find("transfer_end") + cluster.events.find("fallback")
+    for start in in_flight:
+        # A transfer whose last bytes were already in the socket may still complete.
+        (end,) = (end for end in ends if end["request_id"] == start["request_id"])
+        assert end["time_ms"] - fault_ms <= PROMISE_MS
+    cluster.send_signal("SIGKILL", "pod/0/supervisor")
+    cluster.assert_promises()
 
 
 @pytest.mark.heavy
-@may_refuse_the_burst
-def test_per_connection_liveness_keeps_waiting_for_the_siblings_of_a_dead_rank(
-    start_cluster, pause_monitor
-):
+def test_per_connection_liveness_keeps_waiting_for_the_siblings_of_a_dead_rank(start_cluster):
     """The control of the test above: the same fault reproduces the reported bug in the baseline.
 
     A unit test shows in virtual time that the wait lasts for the whole 30 s timeout.
@@ -125,38 +89,31 @@ def test_per_connection_liveness_keeps_waiting_for_the_siblings_of_a_dead_rank(
         sleep_until(fault_ms + PROMISE_MS + 1000)
         kill_ms = cluster.inject_fault("kill", "pod/0")
 
-    with assert_storm_succeeded(cluster, pause_monitor, fault_ms):
-        late_dispatches = cluster.events.find("dispatch", fault_ms + PROMISE_MS, pod="pod/0")
-        assert late_dispatches
-        assert 0 not in {dispatch["rank"] for dispatch in late_dispatches}
-        stalled_loads = cluster.events.find_open_transfers(kill_ms, pod="pod/0")
-        assert sum(start["time_ms"] < fault_ms for start in stalled_loads) >= IN_FLIGHT_COUNT / 2
+    cluster.assert_all_succeeded()
+    late_dispatches = cluster.events.find("dispatch", fault_ms + PROMISE_MS, pod="pod/0")
+    assert late_dispatches
+    assert 0 not in {dispatch["rank"] for dispatch in late_dispatches}
+    stalled_loads = cluster.events.find_open_transfers(kill_ms, pod="pod/0")
+    assert sum(start["time_ms"] < fault_ms for start in stalled_loads) >= IN_FLIGHT_COUNT / 2
 
 
-def test_frozen_data_path_is_detected_through_the_default_gateway(start_cluster, pause_monitor):
+def test_frozen_data_path_is_detected_through_the_default_gateway(start_cluster):
     cluster = start_cluster(pods=1)
     completion, prefill = cluster.start_long_transfer()
     fault_ms = cluster.inject_fault("freeze_data", prefill["node"])
 
-    assert_fell_back_or_was_rescued(cluster, pause_monitor, completion, fault_ms)
-    fallback = cluster.events.wait_for("fallback", request_id=completion.request_id)
-    if fallback["time_ms"] >= fault_ms:  # Otherwise no load has met the fault.
-        verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="quarantined")
-        assert verdict["time_ms"] - fault_ms <= PROMISE_MS
+    assert_fell_back(cluster, completion, fault_ms)
+    verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="quarantined")
+    assert verdict["time_ms"] - fault_ms <= PROMISE_MS
 
 
-def test_frozen_data_path_is_detected_behind_healthy_heartbeats(
-    start_cluster, pause_monitor, transport
-):
+def test_frozen_data_path_is_detected_behind_healthy_heartbeats(start_cluster, transport):
     """Reproduces https://github.com/sgl-project/sglang/issues/23342."""
     cluster = start_cluster(pods=1, transport=transport)
-    # Only a load that meets the fault gets it found within PROMISE_MS, so no rescue may precede it.
-    completion, prefill = cluster.start_long_transfer(
-        gateway_index=cluster.start_baseline_gateway()
-    )
+    completion, prefill = cluster.start_long_transfer()
     fault_ms = cluster.inject_fault("freeze_data", prefill["node"])
 
-    assert_fell_back_or_was_rescued(cluster, pause_monitor, completion, fault_ms)
+    assert_fell_back(cluster, completion, fault_ms)
     verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="quarantined")
     assert verdict["time_ms"] - fault_ms <= PROMISE_MS
     with cluster.generate_traffic():
@@ -174,7 +131,7 @@ def test_frozen_data_path_is_detected_behind_healthy_heartbeats(
 
 
 def test_requests_behind_hung_compute_fall_back_and_later_ones_avoid_the_rank(start_cluster):
-    cluster = start_cluster(pods=1, ranks_per_pod=1)
+    cluster = start_cluster(device="cpu", pods=1, ranks_per_pod=1)
     running, prefill = cluster.start_long_transfer()
     with stop_thread(cluster.get_processes()[prefill["node"]]["pid"], "compute"):
         fault_ms = get_time_ms()
@@ -257,7 +214,7 @@ def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(
 
 def test_restarted_pod_serves_transfers_under_a_new_incarnation(start_cluster, transport):
     """https://github.com/vllm-project/vllm/issues/49238: the consumer kept a stale handshake."""
-    cluster = start_cluster(pods=1, decode_workers=1, transport=transport, **LONG_SILENCE_TIMEOUT)
+    cluster = start_cluster(pods=1, decode_workers=1, transport=transport)
     completion, _ = cluster.start_long_transfer()
     old_start = cluster.events.wait_for("transfer_start")
     fault_ms = cluster.inject_fault("restart", "pod/0")
@@ -315,15 +272,14 @@ def test_pod_failure_domain_keeps_the_other_pod_of_the_host(start_cluster):
 
 
 @pytest.mark.parametrize("action", ["kill", "pause", "freeze_data", "corrupt_data"])
-def test_striped_handoff_falls_back_when_one_of_8_ranks_fails(start_cluster, pause_monitor, action):
+def test_striped_handoff_falls_back_when_one_of_8_ranks_fails(start_cluster, action):
     """https://github.com/vllm-project/vllm/issues/49250: recomputation changed the output."""
     cluster = start_cluster(pods=1, ranks_per_pod=RANK_COUNT, sharding="striped")
-    healthy = cluster.wait_for_transfer("pod/0", token_count=1000)
-    cluster.assert_all_succeeded()
+    healthy = cluster.complete_by_transfer(token_count=1000)
     offers = cluster.events.wait_for_count(RANK_COUNT, "offer", request_id=healthy.request_id)
     assert len(offers) == RANK_COUNT
 
     completion, _ = cluster.start_long_transfer(token_count=20_000)
     fault_ms = cluster.inject_fault(action, "pod/0/rank/5")
-    assert_fell_back_or_was_rescued(cluster, pause_monitor, completion, fault_ms)
+    assert_fell_back(cluster, completion, fault_ms)
     cluster.assert_promises()

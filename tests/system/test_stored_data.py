@@ -14,7 +14,7 @@ from support.command import wait_for_exit
 from support.waiting import wait_until
 
 STORED_RECORD = Path(__file__).parent / "data" / "first_release" / "record"
-SETTINGS = {**MODEL_SETTINGS, "pods": 1, "ranks_per_pod": 1, "decode_workers": 1}
+SETTINGS = {**MODEL_SETTINGS, "device": "timed", "pods": 1, "ranks_per_pod": 1, "decode_workers": 1}
 TRAFFIC = {"requests_per_second": 20, "mean_input_length": 50, "mean_output_length": 2}
 TRACE_LINE = '{"timestamp": 0, "input_length": 10, "output_length": 1}\n'
 

@@ -6,6 +6,5 @@ pytest.register_assert_rewrite(
     "support.client",
     "support.cluster",
     "support.deadlines",
-    "support.known_issues",
     "support.promises",
 )

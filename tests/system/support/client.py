@@ -67,7 +67,6 @@ class Completion:
         self.is_complete = False
         self.is_cancelled = False
         self.sent_ms = get_time_ms()
-        self.last_byte_ms = float("inf")
         self.end_ms = float("inf")
         self._connection = open_connection(gateway_url)
         data = json.dumps(body).encode()
@@ -99,10 +98,10 @@ class Completion:
         return isinstance(self.error, dict) and self.error["message"] == DEADLINE_ERROR_MESSAGE
 
     def send_last_byte(self) -> None:
+        self.sent_ms = get_time_ms()
         # The gateway may already have refused the request, which the receiving thread records.
         with contextlib.suppress(OSError):
             self._socket.sendall(self._last_byte)
-        self.last_byte_ms = get_time_ms()
 
     def get_max_token_gap_ms(self) -> float:
         return max(later - earlier for earlier, later in itertools.pairwise(self.event_times_ms))

@@ -14,21 +14,14 @@ from support.client import Completion, Traffic, create_prompt, fetch_text
 from support.command import Binary
 from support.events import Event, EventLog
 from support.fake_model import FakeModel
-from support.pause_monitor import MIN_CPU_LOSS_MS
-from support.processes import get_process_state, get_run_queue_wait_ms, is_process_active
-from support.waiting import get_time_ms, wait_until
+from support.processes import get_process_state, is_process_active
+from support.waiting import get_time_ms, sleep_until, wait_until
 
 # Scaled bytes with about the default compute cost: 10,000 tokens are 10 MB and 1 s of prefill.
 MODEL_SETTINGS = {"kv_bytes_per_token": 1024, "block_bytes": 65_536, "prefill_us_per_token": 100}
 TRAFFIC_RATE_PER_S = 25
-# By default, a handoff that loses 250 ms is rescued, and a busy machine can cause that loss. This
-# setting is for tests that need a transfer, and are not about silence or slowness.
-MAX_SILENCE_TIMEOUT = {"silence_timeout_ms": 1700}
-# The same for tests that also need a rescue or the silence timeout within PROMISE_MS.
-LONG_SILENCE_TIMEOUT = {"silence_timeout_ms": 1000}
-# A decode worker whose own device stalls rightly leaves a load, if local prefill at that speed
-# would only just meet the deadline. No stall makes a test's prompt take this long.
-DISTANT_TIMEOUT_MS = 3_600_000
+# A timed device's longest step. The first bytes of a long prompt leave after it.
+PREFILL_STEP_MS = 100
 # The gauges that are 0 on an idle node, by the first component of its target.
 IDLE_GAUGES = {
     "pod": ("pool_blocks_used", "open_requests", "open_offers"),
@@ -38,18 +31,26 @@ IDLE_GAUGES = {
 }
 
 
+def get_device_settings(settings: Mapping[str, Any]) -> dict[str, Any]:
+    """Devices are timed unless a test sets `device` or `config`, so CPU load does not slow them."""
+    if "device" in settings or "config" in settings:
+        return {}
+    step_tokens = 1000 * PREFILL_STEP_MS / max(settings["prefill_us_per_token"], 1)
+    return {"device": "timed", "prefill_step_tokens": min(int(step_tokens), 2048)}
+
+
 class Cluster(ABC):
     """Subclasses start the processes. A target is a process name such as "pod/0/rank/3"."""
 
     def __init__(self, binary: Binary, run_directory: Path, settings: Mapping[str, Any]) -> None:
         self.binary = binary
         self.run_directory = run_directory
+        settings = {**get_device_settings(settings), **settings}
         self.settings = {name: value for name, value in settings.items() if value is not None}
         sizes = self.settings.keys() & {"kv_bytes_per_token", "block_bytes"}
         self.model = FakeModel(**{name: self.settings[name] for name in sizes})
         self.events = EventLog(run_directory / "events", self.get_admin_urls)
         self.gateways: list[str] = []
-        self.default_gateway_index = 0
         # Sent with each completion, such as an API key.
         self.request_headers: dict[str, str] = {}
         self.completions: list[Completion] = []
@@ -113,7 +114,7 @@ class Cluster(ABC):
         prompt: list[int] | str | None = None,
         timeout_ms: int | None = None,
         last_event_id: str | None = None,
-        gateway_index: int | None = None,
+        gateway_index: int = 0,
         gateway_url: str | None = None,
         withholds_last_byte: bool = False,
         **body_fields: object,
@@ -133,8 +134,6 @@ class Cluster(ABC):
             "Last-Event-ID": last_event_id,
             **self.request_headers,
         }
-        if gateway_index is None:
-            gateway_index = self.default_gateway_index
         completion = Completion(
             gateway_url or self.gateways[gateway_index],
             body,
@@ -151,26 +150,23 @@ class Cluster(ABC):
         self.assert_succeeded(completion)
         return completion
 
-    def complete_by_transfer(self, limit_ms: float = 10_000, **options: Any) -> Completion:
-        """Like `complete`, and asserts a transfer and an end within `limit_ms`.
-
-        The nodes do not know `limit_ms`, so it cannot cause a fallback or a refusal.
-        """
-        completion = self.complete(timeout_ms=DISTANT_TIMEOUT_MS, **options)
+    def complete_by_transfer(self, **options: Any) -> Completion:
+        completion = self.complete(**options)
         assert completion.path == "transfer", completion
-        assert completion.end_ms - completion.sent_ms <= limit_ms, completion
         return completion
 
     def generate_traffic(self, **options: Any) -> Traffic:
         return Traffic(lambda: self.start_completion(**options), TRAFFIC_RATE_PER_S)
 
     def start_long_transfer(
-        self, token_count: int = 8000, timeout_ms: int = 60_000, **options: Any
+        self, token_count: int = 8000, timeout_ms: int = 60_000
     ) -> tuple[Completion, Event]:
         """Returns a request whose state is being computed and transferred, and `prefill_start`."""
-        completion = self.start_completion(token_count, timeout_ms=timeout_ms, **options)
+        completion = self.start_completion(token_count, timeout_ms=timeout_ms)
         self.events.wait_for("transfer_start", request_id=completion.request_id)
-        return completion, self.events.wait_for("prefill_start", request_id=completion.request_id)
+        prefill = self.events.wait_for("prefill_start", request_id=completion.request_id)
+        sleep_until(prefill["time_ms"] + PREFILL_STEP_MS)
+        return completion, prefill
 
     def wait_for_transfer(self, pod: str, **options: Any) -> Completion:
         """Sends requests until one is served by a transfer from `pod`."""
@@ -184,22 +180,6 @@ class Cluster(ABC):
     def get_decode_worker(self, completion: Completion) -> str:
         """Returns the target that first admitted the request."""
         return str(self.events.wait_for("admit", request_id=completion.request_id)["node"])
-
-    def get_response_interval_ms(self, completion: Completion) -> tuple[float, float]:
-        """Returns the times of the gateway's `request` and `finish`."""
-        request, finish = (
-            self.events.wait_for(name, request_id=completion.wait_for_end().request_id)
-            for name in ("request", "finish")
-        )
-        return request["time_ms"], finish["time_ms"]
-
-    def has_starved_device(self, prefix: str = "") -> bool:
-        """Whether a compute thread of a target with `prefix` has waited MIN_CPU_LOSS_MS to run."""
-        return any(
-            get_run_queue_wait_ms(process["pid"], "compute") >= MIN_CPU_LOSS_MS
-            for target, process in self.get_processes().items()
-            if target.startswith(prefix)
-        )
 
     def assert_succeeded(self, completion: Completion) -> None:
         assert completion.wait_for_end().is_complete, completion

@@ -15,8 +15,6 @@ POLL_INTERVAL_S = 0.005
 MAX_POLL_GAP_MS = 12
 # The most that pauses add to a bound.
 MAX_ALLOWANCE_MS = 1000
-# A smaller loss of CPU time explains no rescue, refusal or missed deadline.
-MIN_CPU_LOSS_MS = 50
 
 
 class PauseMonitor:
@@ -44,9 +42,6 @@ class PauseMonitor:
     def get_allowance_ms(self, start_ms: float, end_ms: float) -> float:
         """Returns by how much the interval may exceed its bound. It is 0 without a pause."""
         return min(self.get_paused_ms(start_ms, end_ms), MAX_ALLOWANCE_MS)
-
-    def has_cpu_loss(self, start_ms: float, end_ms: float) -> bool:
-        return self.get_paused_ms(start_ms, end_ms) >= MIN_CPU_LOSS_MS
 
     def _fetch_pauses(self) -> None:
         assert self._process.stdin

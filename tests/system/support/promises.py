@@ -49,18 +49,6 @@ def assert_fell_back(
     return fallback
 
 
-def assert_fell_back_or_was_rescued(
-    cluster: Cluster, pause_monitor: PauseMonitor, completion: Completion, fault_ms: float
-) -> None:
-    """Like `assert_fell_back`, unless a measured pause got the request rescued before the fault."""
-    fallback = cluster.events.wait_for("fallback", request_id=completion.request_id)
-    if fallback["time_ms"] < fault_ms:
-        assert pause_monitor.has_cpu_loss(completion.sent_ms, fallback["time_ms"]), fallback
-        cluster.assert_succeeded(completion)
-    else:
-        assert_fell_back(cluster, completion, fault_ms)
-
-
 def assert_token_gaps(pause_monitor: PauseMonitor, stream: Completion, limit_ms: float) -> None:
     for earlier_ms, later_ms in itertools.pairwise(stream.event_times_ms):
         allowance_ms = pause_monitor.get_allowance_ms(earlier_ms, later_ms)

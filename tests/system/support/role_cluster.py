@@ -54,22 +54,6 @@ class RoleCluster(Cluster):
         self._start_node("gateway", f"gateway/{index}", gateway_host, gateway_port, **options)
         self.gateways = [f"http://{gateway_host}:{gateway_port}"]
 
-    def start_baseline_gateway(self) -> int:
-        """Like that of `LaunchedCluster`, once gateway/0 uses every rank."""
-        index, urls = len(self.gateways), self.gateways
-        self.start_gateway(index, liveness="connection")
-        self.wait_until_ready()
-        self.gateways = urls + self.gateways
-        self.events.wait_for("node_start", node=f"gateway/{index}")
-        wait_until(
-            lambda: (
-                self.get_metrics(f"gateway/{index}")["kvhandoff_prefill_instances"]
-                == self.get_metrics("gateway/0")["kvhandoff_prefill_instances"]
-            ),
-            f"gateway/{index} to use the instances that gateway/0 uses",
-        )
-        return index
-
     def start_decode_worker(self, worker_index: int, **options: Any) -> None:
         port = self._allocate_ports(1)
         self._start_node("decode", f"decode/{worker_index}", self.host, port, **options)

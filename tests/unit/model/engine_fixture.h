@@ -20,7 +20,6 @@ class EngineFixture : public testing::Test {
  protected:
   static constexpr std::uint16_t kPrefillPort = 8001;
   static constexpr std::uint16_t kDecodePort = 8002;
-  static constexpr std::size_t kPoolTokens = 4000;
 
   struct EngineNode {
     simulation::Process& process;
@@ -40,7 +39,7 @@ class EngineFixture : public testing::Test {
       simulation::Process& process = world.start_process("engine/" + std::to_string(rank));
       EngineNode& node = nodes.emplace_back(EngineNode{
           process, BlockPool({.block_bytes = options.model.block_bytes,
-                              .capacity_bytes = kPoolTokens * options.model.kv_bytes_per_token})});
+                              .capacity_bytes = pool_tokens * options.model.kv_bytes_per_token})});
       Devices devices{
           std::make_unique<simulation::VirtualDevice>(world.get_network(), process, cpus)};
       options.on_event = log.create_sink(process);
@@ -52,7 +51,7 @@ class EngineFixture : public testing::Test {
                       : create_decode_worker(process, std::move(devices), node.pool,
                                              {.engine = options,
                                               .name = "decode/0",
-                                              .decode_cache_tokens = 2 * kPoolTokens});
+                                              .decode_cache_tokens = 2 * pool_tokens});
     }
     world.run_for(std::chrono::seconds(5));
     for (const EngineNode& node : nodes) ASSERT_TRUE(node.role->is_ready());
@@ -100,6 +99,7 @@ class EngineFixture : public testing::Test {
     return {generate_text(compute_reference(options.model, prompt), begin_index, end_index)};
   }
 
+  std::size_t pool_tokens = 4000;
   simulation::World world;
   simulation::EventLog log{world};
   simulation::SharedCpus cpus;

@@ -48,6 +48,15 @@ TEST_F(Engines, TensorParallelRanksShareThePrefillOfAnyPrompt) {
   expect_transfer(create_prompt(60));
 }
 
+TEST_F(Engines, TensorParallelRanksTransferTheLongestPrompt) {
+  options.model = {.kv_bytes_per_token = 2, .block_bytes = 4096, .prefill_us_per_token = 1};
+  pool_tokens = kMaxPromptTokens;
+  start_engines(2);
+  std::vector<Token> prompt = create_prompt(kMaxPromptTokens);
+  for (Token& token : prompt) token %= kVocabularySize;
+  expect_transfer(prompt);
+}
+
 TEST_F(Engines, APausedRankHoldsUpItsInstance) {
   start_engines(3);
   nodes[2].process.pause();

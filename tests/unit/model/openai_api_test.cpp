@@ -126,9 +126,9 @@ TEST_F(OpenAiApi, RejectsARequestThatCouldNeverFit) {
   const auto get_status = [this](std::size_t token_count, std::size_t max_tokens) {
     return run_decode({{"prompt", json::array(token_count, 1)}, {"max_tokens", max_tokens}}).status;
   };
-  EXPECT_EQ(get_status(kPoolTokens, 1), 200);
-  EXPECT_EQ(get_status(kPoolTokens + 1, 1), 413);
-  EXPECT_EQ(get_status(1, 2 * kPoolTokens), 413);
+  EXPECT_EQ(get_status(pool_tokens, 1), 200);
+  EXPECT_EQ(get_status(pool_tokens + 1, 1), 413);
+  EXPECT_EQ(get_status(1, 2 * pool_tokens), 413);
 }
 
 TEST_F(OpenAiApi, RejectsAMalformedDispatch) {

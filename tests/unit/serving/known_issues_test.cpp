@@ -19,6 +19,24 @@ TEST_F(KnownIssueOfAdmission, SlowdownAfterAdmissionFailsARequest) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events_->count_events("finish", "failed"), 0), "failed");
 }
 
+// Steps of 40 ms leave prefill 20% of the device, and the idle worker's probes assume 60%.
+TEST_F(KnownIssueOfAdmission, SlowIdleWorkerUnderestimatesItsDecodeSteps) {
+  Topology topology{.pod_count = 0, .worker_count = 1};
+  topology.model.decode_step_us = 20'000;
+  start_cluster(topology, FaultExtent::kAnyNode);
+  start_fault({.kind = FaultKind::kThrottleCompute,
+               .target = "decode",
+               .duration = 30s,
+               .compute_slowdown = 2});
+  simulation_->run_for(10s);
+  const Client& stream = start_request(1, 200, 60s);
+  const Client& client = start_request(1000, 1, 7s);
+  wait_for_end(client);
+  wait_for_end(stream);
+  ASSERT_EQ(events_->count_events("admit"), 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events_->count_events("finish", "failed"), 0), "failed");
+}
+
 TEST_F(KnownIssueOfAdmission, RetransmissionFailsARequestWithoutSlack) {
   start_cluster({}, FaultExtent::kAnyNode, {.retransmission_delay = 200ms});
   const Client& client = start_request(100, 1, 300ms);

@@ -41,3 +41,9 @@ sets the limit of tool calls to 0 for every request with `do_remote_decode`.
 
 `SideEffects.*`, `tests/connector/test_api_server.py`, and `tests/vllm_fleet/test_server_tools.py` with real instances. They use the
 experimental parser context. gpt-oss has its own context class in the same tool loop, and was only read.
+
+## The proxy
+
+A tester stopped the gateway during a tool call behind vllm-router. The proxy answered 503, and OpenAI's client ran the tool again (2 of 2).
+No agent reports a proxied decode request, so the proxy judges by the types in `tools`. That costs no failover there, because the proxy never
+moves a decode request. It costs the client's own retry for a request that lists a hosted tool which the fleet ignores.

@@ -765,13 +765,9 @@ void ClientRequest::fail_request(const std::string& message, std::string_view de
 
 void ClientRequest::send_error(const http::RequestError& error, std::string_view outcome,
                                std::string_view detail) {
-  http::Response response = error.to_response();
-  // Client libraries and proxies retry after status 503 by themselves.
-  if (response.status == 503 && attempt_ && attempt_->may_have_side_effects()) {
-    const std::string message = fmt::format("{}; a retry can repeat its tool calls", error.what());
-    response = http::RequestError(424, "tools_may_have_run", "", message).to_response();
-  }
-  response_.send_error(std::move(response));
+  const bool may_have_run_tools = attempt_ && attempt_->may_have_side_effects();
+  response_.send_error(may_have_run_tools ? create_response_without_retry(error)
+                                          : error.to_response());
   finish_request(outcome, detail);
 }
 

@@ -18,6 +18,12 @@ http::RequestError create_shutdown_error() {
   return {503, "shutting_down", "", "the gateway exits before the response would end"};
 }
 
+http::Response create_response_without_retry(const http::RequestError& error) {
+  if (http::Response response = error.to_response(); response.status != 503) return response;
+  const std::string message = std::string(error.what()) + "; a retry can repeat its tool calls";
+  return http::RequestError(424, "tools_may_have_run", "", message).to_response();
+}
+
 bool Context::try_start_request(const ClientRequest& request) {
   // The comparison baseline holds none.
   if (is_baseline) return true;

@@ -22,6 +22,9 @@ class ClientRequest;
 
 /// The error for a request that cannot end before its gateway exits.
 [[nodiscard]] http::RequestError create_shutdown_error();
+/// Returns the response for a request whose server-side tools may have run. Client libraries and
+/// proxies retry after status 503 by themselves, so that status becomes 424.
+[[nodiscard]] http::Response create_response_without_retry(const http::RequestError& error);
 
 /// What each tick reads of every request. A tick touches no other memory of a stream with output.
 struct RequestEntry {

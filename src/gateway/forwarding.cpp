@@ -15,9 +15,8 @@ namespace {
 
 namespace json = boost::json;
 
-http::Response create_no_answer_error() {
-  return http::RequestError(503, "no_decode_worker", "", "the instance did not answer")
-      .to_response();
+http::RequestError create_no_answer_error() {
+  return {503, "no_decode_worker", "", "the instance did not answer"};
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): the parser has limited the depth.
@@ -33,34 +32,32 @@ void reject_transfer_parameters(const json::object& fields) {
 class ForwardedRequest final : public http::PendingResponse {
  public:
   ForwardedRequest(Context& context, const Instance& instance, http::Request request,
-                   http::Responder& responder, const std::optional<std::string>& query_model,
-                   std::optional<Duration> client_timeout)
+                   http::Responder& responder, const ForwardingOptions& options)
       : body_reservation_(context, request),
         responder_(responder),
         pool_(instance.get_hello().is_prefill() ? context.prefill_pool : context.decode_pool),
         instance_id_(instance.get_id()),
         timeout_(context.options.default_timeout),
+        may_run_tools_(options.may_run_tools),
         timer_(context.runtime.create_timer()),
         deadline_timer_(context.runtime.create_timer()) {
     const Task on_progress = [this] { relay_input(); };
-    if (query_model) {
-      query_.emplace(context, instance, std::move(request), *query_model, on_progress);
+    if (options.query_model) {
+      query_.emplace(context, instance, std::move(request), *options.query_model, on_progress);
     } else {
       exchange_ = instance.start_exchange(std::move(request), on_progress);
     }
     start_timer();
-    if (!client_timeout) return;
+    if (!options.client_timeout) return;
     // A short timeout is mostly left to the instance.
-    const Duration margin = std::min(timeouts::kDeliveryMargin, *client_timeout / 2);
-    deadline_timer_->start(*client_timeout - margin, [this] {
-      end_response(
-          http::RequestError(503, "generation_failed", "", "no output arrived by the deadline")
-              .to_response());
+    const Duration margin = std::min(timeouts::kDeliveryMargin, *options.client_timeout / 2);
+    deadline_timer_->start(*options.client_timeout - margin, [this] {
+      end_response({503, "generation_failed", "", "no output arrived by the deadline"});
     });
   }
   ~ForwardedRequest() override {
     if (responder_.is_server_stopping() && (exchange_ || query_))
-      end_response(create_shutdown_error().to_response());
+      end_response(create_shutdown_error());
   }
 
  private:
@@ -112,8 +109,11 @@ class ForwardedRequest final : public http::PendingResponse {
     return has_output;
   }
 
-  /// The client gets `error` unless the instance's response is complete.
-  void end_response(const http::Response& error = create_no_answer_error()) {
+  /// The client gets `cause` unless the instance's response is complete.
+  void end_response(const http::RequestError& cause = create_no_answer_error()) {
+    const bool may_have_run_tools = may_run_tools_ && !get_exchange().is_refused();
+    const http::Response error =
+        may_have_run_tools ? create_response_without_retry(cause) : cause.to_response();
     const bool is_complete = get_exchange().is_complete();
     if (is_streaming_ && is_complete) {
       responder_.end_stream("");
@@ -134,6 +134,7 @@ class ForwardedRequest final : public http::PendingResponse {
   const InstancePool& pool_;
   const policy::InstanceId instance_id_;
   const Duration timeout_;
+  const bool may_run_tools_;
   /// Until the end, exactly one of them is set.
   std::optional<Query> query_;
   std::unique_ptr<http::Exchange> exchange_;
@@ -193,7 +194,7 @@ class ModelListRequest final : public http::PendingResponse {
   std::unique_ptr<Timer> timer_;
   json::array models_;
   std::set<std::string> model_names_;
-  http::Response error_ = create_no_answer_error();
+  http::Response error_ = create_no_answer_error().to_response();
 };
 
 }  // namespace
@@ -211,11 +212,12 @@ http::Request create_forwarded_request(const http::Request& request) {
   return {"POST", request.path, std::move(headers), request.body};
 }
 
-std::unique_ptr<http::PendingResponse> forward_request(
-    Context& context, const Instance& instance, http::Request request, http::Responder& responder,
-    const std::optional<std::string>& query_model, std::optional<Duration> client_timeout) {
+std::unique_ptr<http::PendingResponse> forward_request(Context& context, const Instance& instance,
+                                                       http::Request request,
+                                                       http::Responder& responder,
+                                                       const ForwardingOptions& options) {
   return std::make_unique<ForwardedRequest>(context, instance, std::move(request), responder,
-                                            query_model, client_timeout);
+                                            options);
 }
 
 std::unique_ptr<http::PendingResponse> list_models(Context& context, const Instance& first,

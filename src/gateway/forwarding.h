@@ -30,13 +30,21 @@ inline constexpr std::array kExecutionPaths = {
 
 [[nodiscard]] http::Request create_forwarded_request(const http::Request& request);
 
+struct ForwardingOptions {
+  /// If set, the request is a `Query` for this model.
+  std::optional<std::string> query_model{};
+  /// The request fails by this time, unless it is a stream that has output.
+  std::optional<Duration> client_timeout{};
+  /// Whether the instance may run tools for the request, so that no error may invite a retry.
+  bool may_run_tools = false;
+};
+
 /// Relays the response of `instance`, which may be a stream. It fails after
 /// `GatewayOptions::default_timeout` without output, unless the instance is usable and may be
-/// running the model. It also fails by `client_timeout`, unless it is a stream that has output.
-/// With `query_model`, the request is a `Query` for that model.
+/// running the model.
 [[nodiscard]] std::unique_ptr<http::PendingResponse> forward_request(
     Context& context, const Instance& instance, http::Request request, http::Responder& responder,
-    const std::optional<std::string>& query_model, std::optional<Duration> client_timeout);
+    const ForwardingOptions& options);
 
 /// Answers with the union of the models of `first` and of the decode instances that have adapters.
 /// If `first` is lost, another instance replaces it.

@@ -133,8 +133,8 @@ class FleetGateway final : public Gateway {
     return request.path == "/v1/models"
                ? list_models(context_, instance, forwarded, responder)
                : forward_request(context_, instance, std::move(forwarded), responder,
-                                 runs_model ? std::nullopt : std::optional(model),
-                                 http::read_timeout(request));
+                                 {.query_model = runs_model ? std::nullopt : std::optional(model),
+                                  .client_timeout = http::read_timeout(request)});
   }
 
   void handle_tick() {

@@ -195,6 +195,24 @@ TEST_F(RouterProxy, LongDecodeRequestOutlastsAPredecessorAtTheSameAddress) {
   EXPECT_EQ(get_status(), 200);
 }
 
+TEST_F(RouterProxy, LostRequestWithAHostedToolGetsAStatusThatNoClientRetries) {
+  start_proxy(1);
+  const auto send_with_tool = [&](const std::string& type) -> http::Exchange& {
+    return send_request({"POST",
+                         "/v1/responses",
+                         {{"Host", decoders_[0].hello.api_address()}},
+                         R"({"input":"Hello","tools":[{"type":")" + type + R"("}]})"});
+  };
+  http::Exchange& hosted = send_with_tool("code_interpreter");
+  http::Exchange& function = send_with_tool("function");
+  decoders_[0].stop_api();
+  world_.run_for(100ms);
+  EXPECT_EQ(hosted.get_response().status, 424);
+  EXPECT_EQ(function.get_response().status, 503);
+  // A refused connection proves that no tool has run.
+  EXPECT_EQ(send_with_tool("code_interpreter").get_response().status, 503);
+}
+
 TEST_F(RouterProxy, KeepsTheRoutersDataParallelRankOrItsAbsence) {
   start_proxy(2);
   const std::string host = pods_[0].hello.api_address();

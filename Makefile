@@ -14,7 +14,7 @@ CORE_COUNT := $(shell nproc)
 JOBS ?= $(shell awk -v cores=$(CORE_COUNT) '/MemAvailable/ { jobs = int($$2 / 2^21); \
   print (jobs > cores ? cores : jobs < 1 ? 1 : jobs) }' /proc/meminfo)
 # Each system test runs a cluster with real timeouts, so it gets cores of its own.
-CORES_PER_SYSTEM_TEST := 4
+CORES_PER_SYSTEM_TEST := 2
 SYSTEM_TEST_JOBS ?= $(shell expr $(CORE_COUNT) / $(CORES_PER_SYSTEM_TEST))
 
 PYTHON_TOOLS := .cache/python-tools
@@ -125,7 +125,7 @@ tsan: tsan-unit tsan-system ## Tests under ThreadSanitizer
 asan-unit tsan-unit: %-unit: build-%
 	ctest --preset $*
 
-asan-system tsan-system: CORES_PER_SYSTEM_TEST := 6
+asan-system tsan-system: CORES_PER_SYSTEM_TEST := 3
 asan-system tsan-system: %-system: build-% python-tools
 	$(call run_system_tests,build-$*) -m 'not heavy'
 

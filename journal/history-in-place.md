@@ -37,8 +37,12 @@ a conversation that has run locally once leaves the prefill instance's copy behi
 The agents' rows include prototypes of both changes of [cache-collapse.md](cache-collapse.md), without which they collapse before the fault.
 Each cell is one run, with 20 to 53 affected turns. I took weight 2. The ramp below four streams is a guess: it only ensures that an idle instance costs nothing.
 
+[cache-collapse.md](cache-collapse.md#each-commit-by-itself) has this change's own gain on real processes.
+
 ## What is left
 
+- With caches of 100,000 full-size tokens, `simulate_prefixes 16 SEED --lose-pod` gains nothing from the index, this change and those against the collapse. Over two seeds, the
+  lost pod's turns had a median TTFT of 545-575 ms, against 456-629. The others' p99 rose from 1,174-1,183 to 1,245-1,389 ms.
 - A conversation that has lost its prefill copy stays on its decode instance, and then has one copy. A history transfer would end that.
 - If a prefill instance reports a miss that the gateway did not expect, the request does not switch to the decode instance's copy.
 - A second attempt has its own comparison, in `Handoff::select_second_attempt`.

@@ -66,7 +66,8 @@ evicted nothing. The versions alternated. The client counted events and did not 
 | 30,000 chats, three seeds | 6.28, 6.36, 6.42 | 1.00, 1.02, 1.02 |
 | 8,000 agents of 135 KB, one run | 25.7 | 1.05 |
 
-Prefill took 4 us a token there, so 90% of the turns ran on their decode instance.
+Prefill took 4 us a token there, so 90% of the turns ran on their decode instance, and answers had one token. With real answers and
+prefill times, `scenarios/chat_conversations.json` gave 1.46 (one run), against 10.2 before; see [cache-collapse.md](cache-collapse.md#at-full-size).
 
 One gateway without requests received 10,000 turns/s of a mock gateway, through 178 real agents (three runs):
 

@@ -720,7 +720,7 @@ bool ClientRequest::is_timeout_too_short(Duration min_response_time) const {
          !is_accepted_;
 }
 
-// The prefix index of a new gateway is empty, so any instance with a cache may have the prompt.
+// The prefix index can lack a prompt, so any instance with a cache may have it.
 void ClientRequest::handle_short_timeout(Duration min_response_time, Duration prefill_time) {
   const policy::InstanceId instance_id = attempt_->get_instance().get_id();
   late_response_times_[instance_id] = min_response_time;

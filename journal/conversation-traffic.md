@@ -38,7 +38,7 @@ earlier arrivals, so long ones are overrepresented as they should be. It took fo
 | A constant token rate | On 32 idle ranks, prompts waited 10 to 20 s, and then all were refused. | A new gateway uses two devices for 10 s prompts, and one more for each first token. |
 | 3 s of short requests first | On 128 ranks, 196 of about 900 histories were refused. | Decode workers could not promise local prefill for a host full of long prompts within a turn's timeout. |
 | 10 minutes more timeout | 41 to 63 were refused. | My schedule: the long early prompts overlap with the many short later ones, so a constant rate of 78% needs more than all ranks. |
-| A constant number at once | 1 was refused. | |
+| A constant number at once | None was refused in three runs, and 1 in a fourth on 3 CPUs. | |
 
 The first two causes are the cluster's, and the cold-start scenarios keep showing them. A refused history comes back cold in the measured part.
 
@@ -82,10 +82,10 @@ The time of the affected turns is computation. With seed 2, in milliseconds:
 
 | Scenario | Result |
 |---|---|
-| Agents at 58 to 59% load without faults, seeds 1 to 3, third preload | 11.7, 12.2 and 11.5% served, with every rank busy. Session goodput is void. |
-| The same with faults | Of 329 turns affected by lost pods, 10.0% were within 1 s; decode workers, 2.7% of 330; a quarter of the pods, 8.0% of 427. |
+| Agents at 58 to 59% load without faults, seeds 1 to 3, with the load generator of 45db158 | 11.6, 12.6 and 12.4% served, with every rank busy, although the preload was complete and 1 CPU-second was withheld. Session goodput is void. |
+| The same with faults, third preload | Of 329 turns affected by lost pods, 10.0% were within 1 s; decode workers, 2.7% of 330; a quarter of the pods, 8.0% of 427. |
 | `agents_cold_start`, `agents_small_caches`, seed 1 | 22.4 and 21.0% served; 7.2 and 6.1% in time; 3.1 and 3.2 computed tokens for each new one. |
-| `chat_conversations`, seed 1, second preload | All served, 98.5% in time; 10.2 computed tokens for each new one; hit rate 49%. |
+| `chat_conversations`, seed 1 with the second preload, and seed 2 with the last | All served, 98.5 and 98.3% in time; 10.2 and 11.0 computed tokens for each new one; hit rates 49 and 41%. |
 | `timed_fleet`, seed 1, with fewer faults of three kinds | Fault goodput from 75.2% (a slow link) and 75.8% (a quarter paused) to 100%; no refusal; 3 false verdicts; 922 CPU-seconds withheld. |
 
 One run with the second preload, 217 CPU-seconds withheld and killed pods had a `missing_fallback` violation. Its record was not kept.

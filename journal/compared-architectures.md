@@ -48,3 +48,15 @@ One comparison needs four instances, or nine processes. The tests fork them inst
 A cache with an integer type adds the device type and its FP8 format to the fingerprint. That includes caches that are quantized
 without `--kv-cache-dtype`, such as a sparse attention's index. Formats with scales in the page also add the device's generation, as a
 precaution that no hardware has tested. The device's name was rejected, because it would separate H100 from H200. Other fingerprints are unchanged.
+
+## Registered classes
+A tester ran Llama's weights with vLLM's Ernie 4.5 class, through `--model-class-overrides`. That instance loaded a plain Llama's state, and
+6 of 6 answers were wrong. The wrong guess was that the hash of external code covers this option. It skips vLLM's own classes.
+
+| Option | Result |
+|---|---|
+| Refuse the option, or hash its value | A plugin makes the same change through `ModelRegistry.register_model`. |
+| Hash the classes of all loaded modules | It changes every fingerprint, so a rolling upgrade gets no transfers. The comparison's driver loads no model, and could not name it. |
+| **Read the registry, and name each entry that differs from vLLM's table** | Chosen, for the architecture's name and the fingerprint. All other names and fingerprints stay. |
+
+A wrapper selects its language model in code, so every replaced entry counts for it. A plugin that patches a class's methods is still not seen.

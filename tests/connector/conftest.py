@@ -8,6 +8,8 @@ os.environ["VLLM_TARGET_DEVICE"] = "cpu"
 
 import pytest
 import torch
+import vllm.config.model
+from vllm.model_executor.models import ModelRegistry
 
 from handoffs import Relay
 from scripted_gateway import ScriptedGateway
@@ -41,6 +43,14 @@ def share_pauses():
 @pytest.fixture(scope="session")
 def model(tmp_path_factory):
     return write_model(tmp_path_factory.mktemp("models") / "model")
+
+
+@pytest.fixture
+def model_registry(monkeypatch):
+    """Restores vLLM's global registry of model classes after the test."""
+    monkeypatch.setattr(ModelRegistry, "models", ModelRegistry.models.copy())
+    monkeypatch.setattr(vllm.config.model, "_REGISTERED_MODEL_CLASS_OVERRIDES", set())
+    return ModelRegistry
 
 
 @pytest.fixture

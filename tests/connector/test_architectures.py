@@ -17,6 +17,9 @@ from synthetic_layers import AttentionLayer
 PROMPT = create_prompt(200)
 # It has Llama's configuration and kind of cache.
 UNKNOWN_ARCHITECTURE = "SolarForCausalLM"
+# It loads Llama's weights, and applies another rotary embedding.
+OTHER_CLASS = "vllm.model_executor.models.ernie45:Ernie4_5ForCausalLM"
+CLASS_OVERRIDE = {"model_class_overrides": {"LlamaForCausalLM": OTHER_CLASS}}
 
 
 @pytest.fixture
@@ -60,6 +63,40 @@ def test_compared_wrapper_of_another_language_model_is_refused(start_engine, tmp
     model = write_model(tmp_path / "m", architectures=["LlavaForConditionalGeneration"], **fields)
     with pytest.raises(ValueError, match=r"Generation/stablelm .* never compared"):
         start_engine("kv_consumer", arguments={"language_model_only": True}, model=model)
+
+
+def test_overridden_class_of_a_compared_architecture_is_refused(start_engine, model_registry):
+    with pytest.raises(ValueError, match=f"{OTHER_CLASS} .* never compared"):
+        start_engine("kv_consumer", arguments=CLASS_OVERRIDE)
+
+
+def test_class_that_a_plugin_registers_for_a_wrapped_model_is_refused(
+    start_engine, tmp_path, model_registry
+):
+    fields = {"model_type": "llava", "text_config": {"model_type": "llama"}}
+    model = write_model(tmp_path / "m", architectures=["LlavaForConditionalGeneration"], **fields)
+    model_registry.register_model("LlamaForCausalLM", OTHER_CLASS)
+    with pytest.raises(ValueError, match=f"{OTHER_CLASS} .* never compared"):
+        start_engine("kv_consumer", arguments={"language_model_only": True}, model=model)
+
+
+def test_unused_or_equal_class_changes_nothing(prefill, start_engine, model_registry):
+    overrides = {
+        "MistralForCausalLM": OTHER_CLASS,
+        "LlamaForCausalLM": "vllm.model_executor.models.llama:LlamaForCausalLM",
+    }
+    decode = start_engine("kv_consumer", arguments={"model_class_overrides": overrides})
+    assert_transferred(run_decode(decode, PROMPT, run_prefill(prefill, PROMPT)))
+
+
+def test_compared_class_override_gets_no_state_of_the_original_class(
+    prefill, start_engine, tmp_path, model_registry
+):
+    path = tmp_path / "comparisons.json"
+    name = f"LlamaForCausalLM/LlamaForCausalLM={OTHER_CLASS}"
+    path.write_text(json.dumps([{"architecture": name, "rank_counts": "any"}]))
+    decode = start_engine("kv_consumer", {"comparison_file": str(path)}, CLASS_OVERRIDE)
+    assert_computed_locally(run_decode(decode, PROMPT, run_prefill(prefill, PROMPT)))
 
 
 def test_comparison_of_another_architecture_is_not_accepted(start_with_comparisons):

@@ -6,9 +6,11 @@ divided between ranks. Only a comparison shows that.
 
 import enum
 from pathlib import Path
+from typing import Any
 
 from pydantic import BaseModel, TypeAdapter
 from vllm.config import ModelConfig
+from vllm.model_executor.models.registry import _VLLM_MODELS, _resolve_module_name
 
 
 class RankCounts(enum.Enum):
@@ -126,6 +128,30 @@ COMPARED_ARCHITECTURES = {
 }
 
 
+def get_class_path(registry_entry: Any) -> str:
+    if model_class := getattr(registry_entry, "model_cls", None):
+        return f"{model_class.__module__}:{model_class.__qualname__}"
+    return f"{registry_entry.module_name}:{registry_entry.class_name}"
+
+
+def list_registered_classes(model_config: ModelConfig) -> list[str]:
+    """Returns ARCHITECTURE=MODULE:CLASS for each class that runs in the model instead of vLLM's
+    own choice, because model_class_overrides or a plugin has registered it."""
+    registry = model_config.registry
+    names = {registry._normalize_arch(model_config.architecture, model_config)}
+    if model_config.hf_text_config is not model_config.hf_config:
+        # A wrapper's code can select any of vLLM's architectures as its language model.
+        names.update(_VLLM_MODELS, model_config.hf_text_config.architectures or ())
+    default_paths = {
+        name: f"{_resolve_module_name(module_name)}:{class_name}"
+        for name, (module_name, class_name) in _VLLM_MODELS.items()
+    }
+    paths = {name: get_class_path(registry.models[name]) for name in names & registry.models.keys()}
+    return sorted(
+        f"{name}={path}" for name, path in paths.items() if path != default_paths.get(name)
+    )
+
+
 def get_architecture_name(model_config: ModelConfig) -> str:
     """Includes the language model of a multimodal architecture, which can wrap any of them."""
     name: str = model_config.architectures[0]
@@ -133,7 +159,9 @@ def get_architecture_name(model_config: ModelConfig) -> str:
         name = model_config.architecture
     if model_config.hf_text_config is not model_config.hf_config:
         name += f"/{model_config.hf_text_config.model_type}"
-    return name + ("/transformers" if model_config.using_transformers_backend() else "")
+    if model_config.using_transformers_backend():
+        name += "/transformers"
+    return "/".join([name, *list_registered_classes(model_config)])
 
 
 def read_comparisons(path: Path) -> list[Comparison]:

@@ -24,7 +24,7 @@ from vllm.v1.kv_cache_interface import KVCacheConfig, KVCacheSpec, MambaSpec, ML
 from vllm.v1.request import Request
 
 from kvhandoff.vllm._adapters import AdapterRegistry, AdapterVersion
-from kvhandoff.vllm._architectures import RankCounts, find_rank_counts
+from kvhandoff.vllm._architectures import RankCounts, find_rank_counts, list_registered_classes
 from kvhandoff.vllm._cache_groups import get_layer_specs
 from kvhandoff.vllm._callers import find_caller, find_draft_model, find_executor, find_model
 from kvhandoff.vllm._configuration import create_options
@@ -78,6 +78,12 @@ def hash_external_code(model: Any) -> str:
     return hash_value(sources)
 
 
+def describe_registered_classes(model_config: ModelConfig) -> dict[str, object]:
+    """Another of vLLM's own classes can load the same weights, and compute another state."""
+    classes = list_registered_classes(model_config)
+    return {"registered_classes": classes} if classes else {}
+
+
 def describe_model(
     config: VllmConfig, model_config: ModelConfig, load_config: LoadConfig, model: Any
 ) -> dict[str, object]:
@@ -94,6 +100,7 @@ def describe_model(
         "sliding_window": model_config.get_sliding_window(),
         "long_rope": get_long_rope_mode(model_config),
         **describe_temperature_tuning(model),
+        **describe_registered_classes(model_config),
     }
 
 
@@ -107,7 +114,10 @@ def describe_draft_model(config: VllmConfig) -> dict[str, object] | None:
     factors = get_compared_values(speculation)
     factors["lookahead_tokens"] = config.num_prefill_lookahead_tokens
     if draft_config.model == config.model_config.model and speculation.method == "mtp":
-        return factors | get_compared_values(draft_config)  # Its weights are the target's.
+        # Its weights are the target's.
+        return (
+            factors | get_compared_values(draft_config) | describe_registered_classes(draft_config)
+        )
     load_config = speculation.draft_load_config or config.load_config
     model = find_draft_model()
     modules = () if model is None else model.modules()

@@ -67,6 +67,8 @@ def server(tokenized_model, tool_calls):
         return tools.sse_app()
 
     with contextlib.ExitStack() as resources:
+        environment = resources.enter_context(pytest.MonkeyPatch.context())
+        environment.setenv("VLLM_ENABLE_RESPONSES_API_STORE", "1")
         tool_address, _ = resources.enter_context(serve_app(create_tool_app))
         flags = "--enable-scale-out --enable-auto-tool-choice --tool-call-parser hermes"
         yield ApiServer(tokenized_model, [*flags.split(), "--tool-server", tool_address], resources)
@@ -91,6 +93,13 @@ def has_error(response):
         return True
     lines = [line.removeprefix("data: ") for line in response.text.splitlines()]
     return bool(json.loads([line for line in lines if line.startswith("{")][-1]).get("error"))
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + TIMEOUT_S
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
 
 
 def get_engine_parameters(server):
@@ -125,6 +134,23 @@ def test_official_client_raises_for_a_stream_that_the_api_server_aborts(server, 
             list(events)
 
 
+@pytest.mark.parametrize("is_streaming", [False, True])
+@pytest.mark.parametrize(
+    ("reason", "status"), [(STOP, "completed"), (ABORT, "failed"), (ERROR, "failed")]
+)
+def test_background_response_ends(server, is_streaming, reason, status):
+    server.set_scripts(("text", reason))
+    response_id = f"resp_{is_streaming}_{reason}"
+    body = {"input": "Hello", "background": True, "stream": is_streaming, "request_id": response_id}
+    response = post_request(server, "/v1/responses", body)
+    url = f"{server.url}/v1/responses/{response_id}"
+    wait_until(lambda: httpx.get(url, trust_env=False).json()["status"] != "queued")
+    assert httpx.get(url, trust_env=False).json()["status"] == status
+    if is_streaming:
+        assert has_error(response) == (reason != STOP)
+        assert httpx.get(url + "?stream=true", trust_env=False).text == response.text
+
+
 def test_abort_of_one_sample_ends_the_others(server):
     server.set_scripts(("first", None), ("second", ABORT))
     assert has_error(post_request(server, "/v1/chat/completions", CHAT | {"n": 2, "stream": True}))
@@ -137,16 +163,25 @@ def test_disconnect_still_aborts_the_sequence(server, path, body):
     body = body | {"model": "model", "stream": True}
     with httpx.stream("POST", server.url + path, json=body, trust_env=False) as response:
         next(line for line in response.iter_lines() if server.core.open_ids)
-    deadline = time.monotonic() + TIMEOUT_S
-    while server.core.open_ids:
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
+    wait_until(lambda: not server.core.open_ids)
 
 
-def test_aborted_beam_search_fails(server):
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [
+        ("/v1/completions", {"prompt": "Hello"}),
+        ("/v1/chat/completions", CHAT),
+        ("/invocations", CHAT),
+    ],
+)
+def test_aborted_beam_search_fails(server, path, body):
     server.set_scripts(("", ABORT))
-    body = {"prompt": "Hello", "use_beam_search": True}
-    assert post_request(server, "/v1/completions", body).status_code == 503
+    assert post_request(server, path, body | {"use_beam_search": True}).status_code == 503
+
+
+def test_batch_route_runs_no_beam_search(server):
+    body = {"messages": [MESSAGES], "use_beam_search": True}
+    assert post_request(server, "/v1/chat/completions/batch", body).status_code == 400
 
 
 def test_aborted_prefill_succeeds_without_a_handoff(server):

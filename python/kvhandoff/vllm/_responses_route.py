@@ -70,40 +70,82 @@ def raise_error(_handler: OpenAIServingResponses, error: GenerationError) -> NoR
     raise error
 
 
-async def append_error_event(events: AsyncGenerator[Any]) -> AsyncGenerator[Any]:
+async def record_failure(handler: OpenAIServingResponses, request: Any, error: Exception) -> None:
+    """vLLM's background tasks catch no exception, so a stored response would stay `queued`."""
+    if not isinstance(find_original_error(error), GenerationError | GracefulHTTPError):
+        logger.error("The response %s failed", request.request_id, exc_info=error)
+    async with handler.response_store_lock:
+        response = handler.response_store.get(request.request_id)
+        if response is not None and response.status in ("queued", "in_progress"):
+            response.status = "failed"
+
+
+def add_failure_status(run_request: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(run_request)
+    async def run_background_request(
+        handler: OpenAIServingResponses, request: Any, *args: Any, **kwargs: Any
+    ) -> None:
+        try:
+            await run_request(handler, request, *args, **kwargs)
+        except Exception as error:
+            await record_failure(handler, request, error)
+
+    return run_background_request
+
+
+def add_error_event(generate_events: Callable[..., Any]) -> Callable[..., Any]:
     """vLLM only closes a failed stream, which a router can turn into a normal end."""
-    event_count = 0
-    try:
-        async with contextlib.aclosing(events):
+
+    @functools.wraps(generate_events)
+    async def generate_events_or_error(
+        handler: OpenAIServingResponses, request: Any, *args: Any, **kwargs: Any
+    ) -> AsyncGenerator[Any]:
+        event_count = 0
+        events = generate_events(handler, request, *args, **kwargs)
+        try:
+            async with contextlib.aclosing(events):
+                async for event in events:
+                    event_count += 1
+                    yield event
+        except Exception as error:
+            await record_failure(handler, request, error)
+            details = create_error_response(find_original_error(error)).error
+            # OpenAI's client raises an exception only for an event with the member `error`.
+            yield ResponseErrorEvent(
+                type="error",
+                code=details.type,
+                message=details.message,
+                param=details.param,
+                sequence_number=event_count,
+                error=details.model_dump(),
+            )
+
+    return generate_events_or_error
+
+
+def add_end_after_error(replay_events: Callable[..., Any]) -> Callable[..., Any]:
+    """vLLM ends the stream of a background response only at the last event of a success."""
+
+    @functools.wraps(replay_events)
+    async def replay_events_until_error(*args: Any, **kwargs: Any) -> AsyncGenerator[Any]:
+        async with contextlib.aclosing(replay_events(*args, **kwargs)) as events:
             async for event in events:
-                event_count += 1
                 yield event
-    except Exception as error:
-        original_error = find_original_error(error)
-        if not isinstance(original_error, GenerationError | GracefulHTTPError):
-            logger.exception("A stream of /v1/responses failed")
-        details = create_error_response(original_error).error
-        # OpenAI's client raises an exception only for an event with the member `error`.
-        yield ResponseErrorEvent(
-            type="error",
-            code=details.type,
-            message=details.message,
-            param=details.param,
-            sequence_number=event_count,
-            error=details.model_dump(),
-        )
+                if isinstance(event, ResponseErrorEvent):
+                    return
+
+    return replay_events_until_error
 
 
 def add_error_reports(create_responses: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(create_responses)
     async def create_responses_or_error(*args: Any, **kwargs: Any) -> Any:
         try:
-            result = await create_responses(*args, **kwargs)
+            return await create_responses(*args, **kwargs)
         except Exception as error:
             if (original_error := find_original_error(error)) is error:
                 raise
             raise original_error from None
-        return append_error_event(result) if isinstance(result, AsyncGenerator) else result
 
     return create_responses_or_error
 
@@ -112,5 +154,10 @@ def install_responses_hooks() -> None:
     handler = OpenAIServingResponses
     handler._generate_with_builtin_tools = add_tool_guard(handler._generate_with_builtin_tools)
     handler.create_responses = add_error_reports(handler.create_responses)
+    handler.responses_stream_generator = add_error_event(handler.responses_stream_generator)
+    handler._run_background_request = add_failure_status(handler._run_background_request)
+    handler.responses_background_stream_generator = add_end_after_error(
+        handler.responses_background_stream_generator
+    )
     # vLLM's own error event fails its validation, which would replace the original error.
     handler._convert_generation_error_to_streaming_response = raise_error

@@ -39,6 +39,21 @@ connector gets no hook. The wrapper costs 0.16 to 0.22 us of CPU time for each o
   the instances that shut down are exactly the old ones without the hook. The hook supplies the parameters for every complete
   sequence, so the rule no longer conflicts with stop strings.
 
+- **Background responses had no handler for the exception.** A tester found them `queued` for ever, with a stream that hung. The
+  plugin now stores the status `failed`, and adds the error event where vLLM records the events, so a later reader gets it too.
+
+## Instances without the check
+
+The first version only told operators to upgrade the instances first. With an instance of 0.3.0, a tester got `COMPLETE` for 3 of 3 aborted
+Cohere requests, which that release had refused. The agent's hello now says whether the API has the check.
+
+| Option | Result |
+|---|---|
+| Require it for every response that the gateway does not filter | The proxy would serve nothing with the Rust frontend, or in front of older instances, although their chat responses state `abort`. |
+| **Require it where neither the gateway nor the client can detect an abort** | Chosen. `needs_abort_check` has the list. |
+
+The engine core infers the Rust frontend from its environment variable. That frontend was read, and not run.
+
 ## Tests
 
 `tests/connector/test_api_server.py` runs vLLM's real API server and a real MCP server with a scripted engine core, for 13 kinds

@@ -39,6 +39,7 @@ void bind_base_agent(py::module_& module) {
       .def_readwrite("data_parallel_rank", &AgentOptions::data_parallel_rank)
       .def_readwrite("step_group", &AgentOptions::step_group)
       .def_readwrite("group_step_tokens", &AgentOptions::group_step_tokens)
+      .def_readwrite("fails_aborted_requests", &AgentOptions::fails_aborted_requests)
       .def_readwrite("prefix_cache_tokens", &AgentOptions::prefix_cache_tokens)
       .def_property(
           "work_model", nullptr,

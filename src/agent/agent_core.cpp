@@ -34,6 +34,7 @@ void AgentCore::Connection::handle_open() {
   hello.set_step_group(options.step_group);
   hello.set_is_multiplexed(options.api_protocol == ApiProtocol::kMultiplexed);
   hello.set_supports_event_ids(options.supports_event_ids);
+  hello.set_fails_aborted_requests(options.fails_aborted_requests);
   hello.set_step_tokens(options.work_model.step_tokens);
   hello.set_step_work(options.work_model.step_work);
   hello.set_attention_tokens(options.work_model.attention_tokens);

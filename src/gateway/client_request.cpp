@@ -56,6 +56,7 @@ ClientRequest::ClientRequest(Context& context, const http::Request& request, std
       response_(scope_, responder),
       arrival_time_(context.runtime.get_time()),
       deadline_{http::read_timeout(request)} {
+  if (body_.needs_abort_check()) placement_.require_abort_check();
   const std::optional<Route> route = select_route();
   Duration prefill_time{};
   Duration decode_time{};

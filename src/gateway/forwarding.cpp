@@ -199,11 +199,12 @@ class ModelListRequest final : public http::PendingResponse {
 
 }  // namespace
 
-std::string validate_forwarded_body(const http::Request& request) {
+ForwardedBody validate_forwarded_body(const http::Request& request) {
   if (request.method != "POST") return {};
   const json::object fields = parse_python_json(request.body).fields;
   reject_transfer_parameters(fields);
-  return std::string(select_model(request, fields));
+  return {std::string(select_model(request, fields)),
+          needs_abort_check(request.path, fields, /*is_filtered=*/false)};
 }
 
 http::Request create_forwarded_request(const http::Request& request) {

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "gateway/context.h"
+#include "gateway/openai/engine_request.h"
 
 namespace kvhandoff::gateway {
 
@@ -18,15 +19,21 @@ inline constexpr std::array kRenderingPaths = {"/tokenize",
                                                "/cohere/v2/chat/render",
                                                "/v1/chat/completions/derender",
                                                "/v1/completions/derender"};
-/// Its POST routes that run the model, apart from `kHandoffPaths`. Their responses need no check,
-/// because the instance fails an aborted request: see python/kvhandoff/vllm/_api_server.py.
+/// Its POST routes that run the model, apart from `kHandoffPaths`. Their responses are not
+/// filtered: see `needs_abort_check`.
 inline constexpr std::array kExecutionPaths = {
-    "/v1/chat/completions/batch", "/inference/v1/generate", "/cohere/v2/chat", "/invocations",
+    "/v1/chat/completions/batch", "/inference/v1/generate", kCoherePath,    kInvocationsPath,
     "/generative_scoring",        "/v1/decisions",          "/v1/systemone"};
 
-/// Returns the model that the request names, if any. Throws `http::RequestError` if the body is
-/// malformed or has transfer parameters, with which an engine would connect to any address.
-[[nodiscard]] std::string validate_forwarded_body(const http::Request& request);
+struct ForwardedBody {
+  /// Empty if the request names none.
+  std::string model;
+  bool needs_abort_check = false;
+};
+
+/// Throws `http::RequestError` if the body is malformed or has transfer parameters, with which an
+/// engine would connect to any address.
+[[nodiscard]] ForwardedBody validate_forwarded_body(const http::Request& request);
 
 [[nodiscard]] http::Request create_forwarded_request(const http::Request& request);
 

@@ -124,17 +124,19 @@ class FleetGateway final : public Gateway {
                                                            const http::Request& request,
                                                            http::Responder& responder) {
     const policy::PromptPrefixes prefixes;
-    const std::string model = validate_forwarded_body(request);
-    const auto choice =
-        Placement(context_, model, prefixes, 0).select_decode(nullptr, /*accepts_full=*/true);
+    const ForwardedBody body = validate_forwarded_body(request);
+    Placement placement(context_, body.model, prefixes, 0);
+    if (runs_model && body.needs_abort_check) placement.require_abort_check();
+    const auto choice = placement.select_decode(nullptr, /*accepts_full=*/true);
     if (!choice) throw context_.decode_pool.create_unavailable_error();
     const Instance& instance = context_.decode_pool.get_instance(choice->instance_id);
     http::Request forwarded = create_forwarded_request(request);
     return request.path == "/v1/models"
                ? list_models(context_, instance, forwarded, responder)
-               : forward_request(context_, instance, std::move(forwarded), responder,
-                                 {.query_model = runs_model ? std::nullopt : std::optional(model),
-                                  .client_timeout = http::read_timeout(request)});
+               : forward_request(
+                     context_, instance, std::move(forwarded), responder,
+                     {.query_model = runs_model ? std::nullopt : std::optional(body.model),
+                      .client_timeout = http::read_timeout(request)});
   }
 
   void handle_tick() {

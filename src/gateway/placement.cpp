@@ -18,6 +18,12 @@ bool has_history(const policy::Choice& choice) {
 
 }  // namespace
 
+http::RequestError create_abort_check_error() {
+  return {503, "no_abort_check", "",
+          "this request needs a decode instance that answers an abort with an error; upgrade the "
+          "connector, and use vLLM's Python frontend"};
+}
+
 std::optional<policy::Choice> Placement::select_prefill(const http::Request* router_request) const {
   if (prefill_crash_count >= kMaxPrefillCrashCount) return std::nullopt;
   policy::Demand prefill_demand = demand;
@@ -76,7 +82,7 @@ std::optional<policy::Choice> Placement::select_decode(
     if (instance.get_load().is_draining() && !demand.is_urgent && has_available_decode()) {
       return false;
     }
-    return has_model(instance) &&
+    return can_decode(instance) &&
            (accepts_full || reserving_id || !instance.get_load().is_full()) &&
            std::ranges::count(excluded_decode_ids, instance_id) == 0 &&
            std::ranges::count(avoided_ids, instance_id) == 0 &&
@@ -156,7 +162,7 @@ void Placement::avoid_deployment(const Instance& failed) {
 
 bool Placement::has_available_decode() const {
   const auto is_available = [&](const Instance& instance) {
-    return instance.get_availability() == policy::Availability::kAvailable && has_model(instance);
+    return instance.get_availability() == policy::Availability::kAvailable && can_decode(instance);
   };
   return !context_.decode_pool.find_instances(is_available).empty();
 }
@@ -164,6 +170,21 @@ bool Placement::has_available_decode() const {
 // Any other name is a base model, or one that the engine resolves or rejects.
 bool Placement::has_model(const Instance& instance) const {
   return !context_.decode_pool.has_adapter(model_) || instance.get_adapters().contains(model_);
+}
+
+void Placement::require_abort_check() {
+  needs_abort_check_ = true;
+  const InstancePool& pool = context_.decode_pool;
+  const auto has_check = [](const Instance& instance) {
+    return instance.get_hello().fails_aborted_requests();
+  };
+  if (pool.has_usable_instances() && pool.find_instances(has_check).empty())
+    throw create_abort_check_error();
+}
+
+bool Placement::can_decode(const Instance& instance) const {
+  return has_model(instance) &&
+         (!needs_abort_check_ || instance.get_hello().fails_aborted_requests());
 }
 
 policy::Demand Placement::create_decode_demand(const Instance* prefill) const {

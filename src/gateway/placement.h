@@ -20,6 +20,9 @@ struct HistorySource {
   std::size_t token_count = 0;
 };
 
+/// For a request that `needs_abort_check`, if its instance has no such check.
+[[nodiscard]] http::RequestError create_abort_check_error();
+
 /// Selects instances for one request, and remembers which of them have failed it.
 class Placement {
  public:
@@ -47,6 +50,9 @@ class Placement {
   /// Renews `room_reservations`, and takes the agents' answers. Call it at each poll interval.
   void renew_room_reservations(const std::string& request_id);
   [[nodiscard]] bool has_model(const Instance& instance) const;
+  /// Restricts the decode instances to those with `Hello::fails_aborted_requests`. Throws
+  /// `http::RequestError` if some are usable, but no known one has it.
+  void require_abort_check();
   /// Whether a decode instance could take the request, now or once it has room.
   [[nodiscard]] bool has_available_decode() const;
   /// Whether an available instance is in `room_reservations`.
@@ -94,11 +100,13 @@ class Placement {
   /// Whether a prompt that the instance of `local` lacks may use its reserve for failures.
   [[nodiscard]] bool may_use_reserve(const policy::Choice& local,
                                      const policy::Choice& remote) const;
+  [[nodiscard]] bool can_decode(const Instance& instance) const;
   [[nodiscard]] bool is_decode_available(policy::InstanceId instance_id) const;
 
   Context& context_;
   const std::string& model_;
   std::vector<policy::InstanceId> avoided_decode_ids_;
+  bool needs_abort_check_ = false;
 };
 
 }  // namespace kvhandoff::gateway

@@ -111,19 +111,8 @@ class ProxiedPrefill final : public http::PendingResponse {
   std::uint64_t tick_index_ = 0;
 };
 
-/// Whether a request of /v1/responses lists a tool that the client does not run itself. No agent
-/// reports a proxied decode request, so the proxy cannot know whether the instance has that tool.
-bool has_hosted_tool(const http::Request& request, const json::object& fields) {
-  const json::value* tools = http::find_field(fields, "tools");
-  if (request.path != "/v1/responses" || tools == nullptr || !tools->is_array()) return false;
-  return std::ranges::any_of(tools->get_array(), [](const json::value& tool) {
-    const std::string_view type = http::find_string_field(tool.if_object(), "type");
-    return type != "function" && type != "custom" && type != "namespace";
-  });
-}
-
-std::unique_ptr<http::PendingResponse> forward_to_host(const ForwardingOptions& options,
-                                                       Context& context,
+/// `fields` is the body of a request that runs the model, and null for any other.
+std::unique_ptr<http::PendingResponse> forward_to_host(const json::object* fields, Context& context,
                                                        const http::Request& request,
                                                        http::Responder& responder) {
   const std::string_view host = request.find_header("Host").value_or("");
@@ -137,10 +126,24 @@ std::unique_ptr<http::PendingResponse> forward_to_host(const ForwardingOptions& 
     forwarded.headers.push_back({kDataParallelRankHeader, rank});
     // After a restart, the pool still has the predecessor at this address.
     const Instance& instance = *std::ranges::max(instances, {}, &Instance::is_usable);
-    return forward_request(context, instance, std::move(forwarded), responder, options);
+    if (fields != nullptr && !instance.get_hello().fails_aborted_requests() &&
+        needs_abort_check(request.path, *fields, /*is_filtered=*/false)) {
+      throw create_abort_check_error();
+    }
+    // No agent reports a proxied request, so the proxy cannot know whether the instance has a tool.
+    return forward_request(
+        context, instance, std::move(forwarded), responder,
+        {.may_run_tools = fields != nullptr && has_hosted_tool(request.path, *fields)});
   }
   throw http::RequestError(502, "unknown_instance", "Host",
                            fmt::format("no registered instance has the api_address {:?}", host));
+}
+
+std::unique_ptr<http::PendingResponse> forward_execution(Context& context,
+                                                         const http::Request& request,
+                                                         http::Responder& responder) {
+  const json::object fields = parse_python_json(request.body).fields;
+  return forward_to_host(&fields, context, request, responder);
 }
 
 /// The proxy serves the requests for a prefill instance whatever its state. A router that marked
@@ -149,7 +152,7 @@ std::unique_ptr<http::PendingResponse> check_health(const std::shared_ptr<Addres
                                                     Context& context, const http::Request& request,
                                                     http::Responder& responder) {
   if (!roles->update_role(request, AddressRoles::RequestKind::kHealth)) {
-    return forward_to_host({}, context, request, responder);
+    return forward_to_host(nullptr, context, request, responder);
   }
   responder.send_response({.body = "{}"});
   return std::make_unique<http::PendingResponse>();
@@ -166,8 +169,7 @@ std::unique_ptr<http::PendingResponse> start_completion(const std::shared_ptr<Ad
       parameters != nullptr ? parameters->if_contains("do_remote_decode") : nullptr;
   if (is_prefill == nullptr || *is_prefill != true) {
     roles->update_role(request, AddressRoles::RequestKind::kDecode);
-    return forward_to_host({.may_run_tools = has_hosted_tool(request, fields)}, context, request,
-                           responder);
+    return forward_to_host(&fields, context, request, responder);
   }
   roles->update_role(request, AddressRoles::RequestKind::kPrefill);
   return std::make_unique<ProxiedPrefill>(context, request, *parameters, responder);
@@ -182,13 +184,13 @@ void add_router_proxy_routes(Context& context, http::Server& server) {
                        std::bind_front(handler, std::ref(context)));
     }
   };
-  const auto forward_unchanged = std::bind_front(forward_to_host, ForwardingOptions{});
+  const auto forward_unchanged = std::bind_front(forward_to_host, nullptr);
   const auto roles = std::make_shared<AddressRoles>(context);
   add_routes("GET", std::array{"/health"}, std::bind_front(check_health, roles));
   add_routes("GET", std::array{"/load", "/metrics", "/version", "/v1/models", "/kv_event_sources"},
              forward_unchanged);
   add_routes("POST", kRenderingPaths, forward_unchanged);
-  add_routes("POST", kExecutionPaths, forward_unchanged);
+  add_routes("POST", kExecutionPaths, forward_execution);
   add_routes("POST", kHandoffPaths, std::bind_front(start_completion, roles));
 }
 

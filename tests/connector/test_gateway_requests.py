@@ -412,3 +412,14 @@ def test_random_rescues_aborts_and_preemptions(
     assert decode.sum_samples("requests", "transfer") >= 20
     assert decode.sum_samples("events", "second_attempt", "") > 0
     assert decode.sum_samples("events", "abandon", "checksum_mismatch") == 0
+
+
+@pytest.mark.parametrize("role", ["kv_producer", "kv_consumer"])
+@pytest.mark.parametrize("uses_rust_frontend", [False, True])
+def test_hello_says_whether_the_api_server_has_the_plugin(
+    gateway, monkeypatch, role, uses_rust_frontend
+):
+    monkeypatch.setenv("VLLM_USE_RUST_FRONTEND", str(int(uses_rust_frontend)))
+    monkeypatch.setenv("VLLM_RUST_FRONTEND_PATH", "vllm-rs")
+    hello = gateway.start_engine(role).control.hello
+    assert hello.fails_aborted_requests == (not uses_rust_frontend)

@@ -49,6 +49,9 @@ struct AgentOptions {
   std::size_t group_step_tokens = 0;
   /// Whether the API implements `include_event_ids` and Last-Event-ID.
   bool supports_event_ids = false;
+  /// Whether the API answers an aborted request with an error on every route. Without it, the
+  /// instance gets only the requests whose abort the gateway or the client can detect.
+  bool fails_aborted_requests = false;
   policy::WorkModel work_model{};
   /// The time of a unit of prefill until the first is measured. Without it, the agent also ignores
   /// the first step, which includes the engine's warm-up.

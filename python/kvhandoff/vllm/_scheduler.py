@@ -10,6 +10,7 @@ import time
 from dataclasses import asdict, dataclass
 from typing import Generic, TypeVar
 
+from vllm import envs
 from vllm.config import VllmConfig
 from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.core.sched.output import SchedulerOutput
@@ -91,6 +92,8 @@ class Instance:
             port_offset,
             self.layout.rank_count,
             group_step_tokens=self.scheduler.step_token_budget if step_group else 0,
+            # The Rust frontend loads no plugin, so it lacks the check of _api_server.py.
+            fails_aborted_requests=not envs.VLLM_USE_RUST_FRONTEND,
             work_model=(
                 CPU_STEP_WORK if self.config.device_config.device_type == "cpu" else GPU_STEP_WORK,
                 ATTENTION_TOKENS_PER_HIDDEN_UNIT * hidden_size,

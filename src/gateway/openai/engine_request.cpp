@@ -104,6 +104,24 @@ bool requests_beam_search(const http::Request& request) {
          is_true(parse_python_json(request.body).fields, "use_beam_search");
 }
 
+bool has_hosted_tool(std::string_view path, const json::object& fields) {
+  const json::value* tools = find_field(fields, "tools");
+  if (path != kResponsesPath || tools == nullptr || !tools->is_array()) return false;
+  return std::ranges::any_of(tools->get_array(), [](const json::value& tool) {
+    const std::string_view type = http::find_string_field(tool.if_object(), "type");
+    return type != "function" && type != "custom" && type != "namespace";
+  });
+}
+
+bool needs_abort_check(std::string_view path, const json::object& fields, bool is_filtered) {
+  // The filter's proof there is kv_transfer_params. Without the check, an earlier turn's value
+  // remains after a tool call, and a sequence that a stop string ends has none.
+  if (path == kResponsesPath)
+    return !is_filtered || has_hosted_tool(path, fields) || is_set(fields, "stop");
+  if (path == kMessagesPath) return !is_filtered;
+  return path == kCoherePath || is_true(fields, "use_beam_search");
+}
+
 EngineRequest::EngineRequest(const http::Request& request, const std::string& request_id,
                              bool hashes_prefixes, json::object router_parameters)
     : path_(request.path),
@@ -150,6 +168,7 @@ void EngineRequest::inspect_fields(const json::object& fields) {
   has_media_ = size.media_count > 0;
   is_streaming_ = is_true(fields, "stream");
   returns_token_ids_ = is_true(fields, "return_token_ids");
+  needs_abort_check_ = gateway::needs_abort_check(path_, fields, /*is_filtered=*/true);
 
   const bool is_one_sequence = !is_batch(fields) && !is_set(fields, "use_beam_search") &&
                                (!is_set(fields, "n") || find_integer(fields, "n") == 1);

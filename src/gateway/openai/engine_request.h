@@ -20,11 +20,21 @@ inline constexpr const char* kCompletionsPath = "/v1/completions";
 inline constexpr const char* kResponsesPath = "/v1/responses";
 inline constexpr const char* kMessagesPath = "/v1/messages";
 inline constexpr const char* kInvocationsPath = "/invocations";
+inline constexpr const char* kCoherePath = "/cohere/v2/chat";
 inline constexpr std::array kHandoffPaths = {kChatPath, kCompletionsPath, kResponsesPath,
                                              kMessagesPath};
 
 /// Whether vLLM runs a beam search for `request`. Throws `http::RequestError` if it is malformed.
 [[nodiscard]] bool requests_beam_search(const http::Request& request);
+
+/// Whether a request of /v1/responses lists a tool that the client does not run itself.
+[[nodiscard]] bool has_hosted_tool(std::string_view path, const boost::json::object& fields);
+
+/// Whether only an instance with `Hello::fails_aborted_requests` reports an abort of the request.
+/// Any other response states the finish reason `abort`, or is an error. `is_filtered` says whether
+/// the gateway's output filter reads the response.
+[[nodiscard]] bool needs_abort_check(std::string_view path, const boost::json::object& fields,
+                                     bool is_filtered);
 
 /// A client's completion request, and the requests to engines that follow from it. It validates
 /// nothing but the JSON syntax: the engine judges the fields, and its answer reaches the client.
@@ -50,6 +60,7 @@ class EngineRequest {
   /// Whether it is one sequence whose prefill another instance can do.
   [[nodiscard]] bool is_transferable() const { return is_transferable_; }
   [[nodiscard]] bool returns_token_ids() const { return returns_token_ids_; }
+  [[nodiscard]] bool needs_abort_check() const { return needs_abort_check_; }
 
   /// Makes the next requests resume a stream.
   void set_resume_point(const ResumePoint& point);
@@ -83,6 +94,7 @@ class EngineRequest {
   bool has_media_ = false;
   bool is_transferable_ = false;
   bool returns_token_ids_ = false;
+  bool needs_abort_check_ = false;
   /// The output tokens at the end of the prompt. Empty unless the stream is resumed.
   std::optional<std::size_t> generated_token_count_;
   /// The prompt of a resumed chat. Empty otherwise.

@@ -4,6 +4,9 @@
 namespace kvhandoff::gateway {
 namespace {
 
+constexpr std::array kBeamSearchPaths = {"/v1/completions", "/v1/chat/completions", "/invocations",
+                                         "/v1/chat/completions/batch"};
+
 class BeamSearch : public ScriptedFleet {
  protected:
   void start_vllm_fleet() {
@@ -19,12 +22,13 @@ class BeamSearch : public ScriptedFleet {
 TEST_F(BeamSearch, RunsOnceOnADecodeInstance) {
   start_vllm_fleet();
   std::size_t expected_count = 0;
-  for (const char* path : {"/v1/completions", "/v1/chat/completions"}) {
+  for (const char* path : kBeamSearchPaths) {
     for (const char* value : {"true", "1", R"("yes")"}) {
       SCOPED_TRACE(fmt::format("{} {}", path, value));
       send_search(path, value);
       world_.run_for(2 * options_.default_timeout);
       ASSERT_EQ(decode_calls_.size(), ++expected_count);
+      EXPECT_THAT(get_decode_call().body, testing::Not(testing::HasSubstr("kv_transfer_params")));
       get_decode_call().send_response(200);
       EXPECT_EQ(get_status(), 200);
     }
@@ -37,11 +41,14 @@ TEST_F(BeamSearch, IsRelayedBehindAnotherRouter) {
   const auto proxy = http::start_server(gateway_process_, {.address = {.port = 8001}});
   gateway_->add_proxy_routes(*proxy);
   client_ = http::create_client(world_.start_process("router"), proxy->get_address());
-  send_request({"POST",
-                "/v1/completions",
-                {{"Host", decoders_[0].hello.api_address()}},
-                R"({"use_beam_search":true})"});
-  EXPECT_EQ(decode_calls_.size(), 1);
+  std::size_t expected_count = 0;
+  for (const char* path : kBeamSearchPaths) {
+    send_request({"POST",
+                  path,
+                  {{"Host", decoders_[0].hello.api_address()}},
+                  R"({"use_beam_search":true})"});
+    EXPECT_EQ(decode_calls_.size(), ++expected_count) << path;
+  }
 }
 
 TEST_F(BeamSearch, FalseValueIsDispatched) {

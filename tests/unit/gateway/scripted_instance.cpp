@@ -107,9 +107,10 @@ ScriptedInstance::ScriptedInstance(simulation::World& owner, const FailureDomain
     calls_by_id_[dispatch.dispatch_id()] = &call;
     return http::create_pending_response([&call] { call.responder = nullptr; });
   };
-  for (const char* path : {"/v1/completions", "/v1/chat/completions", "/v1/responses",
-                           "/v1/messages", "/tokenize", "/invocations", "/inference/v1/generate",
-                           "/cohere/v2/chat", "/v1/audio/transcriptions", "/sleep"}) {
+  for (const char* path :
+       {"/v1/completions", "/v1/chat/completions", "/v1/responses", "/v1/messages", "/tokenize",
+        "/invocations", "/inference/v1/generate", "/cohere/v2/chat", "/v1/audio/transcriptions",
+        "/sleep", "/v1/chat/completions/batch", "/v1/decisions"}) {
     api_->add_route("POST", path, http::Access::kPublic, add_call);
   }
   api_->add_route("GET", "/v1/models", http::Access::kPublic,
@@ -119,6 +120,7 @@ ScriptedInstance::ScriptedInstance(simulation::World& owner, const FailureDomain
                   });
   hello.set_connection_id(1);
   hello.set_fingerprint(fingerprint);
+  hello.set_fails_aborted_requests(true);
   hello.set_is_prefill(!domain.host.empty());
   hello.set_api_address(api_->get_address().to_string());
   load.set_unit_seconds(0.001);

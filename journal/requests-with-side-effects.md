@@ -26,6 +26,20 @@ for a hung API server.
 
 The cost is that such a request fails if its decode instance is lost during the handoff or the first turn, although no tool has run.
 
+## Later turns
+
+During a tool call the engine has no request, and the next turn repeats the first one's dispatch. After a pause of 2 s, the gateway had replaced
+the control connection that this dispatch names, so the agent cancelled the turn: 14 of 14 requests got 424. The turn also needed a second
+admission, which a full instance refused.
+
+| Option | Result |
+|---|---|
+| The plugin removes the dispatch from later turns | Polls would find no request, so a turn of over 60 s would count as a hang. |
+| The gateway repeats the assignment on its new connection | The turn can arrive before that connection exists, and a full instance still refuses it. |
+| **A later turn inherits the admission** | Chosen. The agent's record of ended requests says which connection has the dispatch now. Without one, the turn runs detached. |
+
+The record holds 4,096 responses. After more than that during one call, the turn is admitted as before. The gateway is unchanged.
+
 ## Status 424
 
 The usual 503 would only move the repetition to the client: OpenAI's library retries after 408, 409, 429 and 5xx by default, and so

@@ -95,15 +95,17 @@ void AgentCore::start_drain() {
   schedule_flush();
 }
 
-AgentCore::Connection* AgentCore::find_connection(const proto::Dispatch& dispatch) const {
+AgentCore::Connection* AgentCore::find_connection(std::uint64_t connection_id) const {
   for (const auto& [index, connection] : server_.get_connections()) {
-    if (connection->id == dispatch.connection_id() &&
-        dispatch.dispatch_id() >= connection->first_open_id &&
-        !connection->cancelled_ids.contains(dispatch.dispatch_id())) {
-      return connection.get();
-    }
+    if (connection->id == connection_id) return connection.get();
   }
   return nullptr;
+}
+
+AgentCore::Connection* AgentCore::find_connection(const proto::Dispatch& dispatch) const {
+  Connection* connection = find_connection(dispatch.connection_id());
+  return connection != nullptr && !connection->is_cancelled(dispatch.dispatch_id()) ? connection
+                                                                                    : nullptr;
 }
 
 void AgentCore::release_origin(Origin& origin, RequestId request_id) {
@@ -329,6 +331,7 @@ void AgentCore::detach_dispatch(std::uint64_t dispatch_id) {
 }
 
 void AgentCore::abort_dispatch(std::uint64_t dispatch_id) {
+  abandon_dispatch(dispatch_id);
   const auto [begin, end] = detached_requests_.equal_range(dispatch_id);
   for (auto entry = begin; entry != end; ++entry) abort_detached_request(entry->second.request_id);
   // The end of its connection may not have arrived.

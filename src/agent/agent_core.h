@@ -38,6 +38,9 @@ class AgentCore {
 
     /// The oldest of the dispatch's requests.
     [[nodiscard]] std::optional<RequestId> find_request(std::uint64_t dispatch_id) const;
+    [[nodiscard]] bool is_cancelled(std::uint64_t dispatch_id) const {
+      return dispatch_id < first_open_id || cancelled_ids.contains(dispatch_id);
+    }
 
     /// Random, so that a dispatch for an earlier connection or process matches nothing.
     const std::uint64_t id;
@@ -101,6 +104,8 @@ class AgentCore {
   /// Its gateway has abandoned it on a later connection, or has not reattached it for
   /// `kDetachedRequestTimeout`.
   virtual void abort_detached_request(RequestId /*request_id*/) {}
+  /// A gateway has given up a dispatch of an earlier connection, so no later turn of it may run.
+  virtual void abandon_dispatch(std::uint64_t /*dispatch_id*/) {}
   [[nodiscard]] virtual Duration get_busy_gateway_timeout() const;
   /// Renews the reservations of `message.waiting_request_ids`, and returns the ready ones.
   [[nodiscard]] virtual std::vector<std::string> renew_room_reservations(
@@ -110,6 +115,8 @@ class AgentCore {
   /// Adds a report on each of the requests.
   virtual void answer_poll(std::span<const RequestId> request_ids) = 0;
 
+  /// Null unless a connection with this `Connection::id` is open.
+  [[nodiscard]] Connection* find_connection(std::uint64_t connection_id) const;
   /// Null if `dispatch` names no open connection, or is cancelled.
   [[nodiscard]] Connection* find_connection(const proto::Dispatch& dispatch) const;
   /// Detaches the dispatch's requests from any connection whose end has not arrived yet.

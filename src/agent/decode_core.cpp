@@ -7,7 +7,7 @@ namespace kvhandoff::agent {
 namespace {
 
 /// Covers a lost connection of 20 s at 200 responses a second. A gateway relays an older response
-/// without knowing where its KV state came from.
+/// without knowing where its KV state came from, and its later turn needs a new admission.
 constexpr std::size_t kMaxEndedRequestCount = 4096;
 
 Duration to_reference_time(double work) {
@@ -38,7 +38,10 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
     handoff = decode_handoff(dispatch.request_id(), dispatch.attempt(), dispatch.key(),
                              dispatch.sources());
   }
-  const Origin origin{find_connection(dispatch), dispatch.dispatch_id()};
+  const EndedRequest* previous_turn = find_previous_turn(dispatch);
+  const Origin origin{previous_turn != nullptr ? find_connection(previous_turn->connection_id)
+                                               : find_connection(dispatch),
+                      dispatch.dispatch_id()};
   const std::optional<RequestId> first_id =
       origin.connection != nullptr ? origin.connection->find_request(origin.dispatch_id)
                                    : std::nullopt;
@@ -58,7 +61,7 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
   Request& request = requests_[request_id] = {
       .id = request_id,
       .origin = origin,
-      .name = is_repeated ? "" : dispatch.request_id(),
+      .name = is_repeated || previous_turn != nullptr ? "" : dispatch.request_id(),
       .attempt = dispatch.attempt(),
       .prompt_tokens = arrival.prompt_tokens,
       .work = model.step_work +
@@ -76,8 +79,10 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
   progress_timer_.start();
   schedule_flush();
 
-  if (dispatch.connection_id() == 0 ||
-      (is_repeated && requests_.at(*first_id).state != State::kAborted)) {
+  if (previous_turn != nullptr) {
+    start_later_turn(request, *previous_turn);
+  } else if (dispatch.connection_id() == 0 ||
+             (is_repeated && requests_.at(*first_id).state != State::kAborted)) {
     start_without_gateway(request, std::move(handoff));
   } else if (origin.connection == nullptr || is_repeated) {
     cancel_request(request_id);
@@ -122,6 +127,17 @@ void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
   if (dispatch.has_max_response_us() && report.min_response_us() > dispatch.max_response_us()) {
     capacity_.release_memory(request.claim);
   }
+}
+
+void DecodeCore::start_later_turn(Request& request, const EndedRequest& previous) {
+  const Origin& origin = request.origin;
+  if (previous.is_abandoned ||
+      (origin.connection != nullptr && origin.connection->is_cancelled(origin.dispatch_id))) {
+    return cancel_request(request.id);
+  }
+  if (origin.connection == nullptr)
+    detached_requests_.emplace(origin.dispatch_id, DetachedRequest{request.id});
+  start_without_gateway(request, std::nullopt);
 }
 
 void DecodeCore::start_without_gateway(Request& request, std::optional<Handoff> handoff) {
@@ -435,6 +451,11 @@ void DecodeCore::abort_detached_request(RequestId request_id) {
   send_command(request, {.kind = Command::Kind::kAbort}, FallbackReason::kCancelled);
 }
 
+void DecodeCore::abandon_dispatch(std::uint64_t dispatch_id) {
+  for (EndedRequest& ended : ended_requests_)
+    ended.is_abandoned |= ended.dispatch_id == dispatch_id;
+}
+
 void DecodeCore::remove_request(RequestId request_id, bool is_completed) {
   Request* request = find_request(request_id);
   if (request == nullptr) return;
@@ -658,6 +679,15 @@ Duration DecodeCore::get_queue_time() const {
   return estimate_wait(
       schedule_.get_local_backlog() / kReferenceUnitTime + meter_.count_open_work(),
       get_queue_unit_time());
+}
+
+const DecodeCore::EndedRequest* DecodeCore::find_previous_turn(
+    const proto::Dispatch& dispatch) const {
+  if (dispatch.connection_id() == 0) return nullptr;
+  const auto entry = std::find_if(
+      ended_requests_.rbegin(), ended_requests_.rend(),
+      [&](const EndedRequest& ended) { return ended.dispatch_id == dispatch.dispatch_id(); });
+  return entry != ended_requests_.rend() ? &*entry : nullptr;
 }
 
 DecodeCore::Request* DecodeCore::find_request(RequestId request_id) {

@@ -114,12 +114,14 @@ class DecodeCore final : public AgentCore {
   };
 
   /// A request that the engine has removed after its first token. The report of that token may have
-  /// been lost with its connection, while the response has reached the gateway.
+  /// been lost with its connection, while the response has reached the gateway. Its dispatch can
+  /// have later turns, as after a tool call in the API server.
   struct EndedRequest {
     std::uint64_t dispatch_id = 0;
     /// The connection on which `first_token` was last sent, or 0.
     std::uint64_t connection_id = 0;
     proto::Report::FirstToken first_token;
+    bool is_abandoned = false;
   };
 
   void write_hello(proto::AgentMessage::Hello& hello) const override;
@@ -129,12 +131,15 @@ class DecodeCore final : public AgentCore {
   void detach_request(RequestId request_id) override;
   void reattach_dispatch(Connection& connection, std::uint64_t dispatch_id) override;
   void abort_detached_request(RequestId request_id) override;
+  void abandon_dispatch(std::uint64_t dispatch_id) override;
   [[nodiscard]] std::vector<std::string> renew_room_reservations(
       const proto::GatewayMessage& message) override;
   void answer_poll(std::span<const RequestId> request_ids) override;
 
   void report_arrival(Request& request, const DecodeArrival& arrival,
                       const proto::Dispatch& dispatch);
+  /// It inherits the admission of `previous`, and the connection that now has their dispatch.
+  void start_later_turn(Request& request, const EndedRequest& previous);
   void start_without_gateway(Request& request, std::optional<Handoff> handoff);
   void apply_assignment(Request& request, const proto::Assignment& message);
   void retry_deferred_assignments();
@@ -167,6 +172,8 @@ class DecodeCore final : public AgentCore {
   void record_progress();
   void set_stalled(bool is_stalled);
 
+  /// The latest ended request of `dispatch`, or null.
+  [[nodiscard]] const EndedRequest* find_previous_turn(const proto::Dispatch& dispatch) const;
   [[nodiscard]] Request* find_request(RequestId request_id);
   /// Null unless the request's open load is the one that it is to use.
   [[nodiscard]] Request* find_loading_request(RequestId request_id);

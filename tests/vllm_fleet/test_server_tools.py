@@ -80,6 +80,19 @@ def test_slow_tool_runs_once(gateway_url, tool_server):
     assert calls == ["1"]
 
 
+def test_request_waits_for_an_instance_that_pauses_during_the_call(fleet, gateway_url, tool_server):
+    """The gateway replaces its control connection before the second turn."""
+    (calls := tool_server[1]).clear()
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(create_tool_response, gateway_url)
+        engine = wait_for_request(fleet.decode_engines)
+        wait_until(lambda: calls, "the tool call")
+        with apply_fault(fleet, engine, "pause"):
+            time.sleep(2)
+        assert future.result().output[0].type == "mcp_call"
+    assert calls == ["1"]
+
+
 @pytest.mark.parametrize("fault", ["abort", "kill"])
 def test_tool_does_not_run_again_after_a_fault(fleet, gateway_url, tool_server, fault):
     (calls := tool_server[1]).clear()

@@ -87,5 +87,76 @@ TEST_P(Reattachment, RequestThatNoGatewayReattachesIsAborted) {
 
 INSTANTIATE_TEST_SUITE_P(IsOldConnectionClosed, Reattachment, testing::Bool());
 
+/// An API server runs a tool between two turns, which have the same dispatch.
+class LaterTurn : public Reattachment {
+ protected:
+  static constexpr std::uint64_t kDispatchId = 1;
+
+  LaterTurn() {
+    const RequestId request_id = assign_request(add_turn(), {.host = std::nullopt});
+    agent_->record_first_token(request_id);
+    agent_->remove_request(request_id, /*is_completed=*/true);
+  }
+  RequestId add_turn() {
+    return agent_->add_request(
+        {.dispatch = dispatch_, .prompt_tokens = 1000, .required_memory = {1, 0}});
+  }
+
+  const std::string dispatch_ = create_dispatch();
+};
+
+TEST_P(LaterTurn, RunsIfItArrivesBeforeTheNewConnection) {
+  lose_connection();
+  add_turn();
+  reattach_request(kDispatchId);
+  EXPECT_THAT(take_commands(), ElementsAre(kPrefill));
+  EXPECT_TRUE(poll_dispatch(kDispatchId).has_running());
+}
+
+TEST_P(LaterTurn, RunsIfItArrivesAfterTheNewConnection) {
+  lose_connection();
+  reattach_request(kDispatchId);
+  add_turn();
+  EXPECT_THAT(take_commands(), ElementsAre(kPrefill));
+  EXPECT_TRUE(poll_dispatch(kDispatchId).has_running());
+}
+
+TEST_P(LaterTurn, NeedsNoSecondAdmission) {
+  add_request({.cache_tokens = 1000});
+  lose_connection();
+  std::ignore = take_commands();
+  add_turn();
+  EXPECT_THAT(take_commands(), ElementsAre(kPrefill));
+  EXPECT_EQ(events_.count_events("admit"), 1);
+}
+
+TEST_P(LaterTurn, IsAbortedIfTheNewConnectionHasCancelledItsDispatch) {
+  lose_connection();
+  reattach_request(kDispatchId);
+  cancel_dispatch(kDispatchId);
+  add_turn();
+  EXPECT_THAT(take_commands(), ElementsAre(kAbort));
+}
+
+TEST_P(LaterTurn, IsAbortedIfItsGatewayHasAbandonedItsDispatch) {
+  lose_connection();
+  gateway_ = &connect_gateway();
+  proto::GatewayMessage message;
+  message.add_abandoned_ids(kDispatchId);
+  send_message(message);
+  add_turn();
+  EXPECT_THAT(take_commands(), ElementsAre(kAbort));
+}
+
+TEST_P(LaterTurn, IsAbortedIfNoGatewayReattachesIt) {
+  lose_connection();
+  add_turn();
+  EXPECT_THAT(take_commands(), ElementsAre(kPrefill));
+  world_.run_for(70s);
+  EXPECT_THAT(take_commands(), ElementsAre(kAbort));
+}
+
+INSTANTIATE_TEST_SUITE_P(IsOldConnectionClosed, LaterTurn, testing::Bool());
+
 }  // namespace
 }  // namespace kvhandoff::agent

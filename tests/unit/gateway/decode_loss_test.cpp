@@ -68,7 +68,10 @@ TEST_F(DecodeLoss, RejectionInsideAStreamIsAStatusOnlyBeforeAnyOutput) {
     get_decode_call().send_event(R"({"error":{"code":400,"message":"invalid"}})");
     EXPECT_TRUE(exchange.is_complete());
     EXPECT_EQ(get_status(), has_output ? 200 : 400);
-    EXPECT_THAT(exchange.get_response().body, HasSubstr("invalid"));
+    const std::string error = R"({"error":{"code":400,"message":"invalid"}})";
+    EXPECT_THAT(exchange.get_response().body,
+                testing::EndsWith(has_output ? "data: " + error + "\n\n" : error));
+    EXPECT_EQ(decode_calls_.size(), exchanges_.size());
   }
 }
 

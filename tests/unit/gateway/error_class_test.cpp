@@ -270,8 +270,9 @@ TEST_F(ClosedStream, OfADeadEngineIsRetryable) {
   start_fleet(0, 1);
   decoders_[0].health_status = 503;
   start_stream();
-  for (int index = 0; index < 10 && get_status() == 0; ++index) close_stream();
+  close_stream();
   EXPECT_EQ(get_status(), 503);
+  EXPECT_EQ(decode_calls_.size(), 1);
 }
 
 TEST_F(ClosedStream, OfAKilledInstanceIsRetryable) {

@@ -61,3 +61,8 @@ experimental parser context. gpt-oss has its own context class in the same tool 
 A tester stopped the gateway during a tool call behind vllm-router. The proxy answered 503, and OpenAI's client ran the tool again (2 of 2).
 No agent reports a proxied decode request, so the proxy judges by the types in `tools`. That costs no failover there, because the proxy never
 moves a decode request. It costs the client's own retry for a request that lists a hosted tool which the fleet ignores.
+
+On real instances, each tool then ran once: 6 of 6 requests got 424 when the gateway exited, and 2 of 2 when their decode instance was killed.
+With `NO_PROXY`, the router answered the same crash with 502, and one tool ran twice.
+
+With the experimental parser context, every stream of `/v1/responses` fails at an assertion in vLLM 0.33.0, also without the connector.

@@ -3,6 +3,7 @@
 import random
 
 import pytest
+import vllm.envs
 from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.request import RequestStatus
 
@@ -415,11 +416,11 @@ def test_random_rescues_aborts_and_preemptions(
 
 
 @pytest.mark.parametrize("role", ["kv_producer", "kv_consumer"])
-@pytest.mark.parametrize("uses_rust_frontend", [False, True])
+@pytest.mark.parametrize("uses_rust_frontend", [False, True, None])
 def test_hello_says_whether_the_api_server_has_the_plugin(
     gateway, monkeypatch, role, uses_rust_frontend
 ):
-    monkeypatch.setenv("VLLM_USE_RUST_FRONTEND", str(int(uses_rust_frontend)))
-    monkeypatch.setenv("VLLM_RUST_FRONTEND_PATH", "vllm-rs")
+    variables = vllm.envs.environment_variables
+    monkeypatch.setitem(variables, "VLLM_USE_RUST_FRONTEND", lambda: uses_rust_frontend)
     hello = gateway.start_engine(role).control.hello
-    assert hello.fails_aborted_requests == (not uses_rust_frontend)
+    assert hello.fails_aborted_requests == (uses_rust_frontend is False)

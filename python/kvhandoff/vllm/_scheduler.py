@@ -93,7 +93,8 @@ class Instance:
             self.layout.rank_count,
             group_step_tokens=self.scheduler.step_token_budget if step_group else 0,
             # The Rust frontend loads no plugin, so it lacks the check of _api_server.py.
-            fails_aborted_requests=not envs.VLLM_USE_RUST_FRONTEND,
+            # None stands for "auto" in vLLM 0.36, which may select that frontend.
+            fails_aborted_requests=envs.VLLM_USE_RUST_FRONTEND is False,
             work_model=(
                 CPU_STEP_WORK if self.config.device_config.device_type == "cpu" else GPU_STEP_WORK,
                 ATTENTION_TOKENS_PER_HIDDEN_UNIT * hidden_size,

@@ -239,6 +239,14 @@ void DecodeCore::update_slowdown() {
   const TimePoint now = get_time();
   schedule_.set_slowdown(meter_.get_max_unit_time(now) / kReferenceUnitTime,
                          meter_.get_mean_unit_time(now) / kReferenceUnitTime);
+  update_device_free_time();
+}
+
+void DecodeCore::update_device_free_time() {
+  const TimePoint now = get_time();
+  const double open_work = meter_.count_open_work() - meter_.estimate_partial_work(now);
+  schedule_.set_device_free_time(now +
+                                 policy::estimate_time(open_work, meter_.get_max_unit_time(now)));
 }
 
 // Without other reservations, no later answer could finish the request sooner.
@@ -522,6 +530,7 @@ void DecodeCore::answer_poll(std::span<const RequestId> request_ids) {
 
 void DecodeCore::start_prefill_step(std::span<const PrefillChunk> chunks) {
   meter_.start_step(get_time(), chunks);
+  update_device_free_time();
   for (const PrefillChunk& chunk : chunks) {
     const Request* request = find_request(chunk.request_id);
     if (request == nullptr || request->state != State::kLocal) continue;
@@ -560,6 +569,7 @@ std::vector<std::string> DecodeCore::renew_room_reservations(const proto::Gatewa
 
 void DecodeCore::finish_prefill_step() {
   meter_.finish_step(get_time());
+  update_device_free_time();
   record_progress();
   schedule_flush();
 }

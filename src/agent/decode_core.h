@@ -144,6 +144,8 @@ class DecodeCore final : public AgentCore {
   void apply_assignment(Request& request, const proto::Assignment& message);
   void retry_deferred_assignments();
   void update_slowdown();
+  /// Tells `schedule_` when the open steps end, whose work has left their reservations.
+  void update_device_free_time();
   /// Whether the answer depends on a late step, which may be a stall or the start of a slowdown.
   [[nodiscard]] bool should_defer_admission(const Request& request,
                                             const policy::Reservation& reservation);

@@ -19,7 +19,8 @@ class ReservationSchedule::Pass {
   };
 
   /// With `has_one_group`, the handoffs of all hosts fall back together.
-  Pass(TimePoint now, bool has_one_group) : now_(now), has_one_group_(has_one_group) {}
+  Pass(TimePoint start_time, bool has_one_group)
+      : start_time_(start_time), has_one_group_(has_one_group) {}
 
   /// Returns the group of `reservation`, or null if it is local.
   const Group* add_reservation(const Reservation& reservation, Duration prefill_time) {
@@ -39,12 +40,12 @@ class ReservationSchedule::Pass {
 
   /// When the last reservation would end if `group` fell back now. Null selects the largest group.
   [[nodiscard]] TimePoint get_end(const Group* group) const {
-    return now_ + local_time_ + (group != nullptr ? group->prefill_time : max_group_time_);
+    return start_time_ + local_time_ + (group != nullptr ? group->prefill_time : max_group_time_);
   }
   [[nodiscard]] Duration get_local_time() const { return local_time_; }
 
  private:
-  TimePoint now_;
+  TimePoint start_time_;
   bool has_one_group_;
   Duration local_time_{};
   Duration max_group_time_{};
@@ -75,8 +76,9 @@ bool ReservationSchedule::can_reserve(TimePoint now, const Reservation& candidat
 bool ReservationSchedule::check_deadlines(TimePoint now, const Reservation& candidate,
                                           std::set<ReservationId>& delayed_ids) const {
   // No loss ends later than this, so a burst of requests with slack needs no pass for each.
-  const TimePoint max_end = std::max({now, max_handoff_end_, candidate.expected_end}) +
-                            apply_slowdown(total_prefill_time_ + candidate.prefill_time);
+  const TimePoint max_end =
+      std::max({now, device_free_time_, max_handoff_end_, candidate.expected_end}) +
+      apply_slowdown(total_prefill_time_ + candidate.prefill_time);
   if (max_end + options_.detection_time < candidate.deadline) return true;
   return survives_loss(now, candidate, /*loses_all_hosts=*/false, delayed_ids) &&
          (are_hosts_independent(now) ||
@@ -88,7 +90,8 @@ bool ReservationSchedule::survives_loss(TimePoint now, const Reservation& candid
                                         std::set<ReservationId>& delayed_ids) const {
   // A handoff delays only the local prefill and the handoffs of its own host.
   const bool skips_other_hosts = !loses_all_hosts && !candidate.host.empty();
-  Pass pass(now, loses_all_hosts || skips_other_hosts);
+  const TimePoint start_time = std::max(now, device_free_time_);
+  Pass pass(start_time, loses_all_hosts || skips_other_hosts);
   const auto meets_deadline = [&](const Reservation& reservation) {
     if (skips_other_hosts && !reservation.host.empty() && reservation.host != candidate.host) {
       return true;
@@ -114,7 +117,7 @@ bool ReservationSchedule::survives_loss(TimePoint now, const Reservation& candid
   if (!meets_deadline(candidate)) return false;
   // A delay of 1% is far within the margin of a measured cost. Without this exception, one long
   // request whose estimate has risen would lock out all short ones.
-  const Duration delay = pass.get_end(nullptr) - now;
+  const Duration delay = pass.get_end(nullptr) - start_time;
   return std::all_of(entry, entries_.end(), [&](const auto& later_entry) {
     if (meets_deadline(later_entry.second)) return true;
     const auto [deadline, id] = later_entry.first;
@@ -190,7 +193,7 @@ const Reservation& ReservationSchedule::get_reservation(ReservationId id) const 
 
 void ReservationSchedule::visit_reservations(TimePoint now,
                                              const std::function<void(const Slot&)>& visit) const {
-  Pass pass(now, !are_hosts_independent(now));
+  Pass pass(std::max(now, device_free_time_), !are_hosts_independent(now));
   for (const auto& [key, reservation] : entries_) {
     const Duration prefill_time = apply_slowdown(reservation.prefill_time);
     const Duration local_time_ahead = pass.get_local_time();

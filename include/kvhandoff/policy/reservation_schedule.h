@@ -69,6 +69,9 @@ class ReservationSchedule {
     slowdown_ = slowdown;
     mean_share_ = mean_slowdown && *mean_slowdown < slowdown ? *mean_slowdown / slowdown : 1;
   }
+  /// No reservation can start before `time`, because the device has steps that it cannot interrupt.
+  /// The work of those steps is in no `prefill_time`.
+  void set_device_free_time(TimePoint time) { device_free_time_ = time; }
   /// Converts a time of a `Slot` to the expected one.
   [[nodiscard]] Duration remove_margin(Duration time) const {
     return std::chrono::duration_cast<Duration>(time * mean_share_);
@@ -117,6 +120,7 @@ class ReservationSchedule {
   ReservationScheduleOptions options_;
   double slowdown_ = 1;
   double mean_share_ = 1;
+  TimePoint device_free_time_;
   /// Empty unless the last handoff that ended was delivered.
   std::optional<TimePoint> last_delivery_time_;
   Entries entries_;

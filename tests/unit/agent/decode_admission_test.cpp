@@ -63,6 +63,17 @@ TEST_F(Decode, AdmitsWhatItCanPrefillAfterTheLossOfOneHost) {
   EXPECT_EQ(events_.count_events("refuse", "deadline"), 1);
 }
 
+TEST_F(Decode, AdmissionCountsAStepThatTheDeviceCannotInterrupt) {
+  const PrefillChunk chunk{assign_request(add_request(), {.host = std::nullopt}), 0, 1000};
+  EXPECT_THAT(take_commands(), ElementsAre(kPrefill));
+  agent_->start_prefill_step({&chunk, 1});
+  // The open step and each of these requests take 1 s.
+  assign_request(add_request(), {.host = std::nullopt, .timeout = 1900ms});
+  EXPECT_EQ(events_.count_events("refuse", "deadline"), 1);
+  assign_request(add_request(), {.host = std::nullopt, .timeout = 2900ms});
+  EXPECT_THAT(take_commands(), ElementsAre(kAbort, kPrefill));
+}
+
 TEST_F(Decode, LateAssignmentDoesNotExtendTheDeadline) {
   const RequestId id = add_request();
   world_.run_for(4500ms);

@@ -88,13 +88,14 @@ TEST(PrefixIndex, ForgetsOldKeysAndKeepsRecentOnes) {
   const auto has_key = [&](std::uint64_t key) {
     return index.find_cached_share(1, {{key}, {1}}, 0) == 1;
   };
-  constexpr std::uint64_t kKeyCount = 10'000'000;
+  constexpr std::uint64_t kKeyCount = 20'000'000;
   for (std::uint64_t key = 0; key < kKeyCount; ++key) {
     index.add_prefixes(1, {&key, 1}, 0);
     if (key < 4'000'000 || key % 1000 != 0) continue;
     ASSERT_TRUE(has_key(key - 4'000'000)) << key;
   }
-  EXPECT_LT(index.count_keys(), kKeyCount);
+  EXPECT_LE(index.count_keys(), 13'400'000);
+  for (std::uint64_t key = 0; key < 1'000'000; key += 1000) ASSERT_FALSE(has_key(key)) << key;
 }
 
 }  // namespace

@@ -36,8 +36,10 @@ done
 
 # On a busy host the emulated clocks drift apart, which must not fail the boot or the clock source.
 kernel_options="console=ttyS0 quiet loglevel=2 panic=-1 mitigations=off no_timer_check tsc=reliable"
+# With a thread for each CPU, QEMU 7.2 can run a stale translation of code that the kernel is
+# patching, and the kernel then panics at an int3.
 timeout --foreground "$timeout_s" qemu-system-x86_64 -nodefaults -display none -nic none -no-reboot \
-  -accel tcg,thread=multi -cpu "${GUEST_CPU_MODEL:-Westmere}" -smp "$cpu_count" -m "$memory_mib" \
+  -accel tcg,thread=single -cpu "${GUEST_CPU_MODEL:-Westmere}" -smp "$cpu_count" -m "$memory_mib" \
   -kernel "$image_directory/kernel" -initrd "$image_directory/initramfs" -append "$kernel_options" \
   -serial stdio "${share_options[@]}" </dev/null
 

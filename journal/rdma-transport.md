@@ -91,3 +91,12 @@ prompts, moved payload over a link: the others' small loads ended on TCP before 
 
 Speed on a card; how many receive threads the checksums of a 400 Gb/s link need; GPUDirect;
 failover to a second port; EFA.
+
+## The independent check
+
+A tester recorded 3,480 requests under 48 faults and 9,692 loads with immediate reuse under 90, and found no wrong answer, late byte or leak. It found:
+
+- The guest's kernel panicked in 1 of 9 boots, at an `int3` whose bytes in memory were already a no-op. That fits a stale translation under
+  QEMU's thread for each CPU, so all emulated CPUs now share one thread. The suite takes 140 s instead of 80.
+- Python's `Source` ignored its rank when it was given `RdmaOptions`, and a GID index that the port lacks passed startup. Both are fixed.
+- With 14% of the loads cancelled, RDMA carried only 31% of the bytes, because each fence replaces the link. This is open. Emulation exaggerates it.

@@ -316,7 +316,7 @@ class RdmaOptions:
         *,
         device: str = "",
         pci_address: str = "",
-        rank: int = 0,
+        rank: int | None = None,
         traffic_class: int = 0,
         max_queue_pair_count: int = 8192,
     ) -> None: ...
@@ -335,7 +335,12 @@ class PeerTransport:
 
 class Runtime:
     def __init__(
-        self, transport: str, cpus: Sequence[int], events: EventQueue, rdma: RdmaOptions = ...
+        self,
+        transport: str,
+        cpus: Sequence[int],
+        events: EventQueue,
+        rdma: RdmaOptions = ...,
+        default_rank: int = 0,
     ) -> None: ...
     def register_cache(self, cache: PagedCache, /) -> None: ...
 

@@ -113,8 +113,8 @@ class Source(TransferNode[_native.Source]):
             window_bytes=window_bytes,
             borrow_caller_memory=borrow_caller_memory,
         )
-        rdma = rdma or _native.RdmaOptions(rank=rank or 0)
-        runtime = _native.Runtime(transport, list(cpu_affinity), events.queue, rdma)
+        rdma = rdma or _native.RdmaOptions()
+        runtime = _native.Runtime(transport, list(cpu_affinity), events.queue, rdma, rank or 0)
         native = _native.Source(runtime, options)
         self._dispatcher = Dispatcher(native)
         super().__init__(native, events, [runtime])

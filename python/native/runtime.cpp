@@ -7,24 +7,41 @@
 namespace kvhandoff::python {
 namespace {
 
+/// `RdmaOptions` whose rank may be left to the node that uses them.
+struct PartialRdmaOptions {
+  RdmaOptions options;
+  std::optional<std::size_t> rank;
+};
+
+PartialRdmaOptions create_rdma_options(std::string device, std::string pci_address,
+                                       std::optional<std::size_t> rank, std::uint8_t traffic_class,
+                                       std::size_t max_queue_pair_count) {
+  return {{.device = std::move(device),
+           .pci_address = std::move(pci_address),
+           .traffic_class = traffic_class,
+           .max_queue_pair_count = max_queue_pair_count},
+          rank};
+}
+
 Runtime* start_runtime(const std::string& transport, std::vector<int> cpu_affinity,
-                       EventQueue& events, const RdmaOptions& rdma) {
+                       EventQueue& events, PartialRdmaOptions rdma, std::size_t default_rank) {
   if (transport != "tcp" && transport != "rdma") {
     throw py::value_error(fmt::format("transport must be 'tcp' or 'rdma', got '{}'", transport));
   }
+  rdma.options.rank = rdma.rank.value_or(default_rank);
   return start_event_loop({.transport = transport == "rdma" ? Transport::kRdma : Transport::kTcp,
                            .cpu_affinity = std::move(cpu_affinity),
                            .on_event = events.create_sink(),
-                           .rdma = rdma})
+                           .rdma = std::move(rdma.options)})
       .release();
 }
 
 void bind_rdma(py::module_& module) {
   const RdmaOptions defaults;
-  py::class_<RdmaOptions>(module, "RdmaOptions", "As `RdmaOptions` in kvhandoff/event_loop.h.")
-      .def(py::init<std::string, std::string, std::size_t, std::uint8_t, std::size_t>(),
-           py::kw_only(), py::arg("device") = defaults.device,
-           py::arg("pci_address") = defaults.pci_address, py::arg("rank") = defaults.rank,
+  py::class_<PartialRdmaOptions>(module, "RdmaOptions",
+                                 "As `RdmaOptions` in kvhandoff/event_loop.h.")
+      .def(py::init(&create_rdma_options), py::kw_only(), py::arg("device") = defaults.device,
+           py::arg("pci_address") = defaults.pci_address, py::arg("rank") = py::none(),
            py::arg("traffic_class") = defaults.traffic_class,
            py::arg("max_queue_pair_count") = defaults.max_queue_pair_count);
 
@@ -47,7 +64,7 @@ void bind_runtime(py::module_& module) {
   bind_rdma(module);
   runtime_class
       .def(py::init(&start_runtime), py::arg("transport"), py::arg("cpus"), py::arg("events"),
-           py::arg("rdma") = RdmaOptions{})
+           py::arg("rdma") = PartialRdmaOptions{}, py::arg("default_rank") = 0)
       .def(
           "register_cache",
           [](Runtime& self, const ExportedCache& cache) { register_memory(self, cache.cache); },

@@ -1,4 +1,7 @@
 import random
+import subprocess
+
+import pytest
 
 import kvhandoff
 from support.waiting import wait_until
@@ -49,3 +52,16 @@ def test_pages_arrive_over_rdma():
     assert (peer.address, peer.transport, peer.detail) == (source.address, "rdma", "")
     assert peer.rdma_bytes >= len(source_content)
     assert [event["detail"] for event in events if event["event"] == "rdma_connect"] == ["rxe1:1"]
+
+
+@pytest.mark.parametrize(("rdma_rank", "expected_device"), [(None, "rxe1"), (0, "rxe0")])
+def test_rank_of_a_source_selects_its_device(rdma_rank, expected_device):
+    rdma = kvhandoff.RdmaOptions(device="rxe0,rxe1", rank=rdma_rank)
+    with kvhandoff.Source(pod="pod", rank=1, rank_count=2, transport="rdma", rdma=rdma):
+        contexts = subprocess.check_output(["rdma", "resource", "show", "ctx"], text=True)
+    assert [line.split()[1] for line in contexts.splitlines()] == [expected_device]
+
+
+def test_gid_index_that_the_port_lacks_is_an_error():
+    with pytest.raises(RuntimeError, match="port 1 of rxe1 has no GID with index 99"):
+        kvhandoff.Loader(transport="rdma", rdma=kvhandoff.RdmaOptions(device="rxe1:1:99"))

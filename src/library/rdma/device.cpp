@@ -83,7 +83,12 @@ Port open_port(const Verbs& verbs, const RdmaOptions& options) {
   }
   try {
     const PortName name = select_port(std::move(candidates), options);
-    return {devices.at(name.device_name), name, options};
+    const std::shared_ptr<Device>& device = devices.at(name.device_name);
+    // A port that is down may get its GIDs later.
+    if (name.gid_index && device->query_port(*name.port_number).state == IBV_PORT_ACTIVE) {
+      std::ignore = select_gid(device->query_gids(), name);
+    }
+    return {device, name, options};
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(error.what() + errors);
   }

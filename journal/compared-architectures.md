@@ -60,3 +60,8 @@ A tester ran Llama's weights with vLLM's Ernie 4.5 class, through `--model-class
 | **Read the registry, and name each entry that differs from vLLM's table** | Chosen, for the architecture's name and the fingerprint. All other names and fingerprints stay. |
 
 A wrapper selects its language model in code, so every replaced entry counts for it. A plugin that patches a class's methods is still not seen.
+
+## Entries of a comparison file
+The connector first read only an entry's name and rank counts, so a tester's entries without figures, with a failed result and from vLLM 0.1 all
+passed. It now applies the command's own criterion, and ignores the entries of other releases. The device stays unchecked, as in the fingerprint.
+The project's own list still holds for every supported release, although it was compared on 0.33.0.

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+import vllm
 
 from handoffs import (
     assert_computed_locally,
@@ -11,6 +12,7 @@ from handoffs import (
     run_decode,
     run_prefill,
 )
+from kvhandoff.vllm import compare
 from synthetic_engine import write_model
 from synthetic_layers import AttentionLayer
 
@@ -20,6 +22,7 @@ UNKNOWN_ARCHITECTURE = "SolarForCausalLM"
 # It loads Llama's weights, and applies another rotary embedding.
 OTHER_CLASS = "vllm.model_executor.models.ernie45:Ernie4_5ForCausalLM"
 CLASS_OVERRIDE = {"model_class_overrides": {"LlamaForCausalLM": OTHER_CLASS}}
+EVIDENCE = {"vllm_version": vllm.__version__, "error": 0.01, "tolerance": 0.02, "sensitivity": 0.5}
 
 
 @pytest.fixture
@@ -29,9 +32,11 @@ def unknown_model(tmp_path):
 
 @pytest.fixture
 def start_with_comparisons(start_engine, unknown_model, tmp_path):
-    def start(role, results, rank_count=1, architecture=UNKNOWN_ARCHITECTURE):
+    def start(role, results, rank_count=1, architecture=UNKNOWN_ARCHITECTURE, evidence=EVIDENCE):
         path = tmp_path / "comparisons.json"
-        entries = [{"architecture": architecture, "rank_counts": each} for each in results]
+        entries = [
+            {"architecture": architecture, "rank_counts": each} | evidence for each in results
+        ]
         path.write_text(json.dumps(entries))
         return start_engine(
             role,
@@ -94,7 +99,7 @@ def test_compared_class_override_gets_no_state_of_the_original_class(
 ):
     path = tmp_path / "comparisons.json"
     name = f"LlamaForCausalLM/LlamaForCausalLM={OTHER_CLASS}"
-    path.write_text(json.dumps([{"architecture": name, "rank_counts": "any"}]))
+    path.write_text(json.dumps([{"architecture": name, "rank_counts": "any"} | EVIDENCE]))
     decode = start_engine("kv_consumer", {"comparison_file": str(path)}, CLASS_OVERRIDE)
     assert_computed_locally(run_decode(decode, PROMPT, run_prefill(prefill, PROMPT)))
 
@@ -102,6 +107,35 @@ def test_compared_class_override_gets_no_state_of_the_original_class(
 def test_comparison_of_another_architecture_is_not_accepted(start_with_comparisons):
     with pytest.raises(ValueError, match="never compared"):
         start_with_comparisons("kv_consumer", ["any"], architecture="OrionForCausalLM")
+
+
+@pytest.mark.parametrize(
+    "evidence",
+    [
+        {},
+        EVIDENCE | {"error": 0.03},
+        EVIDENCE | {"error": float("nan")},
+        EVIDENCE | {"sensitivity": 0.02},
+    ],
+)
+def test_comparison_that_has_not_passed_is_an_error(start_with_comparisons, evidence):
+    with pytest.raises(ValueError, match="cannot read the comparison file"):
+        start_with_comparisons("kv_consumer", ["any"], evidence=evidence)
+
+
+def test_comparison_holds_only_for_its_release_of_vllm(start_with_comparisons):
+    release = vllm.__version__.partition("+")[0]
+    evidence = EVIDENCE | {"vllm_version": release + "+other_build"}
+    start_with_comparisons("kv_consumer", ["any"], evidence=evidence)
+    evidence = EVIDENCE | {"vllm_version": "0.1.0"}
+    with pytest.raises(ValueError, match=f"never compared .* vLLM {release}"):
+        start_with_comparisons("kv_consumer", ["any"], evidence=evidence)
+
+
+def test_command_checks_its_output_path_before_it_compares(tmp_path, monkeypatch, capsys):
+    monkeypatch.setattr(compare, "compare_model", lambda *_: pytest.fail("the comparison ran"))
+    assert compare.main(["--comparison-file", str(tmp_path / "missing/comparisons.json")]) == 1
+    assert "cannot write the comparison file" in capsys.readouterr().err
 
 
 def test_comparison_with_one_rank_does_not_cover_several(start_with_comparisons):

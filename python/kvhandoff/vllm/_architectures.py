@@ -5,9 +5,11 @@ divided between ranks. Only a comparison shows that.
 """
 
 import enum
+import math
 from pathlib import Path
 from typing import Any
 
+import vllm
 from pydantic import BaseModel, TypeAdapter
 from vllm.config import ModelConfig
 from vllm.model_executor.models.registry import _VLLM_MODELS, _resolve_module_name
@@ -27,14 +29,29 @@ class Comparison(BaseModel):
 
     architecture: str
     rank_counts: RankCounts
-    # The other fields are the evidence, which the connector does not read.
+    vllm_version: str
+    error: float
+    tolerance: float
+    sensitivity: float
+    # The connector does not read the other fields.
     model: str = ""
-    vllm_version: str = ""
     device: str = ""
     dtype: str = ""
-    error: float = 0
-    tolerance: float = 0
-    sensitivity: float = 0
+
+    def find_problem(self) -> str | None:
+        """Returns None if the figures show a passed comparison."""
+        if not self.tolerance < self.sensitivity < math.inf:
+            return (
+                f"the result is inconclusive: rounding needs a tolerance of {self.tolerance:.3g}, "
+                f"but a wrong block would change the log probabilities by {self.sensitivity:.3g}; "
+                "try a more precise --dtype and --kv-cache-dtype"
+            )
+        if not 0 <= self.error <= self.tolerance:
+            return (
+                f"after a handoff the log probabilities differ by {self.error:.3g}, and the "
+                f"tolerance is {self.tolerance:.3g}"
+            )
+        return None
 
 
 COMPARISON_LIST = TypeAdapter(list[Comparison])
@@ -128,6 +145,11 @@ COMPARED_ARCHITECTURES = {
 }
 
 
+def get_release(vllm_version: str) -> str:
+    """Removes the label of the build, such as `+cpu`."""
+    return vllm_version.partition("+")[0]
+
+
 def get_class_path(registry_entry: Any) -> str:
     if model_class := getattr(registry_entry, "model_cls", None):
         return f"{model_class.__module__}:{model_class.__qualname__}"
@@ -166,15 +188,24 @@ def get_architecture_name(model_config: ModelConfig) -> str:
 
 def read_comparisons(path: Path) -> list[Comparison]:
     try:
-        return COMPARISON_LIST.validate_json(path.read_bytes())
+        comparisons = COMPARISON_LIST.validate_json(path.read_bytes())
+        for comparison in comparisons:
+            if problem := comparison.find_problem():
+                raise ValueError(f"{comparison.architecture} has not passed: {problem}")
     except (OSError, ValueError) as error:
         raise ValueError(f"cannot read the comparison file {path}: {error}") from error
+    return comparisons
 
 
 def find_rank_counts(model_config: ModelConfig, comparison_file: Path | None) -> RankCounts | None:
     """Returns None if the architecture was never compared."""
     name = get_architecture_name(model_config)
     comparisons = read_comparisons(comparison_file) if comparison_file else []
-    results = {each.rank_counts for each in comparisons if each.architecture == name}
+    release = get_release(vllm.__version__)
+    results = {
+        each.rank_counts
+        for each in comparisons
+        if each.architecture == name and get_release(each.vllm_version) == release
+    }
     results.update([COMPARED_ARCHITECTURES[name]] if name in COMPARED_ARCHITECTURES else [])
     return max(results, key=list(RankCounts).index, default=None)

@@ -5,6 +5,7 @@ import ipaddress
 import socket
 from typing import Any
 
+import vllm
 from pydantic import TypeAdapter
 from vllm import envs
 from vllm.config import KVTransferConfig, VllmConfig, get_current_vllm_config
@@ -194,7 +195,8 @@ def list_architecture_problems(config: VllmConfig) -> list[str]:
         return []
     return [
         f"answers of the architecture {get_architecture_name(config.model_config)} after a handoff "
-        f"were never compared with a plain instance's at tensor_parallel_size {rank_count}; run "
+        f"were never compared with a plain instance's at tensor_parallel_size {rank_count} "
+        f"with vLLM {vllm.__version__}; run "
         f"`python -m kvhandoff.vllm.compare --model MODEL --rank-counts {rank_count} {rank_count} "
         "--comparison-file FILE`, and set comparison_file to FILE"
     ]

@@ -24,7 +24,12 @@ from vllm.v1.kv_cache_interface import KVCacheConfig, KVCacheSpec, MambaSpec, ML
 from vllm.v1.request import Request
 
 from kvhandoff.vllm._adapters import AdapterRegistry, AdapterVersion
-from kvhandoff.vllm._architectures import RankCounts, find_rank_counts, list_registered_classes
+from kvhandoff.vllm._architectures import (
+    RankCounts,
+    find_rank_counts,
+    get_release,
+    list_registered_classes,
+)
 from kvhandoff.vllm._cache_groups import get_layer_specs
 from kvhandoff.vllm._callers import find_caller, find_draft_model, find_executor, find_model
 from kvhandoff.vllm._configuration import create_options
@@ -172,7 +177,7 @@ def compute_fingerprint(
     layout = cache_config.get_resolved_kv_cache_layout().name
     is_quantized = cache_config.cache_dtype not in ("auto", "float16", "bfloat16")
     factors = {
-        "vllm_version": vllm.__version__.partition("+")[0],
+        "vllm_version": get_release(vllm.__version__),
         "model": describe_model(config, config.model_config, config.load_config, find_model()),
         "draft_model": describe_draft_model(config),
         "quantization_files": hash_quantization_settings(config.model_config, [config]),

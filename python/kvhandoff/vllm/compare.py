@@ -238,21 +238,11 @@ def create_hypothesis(config: ModelConfig, rank_counts: Sequence[int]) -> Compar
         vllm_version=vllm.__version__,
         device=current_platform.get_device_name(),
         dtype=str(config.dtype),
+        # The measured figures replace these, with which the compared instances start.
+        error=0,
+        tolerance=0,
+        sensitivity=1,
     )
-
-
-def check_result(result: Comparison) -> None:
-    if not result.tolerance < result.sensitivity < math.inf:
-        raise ComparisonError(
-            f"the result is inconclusive: rounding needs a tolerance of {result.tolerance:.3g}, "
-            f"but a wrong block would change the log probabilities by {result.sensitivity:.3g}; "
-            "try a more precise --dtype and --kv-cache-dtype"
-        )
-    if result.error > result.tolerance:
-        raise ComparisonError(
-            f"after a handoff the log probabilities differ by {result.error:.3g}, and the "
-            f"tolerance is {result.tolerance:.3g}"
-        )
 
 
 def compare_model(arguments: EngineArgs, rank_counts: Sequence[int]) -> Comparison:
@@ -287,7 +277,8 @@ def compare_model(arguments: EngineArgs, rank_counts: Sequence[int]) -> Comparis
     result.error = max(errors)
     result.tolerance = max(MIN_TOLERANCE, ROUNDING_FACTOR * max(rounding_errors))
     result.sensitivity = statistics.median(each.sensitivity for each in all_references)
-    check_result(result)
+    if problem := result.find_problem():
+        raise ComparisonError(problem)
     return result
 
 
@@ -307,10 +298,20 @@ def parse_arguments(words: Sequence[str] | None) -> argparse.Namespace:
     return options
 
 
+def check_output_path(path: Path) -> None:
+    """Raises ValueError unless `path` can be written. It changes no file."""
+    try:
+        with path.open("ab") if path.exists() else tempfile.TemporaryFile(dir=path.parent):
+            pass
+    except OSError as error:
+        raise ValueError(f"cannot write the comparison file {path}: {error.strerror}") from error
+
+
 def main(words: Sequence[str] | None = None) -> int:
     options = parse_arguments(words)
     path = options.comparison_file
     try:
+        check_output_path(path)
         comparisons = read_comparisons(path) if path.exists() else []
         result = compare_model(EngineArgs.from_cli_args(options), options.rank_counts)
     except (ComparisonError, ValueError) as error:

@@ -19,9 +19,13 @@ constexpr model::ModelOptions kModel{.kv_bytes_per_token = 2,
                                      .prefill_us_per_token = 110,
                                      .decode_step_us = model::kFullSizeDecodeStepUs,
                                      .prefill_step_tokens = 512};
-constexpr std::size_t kPodCount = 8;
+/// The prefill times of `kModel` with a tenth of the tokens, and short steps.
+constexpr model::ModelOptions kScaledModel{.kv_bytes_per_token = 2,
+                                           .block_bytes = 16'384,
+                                           .prefill_us_per_token = 1100,
+                                           .decode_step_us = model::kFullSizeDecodeStepUs,
+                                           .prefill_step_tokens = 16};
 constexpr std::size_t kSystemPromptCount = 4;
-constexpr std::uint32_t kAnswerTokens = 40;
 constexpr Duration kMeanThinkTime = 2s;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kWindow = 20s;
@@ -35,10 +39,23 @@ struct Traffic {
   double mean_message_tokens = 0;
   /// The chance that a turn ends its conversation. A new one then starts.
   double end_probability = 0;
+  /// A conversation's think times share a log-normal factor with this sigma and a mean of 1.
+  double activity_sigma = 0;
+  std::uint32_t answer_tokens = 40;
+};
+
+struct FleetShape {
+  std::size_t pod_count = 8;
+  std::size_t ranks_per_pod = 2;
+  std::size_t worker_count = 8;
+  model::ModelOptions model = kModel;
 };
 
 constexpr Traffic kChat{500, 600, 300, 0.1};
 constexpr Traffic kAgents{10'000, 40'000, 1200, 0};
+/// Half of the fleet of scenarios/agents_pod_loss.json, and its traffic in `kScaledModel`.
+constexpr FleetShape kLargeFleet{16, 4, 20, kScaledModel};
+constexpr Traffic kScaledAgents{400, 2100, 150, 1.0 / 30, 0.7, 20};
 
 struct Workload {
   std::string_view name;
@@ -50,6 +67,8 @@ struct Workload {
   std::size_t cache_tokens = 4'000'000;
   /// These pods are killed at `measure_start`.
   std::size_t lost_pod_count = 0;
+  FleetShape fleet{};
+  Duration outage_time = 10min;
 };
 
 constexpr std::array kWorkloads = {
@@ -58,9 +77,12 @@ constexpr std::array kWorkloads = {
     Workload{"agents", kAgents, 160, 200s, 220s},
     Workload{"agents-small-caches", kAgents, 160, 200s, 220s, 1'000'000},
     Workload{"agents-pod-loss", kAgents, 160, 200s, 220s, 4'000'000, 1},
-    Workload{"agents-quarter-loss", kAgents, 160, 200s, 220s, 4'000'000, kPodCount / 4},
+    Workload{"agents-quarter-loss", kAgents, 160, 200s, 220s, 4'000'000, 2},
     Workload{"cold-start", kAgents, 160, 40s, 100s},
-    Workload{"cold-start-small-caches", kAgents, 160, 40s, 100s, 600'000}};
+    Workload{"cold-start-small-caches", kAgents, 160, 40s, 100s, 600'000},
+    Workload{"large", kScaledAgents, 470, 60s, 80s, 400'000, 0, kLargeFleet},
+    Workload{"large-pod-loss", kScaledAgents, 470, 60s, 80s, 400'000, 1, kLargeFleet, 5s},
+    Workload{"large-quarter-loss", kScaledAgents, 470, 60s, 80s, 400'000, 4, kLargeFleet, 15s}};
 
 struct Session {
   std::string messages;
@@ -70,8 +92,10 @@ struct Session {
   const Client* client = nullptr;
   TimePoint next_turn_time;
   bool is_retry = false;
+  double think_factor = 1;
   /// The pod of the latest handoff.
   std::string pod;
+  bool has_lost_pod = false;
 
   void append_message(std::string_view role, std::string_view text) {
     messages +=
@@ -99,7 +123,7 @@ std::string create_text(std::size_t token_count, std::uint64_t seed) {
   return text;
 }
 
-std::string describe_turns(std::span<const Turn> turns, Duration device_time = {}) {
+std::string describe_turns(std::span<const Turn> turns, const model::ModelOptions& model, Duration device_time = {}) {
   std::vector<Duration> ttfts;
   std::vector<Duration> gaps;
   std::size_t good_count = 0;
@@ -109,7 +133,7 @@ std::string describe_turns(std::span<const Turn> turns, Duration device_time = {
     if (turn.client->get_state() != Client::State::kCompleted) continue;
     ttfts.push_back(turn.client->get_first_token_time() - turn.client->get_start_time());
     gaps.push_back(turn.client->get_max_token_gap());
-    good_count += ttfts.back() <= kMaxExtraWait + turn.new_tokens * kModel.get_token_time() ? 1 : 0;
+    good_count += ttfts.back() <= kMaxExtraWait + turn.new_tokens * model.get_token_time() ? 1 : 0;
     local_count += turn.client->has_used_transfer() ? 0 : 1;
     new_tokens += static_cast<double>(turn.new_tokens);
   }
@@ -127,7 +151,7 @@ std::string describe_turns(std::span<const Turn> turns, Duration device_time = {
       gaps[gaps.size() / 2] / 1ms, gaps[gaps.size() * 99 / 100] / 1ms);
   if (device_time > Duration::zero()) {
     text +=
-        fmt::format(", computed/new {:.2f}", device_time / kModel.get_token_time() / new_tokens);
+        fmt::format(", computed/new {:.2f}", device_time / model.get_token_time() / new_tokens);
   }
   return text;
 }
@@ -137,10 +161,11 @@ class SessionRun {
   SessionRun(const Workload& workload, std::uint64_t seed)
       : workload_(workload),
         simulation_(seed,
-                    {.pod_count = kPodCount,
-                     .worker_count = 8,
+                    {.pod_count = workload.fleet.pod_count,
+.ranks_per_pod = workload.fleet.ranks_per_pod,
+                     .worker_count = workload.fleet.worker_count,
                      .gateway_count = 2,
-                     .model = kModel,
+                     .model = workload.fleet.model,
                      .rank_pool_blocks = 1024,
                      .worker_pool_blocks = 1024,
                      .prefix_cache_tokens = workload.cache_tokens,
@@ -164,7 +189,7 @@ class SessionRun {
     }
     simulation_.run_for(60s);
     const auto describe_windows = [&](std::size_t begin, std::size_t end) {
-      return describe_turns(std::span(turns_).first(marks[end].first).subspan(marks[begin].first),
+      return describe_turns(std::span(turns_).first(marks[end].first).subspan(marks[begin].first), workload_.fleet.model,
                             marks[end].second - marks[begin].second);
     };
     for (std::size_t index = 0; index + 1 < marks.size(); ++index) {
@@ -172,7 +197,7 @@ class SessionRun {
     }
     fmt::print("summary: {}\n", describe_windows(marks.size() - 3, marks.size() - 1));
     std::erase_if(turns_, [](const Turn& turn) { return !turn.is_affected; });
-    if (!lost_pods_.empty()) fmt::print("affected: {}\n", describe_turns(turns_));
+    if (!lost_pods_.empty()) fmt::print("affected: {}\n", describe_turns(turns_, workload_.fleet.model));
     fmt::print("{}", simulation_.get_violation());
   }
 
@@ -183,7 +208,10 @@ class SessionRun {
     for (std::size_t index = 0; index < workload_.lost_pod_count; ++index) {
       lost_pods_.push_back(fmt::format("pod/{}", index));
       simulation_.start_fault(
-          {.kind = FaultKind::kKill, .target = lost_pods_.back(), .duration = 10min});
+          {.kind = FaultKind::kKill, .target = lost_pods_.back(), .duration = workload_.outage_time});
+    }
+    for (Session& session : sessions_) {
+      session.has_lost_pod = std::ranges::count(lost_pods_, session.pod) > 0;
     }
   }
 
@@ -203,6 +231,9 @@ class SessionRun {
     if (!session.is_retry) {
       double length = std::exponential_distribution(1 / traffic.mean_message_tokens)(random_);
       if (session.messages.empty()) {
+        if (const double sigma = traffic.activity_sigma; sigma > 0) {
+          session.think_factor = std::lognormal_distribution(-sigma * sigma / 2, sigma)(random_);
+        }
         session.append_message("system",
                                create_text(traffic.system_tokens, random_() % kSystemPromptCount));
         length = traffic.median_first_tokens *
@@ -213,12 +244,11 @@ class SessionRun {
     }
     session.client = &simulation_.start_request({.request_id = std::to_string(turns_.size()),
                                                  .prompt = session.tokens,
-                                                 .max_tokens = kAnswerTokens,
+                                                 .max_tokens = traffic.answer_tokens,
                                                  .is_chat = true,
                                                  .messages = session.messages},
                                                 random_() % 2);
-    const bool is_affected = std::ranges::count(lost_pods_, session.pod) > 0;
-    if (is_affected) session.pod.clear();
+    const bool is_affected = std::exchange(session.has_lost_pod, false);
     turns_.push_back({session.client, session.new_tokens, is_affected});
   }
 
@@ -232,11 +262,11 @@ class SessionRun {
     if (client.has_used_transfer()) session.pod = client.get_pod();
     session.append_message(
         "assistant",
-        model::generate_text(model::compute_reference(kModel, session.tokens), 0, kAnswerTokens));
+        model::generate_text(model::compute_reference(workload_.fleet.model, session.tokens), 0, workload_.traffic.answer_tokens));
     if (std::bernoulli_distribution(workload_.traffic.end_probability)(random_)) session = {};
     session.next_turn_time =
         get_time() +
-        std::chrono::ceil<Duration>(kMeanThinkTime * std::exponential_distribution()(random_));
+        std::chrono::ceil<Duration>(kMeanThinkTime * session.think_factor * std::exponential_distribution()(random_));
   }
 
   const Workload& workload_;

@@ -106,7 +106,13 @@ void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
   const auto step_count = static_cast<double>(std::max(arrival.min_output_tokens, 1UL) - 1);
   request.decode_time = std::max(step_interval_.estimate_mean(get_time(), step_count),
                                  policy::estimate_time(step_count, arrival.min_step_interval));
-  if (dispatch.max_wait_us() > 0) request.max_wait = net::from_microseconds(dispatch.max_wait_us());
+  if (dispatch.max_wait_us() > 0) {
+    // A refusal would make another instance compute the cached prefix.
+    request.max_wait =
+        net::from_microseconds(dispatch.max_wait_us()) +
+        policy::estimate_time(options_.work_model.count_work(0, arrival.cached_tokens),
+                              meter_.get_base_unit_time());
+  }
   proto::Report::Arrived& report = *add_report(request.origin).mutable_arrived();
   report.set_prompt_tokens(arrival.prompt_tokens);
   report.set_cached_tokens(arrival.cached_tokens);

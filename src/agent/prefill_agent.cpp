@@ -37,9 +37,9 @@ class PrefillCore final : public AgentCore {
 
     Job job = create_job(arrival, origin);
     job.is_urgent = dispatch.is_urgent();
-    job.keeps_order = dispatch.keeps_order();
     job.priority = arrival.priority;
     job.is_cached_turn = 2 * arrival.cached_tokens >= arrival.prompt_tokens;
+    job.keeps_order = dispatch.keeps_order() && !job.is_cached_turn;
     job.max_delay = net::from_microseconds(dispatch.max_delay_us());
     // Under overload, shorter prompts keep coming, so they may add only half of the wait limit.
     // That does not apply to cached turns, whose alternative is to compute their history elsewhere.

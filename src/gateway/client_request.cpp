@@ -117,24 +117,17 @@ void ClientRequest::check_admission(std::optional<Route> route) {
       context_.held_requests.empty() ||
       (context_.can_pass_held_requests(*this) && context_.find_next_held_request() == nullptr);
   const Duration hold_time = is_next ? Duration{} : context_.estimate_hold_time(arrival_time_);
-  Duration wait = hold_time + route->prefill.value_or(route->decode).published_wait;
-  max_wait_ = admission.update_wait_limit(arrival_time_, wait);
+  Duration net_wait = hold_time + placement_.estimate_net_wait(*route);
+  max_wait_ = admission.update_wait_limit(arrival_time_, net_wait);
   // A prefix hit can outweigh a queue that is too long, while other instances are idle.
-  if (wait > max_wait_ && route->prefill && route->prefill->cached_share > 0) {
+  if (net_wait > max_wait_ && route->prefill && route->prefill->cached_share > 0) {
     placement_.max_prefill_wait = max_wait_ - hold_time;
-    const std::optional<Route> other = select_route();
-    if (!other) return refuse_without_route();
-    const policy::Choice alternative = other->prefill.value_or(other->decode);
-    wait = hold_time + alternative.published_wait;
-    // The alternative decides the admission. But computing a history again lengthens a queue that
-    // moves further turns, so the request stays with its cache if that ends sooner.
-    if (alternative.get_total_time() <= route->prefill->get_total_time()) {
-      route = other;
-    } else {
-      placement_.max_prefill_wait = Duration::max();
-    }
+    route = select_route();
+    if (!route) return refuse_without_route();
+    net_wait = hold_time + placement_.estimate_net_wait(*route);
   }
-  if (wait > max_wait_ || arrival_time_ + wait > deadline_.time) return refuse_request(wait);
+  const Duration wait = hold_time + route->prefill.value_or(route->decode).published_wait;
+  if (net_wait > max_wait_ || arrival_time_ + wait > deadline_.time) return refuse_request(wait);
   if (is_next && context_.try_start_request(*this)) {
     return start_attempt(*route);
   }

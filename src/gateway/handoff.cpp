@@ -84,6 +84,10 @@ void Handoff::set_decode(Dispatch& decode) {
   decode_ = &decode;
   local_choice_.reset();
   is_assigned_ = false;
+  // Local prefill was planned for the cache and the queue of the previous decode instance.
+  if (fallback_ && fallback_->cause() == agent::encode_cause(SkipReason::kShortPrefill)) {
+    fallback_.reset();
+  }
   emit_dispatch_event();
 }
 

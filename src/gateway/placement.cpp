@@ -5,7 +5,7 @@
 namespace kvhandoff::gateway {
 namespace {
 
-/// Local prefill slows each running stream until it ends. That time counts with this weight for
+/// Local prefill slows each running stream while it runs. That time counts with this weight for
 /// each stream, up to the maximum. See journal/history-in-place.md.
 constexpr double kStreamDelayWeight = 0.5;
 constexpr double kMaxStreamDelayWeight = 2;
@@ -241,6 +241,16 @@ Route Placement::select_route(const Route& handoff, bool has_request) const {
   return best;
 }
 
+Duration Placement::estimate_net_wait(const Route& route) const {
+  const policy::Choice choice = route.prefill.value_or(route.decode);
+  const InstancePool& pool = route.prefill ? context_.prefill_pool : context_.decode_pool;
+  const Duration saved_time =
+      pool.get_instance(choice.instance_id)
+          .estimate_base_time(static_cast<std::size_t>(choice.cached_share *
+                                                       static_cast<double>(demand.token_count)));
+  return std::max(choice.published_wait - saved_time, Duration{});
+}
+
 Duration Placement::estimate_cost(const Route& route) const {
   if (route.prefill) return route.prefill->get_total_time() + estimate_delivery_time();
   const Duration time = route.decode.get_total_time();
@@ -249,8 +259,9 @@ Duration Placement::estimate_cost(const Route& route) const {
   const auto& load = context_.decode_pool.get_instance(route.decode.instance_id).get_load();
   const auto stream_count = static_cast<double>(
       load.stream_count() - std::min(load.pending_count(), load.stream_count()));
-  return time + policy::estimate_time(
-                    std::min(kStreamDelayWeight * stream_count, kMaxStreamDelayWeight), time);
+  return time +
+         policy::estimate_time(std::min(kStreamDelayWeight * stream_count, kMaxStreamDelayWeight),
+                               route.decode.service_time);
 }
 
 // A decode instance's spare compute is the reserve for failures. So it takes a prompt that it lacks

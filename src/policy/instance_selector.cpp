@@ -227,8 +227,9 @@ Choice InstanceSelector::create_choice(TimePoint now, const Demand& demand,
   choice.service_time = estimate_time(
       model.step_work + model.count_work(cached_tokens, demand.token_count), unit_time);
   const Duration min_wait = get_remaining_time(now, instance.urgent_queue_end);
+  const bool keeps_order = demand.keeps_order && 2 * cached_tokens < demand.token_count;
   for (const Duration time : instance.load.overtakable_times) {
-    if (demand.keeps_order || time < kPrefillOvertakingFactor * choice.service_time) break;
+    if (keeps_order || time < kPrefillOvertakingFactor * choice.service_time) break;
     for (Duration* wait : {&choice.wait, &choice.published_wait}) {
       *wait = std::max(*wait - time, std::min(*wait, min_wait));
     }

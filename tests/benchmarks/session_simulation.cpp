@@ -123,7 +123,8 @@ std::string create_text(std::size_t token_count, std::uint64_t seed) {
   return text;
 }
 
-std::string describe_turns(std::span<const Turn> turns, const model::ModelOptions& model, Duration device_time = {}) {
+std::string describe_turns(std::span<const Turn> turns, const model::ModelOptions& model,
+                           Duration device_time = {}) {
   std::vector<Duration> ttfts;
   std::vector<Duration> gaps;
   std::size_t good_count = 0;
@@ -150,8 +151,7 @@ std::string describe_turns(std::span<const Turn> turns, const model::ModelOption
       to_percent(local_count), ttfts[ttfts.size() / 2] / 1ms, ttfts[ttfts.size() * 99 / 100] / 1ms,
       gaps[gaps.size() / 2] / 1ms, gaps[gaps.size() * 99 / 100] / 1ms);
   if (device_time > Duration::zero()) {
-    text +=
-        fmt::format(", computed/new {:.2f}", device_time / model.get_token_time() / new_tokens);
+    text += fmt::format(", computed/new {:.2f}", device_time / model.get_token_time() / new_tokens);
   }
   return text;
 }
@@ -162,7 +162,7 @@ class SessionRun {
       : workload_(workload),
         simulation_(seed,
                     {.pod_count = workload.fleet.pod_count,
-.ranks_per_pod = workload.fleet.ranks_per_pod,
+                     .ranks_per_pod = workload.fleet.ranks_per_pod,
                      .worker_count = workload.fleet.worker_count,
                      .gateway_count = 2,
                      .model = workload.fleet.model,
@@ -189,15 +189,16 @@ class SessionRun {
     }
     simulation_.run_for(60s);
     const auto describe_windows = [&](std::size_t begin, std::size_t end) {
-      return describe_turns(std::span(turns_).first(marks[end].first).subspan(marks[begin].first), workload_.fleet.model,
-                            marks[end].second - marks[begin].second);
+      return describe_turns(std::span(turns_).first(marks[end].first).subspan(marks[begin].first),
+                            workload_.fleet.model, marks[end].second - marks[begin].second);
     };
     for (std::size_t index = 0; index + 1 < marks.size(); ++index) {
       fmt::print("from {} s: {}\n", index * kWindow / 1s, describe_windows(index, index + 1));
     }
     fmt::print("summary: {}\n", describe_windows(marks.size() - 3, marks.size() - 1));
     std::erase_if(turns_, [](const Turn& turn) { return !turn.is_affected; });
-    if (!lost_pods_.empty()) fmt::print("affected: {}\n", describe_turns(turns_, workload_.fleet.model));
+    if (!lost_pods_.empty())
+      fmt::print("affected: {}\n", describe_turns(turns_, workload_.fleet.model));
     fmt::print("{}", simulation_.get_violation());
   }
 
@@ -207,8 +208,9 @@ class SessionRun {
   void kill_pods() {
     for (std::size_t index = 0; index < workload_.lost_pod_count; ++index) {
       lost_pods_.push_back(fmt::format("pod/{}", index));
-      simulation_.start_fault(
-          {.kind = FaultKind::kKill, .target = lost_pods_.back(), .duration = workload_.outage_time});
+      simulation_.start_fault({.kind = FaultKind::kKill,
+                               .target = lost_pods_.back(),
+                               .duration = workload_.outage_time});
     }
     for (Session& session : sessions_) {
       session.has_lost_pod = std::ranges::count(lost_pods_, session.pod) > 0;
@@ -262,11 +264,12 @@ class SessionRun {
     if (client.has_used_transfer()) session.pod = client.get_pod();
     session.append_message(
         "assistant",
-        model::generate_text(model::compute_reference(workload_.fleet.model, session.tokens), 0, workload_.traffic.answer_tokens));
+        model::generate_text(model::compute_reference(workload_.fleet.model, session.tokens), 0,
+                             workload_.traffic.answer_tokens));
     if (std::bernoulli_distribution(workload_.traffic.end_probability)(random_)) session = {};
     session.next_turn_time =
-        get_time() +
-        std::chrono::ceil<Duration>(kMeanThinkTime * session.think_factor * std::exponential_distribution()(random_));
+        get_time() + std::chrono::ceil<Duration>(kMeanThinkTime * session.think_factor *
+                                                 std::exponential_distribution()(random_));
   }
 
   const Workload& workload_;

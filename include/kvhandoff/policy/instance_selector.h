@@ -59,7 +59,7 @@ struct Demand {
   std::optional<std::uint64_t> affinity_key{};
   /// If set, it excludes the instances for which it returns false.
   std::function<bool(InstanceId)> accepts{};
-  /// The request does not overtake longer ones.
+  /// The request does not overtake longer ones, except on an instance that has half of it cached.
   bool keeps_order = false;
   /// For a prefill instance: the request is refused if its `published_wait` is longer. So any
   /// instance within this limit is preferred, whatever the others have cached.

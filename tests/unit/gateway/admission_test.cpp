@@ -282,7 +282,9 @@ TEST_F(Arrival, SuffixOfACachedPromptIsPrefilledLocallyIfThatCostsLess) {
   EXPECT_TRUE(starts_handoff(1724, 100ms));
   EXPECT_FALSE(starts_handoff(1724, 900ms));
   EXPECT_FALSE(starts_handoff(1524, 100ms));
-  EXPECT_TRUE(starts_handoff(1524, 100ms, 100ms));
+  // The wait for the decode instance delays no stream, so it counts once.
+  EXPECT_FALSE(starts_handoff(1524, 100ms, 100ms));
+  EXPECT_TRUE(starts_handoff(1524, 100ms, 150ms));
 }
 
 TEST_F(Arrival, UsesTheHistoryOfABusyDecodeInstanceOnlyIfNoPrefillInstanceHasIt) {
@@ -305,6 +307,28 @@ TEST_F(Arrival, UsesTheHistoryOfABusyDecodeInstanceOnlyIfNoPrefillInstanceHasIt)
   EXPECT_EQ(&get_decode_call().instance, &holder);
 }
 
+TEST_F(Arrival, GetsAHandoffIfTheHolderOfItsHistoryRefusesLocalPrefill) {
+  start_fleet(1, 2);
+  for (ScriptedInstance& decoder : decoders_) {
+    decoder.hello.set_prefix_cache_tokens(100'000);
+    reconnect_instance(decoder);
+  }
+  start_request({.token_count = 2048});
+  get_prefill_call().send_report(kArrived);
+  get_decode_call().send_report(kArrived);
+  const ScriptedInstance& holder = get_decode_call().instance;
+  exchanges_.clear();
+  start_request({.token_count = 2148});
+  get_decode_call().send_report(
+      "arrived {prompt_tokens: 2148 cached_tokens: 2048 service_us: 100000}");
+  ASSERT_EQ(describe_assignment(), "local after short_prefill");
+  const std::size_t call_count = prefill_calls_.size();
+  get_decode_call().send_report("refused {}");
+  ASSERT_NE(&get_decode_call().instance, &holder);
+  get_decode_call().send_report("arrived {prompt_tokens: 2148 service_us: 2148000}");
+  EXPECT_EQ(prefill_calls_.size(), call_count + 1);
+}
+
 TEST_F(Arrival, ReturnsToThePrefillInstanceThatHasItsPrefix) {
   start_fleet(8, 1);
   for (ScriptedInstance& pod : pods_) {
@@ -317,7 +341,7 @@ TEST_F(Arrival, ReturnsToThePrefillInstanceThatHasItsPrefix) {
   }
 }
 
-TEST_F(Arrival, WaitsBeyondTheLimitForItsHistoryIfThatEndsSooner) {
+TEST_F(Arrival, WaitsBeyondTheLimitByTheTimeThatItsHistorySaves) {
   start_fleet(2, 1);
   for (ScriptedInstance& pod : pods_) {
     pod.hello.set_prefix_cache_tokens(100'000);
@@ -333,9 +357,14 @@ TEST_F(Arrival, WaitsBeyondTheLimitForItsHistoryIfThatEndsSooner) {
     EXPECT_EQ(get_status(), 0);
     return &get_prefill_call().instance == &holder;
   };
-  EXPECT_TRUE(stays_after_wait(4s));
-  EXPECT_FALSE(stays_after_wait(6s));
+  // The history saves 5 s, and a burst may wait 3 s.
+  EXPECT_TRUE(stays_after_wait(7500ms));
+  EXPECT_FALSE(stays_after_wait(8500ms));
   for (ScriptedInstance& pod : pods_) publish_wait(pod, 4s);
+  EXPECT_TRUE(stays_after_wait(4s));
+  start_request({.token_count = 5100, .extra_fields = R"("cache_salt":"cold",)"});
+  EXPECT_EQ(get_status(), 429);
+  for (ScriptedInstance& pod : pods_) publish_wait(pod, 8500ms);
   start_request({.token_count = 5100});
   EXPECT_EQ(get_status(), 429);
 }

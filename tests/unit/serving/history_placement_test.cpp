@@ -18,6 +18,14 @@ class HistoryPlacement : public TrafficFixture {
                    .prefix_cache_tokens = cache_tokens},
                   FaultExtent::kAnyNode);
   }
+  void start_small_fleet() {
+    start_cluster({.pod_count = 2,
+                   .ranks_per_pod = 1,
+                   .rank_pool_blocks = 1024,
+                   .worker_pool_blocks = 1024,
+                   .prefix_cache_tokens = 1'000'000},
+                  FaultExtent::kAnyNode);
+  }
   /// Each prompt of a conversation starts with the earlier ones.
   Client& start_turn(model::Token conversation, std::size_t token_count,
                      std::size_t gateway_index = 0, std::vector<http::Header> headers = {}) {
@@ -103,6 +111,36 @@ TEST_F(HistoryPlacement, TurnAfterTheLossOfItsPodComputesOnlyItsNewTokens) {
   start_fault({.kind = FaultKind::kKill, .target = first.get_pod(), .duration = 5s});
   simulation_->run_for(1s);
   EXPECT_LT(expect_completion(start_turn(0, 4600, /*gateway_index=*/1)), 1s);
+}
+
+TEST_F(HistoryPlacement, TurnWaitsBeyondTheLimitForTheDecodeInstanceWithItsHistory) {
+  start_small_fleet();
+  for (const model::Token conversation : {0, 1}) expect_completion(start_turn(conversation, 8000));
+  restart_nodes("pod");
+  simulation_->run_for(10s);
+  Client& long_turn = start_turn(0, 12'000);
+  simulation_->run_for(100ms);
+  // The queue of 3.9 s is above the limit for a burst.
+  Client& turn = start_turn(1, 9000);
+  EXPECT_LT(expect_completion(turn), 6s);
+  EXPECT_FALSE(turn.has_used_transfer());
+  expect_completion(long_turn);
+}
+
+TEST_F(HistoryPlacement, TurnOvertakesColdPromptsAfterALargeLoss) {
+  start_small_fleet();
+  Client& first = start_turn(0, 4000);
+  expect_completion(first);
+  restart_nodes("decode");
+  simulation_->run_for(5s);
+  start_fault({.kind = FaultKind::kKill,
+               .target = first.get_pod() == "pod/0" ? "pod/1" : "pod/0",
+               .duration = 20s});
+  simulation_->run_for(2s);
+  Client& cold_prompt = start_turn(1, 2500);
+  simulation_->run_for(100ms);
+  EXPECT_LT(expect_completion(start_turn(0, 4100)), 500ms);
+  expect_completion(cold_prompt);
 }
 
 TEST_F(HistoryPlacement, SessionHeaderKeepsPromptsWithoutACommonPrefixOnOneInstance) {

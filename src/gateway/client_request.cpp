@@ -533,6 +533,7 @@ void ClientRequest::handle_decode_loss(const std::string& detail, bool may_be_ca
   }
   placement_.excluded_decode_ids.push_back(instance.get_id());
   placement_.avoid_deployment(instance);
+  placement_.readmit_cancelling_host();
   if (!attempt_->is_replaceable() || failures_.is_exhausted()) {
     return fail_request(failure_message_);
   }

@@ -184,6 +184,7 @@ void Handoff::handle_prefill_response() {
                                      prefill_->dispatch.get_start_time());
   }
   if (status == 500) count_possible_crash();
+  if (status == 503 && is_assigned_) request_.placement.cancelling_host = prefill_->domain.host;
   switch_source(SkipReason::kPrefillRefused, select_second_attempt());
 }
 

@@ -148,6 +148,12 @@ void Placement::renew_room_reservations(const std::string& request_id) {
   }
 }
 
+void Placement::readmit_cancelling_host() {
+  if (const auto host = std::exchange(cancelling_host, std::nullopt)) {
+    std::erase(excluded_hosts, *host);
+  }
+}
+
 void Placement::avoid_deployment(const Instance& failed) {
   const proto::AgentMessage::Hello& hello = failed.get_hello();
   const auto is_sibling = [&](const Instance& other) {

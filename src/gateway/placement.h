@@ -57,6 +57,8 @@ class Placement {
   [[nodiscard]] bool has_available_decode() const;
   /// Whether an available instance is in `room_reservations`.
   [[nodiscard]] bool has_room_reservation() const;
+  /// Call it when the decode instance is lost, which explains the answer of `cancelling_host`.
+  void readmit_cancelling_host();
   /// Makes `select_decode` prefer the instances that share neither steps nor an API with `failed`.
   void avoid_deployment(const Instance& failed);
   [[nodiscard]] policy::Demand create_decode_demand(const Instance* prefill) const;
@@ -84,6 +86,8 @@ class Placement {
   /// If set, both instances must have it.
   std::optional<std::string> fingerprint;
   std::vector<std::string> excluded_hosts;
+  /// The one of `excluded_hosts` that answered with status 503, as it does when its consumer exits.
+  std::optional<std::string> cancelling_host;
   std::vector<policy::InstanceId> excluded_prefill_ids;
   /// How many prefill instances may have crashed while they had the prompt to compute, since an
   /// instance last computed it. `select_prefill` returns nothing after two.

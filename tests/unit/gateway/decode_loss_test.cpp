@@ -204,6 +204,18 @@ TEST_F(DecodeLoss, ResponseLeavesEachDrainingInstanceOfARollingUpdate) {
   EXPECT_TRUE(finish_healthy_attempt());
 }
 
+// The prefill instance, which has the prompt cached, can notice the loss before the gateway does.
+TEST_F(DecodeLoss, HostThatCancelledTheHandoffOfALostInstanceGetsTheNextAttempt) {
+  start_fleet(1, 2);
+  start_handoff();
+  get_prefill_call().send_response(503);
+  ASSERT_EQ(describe_assignment(), "local after prefill_refused");
+  get_decode_call().instance.process.kill();
+  world_.run_for(10ms);
+  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_EQ(prefill_calls_.size(), 2);
+}
+
 TEST_F(DecodeLoss, MovedResponseWithoutATimeoutWaitsForALongPrefillQueue) {
   start_fleet(1, 2);
   start_generation();

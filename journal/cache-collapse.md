@@ -68,11 +68,10 @@ One run of each scenario at 169b8f4, with seed 71. No output was wrong, and no v
 
 The run without faults served too few turns, so both session goodputs are void. I did not isolate the cause of its refusals. These fleets have 40 decode workers for
 128 ranks, against 8 for 16 in the simulator, so their spare compute probably cannot take a lost pod's turns. The chats' excess is probably the answers,
-which a prefill instance computes again, and which are almost as long as the messages. A history transfer would address both.
+which a prefill instance computes again, and which are almost as long as the messages. A history transfer would address both. [history-failover.md](history-failover.md) has the causes, and later runs.
 
 ## What is left
 
 - With caches smaller than the sessions, LRU thrashes: in `cold-start-small-caches` about half of the attempts are still refused.
   The fleet would have to refuse the cold conversations and keep the others resident.
-- While every rank's queue is beyond the limit, a cached turn that cannot overtake is refused like a cold one.
 - A new gateway uses few devices until first tokens arrive on time, which delays a cold start of long prompts.

@@ -15,6 +15,14 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [A chat benchmark for vLLM on CPUs](chat-benchmark.md)
 - [What an idle fleet costs](idle-cost.md)
 - [The CPU time of a turn](turn-cost.md)
+- [Conversations in the load generator](conversation-traffic.md)
+- [The fake engines' prefix cache](fake-prefix-cache.md)
+
+## Histories
+
+- [Knowing where histories are](prefix-index.md)
+- [Using the decode instance's history in place](history-in-place.md)
+- [The collapse of a fleet with long histories](cache-collapse.md)
 
 ## Liveness
 
@@ -42,6 +50,7 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [Default pool sizes and prefaulting](pool-sizing.md)
 - [The UCX transport](ucx-transport.md). **Superseded:** the transport is removed.
 - [How completions reach Python](python-completions.md)
+- [An RDMA transport](rdma-transport.md)
 
 ## Placement, admission and rescues
 
@@ -60,7 +69,7 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [The first second of a slow pod](suspect-pods.md)
 - [Pooling the gateways' evidence against a pod](pooled-outliers.md)
 - [Finding decode workers that a gateway cannot use](worker-rotation.md)
-- [The time of a chat turn on vLLM](chat-turn.md)
+- [The time of a chat turn on vLLM](chat-turn.md). Its rule for local suffixes is **superseded** by [history-in-place.md](history-in-place.md).
 - [Auditing the rules of the policy, the agents and the gateway](serving-rule-audit.md)
 
 ## Gateway
@@ -74,6 +83,10 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [vLLM's other routes, headers and adapters](vllm-routes.md)
 - [Proof that a moved stream is that of one instance](stream-resume.md). **Superseded** by [repeated-streams.md](repeated-streams.md).
 - [A moved vLLM stream had text that no instance generates](repeated-streams.md)
+- [The parts of a gateway's request](decode-attempts.md)
+- [Keep-alive comments](keep-alive-comments.md)
+- [Names that select what runs](request-identity.md)
+- [A request whose tools vLLM runs is not repeated](requests-with-side-effects.md)
 
 ## vLLM connector
 
@@ -85,11 +98,13 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [Data parallelism](data-parallelism.md)
 - [Draft models](draft-models.md)
 - [Identifying KV state by content](state-identity.md)
-- [The connector accepted features whose answers nobody had compared](unverified-model-features.md)
+- [The connector accepted features whose answers nobody had compared](unverified-model-features.md). **Partly superseded** by [compared-architectures.md](compared-architectures.md).
 - [From a staged load's last byte to its first step](staged-loads.md)
 - [The first run of staging on a GPU](staging-on-a-gpu.md)
 - [How many published recipes the connector accepts](recipes.md)
 - [A wheel that loads next to PyTorch](wheel.md)
+- [The instance turns every abort into an error](aborts-fail-in-the-instance.md)
+- [Accepting only compared architectures](compared-architectures.md)
 
 ## Cluster, tests and checks
 
@@ -111,3 +126,5 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [The independent check of the cluster under external faults](independent-check-cluster.md)
 - [Independent check of the promises on the single serving path](independent-check-serving-path.md)
 - [Independent review of the single serving path](independent-review-serving-path.md)
+- [An oracle for requests whose decode worker fails](failover-oracle.md)
+- [System tests on timed devices](system-tests-on-timed-devices.md)

@@ -5,6 +5,7 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 
 ## The main job and its measurement
 
+- [Where the time goes](where-the-time-goes.md)
 - [The baseline commit](baseline.md). For the first release only.
 - [Timed devices](timed-devices.md)
 - [The load generator](load-generator.md)
@@ -22,7 +23,8 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 
 - [Knowing where histories are](prefix-index.md)
 - [Using the decode instance's history in place](history-in-place.md)
-- [The collapse of a fleet with long histories](cache-collapse.md)
+- [The collapse of a fleet with long histories](cache-collapse.md). Its rule for staying is **superseded** by [history-failover.md](history-failover.md).
+- [Failover of long conversations at full size](history-failover.md)
 
 ## Liveness
 

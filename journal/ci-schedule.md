@@ -43,3 +43,20 @@ ccache matches only equal relative paths and compiler names. The mutants and the
 ## Wrong guess
 We expected the repeated builds to dominate, and planned precompiled headers. All compilation and lint
 is under four minutes of a 32-core machine. Most of the time went to suites that left the cores idle.
+
+## From 30 minutes towards 20
+The project had grown to 455 C++ files, and CI to 1,817 s on 32 cores.
+
+| Change | Its own gain |
+|---|---|
+| clang-tidy 22 for 14. It does not match in system headers. | 10.8, 12.6 and 8.6 CPU-seconds for three files became 3.5, 4.7 and 2.7. It runs all 105 earlier checks, and 40 more. |
+| System tests on timed devices need two CPUs each, not four. | Twice the workers on the same CPUs. Not timed by itself. |
+| The UCX transport and its second test run are gone. | Not timed by itself. |
+
+The RDMA guest and 1,000 failover seeds were added meanwhile. One run on 17 CPUs of a busy machine then took 1,423 s: 712 s to build and lint,
+677 s for the unit tests under ASan on 4 CPUs, and 572 s for `make test` on 6.
+
+I expected the system tests to be the longest step. Their 403 tests summed to only 912 s. The simulated clusters under ASan are longer, so they get a quarter of the machine.
+
+CI has no real vLLM. conda-forge has only a CUDA build of 0.10.2, and the CPU build needs oneDNN's source tree. `tests/connector` runs vLLM's own API server
+and scheduler instead, without a model.

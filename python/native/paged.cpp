@@ -77,19 +77,22 @@ void bind_layout(py::module_& module) {
       .def_readonly("groups", &Layout::groups)
       .def("to_description", &Layout::to_description)
       .def("describe_state", &Layout::describe_state)
-      .def("split_prompt", &Layout::split_prompt)
+      .def("split_prompt", &Layout::split_prompt, py::arg("token_count"), py::arg("cached_tokens"),
+           py::arg("first_token") = 0)
       .def("count_pages", &Layout::count_pages)
       .def("count_peak_pages", &Layout::count_peak_pages)
       .def(py::pickle([](const Layout& self) { return self.to_description(); },
                       [](const std::string& state) { return Layout::from_description(state); }));
 
-  using PromptState = std::tuple<agent::Handoff, std::size_t, py::bytes>;
+  using PromptState = std::tuple<agent::Handoff, std::size_t, py::bytes, std::size_t>;
   py::class_<Prompt>(module, "PagedPrompt")
-      .def(py::init<agent::Handoff, std::size_t, std::string>())
+      .def(py::init<agent::Handoff, std::size_t, std::string, std::size_t>(), py::arg("handoff"),
+           py::arg("token_count"), py::arg("content_digest"), py::arg("first_token") = 0)
       .def_readonly("handoff", &Prompt::handoff)
       .def(py::pickle(
           [](const Prompt& self) {
-            return PromptState(self.handoff, self.token_count, self.content_digest);
+            return PromptState(self.handoff, self.token_count, self.content_digest,
+                               self.first_token);
           },
           [](const PromptState& state) {
             return std::apply([](const auto&... values) { return Prompt{values...}; }, state);

@@ -123,12 +123,14 @@ std::string Layout::describe_state() const {
   return state.to_description();
 }
 
-std::vector<Part> Layout::split_prompt(std::size_t token_count, std::size_t cached_tokens) const {
+std::vector<Part> Layout::split_prompt(std::size_t token_count, std::size_t cached_tokens,
+                                       std::size_t first_token) const {
   std::vector<Part> parts;
   for (std::size_t group_index = 0; group_index < groups.size(); ++group_index) {
     const Group& group = groups[group_index];
-    const std::size_t dropped_tokens = count_dropped_tokens(group, token_count);
-    if (dropped_tokens == token_count) continue;
+    const std::size_t dropped_tokens =
+        std::max(count_dropped_tokens(group, token_count), first_token);
+    if (dropped_tokens >= token_count) continue;
     const std::size_t first_page = dropped_tokens / group.page_tokens;
     const std::size_t end_page = divide_rounding_up(token_count, group.page_tokens);
     const std::size_t part_pages =

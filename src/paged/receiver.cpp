@@ -72,7 +72,7 @@ void Receiver::open_load(agent::RequestId request_id, const Prompt& prompt,
   const agent::Handoff& handoff = prompt.handoff;
   runtime_.run_and_wait([&] {
     if (loads_.contains(request_id)) throw std::invalid_argument("request_id already has a load");
-    Load& load = loads_[request_id] = {prompt.token_count};
+    Load& load = loads_[request_id] = {prompt.token_count, prompt.first_token};
     try {
       // Two requests can carry the same handoff, so `request_id` is a part of the relay's key.
       load.shards = list_shard_loads(
@@ -193,10 +193,13 @@ void Receiver::start_load(agent::RequestId request_id, std::size_t cached_tokens
         host_pages.size() != layout.count_pages(load.token_count, cached_tokens)) {
       throw std::invalid_argument("the load has started, or host_pages does not have its size");
     }
+    if (cached_tokens < load.first_token)
+      throw std::invalid_argument("cached_tokens is below first_token");
     load.is_started = true;
     if (load.failure) return;
     std::size_t begin = 0;
-    for (const Part& part : layout.split_prompt(load.token_count, cached_tokens)) {
+    for (const Part& part :
+         layout.split_prompt(load.token_count, cached_tokens, load.first_token)) {
       load.parts.push_back({begin, begin + part.count_pages()});
       begin += part.count_pages();
     }

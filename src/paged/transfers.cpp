@@ -38,7 +38,8 @@ void require_compatible_layouts(const Layout& prefill_layout, const Layout& deco
 std::vector<Transfer> list_transfers(const Layout& prefill_layout, const Prompt& prompt) {
   std::vector<Transfer> transfers;
   std::vector<std::size_t> offer_counts(prefill_layout.rank_count);
-  const std::vector<Part> parts = prefill_layout.split_prompt(prompt.token_count);
+  const std::vector<Part> parts =
+      prefill_layout.split_prompt(prompt.token_count, 0, prompt.first_token);
   for (std::size_t part_index = 0; part_index < parts.size(); ++part_index) {
     const std::size_t group_index = parts[part_index].group_index;
     const std::vector<Section>& sections = prefill_layout.groups[group_index].sections;
@@ -75,9 +76,12 @@ Ticket create_ticket(const Layout& prefill_layout, const Prompt& prompt, const T
   const Section& section = prefill_layout.groups[shard.group_index].sections[shard.section_index];
   const std::size_t block_bytes = shard.head_count * section.head_bytes;
   // With the position in the digest, no disagreement about ranks or indices can swap two shards.
+  const std::string tokens = prompt.first_token == 0
+                                 ? fmt::to_string(prompt.token_count)
+                                 : fmt::format("{}-{}", prompt.first_token, prompt.token_count);
   return prompt.handoff.create_ticket(
       transfer.rank_index, {block_bytes, transfer.page_count * section.segment_count * block_bytes},
-      fmt::format("{}/{}/{}/{}/{}", prompt.content_digest, prompt.token_count, transfer.part_index,
+      fmt::format("{}/{}/{}/{}/{}", prompt.content_digest, tokens, transfer.part_index,
                   shard.section_index, shard.first_head),
       transfer.offer_index);
 }

@@ -73,9 +73,11 @@ struct Layout {
   [[nodiscard]] std::string describe_state() const;
 
   /// The parts of a prompt, in order. They omit the pages of the first `cached_tokens` tokens, so
-  /// some can be empty, but their indices do not depend on `cached_tokens`.
+  /// some can be empty, but their indices do not depend on `cached_tokens`. No part exists for the
+  /// pages before that of `first_token`.
   [[nodiscard]] std::vector<Part> split_prompt(std::size_t token_count,
-                                               std::size_t cached_tokens = 0) const;
+                                               std::size_t cached_tokens = 0,
+                                               std::size_t first_token = 0) const;
   /// The number of pages in those parts.
   [[nodiscard]] std::size_t count_pages(std::size_t token_count,
                                         std::size_t cached_tokens = 0) const;
@@ -88,9 +90,10 @@ struct Layout {
 /// What names the offers of one request. The two instances must arrive at equal values.
 struct Prompt {
   agent::Handoff handoff;
-  /// The tokens whose state is transferred.
+  /// The state of the tokens [first_token, token_count) is transferred, in whole pages.
   std::size_t token_count = 0;
   std::string content_digest;
+  std::size_t first_token = 0;
 };
 
 }  // namespace kvhandoff::paged

@@ -57,7 +57,7 @@ class Receiver {
                  const std::vector<SourceEndpoint>& relay_endpoints);
   /// Loads the parts of `Layout::split_prompt` into `host_pages`, in order, and releases the offers
   /// of the empty ones. Throws std::invalid_argument if `host_pages` is invalid or has another
-  /// size.
+  /// size, or `cached_tokens` is below `Prompt::first_token`.
   void start_load(agent::RequestId request_id, std::size_t cached_tokens,
                   std::span<const std::int64_t> host_pages, std::optional<Duration> recompute_time);
   /// Sends the started load's status to the instance's `LoadCollector` too, until it is done.
@@ -97,6 +97,7 @@ class Receiver {
   };
   struct Load {
     std::size_t token_count = 0;
+    std::size_t first_token = 0;
     std::vector<ShardLoad> shards{};
     std::vector<PartLoad> parts{};
     bool is_started = false;

@@ -97,7 +97,7 @@ class PagedHandoff : public testing::Test {
 
   void publish_parts(std::size_t part_count = kPartCount) {
     const std::vector<Part> parts = Layout::from_description(prompt_.handoff.layout_description)
-                                        .split_prompt(prompt_.token_count);
+                                        .split_prompt(prompt_.token_count, 0, prompt_.first_token);
     for (Rank& rank : senders_) {
       for (std::size_t index = 0; index < part_count; ++index) {
         rank.sender->start_part({kRequestId, index});
@@ -170,6 +170,30 @@ TEST_P(RankCounts, EachRankGetsItsHeadsAndEachHeadIsSentOnce) {
 INSTANTIATE_TEST_SUITE_P(Paged, RankCounts,
                          testing::Combine(testing::Values(1, 2, 8), testing::Values(1, 4, 8),
                                           testing::Values(0, 5)));
+
+TEST_F(PagedHandoff, MovesOnlyThePagesOfATokenRange) {
+  prompt_.first_token = 3 * kPageTokens;
+  start_senders(4);
+  publish_parts(2);
+  start_receivers(2, /*first_page=*/3);
+  ASSERT_EQ(run_for(50ms), 2);
+  expect_released_parts(2);
+  for (std::size_t index = 0; index < receivers_.size(); ++index) {
+    EXPECT_FALSE(receivers_[index].status.failure);
+    EXPECT_EQ(receivers_[index].memory, compute_state(index, 2, 3));
+  }
+}
+
+TEST_F(PagedHandoff, RefusesTheOffersOfAnotherTokenRange) {
+  prompt_.first_token = 2 * kPageTokens;
+  start_senders(1);
+  publish_parts(1);
+  prompt_.first_token = 3 * kPageTokens;
+  start_receivers(1, /*first_page=*/3);
+  ASSERT_EQ(run_for(50ms), 1);
+  EXPECT_TRUE(receivers_[0].status.failure);
+  EXPECT_EQ(receivers_[0].memory, compute_state(0, 1, kPageCount));
+}
 
 TEST_F(PagedHandoff, MoreRanksThanPermittedReleaseEveryOffer) {
   start_senders(2, /*max_decode_ranks=*/2);

@@ -34,6 +34,14 @@ TEST(Layout, KeepsThePartIndicesAfterAPrefixHit) {
                           Part{3, 15, 16}));
 }
 
+TEST(Layout, StartsThePartsOfARangeAtItsFirstPage) {
+  Layout layout = create_hybrid_layout();
+  layout.groups.resize(1);
+  EXPECT_THAT(layout.split_prompt(1000, 0, 160), ElementsAre(Part{0, 10, 42}, Part{0, 42, 63}));
+  EXPECT_THAT(layout.split_prompt(1000, 800, 160), ElementsAre(Part{0, 42, 42}, Part{0, 50, 63}));
+  EXPECT_THAT(layout.split_prompt(160, 0, 160), ElementsAre());
+}
+
 TEST(Layout, ParsesOnlyValidDescriptions) {
   Layout layout = create_hybrid_layout();
   EXPECT_EQ(Layout::from_description(layout.to_description()), layout);

@@ -134,6 +134,9 @@ def test_fault_during_transfers_causes_no_wrong_output(cluster, action, target):
 
 def test_injected_corruption_reaches_a_connection_with_an_rdma_link(cluster):
     def has_detected_corruption():
+        # A tracker's probe can find the corruption before a load does. The pod then gets no request
+        # until the fault has ended, so each injection waits for its readmission.
+        wait_for_rdma_transfers(cluster)
         cluster.inject_fault("corrupt_data", "pod/0/rank/1", duration_ms=2000)
         for completion in start_requests(cluster):
             completion.wait_for_end()

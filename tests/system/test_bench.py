@@ -2,6 +2,7 @@
 
 import json
 import signal
+import socket
 import subprocess
 import time
 
@@ -108,6 +109,19 @@ def test_clients_avoid_a_killed_gateway(binary, tmp_path):
     assert {(row["gateway"], row["correct"]) for row in rows if row["sent_ms"] >= 1000} == {
         (1, True)
     }
+
+
+def test_request_goes_to_another_gateway_if_its_connection_is_refused(
+    binary, start_cluster, tmp_path
+):
+    cluster = start_cluster(**SETTINGS)
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        urls = f"[http://127.0.0.1:{closed.getsockname()[1]},{cluster.gateways[0]}]"
+        result = binary.run_bench(tmp_path, create_scenario(500), gateway=urls)
+    assert result.exit_code == 0, result.output
+    rows = result.read_lines("requests.jsonl")
+    assert {(row["gateway"], row["correct"]) for row in rows} == {(1, True)}
 
 
 def test_baseline_must_be_the_same_traffic_without_faults(binary, tmp_path):

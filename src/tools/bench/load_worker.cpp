@@ -159,14 +159,19 @@ class LoadWorker {
   }
 
   void send_request(std::size_t index, double sent_ms, std::string_view body) {
+    ++options_.counters.sent_count;
+    ++options_.counters.open_count;
+    send_to_gateway(index, sent_ms, body, select_gateway(sent_ms));
+  }
+
+  void send_to_gateway(std::size_t index, double sent_ms, std::string_view body,
+                       std::size_t gateway_index) {
     const TraceRequest& request = trace_[index];
     Response& response = options_.responses[index];
-    response.gateway_index = select_gateway(sent_ms);
+    response = {.gateway_index = gateway_index};
     GatewayEndpoint& gateway = options_.gateways[response.gateway_index];
     asio::ip::tcp::endpoint endpoint = gateway.endpoint;
     if (const std::uint16_t port = std::atomic_ref(gateway.moved_port)) endpoint.port(port);
-    ++options_.counters.sent_count;
-    ++options_.counters.open_count;
     start_client_stream(context_, request, response,
                         {.endpoint = endpoint,
                          .message = build_message(request, gateway, body),
@@ -176,11 +181,26 @@ class LoadWorker {
                              [this, &response](double now_ms, double gap_ms) {
                                token_gaps_.add_gap(response.path.c_str(), now_ms, gap_ms);
                              },
-                         .on_end =
-                             [this, &response, index, sent_ms] {
-                               count_response(response);
-                               schedule_follow_up(index, sent_ms);
-                             }});
+                         .on_end = [this, index, sent_ms] { handle_end(index, sent_ms); }});
+  }
+
+  /// As a load balancer does, it sends a request to another gateway if no connection opened. The
+  /// time of a drain is unknown, so only that shows when the gateway's successor listens.
+  void handle_end(std::size_t index, double sent_ms) {
+    const Response& response = options_.responses[index];
+    if (response.outcome == Outcome::kDisconnected && response.status == 0) {
+      gateway_retry_times_ms_[response.gateway_index] = response.end_ms + kGatewayBackoffMs;
+    }
+    if (response.outcome == Outcome::kDisconnected && !response.send_lag_ms) {
+      const std::size_t gateway_index = select_gateway(response.end_ms);
+      if (!is_gateway_down(gateway_index, response.end_ms) &&
+          response.end_ms < sent_ms + trace_[index].timeout_ms) {
+        return send_to_gateway(index, sent_ms, build_request_body(options_.plan, index),
+                               gateway_index);
+      }
+    }
+    count_response(response);
+    schedule_follow_up(index, sent_ms);
   }
 
   void count_response(const Response& response) {
@@ -194,9 +214,6 @@ class LoadWorker {
       ++counters.error_count;
     }
     if (response.path == "local_prefill") ++counters.fallback_count;
-    if (response.outcome == Outcome::kDisconnected && response.status == 0) {
-      gateway_retry_times_ms_[response.gateway_index] = response.end_ms + kGatewayBackoffMs;
-    }
   }
 
   const LoadWorkerOptions& options_;

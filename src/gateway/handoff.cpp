@@ -117,6 +117,11 @@ void Handoff::handle_prefill_report(const proto::Report* report) {
                                       from_microseconds(instance.get_load().step_age_us()));
   }
   prefill_->progress.record_prefill_report(get_time(), *report);
+  if (report->has_computing() && is_assigned_ &&
+      get_time() - assignment_time_ >= policy::AdmissionController::kProgressTime &&
+      !std::exchange(has_recorded_progress_, true)) {
+    context_.admission.record_progress(prefill_->progress.get_compute_end() - predicted_end_);
+  }
   report->has_arrived() ? handle_prefill_arrival(report->arrived()) : rescue_if_slow();
 }
 
@@ -151,7 +156,7 @@ void Handoff::handle_prefill_refusal(Duration wait) {
   }
   request_.placement.excluded_prefill_ids.push_back(prefill_->dispatch.get_instance().get_id());
   const std::optional<policy::Choice> other = request_.placement.select_prefill();
-  if (other && other->published_wait <= options_.max_wait &&
+  if (other && other->get_net_wait() <= options_.max_wait &&
       replacement_count_ < kMaxReplacementCount) {
     return replace_prefill(*other);
   }

@@ -138,6 +138,7 @@ class Handoff {
   /// Why the first prefill, or the one of the last assignment, is not used.
   std::optional<proto::Assignment::Fallback> fallback_;
   bool is_assigned_ = false;
+  bool has_recorded_progress_ = false;
   TimePoint assignment_time_;
   TimePoint predicted_end_;
   /// Prefill instances that answered with an error. It counts against them once a decode instance

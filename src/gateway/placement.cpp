@@ -248,13 +248,7 @@ Route Placement::select_route(const Route& handoff, bool has_request) const {
 }
 
 Duration Placement::estimate_net_wait(const Route& route) const {
-  const policy::Choice choice = route.prefill.value_or(route.decode);
-  const InstancePool& pool = route.prefill ? context_.prefill_pool : context_.decode_pool;
-  const Duration saved_time =
-      pool.get_instance(choice.instance_id)
-          .estimate_base_time(static_cast<std::size_t>(choice.cached_share *
-                                                       static_cast<double>(demand.token_count)));
-  return std::max(choice.published_wait - saved_time, Duration{});
+  return route.prefill.value_or(route.decode).get_net_wait();
 }
 
 Duration Placement::estimate_cost(const Route& route) const {

@@ -68,10 +68,7 @@ class Placement {
   /// Returns the cheapest of `handoff` and local prefill on its decode instance. Unless that
   /// instance `has_request`, local prefill on another one that holds the history competes too.
   [[nodiscard]] Route select_route(const Route& handoff, bool has_request = false) const;
-  /// The wait that admission compares with its limit: the published wait for the prefill of
-  /// `route`, less the time that its prefix hit saves. Otherwise a turn would be refused in favor
-  /// of a cold prompt, or would compute its history elsewhere and lengthen the queues of other
-  /// turns.
+  /// The wait for the prefill of `route` that admission compares with its limit.
   [[nodiscard]] Duration estimate_net_wait(const Route& route) const;
   /// After a large loss of capacity, overtaking would leave the whole backlog to the long prompts,
   /// and the short ones would see no queue that makes them use the decode instances.

@@ -40,6 +40,11 @@ void AdmissionController::record_first_token(TimePoint now, Duration lateness) {
   base_lateness_ = std::min(sorted[sorted.size() * 9 / 10], kMaxBaseLateness);
 }
 
+// The request still occupies its device, so it takes two to double the number of new requests.
+void AdmissionController::record_progress(Duration lateness) {
+  if (lateness <= options_.lateness_tolerance) on_time_count_ += 2;
+}
+
 std::size_t AdmissionController::get_overdue_limit() const {
   return kMinOverdueLimit + estimate_overdue_count(options_.lateness_tolerance);
 }

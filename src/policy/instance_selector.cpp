@@ -158,7 +158,7 @@ std::optional<Choice> InstanceSelector::select_instance(TimePoint now, const Dem
     if (session_holders.find_key_index(instance.id)) {
       expected.service_time = estimate_time(1 - kSessionSavingShare, choice.service_time);
     }
-    const bool is_full = role_ == InstanceRole::kPrefill ? choice.published_wait > demand.max_wait
+    const bool is_full = role_ == InstanceRole::kPrefill ? choice.get_net_wait() > demand.max_wait
                                                          : !choice.has_room;
     std::tuple rank(info.availability == Availability::kLastResort, false, is_full,
                     compute_cost(now, demand, instance, expected, preference_index,
@@ -226,6 +226,10 @@ Choice InstanceSelector::create_choice(TimePoint now, const Demand& demand,
   const std::size_t cached_tokens = count_cached_tokens(demand, cached_share);
   choice.service_time = estimate_time(
       model.step_work + model.count_work(cached_tokens, demand.token_count), unit_time);
+  // A slow device must not raise the wait that it may have.
+  choice.saved_time = estimate_time(
+      model.count_work(0, cached_tokens),
+      typical_unit_time_ > UnitTime::zero() ? std::min(unit_time, typical_unit_time_) : unit_time);
   const Duration min_wait = get_remaining_time(now, instance.urgent_queue_end);
   const bool keeps_order = demand.keeps_order && 2 * cached_tokens < demand.token_count;
   for (const Duration time : instance.load.overtakable_times) {

@@ -33,12 +33,16 @@ class AdmissionController {
   static constexpr std::size_t kMinOverdueLimit = 32;
   static constexpr std::size_t kInitialDeviceLimit = 16;
   static constexpr std::size_t kMinDeviceLimit = 2;
+  static constexpr Duration kProgressTime = std::chrono::milliseconds(250);
 
   /// Throws std::invalid_argument unless each duration is between 0 and a day.
   explicit AdmissionController(const AdmissionOptions& options = {});
 
   /// `lateness` counts from the time that undisturbed devices would have needed.
   void record_first_token(TimePoint now, Duration lateness = {});
+  /// Call it at most once for a request, when its prefill has run for `kProgressTime`. `lateness`
+  /// is that of its expected end. So a long prompt raises the device limit before its first token.
+  void record_progress(Duration lateness);
   /// Requests start only while fewer than this are overdue.
   [[nodiscard]] std::size_t get_overdue_limit() const;
   /// The same for those whose remote prefill is unfinished. Each may become local prefill on one of

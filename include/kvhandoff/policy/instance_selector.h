@@ -61,7 +61,7 @@ struct Demand {
   std::function<bool(InstanceId)> accepts{};
   /// The request does not overtake longer ones, except on an instance that has half of it cached.
   bool keeps_order = false;
-  /// For a prefill instance: the request is refused if its `published_wait` is longer. So any
+  /// For a prefill instance: the request is refused if its `get_net_wait` is longer. So any
   /// instance within this limit is preferred, whatever the others have cached.
   Duration max_wait = Duration::max();
 };
@@ -77,8 +77,15 @@ struct Choice {
   Duration published_wait{};
   /// Whether the instance probably has memory for the request.
   bool has_room = true;
+  /// The prefill time of the tokens that the instance need not compute.
+  Duration saved_time{};
 
   [[nodiscard]] Duration get_total_time() const { return wait + service_time; }
+  /// Admission compares this with its limit. Otherwise a turn would be refused in favor of a cold
+  /// prompt, or would compute its history elsewhere and lengthen the queues of other turns.
+  [[nodiscard]] Duration get_net_wait() const {
+    return std::max(published_wait - saved_time, Duration{});
+  }
 };
 
 /// The start of a prompt that one instance probably has in its cache.

@@ -433,5 +433,24 @@ TEST_F(Arrival, IsOverdueByTheUndisturbedSpeedOfItsDevice) {
   EXPECT_EQ(get_status(), 0);
 }
 
+TEST_F(Arrival, AfterARefusalWaitsBeyondTheLimitByTheTimeThatItsHistorySaves) {
+  start_fleet(2, 1);
+  for (ScriptedInstance& pod : pods_) {
+    pod.hello.set_prefix_cache_tokens(100'000);
+    reconnect_instance(pod);
+  }
+  start_request({.token_count = 5000});
+  get_prefill_call().send_report(kArrived);
+  ScriptedInstance& holder = get_prefill_call().instance;
+  exchanges_.clear();
+  publish_wait(holder, 20s);
+  start_request({.token_count = 5100});
+  ASSERT_NE(&get_prefill_call().instance, &holder);
+  publish_wait(holder, 5s);
+  get_prefill_call().send_report("refused {retry_us: 9000000}");
+  EXPECT_EQ(get_status(), 0);
+  EXPECT_EQ(&get_prefill_call().instance, &holder);
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

@@ -365,5 +365,17 @@ TEST_F(Selector, ShortSuffixStaysWithItsCacheIfItCanOvertakeTheQueue) {
   EXPECT_EQ(select_instance().instance_id, 1);
 }
 
+TEST_F(Selector, WaitLimitAllowsForTheTimeThatAHitSaves) {
+  create_instances(InstanceRole::kPrefill, 2);
+  prefixes_ = {{1}, {0.75}};
+  selector_.add_prefixes(0, prefixes_.keys, 0);
+  demand_.max_wait = 200ms;
+  selector_.update_load(now_, 0, {kUnitTime, 900ms});
+  EXPECT_EQ(select_instance().instance_id, 0);
+  EXPECT_EQ(select_instance().get_net_wait(), 150ms);
+  selector_.update_load(now_, 0, {kUnitTime, 1000ms});
+  EXPECT_EQ(select_instance().instance_id, 1);
+}
+
 }  // namespace
 }  // namespace kvhandoff::policy

@@ -34,5 +34,18 @@ TEST_F(NewGateway, HeldLongPromptDelaysNoShortOne) {
   EXPECT_EQ(wait_for_requests(clients).completed_count, 3);
 }
 
+TEST_F(NewGateway, StartsLongPromptsOnAllDevicesBeforeTheirFirstTokens) {
+  start_cluster({.pod_count = 4,
+                 .ranks_per_pod = 4,
+                 .worker_count = 16,
+                 .rank_pool_blocks = 1024,
+                 .worker_pool_blocks = 1024});
+  Clients clients;
+  for (int index = 0; index < 12; ++index) clients.push_back(&start_request(4000, 1, 14s));
+  const TrafficResult result = wait_for_requests(clients);
+  EXPECT_EQ(result.completed_count, 12);
+  EXPECT_LT(result.extra_wait_p99, 1s);
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

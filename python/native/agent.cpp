@@ -7,19 +7,21 @@ namespace kvhandoff::python {
 namespace {
 
 using agent::AcceptedPrefill, agent::Agent, agent::AgentOptions, agent::Command, agent::DecodeAgent,
-    agent::DecodeArrival, agent::Handoff, agent::Memory, agent::PrefillAgent, agent::PrefillChunk,
-    agent::RequestId;
+    agent::DecodeArrival, agent::Handoff, agent::HistoryOptions, agent::Memory, agent::PrefillAgent,
+    agent::PrefillChunk, agent::RequestId;
 
-using HandoffState =
-    std::tuple<py::bytes, std::uint32_t, py::bytes, std::vector<SourceEndpoint>, py::bytes>;
+using HandoffState = std::tuple<py::bytes, std::uint32_t, py::bytes, std::vector<SourceEndpoint>,
+                                py::bytes, std::size_t, std::size_t>;
 
 HandoffState get_handoff_state(const Handoff& self) {
-  return {self.request_id, self.attempt, self.key, self.endpoints, self.layout_description};
+  return {self.request_id,         self.attempt,     self.key,      self.endpoints,
+          self.layout_description, self.begin_token, self.end_token};
 }
 
 Handoff create_handoff(const HandoffState& state) {
-  const auto& [request_id, attempt, key, endpoints, layout_description] = state;
-  return {request_id, attempt, key, endpoints, layout_description};
+  const auto& [request_id, attempt, key, endpoints, layout_description, begin_token, end_token] =
+      state;
+  return {request_id, attempt, key, endpoints, layout_description, begin_token, end_token};
 }
 
 void start_prefill_step(Agent& self,
@@ -31,6 +33,9 @@ void start_prefill_step(Agent& self,
 }
 
 void bind_base_agent(py::module_& module) {
+  py::class_<HistoryOptions>(module, "HistoryOptions")
+      .def(py::init<bool, bool, std::size_t, std::size_t>(), py::arg("can_offer"),
+           py::arg("can_load"), py::arg("page_tokens"), py::arg("max_offered_tokens") = 0);
   bind_node_options<AgentOptions>(module, "AgentOptions")
       .def_readwrite("listen_address", &AgentOptions::listen_address)
       .def_readwrite("advertised_host", &AgentOptions::advertised_host)
@@ -41,6 +46,7 @@ void bind_base_agent(py::module_& module) {
       .def_readwrite("group_step_tokens", &AgentOptions::group_step_tokens)
       .def_readwrite("fails_aborted_requests", &AgentOptions::fails_aborted_requests)
       .def_readwrite("prefix_cache_tokens", &AgentOptions::prefix_cache_tokens)
+      .def_readwrite("history", &AgentOptions::history)
       .def_property(
           "work_model", nullptr,
           [](AgentOptions& self, std::tuple<double, double, std::size_t> value) {
@@ -51,11 +57,33 @@ void bind_base_agent(py::module_& module) {
       .def_property_readonly("request_id",
                              [](const Handoff& self) { return decode_text(self.request_id); })
       .def_readonly("attempt", &Handoff::attempt)
+      .def_readonly("begin_token", &Handoff::begin_token)
+      .def_readonly("end_token", &Handoff::end_token)
       .def("to_dispatch",
            [](const Handoff& self, double unit_seconds) {
              return self.to_dispatch(policy::UnitTime(unit_seconds));
            })
       .def(py::pickle(&get_handoff_state, &create_handoff));
+
+  // Python passes the other reasons through without naming them.
+  py::enum_<FallbackReason>(module, "FallbackReason")
+      .value("CANCELLED", FallbackReason::kCancelled);
+  py::enum_<Command::Kind>(module, "CommandKind")
+      .value("LOAD", Command::Kind::kLoad)
+      .value("CANCEL_LOAD", Command::Kind::kCancelLoad)
+      .value("PREFILL", Command::Kind::kPrefill)
+      .value("ABORT", Command::Kind::kAbort)
+      .value("OFFER_HANDOFF", Command::Kind::kOfferHandoff)
+      .value("OFFER_HISTORY", Command::Kind::kOfferHistory)
+      .value("CANCEL_OFFER", Command::Kind::kCancelOffer);
+  py::class_<Command>(module, "Command")
+      .def_readonly("request_id", &Command::request_id)
+      .def_readonly("kind", &Command::kind)
+      .def_readonly("handoff", &Command::handoff)
+      .def_readonly("recompute_time", &Command::recompute_time)
+      .def_readonly("reason", &Command::reason)
+      .def_readonly("offer_id", &Command::offer_id)
+      .def_readonly("loader_rank_count", &Command::loader_rank_count);
 
   ThreadedClass<Agent>(module, "Agent")
       .def("get_address", &Agent::get_address, ReleaseGil())
@@ -66,6 +94,10 @@ void bind_base_agent(py::module_& module) {
       .def(
           "get_unit_time", [](const Agent& self) { return self.get_unit_time().count(); },
           ReleaseGil())
+      .def("take_commands", &Agent::take_commands, ReleaseGil())
+      .def("report_load", &Agent::report_load)
+      .def("finish_load", &Agent::finish_load, ReleaseGil())
+      .def("finish_offer", &Agent::finish_offer, ReleaseGil())
       .def("set_adapters", &Agent::set_adapters, ReleaseGil())
       .def("start_drain", &Agent::start_drain, ReleaseGil());
 }
@@ -73,7 +105,8 @@ void bind_base_agent(py::module_& module) {
 void bind_prefill_agent(py::module_& module) {
   py::class_<AcceptedPrefill>(module, "AcceptedPrefill")
       .def_readonly("request_id", &AcceptedPrefill::request_id)
-      .def_readonly("handoff", &AcceptedPrefill::handoff);
+      .def_readonly("handoff", &AcceptedPrefill::handoff)
+      .def_readonly("awaits_commands", &AcceptedPrefill::awaits_commands);
 
   const auto create_agent = [](Runtime& runtime, const AgentOptions& options,
                                const std::vector<SourceEndpoint>& endpoints,
@@ -92,13 +125,11 @@ void bind_prefill_agent(py::module_& module) {
       .def("add_request", add_request, py::arg("dispatch"), py::arg("engine_request_id"),
            py::arg("prompt_tokens"), py::arg("cached_tokens"), py::arg("priority") = 0,
            py::arg("has_adapter") = false, ReleaseGil())
+      .def("decline_load", &PrefillAgent::decline_load, ReleaseGil())
       .def("take_cancellations", &PrefillAgent::take_cancellations, ReleaseGil());
 }
 
 void bind_decode_agent(py::module_& module) {
-  // Python passes the other reasons through without naming them.
-  py::enum_<FallbackReason>(module, "FallbackReason")
-      .value("CANCELLED", FallbackReason::kCancelled);
   py::class_<Memory>(module, "Memory")
       .def(py::init<std::size_t, std::size_t>(), py::arg("cache_tokens"), py::arg("staging_bytes"));
   py::class_<DecodeArrival>(module, "DecodeArrival")
@@ -110,34 +141,25 @@ void bind_decode_agent(py::module_& module) {
       .def_readwrite("min_output_tokens", &DecodeArrival::min_output_tokens)
       .def_readwrite("required_memory", &DecodeArrival::required_memory)
       .def_readwrite("generation_report", &DecodeArrival::generation_report);
-  py::enum_<Command::Kind>(module, "CommandKind")
-      .value("LOAD", Command::Kind::kLoad)
-      .value("CANCEL_LOAD", Command::Kind::kCancelLoad)
-      .value("PREFILL", Command::Kind::kPrefill)
-      .value("ABORT", Command::Kind::kAbort);
-  py::class_<Command>(module, "Command")
-      .def_readonly("request_id", &Command::request_id)
-      .def_readonly("kind", &Command::kind)
-      .def_readonly("handoff", &Command::handoff)
-      .def_readonly("recompute_time", &Command::recompute_time)
-      .def_readonly("reason", &Command::reason);
 
-  const auto create_agent = [](Runtime& runtime, const AgentOptions& options,
-                               std::size_t max_stream_count) {
-    return new DecodeAgent(runtime, {.agent = options, .max_stream_count = max_stream_count});
-  };
+  const auto create_agent =
+      [](Runtime& runtime, const AgentOptions& options, std::size_t max_stream_count,
+         const std::vector<SourceEndpoint>& endpoints, const std::string& layout_description) {
+        return new DecodeAgent(runtime, {.agent = options,
+                                         .max_stream_count = max_stream_count,
+                                         .endpoints = endpoints,
+                                         .layout_description = layout_description});
+      };
   const auto set_free_memory = [](DecodeAgent& self, Memory free_memory,
                                   const std::vector<RequestId>& allocated_requests) {
     self.set_free_memory(free_memory, allocated_requests);
   };
   ThreadedClass<DecodeAgent, Agent>(module, "DecodeAgent")
       .def(py::init(create_agent), py::arg("runtime"), py::arg("options"),
-           py::arg("max_stream_count"), py::keep_alive<1, 2>())
+           py::arg("max_stream_count"), py::arg("endpoints") = py::tuple(),
+           py::arg("layout_description") = "", py::keep_alive<1, 2>())
       .def("add_request", &DecodeAgent::add_request, ReleaseGil())
-      .def("take_commands", &DecodeAgent::take_commands, ReleaseGil())
       .def("set_free_memory", set_free_memory)
-      .def("report_load", &DecodeAgent::report_load)
-      .def("finish_load", &DecodeAgent::finish_load, ReleaseGil())
       .def("decline_handoff", &DecodeAgent::decline_handoff, ReleaseGil())
       .def("record_first_token", &DecodeAgent::record_first_token, py::arg("request_id"),
            py::arg("stored_tokens") = 0)

@@ -376,6 +376,35 @@ void Agent::remove_request(RequestId request_id, bool is_completed) {
   runtime_.run_and_wait([&] { core_->remove_request(request_id, is_completed); });
 }
 
+std::vector<Command> Agent::take_commands() {
+  if (!core_->may_have_commands()) return {};
+  return net::call_on(runtime_, [&] { return core_->take_commands(); });
+}
+
+void Agent::report_load(RequestId request_id, const LoadProgress& progress) {
+  core_->run_or_post([=, this] { core_->report_load(request_id, progress); });
+}
+
+void Agent::report_load_between_steps(RequestId request_id, const LoadProgress& progress) {
+  core_->run_or_post([=, this] { core_->report_load_between_steps(request_id, progress); });
+}
+
+void Agent::report_load_failure(RequestId request_id, FallbackReason failure) {
+  core_->run_or_post([=, this] { core_->report_load_failure(request_id, failure); });
+}
+
+bool Agent::try_accept_load(RequestId request_id) {
+  return net::call_on(runtime_, [&] { return core_->try_accept_load(request_id); });
+}
+
+bool Agent::finish_load(RequestId request_id, std::optional<FallbackReason> failure) {
+  return net::call_on(runtime_, [&] { return core_->finish_load(request_id, failure); });
+}
+
+void Agent::finish_offer(OfferId offer_id, bool is_delivered) {
+  runtime_.run_and_wait([&] { core_->finish_offer(offer_id, is_delivered); });
+}
+
 void Agent::set_adapters(const std::vector<std::string>& names) {
   runtime_.run_and_wait([&] { core_->set_adapters(names); });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <set>
 #include <unordered_map>
 
@@ -23,6 +24,24 @@ class AgentCore {
   void set_adapters(const std::vector<std::string>& names);
   void start_drain();
 
+  /// Any thread may call these two.
+  void run_or_post(Task task) const { runtime_.run_or_post(lifetime_.guard(std::move(task))); }
+  [[nodiscard]] bool may_have_commands() const { return may_have_commands_; }
+
+  std::vector<Command> take_commands() {
+    may_have_commands_ = false;
+    ++batch_index_;
+    return std::exchange(commands_, {});
+  }
+  virtual void report_load(RequestId /*request_id*/, const LoadProgress& /*progress*/) {}
+  virtual void report_load_between_steps(RequestId /*request_id*/,
+                                         const LoadProgress& /*progress*/) {}
+  virtual void report_load_failure(RequestId /*request_id*/, FallbackReason /*failure*/) {}
+  virtual bool try_accept_load(RequestId /*request_id*/) { return false; }
+  virtual bool finish_load(RequestId /*request_id*/, std::optional<FallbackReason> /*failure*/) {
+    return false;
+  }
+  void finish_offer(OfferId /*offer_id*/, bool /*is_delivered*/) {}
   virtual void start_prefill_step(std::span<const PrefillChunk> chunks) = 0;
   virtual void finish_prefill_step() = 0;
   [[nodiscard]] virtual std::vector<RequestId> get_prefill_order(std::size_t max_count) const = 0;
@@ -142,6 +161,10 @@ class AgentCore {
   std::multimap<std::uint64_t, DetachedRequest> detached_requests_;
   /// Makes the next flush call `on_update`.
   bool has_update_ = false;
+  std::vector<Command> commands_;
+  std::atomic<bool> may_have_commands_ = false;
+  /// Counts the calls of `take_commands`.
+  std::uint64_t batch_index_ = 0;
 
  private:
   proto::AgentMessage& get_output(Connection& connection);

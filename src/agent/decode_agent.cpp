@@ -21,39 +21,12 @@ RequestId DecodeAgent::add_request(const DecodeArrival& arrival) {
   return net::call_on(runtime_, [&] { return get_core(core_).add_request(arrival); });
 }
 
-std::vector<Command> DecodeAgent::take_commands() {
-  if (!get_core(core_).may_have_commands()) return {};
-  return net::call_on(runtime_, [&] { return get_core(core_).take_commands(); });
-}
-
 void DecodeAgent::set_free_memory(Memory free_memory,
                                   std::span<const RequestId> allocated_requests) {
   get_core(core_).run_or_post(
       [this, free_memory, ids = std::vector(allocated_requests.begin(), allocated_requests.end())] {
         get_core(core_).set_free_memory(free_memory, ids);
       });
-}
-
-void DecodeAgent::report_load(RequestId request_id, const LoadProgress& progress) {
-  get_core(core_).run_or_post([=, this] { get_core(core_).report_load(request_id, progress); });
-}
-
-void DecodeAgent::report_load_between_steps(RequestId request_id, const LoadProgress& progress) {
-  get_core(core_).run_or_post(
-      [=, this] { get_core(core_).report_load_between_steps(request_id, progress); });
-}
-
-void DecodeAgent::report_load_failure(RequestId request_id, FallbackReason failure) {
-  get_core(core_).run_or_post(
-      [=, this] { get_core(core_).report_load_failure(request_id, failure); });
-}
-
-bool DecodeAgent::try_accept_load(RequestId request_id) {
-  return net::call_on(runtime_, [&] { return get_core(core_).try_accept_load(request_id); });
-}
-
-bool DecodeAgent::finish_load(RequestId request_id, std::optional<FallbackReason> failure) {
-  return net::call_on(runtime_, [&] { return get_core(core_).finish_load(request_id, failure); });
 }
 
 void DecodeAgent::decline_handoff(RequestId request_id) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <map>
 
@@ -19,21 +18,12 @@ class DecodeCore final : public AgentCore {
   DecodeCore(Runtime& runtime, DecodeAgentOptions options);
 
   RequestId add_request(const DecodeArrival& arrival);
-  /// Any thread may call these two.
-  void run_or_post(Task task) const { runtime_.run_or_post(lifetime_.guard(std::move(task))); }
-  [[nodiscard]] bool may_have_commands() const { return may_have_commands_; }
-
-  std::vector<Command> take_commands() {
-    may_have_commands_ = false;
-    ++batch_index_;
-    return std::exchange(commands_, {});
-  }
   void set_free_memory(Memory free_memory, std::span<const RequestId> allocated_requests);
-  void report_load(RequestId request_id, const LoadProgress& progress);
-  void report_load_between_steps(RequestId request_id, const LoadProgress& progress);
-  void report_load_failure(RequestId request_id, FallbackReason failure);
-  bool try_accept_load(RequestId request_id);
-  bool finish_load(RequestId request_id, std::optional<FallbackReason> failure);
+  void report_load(RequestId request_id, const LoadProgress& progress) override;
+  void report_load_between_steps(RequestId request_id, const LoadProgress& progress) override;
+  void report_load_failure(RequestId request_id, FallbackReason failure) override;
+  bool try_accept_load(RequestId request_id) override;
+  bool finish_load(RequestId request_id, std::optional<FallbackReason> failure) override;
   void decline_handoff(RequestId request_id);
   void record_layer() { record_progress(); }
   void record_first_token(RequestId request_id, std::size_t stored_tokens);
@@ -196,11 +186,6 @@ class DecodeCore final : public AgentCore {
   std::size_t running_count_ = 0;
   std::uint64_t resumed_count_ = 0;
   RequestId last_request_id_ = 0;
-  std::vector<Command> commands_;
-  std::atomic<bool> may_have_commands_ = false;
-  net::Lifetime lifetime_;
-  /// Counts the calls of `take_commands`.
-  std::uint64_t batch_index_ = 0;
   /// Whether `set_free_memory` was called since the last `check_requests`.
   bool has_new_memory_report_ = false;
   policy::ReservationSchedule schedule_;

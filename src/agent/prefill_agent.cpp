@@ -364,6 +364,10 @@ std::optional<AcceptedPrefill> PrefillAgent::add_request(const PrefillArrival& a
                       [&] { return static_cast<PrefillCore&>(*core_).add_request(arrival); });
 }
 
+void PrefillAgent::decline_load(RequestId request_id) {
+  finish_load(request_id, FallbackReason::kCancelled);
+}
+
 std::vector<RequestId> PrefillAgent::take_cancellations() {
   return net::call_on(runtime_,
                       [&] { return static_cast<PrefillCore&>(*core_).take_cancellations(); });

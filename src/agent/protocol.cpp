@@ -113,8 +113,11 @@ std::string generate_handoff_key(Runtime& runtime) {
 
 Ticket Handoff::create_ticket(std::size_t rank_index, BlockLayout layout,
                               std::string content_digest, std::size_t part_index) const {
+  std::string part_key = fmt::format("{}/{}", key, part_index);
+  // The tickets of a whole prompt equal those of the versions that have no token ranges.
+  if (begin_token != 0 || end_token != 0) part_key += fmt::format("/{}-{}", begin_token, end_token);
   return Ticket::create(endpoints.at(rank_index), request_id, attempt, layout,
-                        std::move(content_digest), fmt::format("{}/{}", key, part_index));
+                        std::move(content_digest), part_key);
 }
 
 std::string Handoff::to_dispatch(policy::UnitTime unit_time) const {

@@ -17,6 +17,9 @@ inline constexpr Duration kAssignmentTimeout = milliseconds(150);
 inline constexpr Duration kRoomReservationTimeout = milliseconds(500);
 /// After this wait, every instance that refuses the request reserves room, and not only one.
 inline constexpr Duration kSingleReservationTime = seconds(3);
+/// The longest that a request waits for its `PrefillPlan`, or for a `HistoryOffer` if it only
+/// offers.
+inline constexpr Duration kMaxPlanTimeout = seconds(4);
 /// A decode engine is stalled when a step is late by this much.
 inline constexpr Duration kDecodeStallTimeout = seconds(1);
 /// An engine that runs no step reports its loads more often than this.

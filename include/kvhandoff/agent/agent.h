@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "kvhandoff/event.h"
+#include "kvhandoff/loader.h"
 #include "kvhandoff/policy/work_model.h"
 #include "kvhandoff/runtime.h"
 #include "kvhandoff/ticket.h"
@@ -17,6 +18,11 @@ namespace kvhandoff::agent {
 
 /// Names a request at one agent. Ids are never reused, and every call ignores an unknown one.
 using RequestId = std::uint64_t;
+/// Names an offer of a history at one agent. It differs from every `RequestId` of that agent.
+using OfferId = std::uint64_t;
+
+/// The `attempt` of a history load, in tickets and events, is that of its prefill plus this.
+inline constexpr std::uint32_t kHistoryAttemptOffset = 1'000'000;
 
 /// The member of a request's `kv_transfer_params` that holds the `dispatch` string for the agent.
 inline constexpr std::string_view kDispatchParameter = "kvhandoff";
@@ -26,6 +32,22 @@ enum class ApiProtocol {
   kHttp,
   /// The same requests and responses, many at a time on one connection.
   kMultiplexed,
+};
+
+/// A *history* is a prefix of a prompt that one instance caches, and that a prefill instance loads
+/// instead of computing it. Without these options, an engine gets none of the commands for that.
+/// Both flags require `AgentOptions::prefix_cache_tokens`, and are ignored without it.
+struct HistoryOptions {
+  /// The engine runs `kOfferHistory` and `kCancelOffer`. A decode engine also loads a handoff with
+  /// a `begin_token`. For both, it should pin a request's prefix hit from `add_request` on.
+  bool can_offer = false;
+  /// A prefill engine implements `AcceptedPrefill::awaits_commands` and `Handoff::begin_token`.
+  bool can_load = false;
+  /// The ends of a history are multiples of this. At least 1.
+  std::size_t page_tokens = 1;
+  /// The agent declines an offer with which the open ones would pin more tokens, unless no other
+  /// is open. 0 means half of `prefix_cache_tokens`.
+  std::size_t max_offered_tokens = 0;
 };
 
 struct AgentOptions {
@@ -62,6 +84,7 @@ struct AgentOptions {
   /// take. An engine that polls at each step leaves it empty.
   Task on_update{};
   EventSink on_event = ignore_event;
+  HistoryOptions history{};
 };
 
 /// One attempt to move a request's state. Both instances derive equal tickets from it, so a load
@@ -70,15 +93,23 @@ struct Handoff {
   std::string request_id;
   std::uint32_t attempt = 0;
   std::string key;
-  /// The ranks of the prefill instance, in order.
+  /// The ranks of the instance that offers the state, in order.
   std::vector<SourceEndpoint> endpoints;
-  /// `PrefillAgentOptions::layout_description` of the prefill instance.
+  /// The `layout_description` of that instance's agent.
   std::string layout_description{};
+  /// The loading instance has the state before this token, so it is neither offered nor loaded.
+  /// Both engines may round it and `end_token` down in the same way.
+  std::size_t begin_token = 0;
+  /// The end of a history, which is inside the prompt. 0 in a handoff to a decode instance.
+  std::size_t end_token = 0;
+
+  [[nodiscard]] bool is_history() const { return end_token != 0; }
 
   /// The ticket for an offer of `endpoints[rank_index]`. A rank that makes several offers for one
   /// request gives each another `part_index`. Each side passes its own `content_digest`, and the
-  /// load fails if they differ. Throws std::invalid_argument as `Ticket::create` does, and
-  /// std::out_of_range for a bad `rank_index`.
+  /// load fails if they differ. The digest of the whole prompt serves for a history too, because
+  /// the ticket depends on the token range. Throws std::invalid_argument as `Ticket::create` does,
+  /// and std::out_of_range for a bad `rank_index`.
   [[nodiscard]] Ticket create_ticket(std::size_t rank_index, BlockLayout layout,
                                      std::string content_digest, std::size_t part_index = 0) const;
   /// A `dispatch` for `DecodeAgent::add_request` that needs no gateway. A prefill instance returns
@@ -92,6 +123,44 @@ struct PrefillChunk {
   RequestId request_id = 0;
   std::size_t begin_token = 0;
   std::size_t end_token = 0;
+};
+
+/// What the engine does next for one request.
+struct Command {
+  enum class Kind {
+    /// Load the state of `handoff` into the request's blocks, and then call `finish_load`. A decode
+    /// engine whose prefix hit no longer reaches `begin_token` calls `decline_handoff`. A prefill
+    /// engine gets it only for a history, and never waits for memory: it calls `decline_load`.
+    kLoad,
+    /// Cancel that load with `reason`, and call `finish_load` once no I/O targets the blocks.
+    kCancelLoad,
+    /// Compute the rest of the prompt here. It never comes between a `kLoad` and its `finish_load`.
+    kPrefill,
+    /// Decode: the request is refused, its gateway is lost, or it served only to offer a history.
+    /// Fail it, or leave it waiting until the gateway closes it. It never comes between a `kLoad`
+    /// and its `finish_load`.
+    kAbort,
+    /// Prefill: create the offers of `handoff`, for the decode instance.
+    kOfferHandoff,
+    /// Pin the pages of the request's prefix hit that the history `handoff` covers, offer and
+    /// publish them, and call `finish_offer` with `offer_id` when they are released. If the pages
+    /// are evicted, or no staging memory is free, call it at once: never wait for memory. It can
+    /// come in any state of the request, also during a load, and once for each attempt.
+    kOfferHistory,
+    /// Cancel the offers of `offer_id`. Their pages stay pinned until they are released. It can
+    /// follow `remove_request`, which causes it for the request's open offers.
+    kCancelOffer,
+  };
+
+  RequestId request_id = 0;
+  Kind kind = Kind::kAbort;
+  Handoff handoff{};
+  /// For `LoadOptions`. It is empty if a gateway decides when the load is too slow.
+  std::optional<Duration> recompute_time{};
+  FallbackReason reason = FallbackReason::kCancelled;
+  OfferId offer_id = 0;
+  /// For `kOfferHistory`: how many ranks the loading instance has. At least 1.
+  std::size_t loader_rank_count = 1;
 };
 
 class AgentCore;
@@ -119,6 +188,25 @@ class Agent {
   [[nodiscard]] std::vector<RequestId> get_prefill_order(std::size_t max_count) const;
   /// The engine has nothing of the request any more. Call it once for each `add_request`.
   void remove_request(RequestId request_id, bool is_completed);
+
+  /// The commands since the last call, in order.
+  [[nodiscard]] std::vector<Command> take_commands();
+  /// States how far a running load is, summed over the ranks. Call it every few tens of
+  /// milliseconds, or at each step. A load without a report counts as waiting for this instance.
+  void report_load(RequestId request_id, const LoadProgress& progress);
+  /// The same from outside the engine's loop. While these calls come, `report_load` only shows that
+  /// the engine runs.
+  void report_load_between_steps(RequestId request_id, const LoadProgress& progress);
+  /// The open load has failed, so its replacement can be chosen before `finish_load`. Optional.
+  void report_load_failure(RequestId request_id, FallbackReason failure);
+  /// Has the effect of `finish_load` without a failure if that would return true, and else none.
+  [[nodiscard]] bool try_accept_load(RequestId request_id);
+  /// Answers each `kLoad` once. Without `failure`, every rank has its verified state. Returns
+  /// whether the engine may use it. If the agent has given the load up, another command follows.
+  bool finish_load(RequestId request_id, std::optional<FallbackReason> failure);
+  /// Answers each `kOfferHistory` once, when nothing pins its pages any more. `is_delivered` says
+  /// whether a consumer has received every byte.
+  void finish_offer(OfferId offer_id, bool is_delivered);
 
   /// Names all LoRA adapters of the instance. Gateways send a request for one of them only to
   /// instances that have it, and drop a name for which the API answers 404 until the next call.

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "kvhandoff/agent/agent.h"
-#include "kvhandoff/loader.h"
 
 namespace kvhandoff::agent {
 
@@ -12,6 +11,9 @@ struct DecodeAgentOptions {
   std::size_t max_stream_count = 4096;
   /// The time from one token of a stream to the next, until it is measured.
   Duration initial_step_interval{};
+  /// As those of `PrefillAgentOptions`. `HistoryOptions::can_offer` requires `endpoints`.
+  std::vector<SourceEndpoint> endpoints{};
+  std::string layout_description{};
 };
 
 /// An amount of a decode instance's memory.
@@ -45,28 +47,6 @@ struct DecodeArrival {
   std::size_t sequence_count = 1;
 };
 
-/// What the engine does next for one request. Until the first, the request waits.
-struct Command {
-  enum class Kind {
-    /// Load the state of `handoff` into the request's blocks, and then call `finish_load`.
-    kLoad,
-    /// Cancel that load with `reason`, and call `finish_load` once no I/O targets the blocks.
-    kCancelLoad,
-    /// Compute the prompt here. It never comes between a `kLoad` and its `finish_load`.
-    kPrefill,
-    /// The request is refused, or its gateway is lost. Fail it, or leave it waiting until the
-    /// gateway closes it. It never comes between a `kLoad` and its `finish_load`.
-    kAbort,
-  };
-
-  RequestId request_id = 0;
-  Kind kind = Kind::kAbort;
-  Handoff handoff{};
-  /// For `LoadOptions`. It is empty if a gateway decides when the load is too slow.
-  std::optional<Duration> recompute_time{};
-  FallbackReason reason = FallbackReason::kCancelled;
-};
-
 /// Admits requests for all gateways, and decides where the state of each comes from. It writes the
 /// events `admit`, `refuse`, `fallback`, `second_attempt`, `first_token` and `decode_end`.
 ///
@@ -78,28 +58,14 @@ class DecodeAgent final : public Agent {
   /// Throws std::invalid_argument on bad options and std::system_error if it cannot listen.
   DecodeAgent(Runtime& runtime, DecodeAgentOptions options);
 
-  /// Throws std::invalid_argument if `dispatch` is malformed.
+  /// The request waits for its first command, and holds only its prefix hit until a `kLoad` or a
+  /// `kPrefill`. Throws std::invalid_argument if `dispatch` is malformed.
   [[nodiscard]] RequestId add_request(const DecodeArrival& arrival);
-  /// The commands since the last call, in order.
-  [[nodiscard]] std::vector<Command> take_commands();
 
   /// States the memory that no request holds, after `allocated_requests` have taken theirs. The
   /// agent subtracts what the other requests will need. Call it before the first request. While
   /// a `kLoad` has not started, repeat it at each step, or the engine counts as stalled.
   void set_free_memory(Memory free_memory, std::span<const RequestId> allocated_requests = {});
-  /// States how far a running load is, summed over the ranks. Call it every few tens of
-  /// milliseconds, or at each step. A load without a report counts as waiting for this instance.
-  void report_load(RequestId request_id, const LoadProgress& progress);
-  /// The same from outside the engine's loop. While these calls come, `report_load` only shows that
-  /// the engine runs.
-  void report_load_between_steps(RequestId request_id, const LoadProgress& progress);
-  /// The open load has failed, so its replacement can be chosen before `finish_load`. Optional.
-  void report_load_failure(RequestId request_id, FallbackReason failure);
-  /// Has the effect of `finish_load` without a failure if that would return true, and else none.
-  [[nodiscard]] bool try_accept_load(RequestId request_id);
-  /// Answers each `kLoad` once. Without `failure`, every rank has its verified state. Returns
-  /// whether the engine may use it. If the agent has given the load up, another command follows.
-  bool finish_load(RequestId request_id, std::optional<FallbackReason> failure);
   /// The engine computes the prompt itself, whatever it is told. This answers an open `kLoad`.
   void decline_handoff(RequestId request_id);
   /// The device has finished a layer, so a step of unforeseen length is no stall. Optional.

@@ -33,6 +33,17 @@ struct PrefillArrival {
 struct AcceptedPrefill {
   RequestId request_id = 0;
   Handoff handoff;
+  /// Only with `HistoryOptions`. The engine pins the prefix hit, creates no offers, computes
+  /// nothing, and follows `take_commands`. A cancellation can end either of these sequences:
+  /// - `kOfferHandoff`, whose handoff replaces this one; then at most one `kLoad` of a history; and
+  ///   then `kPrefill`. The engine computes from `end_token` if `finish_load` has returned true,
+  ///   and may cache the loaded pages only then. Otherwise it computes from its prefix hit.
+  /// - `kOfferHistory`, and then a cancellation, for a request that only offers its prefix hit.
+  ///
+  /// `get_prefill_order` omits the request until the engine has taken its `kPrefill`. Until then,
+  /// an engine without a running step calls `Source::report_progress` regularly, or the unpublished
+  /// offers would count as a stall.
+  bool awaits_commands = false;
 };
 
 /// Owns the instance's queue: it takes or refuses each request, orders them, and tells the gateways
@@ -50,9 +61,12 @@ class PrefillAgent final : public Agent {
   /// the request or leave it waiting, because the gateway closes it. Throws std::invalid_argument
   /// if `dispatch` is malformed.
   [[nodiscard]] std::optional<AcceptedPrefill> add_request(const PrefillArrival& arrival);
-  /// The requests that nobody will load, since the last call. The engine stops computing them and
-  /// cancels their offers.
+  /// The requests that nobody will load, since the last call. The engine stops computing them, and
+  /// cancels their handoff's offers and their load, which needs no `finish_load`.
   [[nodiscard]] std::vector<RequestId> take_cancellations();
+  /// Answers a `kLoad` that the engine has not started, because it has no free blocks or staging
+  /// memory, or its prefix hit no longer fits `begin_token`. `kPrefill` follows.
+  void decline_load(RequestId request_id);
 };
 
 }  // namespace kvhandoff::agent

@@ -50,6 +50,8 @@ struct PodStatus {
   std::vector<RankStatus> ranks;
   /// The `SourceOptions::fingerprint` of its ranks.
   std::string fingerprint{};
+  /// The `SourceOptions::is_decode_pod` of its ranks.
+  bool is_decode_pod = false;
 
   bool operator==(const PodStatus&) const = default;
 };
@@ -77,6 +79,10 @@ struct FleetWatcherOptions {
   std::optional<ConsumerInfo> advertisement;
   /// Also receive the consumers and the ranks' backlogs.
   bool is_router = false;
+  /// Also list decode pods, for a prefill instance that loads from them. Unless it has an
+  /// `advertisement` or `is_router`, such a watcher is no consumer: trackers compare no node's
+  /// fingerprint with its own. It logs no `view` event.
+  bool watches_decode_pods = false;
   EventSink on_event = ignore_event;
 };
 

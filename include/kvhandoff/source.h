@@ -60,6 +60,11 @@ struct SourceOptions {
   /// is off by default because the producer must not access a block that it has wholly published.
   /// Turn it on if the pool only stages copies of device memory. See journal/pool-sizing.md.
   bool recycle_delivered_blocks = false;
+  /// The source belongs to a decode instance. Only watchers with `watches_decode_pods` list its
+  /// pod, and it shares no verdict with its host. A prefill pod with the same name takes
+  /// precedence. Trackers of version 0.3 grant it no lease, so do not make readiness depend on
+  /// `is_registered`.
+  bool is_decode_pod = false;
   EventSink on_event = ignore_event;
 };
 

@@ -46,7 +46,7 @@ class Tracker {
   /// healthy, and as many watchers have reached it as reach a majority. It then stays true. Wait
   /// for it before restarting the next tracker.
   [[nodiscard]] bool has_caught_up() const;
-  /// The majority's verdicts, as this tracker sees them.
+  /// The majority's verdicts on the prefill pods, as this tracker sees them.
   [[nodiscard]] std::vector<PodStatus> get_pods() const;
 
  private:

@@ -119,6 +119,7 @@ class Loader(TransferNode[_native.Loader]):
     Timeouts are in seconds. Without `trackers`, the loader works from its own evidence. With
     `receive_thread_count`, that many extra threads share the connections. `advertisement` is the
     name and the service address under which routers learn of this process through the trackers.
+    With `watches_decode_pods`, it also gets leases on sources that have `is_decode_pod`.
     """
 
     def __init__(
@@ -128,6 +129,7 @@ class Loader(TransferNode[_native.Loader]):
         secret: str | bytes | None = None,
         fingerprint: str | None = None,
         advertisement: tuple[str, str] | None = None,
+        watches_decode_pods: bool = False,
         failure_scope: _native.FailureScope | None = None,
         silence_timeout: float | None = None,
         stall_timeout: float | None = None,
@@ -151,6 +153,7 @@ class Loader(TransferNode[_native.Loader]):
             secret=secret,
             fingerprint=fingerprint,
             advertisement=advertisement,
+            watches_decode_pods=watches_decode_pods,
             event_queue=events.queue,
         )
         watcher = _native.FleetWatcher(runtime, watcher_options) if trackers else None

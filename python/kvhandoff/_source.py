@@ -88,6 +88,7 @@ class Source(TransferNode[_native.Source]):
         consumer_timeout: float | None = None,
         window_bytes: int | None = None,
         borrow_caller_memory: bool | None = None,
+        is_decode_pod: bool = False,
         transport: Transport = "tcp",
         rdma: _native.RdmaOptions | None = None,
         cpu_affinity: Iterable[int] = (),
@@ -112,6 +113,7 @@ class Source(TransferNode[_native.Source]):
             consumer_timeout=consumer_timeout,
             window_bytes=window_bytes,
             borrow_caller_memory=borrow_caller_memory,
+            is_decode_pod=is_decode_pod,
         )
         rdma = rdma or _native.RdmaOptions()
         runtime = _native.Runtime(transport, list(cpu_affinity), events.queue, rdma, rank or 0)

@@ -57,6 +57,7 @@ void bind_liveness(py::module_& module) {
   bind_node_options<FleetWatcherOptions>(module, "FleetWatcherOptions")
       .def_readwrite("trackers", &FleetWatcherOptions::trackers)
       .def_readwrite("is_router", &FleetWatcherOptions::is_router)
+      .def_readwrite("watches_decode_pods", &FleetWatcherOptions::watches_decode_pods)
       .def_property("advertisement", nullptr, &set_advertisement)
       .def_readwrite("fingerprint", &FleetWatcherOptions::fingerprint);
   const ThreadedClass<SubscriptionHandle> subscription_class(module, "Subscription");

@@ -111,6 +111,7 @@ void bind_source(py::module_& module) {
       .def_readwrite("offer_timeout", &SourceOptions::offer_timeout)
       .def_readwrite("claim_timeout", &SourceOptions::claim_timeout)
       .def_readwrite("consumer_timeout", &SourceOptions::consumer_timeout)
+      .def_readwrite("is_decode_pod", &SourceOptions::is_decode_pod)
       .def_readwrite("window_bytes", &SourceOptions::window_bytes)
       .def_readwrite("borrow_caller_memory", &SourceOptions::borrow_caller_memory);
 

@@ -141,6 +141,8 @@ static_assert(2 * kConsumerRenewInterval < kConsumerListingTimeout,
 
 /// The shortest time between two attempts to connect to one server.
 inline constexpr Duration kReconnectInterval = milliseconds(200);
+/// The same after a tracker of an older version has refused a decode pod.
+inline constexpr Duration kOldTrackerRetryDelay = seconds(5);
 /// How often a rank asks for a reply to a heartbeat. Replies only show that the connection works.
 inline constexpr Duration kHeartbeatReplyInterval = milliseconds(800);
 /// A rank replaces a connection without replies. After a partition, a new connection recovers

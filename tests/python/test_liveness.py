@@ -49,6 +49,17 @@ def test_loader_follows_the_trackers_verdict(options, watcher):
         wait_until(lambda: loader.check_domain("host/0", "pod/0") == "pod_dead")
 
 
+def test_decode_pod_has_a_lease_and_is_hidden_from_routers(options, watcher):
+    with (
+        Loader(watches_decode_pods=True, **options) as loader,
+        Source(pod="decode/0", host="host/0", is_decode_pod=True, **options) as source,
+    ):
+        wait_until(lambda: loader.check_domain("host/0", "decode/0") is None)
+        transfer_blocks(source, loader, wrap_buffer(create_payload()), create_destination())
+        with Source(pod="pod/0", **options):
+            assert wait_for_verdict(watcher, "healthy").pod == "pod/0"
+
+
 def test_drain_is_announced(options, watcher):
     with Source(pod="pod/0", **options) as source:
         wait_for_verdict(watcher, "healthy")

@@ -137,7 +137,9 @@ std::vector<PodStatus> FleetView::update_statuses(TimePoint now) {
     PodStatus status = compute_status(pod);
     if (status.ranks.empty()) {
       const auto entry = statuses_.extract(pod);
-      if (entry) changes.push_back({.domain = entry.mapped().domain});
+      if (!entry) continue;
+      changes.push_back(
+          {.domain = entry.mapped().domain, .is_decode_pod = entry.mapped().is_decode_pod});
     } else if (PodStatus& previous = statuses_[pod]; status != previous) {
       changes.push_back(previous = std::move(status));
     }
@@ -175,7 +177,8 @@ PodStatus FleetView::compute_status(const std::string& pod) const {
                    .incarnation = current.incarnation(),
                    .dead_through = dead_through,
                    .ranks = combine_ranks(current, counted_reports, majority),
-                   .fingerprint = current.fingerprint()};
+                   .fingerprint = current.fingerprint(),
+                   .is_decode_pod = current.is_decode_pod()};
   if (status.verdict == Verdict::kDead) status.incarnation = status.dead_through;
   if (status.verdict != Verdict::kDead && !is_compatible(current)) {
     status.verdict = Verdict::kIncompatible;

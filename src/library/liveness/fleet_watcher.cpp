@@ -27,7 +27,9 @@ class FleetWatcher::Impl : public liveness::ViewClient {
 
 FleetWatcher::FleetWatcher(Runtime& runtime, FleetWatcherOptions options) : runtime_(runtime) {
   options = net::guard_event_sink(runtime, std::move(options));
-  const auto on_verdict = [&runtime, on_event = options.on_event](const PodStatus& status) {
+  // The events of a watcher of decode pods would grow with the square of the fleet.
+  const EventSink on_event = options.watches_decode_pods ? ignore_event : options.on_event;
+  const auto on_verdict = [&runtime, on_event](const PodStatus& status) {
     on_event(liveness::create_status_event("view", runtime.get_time(), status));
   };
   runtime_.run_and_wait([&] {

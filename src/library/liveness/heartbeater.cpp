@@ -24,14 +24,22 @@ class Heartbeater::Client final : public TrackerClient {
   void handle_connect() override {
     connect_time_ = owner_.runtime_.get_time();
     proto::ClientMessage message;
-    *message.mutable_registration() = owner_.registration_;
-    message.mutable_registration()->set_is_tracker_remote(is_tracker_remote_);
+    proto::Registration& registration = owner_.registration_.is_decode_pod()
+                                            ? *message.mutable_decode_registration()
+                                            : *message.mutable_registration();
+    registration = owner_.registration_;
+    registration.set_is_tracker_remote(is_tracker_remote_);
     send(message);
     send(owner_.create_heartbeat(false));
   }
 
   void handle_message(const proto::TrackerMessage& message) override {
-    if (message.has_tracker_id()) record_tracker_id(message.tracker_id(), owner_.clients_);
+    if (message.has_tracker_id()) {
+      record_tracker_id(message.tracker_id(), owner_.clients_);
+      if (message.protocol_version() == 0 && owner_.registration_.is_decode_pod()) {
+        delay_reconnect(timeouts::kOldTrackerRetryDelay);
+      }
+    }
     if (message.has_ping()) {
       proto::ClientMessage answer = owner_.create_heartbeat(false);
       answer.mutable_heartbeat()->set_ping_time_us(message.ping().send_time_us());
@@ -83,6 +91,7 @@ Heartbeater::Heartbeater(Runtime& runtime, const SourceOptions& options,
   registration_.set_fingerprint(options.fingerprint);
   registration_.set_heartbeat_interval_us(net::to_microseconds(options.heartbeat_interval));
   registration_.set_is_tracker_remote(true);
+  registration_.set_is_decode_pod(options.is_decode_pod);
   validate_registration_size(registration_);
   for (const Address& address : options.trackers) {
     clients_.push_back(std::make_unique<Client>(

@@ -12,6 +12,9 @@
 
 namespace kvhandoff::liveness {
 
+/// `TrackerMessage::protocol_version`.
+inline constexpr std::uint32_t kProtocolVersion = 1;
+
 inline std::size_t get_majority(std::size_t tracker_count) {
   return tracker_count / 2 + 1;
 }

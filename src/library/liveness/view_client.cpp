@@ -31,7 +31,11 @@ proto::ClientMessage::Watch create_watch(const FleetWatcherOptions& options,
   watch.set_is_router(options.is_router);
   watch.set_is_tracker(owner == ViewClient::Owner::kTracker);
   watch.set_is_tracker_remote(true);
-  watch.set_fingerprint(options.fingerprint);
+  watch.set_watches_decode_pods(options.watches_decode_pods);
+  // Trackers count a watcher with a fingerprint as a consumer or a router.
+  if (!options.watches_decode_pods || options.advertisement || options.is_router) {
+    watch.set_fingerprint(options.fingerprint);
+  }
   if (options.advertisement) {
     watch.mutable_advertisement()->set_name(options.advertisement->name);
     watch.mutable_advertisement()->set_service_address(options.advertisement->service_address);

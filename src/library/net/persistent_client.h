@@ -59,6 +59,9 @@ class PersistentClient {
   /// Counts silence from now on.
   void reset_silence() { clock_.record_input(runtime_.get_time()); }
 
+  /// No attempt to connect starts within `delay` from now.
+  void delay_reconnect(Duration delay) { next_connect_time_ = runtime_.get_time() + delay; }
+
   /// Ends the present connection.
   void handle_close(const CloseReason& reason) {
     // A misconfigured peer fails every attempt in the same way, which is reported once.

@@ -64,7 +64,8 @@ std::optional<RegistrationError> check_advertised_address(const Address& listen_
 
 bool has_same_layout(const PodRecord& pod, const proto::Registration& registration) {
   return pod.domain.host == registration.host() && pod.ranks.size() == registration.rank_count() &&
-         pod.fingerprint == registration.fingerprint();
+         pod.fingerprint == registration.fingerprint() &&
+         pod.is_decode_pod == registration.is_decode_pod();
 }
 
 std::optional<RegistrationError> find_identity_conflict(
@@ -73,6 +74,14 @@ std::optional<RegistrationError> find_identity_conflict(
   const Address data_address = Address::parse(registration.data_address());
   for (const auto& [name, pod] : pods) {
     const bool is_same_pod = name == registration.pod();
+    if (pod.is_decode_pod && !registration.is_decode_pod()) continue;
+    // Even a dead prefill pod keeps its name, because most watchers would never learn of its
+    // replacement.
+    if (is_same_pod && !pod.is_decode_pod && registration.is_decode_pod()) {
+      return create_error(
+          RegistrationError::IDENTITY,
+          fmt::format("a prefill pod has the name {:?}; give each pod its own name", name));
+    }
     for (std::size_t rank_index = 0; rank_index < pod.ranks.size(); ++rank_index) {
       const RankRecord& holder = pod.ranks[rank_index];
       if (!has_precedence(holder, registration, data_address, is_duplicate)) continue;

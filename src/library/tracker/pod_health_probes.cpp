@@ -36,10 +36,12 @@ bool excludes_unit(TimePoint now, const PodRecord& member, const std::vector<Pod
 void PodHealthTable::record_failure_report(TimePoint now, const std::string& pod_name) {
   const auto reported = pods_.find(pod_name);
   if (reported == pods_.end()) return;
-  report_times_[reported->second.domain.host] = now;
+  const bool is_decode_pod = reported->second.is_decode_pod;
+  if (!is_decode_pod) report_times_[reported->second.domain.host] = now;
   for (auto& [name, pod] : pods_) {
-    if (pod.domain.host != reported->second.domain.host || pod.state != PodReport::HEALTHY)
-      continue;
+    const bool is_suspect = name == pod_name || (!is_decode_pod && !pod.is_decode_pod &&
+                                                 pod.domain.host == reported->second.domain.host);
+    if (!is_suspect || pod.state != PodReport::HEALTHY) continue;
     for (RankRecord& rank : pod.ranks) {
       rank.is_under_suspicion = true;
       rank.next_probe_time = std::min(
@@ -57,7 +59,7 @@ bool PodHealthTable::is_network_congested(TimePoint now) {
   if (report_times_.size() < kMinCongestedHostCount) return false;
   std::set<std::string_view> hosts;
   for (const auto& [name, pod] : pods_) {
-    if (pod.is_complete()) hosts.insert(pod.domain.host);
+    if (pod.is_complete() && !pod.is_decode_pod) hosts.insert(pod.domain.host);
   }
   return 3 * report_times_.size() > hosts.size();
 }

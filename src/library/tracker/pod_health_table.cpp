@@ -100,6 +100,11 @@ void PodHealthTable::bind_session(TimePoint now, SessionId session_id, Session& 
     }
     pod.domain = {registration.host(), registration.pod()};
     pod.fingerprint = registration.fingerprint();
+    if (pod.is_decode_pod && !registration.is_decode_pod()) {
+      // The failure of the decode pod is no verdict on the prefill pod that takes its name.
+      set_state(pod, PodReport::JOINING, PodRecord{}.evidence);
+    }
+    pod.is_decode_pod = registration.is_decode_pod();
     pod.ranks.assign(registration.rank_count(), {});
     if (pod.is_leased()) set_state(pod, PodReport::JOINING, PodRecord{}.evidence);
   }

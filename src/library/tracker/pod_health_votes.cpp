@@ -77,10 +77,10 @@ void PodHealthTable::vote_against(TimePoint now, PodRecord& pod, PodReport::Stat
 }
 
 std::vector<PodRecord*> PodHealthTable::get_verdict_unit(PodRecord& pod) {
-  if (options_.failure_scope != FailureScope::kHost || pod.is_refused) return {&pod};
+  if (options_.failure_scope != FailureScope::kHost || !pod.shares_host_verdict()) return {&pod};
   std::vector<PodRecord*> unit;
   for (auto& [name, other] : pods_) {
-    if (other.domain.host == pod.domain.host && !other.is_refused) unit.push_back(&other);
+    if (other.domain.host == pod.domain.host && other.shares_host_verdict()) unit.push_back(&other);
   }
   return unit;
 }

@@ -49,6 +49,7 @@ proto::PodReport PodRecord::create_report(bool includes_signals) const {
   report.set_host(domain.host);
   report.set_pod(domain.pod);
   report.set_fingerprint(fingerprint);
+  report.set_is_decode_pod(is_decode_pod);
   report.set_state(state);
   report.set_incarnation(incarnation);
   report.set_voted_through(voted_through);

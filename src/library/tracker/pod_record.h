@@ -101,6 +101,7 @@ struct RankRecord {
 struct PodRecord {
   FailureDomain domain;
   std::string fingerprint;
+  bool is_decode_pod = false;
   proto::PodReport::State state = proto::PodReport::JOINING;
   std::string evidence = "waiting for every rank to register and pass a data probe";
   /// The highest that any rank has reported.
@@ -119,6 +120,7 @@ struct PodRecord {
   /// so it shares no verdict with its host.
   bool is_refused = false;
 
+  [[nodiscard]] bool shares_host_verdict() const { return !is_refused && !is_decode_pod; }
   [[nodiscard]] bool is_leased() const {
     return state == proto::PodReport::HEALTHY || state == proto::PodReport::DRAINING;
   }

@@ -65,6 +65,7 @@ class Tracker::Impl {
             runtime,
             {.trackers = options_.trackers.empty() ? std::vector{get_address()} : options_.trackers,
              .secret = options_.secret,
+             .watches_decode_pods = true,
              .on_event = options_.on_event},
             liveness::ViewClient::Owner::kTracker, std::bind_front(&Impl::report_verdict, this)),
         timer_(runtime, timeouts::kTrackerTickInterval, [this] { run_tick(); }) {
@@ -72,7 +73,11 @@ class Tracker::Impl {
   }
 
   [[nodiscard]] Address get_address() const { return server_.get_address(); }
-  [[nodiscard]] std::vector<PodStatus> get_pods() const { return peers_.get_pods(); }
+  [[nodiscard]] std::vector<PodStatus> get_pods() const {
+    std::vector<PodStatus> pods = peers_.get_pods();
+    std::erase_if(pods, [](const PodStatus& pod) { return pod.is_decode_pod; });
+    return pods;
+  }
 
   [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
 
@@ -122,13 +127,16 @@ class Tracker::Impl {
     void handle_first_message(TimePoint now, const proto::ClientMessage& message) {
       proto::TrackerMessage greeting;
       greeting.set_tracker_id(tracker_.tracker_id_);
+      greeting.set_protocol_version(liveness::kProtocolVersion);
       send(greeting);
-      if (message.has_registration()) {
-        liveness::validate_registration_size(message.registration());
-        tracker_.table_.register_rank(now, connection_id_, message.registration());
+      if (message.has_registration() || message.has_decode_registration()) {
+        const proto::Registration& registration =
+            message.has_registration() ? message.registration() : message.decode_registration();
+        liveness::validate_registration_size(registration);
+        tracker_.table_.register_rank(now, connection_id_, registration);
         client_ = Client::kRank;
-        role_ = Role::kRank;
-        fingerprint_ = message.registration().fingerprint();
+        if (!registration.is_decode_pod()) role_ = Role::kRank;
+        fingerprint_ = registration.fingerprint();
       } else if (message.has_watch()) {
         const proto::ClientMessage::Watch& watch = message.watch();
         liveness::validate_registration_size(watch);
@@ -316,7 +324,7 @@ class Tracker::Impl {
 
   void add_backlogs(TimePoint now, proto::TrackerMessage::Lease& lease) const {
     for (const auto& [name, pod] : table_.get_pods()) {
-      if (pod.state != proto::PodReport::HEALTHY) continue;
+      if (pod.state != proto::PodReport::HEALTHY || pod.is_decode_pod) continue;
       proto::TrackerMessage::Lease::Backlogs& backlogs = *lease.add_backlogs();
       backlogs.set_pod(name);
       for (const tracker::RankRecord& rank : pod.ranks) {
@@ -327,20 +335,21 @@ class Tracker::Impl {
 
   void report_vote(const proto::PodReport& vote) const {
     const bool is_dead = vote.state() == proto::PodReport::DEAD;
-    options_.on_event(
-        liveness::create_status_event("vote", runtime_.get_time(),
-                                      {.domain = {vote.host(), vote.pod()},
-                                       .verdict = is_dead ? Verdict::kDead : Verdict::kQuarantined,
-                                       .incarnation = vote.incarnation(),
-                                       .evidence = vote.evidence()}));
+    options_.on_event(liveness::create_status_event(
+        vote.is_decode_pod() ? "decode_vote" : "vote", runtime_.get_time(),
+        {.domain = {vote.host(), vote.pod()},
+         .verdict = is_dead ? Verdict::kDead : Verdict::kQuarantined,
+         .incarnation = vote.incarnation(),
+         .evidence = vote.evidence()}));
   }
 
   void report_verdict(const PodStatus& status) const {
     const bool has_failed =
         status.verdict == Verdict::kDead || status.verdict == Verdict::kQuarantined;
     if (!has_failed && status.verdict != Verdict::kHealthy) return;
-    options_.on_event(liveness::create_status_event(has_failed ? "verdict" : "readmit",
-                                                    runtime_.get_time(), status));
+    std::string_view name = has_failed ? "verdict" : "readmit";
+    if (status.is_decode_pod) name = has_failed ? "decode_verdict" : "decode_readmit";
+    options_.on_event(liveness::create_status_event(name, runtime_.get_time(), status));
   }
 
   Runtime& runtime_;

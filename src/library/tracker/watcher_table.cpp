@@ -21,11 +21,14 @@ bool WatcherTable::Watcher::is_live(TimePoint now) const {
 void WatcherTable::add_watcher(net::ConnectionId connection_id, net::Channel& channel,
                                const proto::ClientMessage::Watch& watch) {
   Watcher& watcher = watchers_[connection_id] = {&channel, watch.is_router(), watch.is_tracker(),
-                                                 watch.fingerprint()};
+                                                 watch.watches_decode_pods(), watch.fingerprint()};
   if (watch.has_advertisement()) {
     watcher.advertisement.emplace(watch.advertisement()).set_fingerprint(watch.fingerprint());
   }
-  for (const auto& [name, pod] : pods_) channel.queue(create_report(name, watcher.is_router));
+  for (const auto& [name, pod] : pods_) {
+    if (pod.is_decode_pod && !watcher.watches_decode_pods) continue;
+    channel.queue(create_report(name, watcher.is_router));
+  }
   proto::TrackerMessage message;
   for (const auto& [other_id, other] : watchers_) {
     if (!watcher.is_router || !other.advertisement || !other.is_listed) continue;
@@ -116,6 +119,7 @@ void WatcherTable::publish_report(const std::string& pod, bool is_for_routers_on
   const proto::TrackerMessage router_message = create_report(pod, /*is_for_router=*/true);
   const proto::TrackerMessage message = create_report(pod, /*is_for_router=*/false);
   for (const auto& [connection_id, watcher] : watchers_) {
+    if (message.pod_report().is_decode_pod() && !watcher.watches_decode_pods) continue;
     if (watcher.is_router) {
       watcher.channel->queue(router_message);
     } else if (!is_for_routers_only) {

@@ -45,6 +45,7 @@ class WatcherTable {
     net::Channel* channel;
     bool is_router;
     bool is_tracker;
+    bool watches_decode_pods;
     std::string fingerprint;
     std::optional<proto::Consumer> advertisement{};
     bool is_listed = false;

@@ -117,14 +117,14 @@ std::vector<Rank*> Testbed::start_pod(const FailureDomain& domain, std::uint32_t
   return ranks;
 }
 
-Consumer& Testbed::start_consumer(LoaderOptions options) {
+Consumer& Testbed::start_consumer(LoaderOptions options, FleetWatcherOptions watcher_options) {
   Process& process = world_.start_process(fmt::format("consumer/{}", consumers_.size()));
   Consumer& consumer = consumers_.emplace_back(Consumer{process});
   options.on_event = events_.create_sink(process);
   if (!trackers_.empty()) {
-    consumer.watcher = std::make_unique<FleetWatcher>(
-        process,
-        FleetWatcherOptions{.trackers = tracker_options_.trackers, .on_event = options.on_event});
+    watcher_options.trackers = tracker_options_.trackers;
+    watcher_options.on_event = options.on_event;
+    consumer.watcher = std::make_unique<FleetWatcher>(process, std::move(watcher_options));
     options.fleet_watcher = consumer.watcher.get();
   }
   consumer.loader = std::make_unique<Loader>(process, std::move(options));

@@ -106,7 +106,7 @@ class Testbed : public ::testing::Test {
   /// The node is called like "pod/0/rank/1". Pass `options` of a dead rank to restart it.
   Rank& start_rank(SourceOptions options = {.domain = {"host/0", "pod/0"}});
   std::vector<Rank*> start_pod(const FailureDomain& domain, std::uint32_t rank_count);
-  Consumer& start_consumer(LoaderOptions options = {});
+  Consumer& start_consumer(LoaderOptions options = {}, FleetWatcherOptions watcher_options = {});
 
   /// Runs until `load` has ended, for at most 60 s, and returns how long that took.
   Duration wait_for_load(const TestLoad& load);

@@ -21,9 +21,10 @@ DecodeAttempt::DecodeAttempt(const RequestScope& request, const policy::Choice& 
 void DecodeAttempt::send_request(proto::Dispatch message) {
   message.set_request_id(request_.id);
   message.set_attempt(request_.attempts.get_last_number());
-  dispatch_.send_request(request_.body.create_decode_request(
-                             dispatch_.encode_message(std::move(message)), parser_.tracks_tokens()),
-                         on_response_);
+  dispatch_.send_request(
+      request_.body.create_decode_request(dispatch_.encode_message(std::move(message)),
+                                          parser_.tracks_tokens(), parser_.get_replay_records()),
+      on_response_);
   handoff_->set_decode(dispatch_);
 }
 

@@ -27,7 +27,7 @@ void check_request(std::string_view input) {
     return;
   }
   for (const http::Request& sent :
-       {request->create_prefill_request({}), request->create_decode_request({}, true)}) {
+       {request->create_prefill_request({}), request->create_decode_request({}, true, {})}) {
     boost::json::object fields = parse_forwarded_body(input, sent.body);
     boost::json::object& parameters = fields.at(gateway::kTransferParameters).as_object();
     parameters.erase("do_remote_decode");
@@ -38,7 +38,7 @@ void check_request(std::string_view input) {
   if (!request->is_streaming() || !request->is_transferable()) return;
   request->set_resume_point({std::vector<gateway::Token>{1, 2}, {.resumed_token_count = 1}});
   const boost::json::object fields =
-      parse_forwarded_body(input, request->create_decode_request({}, true).body);
+      parse_forwarded_body(input, request->create_decode_request({}, true, {}).body);
   require_invariant(fields.at(gateway::kTransferParameters).as_object().size() == 2 &&
                         !fields.contains("ec_transfer_params"),
                     "a resumed request has only the gateway's transfer parameters");

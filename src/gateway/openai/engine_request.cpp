@@ -176,6 +176,9 @@ void EngineRequest::inspect_fields(const json::object& fields) {
   const bool needs_prompt_logits =
       is_set(fields, "prompt_logprobs") || (is_set(fields, "echo") && is_set(fields, "logprobs"));
   is_transferable_ = is_one_sequence && !needs_prompt_logits && !is_set(fields, "prompt_embeds");
+  // The engine decides on the sampling parameters, but its plugin does not see these fields.
+  is_replayable_ = is_streaming_ && !is_batch(fields) && !has_hosted_tool(path_, fields) &&
+                   !is_true(fields, "return_weight_versions");
 
   max_tokens_ = std::max<std::int64_t>(
       find_integer(fields, path_ == kResponsesPath ? "max_output_tokens" : "max_completion_tokens")
@@ -212,10 +215,16 @@ http::Request EngineRequest::create_prefill_request(std::string_view dispatch) c
 }
 
 http::Request EngineRequest::create_decode_request(std::string_view dispatch,
-                                                   bool returns_token_ids) const {
+                                                   bool returns_token_ids,
+                                                   std::string_view replay_records) const {
   JsonMembers members = *members_;
-  if (returns_token_ids) members.set_member("return_token_ids", true);
-  return create_request(std::move(members), {{agent::kDispatchParameter, dispatch}});
+  json::object parameters{{agent::kDispatchParameter, dispatch}};
+  if (returns_token_ids) {
+    members.set_member("return_token_ids", true);
+  } else if (is_replayable_) {
+    parameters["replay"] = replay_records;
+  }
+  return create_request(std::move(members), std::move(parameters));
 }
 
 std::string EngineRequest::format_error_event(const http::Response& error) const {

@@ -67,8 +67,11 @@ class EngineRequest {
 
   /// Asks for one token. `dispatch` is for the instance's agent.
   [[nodiscard]] http::Request create_prefill_request(std::string_view dispatch) const;
+  /// A stream without `returns_token_ids` asks the engine to replay `replay_records`, and to send
+  /// the records of its further tokens.
   [[nodiscard]] http::Request create_decode_request(std::string_view dispatch,
-                                                    bool returns_token_ids) const;
+                                                    bool returns_token_ids,
+                                                    std::string_view replay_records) const;
   /// The last event of a stream that failed, in the format of the request's route.
   [[nodiscard]] std::string format_error_event(const http::Response& error) const;
 
@@ -93,6 +96,7 @@ class EngineRequest {
   bool is_streaming_ = false;
   bool has_media_ = false;
   bool is_transferable_ = false;
+  bool is_replayable_ = false;
   bool returns_token_ids_ = false;
   bool needs_abort_check_ = false;
   /// The output tokens at the end of the prompt. Empty unless the stream is resumed.

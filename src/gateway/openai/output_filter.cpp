@@ -246,6 +246,11 @@ const OutputStatus& StreamParser::filter_events(std::string& input, std::string&
     if (end == std::string::npos) break;
     std::string_view event = std::string_view(input).substr(offset, end - offset);
     offset = end + kEventEnd.size();
+    if (is_outdated()) {
+      status_ = {State::kDiverged, "another attempt has delivered further output"};
+      break;
+    }
+    consume_replay_records(event);
     const bool is_named = event.starts_with("event: ");
     field_line_ =
         is_named || event.starts_with("id: ") ? event.substr(0, event.find('\n') + 1) : "";
@@ -276,6 +281,24 @@ const OutputStatus& StreamParser::filter_events(std::string& input, std::string&
   // Only the first chunk has the prompt, and a stream can last for minutes.
   if (input.empty() && input.capacity() > kChunkBufferBytes) input.shrink_to_fit();
   return status_;
+}
+
+void StreamParser::consume_replay_records(std::string_view& event) {
+  if (!event.starts_with(kReplayFieldPrefix) || tracks_tokens_) return;
+  const std::size_t line_end = event.find('\n');
+  if (line_end == std::string_view::npos) return;
+  cursor_.add_replay_records(event.substr(0, line_end).substr(kReplayFieldPrefix.size()));
+  event.remove_prefix(line_end + 1);
+}
+
+bool StreamParser::read_event(json::object& event, std::string_view& data, bool follows_token) {
+  if (follows_token && !cursor_.check_replay()) {
+    status_ = {State::kEngineFailed, "it did not confirm the replay of the stream"};
+    return false;
+  }
+  const ReplayCursor::EventKind kind = cursor_.read_event(event, data);
+  if (kind == ReplayCursor::EventKind::kDiverged) status_ = {State::kDiverged, kDivergedDetail};
+  return kind == ReplayCursor::EventKind::kNew;
 }
 
 const OutputStatus& StreamParser::record_report(std::string_view text) {
@@ -310,9 +333,7 @@ void StreamParser::filter_chunk(std::string_view data, std::string& output) {
   append_event(output, json::serialize(chunk));
 }
 
-void StreamParser::filter_text_chunk(std::string_view data, json::object& chunk,
-                                     bool has_usage_edits, std::string& output) {
-  const bool has_transfer_parameters = chunk.erase(kTransferParameters) > 0;
+StreamParser::TextChanges StreamParser::record_chunk_text(json::object& chunk) {
   const bool is_text = has_only_text(chunk);
   // A chunk with none or several must follow all repeated text.
   json::object* choice = find_only_choice(chunk);
@@ -338,7 +359,16 @@ void StreamParser::filter_text_chunk(std::string_view data, json::object& chunk,
     has_choice_edits = !original.empty() && original != *choice;
   }
   if (is_new && cursor_.has_unrepeated_text(index)) status_ = {State::kDiverged, kDivergedDetail};
-  if (!is_text || status_.state != State::kOpen) history_.forbid_continuation();
+  if (!is_text && status_.state == State::kOpen) history_.require_replay();
+  return {is_new, has_choice_edits, repeats_prompt};
+}
+
+void StreamParser::filter_text_chunk(std::string_view data, json::object& chunk,
+                                     bool has_usage_edits, std::string& output) {
+  if (!read_event(chunk, data, /*follows_token=*/true)) return;
+  const bool has_transfer_parameters = chunk.erase(kTransferParameters) > 0;
+  const auto [is_new, has_choice_edits, repeats_prompt] =
+      cursor_.needs_text() ? record_chunk_text(chunk) : TextChanges{};
   if (status_.state != State::kOpen || (is_repetition() && !is_new)) return;
   const bool has_other_time = restore_creation_time(chunk);
   // They time only this attempt.
@@ -361,23 +391,23 @@ void StreamParser::filter_named_event(std::string_view data, std::string& output
   json::monotonic_resource memory;
   json::value document = inspect_output(data, &memory, status_);
   if (status_.state != State::kOpen) return;
+  const std::string type(find_string_field(document.if_object(), "type"));
+  const bool precedes_token = type == "response.created" || type == "response.in_progress";
+  if (!read_event(document.get_object(), data, !precedes_token)) return;
   if (tracks_tokens_ || is_repetition()) {
     status_ = {State::kEngineFailed, "its completion stream has a named event"};
     return;
   }
-  history_.forbid_continuation();
   json::object& payload = get_payload(document.get_object());
   bool has_edits = payload.erase(kTransferParameters) > 0;
   has_edits |= replace_cached_tokens(payload, cache_usage_) != nullptr;
   held_events_.append(field_line_).append(kDataPrefix);
   held_events_.append(has_edits ? json::serialize(document) : data).append(kEventEnd);
-  const std::string_view type = find_string_field(document.if_object(), "type");
-  if (type == "message_start" || type == "response.created" || type == "response.in_progress") {
-    return;
-  }
+  if (precedes_token || type == "message_start") return;
   // vLLM also ends the open item of a request that it aborts. Only the next event shows the abort.
   if (type.ends_with(".done") || type == "content_block_stop") return;
-  history_.record_output();
+  history_.require_replay();
+  cursor_.record_output();
   output += held_events_;
   held_events_.clear();
   if (type == "message_stop" || type == "response.completed" || type == "response.incomplete") {
@@ -387,7 +417,7 @@ void StreamParser::filter_named_event(std::string_view data, std::string& output
 
 void StreamParser::append_event(std::string& output, std::string_view data,
                                 std::string_view data_suffix) {
-  history_.record_output();
+  cursor_.record_output();
   output.append(field_line_).append(kDataPrefix).append(data).append(data_suffix).append(kEventEnd);
 }
 
@@ -403,17 +433,18 @@ void StreamParser::track_chunk(json::object& chunk, std::vector<Token> prompt) {
     } else if (!token_ids.empty()) {
       prompt.assign(token_ids.begin(), token_ids.end());
     }
-    if (prompt.empty()) history_.forbid_continuation();
+    const bool has_prompt = !prompt.empty();
     if (!cursor_.record_prompt(std::move(prompt))) {
       status_ = {State::kEngineFailed, "it did not continue from the tokens that the client has"};
       return;
     }
+    if (!has_prompt) history_.require_replay();
   }
   if (choice != nullptr) {
     TokenIds token_ids;
     if (!extract_token_ids(*choice, "token_ids", keeps_token_ids_, token_ids) ||
         find_field(*choice, "finish_reason") != nullptr) {
-      history_.forbid_continuation();
+      history_.require_replay();
     }
     history_.record_tokens({token_ids.data(), token_ids.size()});
   }

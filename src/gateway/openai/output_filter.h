@@ -43,7 +43,8 @@ struct CacheUsage {
                                            std::optional<CacheUsage> cache_usage);
 
 /// Parses the stream of one attempt, and passes on the whole events that the client lacks, without
-/// kv_transfer_params. It records them in the `StreamHistory` that all attempts of a request share.
+/// kv_transfer_params and replay records. It records them in the `StreamHistory` that all attempts
+/// of a request share.
 class StreamParser {
  public:
   /// With `tracks_tokens`, the engine's stream has token ids, and can resume instead of repeating.
@@ -62,7 +63,7 @@ class StreamParser {
   /// the reports of both attempts.
   const OutputStatus& record_report(std::string_view text);
   /// Records that the client has received none of the output, so the next attempt starts afresh.
-  void discard_output() { history_ = {}; }
+  void discard_output() { cursor_.discard_output(); }
   /// `usage` is as in `filter_response`.
   void set_cache_usage(std::optional<CacheUsage> usage) { cache_usage_ = usage; }
 
@@ -71,14 +72,24 @@ class StreamParser {
   /// It has the defaults until `record_report`.
   [[nodiscard]] const GenerationReport& get_report() const { return cursor_.get_report(); }
   [[nodiscard]] const StreamHistory& get_history() const { return history_; }
+  /// For `EngineRequest::create_decode_request`, before any attempt delivers more output.
+  [[nodiscard]] std::string_view get_replay_records() const { return cursor_.get_replay_records(); }
+  /// Whether another attempt has delivered output that this one does not know. `filter_events` then
+  /// writes nothing, and gives `kDiverged`.
+  [[nodiscard]] bool is_outdated() const { return cursor_.is_outdated(); }
+  /// Whether a repetition or a replay has yet to reach the end of what the client has.
   [[nodiscard]] bool has_unrepeated_text() const { return cursor_.has_unrepeated_text(); }
   /// How many events have had data, unlike keep-alive comments.
   [[nodiscard]] std::size_t get_event_count() const { return event_count_; }
 
  private:
-  [[nodiscard]] bool is_repetition() const {
-    return !tracks_tokens_ && cursor_.get_expected_report();
-  }
+  [[nodiscard]] bool is_repetition() const { return !tracks_tokens_ && cursor_.is_repetition(); }
+  /// Removes the line with replay records from the start of `event`, if it has one.
+  void consume_replay_records(std::string_view& event);
+  /// Returns whether `event` follows the replayed ones. It and its text `data` then have the
+  /// client's identifiers. `follows_token` is false if an engine sends it before it generates.
+  [[nodiscard]] bool read_event(boost::json::object& event, std::string_view& data,
+                                bool follows_token);
   void filter_chunk(std::string_view data, std::string& output);
   void filter_text_chunk(std::string_view data, boost::json::object& chunk, bool has_usage_edits,
                          std::string& output);
@@ -88,6 +99,14 @@ class StreamParser {
   void append_event(std::string& output, std::string_view data, std::string_view data_suffix = {});
   /// Records the token ids of `chunk`, and edits it for the client.
   void track_chunk(boost::json::object& chunk, std::vector<Token> prompt);
+  struct TextChanges {
+    /// Whether the chunk has anything that the client lacks.
+    bool is_new = true;
+    bool has_choice_edits = false;
+    bool repeats_prompt = false;
+  };
+  /// Records the text of `chunk`, and removes from its choice what the client has.
+  [[nodiscard]] TextChanges record_chunk_text(boost::json::object& chunk);
   /// Records the text of `choice`, and removes what the client has. Returns whether any is left.
   [[nodiscard]] bool record_choice_text(std::int64_t index, boost::json::object& choice);
   /// Records the finish reason of `choice`, after its text. Returns whether the client lacks it.

@@ -8,26 +8,27 @@
 namespace kvhandoff::gateway {
 
 bool StreamHistory::can_continue() const {
-  return !has_output_ || (!is_continuation_forbidden_ && !original_report_.model_digest.empty() &&
-                          (token_ids_.empty() ? can_repeat() : can_resume()));
+  return is_resumable() || (!original_report_.model_digest.empty() && can_repeat());
+}
+
+bool StreamHistory::is_resumable() const {
+  return !has_output() ||
+         (!original_report_.model_digest.empty() && (can_resume() || !replay_log_.records.empty()));
 }
 
 bool StreamHistory::can_resume() const {
-  return original_report_.is_resumable && prompt_token_count_ > 0 &&
+  return !requires_replay_ && original_report_.is_resumable && prompt_token_count_ > 0 &&
          original_report_.prompt_token_count == prompt_token_count_ &&
          count_output_tokens() < original_report_.max_tokens;
 }
 
-// Sampling does not affect the role.
 bool StreamHistory::can_repeat() const {
-  return original_report_.is_repeatable || std::ranges::all_of(fields_, [](const auto& entry) {
-           return entry.first.second == "role";
-         });
+  return !requires_replay_ && token_ids_.empty();
 }
 
 std::optional<ResumePoint> StreamHistory::get_resume_point() const {
   KVHANDOFF_ASSERT(can_continue());
-  if (!has_output_ || token_ids_.empty()) return std::nullopt;
+  if (!has_output() || token_ids_.empty()) return std::nullopt;
   GenerationReport expected = original_report_;
   expected.prompt_token_count = token_ids_.size();
   expected.max_tokens -= count_output_tokens();
@@ -35,18 +36,22 @@ std::optional<ResumePoint> StreamHistory::get_resume_point() const {
   return ResumePoint{.token_ids = token_ids_, .expected_report = expected};
 }
 
-StreamCursor::StreamCursor(StreamHistory& history) : history_(history) {
+StreamCursor::StreamCursor(StreamHistory& history)
+    : history_(history), output_count_(history.output_count_) {
   if (!history.has_output()) return;
   const std::optional<ResumePoint> point = history.get_resume_point();
+  const bool has_log = !history.replay_log_.records.empty();
+  mode_ = has_log ? Mode::kReplay : Mode::kRepetition;
+  if (point) mode_ = Mode::kResumption;
   expected_report_ = point ? point->expected_report : history.original_report_;
 }
 
 bool StreamCursor::record_report(const GenerationReport& report) {
   report_ = report;
   if (!expected_report_) return true;
-  has_expected_report_ = history_.token_ids_.empty()
-                             ? report.model_digest == expected_report_->model_digest
-                             : report == *expected_report_;
+  has_expected_report_ = mode_ == Mode::kResumption
+                             ? report == *expected_report_
+                             : report.model_digest == expected_report_->model_digest;
   return has_expected_report_;
 }
 
@@ -66,22 +71,68 @@ bool StreamCursor::record_prompt(std::vector<Token> token_ids) {
 std::optional<std::string_view> StreamCursor::record_text(std::int64_t choice_index,
                                                           std::string_view key,
                                                           std::string_view text) {
-  if (text.empty() || (history_.is_continuation_forbidden_ && !expected_report_)) return text;
-  const StreamHistory::FieldId field_id(choice_index, key);
-  std::string& delivered_text = history_.fields_[field_id];
-  if (expected_report_) {
+  if (text.empty() || !needs_text()) return text;
+  StreamHistory::FieldId field_id(choice_index, key);
+  if (is_repetition()) {
+    const auto field = history_.fields_.find(field_id);
+    const auto delivered_text =
+        field == history_.fields_.end() ? "" : std::string_view(field->second);
     std::size_t& offset = offsets_[field_id];
-    const auto repeated_text = std::string_view(delivered_text).substr(offset, text.size());
+    const auto repeated_text =
+        delivered_text.substr(std::min(offset, delivered_text.size()), text.size());
     if (!text.starts_with(repeated_text)) return std::nullopt;
     offset += text.size();
     text.remove_prefix(repeated_text.size());
   }
-  delivered_text += text;
+  if (!text.empty()) new_texts_.emplace_back(std::move(field_id), text);
   return text;
 }
 
+bool StreamCursor::updates_replay_log() const {
+  return !history_.has_output() || (!history_.replay_log_.records.empty() && !is_repetition());
+}
+
+void StreamCursor::add_replay_records(std::string_view records) {
+  if (updates_replay_log()) replay_.add_records(records);
+}
+
+bool StreamCursor::check_replay() {
+  if (mode_ != Mode::kReplay || replay_.has_records()) return true;
+  mode_ = Mode::kRepetition;
+  return history_.can_repeat();
+}
+
+ReplayCursor::EventKind StreamCursor::read_event(boost::json::object& event,
+                                                 std::string_view& data) {
+  if (mode_ != Mode::kReplay && !updates_replay_log()) return ReplayCursor::EventKind::kNew;
+  return replay_.read_event(history_.replay_log_, event, data);
+}
+
+void StreamCursor::record_output() {
+  if (updates_replay_log()) {
+    replay_.commit_events(history_.replay_log_);
+  } else if (is_repetition()) {
+    history_.replay_log_ = {};
+  }
+  for (const auto& [field_id, text] : new_texts_) {
+    // Sampling does not affect the role.
+    if (!history_.original_report_.is_repeatable && field_id.second != "role") {
+      history_.require_replay();
+    }
+    history_.fields_[field_id] += text;
+  }
+  new_texts_.clear();
+  output_count_ = ++history_.output_count_;
+}
+
+void StreamCursor::discard_output() {
+  history_ = {};
+  output_count_ = 0;
+}
+
 bool StreamCursor::has_unrepeated_text(std::optional<std::int64_t> choice_index) const {
-  return expected_report_ && std::ranges::any_of(history_.fields_, [&](const auto& field) {
+  if (mode_ == Mode::kReplay) return replay_.has_unreplayed_events(history_.replay_log_);
+  return is_repetition() && std::ranges::any_of(history_.fields_, [&](const auto& field) {
            if (choice_index && field.first.first != choice_index) return false;
            const auto offset = offsets_.find(field.first);
            return offset == offsets_.end() || offset->second < field.second.size();

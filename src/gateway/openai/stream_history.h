@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "gateway/openai/generation_report.h"
+#include "gateway/openai/replay_log.h"
 
 namespace kvhandoff::gateway {
 
@@ -21,9 +22,11 @@ struct ResumePoint {
 };
 
 /// Records what the client of a stream has received. Another attempt of the same model continues
-/// the stream in one of two ways, neither of which assumes anything about the engine's state:
+/// the stream in one of three ways, none of which assumes anything about the engine's state:
 ///
 /// - It *resumes* after the recorded tokens, if the engine reports that they are all of its state.
+/// - It *replays* the recorded tokens as the output of the original request, if the engine confirms
+///   that. Its events must begin with the recorded ones, apart from their identifiers.
 /// - It *repeats* the original request, and its output must begin with the recorded text. The whole
 ///   response is then the output of that attempt.
 ///
@@ -33,20 +36,20 @@ class StreamHistory {
   void record_tokens(std::span<const Token> token_ids) {
     token_ids_.insert(token_ids_.end(), token_ids.begin(), token_ids.end());
   }
-  /// Records that an event goes to the client.
-  void record_output() { has_output_ = true; }
   /// Records the `created` field of the first chunk.
   void set_creation_time(const boost::json::value& time) { creation_time_ = time; }
   /// Starts to load the memory that `record_tokens` writes.
   void prefetch_output() const { __builtin_prefetch(token_ids_.data() + token_ids_.size()); }
-  /// Records output that another attempt cannot be checked against, or that ends the generation.
-  void forbid_continuation() { is_continuation_forbidden_ = true; }
+  /// Records output that only a replay can be checked against, or that ends the generation.
+  void require_replay() { requires_replay_ = true; }
 
-  [[nodiscard]] bool has_output() const { return has_output_; }
+  [[nodiscard]] bool has_output() const { return output_count_ > 0; }
   [[nodiscard]] const boost::json::value& get_creation_time() const { return creation_time_; }
   /// Whether another attempt could produce the rest of the stream.
   [[nodiscard]] bool can_continue() const;
-  /// Returns nothing if the next attempt gets the original request. Requires `can_continue`.
+  /// Whether it could do so without generating the delivered output again.
+  [[nodiscard]] bool is_resumable() const;
+  /// Returns nothing if the next attempt gets the original prompt. Requires `can_continue`.
   [[nodiscard]] std::optional<ResumePoint> get_resume_point() const;
 
  private:
@@ -62,18 +65,20 @@ class StreamHistory {
 
   /// The report of the attempt that generated the first output.
   GenerationReport original_report_;
-  bool has_output_ = false;
-  bool is_continuation_forbidden_ = false;
+  /// How often an attempt has delivered events.
+  std::size_t output_count_ = 0;
+  bool requires_replay_ = false;
   /// The prompt and the output. A history has either `token_ids_` or `fields_`.
   std::vector<Token> token_ids_;
   std::size_t prompt_token_count_ = 0;
   boost::container::flat_map<FieldId, std::string> fields_;
   boost::json::value creation_time_;
+  ReplayLog replay_log_;
 };
 
 /// The position of one attempt in a `StreamHistory`. The attempt *continues* the stream if the
-/// history had output when the cursor was created. Once an attempt has added output, the cursors of
-/// all other attempts are invalid.
+/// history had output when the cursor was created. An attempt changes a history with output only
+/// when it delivers more, which makes the cursors of all other attempts outdated.
 class StreamCursor {
  public:
   /// Requires `history.can_continue()`.
@@ -91,8 +96,27 @@ class StreamCursor {
                                                             std::string_view key,
                                                             std::string_view text);
 
+  /// Takes the rest of a line that starts with `kReplayFieldPrefix`.
+  void add_replay_records(std::string_view records);
+  /// Call it before an event that an engine sends only after a token. Without the engine's
+  /// confirmation, a replay becomes a repetition. Returns false if that is impossible.
+  [[nodiscard]] bool check_replay();
+  /// As `ReplayCursor::read_event`. Every event is new unless the attempt is a replay.
+  [[nodiscard]] ReplayCursor::EventKind read_event(boost::json::object& event,
+                                                   std::string_view& data);
+  /// Records that the new events and their text go to the client.
+  void record_output();
+  /// Empties the history, of which the client has received nothing.
+  void discard_output();
+
+  [[nodiscard]] bool is_outdated() const { return output_count_ != history_.output_count_; }
+  [[nodiscard]] bool is_repetition() const { return mode_ == Mode::kRepetition; }
+  /// Whether `record_text` has any effect.
+  [[nodiscard]] bool needs_text() const { return is_repetition() || !history_.requires_replay_; }
+  [[nodiscard]] std::string_view get_replay_records() const { return history_.replay_log_.records; }
   [[nodiscard]] const GenerationReport& get_report() const { return report_; }
-  /// Empty unless the attempt continues the stream. A repetition must match only `model_digest`.
+  /// Empty unless the attempt continues the stream. Only a resumed one must match more than
+  /// `model_digest`.
   [[nodiscard]] const std::optional<GenerationReport>& get_expected_report() const {
     return expected_report_;
   }
@@ -103,12 +127,22 @@ class StreamCursor {
   [[nodiscard]] bool has_unrepeated_text(std::optional<std::int64_t> choice_index = {}) const;
 
  private:
+  enum class Mode { kFirstAttempt, kResumption, kReplay, kRepetition };
+
+  [[nodiscard]] bool updates_replay_log() const;
+
   StreamHistory& history_;
+  Mode mode_ = Mode::kFirstAttempt;
+  /// The history's count after this attempt's latest output, or else at its start.
+  std::size_t output_count_;
   GenerationReport report_;
   std::optional<GenerationReport> expected_report_;
   bool has_expected_report_ = false;
-  /// How many bytes of each field an attempt that continues the stream has generated.
+  /// How many bytes of each field a repetition has generated.
   boost::container::flat_map<StreamHistory::FieldId, std::size_t> offsets_;
+  /// The text of the current event that the client lacks.
+  std::vector<std::pair<StreamHistory::FieldId, std::string>> new_texts_;
+  ReplayCursor replay_;
 };
 
 }  // namespace kvhandoff::gateway

@@ -84,8 +84,8 @@ class Resume : public testing::Test {
     std::size_t time = 0;
     for (Attempt& attempt : attempts) {
       attempt.server.creation_time = time++;
-      MockStream stream =
-          generate_stream(attempt.server, request.create_decode_request("", false).body, random_);
+      MockStream stream = generate_stream(
+          attempt.server, request.create_decode_request("", false, "").body, random_);
       stream.events.resize(std::min(stream.events.size(), attempt.event_count));
       // vLLM sends the last chunk and [DONE] together.
       if (stream.events.back().find("finish_reason") != std::string::npos) stream.events.pop_back();

@@ -15,7 +15,7 @@ from handoffs import (
     run_until,
     run_until_empty,
 )
-from kvhandoff.vllm import _decode_scheduler
+from kvhandoff.vllm import _loads
 from kvhandoff.vllm._messages import ReportLoad
 from synthetic_layers import AttentionLayer
 
@@ -92,7 +92,7 @@ def test_load_ends_without_a_connection_to_the_engine_core(prefill, decode, monk
         closed_port.bind(("127.0.0.1", 0))
         address = "{}:{}".format(*closed_port.getsockname())
         monkeypatch.setattr(
-            _decode_scheduler,
+            _loads,
             "ReportLoad",
             lambda *values: ReportLoad(*values)._replace(collector_address=address),
         )

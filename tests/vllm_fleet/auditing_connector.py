@@ -29,7 +29,7 @@ class AuditingConnector(KvHandoffConnector):
         """Records loaded pages just before the model first reads them, and writes the last one."""
         for request_id in self.loads.keys() & metadata.scheduled_request_ids:
             load = self.loads.pop(request_id)
-            self.record_pages("loaded", load.agent_id, load.pages)
+            self.record_pages("loaded", load.load_id, load.pages)
         super().bind_connector_metadata(metadata)
 
     def wait_for_save(self):

@@ -202,6 +202,24 @@ def list_architecture_problems(config: VllmConfig) -> list[str]:
     ]
 
 
+def can_transfer_histories(config: VllmConfig, cache_config: KVCacheConfig) -> bool:
+    """Whether gateways may plan history loads with this instance. Only a worker may call it.
+
+    A prefix hit has no window or recurrent state for the ends of a shorter range, a draft model's
+    last page depends on later tokens, and another connector can cache pages that it fails to load.
+    """
+    options, groups = create_options(config), cache_config.kv_cache_groups
+    method = getattr(config.speculative_config, "method", None)
+    return bool(
+        options.history_transfer
+        and options.api_address
+        and config.cache_config.enable_prefix_caching
+        and [get_retention(group)[0] for group in groups] == [Retention.ALL]
+        and method not in DRAFT_MODEL_METHODS
+        and len(list_connector_classes(get_current_vllm_config().kv_transfer_config)) == 1
+    )
+
+
 def check_configuration(config: VllmConfig, cache_config: KVCacheConfig) -> None:
     """Raises ValueError with every setting that the connector cannot serve.
 

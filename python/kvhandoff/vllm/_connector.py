@@ -2,7 +2,7 @@
 
 import logging
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Self
 
 import torch
@@ -28,13 +28,18 @@ from vllm.v1.request import Request
 from kvhandoff import _native
 from kvhandoff.vllm._cache_groups import describe_cache
 from kvhandoff.vllm._callers import find_caller, find_draft_slot_mapping, find_model
-from kvhandoff.vllm._configuration import check_configuration, create_options
+from kvhandoff.vllm._configuration import (
+    can_transfer_histories,
+    check_configuration,
+    create_options,
+)
 from kvhandoff.vllm._decode_scheduler import DecodeScheduler
 from kvhandoff.vllm._encoder_progress import watch_encoder_layers
 from kvhandoff.vllm._identity import RequestIdentifier, compute_fingerprint
-from kvhandoff.vllm._messages import PrefillStep, Step, StepReport, WorkerInfo
+from kvhandoff.vllm._messages import Step, StepReport, WorkerInfo
 from kvhandoff.vllm._metrics import PrometheusMetrics, Statistics
 from kvhandoff.vllm._nodes import Nodes
+from kvhandoff.vllm._offers import OfferTable
 from kvhandoff.vllm._pages import HostPages, Pages, StagedPages
 from kvhandoff.vllm._parameters import TransferParameters, parse_parameters
 from kvhandoff.vllm._prefill_scheduler import PrefillScheduler
@@ -81,13 +86,17 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
         self, vllm_config: VllmConfig, role: KVConnectorRole, kv_cache_config: KVCacheConfig
     ) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
+        self._options = create_options(vllm_config)
         if role == KVConnectorRole.WORKER:
             check_configuration(vllm_config, kv_cache_config)
-        self._options = create_options(vllm_config)
+            has_histories = can_transfer_histories(vllm_config, kv_cache_config)
+            self._options = replace(self._options, history_transfer=has_histories)
         self._rank_count: int = vllm_config.parallel_config.tensor_parallel_size
         self._nodes: Nodes | None = None
         self._worker: Worker | None = None
         self._draft_slot_mapping: torch.Tensor | None = None
+        self._offers: OfferTable | None = None
+        self._core_source: _native.Source | None = None
         self._prefill_scheduler: PrefillScheduler | None = None
         self._decode_scheduler: DecodeScheduler | None = None
 
@@ -115,7 +124,7 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
             raise ValueError("the ranks' fingerprints differ; each rank has logged its inputs")
         options, is_producer = workers[0].options, self._kv_transfer_config.is_kv_producer
         name = options.get_node_name(self._rank_count, self._rank_count, is_producer)
-        self._nodes = Nodes(options, name, workers[0].fingerprint)
+        self._nodes = Nodes(options, name, workers[0].fingerprint, is_producer)
         self._engine_core = find_caller("shutdown_state")
         self._identifier = RequestIdentifier(self._vllm_config)
         instance = Instance(
@@ -127,12 +136,21 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
             StagingAllocator(min(worker.staging_page_count or 0 for worker in workers) or None),
             self._identifier,
             self._nodes,
+            [worker.relay_endpoint for worker in workers if worker.relay_endpoint],
         )
+        self._offers = OfferTable(instance)
+        endpoints = [worker.endpoint for worker in workers if worker.endpoint]
         if self._kv_transfer_config.is_kv_consumer:
-            relay_endpoints = [worker.relay_endpoint for worker in workers if worker.relay_endpoint]
-            self._decode_scheduler = DecodeScheduler(instance, relay_endpoints)
-        if endpoints := [worker.endpoint for worker in workers if worker.endpoint]:
-            self._prefill_scheduler = PrefillScheduler(instance, endpoints)
+            self._decode_scheduler = DecodeScheduler(instance, self._offers, endpoints)
+        if is_producer:
+            self._prefill_scheduler = PrefillScheduler(instance, self._offers, endpoints)
+        elif endpoints:
+            self._core_source = self._nodes.start_node(
+                lambda context: _native.Source(
+                    context.runtime, context.create_core_source_options(self._rank_count)
+                )
+            )
+        logger.info("KV handoff history_transfer: %s", options.history_transfer)
         if options.admin_port:
             self._nodes.resources.enter_context(serve_readiness(options, self._is_ready))
         self._nodes.resources.callback(self._start_drain)
@@ -154,48 +172,45 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int
     ) -> tuple[int | None, bool]:
-        if self._prefill_scheduler and self._prefill_scheduler.is_deferred(request):
-            return None, False
-        if not self._decode_scheduler:
-            return 0, False
-        token_count = self._decode_scheduler.count_loadable_tokens(request, num_computed_tokens)
+        role = self._find_role(request)
+        token_count = role.count_loadable_tokens(request, num_computed_tokens) if role else 0
         return token_count, bool(token_count)
 
     def update_state_after_alloc(
         self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
     ) -> None:
-        if self._decode_scheduler:
-            self._decode_scheduler.handle_allocation(request, blocks, num_external_tokens)
+        if role := self._find_role(request):
+            role.handle_allocation(request, blocks, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> StepMetadata:
         self._check_shutdown()
         prefill, decode = self._prefill_scheduler, self._decode_scheduler
         has_remote_prompts = prefill is not None and prefill.has_uncomputed_prompts()
-        step = Step(
-            prefill.start_step(scheduler_output) if prefill else PrefillStep(),
-            decode.start_step(scheduler_output, has_remote_prompts) if decode else [],
-        )
+        if prefill:
+            step = Step(*prefill.start_step(scheduler_output))
+        else:
+            step = Step(self._get_offers().start_step())
+        if decode:
+            step.decode.extend(decode.start_step(scheduler_output, has_remote_prompts))
         return StepMetadata(step)
 
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
         report = connector_output.kv_connector_worker_meta.report
-        if self._prefill_scheduler:
-            if connector_output.invalid_block_ids:
-                self._prefill_scheduler.cancel_invalid_offers(connector_output.invalid_block_ids)
-            self._prefill_scheduler.finish_step(report.released_parts)
-        if self._decode_scheduler:
-            # vLLM reads `finished_recving` after this call.
-            connector_output.finished_recving = self._decode_scheduler.finish_step(
-                report.loads, connector_output.finished_recving or set()
-            )
+        if connector_output.invalid_block_ids:
+            self._get_offers().cancel_invalid_offers(connector_output.invalid_block_ids)
+        self._get_offers().finish_step(report.released_parts)
+        for role in (self._prefill_scheduler, self._decode_scheduler):
+            if role is not None:
+                # vLLM reads `finished_recving` after this call.
+                connector_output.finished_recving = role.finish_step(
+                    report.loads, connector_output.finished_recving or set()
+                )
 
     def has_pending_push_work(self) -> bool:
         """Keeps the engine stepping although it has no requests."""
         self._check_shutdown()  # An idle engine exits without another step.
-        prefill, decode = self._prefill_scheduler, self._decode_scheduler
-        return bool(
-            (prefill and prefill.has_offers()) or (decode and decode.has_unreported_blocks())
-        )
+        offers, decode = self._offers, self._decode_scheduler
+        return bool((offers and offers.has_offers()) or (decode and decode.has_unreported_blocks()))
 
     def request_finished(
         self, request: Request, block_ids: object
@@ -295,9 +310,17 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
             self._start_drain()
 
     def _start_drain(self) -> None:
-        for role in (self._prefill_scheduler, self._decode_scheduler):
-            if role is not None:
-                role.start_drain()
+        for node in (self._prefill_scheduler, self._decode_scheduler, self._core_source):
+            if node is not None:
+                node.start_drain()
+
+    def _find_role(self, request: Request) -> PrefillScheduler | DecodeScheduler | None:
+        prefill = self._prefill_scheduler
+        return prefill if prefill and prefill.has_request(request) else self._decode_scheduler
+
+    def _get_offers(self) -> OfferTable:
+        assert self._offers is not None, "set_xfer_handshake_metadata was not called"
+        return self._offers
 
     def _get_worker(self) -> Worker:
         assert self._worker is not None, "register_kv_caches was not called"

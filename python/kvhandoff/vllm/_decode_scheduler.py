@@ -2,12 +2,9 @@
 
 import collections
 import enum
-import functools
-import math
-import operator
 import time
 import weakref
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 from vllm.v1.core.kv_cache_manager import KVCacheBlocks
@@ -15,20 +12,14 @@ from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.request import Request
 
 from kvhandoff import _native
-from kvhandoff._native import CommandKind, FallbackReason
+from kvhandoff._native import CommandKind
 from kvhandoff._node import set_options
 from kvhandoff.vllm._cache_usage import correct_cache_usage
-from kvhandoff.vllm._messages import (
-    CancelLoad,
-    LoadCommand,
-    LoadReport,
-    OpenLoad,
-    PageMapping,
-    ReportLoad,
-    SetCollector,
-    StartLoad,
-)
+from kvhandoff.vllm._history_offers import HISTORY_OFFER_COMMANDS, HistoryOffers
+from kvhandoff.vllm._loads import LoadTable
+from kvhandoff.vllm._messages import LoadCommand, LoadReport
 from kvhandoff.vllm._nodes import NodeContext
+from kvhandoff.vllm._offers import OfferTable
 from kvhandoff.vllm._parameters import TransferParameters
 from kvhandoff.vllm._ranks import is_on_one_host
 from kvhandoff.vllm._scheduler import COMPLETED_STATUSES, Entry, Instance, PrefillOrder
@@ -60,12 +51,6 @@ class Decode(Entry):
     # For each cache group.
     reserved_page_counts: list[int]
     state: State = State.WAITING_FOR_COMMAND
-    recompute_time: float | None = None
-    # That of its latest load.
-    content_digest: bytes = b""
-    is_allocated: bool = False
-    # Its load was discarded, but it is still in vLLM's queue of the requests that hold blocks.
-    needs_requeue: bool = False
     has_first_token: bool = False
 
     def needs_prefill(self) -> bool:
@@ -75,29 +60,20 @@ class Decode(Entry):
         return "transfer" if self.state == State.LOADED else "local_prefill"
 
 
-@dataclass
-class Load:
-    """It outlives an aborted request, until every rank has ended it."""
-
-    decode: Decode
-    pages: PageMapping
-    report_id: int
-    start_time: float = field(default_factory=time.monotonic)
-    progress_by_rank: dict[int, _native.LoadProgress] = field(default_factory=dict)
-    failure: FallbackReason | None = None
-
-
 class DecodeScheduler:
-    def __init__(self, instance: Instance, relay_endpoints: list[_native.SourceEndpoint]) -> None:
-        self._relay_endpoints = relay_endpoints
+    def __init__(
+        self, instance: Instance, offers: OfferTable, endpoints: list[_native.SourceEndpoint]
+    ) -> None:
+        """`endpoints` are those of the workers' senders, if they have any."""
         self._instance = instance
         self._telemetry = instance.nodes.telemetry
-        self._collector = instance.nodes.start_node(self._create_agent_and_collector)
+        collector = instance.nodes.start_node(
+            lambda context: self._create_agent_and_collector(context, endpoints)
+        )
         instance.identifier.watch_adapter_names(self._agent.set_adapters)
         self._order = PrefillOrder[Decode](self._agent, instance.scheduler)
-        self._loads: dict[str, Load] = {}
-        # The requests whose loads were accepted before their end arrived with a step's output.
-        self._accepted_ids: set[str] = set()
+        self._loads = LoadTable[Decode](instance, self._agent, self._handle_load_end, collector)
+        self._history_offers = HistoryOffers(instance, offers, self._agent)
         # With n > 1, each sample is a request with the same dispatch, which the first one loads.
         # The others wait for it, and then hit the prefix cache.
         self._owners_by_dispatch: dict[str, Decode] = {}
@@ -111,7 +87,6 @@ class DecodeScheduler:
         # The seconds for which each handoff has waited in an engine that makes no progress.
         self._blocked_times: dict[Decode, float] = {}
         self._last_step_time = 0.0
-        self._next_commands: list[LoadCommand] = [SetCollector(self._collector.get_address())]
         self._report_free_memory()
         options = instance.nodes.options
         self._watcher: _native.FleetWatcher | None = None
@@ -136,7 +111,7 @@ class DecodeScheduler:
     def add_request(self, request: Request, parameters: TransferParameters) -> None:
         """Raises ValueError, without any effect, if the dispatch is malformed."""
         instance, sampling = self._instance, request.sampling_params
-        cached_blocks, cached_token_count, *_ = instance.cache_manager.get_computed_blocks(request)
+        cached_blocks, cached_token_count = instance.find_prefix_hit(request)
         min_output_tokens = (
             request.max_tokens if sampling.ignore_eos else max(sampling.min_tokens, 1)
         )
@@ -192,20 +167,10 @@ class DecodeScheduler:
         decode = self._order.entries.get(request.request_id)
         if decode is None:
             return 0
-        if decode.is_allocated:
-            self._instance.scheduler.release_reservation(request)
-        if decode.needs_requeue:
-            # If it did not fit, the loads behind it could never run and free their blocks. vLLM
-            # moves a skipped request without blocks to the head of its ordinary queue.
-            decode.needs_requeue = False
+        if self._loads.requeue_request(decode):
             return None
         if decode.state == State.WAITING_FOR_BLOCKS:
-            end = self._instance.count_transferred_tokens(request)
-            token_count = max(end - cached_token_count, 0)
-            page_count = self._instance.layout.count_pages(end, cached_token_count)
-            if page_count > self._instance.staging.capacity:
-                return 0
-            return token_count if self._instance.staging.can_allocate(page_count) else None
+            return self._loads.count_loadable_tokens(decode, cached_token_count)
         owner = self._owners_by_dispatch.get(decode.dispatch, decode)
         is_decided = {decode.state, owner.state} <= {State.LOADED, State.LOCAL}
         return 0 if is_decided and not self._order.is_deferred(decode) else None
@@ -219,7 +184,8 @@ class DecodeScheduler:
             decode.is_allocated = True
             self._allocated_ids.append(decode.agent_id)
         if token_count > 0:
-            self._start_load(decode, blocks, token_count)
+            decode.state = State.LOADING
+            self._loads.start_load(decode, blocks, token_count)
         elif decode.state in (State.WAITING_FOR_COMMAND, State.WAITING_FOR_BLOCKS):
             self._decline_handoff(decode)
 
@@ -232,40 +198,20 @@ class DecodeScheduler:
         self._order.start_step(output, prefills)
         self._reserve_step_tokens(output, prefills)
         self._report_free_memory()
-        commands, self._next_commands = self._next_commands, []
-        return commands
+        return self._loads.take_commands()
 
     def finish_step(self, reports: list[LoadReport], ended_request_ids: set[str]) -> set[str]:
-        """Returns the requests whose loads vLLM is to end now. Each load is in one result."""
+        """Returns the requests whose loads vLLM is to end now."""
         self._order.finish_step()
         if decodes := self._steps_in_flight.popleft():
             self._agent.record_decode_step()
         for decode in decodes:
             self._record_first_token(decode)
-        for report in reports:
-            if report.request_id in self._accepted_ids:
-                continue
-            load = self._loads[report.request_id]
-            previous = load.progress_by_rank.get(report.rank)
-            if report.progress.received_bytes > (previous.received_bytes if previous else 0):
-                self._record_progress([load.decode.request])
-            load.progress_by_rank[report.rank] = report.progress
-            if load.failure is None and report.failure is not None:
-                self._cancel_load(load.decode, report.failure)  # On the other ranks.
-        for load in self._loads.values():
-            if load.failure is None and not self._has_current_digest(load.decode):
-                self._cancel_load(load.decode, FallbackReason.CANCELLED)
-        for request_id in self._loads.keys() & ended_request_ids:
-            self._finish_load(self._loads.pop(request_id))
-        repeated_ids = self._accepted_ids & ended_request_ids
-        accepted_ids = set(filter(self._try_accept_load, list(self._loads)))
-        self._accepted_ids = (self._accepted_ids - repeated_ids) | accepted_ids
-        for load in self._loads.values():
-            if load.progress_by_rank:
-                progress = functools.reduce(operator.add, load.progress_by_rank.values())
-                self._agent.report_load(load.decode.agent_id, progress)
+        for decode in self._loads.record_reports(reports):
+            self._record_progress([decode.request])
+        ended_request_ids = self._loads.finish_step(ended_request_ids)
         self._run_commands()
-        return (ended_request_ids - repeated_ids) | accepted_ids
+        return ended_request_ids
 
     def finish_request(self, request: Request) -> dict[str, Any] | None:
         """Returns the parameters of the response. vLLM keeps a running load's blocks by itself."""
@@ -274,19 +220,23 @@ class DecodeScheduler:
             return None
         if self._owners_by_dispatch.get(decode.dispatch) is decode:
             del self._owners_by_dispatch[decode.dispatch]
-        self._cancel_load(decode, FallbackReason.CANCELLED)
+        self._loads.cancel_load(decode)
         self._record_first_token(decode)
         if is_completed := request.status in COMPLETED_STATUSES:
             self._output_lengths.append(request.num_output_tokens)
         self._agent.remove_request(decode.agent_id, is_completed)
         return {"kv_path": decode.get_path()} if request.kv_transfer_params else None
 
-    def _create_agent_and_collector(self, context: NodeContext) -> _native.LoadCollector:
+    def _create_agent_and_collector(
+        self, context: NodeContext, endpoints: list[_native.SourceEndpoint]
+    ) -> _native.LoadCollector:
         config, options = self._instance.config, self._instance.nodes.options
         agent = _native.DecodeAgent(
             context.runtime,
             self._instance.create_agent_options(context, port_offset=2),
             config.scheduler_config.max_num_seqs,
+            endpoints,
+            self._instance.layout.to_description(),
         )
         self._agent: _native.DecodeAgent = weakref.proxy(agent)  # The collector owns it.
         return _native.LoadCollector(
@@ -311,7 +261,7 @@ class DecodeScheduler:
         stream_count = sum(each.has_first_token for each in self._order.entries.values())
         min_token_count = stream_count * (1 + self._instance.config.num_speculative_tokens)
         stream_token_count = max(stream_token_count if waiting_count > 0 else 0, min_token_count)
-        self._instance.scheduler.reserve_step_tokens(stream_token_count + waiting_count)
+        self._instance.scheduler.reserve_step_tokens(self, stream_token_count + waiting_count)
 
     def _record_progress(self, requests: list[Request]) -> None:
         """The requests before a handoff end eventually, but any number can overtake it."""
@@ -346,11 +296,11 @@ class DecodeScheduler:
                 continue
             if decode.state == State.WAITING_FOR_BLOCKS:
                 self._decline_handoff(decode)
-            elif self._loads[decode.request.request_id].failure is None:
-                self._cancel_load(decode, FallbackReason.CANCELLED)
+            else:
+                self._loads.cancel_load(decode)
 
     def _decline_handoff(self, decode: Decode) -> None:
-        self._cancel_load(decode, FallbackReason.CANCELLED)
+        self._loads.cancel_load(decode)
         decode.state = State.LOCAL
         self._agent.decline_handoff(decode.agent_id)
 
@@ -358,10 +308,14 @@ class DecodeScheduler:
         commands = self._agent.take_commands()
         for command in commands:
             decode = self._order.entries_by_agent_id.get(command.request_id)
+            if command.kind in HISTORY_OFFER_COMMANDS:
+                self._history_offers.run_command(command, decode)
+                continue
             if decode is None:
                 continue
             if decode.state == State.LOADED and command.kind != CommandKind.ABORT:
-                self._discard_loaded_pages(decode)
+                decode.state = State.WAITING_FOR_COMMAND
+                self._loads.discard_pages(decode)
             if command.kind == CommandKind.ABORT:
                 self._order.abort_entry(decode)
             elif decode.state != State.LOCAL:
@@ -373,90 +327,16 @@ class DecodeScheduler:
         if command.kind == CommandKind.PREFILL:
             decode.state = State.LOCAL
         elif command.kind == CommandKind.LOAD:
-            decode.state, decode.recompute_time = State.WAITING_FOR_BLOCKS, command.recompute_time
-            decode.content_digest = self._instance.identifier.compute_digest(decode.request)
-            token_count = self._instance.count_transferred_tokens(decode.request)
-            prompt = _native.PagedPrompt(command.handoff, token_count, decode.content_digest)
-            self._next_commands.append(OpenLoad(decode.agent_id, prompt, self._relay_endpoints))
+            decode.state = State.WAITING_FOR_BLOCKS
+            self._loads.open_load(decode, command)
         else:
-            self._cancel_load(decode, command.reason)
+            self._loads.cancel_load(decode, command.reason)
             if decode.state == State.WAITING_FOR_BLOCKS:
                 decode.state = State.WAITING_FOR_COMMAND
                 self._agent.finish_load(decode.agent_id, command.reason)
 
-    def _start_load(self, decode: Decode, blocks: KVCacheBlocks, token_count: int) -> None:
-        request, instance = decode.request, self._instance
-        # The pages of the prefix hit are shared with other requests, and are never written.
-        end = instance.count_transferred_tokens(request)
-        cached_token_count = end - token_count
-        block_ids = [
-            block.block_id
-            for part in instance.layout.split_prompt(end, cached_token_count)
-            for block in blocks.blocks[part.group_index][part.begin : part.end]
-        ]
-        allocated_ids = []
-        for group, group_blocks in zip(instance.layout.groups, blocks.blocks, strict=True):
-            first_page, remainder = divmod(cached_token_count, group.page_tokens)
-            assert remainder == 0, f"a prefix hit of {cached_token_count} tokens ends inside a page"
-            new_blocks = group_blocks[first_page : math.ceil(end / group.page_tokens)]
-            allocated_ids += [block.block_id for block in new_blocks if not block.is_null]
-        assert block_ids == allocated_ids, "vLLM expects other pages than the layout transfers"
-        pages = instance.staging.map_pages(block_ids)
-        decode.state = State.LOADING
-        report_id = self._collector.add_load(decode.agent_id)
-        self._loads[request.request_id] = Load(decode, pages, report_id)
-        self._next_commands += [
-            StartLoad(
-                decode.agent_id,
-                request.request_id,
-                cached_token_count,
-                pages,
-                decode.recompute_time,
-            ),
-            ReportLoad(decode.agent_id, self._collector.get_address(), report_id),
-        ]
-
-    def _cancel_load(self, decode: Decode, reason: FallbackReason) -> None:
-        if decode.state in (State.WAITING_FOR_BLOCKS, State.LOADING):
-            self._next_commands.append(CancelLoad(decode.agent_id, reason))
-        if (load := self._loads.get(decode.request.request_id)) and load.failure is None:
-            load.failure = reason
-
-    def _has_current_digest(self, decode: Decode) -> bool:
-        """The weights or the adapter can be replaced while a request waits or loads."""
-        return self._instance.identifier.compute_digest(decode.request) == decode.content_digest
-
-    def _discard_loaded_pages(self, decode: Decode) -> None:
-        """The ranks may complete a load before its cancellation reaches them. vLLM has not used
-        their result yet, and no block of an abandoned attempt may be used."""
-        decode.state, decode.needs_requeue = State.WAITING_FOR_COMMAND, True
-        self._instance.scheduler.discard_load(decode.request)
-
-    def _try_accept_load(self, request_id: str) -> bool:
-        load = self._loads[request_id]
-        # vLLM expects no load to end before the output of the step that started it.
-        if load.failure is not None or not load.progress_by_rank:
-            return False
-        byte_count = self._collector.try_accept_load(load.report_id)
-        if byte_count is not None:
-            self._instance.staging.free_pages(self._loads.pop(request_id).pages)
-            self._record_success(load, byte_count)
-        return byte_count is not None
-
-    def _finish_load(self, load: Load) -> None:
-        self._instance.staging.free_pages(load.pages)
-        self._collector.remove_load(load.report_id)
-        self._agent.finish_load(load.decode.agent_id, load.failure)
-        if load.failure is not None:
-            self._discard_loaded_pages(load.decode)
-        else:
-            byte_count = sum(progress.total_bytes for progress in load.progress_by_rank.values())
-            self._record_success(load, byte_count)
-
-    def _record_success(self, load: Load, byte_count: int) -> None:
-        load.decode.state = State.LOADED
-        self._telemetry.add_sample("loaded_bytes", value=byte_count)
-        self._telemetry.add_sample("load_seconds", value=time.monotonic() - load.start_time)
+    def _handle_load_end(self, decode: Decode, is_loaded: bool) -> None:
+        decode.state = State.LOADED if is_loaded else State.WAITING_FOR_COMMAND
 
     def _record_first_token(self, decode: Decode) -> None:
         if not decode.has_first_token and decode.request.num_output_tokens > 0:

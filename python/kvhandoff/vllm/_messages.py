@@ -1,7 +1,8 @@
 """What the scheduler's connector and the workers' connectors send to each other through vLLM.
 
-`request_id` is vLLM's id of a request in this instance, and `agent_id` is the agent's. A page is
-one of vLLM's blocks, in a group's layers. kvhandoff/paged/layout.h describes a prompt's parts.
+`request_id` is vLLM's id of a request in this instance. The engine core numbers the offers and the
+loads. A page is one of vLLM's blocks, in a group's layers. kvhandoff/paged/layout.h describes a
+prompt's parts.
 """
 
 from dataclasses import dataclass, field
@@ -10,7 +11,7 @@ from typing import NamedTuple
 from kvhandoff import _native
 from kvhandoff.vllm._options import Options
 
-# A request's `agent_id`, and the index of one of its parts.
+# An offer's id, and the index of one of its parts.
 PartId = tuple[int, int]
 
 
@@ -21,9 +22,9 @@ class WorkerInfo:
     options: Options
     fingerprint: str
     layout: _native.PagedLayout
-    # None if the instance does not prefill for others.
+    # None if the instance offers no state.
     endpoint: _native.SourceEndpoint | None
-    # None unless the instance decodes, and several of its ranks hold the same state.
+    # None unless the instance loads state, and several of its ranks hold the same state.
     relay_endpoint: _native.SourceEndpoint | None
     page_bytes: int
     # None if the cache is in host memory, which needs no staging.
@@ -54,7 +55,7 @@ class Publication:
 
 @dataclass
 class PrefillStep:
-    """The work of one step for a prefill instance's workers, in the order in which they do it."""
+    """The work of one step for the workers' senders, in the order in which they do it."""
 
     # Whether the scheduler has unfinished requests, so that another step has to follow.
     has_pending_work: bool = False
@@ -63,22 +64,26 @@ class PrefillStep:
     # Whether it has no tokens, and vLLM runs a dummy forward pass for the step group afterwards.
     # False while `is_paused`, because it extends the progress timeout.
     precedes_dummy_step: bool = False
-    # Each has the `agent_id`, the prompt and the claim timeout.
+    # Whether any offer is unreleased.
+    has_offers: bool = False
+    # Each has the offer's id, the prompt and the claim timeout.
     offers: list[tuple[int, _native.PagedPrompt, float]] = field(default_factory=list)
     cancelled_ids: list[int] = field(default_factory=list)
     started_attempts: list[AttemptId] = field(default_factory=list)
+    # The parts that earlier steps have completed, so that they need not wait for this one.
+    cached_publications: list[Publication] = field(default_factory=list)
     # The parts that are complete after this step's forward pass.
     publications: list[Publication] = field(default_factory=list)
 
 
 class OpenLoad(NamedTuple):
-    agent_id: int
+    load_id: int
     prompt: _native.PagedPrompt
     relay_endpoints: list[_native.SourceEndpoint]
 
 
 class StartLoad(NamedTuple):
-    agent_id: int
+    load_id: int
     request_id: str
     # The length of the local prefix hit, and the other pages of all parts.
     cached_token_count: int
@@ -87,13 +92,13 @@ class StartLoad(NamedTuple):
 
 
 class ReportLoad(NamedTuple):
-    agent_id: int
+    load_id: int
     collector_address: str
     report_id: int
 
 
 class CancelLoad(NamedTuple):
-    agent_id: int
+    load_id: int
     reason: _native.FallbackReason
 
 

@@ -18,9 +18,15 @@ class Nodes:
     """Owns the objects that `start_node` creates, and the process's telemetry."""
 
     def __init__(
-        self, options: Options, name: str, fingerprint: str, rdma: _native.RdmaOptions | None = None
+        self,
+        options: Options,
+        name: str,
+        fingerprint: str,
+        is_producer: bool,
+        rdma: _native.RdmaOptions | None = None,
     ) -> None:
         """Without `rdma`, the nodes use TCP."""
+        self._is_producer = is_producer
         self._rdma = rdma
         self.options = options
         self.fingerprint = fingerprint
@@ -32,7 +38,7 @@ class Nodes:
         """Returns a weak proxy, so that closing `resources` destroys the object at once."""
         events = EventDispatcher(self.telemetry.handle_event)
         native = create_native(
-            NodeContext(self.options, self.fingerprint, events.queue, self._rdma)
+            NodeContext(self.options, self.fingerprint, self._is_producer, events.queue, self._rdma)
         )
         self.resources.enter_context(Node(native, events))
         return cast(NativeT, weakref.proxy(native))
@@ -45,9 +51,11 @@ class NodeContext:
         self,
         options: Options,
         fingerprint: str,
+        is_producer: bool,
         events: _native.EventQueue,
         rdma: _native.RdmaOptions | None,
     ) -> None:
+        self._is_producer = is_producer
         self._rdma = rdma
         self._options = options
         self._events = events
@@ -73,7 +81,13 @@ class NodeContext:
             rank_count=self._options.data_parallel_rank.step_group_size * (worker_count + 1),
             trackers=self._options.trackers,
             progress_timeout=self._options.progress_timeout,
+            is_decode_pod=not self._is_producer,
         )
+
+    def create_core_source_options(self, worker_count: int) -> _native.SourceOptions:
+        """The workers cannot tell an idle engine core from a stopped one, so that process sends
+        heartbeats as one more rank of the pod."""
+        return self.create_source_options(worker_count, worker_count)
 
     def create_agent_options(
         self, port_offset: int, worker_count: int, **values: object
@@ -103,6 +117,9 @@ class NodeContext:
             _native.FleetWatcherOptions(),
             **self._common_values,
             trackers=self._options.trackers,
+            watches_decode_pods=self._is_producer
+            and self._options.history_transfer
+            and not advertised_address,
             advertisement=advertised_address
             and (self._options.get_instance_name(), advertised_address),
         )

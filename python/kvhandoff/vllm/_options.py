@@ -57,6 +57,9 @@ class Options:
     max_decode_ranks: int = 8
     # Further architectures to accept, from `python -m kvhandoff.vllm.compare`.
     comparison_file: Path | None = None
+    # Whether prefill instances load cached prefixes from other instances. A worker resets it if the
+    # instance's configuration does not support that.
+    history_transfer: bool = True
     # Not a key: `resolve_options` sets it.
     data_parallel_rank: DataParallelRank = field(default_factory=DataParallelRank)
 

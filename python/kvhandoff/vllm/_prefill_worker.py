@@ -50,6 +50,7 @@ class PrefillWorker:
             self._sender.cancel_offers(agent_id)
         for attempt_id in step.started_attempts:
             self._telemetry.record_event("prefill_start", attempt_id)
+        self._queue_publications(step.cached_publications)
         self._publications, self._is_paused = step.publications, step.is_paused
 
     def finish_layer(self) -> None:
@@ -66,14 +67,17 @@ class PrefillWorker:
         # Empty steps repeat every millisecond, also while the device hangs.
         if not self._tasks and not self._is_paused:
             self.finish_layer()
-        for publication in self._publications:
-            self._sender.start_part(publication.part_id)
-            wait = self._pages.record_device_work()
-            self._tasks.append(self._executor.submit(self._publish_part, publication, wait))
+        self._queue_publications(self._publications)
         self._publications = []
 
     def take_released_parts(self) -> list[PartId]:
         return self._sender.take_released_parts()
+
+    def _queue_publications(self, publications: list[Publication]) -> None:
+        for publication in publications:
+            self._sender.start_part(publication.part_id)
+            wait = self._pages.record_device_work()
+            self._tasks.append(self._executor.submit(self._publish_part, publication, wait))
 
     def _report_device_progress(self, wait_for_device: DeviceWait) -> None:
         wait_for_device()

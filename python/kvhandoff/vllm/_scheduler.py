@@ -7,12 +7,13 @@ import itertools
 import json
 import sys
 import time
-from dataclasses import asdict, dataclass
+from collections.abc import Iterator
+from dataclasses import asdict, dataclass, field
 from typing import Generic, TypeVar
 
 from vllm import envs
 from vllm.config import VllmConfig
-from vllm.v1.core.kv_cache_manager import KVCacheManager
+from vllm.v1.core.kv_cache_manager import KVCacheBlocks, KVCacheManager
 from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.request import Request, RequestStatus
 
@@ -47,6 +48,10 @@ class Instance:
     staging: StagingAllocator
     identifier: RequestIdentifier
     nodes: Nodes
+    # Empty unless several ranks hold the same state.
+    relay_endpoints: list[_native.SourceEndpoint]
+    # The roles share the workers' receivers.
+    load_ids: Iterator[int] = field(default_factory=itertools.count)
 
     @functools.cached_property
     def page_tokens(self) -> int:
@@ -68,6 +73,27 @@ class Instance:
             return max(int(request.num_prompt_tokens - lookahead_count), 0)
         return int(request.num_prompt_tokens) - (self.retentions != {_native.Retention.ALL})
 
+    def round_to_page(self, token_index: int) -> int:
+        return token_index - token_index % self.page_tokens
+
+    def get_transferred_tokens(self, request: Request, handoff: _native.Handoff) -> range:
+        """Both instances of `handoff` get the same result. An invalid history is empty."""
+        begin = self.round_to_page(handoff.begin_token)
+        if handoff.end_token == 0:
+            return range(begin, self.count_transferred_tokens(request))
+        is_valid = handoff.end_token < request.num_prompt_tokens
+        return range(begin, self.round_to_page(handoff.end_token) if is_valid else begin)
+
+    def find_prefix_hit(self, request: Request) -> tuple[KVCacheBlocks, int]:
+        """Returns its blocks and its length. A gateway may plan with them, so they become the last
+        that vLLM evicts. Unlike a reference, that cannot keep memory from an earlier request."""
+        cached_blocks, token_count, *_ = self.cache_manager.get_computed_blocks(request)
+        if self.nodes.options.history_transfer:
+            for blocks in cached_blocks.blocks:
+                self.cache_manager.block_pool.touch(blocks)
+                self.cache_manager.block_pool.free_blocks(reversed(blocks))
+        return cached_blocks, token_count
+
     def describe_generation(self, request: Request) -> str:
         """Returns the request's `GenerationReport` as JSON."""
         digest = self.identifier.compute_weights_digest(request)
@@ -84,10 +110,13 @@ class Instance:
         is_more_urgent = self.get_priority(other) < self.get_priority(request)
         return is_more_urgent and other.arrival_time > request.arrival_time
 
-    def create_agent_options(self, context: NodeContext, port_offset: int) -> _native.AgentOptions:
+    def create_agent_options(
+        self, context: NodeContext, port_offset: int, can_load_history: bool = False
+    ) -> _native.AgentOptions:
         hidden_size = self.config.model_config.get_hidden_size()
         cache_tokens = self.count_cache_pages() * self.page_tokens // len(self.layout.groups)
         step_group = self.nodes.options.data_parallel_rank.step_group
+        has_histories = self.nodes.options.history_transfer
         return context.create_agent_options(
             port_offset,
             self.layout.rank_count,
@@ -101,6 +130,9 @@ class Instance:
                 self.scheduler.step_token_budget,
             ),
             prefix_cache_tokens=cache_tokens if self.cache_manager.enable_caching else 0,
+            history=_native.HistoryOptions(
+                has_histories, has_histories and can_load_history, self.page_tokens
+            ),
         )
 
 
@@ -116,6 +148,10 @@ class Entry:
     # Increases in the order in which vLLM started the requests. None while the request waits.
     start_index: int | None = None
     abort_time: float | None = None
+    # vLLM has given it blocks, for a load or on a decode instance.
+    is_allocated: bool = False
+    # Its load was discarded, but it is still in vLLM's queue of the requests that hold blocks.
+    needs_requeue: bool = False
 
     def count_remaining_tokens(self) -> int:
         return int(self.request.num_prompt_tokens) - self.computed_token_count
@@ -124,10 +160,11 @@ class Entry:
         return self.count_remaining_tokens() > 0
 
     def get_engine_order(self) -> tuple[int, ...]:
-        """vLLM gives its token budget to the running requests first, and then to its queue."""
+        """vLLM gives its token budget to the running requests first, then to those that have
+        loaded state, and then to its queue."""
         if self.start_index is not None:
             return 0, self.start_index
-        return 1, self.request.priority, self.agent_id
+        return 1, self.request.num_computed_tokens == 0, self.request.priority, self.agent_id
 
 
 EntryT = TypeVar("EntryT", bound=Entry)

@@ -10,9 +10,11 @@ from kvhandoff.vllm._configuration import list_connector_classes
 REQUIRED_MEMBERS = (
     "_handle_failed_recving",
     "_inflight_prefills",
+    "defer_block_free",
     "encoder_cache_mismatch_reqs",
     "has_unfinished_requests",
     "max_num_scheduled_tokens",
+    "recompute_kv_load_failures",
 )
 
 
@@ -51,6 +53,7 @@ class SchedulerControl:
         self._scheduler = scheduler
         self.step_token_budget: int = scheduler.max_num_scheduled_tokens
         self._configured_chunk_limit: int = scheduler.scheduler_config.long_prefill_token_threshold
+        self._reserved_tokens_by_role: dict[object, int] = {}
         transfer_config = scheduler.vllm_config.kv_transfer_config
         self.has_other_connectors = len(list_connector_classes(transfer_config)) > 1
 
@@ -64,8 +67,17 @@ class SchedulerControl:
         """A paused request keeps its blocks. It has no effect until the request is running."""
         request.next_decode_eligible_step = sys.maxsize if is_paused else 0
 
-    def reserve_step_tokens(self, token_count: int) -> None:
-        """Keeps one prompt from using the last `token_count` tokens of a step, up to half of it."""
+    def enable_loads(self) -> None:
+        """Sets what vLLM sets for a `kv_consumer` that recomputes after a failed load. Call it
+        before the first step, and only if no other connector loads."""
+        self._scheduler.recompute_kv_load_failures = True
+        self._scheduler.defer_block_free = self._scheduler.vllm_config.max_concurrent_batches > 1
+
+    def reserve_step_tokens(self, role: object, token_count: int) -> None:
+        """Keeps one prompt from using the last `token_count` tokens of a step, up to half of it.
+        It replaces the last count of `role`, and adds to that of the other role."""
+        self._reserved_tokens_by_role[role] = token_count
+        token_count = sum(self._reserved_tokens_by_role.values())
         config, budget = self._scheduler.scheduler_config, self.step_token_budget
         limit = self._configured_chunk_limit
         if token_count > 0 and config.enable_chunked_prefill:

@@ -49,14 +49,20 @@ class Worker:
     ) -> None:
         name = options.get_node_name(rank, rank_count, is_producer)
         self.nodes = Nodes(
-            options, name, fingerprint, create_rdma_options(options, rank, rank_count)
+            options, name, fingerprint, is_producer, create_rdma_options(options, rank, rank_count)
         )
         host_cache = pages.host_cache
         cache = _native.RankCache(host_cache, groups, rank, rank_count, options.max_decode_ranks)
-        self._prefill = PrefillWorker(self.nodes, pages, cache) if is_producer else None
+        # Histories move from an instance of either role to a prefill instance.
+        has_sender = is_producer or options.history_transfer
+        has_receiver = is_consumer or options.history_transfer
+        self._prefill = PrefillWorker(self.nodes, pages, cache) if has_sender else None
         self._decode = (
-            DecodeWorker(self.nodes, pages, cache, is_on_one_host) if is_consumer else None
+            DecodeWorker(self.nodes, pages, cache, is_on_one_host) if has_receiver else None
         )
+        self._is_producer, self._is_consumer = is_producer, is_consumer
+        # A decode instance's steps spend no time on its sender while that has no offers.
+        self._is_sending = is_producer
         endpoint = self._prefill.endpoint if self._prefill else None
         self.info = WorkerInfo(
             options,
@@ -70,28 +76,29 @@ class Worker:
 
     def prepare_step(self, step: Step) -> None:
         """Call it as early in a step as possible, so that a hang before `start_step` shows."""
-        if self._prefill:
+        if self._prefill and self._is_producer:
             self._prefill.prepare_step(step.prefill)
 
     def start_step(self, step: Step) -> None:
         """Call it before the forward pass, so that the step's loads overlap with that pass."""
-        if self._prefill:
+        self._is_sending = self._is_producer or step.prefill.has_offers
+        if self._prefill and self._is_sending:
             self._prefill.start_step(step.prefill)
         if self._decode:
             self._decode.start_step(step.decode)
 
     def finish_layer(self) -> None:
-        if self._prefill:
+        if self._prefill and self._is_sending:
             self._prefill.finish_layer()
-        if self._decode:
+        if self._decode and self._is_consumer:
             self._decode.finish_layer()
 
     def finish_step(self) -> None:
-        if self._prefill:
+        if self._prefill and self._is_sending:
             self._prefill.finish_step()
 
     def take_report(self) -> StepReport:
         return StepReport(
-            self._prefill.take_released_parts() if self._prefill else [],
+            self._prefill.take_released_parts() if self._prefill and self._is_sending else [],
             self._decode.poll_loads() if self._decode else [],
         )

@@ -193,9 +193,7 @@ void align_clocks(const ClockAssignment& clocks, Record& record) {
     const Correction& correction = corrections[clock_index];
     const double offset_ms = clocks.estimated_offsets_ms[clock_index] + correction.offset_ms;
     EventRecord& event = record.events[index];
-    event.time_ms += offset_ms;
-    if (event.last_progress_ms) *event.last_progress_ms += offset_ms;
-    if (event.deadline_ms) *event.deadline_ms += offset_ms;
+    event.add_time_offset(offset_ms);
     event.uncertainty_ms = correction.uncertainty_ms;
   }
 }

@@ -94,8 +94,8 @@ void sort_events(std::vector<EventRecord>& events) {
 }
 
 /// Appends one node's events with their own clock's times, and notes the clock of each.
-void read_event_file(const fs::path& path, Record& record, ClockAssignment& clocks,
-                     std::map<std::string, std::size_t>& clock_indices) {
+void read_event_file(const fs::path& path, const EventFilter& filter, Record& record,
+                     ClockAssignment& clocks, std::map<std::string, std::size_t>& clock_indices) {
   constexpr const char* kMissingStart = "the first event must be node_start";
   const std::size_t first_index = record.events.size();
   std::optional<std::size_t> clock_index;
@@ -117,6 +117,8 @@ void read_event_file(const fs::path& path, Record& record, ClockAssignment& cloc
         throw std::invalid_argument(kMissingStart);
       }
       clock_index = entry->second;
+    } else if (!filter(event)) {
+      return;
     }
     record.events.push_back(event);
     if (clock_index) clocks.clock_indices.resize(record.events.size(), *clock_index);
@@ -153,6 +155,20 @@ void remove_copied_events(const std::vector<std::size_t>& file_offsets, Record& 
     erase_copies(record.events);
     erase_copies(clocks.clock_indices);
   }
+}
+
+/// `clock_indices` and `clocks` may already have a reference clock.
+ClockAssignment append_event_files(const std::vector<fs::path>& event_files,
+                                   const EventFilter& filter, Record& record,
+                                   ClockAssignment clocks = {},
+                                   std::map<std::string, std::size_t> clock_indices = {}) {
+  std::vector<std::size_t> file_offsets{0};
+  for (const fs::path& path : event_files) {
+    read_event_file(path, filter, record, clocks, clock_indices);
+    file_offsets.push_back(record.events.size());
+  }
+  remove_copied_events(file_offsets, record, clocks);
+  return clocks;
 }
 
 /// Within the clock uncertainty it keeps the events whose absence would be a violation, and drops
@@ -236,6 +252,12 @@ bool is_forced_restart(std::string_view action) {
   return action == "restart" || action == "move" || action == "replace";
 }
 
+void EventRecord::add_time_offset(double offset_ms) {
+  time_ms += offset_ms;
+  if (last_progress_ms) *last_progress_ms += offset_ms;
+  if (deadline_ms) *deadline_ms += offset_ms;
+}
+
 std::string_view Record::intern_string(std::string_view text) {
   const auto entry = strings_->find(text);
   return entry != strings_->end() ? *entry : *strings_->emplace(text).first;
@@ -256,17 +278,28 @@ Record read_record(const fs::path& directory) {
   return record;
 }
 
+Record read_event_files(const std::vector<fs::path>& event_files, const EventFilter& filter) {
+  Record record;
+  const ClockAssignment clocks = append_event_files(event_files, filter, record);
+  for (std::size_t index = 0; index < record.events.size(); ++index) {
+    record.events[index].add_time_offset(clocks.estimated_offsets_ms[clocks.clock_indices[index]]);
+  }
+  if (clocks.estimated_offsets_ms.size() > 1) {
+    record.warnings.push_back(
+        fmt::format("the events come from {} machines, and their order relies on their wall clocks",
+                    clocks.estimated_offsets_ms.size()));
+  }
+  sort_events(record.events);
+  return record;
+}
+
 Record merge_event_files(const fs::path& directory, const std::vector<fs::path>& event_files,
                          const fs::path& output_file) {
   Record record = read_record_without_events(directory);
-  ClockAssignment clocks{.estimated_offsets_ms = {-record.run.zero_monotonic_ms}};
-  std::map<std::string, std::size_t> clock_indices{{record.run.clock_id, kReferenceClockIndex}};
-  std::vector<std::size_t> file_offsets{0};
-  for (const fs::path& path : event_files) {
-    read_event_file(path, record, clocks, clock_indices);
-    file_offsets.push_back(record.events.size());
-  }
-  remove_copied_events(file_offsets, record, clocks);
+  const ClockAssignment clocks =
+      append_event_files(event_files, [](const EventRecord&) { return true; }, record,
+                         {.estimated_offsets_ms = {-record.run.zero_monotonic_ms}},
+                         {{record.run.clock_id, kReferenceClockIndex}});
   require_recorded_events(directory / "events.jsonl", record);
   align_clocks(clocks, record);
   std::erase_if(record.events,

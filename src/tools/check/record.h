@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -106,6 +107,8 @@ struct EventRecord {
   /// nodes on the load generator's machine.
   double uncertainty_ms = 0;
 
+  /// Moves every time of the event to another clock.
+  void add_time_offset(double offset_ms);
   bool operator==(const EventRecord&) const = default;
 };
 
@@ -184,6 +187,14 @@ class Record {
 /// std::runtime_error that names the file, the line and the field. In the result, a replacement has
 /// the name of its target: see `map_names_to_targets`.
 [[nodiscard]] Record read_record(const std::filesystem::path& directory);
+
+using EventFilter = std::function<bool(const EventRecord&)>;
+
+/// Reads the events that pass `filter` from the nodes' event files, without the rest of a record.
+/// The result has only `events`, in Unix time by each machine's wall clock, and `warnings`. Copies
+/// of one file count once. Throws as `read_record` does.
+[[nodiscard]] Record read_event_files(const std::vector<std::filesystem::path>& event_files,
+                                      const EventFilter& filter);
 
 /// Merges the nodes' event files into `output_file`, on the load generator's clock and up to
 /// `end_ms`, without requests from before the run. The files of one node must be in the order in

@@ -5,6 +5,7 @@
 #include "tools/cli/bench_command.h"
 #include "tools/cli/bench_transfer_command.h"
 #include "tools/cli/check_command.h"
+#include "tools/cli/explain_command.h"
 #include "tools/cli/role_commands.h"
 #include "tools/cli/run_directory_commands.h"
 #include "tools/cli/status_command.h"
@@ -24,6 +25,7 @@ void add_commands(CLI::App& app) {
   add_run_directory_commands(app);
   add_bench_commands(app);
   add_check_command(app);
+  add_explain_command(app);
   add_bench_transfer_command(app);
 }
 

@@ -1,0 +1,53 @@
+#include "tools/explain/reasons.h"
+
+#include <map>
+
+namespace kvhandoff::explain {
+namespace {
+
+using Descriptions = std::map<std::string_view, std::string_view>;
+
+const Descriptions& get_fallback_descriptions() {
+  static const Descriptions kDescriptions = {
+      {"pod_dead", "a majority of the trackers declared the source dead"},
+      {"pod_quarantined", "a majority of the trackers quarantined the source"},
+      {"pod_suspected", "this instance saw the source fail, and no probe has passed since"},
+      {"no_lease", "no majority of the trackers has granted a lease on the source"},
+      {"connection_failed", "the connection to the source was refused or reset"},
+      {"silent", "the source sent nothing for silence_timeout_ms"},
+      {"stalled", "the source answers, but its engine or its data path makes no progress"},
+      {"slow", "the handoff lost time, and an alternative ends sooner"},
+      {"checksum_mismatch", "a block differs from what the source published"},
+      {"offer_unavailable", "the source withdrew the offer, or never made it"},
+      {"timeout", "the load's timeout passed"},
+      {"deadline", "further waiting would leave no time for local prefill"},
+      {"fingerprint_mismatch", "the source runs another model or cache layout"},
+      {"content_mismatch", "the two instances derived different prompts from the request"},
+      {"prefill_refused", "the prefill instance did not take the request"},
+      {"no_pod", "no prefill instance was available"},
+      {"not_transferable", "the engine cannot load this request's state"},
+      {"short_prefill", "computing the uncached tokens here ends sooner than a handoff"}};
+  return kDescriptions;
+}
+
+const Descriptions& get_refusal_descriptions() {
+  static const Descriptions kDescriptions = {
+      {"memory", "its KV cache or staging memory is full"},
+      {"streams", "it runs as many streams as it can"},
+      {"deadline", "local prefill would miss a deadline if a prefill host were lost"},
+      {"queue", "local prefill would wait longer than max_queue_wait_ms"}};
+  return kDescriptions;
+}
+
+}  // namespace
+
+std::string_view describe_reason(std::string_view event, std::string_view reason) {
+  const bool is_refusal = event == "refuse";
+  if (!is_refusal && event != "fallback" && event != "history_load_end") return {};
+  const Descriptions& descriptions =
+      is_refusal ? get_refusal_descriptions() : get_fallback_descriptions();
+  const auto entry = descriptions.find(reason);
+  return entry == descriptions.end() ? std::string_view() : entry->second;
+}
+
+}  // namespace kvhandoff::explain

@@ -4,6 +4,7 @@
 #include <sodium.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <boost/beast/core/string.hpp>
 
 #include "http/cluster_keys.h"
@@ -27,9 +28,9 @@ Response to_error_response(const std::exception& error) {
   return RequestError(500, "internal_error", "", "internal server error").to_response();
 }
 
-Router::Router(std::string_view api_key, std::string_view secret)
+Router::Router(std::span<const std::string> api_keys, std::string_view secret)
     : cluster_keys_(derive_cluster_keys(secret)) {
-  if (!api_key.empty()) key_digest_ = hash_key(api_key);
+  for (const std::string& key : api_keys) key_digests_.push_back(hash_key(key));
 }
 
 void Router::add_route(std::string method, std::string path, Access access, Handler handler) {
@@ -78,12 +79,14 @@ Router::KeyDigest Router::hash_key(std::string_view key) {
 
 // Comparing digests makes the time independent of the key's content and of its length.
 bool Router::is_authorized(const Request& request) const {
-  if (!key_digest_) return true;
+  if (key_digests_.empty()) return true;
   constexpr std::string_view kScheme = "Bearer ";
   const std::string_view credentials = request.find_header("Authorization").value_or("");
   if (!boost::beast::iequals(credentials.substr(0, kScheme.size()), kScheme)) return false;
   const KeyDigest digest = hash_key(credentials.substr(kScheme.size()));
-  return sodium_memcmp(digest.data(), key_digest_->data(), digest.size()) == 0;
+  return std::ranges::any_of(key_digests_, [&](const KeyDigest& expected) {
+    return sodium_memcmp(digest.data(), expected.data(), digest.size()) == 0;
+  });
 }
 
 }  // namespace kvhandoff::http

@@ -2,9 +2,10 @@
 
 #include <array>
 #include <map>
-#include <optional>
+#include <span>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "http/server.h"
 
@@ -17,7 +18,7 @@ namespace kvhandoff::http {
 class Router {
  public:
   /// Both are as in `ServerOptions`.
-  explicit Router(std::string_view api_key = {}, std::string_view secret = {});
+  explicit Router(std::span<const std::string> api_keys = {}, std::string_view secret = {});
 
   void add_route(std::string method, std::string path, Access access, Handler handler);
   /// Returns the handler, or else a 401, 404 or 405 response. It does not read the body.
@@ -35,7 +36,7 @@ class Router {
   [[nodiscard]] bool is_authorized(const Request& request) const;
 
   std::string cluster_keys_;
-  std::optional<KeyDigest> key_digest_;
+  std::vector<KeyDigest> key_digests_;
   /// By path, and then by method.
   std::map<std::string, std::map<std::string, Route>> routes_;
 };

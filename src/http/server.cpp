@@ -30,7 +30,7 @@ class ListeningServer final : public Server {
   ListeningServer(Runtime& runtime, const ServerOptions& options)
       : context_{.runtime = runtime,
                  .options = options,
-                 .router = Router(options.api_key, options.secret),
+                 .router = Router(options.api_keys, options.secret),
                  .destroy_connection =
                      [this](Connection& closed) {
                        connections_.erase(positions_.extract(&closed).mapped());

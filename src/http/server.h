@@ -12,8 +12,9 @@ namespace kvhandoff::http {
 
 struct ServerOptions {
   Address address;
-  /// If not empty, every route that is not public requires "Authorization: Bearer API_KEY".
-  std::string api_key{};
+  /// If not empty, every route that is not public requires "Authorization: Bearer KEY" with one of
+  /// them.
+  std::vector<std::string> api_keys{};
   /// If not empty, only a `Client` that has this cluster secret is served.
   std::string secret{};
   std::size_t max_header_bytes = std::size_t{16} << 10;

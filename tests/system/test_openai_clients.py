@@ -102,6 +102,21 @@ def test_python_client_authenticates(start_cluster, create_client, openai, secre
         create_client(cluster, "wrong").completions.create(**TEXT_BODY)
 
 
+def test_every_line_of_the_key_file_is_a_key(
+    start_cluster, create_client, openai, binary, tmp_path
+):
+    key_path = tmp_path / "api-keys"
+    key_path.write_bytes(b"old-key\r\n\r\nnew-key\r\n")
+    cluster = start_cluster(api_key_file=key_path)
+
+    for key in ("old-key", "new-key"):
+        response = create_client(cluster, key).completions.create(**TEXT_BODY)
+        assert response.choices[0].text == cluster.model.compute_text(TEXT_BODY)
+    with pytest.raises(openai.AuthenticationError):
+        create_client(cluster, "old-keynew-key").completions.create(**TEXT_BODY)
+    binary.run("status", address=cluster.gateways[0], api_key_file=key_path)
+
+
 def post_json(cluster, path, body):
     request = urllib.request.Request(cluster.gateways[0] + path, json.dumps(body).encode())
     with urllib.request.urlopen(request, timeout=60) as response:

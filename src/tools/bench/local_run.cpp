@@ -183,14 +183,15 @@ check::Record run_local_scenario(const Scenario& scenario,
   warn_about_descriptor_limit(scenario);
   StagedRecord staged_record(output_directory);
   const cluster::Settings& settings = scenario.settings;
-  const LoadPlan plan{.trace = scenario.trace,
-                      .chat_prompts = ChatPrompts(scenario.trace, settings.get_model_options()),
-                      .cutoff_ms = scenario.cutoff_ms,
-                      .sends_session_ids = scenario.sends_session_ids,
-                      .gateway_count = settings.gateways,
-                      .gateway_outages = list_gateway_outages(scenario.faults, settings),
-                      .api_key = cluster::read_api_key(settings),
-                      .output_directory = staged_record.get_path()};
+  const LoadPlan plan{
+      .trace = scenario.trace,
+      .chat_prompts = ChatPrompts(scenario.trace, settings.get_model_options()),
+      .cutoff_ms = scenario.cutoff_ms,
+      .sends_session_ids = scenario.sends_session_ids,
+      .gateway_count = settings.gateways,
+      .gateway_outages = list_gateway_outages(scenario.faults, settings),
+      .api_key = cluster::select_client_key(cluster::read_gateway_api_keys(settings)),
+      .output_directory = staged_record.get_path()};
   LoadGenerator load(plan);
   // This precedes the launcher, which removes the previous run's logs and event files.
   reserve_record_space(staged_record.get_path(), scenario);

@@ -79,7 +79,7 @@ check::Record run_remote_scenario(const Scenario& scenario, std::span<const Addr
       .sends_session_ids = scenario.sends_session_ids,
       .gateway_count = gateways.size(),
       .request_id_prefix = fmt::format("run-{:08x}-", std::random_device()()),
-      .api_key = cluster::read_api_key(scenario.settings),
+      .api_key = cluster::select_client_key(cluster::read_gateway_api_keys(scenario.settings)),
       .output_directory = staged_record.get_path()};
   LoadGenerator load(plan);
   reserve_record_space(staged_record.get_path(), scenario);

@@ -34,7 +34,7 @@ std::string fetch_status_text(const StatusFlags& flags) {
   const bool is_url = flags.address.starts_with("http://");
   const cluster::NodeStatus status = cluster::fetch_node_status(
       is_url ? bench::parse_gateway_url(flags.address) : Address::parse(flags.address),
-      cluster::read_credential(flags.api_key_file, "KVHANDOFF_API_KEY"), kQueryTimeout);
+      cluster::select_client_key(cluster::read_api_keys(flags.api_key_file)), kQueryTimeout);
   return flags.is_json ? serialize(status.to_json()) + '\n' : format_status(status);
 }
 

@@ -15,50 +15,63 @@ namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
-}  // namespace
-
-std::string read_credential(const std::string& path, const char* variable_name) {
-  if (path.empty()) {
-    // NOLINTNEXTLINE(concurrency-mt-unsafe): this program never changes its environment.
-    const char* value = std::getenv(variable_name);
-    return boost::trim_copy(std::string(value == nullptr ? "" : value));
-  }
-  std::string credential = boost::trim_copy(os::read_file(path));
-  if (credential.empty()) throw std::invalid_argument(path + " is empty");
-  return credential;
-}
-
-std::string read_secret(const Settings& settings) {
-  // A line must mean the same secret whether it is alone or not.
+/// The content of the file `path`, or else that of the environment variable, as trimmed lines. A
+/// line therefore means the same whether it is alone or not.
+std::vector<std::string> read_lines(const std::string& path, const char* variable_name) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): this program never changes its environment.
+  const char* value = std::getenv(variable_name);
+  const std::string text = boost::trim_copy(!path.empty()      ? os::read_file(path)
+                                            : value == nullptr ? ""
+                                                               : value);
+  if (text.empty() && !path.empty()) throw std::invalid_argument(path + " is empty");
   std::vector<std::string> lines;
-  boost::split(lines, read_credential(settings.secret_file, "KVHANDOFF_SECRET"),
-               [](char character) { return character == '\n'; });
+  boost::split(lines, text, [](char character) { return character == '\n'; });
   for (std::string& line : lines) {
     boost::trim(line);
     if (!line.starts_with(kByteOrderMark)) continue;
     throw std::invalid_argument(
-        fmt::format("a secret in {} must not start with a byte order mark",
-                    settings.secret_file.empty() ? "KVHANDOFF_SECRET" : settings.secret_file));
+        fmt::format("each line of {} must be UTF-8 text without a byte order mark",
+                    path.empty() ? variable_name : path));
   }
-  return fmt::format("{}", fmt::join(lines, "\n"));
+  return lines;
 }
 
-std::string read_api_key(const Settings& settings) {
-  std::string api_key = read_credential(settings.api_key_file, "KVHANDOFF_API_KEY");
-  // No client would send such a key, so the gateway would be ready and reject every request.
-  if (api_key.starts_with(kByteOrderMark) ||
-      api_key.find_first_of(std::string_view("\r\n\0", 3)) != std::string::npos) {
+}  // namespace
+
+std::string read_secret(const Settings& settings) {
+  return fmt::format("{}", fmt::join(read_lines(settings.secret_file, "KVHANDOFF_SECRET"), "\n"));
+}
+
+std::vector<std::string> read_api_keys(const std::string& path) {
+  std::vector<std::string> keys = read_lines(path, "KVHANDOFF_API_KEY");
+  std::erase(keys, "");
+  for (const std::string& key : keys) {
+    // No client would send a key with a control character. A comment must not become a key.
+    const bool may_be_comment =
+        keys.size() > 1 && (key.starts_with('#') || key.find_first_of(" \t") != std::string::npos);
+    if (!may_be_comment && key.find_first_of(std::string_view("\r\0", 2)) == std::string::npos) {
+      continue;
+    }
     throw std::invalid_argument(
-        fmt::format("the API key in {} must be one line of UTF-8 text, without a byte order mark",
-                    settings.api_key_file.empty() ? "KVHANDOFF_API_KEY" : settings.api_key_file));
+        fmt::format("each API key in {} must be one line of UTF-8 text, without a comment",
+                    path.empty() ? "KVHANDOFF_API_KEY" : path));
   }
-  if (api_key.empty() && !Address{settings.listen_host}.is_loopback()) {
+  return keys;
+}
+
+std::vector<std::string> read_gateway_api_keys(const Settings& settings) {
+  std::vector<std::string> keys = read_api_keys(settings.api_key_file);
+  if (keys.empty() && !Address{settings.listen_host}.is_loopback()) {
     throw std::invalid_argument(
         fmt::format("listen_host {} is not a loopback address, so the gateway requires an API key: "
                     "set --api-key-file or KVHANDOFF_API_KEY",
                     settings.listen_host));
   }
-  return api_key;
+  return keys;
+}
+
+std::string select_client_key(const std::vector<std::string>& keys) {
+  return keys.empty() ? std::string() : keys.front();
 }
 
 }  // namespace kvhandoff::cluster

@@ -38,7 +38,7 @@ LauncherOptions validate_options(LauncherOptions options) {
   options.settings.validate();
   // Each node checks these too, but one error here is clearer than one from every node.
   net::validate_secret(read_secret(options.settings));
-  std::ignore = read_api_key(options.settings);
+  std::ignore = read_gateway_api_keys(options.settings);
   if (options.run_directory.empty()) throw std::invalid_argument("the run directory is empty");
   options.run_directory = std::filesystem::absolute(options.run_directory);
   return options;

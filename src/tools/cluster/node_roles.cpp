@@ -269,7 +269,7 @@ void run_gateway(NodeOptions options, Backend backend) {
                                   .on_event = node.get_event_sink()};
   gateway.decode_drain_timeout = settings.get_drain_timeout();
   http::ServerOptions server{.address = {settings.listen_host, settings.port},
-                             .api_key = read_api_key(settings),
+                             .api_keys = read_gateway_api_keys(settings),
                              .max_body_bytes = model::kMaxBodyBytes};
   if (backend == Backend::kFake) {
     gateway.fingerprint = settings.get_model_options().get_fingerprint();

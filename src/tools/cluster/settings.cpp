@@ -193,7 +193,7 @@ std::vector<SettingDefinition> create_definitions() {
       define_text("secret_file", &S::secret_file, "FILE",
                   "Holds the secret that authenticates nodes; default: $KVHANDOFF_SECRET"),
       define_text("api_key_file", &S::api_key_file, "FILE",
-                  "Holds the key that HTTP clients must send; default: $KVHANDOFF_API_KEY"),
+                  "Holds the API keys, one on each line; default: $KVHANDOFF_API_KEY"),
   };
 }
 

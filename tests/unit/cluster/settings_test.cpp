@@ -119,11 +119,16 @@ TEST_F(SettingsFileTest, SecretWithAByteOrderMarkIsAnError) {
 TEST_F(SettingsFileTest, ApiKeyThatNoClientCanSendIsAnError) {
   const Settings settings = parse_file("api_key_file = 'key'");
   os::replace_file(directory_.get_path() / "key", "first\r\n");
-  EXPECT_EQ(read_api_key(settings), "first");
-  for (const std::string& content : {std::string("first\nsecond\n"), std::string("\xEF\xBB\xBFkey"),
-                                     std::string("\xFF\xFEk\0", 4)}) {
+  EXPECT_THAT(read_gateway_api_keys(settings), testing::ElementsAre("first"));
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"first\rsecond", "one line"},
+      {std::string("\xFF\xFEk\0", 4), "one line"},
+      {"\xEF\xBB\xBFkey", "byte order mark"},
+      {"#old\nfirst\n", "comment"},
+      {"first\nsecond # new\n", "comment"}};
+  for (const auto& [content, message] : cases) {
     os::replace_file(directory_.get_path() / "key", content);
-    EXPECT_THAT([&] { return read_api_key(settings); }, throws_invalid_argument("one line"));
+    EXPECT_THAT([&] { return read_gateway_api_keys(settings); }, throws_invalid_argument(message));
   }
 }
 

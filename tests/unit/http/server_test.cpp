@@ -341,7 +341,7 @@ TEST_F(HttpServer, StopAcceptingClosesIdleConnectionsAndFinishesStreams) {
 
 TEST_F(HttpServer, RequiresTheApiKeyExceptOnPublicRoutes) {
   ServerOptions options;
-  options.api_key = "key";
+  options.api_keys = {"key"};
   start_with(options);
   const auto get_status = [this](std::string_view credentials) {
     const std::string header = fmt::format("Authorization: {}\r\n", credentials);

@@ -198,13 +198,14 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
         report = connector_output.kv_connector_worker_meta.report
         if connector_output.invalid_block_ids:
             self._get_offers().cancel_invalid_offers(connector_output.invalid_block_ids)
-        self._get_offers().finish_step(report.released_parts)
         for role in (self._prefill_scheduler, self._decode_scheduler):
             if role is not None:
                 # vLLM reads `finished_recving` after this call.
                 connector_output.finished_recving = role.finish_step(
                     report.loads, connector_output.finished_recving or set()
                 )
+        # A release can remove a request from its agent, which must have had the step's end.
+        self._get_offers().finish_step(report.released_parts)
 
     def has_pending_push_work(self) -> bool:
         """Keeps the engine stepping although it has no requests."""

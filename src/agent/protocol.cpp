@@ -11,8 +11,8 @@
 namespace kvhandoff::agent {
 namespace {
 
-constexpr std::array kSkipNames{"no_pod", "prefill_refused", "not_transferable", "short_prefill",
-                                "deadline"};
+constexpr std::array kSkipNames{"no_pod",        "prefill_refused", "not_transferable",
+                                "short_prefill", "deadline",        "no_history"};
 constexpr std::uint32_t kFirstSkipValue = 1000;
 constexpr int kBase64Variant = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 

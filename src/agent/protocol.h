@@ -21,6 +21,8 @@ enum class SkipReason {
   kShortPrefill,
   /// Its deadline leaves no time for a handoff and then a fallback.
   kShortDeadline,
+  /// Its prefill instance could not load the history, so another plan is faster.
+  kNoHistory,
 };
 
 using FallbackCause = std::variant<FallbackReason, SkipReason>;

@@ -7,6 +7,7 @@
 #include "gateway/failed_links.h"
 #include "gateway/instance_pool.h"
 #include "gateway/link_jitter.h"
+#include "gateway/load_time_estimator.h"
 #include "kvhandoff/policy/admission_controller.h"
 #include "kvhandoff/policy/cost_estimator.h"
 #include "kvhandoff/policy/rescue_policy.h"
@@ -82,7 +83,8 @@ struct Context {
   policy::RescuePolicy rescue_policy{handoff_tolerance};
   LinkJitter link_jitter{};
   FailedLinks failed_links{};
-  /// The time from the end of remote prefill to the first token. Its unit is a prompt token.
+  LoadTimeEstimator history_load_time{};
+  /// The time from the end of remote prefill to the first token. Its unit is a transferred token.
   policy::CostEstimator delivery_cost{{.horizon = timeouts::kSustainedSpeedHorizon}};
 
   /// Packs the entries of `requests`, so that they stay in the CPU's cache.

@@ -8,32 +8,49 @@ namespace kvhandoff::gateway {
 
 Dispatch::Dispatch(Runtime& runtime, InstancePool& pool, const policy::Demand& demand,
                    const policy::Choice& choice, Instance::ReportHandler on_report)
+    : Dispatch(runtime, pool, choice.instance_id, std::move(on_report)) {
+  booking_id_ = pool.add_booking(demand, choice);
+}
+
+Dispatch::Dispatch(Runtime& runtime, InstancePool& pool, policy::InstanceId instance_id,
+                   Instance::ReportHandler on_report)
     : runtime_(runtime),
       pool_(pool),
-      instance_(pool.get_instance(choice.instance_id)),
+      instance_(pool.get_instance(instance_id)),
       start_time_(runtime.get_time()),
       connection_id_(instance_.get_hello().connection_id()),
       id_(instance_.open_dispatch(
           [this, on_report = std::move(on_report)](const proto::Report* report) {
-            if (report != nullptr && (report->has_arrived() || report->has_refused())) {
-              pool_.get_selector().confirm_booking(booking_id_);
-              pool_.update_load(instance_);
-            }
-            if (report != nullptr && report->has_refused()) may_be_running_ = false;
-            if (report != nullptr && report->has_computed()) retraction_end_ = TimePoint::min();
-            if (report != nullptr && report->has_absent() &&
-                runtime_.get_time() - start_time_ >= timeouts::kMaxIntakeTime) {
-              instance_.request_api_probe();
-            }
+            if (report != nullptr) record_report(*report);
             on_report(report);
-          })),
-      booking_id_(pool.add_booking(demand, choice)) {}
+          })) {}
+
+void Dispatch::record_report(const proto::Report& report) {
+  if (report.has_arrived() || report.has_refused()) {
+    pool_.get_selector().confirm_booking(booking_id_);
+    pool_.update_load(instance_);
+  }
+  if (report.has_refused()) may_be_running_ = false;
+  if (report.has_computed()) retraction_end_ = TimePoint::min();
+  if (const auto& ended = report.history_ended(); report.has_history_ended()) {
+    set_retraction_end(ended.wait_us(), ended.service_us());
+    if (!ended.has_cause()) retraction_end_ = TimePoint::min();
+  }
+  if (report.has_absent() && runtime_.get_time() - start_time_ >= timeouts::kMaxIntakeTime) {
+    instance_.request_api_probe();
+  }
+}
+
+void Dispatch::set_retraction_end(std::uint64_t wait_us, std::uint64_t service_us) {
+  retraction_end_ = runtime_.get_time() + net::from_microseconds(wait_us) +
+                    net::from_microseconds(service_us) / 4;
+}
 
 Dispatch::~Dispatch() {
   if (exchange_ && !exchange_->get_error().empty()) instance_.request_api_probe();
-  if (booking_id_ != 0) {
+  if (needs_cancellation_) {
     instance_.get_output().add_cancelled_ids(id_);
-    if (runtime_.get_time() < retraction_end_ && is_attached()) {
+    if (published_key_ != 0 && runtime_.get_time() < retraction_end_ && is_attached()) {
       instance_.get_output().add_cached_prefixes()->add_removed_keys(published_key_);
     }
     // An orderly close holds a local port for 60 s, and rejections can be frequent.
@@ -65,7 +82,8 @@ void Dispatch::send_poll() {
   instance_.get_output().add_polled_ids(id_);
 }
 
-void Dispatch::publish_prefixes(const PromptKeys& keys, const proto::Report::Arrived& arrived) {
+void Dispatch::publish_prefixes(const PromptKeys& keys, const proto::Report::Arrived& arrived,
+                                bool is_loading) {
   const proto::AgentMessage::Hello& hello = instance_.get_hello();
   std::vector<std::uint64_t> recorded = hello.is_prefill() ? keys.prefill_keys : keys.decode_keys;
   if (hello.prefix_cache_tokens() == 0 || recorded.empty()) return;
@@ -82,17 +100,16 @@ void Dispatch::publish_prefixes(const PromptKeys& keys, const proto::Report::Arr
   proto::CachedPrefix& message = *instance_.get_output().add_cached_prefixes();
   message.mutable_keys()->Add(recorded.begin(), recorded.end());
   published_key_ = recorded.back();
-  // A prefill instance keeps the part that it has computed.
-  retraction_end_ = hello.is_prefill()
-                        ? runtime_.get_time() + net::from_microseconds(arrived.wait_us()) +
-                              net::from_microseconds(arrived.service_us()) / 4
-                        : TimePoint::max();
+  retraction_end_ = TimePoint::max();
+  if (hello.is_prefill() && !is_loading)
+    set_retraction_end(arrived.wait_us(), arrived.service_us());
   message.set_prompt_tokens(arrived.prompt_tokens());
   message.set_new_tokens(arrived.prompt_tokens() -
                          std::min(arrived.cached_tokens(), arrived.prompt_tokens()));
 }
 
 void Dispatch::end_prefill() {
+  needs_cancellation_ = false;
   pool_.get_selector().end_booking(std::exchange(booking_id_, 0));
 }
 

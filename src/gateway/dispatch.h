@@ -11,6 +11,9 @@ class Dispatch {
  public:
   Dispatch(Runtime& runtime, InstancePool& pool, const policy::Demand& demand,
            const policy::Choice& choice, Instance::ReportHandler on_report);
+  /// For a request that needs no device, and so no booking.
+  Dispatch(Runtime& runtime, InstancePool& pool, policy::InstanceId instance_id,
+           Instance::ReportHandler on_report);
   Dispatch(const Dispatch&) = delete;
   Dispatch& operator=(const Dispatch&) = delete;
   ~Dispatch();
@@ -25,11 +28,14 @@ class Dispatch {
   void send_poll();
   /// Tells the agent, and through it all gateways, that the instance caches the prompt. If the
   /// request is cancelled before the instance has much of its state, they learn that too.
-  void publish_prefixes(const PromptKeys& keys, const proto::Report::Arrived& arrived);
+  /// `is_loading` says that a `HistoryEnded` will follow.
+  void publish_prefixes(const PromptKeys& keys, const proto::Report::Arrived& arrived,
+                        bool is_loading = false);
   /// The request needs no more prefill, and its agent no cancellation.
   void end_prefill();
   void record_result(Outcome outcome) const;
 
+  [[nodiscard]] std::uint64_t get_id() const { return id_; }
   [[nodiscard]] Instance& get_instance() const { return instance_; }
   [[nodiscard]] http::Exchange& get_exchange() const { return *exchange_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
@@ -40,6 +46,10 @@ class Dispatch {
   [[nodiscard]] bool is_attached() const;
 
  private:
+  void record_report(const proto::Report& report);
+  /// A prefill instance keeps the part of a cancelled prompt that it has computed.
+  void set_retraction_end(std::uint64_t wait_us, std::uint64_t service_us);
+
   Runtime& runtime_;
   InstancePool& pool_;
   Instance& instance_;
@@ -48,8 +58,9 @@ class Dispatch {
   const std::uint64_t pool_outage_count_ = pool_.get_outage_count();
   const std::uint64_t connection_id_;
   const std::uint64_t id_;
-  /// 0 after `end_prefill`.
-  policy::BookingId booking_id_;
+  policy::BookingId booking_id_ = 0;
+  /// False after `end_prefill`.
+  bool needs_cancellation_ = true;
   std::unique_ptr<http::Exchange> exchange_;
   /// It has an assignment and no refusal. After its first token, only an orderly close cancels it:
   /// the agent ignores the cancellation, and a lost reset is not sent again.

@@ -46,6 +46,7 @@ Handoff::Prefill::Prefill(Handoff& handoff, const policy::Choice& choice,
     : dispatch(handoff.context_.runtime, handoff.context_.prefill_pool,
                handoff.request_.placement.demand, choice,
                std::bind_front(&Handoff::handle_prefill_report, &handoff)),
+      history(handoff.request_, handoff.hits_, dispatch, choice, attempt_number),
       progress(handoff.get_time(), choice, handoff.context_.projection_delay),
       number(attempt_number),
       start_index(handoff.context_.rescue_policy.get_outcome_count()),
@@ -75,6 +76,9 @@ void Handoff::start_prefill(const policy::Choice& choice) {
   message.set_max_wait_us(to_microseconds(is_urgent ? Duration::max() : options_.max_wait));
   message.set_max_delay_us(
       to_microseconds((options_.first_token_deadline - prefill.progress.get_compute_end()) / 4));
+  if (decode_ != nullptr) prefill.history.set_decode(*decode_);
+  if (local_choice_) prefill.history.record_decode_arrival(decode_arrival_);
+  prefill.history.prepare_dispatch(message);
   prefill.dispatch.send_request(
       request_.body.create_prefill_request(prefill.dispatch.encode_message(std::move(message))),
       [this] { handle_prefill_response(); });
@@ -85,9 +89,13 @@ void Handoff::set_decode(Dispatch& decode) {
   local_choice_.reset();
   is_assigned_ = false;
   // Local prefill was planned for the cache and the queue of the previous decode instance.
-  if (fallback_ && fallback_->cause() == agent::encode_cause(SkipReason::kShortPrefill)) {
+  for (const SkipReason reason : {SkipReason::kShortPrefill, SkipReason::kNoHistory}) {
+    if (prefill_ || !fallback_ || fallback_->cause() != agent::encode_cause(reason)) continue;
+    // The prefill that was left has used the number.
+    if (!fallback_->pod().empty()) number_ = request_.attempts.allocate_number();
     fallback_.reset();
   }
+  if (prefill_) prefill_->history.set_decode(decode);
   emit_dispatch_event();
 }
 
@@ -122,32 +130,72 @@ void Handoff::handle_prefill_report(const proto::Report* report) {
       !std::exchange(has_recorded_progress_, true)) {
     context_.admission.record_progress(prefill_->progress.get_compute_end() - predicted_end_);
   }
-  report->has_arrived() ? handle_prefill_arrival(report->arrived()) : rescue_if_slow();
+  if (report->has_arrived()) {
+    prefill_->arrival = report->arrived();
+    request_.placement.demand.token_count = report->arrived().prompt_tokens();
+    hits_[get_prefill_instance()] = report->arrived().cached_tokens();
+  }
+  prefill_->history.record_prefill_report(*report);
+  if (report->has_planned() || (report->has_arrived() && !prefill_->history.awaits_plan())) {
+    handle_prefill_start(report->planned().is_loading());
+  } else if (report->history_ended().has_cause()) {
+    handle_history_failure();
+  } else if (!report->has_arrived()) {
+    cancel_slow_history();
+    rescue_if_slow();
+  }
 }
 
-void Handoff::handle_prefill_arrival(const proto::Report::Arrived& arrived) {
-  Placement& placement = request_.placement;
-  placement.demand.token_count = arrived.prompt_tokens();
-  // Another gateway may have chosen the same instance, or its cache may have lost the prefix.
-  const policy::Choice actual = to_choice(prefill_->dispatch.get_instance(), arrived);
-  const Duration margin = 2 * timeouts::kMaxQueueDrift;
-  if (rescue_count_ == 0 && !is_assigned_ && !is_proxied() &&
-      replacement_count_ < kMaxReplacementCount && actual.get_total_time() > margin) {
-    const bool is_slow = has_slow_device();
-    Placement others = placement;
-    others.demand.is_urgent |= is_slow;
-    others.excluded_prefill_ids.push_back(actual.instance_id);
-    if (is_slow) others.excluded_hosts.push_back(prefill_->domain.host);
-    const std::optional<policy::Choice> other = others.select_prefill();
-    if (other &&
-        other->get_total_time() + other->service_time / 2 + margin < actual.get_total_time()) {
-      if (is_slow) prefill_->dispatch.record_result(Outcome::kSlowDevice);
-      placement.demand.is_urgent = others.demand.is_urgent;
-      return replace_prefill(*other);
-    }
-  }
-  prefill_->dispatch.publish_prefixes(request_.body.get_prefixes(), arrived);
+void Handoff::handle_prefill_start(bool is_loading) {
+  // A second attempt was assigned at once, and stays unless it lacks the expected history.
+  const bool may_leave =
+      rescue_count_ == 0 ? !is_assigned_ : prefill_->history.is_history_missing();
+  if (may_leave && try_leave_prefill()) return;
+  proto::Report::Arrived forecast = prefill_->arrival;
+  forecast.set_wait_us(to_microseconds(get_prefill_choice().wait));
+  forecast.set_service_us(to_microseconds(get_prefill_choice().service_time));
+  prefill_->dispatch.publish_prefixes(request_.body.get_prefixes(), forecast, is_loading);
   if (!is_assigned_) send_assignment();
+}
+
+void Handoff::handle_history_failure() {
+  if (try_leave_prefill()) return;
+  predict_end(prefill_->dispatch, get_prefill_choice().get_total_time());
+}
+
+bool Handoff::try_leave_prefill() {
+  const Duration margin = 2 * timeouts::kMaxQueueDrift;
+  policy::Choice best = get_prefill_choice();
+  if (is_proxied() || best.get_total_time() <= margin) return false;
+  best.wait -= margin;
+  const bool is_slow = has_slow_device();
+  Placement others = create_placement();
+  others.demand.is_urgent |= is_slow || is_assigned_;
+  others.excluded_prefill_ids.push_back(best.instance_id);
+  if (is_slow) others.excluded_hosts.push_back(prefill_->domain.host);
+  const bool has_attempts = is_assigned_ ? rescue_count_ < kMaxSecondAttemptCount
+                                         : replacement_count_ < kMaxReplacementCount;
+  std::optional<policy::Choice> other = has_attempts ? others.select_prefill() : std::nullopt;
+  if (other && other->get_total_time() + other->service_time / 2 >= best.get_total_time()) {
+    other.reset();
+  }
+  const bool is_local =
+      local_choice_ && decode_arrival_.cached_tokens() > prefill_->arrival.cached_tokens() &&
+      has_history(*local_choice_) &&
+      !others.select_route({get_local_choice(), other.value_or(best)}, /*has_request=*/true)
+           .prefill;
+  if (!is_local && !other) return false;
+  if (is_slow) prefill_->dispatch.record_result(Outcome::kSlowDevice);
+  request_.placement.demand.is_urgent = others.demand.is_urgent;
+  if (is_assigned_) {
+    start_second_attempt(SkipReason::kNoHistory, is_local ? std::nullopt : other);
+  } else if (is_local) {
+    drop_prefill(SkipReason::kShortPrefill);
+    send_assignment();
+  } else {
+    replace_prefill(*other);
+  }
+  return true;
 }
 
 void Handoff::handle_prefill_refusal(Duration wait) {
@@ -155,7 +203,7 @@ void Handoff::handle_prefill_refusal(Duration wait) {
     return rescue_request(SkipReason::kPrefillRefused);
   }
   request_.placement.excluded_prefill_ids.push_back(prefill_->dispatch.get_instance().get_id());
-  const std::optional<policy::Choice> other = request_.placement.select_prefill();
+  const std::optional<policy::Choice> other = create_placement().select_prefill();
   if (other && other->get_net_wait() <= options_.max_wait &&
       replacement_count_ < kMaxReplacementCount) {
     return replace_prefill(*other);
@@ -195,6 +243,7 @@ void Handoff::handle_prefill_response() {
 
 void Handoff::check_prefill(bool sends_poll) {
   if (!awaits_prefill()) return;
+  prefill_->history.check_source(sends_poll);
   Dispatch& dispatch = prefill_->dispatch;
   const Instance& instance = dispatch.get_instance();
   prefill_->progress.record_absence(
@@ -217,6 +266,8 @@ void Handoff::check_prefill(bool sends_poll) {
 
 void Handoff::handle_decode_report(const proto::Report& report) {
   if (report.has_arrived()) return handle_decode_arrival(report.arrived());
+  if (prefill_ && report.has_offer_ended())
+    prefill_->history.record_offer_end(report.offer_ended());
   if (!prefill_ || !is_assigned_) return;
   if (report.has_handoff_ended()) {
     handle_handoff_end(report.handoff_ended());
@@ -228,25 +279,34 @@ void Handoff::handle_decode_report(const proto::Report& report) {
     prefill_->progress.record_no_load(get_time());
   } else if (report.loading().attempt() == prefill_->number) {
     prefill_->progress.record_load(
-        get_time(), report.loading(), request_.placement.estimate_delivery_time(),
+        get_time(), report.loading(), estimate_delivery_time(),
         context_.link_jitter.estimate_allowance(get_time(), prefill_->domain.host));
     rescue_if_slow();
   }
 }
 
 void Handoff::handle_decode_arrival(const proto::Report::Arrived& arrived) {
-  Placement& placement = request_.placement;
-  placement.demand.token_count = arrived.prompt_tokens();
+  request_.placement.demand.token_count = arrived.prompt_tokens();
   local_choice_ = to_choice(decode_->get_instance(), arrived);
   decode_arrival_time_ = get_time();
-  decode_cached_tokens_ = arrived.cached_tokens();
+  decode_arrival_ = arrived;
+  hits_[&decode_->get_instance()] = arrived.cached_tokens();
   decode_->publish_prefixes(request_.body.get_prefixes(), arrived);
   for (const auto& [instance_id, start_time] : std::exchange(unconfirmed_errors_, {})) {
     context_.prefill_pool.record_result(instance_id, start_time, Outcome::kError);
   }
+  if (prefill_) prefill_->history.record_decode_arrival(arrived);
+  if (prefill_ && !prefill_->history.can_decode_load()) {
+    // The handoff omits tokens that only the previous decode instance has.
+    prefill_.reset();
+    fallback_.reset();
+    number_ = request_.attempts.allocate_number();
+    emit_dispatch_event();
+  }
   if (prefill_ || fallback_) return send_assignment();
 
   // The decode instance was asked first.
+  const Placement placement = create_placement();
   const std::optional<policy::Choice> remote =
       request_.body.is_transferable() ? placement.select_prefill() : std::nullopt;
   if (!remote) {
@@ -278,7 +338,7 @@ void Handoff::handle_handoff_end(const proto::Report::HandoffEnded& ended) {
 void Handoff::record_delivery() {
   const TimePoint now = get_time();
   const HandoffProgress& progress = prefill_->progress;
-  delivered_cached_tokens_ = progress.get_cached_token_count();
+  delivered_cached_tokens_ = prefill_->get_cached_token_count();
   prefill_->dispatch.end_prefill();
   // Most handoffs of a lossy host are in time, but each of them risks a long delay.
   prefill_->dispatch.record_result(
@@ -289,10 +349,11 @@ void Handoff::record_delivery() {
   context_.rescue_policy.record_delivery(progress.get_lost_time());
   context_.link_jitter.record_delivery(now, prefill_->domain.host, progress.get_max_link_delay());
   // The limit keeps one slow link from raising the figure by which it is judged.
-  const Duration max_time =
-      2 * request_.placement.estimate_delivery_time() + timeouts::kPollInterval;
+  const Duration max_time = 2 * estimate_delivery_time() + timeouts::kPollInterval;
   context_.delivery_cost.add_sample(
-      now, static_cast<double>(request_.placement.demand.token_count),
+      now,
+      static_cast<double>(request_.placement.demand.token_count) -
+          static_cast<double>(prefill_->history.get_handoff_begin().value_or(0)),
       std::min(now - std::max(progress.get_compute_end(), assignment_time_), max_time));
 }
 
@@ -350,9 +411,8 @@ void Handoff::rescue_if_slow() {
   if (context_.prefill_pool.get_selector().are_most_failing()) return;
   const std::optional<policy::Choice> choice = select_second_attempt();
   if (!choice && is_proxied()) return;
-  const Duration alternative_time =
-      choice ? choice->get_total_time() + request_.placement.estimate_delivery_time()
-             : get_local_choice().get_total_time();
+  const Duration alternative_time = choice ? choice->get_total_time() + estimate_delivery_time()
+                                           : get_local_choice().get_total_time();
   if (!context_.rescue_policy.try_rescue(forecast, alternative_time)) return;
   // A long prompt also gains by leaving a device whose speed is within the healthy range.
   const Outcome device_outcome = has_slow_device() ? Outcome::kSlowDevice : Outcome::kInconclusive;
@@ -362,18 +422,22 @@ void Handoff::rescue_if_slow() {
   switch_source(FallbackReason::kSlow, choice);
 }
 
+void Handoff::cancel_slow_history() {
+  const Duration service_time = prefill_->progress.get_service_time();
+  prefill_->history.cancel_if_slow(service_time, [&](Duration saved_time) {
+    return std::min(saved_time + service_time,
+                    local_choice_ ? get_local_choice().get_total_time() : Duration::max());
+  });
+}
+
 std::optional<policy::Choice> Handoff::select_second_attempt() const {
   if (context_.is_baseline || rescue_count_ >= kMaxSecondAttemptCount) return std::nullopt;
-  Placement placement = request_.placement;
+  Placement placement = create_placement();
   placement.demand.is_urgent = true;
   placement.excluded_hosts.push_back(prefill_->domain.host);
   const std::optional<policy::Choice> choice = placement.select_prefill();
   if (!choice || !local_choice_) return choice;
-  // Local prefill also delays the running streams, so it must be faster by a part of its length.
-  const policy::Choice local = get_local_choice();
-  const Duration remote_time =
-      choice->get_total_time() + placement.estimate_delivery_time() + timeouts::kPollInterval;
-  return local.get_total_time() + local.service_time * 3 / 4 < remote_time ? std::nullopt : choice;
+  return placement.select_route({get_local_choice(), choice}, /*has_request=*/true).prefill;
 }
 
 void Handoff::switch_source(const FallbackCause& cause,
@@ -385,6 +449,11 @@ void Handoff::switch_source(const FallbackCause& cause,
     context_.watcher.report_pod(prefill_->domain.pod);
   }
   request_.placement.excluded_hosts.push_back(prefill_->domain.host);
+  start_second_attempt(cause, choice);
+}
+
+void Handoff::start_second_attempt(const FallbackCause& cause,
+                                   const std::optional<policy::Choice>& choice) {
   request_.placement.demand.is_urgent = true;
   ++rescue_count_;
   emit_proxy_event("fallback", agent::to_string(cause));
@@ -408,7 +477,11 @@ void Handoff::drop_prefill(const FallbackCause& cause) {
 }
 
 void Handoff::send_assignment() {
-  if (!local_choice_ || (prefill_ && !prefill_->progress.has_arrived() && !fallback_)) return;
+  if (!local_choice_) return;
+  if (prefill_ && (!prefill_->history.get_handoff_begin() ||
+                   (!prefill_->progress.has_arrived() && !fallback_))) {
+    return;
+  }
   const TimePoint now = get_time();
   is_assigned_ = true;
   assignment_time_ = now;
@@ -426,6 +499,7 @@ void Handoff::send_assignment() {
   assignment.set_attempt(prefill_->number);
   proto::Assignment::Handoff& message = *assignment.mutable_handoff();
   message.set_key(prefill_->key);
+  message.set_begin_token(prefill_->history.get_handoff_begin().value_or(0));
   *message.mutable_sources() = prefill_->dispatch.get_instance().get_hello().sources();
   message.set_wait_us(to_microseconds(remaining_time - prefill_->progress.get_service_time()));
   message.set_remaining_us(to_microseconds(remaining_time));
@@ -449,6 +523,24 @@ policy::Choice Handoff::get_local_choice() const {
   policy::Choice choice = local_choice_.value();
   choice.wait = context_.decode_pool.get_selector().get_wait(get_time(), choice.instance_id);
   return choice;
+}
+
+policy::Choice Handoff::get_prefill_choice() const {
+  policy::Choice choice = to_choice(prefill_->dispatch.get_instance(), prefill_->arrival);
+  choice.service_time = prefill_->progress.get_service_time();
+  choice.wait =
+      std::max(prefill_->progress.get_compute_end() - get_time() - choice.service_time, Duration{});
+  return choice;
+}
+
+Duration Handoff::estimate_delivery_time() const {
+  return request_.placement.estimate_delivery_time(
+      prefill_->history.get_handoff_begin().value_or(0));
+}
+
+Placement Handoff::create_placement() const {
+  return request_.placement.create_view(hits_,
+                                        decode_ != nullptr ? &decode_->get_instance() : nullptr);
 }
 
 void Handoff::emit_proxy_event(std::string_view name, std::string_view reason) const {

@@ -3,6 +3,7 @@
 #include "agent/protocol.h"
 #include "gateway/dispatch.h"
 #include "gateway/handoff_progress.h"
+#include "gateway/history_transfer.h"
 #include "gateway/request_scope.h"
 
 namespace kvhandoff::gateway {
@@ -53,7 +54,7 @@ class Handoff {
   }
   /// The prefix hit of the instance that is to compute the state.
   [[nodiscard]] std::size_t get_cached_token_count() const {
-    return prefill_ ? prefill_->progress.get_cached_token_count() : decode_cached_tokens_;
+    return prefill_ ? prefill_->get_cached_token_count() : decode_arrival_.cached_tokens();
   }
   /// The prefix hit of the prefill instance whose state was delivered, or 0 without a delivery.
   [[nodiscard]] std::size_t get_delivered_cached_token_count() const {
@@ -70,20 +71,29 @@ class Handoff {
   struct Prefill {
     Prefill(Handoff& handoff, const policy::Choice& choice, std::uint32_t attempt_number);
 
+    /// Its prefix hit, or the history that it has loaded.
+    [[nodiscard]] std::size_t get_cached_token_count() const {
+      return std::max(progress.get_cached_token_count(), history.get_loaded_end());
+    }
+
     Dispatch dispatch;
+    HistoryTransfer history;
     HandoffProgress progress;
     const std::uint32_t number;
     /// See `policy::HandoffForecast`.
     const std::size_t start_index;
     const FailureDomain domain;
     const std::string key;
+    proto::Report::Arrived arrival;
     /// The time of the first poll since the last report.
     std::optional<TimePoint> poll_time;
     bool was_late = false;
   };
 
   void handle_prefill_report(const proto::Report* report);
-  void handle_prefill_arrival(const proto::Report::Arrived& arrived);
+  /// The prefill instance has the request and, if it needs one, its plan.
+  void handle_prefill_start(bool is_loading);
+  void handle_history_failure();
   void handle_prefill_refusal(Duration wait);
   void handle_prefill_response();
   void handle_decode_arrival(const proto::Report::Arrived& arrived);
@@ -95,18 +105,25 @@ class Handoff {
   /// Whether the device of the prefill instance is much slower than a typical one at present.
   [[nodiscard]] bool has_slow_device() const;
 
+  /// Leaves the prefill instance if another plan is much sooner than its own forecast. Another
+  /// gateway may have chosen it too, or it may lack the history. Returns whether it has left.
+  bool try_leave_prefill();
   /// Sends the request to another prefill instance before the decode agent knows of this one.
   void replace_prefill(const policy::Choice& choice);
   /// Gives up a remote prefill that has failed.
   void rescue_request(const agent::FallbackCause& cause);
   void rescue_if_slow();
+  void cancel_slow_history();
   /// Returns nothing if local prefill is the best alternative to `prefill_`.
   [[nodiscard]] std::optional<policy::Choice> select_second_attempt() const;
   void switch_source(const agent::FallbackCause& cause,
                      const std::optional<policy::Choice>& choice);
+  /// Replaces an assigned prefill with that of `choice`, or with local prefill.
+  void start_second_attempt(const agent::FallbackCause& cause,
+                            const std::optional<policy::Choice>& choice);
   /// Ends `prefill_`, if any, and notes `cause` for the next assignment.
   void drop_prefill(const agent::FallbackCause& cause);
-  /// Does nothing until the decode instance, and the instance of a first prefill, have the request.
+  /// Does nothing until the decode instance has the request, and a first prefill has started.
   void send_assignment();
   /// See `proto::Assignment::first_token_timeout_us`.
   [[nodiscard]] Duration get_first_token_timeout() const;
@@ -114,6 +131,11 @@ class Handoff {
   /// `remaining_time` is at the present speed of the instance of `dispatch`.
   void predict_end(const Dispatch& dispatch, Duration remaining_time);
   [[nodiscard]] policy::Choice get_local_choice() const;
+  /// The latest forecast of the instance of `prefill_`.
+  [[nodiscard]] policy::Choice get_prefill_choice() const;
+  /// For the range that the decode instance lacks.
+  [[nodiscard]] Duration estimate_delivery_time() const;
+  [[nodiscard]] Placement create_placement() const;
   void emit_dispatch_event() const;
   /// Stands in for the decode agent, which does not learn of a proxied request's rescue.
   void emit_proxy_event(std::string_view name, std::string_view reason = {}) const;
@@ -130,7 +152,8 @@ class Handoff {
   /// The estimate for local prefill. Empty until the decode instance has the request.
   std::optional<policy::Choice> local_choice_;
   TimePoint decode_arrival_time_;
-  std::size_t decode_cached_tokens_ = 0;
+  proto::Report::Arrived decode_arrival_;
+  PrefixHits hits_;
   std::size_t delivered_cached_tokens_ = 0;
   std::optional<Prefill> prefill_;
   std::uint32_t replacement_count_ = 0;

@@ -36,11 +36,18 @@ void HandoffProgress::record_absence(TimePoint time) {
 }
 
 void HandoffProgress::record_prefill_report(TimePoint now, const proto::Report& report) {
+  const auto record_forecast = [&](const auto& forecast) {
+    service_time_ = from_microseconds(forecast.service_us());
+    compute_end_ = now + from_microseconds(forecast.wait_us()) + service_time_;
+  };
   if (report.has_arrived()) {
     has_arrived_ = true;
     cached_token_count_ = report.arrived().cached_tokens();
-    service_time_ = from_microseconds(report.arrived().service_us());
-    compute_end_ = now + from_microseconds(report.arrived().wait_us()) + service_time_;
+    record_forecast(report.arrived());
+  } else if (report.has_planned()) {
+    record_forecast(report.planned());
+  } else if (report.has_history_ended()) {
+    record_forecast(report.history_ended());
   } else if (report.has_computing()) {
     compute_end_ = now + from_microseconds(report.computing().remaining_us());
     const Duration lost_time = from_microseconds(report.computing().lost_us());

@@ -155,7 +155,7 @@ void Instance::handle_hello(const proto::AgentMessage::Hello& hello) {
     return;
   }
   try {
-    if (hello.is_prefill()) agent::validate_sources(hello.sources());
+    if (hello.is_prefill() || hello.can_offer_history()) agent::validate_sources(hello.sources());
     const Address address = Address::parse(hello.api_address());
     api_ = hello.is_multiplexed()
                ? http::create_multiplexed_client(pool_.runtime_, address, options.secret)

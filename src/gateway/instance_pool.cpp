@@ -203,7 +203,8 @@ void InstancePool::update_selector(Instance& instance) {
                             {instance.listing_.domain,
                              instance.availability_,
                              {hello.step_work(), hello.attention_tokens(), hello.step_tokens()},
-                             hello.prefix_cache_tokens()});
+                             hello.prefix_cache_tokens(),
+                             hello.can_load_history()});
   summary_.reset();
   if (role_ == InstanceRole::kDecode && previous == policy::Availability::kAvailable &&
       instance.availability_ != previous && !instance.load_.is_draining()) {

@@ -1,5 +1,6 @@
 #include "gateway/placement.h"
 
+#include "gateway/handoff_progress.h"
 #include "library/net/units.h"
 
 namespace kvhandoff::gateway {
@@ -9,12 +10,11 @@ namespace {
 /// each stream, up to the maximum. See journal/history-in-place.md.
 constexpr double kStreamDelayWeight = 0.5;
 constexpr double kMaxStreamDelayWeight = 2;
+/// The same weight for a request that has lost time to a failure, and lacks its history there.
+constexpr double kRescueDelayWeight = 0.75;
+/// This many holders of each role compete as sources.
+constexpr std::size_t kSourceCount = 3;
 constexpr std::size_t kMaxPrefillCrashCount = 2;
-
-/// A shorter hit is typically a system prompt, which a prefill instance has too.
-bool has_history(const policy::Choice& choice) {
-  return choice.cached_share >= 0.5;
-}
 
 }  // namespace
 
@@ -24,11 +24,24 @@ http::RequestError create_abort_check_error() {
           "connector, and use vLLM's Python frontend"};
 }
 
+Placement Placement::create_view(const PrefixHits& hits, const Instance* decode) const {
+  Placement view = *this;
+  view.hits_ = &hits;
+  view.decode_ = decode;
+  return view;
+}
+
 std::optional<policy::Choice> Placement::select_prefill(const http::Request* router_request) const {
   if (prefill_crash_count >= kMaxPrefillCrashCount) return std::nullopt;
   policy::Demand prefill_demand = demand;
   prefill_demand.keeps_order = keeps_order();
   if (!demand.is_urgent) prefill_demand.max_wait = max_prefill_wait;
+  if (const std::optional<Source> source = select_source(nullptr)) {
+    prefill_demand.loadable_tokens = source->history.token_count;
+    prefill_demand.load_cost =
+        context_.history_load_time.estimate_cost(context_.runtime.get_time());
+    prefill_demand.load_cost.latency += source->dispatch_time;
+  }
   prefill_demand.accepts = [&](policy::InstanceId instance_id) {
     const Instance& instance = context_.prefill_pool.get_instance(instance_id);
     const std::string& own_fingerprint = instance.get_hello().fingerprint();
@@ -216,8 +229,70 @@ std::vector<HistorySource> Placement::find_histories(std::size_t max_count) cons
       sources.push_back({&pool->get_instance(history.instance_id), history.token_count});
     }
   }
+  for (HistorySource& source : sources) {
+    if (hits_ != nullptr && hits_->contains(source.instance)) {
+      source.token_count = hits_->at(source.instance);
+    }
+  }
+  // The index can lack a prompt that an instance has.
+  if (hits_ != nullptr && hits_->contains(decode_) &&
+      std::ranges::count(sources, decode_, &HistorySource::instance) == 0) {
+    sources.push_back({decode_, hits_->at(decode_)});
+  }
   std::ranges::stable_sort(sources, std::greater{}, &HistorySource::token_count);
   return sources;
+}
+
+bool Placement::may_be_own_decode(const Instance& instance) const {
+  if (decode_ != nullptr) return &instance == decode_;
+  return !instance.get_hello().is_prefill() && is_decode_available(instance.get_id()) &&
+         !instance.get_load().is_full() &&
+         std::ranges::count(excluded_decode_ids, instance.get_id()) == 0;
+}
+
+bool Placement::has_decode_history() const {
+  return std::ranges::any_of(find_histories(kSourceCount), [this](const HistorySource& source) {
+    return 2 * source.token_count >= demand.token_count && may_be_own_decode(*source.instance) &&
+           source.instance->get_hello().can_offer_history();
+  });
+}
+
+std::optional<Placement::Source> Placement::select_source(const Instance* loader) const {
+  if (!loads_histories) return std::nullopt;
+  std::optional<Source> best;
+  Duration best_gain{};
+  for (const HistorySource& history : find_histories(kSourceCount)) {
+    const Instance& instance = *history.instance;
+    const bool is_own = may_be_own_decode(instance);
+    if (&instance == loader || !instance.get_hello().can_offer_history() ||
+        (!is_own && instance.get_api_state() != ApiMonitor::State::kResponsive)) {
+      continue;
+    }
+    // A third instance must receive and tokenize the prompt, and takes it in after its step.
+    const Duration dispatch_time =
+        is_own ? Duration{}
+               : instance.estimate_base_time(demand.token_count) / kTokenizationDivisor +
+                     policy::LoadCost::kMaxDelay;
+    const Duration gain = instance.estimate_base_time(history.token_count) - dispatch_time;
+    if (gain <= best_gain) continue;
+    best = {history, dispatch_time};
+    best_gain = gain;
+  }
+  return best;
+}
+
+const Instance* Placement::select_third_source(const Instance& loader,
+                                               std::size_t cached_tokens) const {
+  const std::optional<Source> source = select_source(&loader);
+  if (!source || source->history.instance == decode_) return nullptr;
+  const std::size_t end = source->history.token_count;
+  policy::LoadCost cost = context_.history_load_time.estimate_cost(context_.runtime.get_time());
+  cost.latency += source->dispatch_time;
+  const bool pays =
+      end > cached_tokens &&
+      cost.is_worthwhile(end - cached_tokens,
+                         loader.estimate_base_time(end) - loader.estimate_base_time(cached_tokens));
+  return pays ? source->history.instance : nullptr;
 }
 
 std::optional<policy::Choice> Placement::select_history_holder() const {
@@ -239,7 +314,9 @@ Route Placement::select_route(const Route& handoff, bool has_request) const {
     if (estimate_cost(route) < estimate_cost(best)) best = route;
   };
   const policy::Choice& local = handoff.decode;
-  if (has_history(local) || may_use_reserve(local, handoff.prefill.value())) compare_route({local});
+  if (has_history(local) || demand.is_urgent || may_use_reserve(local, handoff.prefill.value())) {
+    compare_route({local});
+  }
   // Its streams can outweigh a hit when the decode instance is chosen for a handoff.
   if (!has_history(local) && !has_request && room_reservations.empty()) {
     if (const auto holder = select_history_holder()) compare_route({*holder});
@@ -251,11 +328,25 @@ Duration Placement::estimate_net_wait(const Route& route) const {
   return route.prefill.value_or(route.decode).get_net_wait();
 }
 
+Duration Placement::estimate_time(const Route& route) const {
+  if (!route.prefill) return route.decode.get_total_time();
+  const bool omits_history =
+      can_omit_history(context_.prefill_pool.get_instance(route.prefill->instance_id),
+                       context_.decode_pool.get_instance(route.decode.instance_id));
+  const double omitted_share = omits_history ? route.decode.cached_share : 0;
+  return route.prefill->get_total_time() +
+         estimate_delivery_time(
+             static_cast<std::size_t>(omitted_share * static_cast<double>(demand.token_count)));
+}
+
 Duration Placement::estimate_cost(const Route& route) const {
-  if (route.prefill) return route.prefill->get_total_time() + estimate_delivery_time();
-  const Duration time = route.decode.get_total_time();
+  const Duration time = estimate_time(route);
+  if (route.prefill) return time;
   // The streams' delay is the known price of the reserve, which `may_use_reserve` has released.
-  if (!has_history(route.decode)) return time;
+  if (!has_history(route.decode)) {
+    return time + policy::estimate_time(demand.is_urgent ? kRescueDelayWeight : 0,
+                                        route.decode.service_time);
+  }
   const auto& load = context_.decode_pool.get_instance(route.decode.instance_id).get_load();
   const auto stream_count = static_cast<double>(
       load.stream_count() - std::min(load.pending_count(), load.stream_count()));
@@ -276,9 +367,10 @@ bool Placement::may_use_reserve(const policy::Choice& local, const policy::Choic
          local.get_total_time() <= step_interval;
 }
 
-Duration Placement::estimate_delivery_time() const {
+Duration Placement::estimate_delivery_time(std::size_t begin_token) const {
+  const std::size_t token_count = demand.token_count - std::min(begin_token, demand.token_count);
   return context_.delivery_cost.estimate_mean(context_.runtime.get_time(),
-                                              static_cast<double>(demand.token_count));
+                                              static_cast<double>(token_count));
 }
 
 }  // namespace kvhandoff::gateway

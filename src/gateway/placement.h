@@ -14,11 +14,20 @@ struct Route {
   std::optional<policy::Choice> prefill;
 };
 
+/// A shorter hit is typically a system prompt, which a prefill instance has too.
+[[nodiscard]] inline bool has_history(const policy::Choice& choice) {
+  return choice.cached_share >= 0.5;
+}
+
 /// An instance of either role that probably has the first `token_count` tokens of a prompt cached.
 struct HistorySource {
   const Instance* instance = nullptr;
   std::size_t token_count = 0;
 };
+
+/// The prefix hits that instances have reported for one request, or 0 for a source that has failed
+/// it. They replace the prefix index, which lists a prompt as soon as it arrives.
+using PrefixHits = std::map<const Instance*, std::size_t>;
 
 /// For a request that `needs_abort_check`, if its instance has no such check.
 [[nodiscard]] http::RequestError create_abort_check_error();
@@ -33,7 +42,12 @@ class Placement {
         context_(context),
         model_(model) {}
 
-  /// Unless `router_request` is null, the instance must be its target.
+  /// A copy for a request that has its `decode` instance, if that is not null. Both arguments must
+  /// outlive it.
+  [[nodiscard]] Placement create_view(const PrefixHits& hits, const Instance* decode) const;
+
+  /// The choice includes a history load where that is sooner. Unless `router_request` is null, the
+  /// instance must be its target.
   [[nodiscard]] std::optional<policy::Choice> select_prefill(
       const http::Request* router_request = nullptr) const;
   /// Keeps another router's choice, unless that instance is unknown, unusable or degraded.
@@ -65,6 +79,19 @@ class Placement {
   /// Up to `max_count` instances of each role that answer and have the request's model and
   /// fingerprint, the longest history first. Draining instances count, and excluded hosts do not.
   [[nodiscard]] std::vector<HistorySource> find_histories(std::size_t max_count) const;
+  /// Whether a decode instance of the request could offer half of the prompt.
+  [[nodiscard]] bool has_decode_history() const;
+  /// The best source for `loader`, which has `cached_tokens`. Null if that is the request's decode
+  /// instance, or no load pays.
+  [[nodiscard]] const Instance* select_third_source(const Instance& loader,
+                                                    std::size_t cached_tokens) const;
+  [[nodiscard]] bool can_load_history(const Instance& prefill) const {
+    return loads_histories && prefill.get_hello().can_load_history();
+  }
+  /// Whether a handoff between the two can omit the prefix hit of `decode`.
+  [[nodiscard]] bool can_omit_history(const Instance& prefill, const Instance& decode) const {
+    return can_load_history(prefill) && decode.get_hello().can_offer_history();
+  }
   /// Returns the cheapest of `handoff` and local prefill on its decode instance. Unless that
   /// instance `has_request`, local prefill on another one that holds the history competes too.
   [[nodiscard]] Route select_route(const Route& handoff, bool has_request = false) const;
@@ -73,13 +100,17 @@ class Placement {
   /// After a large loss of capacity, overtaking would leave the whole backlog to the long prompts,
   /// and the short ones would see no queue that makes them use the decode instances.
   [[nodiscard]] bool keeps_order() const { return context_.prefill_pool.get_lost_share() > 0.1; }
-  /// The time from the end of remote prefill to the first token.
-  [[nodiscard]] Duration estimate_delivery_time() const;
+  /// The time from the end of remote prefill to the first token, for a handoff from `begin_token`.
+  [[nodiscard]] Duration estimate_delivery_time(std::size_t begin_token = 0) const;
+  /// The time until the prefill of `route` has ended and its state is delivered.
+  [[nodiscard]] Duration estimate_time(const Route& route) const;
 
   /// Its `token_count` is an estimate until an agent has reported it.
   policy::Demand demand;
   /// `policy::Demand::max_wait` for its prefill instance, until the request is urgent.
   Duration max_prefill_wait = Duration::max();
+  /// False if another router calls the decode instance, whose prefix hit is then unknown.
+  bool loads_histories = true;
   /// If set, both instances must have it.
   std::optional<std::string> fingerprint;
   std::vector<std::string> excluded_hosts;
@@ -95,6 +126,16 @@ class Placement {
   std::map<policy::InstanceId, bool> room_reservations;
 
  private:
+  /// A history that a prefill instance can load.
+  struct Source {
+    HistorySource history;
+    /// What the further dispatch costs, unless the instance is the request's decode instance.
+    Duration dispatch_time{};
+  };
+
+  /// The source with which a load saves most time. `loader` may be null, and is no source.
+  [[nodiscard]] std::optional<Source> select_source(const Instance* loader) const;
+  [[nodiscard]] bool may_be_own_decode(const Instance& instance) const;
   /// As the public overload. If `required_id` is set, no other instance is acceptable.
   [[nodiscard]] std::optional<policy::Choice> select_decode(
       const Instance* prefill, bool accepts_full,
@@ -111,6 +152,9 @@ class Placement {
 
   Context& context_;
   const std::string& model_;
+  /// See `create_view`.
+  const PrefixHits* hits_ = nullptr;
+  const Instance* decode_ = nullptr;
   std::vector<policy::InstanceId> avoided_decode_ids_;
   bool needs_abort_check_ = false;
 };

@@ -88,6 +88,7 @@ class ProxiedPrefill final : public http::PendingResponse {
                           .on_prefill_end = std::bind_front(&ProxiedPrefill::send_response, this)}),
         timer_(context.runtime, timeouts::kGatewayTickInterval,
                [this] { handoff_.check_prefill(is_due(++tick_index_, timeouts::kPollInterval)); }) {
+    placement_.loads_histories = false;
     const auto choice = placement_.select_preferred_prefill(request);
     choice&& body_.is_transferable() ? handoff_.start_prefill(*choice) : send_response(nullptr);
     timer_.start();

@@ -16,6 +16,8 @@ constexpr std::size_t kSampleSize = 24;
 constexpr std::size_t kHolderCount = 6;
 /// The part of the uncached prefill that an instance with the session key is expected to save.
 constexpr double kSessionSavingShare = 0.25;
+/// A loaded history displaces others from the cache. That counts as this part of its prefill time.
+constexpr double kEvictionShare = 1.0 / 128;
 /// Each affinity key prefers this many instances. A step down their order costs this many streams.
 constexpr std::size_t kPreferredCount = 8;
 constexpr double kStreamsPerPreference = 3;
@@ -223,7 +225,17 @@ Choice InstanceSelector::create_choice(TimePoint now, const Demand& demand,
   if (unit_time == UnitTime::zero() || instance.queue_end <= now) unit_time = typical_unit_time_;
   if (unit_time == UnitTime::zero()) unit_time = kAssumedUnitTime;
   const WorkModel& model = instance.info.work_model;
-  const std::size_t cached_tokens = count_cached_tokens(demand, cached_share);
+  std::size_t cached_tokens = count_cached_tokens(demand, cached_share);
+  const std::size_t history_end = std::min(demand.loadable_tokens, demand.token_count);
+  if (instance.info.can_load_history && history_end > cached_tokens &&
+      demand.load_cost.is_worthwhile(
+          history_end - cached_tokens,
+          estimate_time(model.count_work(cached_tokens, history_end), unit_time), choice.wait)) {
+    choice.load_time = demand.load_cost.estimate_load_time(history_end - cached_tokens);
+    choice.history_share =
+        static_cast<double>(history_end) / static_cast<double>(demand.token_count);
+    cached_tokens = history_end;
+  }
   choice.service_time = estimate_time(
       model.step_work + model.count_work(cached_tokens, demand.token_count), unit_time);
   // A slow device must not raise the wait that it may have.
@@ -244,6 +256,7 @@ Choice InstanceSelector::create_choice(TimePoint now, const Demand& demand,
                       FallbackScheduler::kOvertakingFactor * choice.service_time);
     choice.published_wait = std::min(choice.published_wait, max_wait);
   }
+  choice.wait = std::max(choice.wait, choice.load_time);
   return choice;
 }
 
@@ -253,8 +266,11 @@ Duration InstanceSelector::compute_cost(TimePoint now, const Demand& demand,
                                         double min_stream_count) const {
   // Work delays later requests as well as its own, and urgent work delays the queued ones.
   if (role_ == InstanceRole::kPrefill) {
-    return choice.wait + 2 * choice.service_time +
-           (get_remaining_time(now, instance.queue_end) - choice.wait) / 8;
+    // So does a load, on its links.
+    const Duration overtaken_time = get_remaining_time(now + choice.wait, instance.queue_end);
+    const bool moves_history = choice.history_share > 2 * choice.cached_share;
+    return choice.wait + 2 * choice.service_time + choice.load_time + overtaken_time / 8 +
+           estimate_time(moves_history ? kEvictionShare : 0, choice.saved_time);
   }
   const auto entry = instance.fallback_times.find(demand.prefill_host);
   const Duration fallback_time =

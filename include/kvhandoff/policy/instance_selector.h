@@ -27,6 +27,29 @@ struct InstanceInfo {
   Availability availability = Availability::kUnavailable;
   WorkModel work_model{};
   std::size_t prefix_cache_tokens = 0;
+  /// A prefill instance can load `Demand::loadable_tokens` instead of computing them.
+  bool can_load_history = false;
+};
+
+/// The time that an instance takes to load cached tokens from another one.
+struct LoadCost {
+  /// A load may delay its request by this much if it saves device time. It is about one decode
+  /// step.
+  static constexpr Duration kMaxDelay = std::chrono::milliseconds(25);
+
+  Duration latency{};
+  UnitTime token_time{};
+
+  [[nodiscard]] Duration estimate_load_time(std::size_t token_count) const {
+    return latency + estimate_time(static_cast<double>(token_count), token_time);
+  }
+  /// Whether loading `token_count` tokens is better than computing them in `compute_time`. The load
+  /// runs during the request's `wait` for the device.
+  [[nodiscard]] bool is_worthwhile(std::size_t token_count, Duration compute_time,
+                                   Duration wait = {}) const {
+    const Duration time = estimate_load_time(token_count);
+    return time - latency < compute_time && time < wait + compute_time + kMaxDelay;
+  }
 };
 
 /// What an instance has published, over the requests of all routers.
@@ -64,6 +87,9 @@ struct Demand {
   /// For a prefill instance: the request is refused if its `get_net_wait` is longer. So any
   /// instance within this limit is preferred, whatever the others have cached.
   Duration max_wait = Duration::max();
+  /// For a prefill instance: the length of a prefix that another instance can send to it.
+  std::size_t loadable_tokens = 0;
+  LoadCost load_cost{};
 };
 
 struct Choice {
@@ -79,6 +105,9 @@ struct Choice {
   bool has_room = true;
   /// The prefill time of the tokens that the instance need not compute.
   Duration saved_time{};
+  /// The part of the prompt that it has after a load, or 0 without one. `wait` includes the load.
+  double history_share = 0;
+  Duration load_time{};
 
   [[nodiscard]] Duration get_total_time() const { return wait + service_time; }
   /// Admission compares this with its limit. Otherwise a turn would be refused in favor of a cold

@@ -175,9 +175,15 @@ void ScriptedInstance::stop_agent() {
 }
 
 void ScriptedInstance::handle_message(const proto::GatewayMessage& message) {
-  for (const proto::Assignment& assignment : message.assignments()) {
-    calls_by_id_.at(assignment.dispatch_id())->assignments.push_back(assignment);
-  }
+  const auto record_commands = [this](const auto& commands, auto member) {
+    for (const auto& command : commands) {
+      (calls_by_id_.at(command.dispatch_id())->*member).push_back(command);
+    }
+  };
+  record_commands(message.assignments(), &EngineCall::assignments);
+  record_commands(message.prefill_plans(), &EngineCall::plans);
+  record_commands(message.history_offers(), &EngineCall::history_offers);
+  record_commands(message.history_cancellations(), &EngineCall::history_cancellations);
   for (const std::uint64_t dispatch_id : message.cancelled_ids()) {
     if (calls_by_id_.contains(dispatch_id)) calls_by_id_[dispatch_id]->is_cancelled = true;
   }

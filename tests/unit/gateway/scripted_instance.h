@@ -34,6 +34,9 @@ struct EngineCall {
   std::vector<http::Header> headers;
   proto::Report poll_answer{};
   std::vector<proto::Assignment> assignments{};
+  std::vector<proto::PrefillPlan> plans{};
+  std::vector<proto::HistoryOffer> history_offers{};
+  std::vector<proto::HistoryCancellation> history_cancellations{};
   bool has_stream = false;
   bool is_cancelled = false;
   int poll_count = 0;

@@ -377,5 +377,24 @@ TEST_F(Selector, WaitLimitAllowsForTheTimeThatAHitSaves) {
   EXPECT_EQ(select_instance().instance_id, 1);
 }
 
+TEST_F(Selector, LoadsAHistoryIfThatIsSoonerThanItsHolderAndThanComputingIt) {
+  create_instances(InstanceRole::kPrefill, 2);
+  selector_.update_instance(1, {{"host/1", "pod/1"}, Availability::kAvailable, {}, 100'000, true});
+  prefixes_ = {{1}, {0.75}};
+  selector_.add_prefixes(0, prefixes_.keys, 0);
+  demand_.loadable_tokens = 768;
+  demand_.load_cost = {10ms, kUnitTime / 6};
+  selector_.update_load(now_, 0, {kUnitTime, 100ms});
+  EXPECT_EQ(select_instance().instance_id, 0);
+  selector_.update_load(now_, 0, {kUnitTime, 5s});
+  const Choice load = select_instance();
+  EXPECT_EQ(load.instance_id, 1);
+  EXPECT_EQ(load.history_share, 0.75);
+  EXPECT_NEAR(load.get_total_time() / 1ms, 10 + 125 + 250, 1);
+  demand_.load_cost.token_time = 2 * kUnitTime;
+  EXPECT_EQ(select_instance().history_share, 0);
+  EXPECT_EQ(select_instance().get_total_time(), 1s);
+}
+
 }  // namespace
 }  // namespace kvhandoff::policy

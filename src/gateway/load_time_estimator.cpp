@@ -1,0 +1,44 @@
+#include "gateway/load_time_estimator.h"
+
+#include <cmath>
+
+namespace kvhandoff::gateway {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+/// The weight of a sample falls by a factor of e in this time.
+constexpr Seconds kHorizon{10};
+/// The prior: this many loads that took no time, and a slope of 0 over this spread of tokens.
+constexpr double kPriorCount = 0.25;
+constexpr double kPriorTokenSpread = 2000;
+
+}  // namespace
+
+LoadTimeEstimator::Sums LoadTimeEstimator::get_aged_sums(TimePoint now) const {
+  const double weight = std::exp(-std::max((now - last_sample_time_) / kHorizon, 0.0));
+  return {weight * sums_.count, weight * sums_.tokens, weight * sums_.seconds,
+          weight * sums_.squared_tokens, weight * sums_.token_seconds};
+}
+
+void LoadTimeEstimator::add_sample(TimePoint now, std::size_t token_count, Duration time) {
+  const auto tokens = static_cast<double>(token_count);
+  const double seconds = Seconds(time).count();
+  const Sums old = get_aged_sums(now);
+  sums_ = {old.count + 1, old.tokens + tokens, old.seconds + seconds,
+           old.squared_tokens + tokens * tokens, old.token_seconds + tokens * seconds};
+  last_sample_time_ = now;
+}
+
+policy::LoadCost LoadTimeEstimator::estimate_cost(TimePoint now) const {
+  const Sums sums = get_aged_sums(now);
+  const double count = sums.count + kPriorCount;
+  const double covariance = sums.token_seconds - sums.tokens * sums.seconds / count;
+  const double variance = sums.squared_tokens - sums.tokens * sums.tokens / count +
+                          kPriorTokenSpread * kPriorTokenSpread;
+  const double slope = std::max(covariance / variance, 0.0);
+  return {policy::estimate_time(1 / count, Seconds(sums.seconds - slope * sums.tokens)),
+          policy::UnitTime(slope)};
+}
+
+}  // namespace kvhandoff::gateway

@@ -48,7 +48,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
         options_(std::move(options)),
         model_(options_.engine.model),
         devices_(std::move(devices)),
-        prefix_cache_(options_.engine.prefix_cache_tokens),
+        prefix_cache_(options_.engine.prefix_cache_tokens, model_),
         free_cache_tokens_(options_.decode_cache_tokens),
         api_server_(start_api_server(runtime, options_.engine,
                                      std::bind_front(&DecodeWorker::add_request, this))),
@@ -119,8 +119,8 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
   }
 
  private:
-  /// The blocks of each prompt. Kernels share it, so a removed request keeps its blocks until its
-  /// steps have run.
+  /// The blocks of each prompt that are not cached. Kernels share it, so a removed request keeps
+  /// its blocks until its steps have run.
   struct State {
     std::vector<BlockList> blocks;
     /// Only for local prefill.
@@ -136,6 +136,8 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     std::vector<std::vector<Token>> prompts;
     std::size_t prompt_tokens = 0;
     std::size_t cached_tokens = 0;
+    /// One for each whole block of `cached_tokens`, so eviction does not affect the request.
+    BlockTags cached_digests;
     std::size_t required_cache_tokens = 0;
     /// One for each prompt.
     std::vector<PageKeys> keys;
@@ -162,15 +164,6 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
                                        std::min(untouched_bytes, byte_count));
   }
 
-  [[nodiscard]] Duration estimate_min_prefill_time(const agent::DecodeArrival& arrival) const {
-    const Duration time = estimate_first_touch_time(arrival.required_memory.staging_bytes);
-    if (arrival.cached_tokens == 0) return time;
-    // The cached part is written and then read, which takes at most half as long.
-    return time + scheduler_.estimate_copy_time(arrival.cached_tokens) * 3 / 2 +
-           policy::estimate_time(static_cast<double>(arrival.prompt_tokens - arrival.cached_tokens),
-                                 agent_.get_admission_unit_time());
-  }
-
   void report_free_memory(std::span<const RequestId> allocated_requests = {}) {
     agent_.set_free_memory({free_cache_tokens_, pool_.get_free_block_count() * model_.block_bytes},
                            allocated_requests);
@@ -185,7 +178,10 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     keys.reserve(body.prompts.size());
     for (const auto& prompt : body.prompts) keys.push_back(prefix_cache_.compute_keys(prompt));
     if (keys.size() == 1) arrival.cached_tokens = prefix_cache_.count_cached_tokens(keys.front());
-    arrival.min_prefill_time = estimate_min_prefill_time(arrival);
+    BlockTags cached_digests = prefix_cache_.find_tags(keys.front(), arrival.cached_tokens);
+    cached_digests.resize(model_.count_whole_blocks(arrival.cached_tokens));
+    arrival.required_memory.staging_bytes -= cached_digests.size() * model_.block_bytes;
+    arrival.min_prefill_time = estimate_first_touch_time(arrival.required_memory.staging_bytes);
     arrival.min_step_interval = stepper_.get_min_step_interval();
     if (options_.edit_arrival) options_.edit_arrival(arrival);
     report_free_memory();
@@ -196,6 +192,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
                               .prompts = std::move(body.prompts),
                               .prompt_tokens = arrival.prompt_tokens,
                               .cached_tokens = arrival.cached_tokens,
+                              .cached_digests = std::move(cached_digests),
                               .required_cache_tokens = arrival.required_memory.cache_tokens,
                               .keys = std::move(keys),
                               .answer_format = get_answer_format(body),
@@ -257,7 +254,9 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     if (request.required_cache_tokens > free_cache_tokens_) return false;
     auto state = std::make_shared<State>();
     for (const std::vector<Token>& prompt : request.prompts) {
-      std::optional<BlockList> blocks = pool_.reserve(model_.get_layout(prompt.size()).total_bytes);
+      std::optional<BlockList> blocks =
+          pool_.reserve(model_.get_layout(prompt.size()).total_bytes -
+                        request.cached_digests.size() * model_.block_bytes);
       if (!blocks) return false;
       state->blocks.push_back(std::move(*blocks));
     }
@@ -283,6 +282,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
         loader_.start_load(ticket, std::move(request.state->blocks.front()),
                            {.timeout = is_baseline ? defaults::kLoadTimeout : kMaxLoadTime,
                             .recompute_time = command.recompute_time,
+                            .first_block_index = request.cached_digests.size(),
                             .content_digest = ticket.content_digest},
                            [this, request_id, observer = lifetime_.observe()](LoadResult result) {
                              if (!observer.expired()) finish_load(request_id, std::move(result));
@@ -320,18 +320,25 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     for (const std::vector<Token>& prompt : request.prompts) {
       request.state->writers.emplace_back(model_, prompt);
     }
-    scheduler_.add_request(request_id, request.prompt_tokens, request.cached_tokens,
-                           request.keys.size() == 1 ? request.keys.front() : PageKeys(),
+    scheduler_.add_request(request_id,
+                           {.token_count = request.prompt_tokens,
+                            .cached_tokens = request.cached_tokens,
+                            .first_token = request.cached_digests.size() * model_.block_bytes /
+                                           model_.kv_bytes_per_token,
+                            .keys = request.keys.size() == 1 ? request.keys.front() : PageKeys()},
                            ComputeLog(options_.engine.on_event, {.request_id = request.name}));
   }
 
   void submit_step(const agent::PrefillChunk& chunk, Duration device_time, Task on_done) override {
-    Task write_bytes = [chunk, state = requests_.at(chunk.request_id).state] {
+    const Request& request = requests_.at(chunk.request_id);
+    Task write_bytes = [chunk, state = request.state,
+                        cached_count = request.cached_digests.size()] {
       std::size_t offset = 0;
       for (std::size_t index = 0; index < state->writers.size(); ++index) {
         state->writers[index].write_tokens(std::max(chunk.begin_token, offset) - offset,
                                            std::max(chunk.end_token, offset) - offset,
-                                           state->blocks[index]);
+                                           state->blocks[index],
+                                           {.first_block_index = cached_count});
         offset += state->writers[index].get_token_count();
       }
     };
@@ -348,19 +355,21 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
 
   void read_next_state(RequestId request_id) {
     Request& request = requests_.at(request_id);
-    if (request.decoders.size() == request.prompts.size()) return start_stream(request_id, request);
-    read_state(devices_, std::move(request.state->blocks[request.decoders.size()]),
-               [this, request_id](Decoder decoder) {
+    const std::size_t index = request.decoders.size();
+    if (index == request.prompts.size()) return start_stream(request_id, request);
+    read_state(devices_, model_, request.prompts[index], std::exchange(request.cached_digests, {}),
+               std::move(request.state->blocks[index]),
+               [this, request_id, index](const BlockTags& digests) {
                  const auto entry = requests_.find(request_id);
                  if (entry == requests_.end()) return report_free_memory();
-                 entry->second.decoders.push_back(decoder);
+                 entry->second.decoders.emplace_back(digests);
+                 prefix_cache_.add_prefix(entry->second.keys[index], SIZE_MAX, digests);
                  read_next_state(request_id);
                });
   }
 
   void start_stream(RequestId request_id, Request& request) {
     request.prompts.clear();
-    for (const PageKeys& keys : request.keys) prefix_cache_.add_prefix(keys);
     report_free_memory();
     agent_.record_first_token(request_id);
     if (request.write_step()) {

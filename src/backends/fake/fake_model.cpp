@@ -13,6 +13,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <memory>
 
 #ifdef __has_feature
 #if __has_feature(thread_sanitizer) && !defined(__SANITIZE_THREAD__)
@@ -134,9 +135,9 @@ KvGenerator::KvGenerator(const ModelOptions& options, std::span<const Token> pro
   }
 }
 
-void KvGenerator::write_block(std::size_t block_index, std::size_t offset,
-                              MutableBytes output) const {
-  const std::uint64_t seed = block_seeds_.at(block_index);
+void KvGenerator::write_block(std::size_t block_index, std::size_t offset, MutableBytes output,
+                              Digest deviation) const {
+  const std::uint64_t seed = block_seeds_.at(block_index) ^ deviation;
   const std::size_t head_bytes =
       std::min(output.size(), (sizeof(Word) - offset % sizeof(Word)) % sizeof(Word));
   const std::size_t word_count = (output.size() - head_bytes) / sizeof(Word);
@@ -145,6 +146,21 @@ void KvGenerator::write_block(std::size_t block_index, std::size_t offset,
   write_words(seed, static_cast<Word>((offset + head_bytes) / sizeof(Word)),
               output.data() + head_bytes, word_count);
   write_bytes(seed, offset + tail_offset, output.subspan(tail_offset));
+}
+
+Digest KvGenerator::compute_digest(std::size_t block_index, std::size_t byte_count) const {
+  // Fits the L1 cache. Each part is written before it is read.
+  std::array<std::byte, std::size_t{16} << 10> buffer;  // NOLINT(*-member-init)
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
+                                                                       &XXH3_freeState);
+  if (!state) throw std::bad_alloc();
+  XXH3_64bits_reset(state.get());
+  for (std::size_t offset = 0; offset < byte_count; offset += buffer.size()) {
+    const MutableBytes part(buffer.data(), std::min(buffer.size(), byte_count - offset));
+    write_block(block_index, offset, part);
+    XXH3_64bits_update(state.get(), part.data(), part.size());
+  }
+  return XXH3_64bits_digest(state.get());
 }
 
 Digest compute_block_digest(ConstBytes block) {

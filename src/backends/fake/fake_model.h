@@ -43,6 +43,10 @@ struct ModelOptions {
   /// The prefill time of one token on an idle device. It is positive.
   [[nodiscard]] std::chrono::duration<double> get_token_time() const;
   [[nodiscard]] BlockLayout get_layout(std::size_t token_count) const;
+  /// The number of blocks that lie wholly within the first `token_count` tokens.
+  [[nodiscard]] std::size_t count_whole_blocks(std::size_t token_count) const {
+    return token_count * kv_bytes_per_token / block_bytes;
+  }
   /// The CPU time that computing `byte_count` bytes of state costs.
   [[nodiscard]] Duration get_prefill_time(std::size_t byte_count) const;
   [[nodiscard]] Duration get_decode_step_time() const;
@@ -56,8 +60,11 @@ class KvGenerator {
   KvGenerator(const ModelOptions& options, std::span<const Token> prompt);
 
   /// Writes the bytes of block `block_index` from `offset` on. Any offset and size within the block
-  /// are allowed.
-  void write_block(std::size_t block_index, std::size_t offset, MutableBytes output) const;
+  /// are allowed. A `deviation` other than 0 stands for wrong bytes in an earlier block.
+  void write_block(std::size_t block_index, std::size_t offset, MutableBytes output,
+                   Digest deviation = 0) const;
+  /// The digest of the first `byte_count` bytes of that block. It needs no memory for them.
+  [[nodiscard]] Digest compute_digest(std::size_t block_index, std::size_t byte_count) const;
 
  private:
   std::vector<std::uint64_t> block_seeds_;

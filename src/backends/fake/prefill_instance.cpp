@@ -30,7 +30,7 @@ class PrefillInstance final : public serving::Role,
       : runtime_(runtime),
         pool_(pool),
         options_(std::move(options)),
-        prefix_cache_(options_.engine.prefix_cache_tokens),
+        prefix_cache_(options_.engine.prefix_cache_tokens, options_.engine.model),
         agent_runtime_(runtime, options_.engine.agent_address),
         group_(runtime, std::move(device), pool, options_,
                net::get_advertised_address(agent_runtime_.get_address(),
@@ -73,6 +73,8 @@ class PrefillInstance final : public serving::Role,
     boost::json::object transfer_parameters;
     /// The members that have not released their offer.
     std::set<std::size_t> offering_members;
+    /// It offers the last block, which no consumer has cached.
+    std::size_t last_member_index = 0;
   };
 
   [[nodiscard]] policy::UnitTime get_token_time() const {
@@ -112,7 +114,8 @@ class PrefillInstance final : public serving::Role,
         http::create_pending_response([this, request_id] { handle_disconnect(request_id); });
     create_offers(request_id, request, prompt, accepted->handoff);
     scheduler_->add_request(
-        request_id, prompt.size(), cached_tokens, std::move(keys),
+        request_id,
+        {.token_count = prompt.size(), .cached_tokens = cached_tokens, .keys = std::move(keys)},
         ComputeLog(options_.engine.on_event, {.request_id = accepted->handoff.request_id,
                                               .attempt = accepted->handoff.attempt,
                                               .domain = options_.domain}));
@@ -140,6 +143,8 @@ class PrefillInstance final : public serving::Role,
                      const agent::Handoff& handoff) {
     const std::vector<Ticket> tickets =
         create_stripe_tickets(options_.engine.model, handoff, prompt);
+    request.last_member_index =
+        (options_.engine.model.get_layout(prompt.size()).get_block_count() - 1) % tickets.size();
     proto::RankCommand command;
     command.set_request_id(request_id);
     for (; std::ssize(prompt) > kMaxCommandTokens; prompt = prompt.subspan(kMaxCommandTokens)) {
@@ -231,8 +236,11 @@ class PrefillInstance final : public serving::Role,
   void handle_offer_report(std::size_t member_index, const proto::RankReport& report) override {
     const auto entry = requests_.find(report.request_id());
     if (entry == requests_.end()) return;
-    if (!report.released().is_delivered()) return cancel_request(report.request_id());
-    entry->second.offering_members.erase(member_index);
+    // A consumer declines the other stripes also if it has cached all their blocks.
+    if (!report.released().is_delivered() && member_index == entry->second.last_member_index) {
+      return cancel_request(report.request_id());
+    }
+    if (report.has_released()) entry->second.offering_members.erase(member_index);
     remove_if_released(report.request_id());
   }
 

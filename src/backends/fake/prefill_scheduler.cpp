@@ -1,7 +1,6 @@
 #include "backends/fake/prefill_scheduler.h"
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 namespace kvhandoff::model {
@@ -14,9 +13,6 @@ constexpr Duration kMaxStepTime = std::chrono::milliseconds(5);
 constexpr std::size_t kMaxQueuedShortStepCount = 4;
 /// As with vLLM's asynchronous scheduling: the running step and the next one.
 constexpr std::size_t kMaxQueuedLongStepCount = 2;
-/// Applies to the state of a cached prefix while no such write has been measured lately.
-constexpr std::chrono::duration<double> kAssumedCopyTimePerByte{0.25 / (1 << 30)};
-constexpr Duration kCopyCostHorizon = std::chrono::seconds(5);
 
 std::size_t get_max_copy_tokens(const ModelOptions& model, std::size_t rank_count) {
   return std::max<std::size_t>(kMaxStepBytes / model.kv_bytes_per_token, 1) * rank_count;
@@ -42,18 +38,11 @@ PrefillScheduler::PrefillScheduler(Runtime& runtime, const ModelOptions& model,
       agent_(agent),
       cache_(cache),
       executor_(executor),
-      copy_costs_(std::numeric_limits<std::size_t>::digits + 1,
-                  policy::CostEstimator(
-                      {.prior_time_per_unit = kAssumedCopyTimePerByte * model.kv_bytes_per_token,
-                       .prior_unit_count = 1,
-                       .horizon = kCopyCostHorizon})),
       allocation_timer_(runtime.create_timer()) {}
 
-void PrefillScheduler::add_request(agent::RequestId request_id, std::size_t token_count,
-                                   std::size_t cached_tokens, PageKeys keys, ComputeLog log) {
-  cache_.add_prefix(keys, cached_tokens);
-  jobs_.emplace(request_id, Job{token_count, cached_tokens, std::move(keys),
-                                std::make_shared<ComputeLog>(std::move(log))});
+void PrefillScheduler::add_request(agent::RequestId request_id, Prompt prompt, ComputeLog log) {
+  cache_.add_prefix(prompt.keys, prompt.cached_tokens);
+  jobs_.emplace(request_id, Job{std::move(prompt), std::make_shared<ComputeLog>(std::move(log))});
   submit_steps();
 }
 
@@ -83,7 +72,7 @@ std::optional<agent::RequestId> PrefillScheduler::select_request() {
       if (entry == jobs_.end()) continue;
       const Job& job = entry->second;
       if (job.submitted_tokens == job.token_count) continue;
-      if (job.submitted_tokens > 0) return request_id;
+      if (job.submitted_tokens > job.first_token) return request_id;
       // Only requests that have their blocks overtake one that waits for blocks.
       if (is_pool_full) continue;
       if (executor_.try_allocate(request_id)) return request_id;
@@ -100,7 +89,7 @@ std::optional<agent::RequestId> PrefillScheduler::select_request() {
 void PrefillScheduler::submit_step(agent::RequestId request_id) {
   Job& job = jobs_.at(request_id);
   const std::size_t begin = job.submitted_tokens;
-  if (begin == 0)
+  if (begin == job.first_token)
     job.cached_tokens = std::max(job.cached_tokens, cache_.count_cached_tokens(job.keys));
   const bool is_cached = begin < job.cached_tokens;
   const std::size_t end = is_cached ? std::min(begin + max_copy_tokens_, job.cached_tokens)
@@ -115,21 +104,19 @@ void PrefillScheduler::submit_step(agent::RequestId request_id) {
   if (!is_cached) agent_.start_prefill_step({&chunk, 1});
   if (queued_step_count_++ == 0) step_start_ = runtime_.get_time();
   const std::size_t charged_bytes = is_cached ? 0 : (end - begin) * model_.kv_bytes_per_token;
-  executor_.submit_step(
-      chunk, model_.get_prefill_time(charged_bytes) / rank_count_,
-      [this, request_id, is_cached, log = job.log, cost_index = std::bit_width(job.cached_tokens),
-       token_count = end - begin, is_last = end == job.token_count] {
-        --queued_step_count_;
-        const TimePoint now = runtime_.get_time();
-        const Duration time = now - std::exchange(step_start_, now);
-        log->finish_step(now - time, now, is_cached ? 0 : token_count);
-        is_cached ? copy_costs_[cost_index].add_sample(now, static_cast<double>(token_count), time)
-                  : agent_.finish_prefill_step();
-        if (is_last && jobs_.erase(request_id) > 0) {
-          executor_.finish_prefill(request_id);
-        }
-        submit_steps();
-      });
+  executor_.submit_step(chunk, model_.get_prefill_time(charged_bytes) / rank_count_,
+                        [this, request_id, is_cached, log = job.log, token_count = end - begin,
+                         is_last = end == job.token_count] {
+                          --queued_step_count_;
+                          const TimePoint now = runtime_.get_time();
+                          log->finish_step(std::exchange(step_start_, now), now,
+                                           is_cached ? 0 : token_count);
+                          if (!is_cached) agent_.finish_prefill_step();
+                          if (is_last && jobs_.erase(request_id) > 0) {
+                            executor_.finish_prefill(request_id);
+                          }
+                          submit_steps();
+                        });
 }
 
 }  // namespace kvhandoff::model

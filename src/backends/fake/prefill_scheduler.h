@@ -1,15 +1,12 @@
 #pragma once
 
-#include <bit>
 #include <map>
 #include <optional>
-#include <vector>
 
 #include "backends/fake/compute_log.h"
 #include "backends/fake/fake_model.h"
 #include "backends/fake/prefix_cache.h"
 #include "kvhandoff/agent/agent.h"
-#include "kvhandoff/policy/cost_estimator.h"
 
 namespace kvhandoff::model {
 
@@ -34,26 +31,25 @@ class PrefillScheduler {
   PrefillScheduler(Runtime& runtime, const ModelOptions& model, std::size_t rank_count,
                    agent::Agent& agent, PrefixCache& cache, Executor& executor);
 
-  /// The first `cached_tokens` cost no device time, nor do further ones that are cached when the
-  /// first step starts. `keys` is empty for a batch.
-  void add_request(agent::RequestId request_id, std::size_t token_count, std::size_t cached_tokens,
-                   PageKeys keys, ComputeLog log);
+  struct Prompt {
+    std::size_t token_count = 0;
+    /// These cost no device time, nor do further ones that are cached when the first step starts.
+    std::size_t cached_tokens = 0;
+    /// The first step starts here, because the state of these cached tokens need not be copied.
+    std::size_t first_token = 0;
+    /// Empty for a batch.
+    PageKeys keys;
+  };
+
+  void add_request(agent::RequestId request_id, Prompt prompt, ComputeLog log);
   /// Its queued steps still run, and its computed pages stay cached. Ignores an unknown request.
   void remove_request(agent::RequestId request_id);
-  /// The time to write the state of `cached_tokens`, with a margin. The agent measures none of it.
-  [[nodiscard]] Duration estimate_copy_time(std::size_t cached_tokens) const {
-    return copy_costs_[std::bit_width(cached_tokens)].estimate_bound(
-        runtime_.get_time(), static_cast<double>(cached_tokens));
-  }
 
  private:
-  struct Job {
-    std::size_t token_count = 0;
-    std::size_t cached_tokens = 0;
-    PageKeys keys;
+  struct Job : Prompt {
     /// The queued steps share it, because they outlast a removed request.
     std::shared_ptr<ComputeLog> log;
-    std::size_t submitted_tokens = 0;
+    std::size_t submitted_tokens = first_token;
   };
 
   void submit_steps();
@@ -73,9 +69,6 @@ class PrefillScheduler {
   std::size_t queued_step_count_ = 0;
   /// When the oldest queued step got the device.
   TimePoint step_start_;
-  /// By the bit width of the prefix's length, because the time of a short prefix is mostly a wait
-  /// for the device. The unit is a cached token.
-  std::vector<policy::CostEstimator> copy_costs_;
   std::unique_ptr<Timer> allocation_timer_;
 };
 

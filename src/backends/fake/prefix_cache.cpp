@@ -6,14 +6,6 @@
 #include <utility>
 
 namespace kvhandoff::model {
-namespace {
-
-/// The id of an extent that starts with this page.
-std::uint64_t create_extent_id(std::size_t page_index, PageKey key) {
-  return std::uint64_t{page_index} << 32U | key;
-}
-
-}  // namespace
 
 void PageKeys::append_tokens(std::span<const Token> tokens) {
   keys_.reserve((get_token_count() + tokens.size()) / kPageTokens);
@@ -31,12 +23,8 @@ void PageKeys::append_tokens(std::span<const Token> tokens) {
 }
 
 void PageKeys::append_page(std::span<const Token> page) {
-  prefix_hash_ = XXH3_64bits_withSeed(page.data(), page.size_bytes(), prefix_hash_);
-  keys_.push_back(static_cast<PageKey>(prefix_hash_));
-}
-
-std::uint64_t PrefixCache::Extent::get_id() const {
-  return create_extent_id(first_page_index, keys.front());
+  keys_.push_back(
+      XXH3_64bits_withSeed(page.data(), page.size_bytes(), keys_.empty() ? 0 : keys_.back()));
 }
 
 std::size_t PrefixCache::Extent::count_matches(std::span<const PageKey> sequence_keys) const {
@@ -49,25 +37,57 @@ PageKeys PrefixCache::compute_keys(std::span<const Token> tokens) const {
   return keys;
 }
 
-std::size_t PrefixCache::count_cached_tokens(const PageKeys& prompt) const {
-  const std::span<const PageKey> keys =
-      prompt.get_keys(std::max<std::size_t>(prompt.get_token_count(), 1) - 1);
-  std::size_t page_index = 0;
-  while (page_index < keys.size()) {
-    const auto entry = extents_by_id_.find(create_extent_id(page_index, keys[page_index]));
-    if (entry == extents_by_id_.end()) break;
-    page_index += entry->second->count_matches(keys);
+template <typename Visitor>
+void PrefixCache::visit_extents(std::span<const PageKey> keys, Visitor visit) const {
+  for (std::size_t page_index = 0; page_index < keys.size();) {
+    const auto entry = extents_by_first_key_.find(keys[page_index]);
+    if (entry == extents_by_first_key_.end()) return;
+    const std::size_t match_count = entry->second->count_matches(keys);
+    visit(*entry->second, match_count);
+    page_index += match_count;
   }
-  return page_index * kPageTokens;
 }
 
-void PrefixCache::add_prefix(const PageKeys& sequence, std::size_t token_count) {
+std::size_t PrefixCache::count_cached_tokens(const PageKeys& prompt) const {
+  std::size_t token_count = 0;
+  visit_extents(prompt.get_keys(std::max<std::size_t>(prompt.get_token_count(), 1) - 1),
+                [&](const Extent&, std::size_t count) { token_count += count * kPageTokens; });
+  return token_count;
+}
+
+std::size_t PrefixCache::count_tags(const Extent& extent, std::size_t page_count) const {
+  const std::size_t begin_token = extent.first_page_index * kPageTokens;
+  return std::min(extent.tags.size(),
+                  model_.count_whole_blocks(begin_token + page_count * kPageTokens) -
+                      model_.count_whole_blocks(begin_token));
+}
+
+BlockTags PrefixCache::find_tags(const PageKeys& sequence, std::size_t token_count) const {
+  BlockTags tags;
+  visit_extents(sequence.get_keys(token_count), [&](const Extent& extent, std::size_t page_count) {
+    const auto matches = std::span(extent.tags).first(count_tags(extent, page_count));
+    if (matches.empty()) return;
+    tags.resize(model_.count_whole_blocks(extent.first_page_index * kPageTokens));
+    tags.insert(tags.end(), matches.begin(), matches.end());
+  });
+  return tags;
+}
+
+void PrefixCache::add_prefix(const PageKeys& sequence, std::size_t token_count,
+                             const BlockTags& tags) {
   const std::span<const PageKey> keys =
       sequence.get_keys(std::min(token_count, max_page_count_ * kPageTokens));
   if (keys.empty()) return;
+  Extent extent{0, {keys.begin(), keys.end()}, find_tags(sequence, keys.size() * kPageTokens)};
+  const std::size_t new_tag_count =
+      std::min(tags.size(), model_.count_whole_blocks(keys.size() * kPageTokens));
+  extent.tags.resize(std::max(extent.tags.size(), new_tag_count));
+  extent.tags.shrink_to_fit();
+  for (std::size_t index = 0; index < new_tag_count; ++index) {
+    if (extent.tags[index] == 0) extent.tags[index] = tags[index];
+  }
   remove_pages(keys);
-  const auto extent = extents_.insert(extents_.end(), {0, {keys.begin(), keys.end()}});
-  extents_by_id_.emplace(extent->get_id(), extent);
+  extents_by_first_key_.emplace(keys.front(), extents_.insert(extents_.end(), std::move(extent)));
   page_count_ += keys.size();
   evict_pages();
 }
@@ -75,18 +95,20 @@ void PrefixCache::add_prefix(const PageKeys& sequence, std::size_t token_count) 
 // The rest of an extent keeps its position in the eviction order.
 void PrefixCache::remove_pages(std::span<const PageKey> keys) {
   for (std::size_t page_index = 0; page_index < keys.size();) {
-    const auto entry = extents_by_id_.extract(create_extent_id(page_index, keys[page_index]));
+    const auto entry = extents_by_first_key_.extract(keys[page_index]);
     if (entry.empty()) return;
     const auto extent = entry.mapped();
     const std::size_t match_count = extent->count_matches(keys);
     page_index += match_count;
     page_count_ -= match_count;
-    const std::span<const PageKey> rest = std::span(extent->keys).subspan(match_count);
-    *extent = {page_index, {rest.begin(), rest.end()}};
-    // The id is in use only if two keys collide.
-    if (extent->keys.empty() || !extents_by_id_.emplace(extent->get_id(), extent).second) {
-      page_count_ -= extent->keys.size();
+    const auto other_keys = std::span(extent->keys).subspan(match_count);
+    const auto other_tags = std::span(extent->tags).subspan(count_tags(*extent, match_count));
+    *extent = {
+        page_index, {other_keys.begin(), other_keys.end()}, {other_tags.begin(), other_tags.end()}};
+    if (extent->keys.empty()) {
       extents_.erase(extent);
+    } else {
+      extents_by_first_key_.emplace(extent->keys.front(), extent);
     }
   }
 }
@@ -98,8 +120,9 @@ void PrefixCache::evict_pages() {
     page_count_ -= evicted_count;
     if (evicted_count < extent.keys.size()) {
       extent.keys.resize(extent.keys.size() - evicted_count);
+      extent.tags.resize(count_tags(extent, extent.keys.size()));
     } else {
-      extents_by_id_.erase(extent.get_id());
+      extents_by_first_key_.erase(extent.keys.front());
       extents_.pop_front();
     }
   }

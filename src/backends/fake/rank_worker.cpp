@@ -144,8 +144,9 @@ void RankWorker::submit_step(agent::RequestId request_id, const proto::RankComma
 
   Task write_bytes = [output, begin = step.begin_token(), end] {
     if (!output) return;
-    output->writer.write_tokens(begin, end, output->offer.get_blocks(),
-                                [&](std::size_t count) { output->offer.compute_checksums(count); });
+    output->writer.write_tokens(
+        begin, end, output->offer.get_blocks(),
+        {.on_written = std::bind_front(&Offer::compute_checksums, &output->offer)});
   };
   Task publish_bytes = [output, end] {
     if (output) output->offer.publish(output->writer.get_byte_count(end));

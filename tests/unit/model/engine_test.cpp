@@ -120,6 +120,18 @@ TEST_F(Engines, APrefixHitSavesTimeAndKeepsTheOutput) {
               400 * 0.110, 2);
 }
 
+TEST_F(Engines, AHandoffMovesOnlyTheBlocksThatTheDecodeWorkerLacks) {
+  options.prefix_cache_tokens = 10'000;
+  start_engines(4);
+  // The last two lack fewer blocks than there are ranks.
+  for (const auto& [token_count, cached_block_count] :
+       {std::pair(3200, 0), {3600, 118}, {3610, 133}, {3650, 133}}) {
+    expect_transfer(create_prompt(token_count));
+    EXPECT_EQ(log.find_events("transfer_end").back().event.byte_count,
+              token_count * 37 - cached_block_count * 1000);
+  }
+}
+
 TEST_F(Engines, ACancelledPrefillKeepsItsBlocksForTwoConfiguredSteps) {
   options.model.prefill_step_tokens = 1000;
   start_engines();

@@ -69,6 +69,26 @@ TEST(PrefixCache, HoldsASharedPrefixOnce) {
   }
 }
 
+TEST(PrefixCache, KeepsTheTagsOfWholeBlocksThroughBranchesAndEvictions) {
+  // A block is a page and a half.
+  PrefixCache cache(160, {.kv_bytes_per_token = 2, .block_bytes = 48});
+  const PageKeys first = create_keys(112);
+  cache.add_prefix(first, SIZE_MAX, {1, 0, 3, 4, 5});
+  EXPECT_EQ(cache.find_tags(first, 112), (BlockTags{1, 0, 3, 4}));
+  EXPECT_EQ(cache.find_tags(first, 64), (BlockTags{1, 0}));
+
+  Tokens shared_prefix(64);
+  std::iota(shared_prefix.begin(), shared_prefix.end(), 0);
+  const PageKeys branch = create_keys(48, 1000, shared_prefix);
+  cache.add_prefix(branch, SIZE_MAX, {6, 7, 8, 9});
+  EXPECT_EQ(cache.find_tags(branch, 112), (BlockTags{1, 7, 8, 9}));
+  EXPECT_EQ(cache.find_tags(first, 112), (BlockTags{1, 7, 3, 4}));
+
+  cache.add_prefix(create_keys(32, 2000));
+  cache.add_prefix(first);
+  EXPECT_EQ(cache.find_tags(first, 112), (BlockTags{1, 7, 3}));
+}
+
 TEST(PrefixCache, MatchesAnLruListOfPagesForBranchingConversations) {
   for (const std::size_t page_count : {1, 7, 60}) {
     simulation::Random random(page_count);

@@ -33,22 +33,18 @@ TEST_F(CachedPrompt, IncludesOneThatIsDeliveredBeforeItsLastStepEnds) {
             300ms);
 }
 
-TEST_F(CachedPrompt, IsAdmittedOnlyIfItsStateCanBeWrittenByTheDeadline) {
+TEST_F(CachedPrompt, TakesNoStepsForItsCachedBlocks) {
   start_cluster(
       {.pod_count = 1, .ranks_per_pod = 1, .worker_count = 2, .prefix_cache_tokens = 10'000},
       FaultExtent::kOneHost);
   start_fault({.kind = FaultKind::kKill, .target = "pod/0", .duration = 5s});
   simulation_->run_for(100ms);
-  // The 200 steps of the prefix take 600 ms when it is cached.
+  // Writing the prefix again would take 200 steps, or 600 ms.
   set_min_kernel_time("decode", 3ms);
   RequestOptions request{.token_count = 1020, .shared_prefix_tokens = 1000};
   for (int index = 0; index < 2; ++index) expect_completion(start_request(request));
   request.timeout = 400ms;
-  const Client& client = start_request(request);
-  EXPECT_LT(wait_for_end(client), 100ms);
-  EXPECT_EQ(client.get_error_kind(), ErrorKind::kOverloaded);
-  request.timeout = 1500ms;
-  expect_completion(start_request(request));
+  EXPECT_LT(expect_completion(start_request(request)), 150ms);
 }
 
 TEST_F(CachedPrompt, DelayOfAShortPrefixIsNotExtrapolatedToALongOne) {

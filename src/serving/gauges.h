@@ -29,6 +29,10 @@ inline Gauge create_open_requests_gauge(std::size_t request_count) {
   return create_gauge("open_requests", "Requests that this node is working on.", request_count);
 }
 
+inline Gauge create_open_offers_gauge(std::size_t offer_count) {
+  return create_gauge("open_offers", "Offers that are not released.", offer_count);
+}
+
 inline Gauge create_slowdown_gauge(double slowdown) {
   return {"prefill_slowdown", "Recent prefill time, with decode steps, over its nominal time.",
           slowdown};

@@ -10,6 +10,7 @@
 #include "backends/fake/decode_arrival.h"
 #include "backends/fake/decode_stepper.h"
 #include "backends/fake/device_probe.h"
+#include "backends/fake/history_sender.h"
 #include "backends/fake/openai_api.h"
 #include "backends/fake/prefill_scheduler.h"
 #include "backends/fake/prefix_cache.h"
@@ -29,7 +30,6 @@ using agent::Command;
 using agent::RequestId;
 using Seconds = std::chrono::duration<double>;
 
-constexpr Duration kLoadReportInterval = std::chrono::milliseconds(25);
 /// The longest timeout of a request. The agent and the gateway end a load much sooner.
 constexpr Duration kMaxLoadTime = std::chrono::days(1);
 
@@ -38,6 +38,16 @@ AnswerFormat get_answer_format(const CompletionRequest& request) {
   if (request.kind == CompletionKind::kChat) return AnswerFormat::kAssistantMessage;
   return request.is_prompt_tokenized && request.resumed_tokens.empty() ? AnswerFormat::kTokenIds
                                                                        : AnswerFormat::kText;
+}
+
+/// Null unless the worker offers histories.
+std::unique_ptr<Source> create_history_source(Runtime& runtime, const DecodeWorkerOptions& worker) {
+  if (!worker.engine.transfers_history()) return nullptr;
+  SourceOptions options =
+      create_source_options(worker.engine, {worker.engine.agent_address.host, worker.data_port},
+                            {worker.name, worker.name});
+  options.is_decode_pod = true;
+  return std::make_unique<Source>(runtime, std::move(options));
 }
 
 class DecodeWorker final : public serving::Role, private PrefillScheduler::Executor {
@@ -50,6 +60,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
         devices_(std::move(devices)),
         prefix_cache_(options_.engine.prefix_cache_tokens, model_),
         free_cache_tokens_(options_.decode_cache_tokens),
+        source_(create_history_source(runtime, options_)),
         api_server_(start_api_server(runtime, options_.engine,
                                      std::bind_front(&DecodeWorker::add_request, this))),
         agent_(runtime,
@@ -57,7 +68,9 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
                                               model_.get_token_time() / model_.get_prefill_share(),
                                               [this] { run_commands(); }),
                 .max_stream_count = options_.max_stream_count,
-                .initial_step_interval = options_.initial_step_interval}),
+                .initial_step_interval = options_.initial_step_interval,
+                .endpoints = source_ ? std::vector{source_->get_endpoint()}
+                                     : std::vector<SourceEndpoint>()}),
         fleet_watcher_(runtime, {.trackers = options_.engine.trackers,
                                  .secret = options_.engine.secret,
                                  .fingerprint = model_.get_fingerprint(),
@@ -68,7 +81,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
                           .secret = options_.engine.secret,
                           .fingerprint = model_.get_fingerprint(),
                           .failure_scope = options_.engine.failure_scope,
-                          .silence_timeout = options_.silence_timeout,
+                          .silence_timeout = options_.engine.silence_timeout,
                           .receive_runtimes = options_.receive_runtimes,
                           .on_event = options_.engine.on_event}),
         scheduler_(runtime, model_, /*rank_count=*/1, agent_, prefix_cache_, *this),
@@ -76,6 +89,9 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
                  [this] { return write_tokens(); }),
         load_timer_(runtime, kLoadReportInterval, [this] { report_loads(); }),
         probe_(runtime, *devices_.device, model_, stepper_, agent_, options_.samples_speed) {
+    if (source_)
+      history_sender_.emplace(runtime, *source_, pool,
+                              std::bind_front(&DecodeWorker::finish_offer, this));
     report_free_memory();
   }
 
@@ -93,6 +109,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     gauges.insert(
         gauges.end(),
         {serving::create_open_requests_gauge(requests_.size()),
+         serving::create_open_offers_gauge(count_offers()),
          serving::get_healthy_pods_gauge(fleet_watcher_.get_pods()),
          serving::create_slowdown_gauge(agent_.get_unit_time() / model_.get_token_time()),
          serving::create_gauge("decode_cache_tokens", "The capacity of the decode cache.",
@@ -112,10 +129,12 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
   void start_drain() override {
     drain_.start(runtime_.get_time());
     agent_.start_drain();
+    if (source_) source_->start_drain();
   }
 
   [[nodiscard]] bool is_drained() const override {
-    return drain_.is_grace_period_over(runtime_.get_time()) && requests_.empty();
+    return drain_.is_grace_period_over(runtime_.get_time()) && requests_.empty() &&
+           count_offers() == 0;
   }
 
  private:
@@ -138,7 +157,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     std::size_t cached_tokens = 0;
     /// One for each whole block of `cached_tokens`, so eviction does not affect the request.
     BlockTags cached_digests;
-    std::size_t required_cache_tokens = 0;
+    agent::Memory required_memory;
     /// One for each prompt.
     std::vector<PageKeys> keys;
     AnswerFormat answer_format = AnswerFormat::kText;
@@ -154,6 +173,10 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
       return response.write_step(decoders);
     }
   };
+
+  [[nodiscard]] std::size_t count_offers() const {
+    return source_ ? source_->get_offer_count() : 0;
+  }
 
   [[nodiscard]] Duration estimate_first_touch_time(std::size_t byte_count) const {
     const std::size_t used_bytes =
@@ -193,7 +216,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
                               .prompt_tokens = arrival.prompt_tokens,
                               .cached_tokens = arrival.cached_tokens,
                               .cached_digests = std::move(cached_digests),
-                              .required_cache_tokens = arrival.required_memory.cache_tokens,
+                              .required_memory = arrival.required_memory,
                               .keys = std::move(keys),
                               .answer_format = get_answer_format(body),
                               .output_token_count = static_cast<std::uint32_t>(
@@ -205,7 +228,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
   void remove_request(RequestId request_id, bool is_completed) {
     const auto entry = requests_.find(request_id);
     if (entry == requests_.end()) return;
-    if (entry->second.state) free_cache_tokens_ += entry->second.required_cache_tokens;
+    if (entry->second.state) free_cache_tokens_ += entry->second.required_memory.cache_tokens;
     cache_answers(entry->second);
     requests_.erase(entry);
     streams_.erase(request_id);
@@ -232,8 +255,15 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     for (const Command& command : agent_.take_commands()) {
       const RequestId request_id = command.request_id;
       const auto entry = requests_.find(request_id);
-      if (entry == requests_.end()) continue;
-      if (command.kind == Command::Kind::kCancelLoad) {
+      if (command.kind == Command::Kind::kOfferHistory) {
+        if (entry == requests_.end() || !try_offer_history(entry->second, command)) {
+          agent_.finish_offer(command.offer_id, /*is_delivered=*/false);
+        }
+      } else if (command.kind == Command::Kind::kCancelOffer) {
+        if (history_sender_) history_sender_->cancel_offer(command.offer_id);
+      } else if (entry == requests_.end()) {
+        continue;
+      } else if (command.kind == Command::Kind::kCancelLoad) {
         cancel_load(request_id, command.reason);
       } else if (command.kind == Command::Kind::kAbort || !try_allocate(request_id)) {
         // Only a request that comes from no gateway can lack memory.
@@ -248,10 +278,39 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     }
   }
 
+  [[nodiscard]] bool try_offer_history(const Request& request, const Command& command) {
+    if (!history_sender_ || request.prompts.empty() ||
+        command.handoff.end_token > request.cached_tokens) {
+      return false;
+    }
+    const std::vector<StatePart> parts = try_create_parts(
+        model_, command.handoff, request.prompts.front(), command.loader_rank_count);
+    // The agent has admitted requests for the blocks that were free.
+    std::size_t required_bytes = 0;
+    for (const auto& [request_id, other] : requests_) {
+      if (!other.state) required_bytes += other.required_memory.staging_bytes;
+    }
+    for (const StatePart& part : parts) required_bytes += part.ticket.layout.total_bytes;
+    if (parts.empty() || required_bytes > pool_.get_free_block_count() * model_.block_bytes) {
+      return false;
+    }
+    prefix_cache_.add_prefix(request.keys.front(), request.cached_tokens, request.cached_digests);
+    history_sender_->start_offer(
+        command.offer_id, parts,
+        {.generator = {model_, request.prompts.front()}, .digests = request.cached_digests});
+    report_free_memory();
+    return true;
+  }
+
+  void finish_offer(agent::OfferId offer_id, bool is_delivered) {
+    report_free_memory();
+    agent_.finish_offer(offer_id, is_delivered);
+  }
+
   bool try_allocate(RequestId request_id) override {
     Request& request = requests_.at(request_id);
     if (request.state) return true;
-    if (request.required_cache_tokens > free_cache_tokens_) return false;
+    if (request.required_memory.cache_tokens > free_cache_tokens_) return false;
     auto state = std::make_shared<State>();
     for (const std::vector<Token>& prompt : request.prompts) {
       std::optional<BlockList> blocks =
@@ -261,18 +320,25 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
       state->blocks.push_back(std::move(*blocks));
     }
     request.state = std::move(state);
-    free_cache_tokens_ -= request.required_cache_tokens;
+    free_cache_tokens_ -= request.required_memory.cache_tokens;
     report_free_memory({&request_id, 1});
     return true;
   }
 
   void start_load(Request& request, const Command& command) {
     const RequestId request_id = command.request_id;
+    const agent::Handoff& handoff = command.handoff;
+    std::vector<Ticket> tickets;
+    for (StatePart& part :
+         try_create_parts(model_, handoff, request.prompts.front(), handoff.endpoints.size())) {
+      tickets.push_back(std::move(part.ticket));
+    }
     Ticket ticket;
     try {
-      if (request.prompts.size() > 1) throw std::invalid_argument("a batch has no handoff");
-      ticket =
-          Ticket::merge(create_stripe_tickets(model_, command.handoff, request.prompts.front()));
+      if (request.prompts.size() > 1 || handoff.begin_token > request.cached_tokens) {
+        throw std::invalid_argument("the handoff lacks a part of the request's state");
+      }
+      ticket = Ticket::merge(tickets);
     } catch (const std::invalid_argument&) {
       agent_.finish_load(request_id, FallbackReason::kContentMismatch);
       return;
@@ -282,7 +348,8 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
         loader_.start_load(ticket, std::move(request.state->blocks.front()),
                            {.timeout = is_baseline ? defaults::kLoadTimeout : kMaxLoadTime,
                             .recompute_time = command.recompute_time,
-                            .first_block_index = request.cached_digests.size(),
+                            .first_block_index = request.cached_digests.size() -
+                                                 model_.count_whole_blocks(handoff.begin_token),
                             .content_digest = ticket.content_digest},
                            [this, request_id, observer = lifetime_.observe()](LoadResult result) {
                              if (!observer.expired()) finish_load(request_id, std::move(result));
@@ -317,28 +384,28 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
   }
 
   void start_local_prefill(RequestId request_id, Request& request) {
-    for (const std::vector<Token>& prompt : request.prompts) {
-      request.state->writers.emplace_back(model_, prompt);
+    const std::size_t first_token = model_.count_whole_tokens(request.cached_digests.size());
+    State& state = *request.state;
+    for (std::size_t index = 0; index < request.prompts.size(); ++index) {
+      state.writers.emplace_back(model_, request.prompts[index], first_token,
+                                 Stripe{request.cached_digests.size()},
+                                 state.blocks[index].get_layout());
     }
     scheduler_.add_request(request_id,
                            {.token_count = request.prompt_tokens,
                             .cached_tokens = request.cached_tokens,
-                            .first_token = request.cached_digests.size() * model_.block_bytes /
-                                           model_.kv_bytes_per_token,
+                            .first_token = first_token,
                             .keys = request.keys.size() == 1 ? request.keys.front() : PageKeys()},
                            ComputeLog(options_.engine.on_event, {.request_id = request.name}));
   }
 
   void submit_step(const agent::PrefillChunk& chunk, Duration device_time, Task on_done) override {
-    const Request& request = requests_.at(chunk.request_id);
-    Task write_bytes = [chunk, state = request.state,
-                        cached_count = request.cached_digests.size()] {
+    Task write_bytes = [chunk, state = requests_.at(chunk.request_id).state] {
       std::size_t offset = 0;
       for (std::size_t index = 0; index < state->writers.size(); ++index) {
         state->writers[index].write_tokens(std::max(chunk.begin_token, offset) - offset,
                                            std::max(chunk.end_token, offset) - offset,
-                                           state->blocks[index],
-                                           {.first_block_index = cached_count});
+                                           state->blocks[index]);
         offset += state->writers[index].get_token_count();
       }
     };
@@ -357,7 +424,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
     Request& request = requests_.at(request_id);
     const std::size_t index = request.decoders.size();
     if (index == request.prompts.size()) return start_stream(request_id, request);
-    read_state(devices_, model_, request.prompts[index], std::exchange(request.cached_digests, {}),
+    read_state(devices_, model_, request.prompts[index], request.cached_digests,
                std::move(request.state->blocks[index]),
                [this, request_id, index](const BlockTags& digests) {
                  const auto entry = requests_.find(request_id);
@@ -370,6 +437,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
 
   void start_stream(RequestId request_id, Request& request) {
     request.prompts.clear();
+    request.cached_digests = BlockTags();
     report_free_memory();
     agent_.record_first_token(request_id);
     if (request.write_step()) {
@@ -405,6 +473,8 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
   Devices devices_;
   PrefixCache prefix_cache_;
   std::size_t free_cache_tokens_;
+  std::unique_ptr<Source> source_;
+  std::optional<HistorySender> history_sender_;
   std::unique_ptr<http::RequestServer> api_server_;
   agent::DecodeAgent agent_;
   FleetWatcher fleet_watcher_;

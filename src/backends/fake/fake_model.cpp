@@ -88,6 +88,18 @@ void write_bytes(std::uint64_t seed, std::size_t offset, MutableBytes output) {
   }
 }
 
+/// Calls `visit(offset, bytes)` for consecutive parts of a block, which stay in the L1 cache.
+template <typename Visitor>
+void visit_block(const KvGenerator& generator, std::size_t block_index, std::size_t byte_count,
+                 Visitor visit) {
+  std::array<std::byte, std::size_t{16} << 10> buffer;
+  for (std::size_t offset = 0; offset < byte_count; offset += buffer.size()) {
+    const MutableBytes part(buffer.data(), std::min(buffer.size(), byte_count - offset));
+    generator.write_block(block_index, offset, part);
+    visit(offset, part);
+  }
+}
+
 }  // namespace
 
 std::string ModelOptions::get_fingerprint() const {
@@ -149,18 +161,22 @@ void KvGenerator::write_block(std::size_t block_index, std::size_t offset, Mutab
 }
 
 Digest KvGenerator::compute_digest(std::size_t block_index, std::size_t byte_count) const {
-  // Fits the L1 cache. Each part is written before it is read.
-  std::array<std::byte, std::size_t{16} << 10> buffer;  // NOLINT(*-member-init)
   const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
                                                                        &XXH3_freeState);
   if (!state) throw std::bad_alloc();
   XXH3_64bits_reset(state.get());
-  for (std::size_t offset = 0; offset < byte_count; offset += buffer.size()) {
-    const MutableBytes part(buffer.data(), std::min(buffer.size(), byte_count - offset));
-    write_block(block_index, offset, part);
+  visit_block(*this, block_index, byte_count, [&](std::size_t /*offset*/, ConstBytes part) {
     XXH3_64bits_update(state.get(), part.data(), part.size());
-  }
+  });
   return XXH3_64bits_digest(state.get());
+}
+
+Digest KvGenerator::compute_deviation(std::size_t block_index, ConstBytes block) const {
+  bool is_equal = true;
+  visit_block(*this, block_index, block.size(), [&](std::size_t offset, ConstBytes part) {
+    is_equal &= std::memcmp(part.data(), &block[offset], part.size()) == 0;
+  });
+  return is_equal ? 0 : hash_index(block_index, compute_block_digest(block));
 }
 
 Digest compute_block_digest(ConstBytes block) {

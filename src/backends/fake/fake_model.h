@@ -47,6 +47,10 @@ struct ModelOptions {
   [[nodiscard]] std::size_t count_whole_blocks(std::size_t token_count) const {
     return token_count * kv_bytes_per_token / block_bytes;
   }
+  /// The number of tokens that lie wholly within the first `block_count` blocks.
+  [[nodiscard]] std::size_t count_whole_tokens(std::size_t block_count) const {
+    return block_count * block_bytes / kv_bytes_per_token;
+  }
   /// The CPU time that computing `byte_count` bytes of state costs.
   [[nodiscard]] Duration get_prefill_time(std::size_t byte_count) const;
   [[nodiscard]] Duration get_decode_step_time() const;
@@ -65,6 +69,8 @@ class KvGenerator {
                    Digest deviation = 0) const;
   /// The digest of the first `byte_count` bytes of that block. It needs no memory for them.
   [[nodiscard]] Digest compute_digest(std::size_t block_index, std::size_t byte_count) const;
+  /// 0 if `block` has the bytes of block `block_index`, and otherwise a hash of `block`.
+  [[nodiscard]] Digest compute_deviation(std::size_t block_index, ConstBytes block) const;
 
  private:
   std::vector<std::uint64_t> block_seeds_;

@@ -6,6 +6,7 @@
 #include <boost/json/value.hpp>
 
 #include "backends/fake/event_id.h"
+#include "backends/fake/prefix_cache.h"
 #include "http/request_fields.h"
 #include "library/net/server.h"
 
@@ -47,6 +48,12 @@ http::Handler create_route_handler(Runtime& runtime, CompletionKind kind, const 
 void add_json_route(http::RequestServer& server, std::string path, const json::object& body) {
   server.add_get_route(std::move(path), Access::kRequiresApiKey,
                        [text = json::serialize(body)] { return http::Response{.body = text}; });
+}
+
+/// The fewest whole pages that are as long as a block, so that each history has a block.
+std::size_t get_history_page_tokens(const ModelOptions& model) {
+  const std::size_t page_bytes = kPageTokens * model.kv_bytes_per_token;
+  return (model.block_bytes + page_bytes - 1) / page_bytes * kPageTokens;
 }
 
 }  // namespace
@@ -101,7 +108,10 @@ agent::AgentOptions create_agent_options(const EngineOptions& options,
       .initial_unit_time = token_time,
       .prefix_cache_tokens = options.prefix_cache_tokens,
       .on_update = std::move(on_update),
-      .on_event = options.on_event};
+      .on_event = options.on_event,
+      .history = {.can_offer = options.transfers_history(),
+                  .can_load = options.transfers_history(),
+                  .page_tokens = get_history_page_tokens(options.model)}};
   if (options.edit_agent_options) options.edit_agent_options(result);
   return result;
 }

@@ -10,6 +10,8 @@
 namespace kvhandoff::model {
 namespace {
 
+constexpr std::ptrdiff_t kMaxCommandTokens = net::kMaxMessageBytes / 2 / sizeof(Token);
+
 class GroupMember final : public serving::Role, private net::PersistentClient<proto::RankCommand> {
  public:
   GroupMember(Runtime& runtime, std::unique_ptr<ComputeDevice> device, BlockPool& pool,
@@ -170,14 +172,56 @@ void RankGroup::send_command(std::size_t member_index, const proto::RankCommand&
   if (Connection* connection = members_[member_index].connection) connection->send(command);
 }
 
-void RankGroup::submit_step(proto::RankCommand command, Task on_done) {
-  command.mutable_step()->set_index(++last_step_index_);
-  steps_.push_back(std::move(on_done));
+void RankGroup::broadcast_command(const proto::RankCommand& command) {
   for (std::size_t index = 0; index < members_.size(); ++index) send_command(index, command);
 }
 
+std::set<std::size_t> RankGroup::start_transfer(agent::RequestId request_id,
+                                                const proto::RankCommand::Start& start,
+                                                std::span<const StatePart> parts,
+                                                std::span<const Token> prompt) {
+  std::set<std::size_t> member_indices;
+  while (member_indices.size() < std::min(parts.size(), members_.size())) {
+    member_indices.insert(member_indices.size());
+  }
+  proto::RankCommand command;
+  command.set_request_id(request_id);
+  for (; std::ssize(prompt) > kMaxCommandTokens; prompt = prompt.subspan(kMaxCommandTokens)) {
+    command.mutable_prompt_part()->mutable_tokens()->Assign(prompt.begin(),
+                                                            prompt.begin() + kMaxCommandTokens);
+    for (const std::size_t member_index : member_indices) send_command(member_index, command);
+  }
+  proto::RankCommand::Start& message = *command.mutable_start() = start;
+  message.mutable_prompt()->Add(prompt.begin(), prompt.end());
+  for (const std::size_t member_index : member_indices) {
+    message.clear_parts();
+    for (std::size_t index = member_index; index < parts.size(); index += members_.size()) {
+      proto::RankCommand::Start::Part& part = *message.add_parts();
+      part.set_ticket(parts[index].ticket.to_bytes());
+      part.set_first_block_index(parts[index].stripe.first_block_index);
+      part.set_stride(parts[index].stripe.stride);
+    }
+    send_command(member_index, command);
+  }
+  return member_indices;
+}
+
+void RankGroup::cancel_transfers(agent::RequestId request_id) {
+  proto::RankCommand command;
+  command.set_request_id(request_id);
+  command.mutable_cancel();
+  broadcast_command(command);
+}
+
+void RankGroup::submit_step(proto::RankCommand command, Task on_done) {
+  command.mutable_step()->set_index(++last_step_index_);
+  steps_.push_back(std::move(on_done));
+  broadcast_command(command);
+}
+
 void RankGroup::handle_report(std::size_t member_index, const proto::RankReport& report) {
-  if (!report.has_finished_step_index()) return observer_.handle_offer_report(member_index, report);
+  if (!report.has_finished_step_index())
+    return observer_.handle_transfer_report(member_index, report);
   std::uint64_t& step_index = members_[member_index].finished_step_index;
   step_index = std::max(step_index, report.finished_step_index());
   finish_steps();

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "backends/fake/rank_worker.h"
 #include "library/net/server.h"
@@ -20,8 +21,9 @@ class RankGroup {
     virtual void handle_group_complete() = 0;
     /// The member has cancelled its unfinished requests, and may never report the others.
     virtual void handle_member_loss(std::size_t member_index) = 0;
-    /// A member's offer was cancelled or released.
-    virtual void handle_offer_report(std::size_t member_index, const proto::RankReport& report) = 0;
+    /// Any report on an offer or a load.
+    virtual void handle_transfer_report(std::size_t member_index,
+                                        const proto::RankReport& report) = 0;
   };
 
   /// `options` outlives the group.
@@ -39,6 +41,14 @@ class RankGroup {
 
   /// Drops the command if that member is not connected.
   void send_command(std::size_t member_index, const proto::RankCommand& command);
+  void broadcast_command(const proto::RankCommand& command);
+  /// Gives the members `parts` in turn, each in one copy of `start`. Returns those that got any.
+  std::set<std::size_t> start_transfer(agent::RequestId request_id,
+                                       const proto::RankCommand::Start& start,
+                                       std::span<const StatePart> parts,
+                                       std::span<const Token> prompt);
+  void cancel_transfers(agent::RequestId request_id);
+  [[nodiscard]] bool has_queued_steps() const { return !steps_.empty(); }
   /// Sends a step to all members. As with a collective operation, it ends when the slowest has.
   void submit_step(proto::RankCommand command, Task on_done);
 

@@ -10,22 +10,27 @@ namespace {
 /// Delivered blocks return to the pool without a notification.
 constexpr Duration kAllocationRetryDelay = std::chrono::milliseconds(5);
 
-SourceOptions create_source_options(const PrefillRankOptions& options,
-                                    std::string service_address) {
-  const EngineOptions& engine = options.engine;
-  const bool is_baseline = engine.failure_scope == FailureScope::kConnection;
-  return {.listen_address = options.data_address,
-          .advertised_host = engine.advertised_host,
-          .domain = options.domain,
-          .rank = options.rank,
-          .rank_count = options.rank_count,
-          .service_address = std::move(service_address),
-          .trackers = engine.trackers,
-          .secret = engine.secret,
-          .fingerprint = engine.model.get_fingerprint(),
-          .consumer_timeout = is_baseline ? defaults::kLoadTimeout : defaults::kConsumerTimeout,
-          .recycle_delivered_blocks = true,
-          .on_event = engine.on_event};
+SourceOptions create_rank_source_options(const PrefillRankOptions& options,
+                                         std::string service_address) {
+  SourceOptions result =
+      create_source_options(options.engine, options.data_address, options.domain);
+  result.rank = options.rank;
+  result.rank_count = options.rank_count;
+  result.service_address = std::move(service_address);
+  return result;
+}
+
+/// Throws std::invalid_argument unless each block of the result is one of `state`.
+StatePart decode_part(const proto::RankCommand::Start::Part& message, const BlockLayout& state) {
+  StatePart part{{message.first_block_index(), message.stride()},
+                 Ticket::from_bytes(message.ticket())};
+  const BlockLayout& layout = part.ticket.layout;
+  if (layout.block_bytes != state.block_bytes ||
+      part.stripe.first_block_index >= state.get_block_count() ||
+      part.stripe.get_block_index(layout.get_block_count() - 1) >= state.get_block_count()) {
+    throw std::invalid_argument("a part has a block that is not in the state of its prompt");
+  }
+  return part;
 }
 
 proto::RankReport create_report(agent::RequestId request_id) {
@@ -43,38 +48,71 @@ RankWorker::RankWorker(Runtime& runtime, std::unique_ptr<ComputeDevice> device, 
       pool_(pool),
       options_(options),
       on_report_(std::move(on_report)),
-      source_(runtime, create_source_options(options, std::move(service_address))),
+      source_(runtime, create_rank_source_options(options, std::move(service_address))),
+      history_sender_(runtime, source_, pool,
+                      [this](agent::OfferId offer_id, bool is_delivered) {
+                        proto::RankReport report = create_report(offer_id);
+                        report.mutable_history_released()->set_is_delivered(is_delivered);
+                        on_report_(report);
+                      }),
       device_(std::move(device)),
-      allocation_timer_(runtime.create_timer()) {}
+      allocation_timer_(runtime.create_timer()) {
+  if (options.engine.transfers_history()) {
+    history_receiver_.emplace(runtime, pool, options.engine, on_report_);
+  }
+}
 
 std::vector<serving::Gauge> RankWorker::get_gauges() const {
   std::vector<serving::Gauge> gauges = serving::get_pool_gauges(pool_);
   gauges.push_back(serving::create_open_requests_gauge(std::ranges::count_if(
       jobs_, [](const auto& entry) { return entry.second.output != nullptr; })));
-  gauges.push_back(serving::create_gauge("open_offers", "Offers that are not released.",
-                                         source_.get_offer_count()));
+  gauges.push_back(serving::create_open_offers_gauge(source_.get_offer_count()));
   return gauges;
 }
 
 void RankWorker::run_command(const proto::RankCommand& command) {
   const auto& tokens = command.prompt_part().tokens();
   prompt_parts_.insert(prompt_parts_.end(), tokens.begin(), tokens.end());
-  if (command.has_start()) add_job(command.request_id(), command.start());
-  if (command.has_cancel()) cancel_job(command.request_id());
+  const agent::RequestId request_id = command.request_id();
+  if (command.has_start()) start_transfer(request_id, command.start());
+  if (command.has_cancel()) {
+    cancel_job(request_id);
+    history_sender_.cancel_offer(request_id);
+  }
+  if (history_receiver_ && (command.has_cancel() || command.has_cancel_load())) {
+    const agent::FallbackCause cause = agent::decode_cause(command.cancel_load());
+    const auto* reason = command.has_cancel() ? nullptr : std::get_if<FallbackReason>(&cause);
+    history_receiver_->cancel_load(request_id, reason ? *reason : FallbackReason::kCancelled);
+  }
+  if (command.has_keep_alive()) source_.report_progress();
   if (command.has_step()) waiting_steps_.push_back(command);
   submit_steps();
 }
 
-void RankWorker::add_job(agent::RequestId request_id, const proto::RankCommand::Start& start) {
+void RankWorker::start_transfer(agent::RequestId request_id,
+                                const proto::RankCommand::Start& start) {
+  using Start = proto::RankCommand::Start;
   const ModelOptions& model = options_.engine.model;
   std::vector<Token> prompt = std::exchange(prompt_parts_, {});
   prompt.insert(prompt.end(), start.prompt().begin(), start.prompt().end());
-  const Stripe stripe{start.stripe_index(), start.stripe_count()};
-  Ticket ticket = Ticket::from_bytes(start.ticket());
-  if (jobs_.contains(request_id) ||
-      ticket.layout != model.get_layout(prompt.size()).get_stripe(stripe.index, stripe.count)) {
-    throw std::invalid_argument("a request repeats an id, or its ticket has another layout");
+  std::vector<StatePart> parts;
+  for (const Start::Part& part : start.parts()) {
+    parts.push_back(decode_part(part, model.get_layout(prompt.size())));
   }
+  if (start.kind() == Start::HISTORY_OFFER) {
+    history_sender_.start_offer(request_id, parts, {{model, prompt}, start.deviation()});
+  } else if (start.kind() == Start::HISTORY_LOAD && parts.size() == 1 && history_receiver_) {
+    history_receiver_->start_load(request_id, parts.front(), {model, prompt});
+  } else if (start.kind() == Start::HANDOFF && parts.size() == 1 && !jobs_.contains(request_id) &&
+             start.first_token() < prompt.size()) {
+    const auto& [stripe, ticket] = parts.front();
+    add_job(request_id, {model, prompt, start.first_token(), stripe, ticket.layout}, ticket);
+  } else {
+    throw std::invalid_argument("a transfer repeats an id, or has a bad kind or range");
+  }
+}
+
+void RankWorker::add_job(agent::RequestId request_id, StateWriter writer, const Ticket& ticket) {
   // The source runs callbacks while it is destroyed, after the members below it are gone.
   OfferCallbacks callbacks;
   callbacks.on_cancelled = lifetime_.guard([this, request_id] {
@@ -90,9 +128,9 @@ void RankWorker::add_job(agent::RequestId request_id, const proto::RankCommand::
     report.mutable_released()->set_is_delivered(is_delivered);
     on_report_(report);
   };
-  auto output = std::make_shared<Output>(Output{
-      StateWriter(model, prompt, stripe), source_.create_offer(ticket, std::move(callbacks))});
-  jobs_.emplace(request_id, Job{std::move(ticket), std::move(output)});
+  auto output = std::make_shared<Output>(
+      Output{std::move(writer), source_.create_offer(ticket, std::move(callbacks))});
+  jobs_.emplace(request_id, Job{ticket, std::move(output)});
 }
 
 void RankWorker::cancel_job(agent::RequestId request_id) {
@@ -106,6 +144,8 @@ void RankWorker::cancel_job(agent::RequestId request_id) {
 
 void RankWorker::cancel_jobs() {
   prompt_parts_ = {};
+  history_sender_.cancel_offers();
+  if (history_receiver_) history_receiver_->cancel_loads();
   for (const auto& [request_id, job] : jobs_) {
     cancel_job(request_id);
   }
@@ -138,15 +178,16 @@ void RankWorker::submit_step(agent::RequestId request_id, const proto::RankComma
   const std::size_t end = step.end_token();
   const bool is_last = output && end >= output->writer.get_token_count();
   if (is_last) entry->second.output.reset();
-  queued_steps_.push_back(step.begin_token() == 0 ? output : nullptr);
+  const bool is_first = output && step.begin_token() <= output->writer.get_first_token() &&
+                        end > output->writer.get_first_token();
+  queued_steps_.push_back(is_first ? output : nullptr);
   if (queued_steps_.size() == 1) report_step_start();
   source_.set_pending_work(true);
 
-  Task write_bytes = [output, begin = step.begin_token(), end] {
+  Task write_bytes = [output, begin = step.begin_token(), end, deviation = step.deviation()] {
     if (!output) return;
-    output->writer.write_tokens(
-        begin, end, output->offer.get_blocks(),
-        {.on_written = std::bind_front(&Offer::compute_checksums, &output->offer)});
+    output->writer.write_tokens(begin, end, output->offer.get_blocks(), deviation,
+                                [&](std::size_t count) { output->offer.compute_checksums(count); });
   };
   Task publish_bytes = [output, end] {
     if (output) output->offer.publish(output->writer.get_byte_count(end));

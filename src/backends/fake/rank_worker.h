@@ -3,6 +3,8 @@
 #include <deque>
 #include <map>
 
+#include "backends/fake/history_receiver.h"
+#include "backends/fake/history_sender.h"
 #include "backends/fake/roles.h"
 #include "backends/fake/state_kernels.h"
 #include "kvhandoff/rank_group.pb.h"
@@ -12,10 +14,10 @@
 namespace kvhandoff::model {
 
 /// One rank's device, memory and `Source`. It runs the commands of its instance's scheduler, and
-/// offers each state while it is still being computed.
+/// offers each state while it is still being computed. It also offers and loads histories.
 class RankWorker {
  public:
-  using ReportHandler = std::function<void(const proto::RankReport&)>;
+  using ReportHandler = HistoryReceiver::ReportHandler;
 
   /// `options` outlives the worker. `on_report` never runs inline.
   RankWorker(Runtime& runtime, std::unique_ptr<ComputeDevice> device, BlockPool& pool,
@@ -47,7 +49,8 @@ class RankWorker {
     bool has_blocks = false;
   };
 
-  void add_job(agent::RequestId request_id, const proto::RankCommand::Start& start);
+  void start_transfer(agent::RequestId request_id, const proto::RankCommand::Start& start);
+  void add_job(agent::RequestId request_id, StateWriter writer, const Ticket& ticket);
   void cancel_job(agent::RequestId request_id);
   void submit_steps();
   void submit_step(agent::RequestId request_id, const proto::RankCommand::Step& step);
@@ -59,12 +62,16 @@ class RankWorker {
   const PrefillRankOptions& options_;
   ReportHandler on_report_;
   Source source_;
+  HistorySender history_sender_;
+  /// Empty unless the engine transfers histories.
+  std::optional<HistoryReceiver> history_receiver_;
   std::unique_ptr<ComputeDevice> device_;
   std::map<agent::RequestId, Job> jobs_;
   /// The tokens of the next job that have arrived before its start.
   std::vector<Token> prompt_parts_;
   std::deque<proto::RankCommand> waiting_steps_;
-  /// One entry for each step on the device. It is null unless the step is the first of its job.
+  /// One entry for each step on the device. It is null unless the step writes the first of its
+  /// job's bytes.
   std::deque<std::shared_ptr<Output>> queued_steps_;
   std::unique_ptr<Timer> allocation_timer_;
   net::Lifetime lifetime_;

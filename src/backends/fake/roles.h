@@ -16,6 +16,9 @@
 
 namespace kvhandoff::model {
 
+/// How often an engine tells its agent how far its loads are.
+inline constexpr Duration kLoadReportInterval = std::chrono::milliseconds(25);
+
 struct EngineOptions {
   ModelOptions model;
   std::vector<Address> trackers;
@@ -29,9 +32,16 @@ struct EngineOptions {
   std::string advertised_host{};
   /// How many recent prompt tokens cost no device time again.
   std::size_t prefix_cache_tokens = 0;
+  /// Whether prefill instances load cached prefixes from other instances.
+  bool allows_history_transfer = true;
+  Duration silence_timeout = defaults::kSilenceTimeout;
   EventSink on_event = ignore_event;
   /// If set, it changes what the agent is told, so that a test can model another engine.
   std::function<void(agent::AgentOptions&)> edit_agent_options{};
+
+  [[nodiscard]] bool transfers_history() const {
+    return allows_history_transfer && prefix_cache_tokens > 0;
+  }
 };
 
 struct PrefillRankOptions {
@@ -49,7 +59,8 @@ struct DecodeWorkerOptions {
   EngineOptions engine;
   /// Unique in the fleet, such as "decode/3".
   std::string name;
-  Duration silence_timeout = defaults::kSilenceTimeout;
+  /// For the loads of histories, on the host of `engine.agent_address`. 0 picks a free one.
+  std::uint16_t data_port = 0;
   std::size_t max_stream_count = 4096;
   /// For the prompt and output tokens of all open responses.
   std::size_t decode_cache_tokens = std::size_t{1} << 30;

@@ -60,44 +60,33 @@ void submit_read(ComputeDevice& reader, const std::shared_ptr<ReadState>& state)
 
 }  // namespace
 
-std::vector<Ticket> create_stripe_tickets(const ModelOptions& options,
-                                          const agent::Handoff& handoff,
-                                          std::span<const Token> prompt) {
-  const BlockLayout layout = options.get_layout(prompt.size());
-  const std::string content_digest = compute_content_digest(prompt);
-  std::vector<Ticket> tickets(std::min(handoff.endpoints.size(), layout.get_block_count()));
-  for (std::size_t index = 0; index < tickets.size(); ++index) {
-    tickets[index] =
-        handoff.create_ticket(index, layout.get_stripe(index, tickets.size()), content_digest);
-  }
-  return tickets;
-}
-
-StateWriter::StateWriter(const ModelOptions& options, std::span<const Token> prompt, Stripe stripe)
+StateWriter::StateWriter(const ModelOptions& options, std::span<const Token> prompt,
+                         std::size_t first_token, Stripe stripe, BlockLayout layout)
     : generator_(options, prompt),
       stripe_(stripe),
+      first_token_(first_token),
       token_count_(prompt.size()),
-      layout_(options.get_layout(prompt.size()).get_stripe(stripe.index, stripe.count)) {}
+      layout_(layout) {}
 
 std::size_t StateWriter::get_byte_count(std::size_t token_count) const {
-  return token_count < token_count_ ? layout_.total_bytes * token_count / token_count_
-                                    : layout_.total_bytes;
+  return layout_.total_bytes *
+         (std::clamp(token_count, first_token_, token_count_) - first_token_) /
+         (token_count_ - first_token_);
 }
 
 void StateWriter::write_tokens(std::size_t begin_token, std::size_t end_token,
-                               const BlockList& blocks, const WriteOptions& options) const {
+                               const BlockList& blocks, Digest deviation,
+                               const std::function<void(std::size_t)>& on_written) const {
   const std::size_t end = get_byte_count(end_token);
-  const std::size_t first_offset = options.first_block_index * layout_.block_bytes;
-  for (std::size_t begin = std::max(get_byte_count(begin_token), first_offset); begin < end;) {
+  for (std::size_t begin = get_byte_count(begin_token); begin < end;) {
     const std::size_t block_index = begin / layout_.block_bytes;
     const std::size_t offset = begin % layout_.block_bytes;
     const std::size_t byte_count =
         std::min({end - begin, layout_.block_bytes - offset, kMaxWriteBytes});
-    const MutableBytes block = blocks.get_block(block_index - options.first_block_index);
-    generator_.write_block(block_index * stripe_.count + stripe_.index, offset,
-                           block.subspan(offset, byte_count), options.deviation);
+    generator_.write_block(stripe_.get_block_index(block_index), offset,
+                           blocks.get_block(block_index).subspan(offset, byte_count), deviation);
     begin += byte_count;
-    if (options.on_written) options.on_written(begin);
+    if (on_written) on_written(begin);
   }
 }
 

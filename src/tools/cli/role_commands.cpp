@@ -87,6 +87,10 @@ CLI::App& add_single_process_command(CLI::App& app, const std::string& name,
         .add_option("--api-port", flags->node.api_port,
                     "The API port, for gateways; default: a free port")
         ->type_name("N");
+    command
+        .add_option("--data-port", flags->node.data_port,
+                    "The port from which ranks load histories; default: a free port")
+        ->type_name("N");
   }
   command.callback([flags, name, run_role] {
     cluster::NodeOptions options = flags->get_node_options();

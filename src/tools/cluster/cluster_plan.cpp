@@ -92,8 +92,8 @@ void ClusterPlan::reserve_ports(std::uint32_t node_index, const Address& service
   if (node.target.kind == Kind::kSupervisor) return;
   node.service_address = reserve_port(node_index, service_address);
   node.admin_address = reserve_port(node_index, {});
-  if (node.target.kind == Kind::kRank) node.data_address = reserve_port(node_index, {});
   if (node.target.kind == Kind::kRank || node.target.kind == Kind::kDecode) {
+    node.data_address = reserve_port(node_index, {});
     node.api_address = reserve_port(node_index, {});
   }
   if (node.target.kind != Kind::kTracker) return;
@@ -148,6 +148,8 @@ std::vector<std::string> ClusterPlan::get_arguments(std::uint32_t node_index) co
                  fmt::format("--admin-port={}", node.admin_address.value().port),
                  "--event-file=" + node.event_file.string()};
   }
+  if (node.data_address)
+    arguments.push_back(fmt::format("--data-port={}", node.data_address->port));
   if (node.api_address) arguments.push_back(fmt::format("--api-port={}", node.api_address->port));
   std::vector<std::string> trackers;
   trackers.reserve(tracker_names_.size());

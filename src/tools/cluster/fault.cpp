@@ -70,7 +70,7 @@ bool is_valid_target(FaultAction action, Kind kind) {
     case FaultAction::kThrottleData:
     case FaultAction::kCorruptData:
     case FaultAction::kDropLargePackets:
-      return has_ranks;
+      return has_ranks || kind == Kind::kDecode;
     case FaultAction::kFreezeData:
       return has_ranks || kind == Kind::kDecode || kind == Kind::kTracker;
     case FaultAction::kThrottleCompute:

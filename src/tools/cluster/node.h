@@ -28,6 +28,8 @@ struct NodeOptions {
   std::uint16_t admin_port = 0;
   /// For the OpenAI API of a rank or decode worker. 0 picks a free one.
   std::uint16_t api_port = 0;
+  /// For the loads from a decode worker's prefix cache. 0 picks a free one.
+  std::uint16_t data_port = 0;
   /// For a gateway's HTTP proxy on loopback. 0 disables it.
   std::uint16_t proxy_port = 0;
   std::filesystem::path event_file;

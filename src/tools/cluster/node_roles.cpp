@@ -65,16 +65,19 @@ std::chrono::duration<double> estimate_first_touch_time_per_byte(std::size_t tou
 model::EngineOptions create_engine_options(Node& node, std::uint16_t agent_port) {
   const NodeOptions& options = node.get_options();
   const Settings& settings = options.settings;
-  return {.model = settings.get_model_options(),
-          .trackers = options.trackers,
-          .secret = read_secret(settings),
-          .failure_scope = settings.get_failure_scope(),
-          .agent_address = {settings.listen_host, agent_port},
-          .api_port = options.api_port,
-          .api_protocol = settings.engine_protocol,
-          .advertised_host = options.advertised_host,
-          .prefix_cache_tokens = settings.prefix_cache_tokens,
-          .on_event = node.get_event_sink()};
+  model::EngineOptions engine{.model = settings.get_model_options(),
+                              .trackers = options.trackers,
+                              .secret = read_secret(settings),
+                              .failure_scope = settings.get_failure_scope(),
+                              .agent_address = {settings.listen_host, agent_port},
+                              .api_port = options.api_port,
+                              .api_protocol = settings.engine_protocol,
+                              .advertised_host = options.advertised_host,
+                              .prefix_cache_tokens = settings.prefix_cache_tokens,
+                              .allows_history_transfer = settings.history_transfer,
+                              .on_event = node.get_event_sink()};
+  override_duration(engine.silence_timeout, settings.silence_timeout_ms);
+  return engine;
 }
 
 class TrackerService final : public Service {
@@ -238,8 +241,8 @@ void run_decode_worker(NodeOptions options) {
   const NodeOptions& node_options = node.get_options();
   const Settings& settings = node_options.settings;
   model::DecodeWorkerOptions worker{.engine = create_engine_options(node, settings.port),
-                                    .name = node_options.name};
-  override_duration(worker.silence_timeout, settings.silence_timeout_ms);
+                                    .name = node_options.name,
+                                    .data_port = node_options.data_port};
   if (settings.max_streams) worker.max_stream_count = *settings.max_streams;
   if (settings.decode_cache_tokens) worker.decode_cache_tokens = *settings.decode_cache_tokens;
   worker.receive_runtimes.resize(

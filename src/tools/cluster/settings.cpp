@@ -140,6 +140,9 @@ std::vector<SettingDefinition> create_definitions() {
                     "Prompt and output tokens that a decode worker's open responses may hold"),
       define_number("prefix_cache_tokens", &S::prefix_cache_tokens, 0, kMaxCacheTokens,
                     "Recent prompt tokens that cost an engine no prefill time again"),
+      define_choice<bool>(
+          "history_transfer", &S::history_transfer, {{"on", true}, {"off", false}},
+          "Prefill instances load prefixes from the prefix caches of other engines"),
       define_choice(
           "engine_protocol", &S::engine_protocol,
           {{"multiplexed", agent::ApiProtocol::kMultiplexed}, {"http", agent::ApiProtocol::kHttp}},

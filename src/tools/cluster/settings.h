@@ -37,6 +37,7 @@ struct Settings {
   std::optional<std::uint32_t> prefill_step_tokens;
   std::optional<std::uint64_t> decode_cache_tokens;
   std::uint64_t prefix_cache_tokens = 0;
+  bool history_transfer = true;
   agent::ApiProtocol engine_protocol = agent::ApiProtocol::kMultiplexed;
   Sharding sharding = Sharding::kSingle;
   Transport transport = Transport::kTcp;

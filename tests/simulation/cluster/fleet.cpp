@@ -258,6 +258,7 @@ void Fleet::create_engine(Member& member, EventSink on_event) {
                                .api_port = kApiPort,
                                .api_protocol = topology_.api_protocol,
                                .prefix_cache_tokens = topology_.prefix_cache_tokens,
+                               .allows_history_transfer = topology_.allows_history_transfer,
                                .on_event = std::move(on_event)};
   if (topology_.has_vllm_profile) apply_vllm_profile(options);
   if (member.has_other_model) ++options.model.kv_bytes_per_token;
@@ -278,6 +279,7 @@ void Fleet::create_engine(Member& member, EventSink on_event) {
   if (!is_rank) {
     model::DecodeWorkerOptions worker_options{.engine = options,
                                               .name = member.advertised_name,
+                                              .data_port = member.data_address.port,
                                               .max_stream_count = topology_.max_stream_count,
                                               .decode_cache_tokens = topology_.decode_cache_tokens};
     if (topology_.has_vllm_profile) {

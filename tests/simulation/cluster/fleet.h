@@ -27,10 +27,11 @@ struct Topology {
       .kv_bytes_per_token = 8, .block_bytes = 512, .prefill_us_per_token = 1000};
   std::size_t rank_pool_blocks = 64;
   std::size_t worker_pool_blocks = 64;
-  /// These three are the engines' options of the same names.
+  /// These four are the engines' options of the same names.
   std::size_t decode_cache_tokens = std::size_t{1} << 30;
   std::size_t max_stream_count = 4096;
   std::size_t prefix_cache_tokens = 0;
+  bool allows_history_transfer = true;
   /// Each pod is one tensor-parallel instance.
   bool is_striped = false;
   agent::ApiProtocol api_protocol = agent::ApiProtocol::kHttp;

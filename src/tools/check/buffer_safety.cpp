@@ -2,6 +2,7 @@
 // attempt is used.
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "tools/check/rules.h"
 
@@ -42,6 +43,12 @@ bool were_all_offers_loaded(const EventList& events, const EventRecord& release)
   return load_count > 0 && load_count >= std::ssize(events.select_events("offer", release.node));
 }
 
+bool is_skipped_stripe(const Evidence& evidence, const EventList& events) {
+  const auto unread_count =
+      std::ranges::count(events.select_events("release"), "unread", &EventRecord::reason);
+  return std::cmp_less_equal(unread_count, count_skipped_stripes(evidence, events));
+}
+
 /// Returns what contradicts the proof that `release` names, or nothing.
 std::optional<std::string> refute_proof(const Evidence& evidence, const EventRecord& release) {
   const EventList& events = evidence.index.get_attempt(release);
@@ -50,7 +57,8 @@ std::optional<std::string> refute_proof(const Evidence& evidence, const EventRec
   if ((proof == "unread" || proof == "acknowledged") && release.bytes.value_or(0) > 0) {
     return fmt::format("{} bytes were sent and not acknowledged", *release.bytes);
   }
-  if (proof == "unread" && were_all_offers_loaded(events, release)) {
+  if (proof == "unread" && were_all_offers_loaded(events, release) &&
+      !is_skipped_stripe(evidence, events)) {
     return "the consumer loaded every block";
   }
   const EventRecord* start = events.find_event("transfer_start");
@@ -91,20 +99,33 @@ void check_mismatch(const Evidence& evidence, const EventRecord& abandon, Findin
       fmt::format("a block from {} failed its checksum without a corrupt_data fault", start->pod));
 }
 
-void check_used_state(const Evidence& evidence, const EventRecord& first_token,
+/// `use` is a `first_token` from a transfer, and `node` its node; or it is a `history_load_end`
+/// that has loaded, and `node` is empty, because each rank of the instance loads a part.
+void check_used_state(const Evidence& evidence, const EventRecord& use, std::string_view node,
                       Findings& findings) {
-  if (first_token.reason != "transfer") return;
-  const EventList& events = evidence.index.get_attempt(first_token);
-  const auto ends = events.select_events("transfer_end", first_token.node);
-  const std::size_t part_count = events.select_events("transfer_start", first_token.node).size();
-  if (const EventRecord* abandon = events.find_event("abandon", first_token.node)) {
-    findings.add_violation(
-        "abandoned_state_used", first_token,
-        fmt::format("decode used a transfer that was abandoned (reason {})", abandon->reason));
-  } else if (ends.empty() || ends.size() < part_count ||
-             ends.back()->time_ms > first_token.time_ms) {
-    findings.add_violation("unverified_state_used", first_token,
-                           "decode used a transfer before its transfer_end event");
+  const std::string_view user = node.empty() ? "prefill" : "decode";
+  const EventList& events = evidence.index.get_attempt(use);
+  if (const EventRecord* abandon = events.find_event("abandon", node)) {
+    return findings.add_violation(
+        "abandoned_state_used", use,
+        fmt::format("{} used a transfer that was abandoned (reason {})", user, abandon->reason));
+  }
+  const auto ends = events.select_events("transfer_end", node);
+  const auto is_late = [&](const EventRecord* end) {
+    return end->node == use.node
+               ? end->time_ms > use.time_ms
+               : get_possible_interval(*end).begin_ms > get_possible_interval(use).end_ms;
+  };
+  const bool lacks_end =
+      ends.empty() || ends.size() < events.select_events("transfer_start", node).size();
+  // Another rank can be killed before it has written its events.
+  const bool may_have_lost_end =
+      node.empty() && lacks_end &&
+      evidence.faults.was_terminated(use.node,
+                                     get_possible_interval(use).widen(0, kPromiseBoundMs));
+  if ((lacks_end && !may_have_lost_end) || std::ranges::any_of(ends, is_late)) {
+    findings.add_violation("unverified_state_used", use,
+                           fmt::format("{} used a transfer before its transfer_end event", user));
   }
 }
 
@@ -121,7 +142,11 @@ Coverage check_buffer_safety(const Evidence& evidence, Findings& findings) {
     if (abandon->reason == "checksum_mismatch") check_mismatch(evidence, *abandon, findings);
   }
   for (const EventRecord* first_token : index.select_unambiguous_events("first_token")) {
-    check_used_state(evidence, *first_token, findings);
+    if (first_token->reason == "transfer")
+      check_used_state(evidence, *first_token, first_token->node, findings);
+  }
+  for (const EventRecord* end : index.select_unambiguous_events("history_load_end")) {
+    if (end->reason == "loaded") check_used_state(evidence, *end, /*node=*/{}, findings);
   }
   std::uint64_t late_byte_count = 0;
   for (const EventRecord* late : index.get_events("late_bytes")) {

@@ -82,8 +82,10 @@ class ConstraintCollector {
 
   void add_attempt(const EventList& events) {
     for (const auto& [cause_name, effect_name] : kCausalPairs) {
-      // A second attempt's load does not wait for the offer.
-      if (cause_name == "offer" && events.find_event("second_attempt") != nullptr) continue;
+      // The load of a second attempt or of a history does not wait for the offer.
+      if (cause_name == "offer" && (events.find_event("second_attempt") != nullptr ||
+                                    is_history_event(*events.get_events().front())))
+        continue;
       std::vector<const EventRecord*> causes = events.select_events(cause_name);
       // After a refusal, the same attempt is dispatched to another decode worker. A striped load
       // waits only for the first rank's offer.

@@ -32,6 +32,16 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 10> kPredece
     {"abandon", "transfer_start"},
     {"release", "offer"},
 }};
+/// The same within the load of a history, which starts without waiting for its offer.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 7> kHistoryPredecessors = {{
+    {"offer", "history_offer"},
+    {"release", "offer"},
+    {"transfer_start", "history_load"},
+    {"transfer_end", "offer"},
+    {"transfer_end", "transfer_start"},
+    {"abandon", "transfer_start"},
+    {"history_load_end", "history_load"},
+}};
 
 /// Whether `fault` may have discarded the events that `node` had not yet written. A paused process
 /// writes them when it resumes.
@@ -182,6 +192,7 @@ bool has_dispatch(const Evidence& evidence, const EventRecord& event) {
 void check_predecessors(const Evidence& evidence, Findings& findings) {
   for (const auto& [name, predecessor] : kPredecessors) {
     for (const EventRecord* event : evidence.index.select_unambiguous_events(name)) {
+      if (is_history_event(*event)) continue;
       const EventList& attempt = evidence.index.get_attempt(*event);
       // A second attempt has a number of its own, and continues the admission of the first. Its
       // load starts at once, and can be abandoned before the request has reached the source.
@@ -207,6 +218,28 @@ void check_predecessors(const Evidence& evidence, Findings& findings) {
   }
 }
 
+void check_history_predecessors(const Evidence& evidence, Findings& findings) {
+  for (const auto& [name, predecessor] : kHistoryPredecessors) {
+    for (const EventRecord* event : evidence.index.select_unambiguous_events(name)) {
+      if (!is_history_event(*event) ||
+          evidence.index.get_attempt(*event).find_event(predecessor) != nullptr) {
+        continue;
+      }
+      // The agent of a prefill instance runs in its first rank.
+      const std::string_view pod = get_pod_name(event->node);
+      const std::string writer = name == "transfer_end" && predecessor == "offer"
+                                     ? get_source_name(*event)
+                                     : fmt::format("{}/rank/0", pod);
+      if (writer == event->node ||
+          !may_have_lost_event(evidence, {writer},
+                               {-kForever, get_possible_interval(*event).end_ms})) {
+        findings.add_violation("missing_event", *event,
+                               fmt::format("{} has no {} event", name, predecessor));
+      }
+    }
+  }
+}
+
 void check_fields(const Evidence& evidence, Findings& findings) {
   const auto require_field = [&](std::string_view name, std::string_view field, auto has_field) {
     for (const EventRecord* event : evidence.index.get_events(name)) {
@@ -215,7 +248,8 @@ void check_fields(const Evidence& evidence, Findings& findings) {
                              fmt::format("a {} event of {} has no {}", name, event->node, field));
     }
   };
-  for (const std::string_view name : {"transfer_start", "vote", "verdict"}) {
+  for (const std::string_view name :
+       {"transfer_start", "vote", "verdict", "decode_vote", "decode_verdict"}) {
     require_field(name, "pod", [](const EventRecord& event) { return !event.pod.empty(); });
     require_field(name, "incarnation",
                   [](const EventRecord& event) { return event.incarnation.has_value(); });
@@ -288,6 +322,7 @@ Coverage check_complete_record(const Evidence& evidence, Findings& findings) {
   check_requests(evidence, findings);
   check_any_request_accepted(evidence, findings);
   check_predecessors(evidence, findings);
+  check_history_predecessors(evidence, findings);
   check_fields(evidence, findings);
   check_nodes(evidence, findings);
   const Record& record = evidence.record;

@@ -30,6 +30,7 @@ DeclarationsByPod collect_declarations(const Evidence& evidence) {
   }
 
   std::vector<const EventRecord*> votes = evidence.index.get_events("vote");
+  std::ranges::copy(evidence.index.get_events("decode_vote"), std::back_inserter(votes));
   std::ranges::stable_sort(
       votes, {}, [](const EventRecord* vote) { return get_possible_interval(*vote).end_ms; });
   std::map<std::pair<std::string_view, std::uint64_t>, std::set<std::string_view>> voters;
@@ -109,11 +110,11 @@ bool is_verdict_due(const Evidence& evidence, const TimedFault& fault, std::stri
 /// The time of the last `readmit` of `pod` that certainly preceded `time_ms`.
 double get_last_admission_ms(const Evidence& evidence, std::string_view pod, double time_ms) {
   double admission_ms = -kForever;
-  for (const std::string_view name : {"readmit", "view"}) {
+  for (const std::string_view name : {"readmit", "decode_readmit", "view"}) {
     for (const EventRecord* event : evidence.index.get_events(name)) {
       const Interval time = get_possible_interval(*event);
       if (event->pod == pod && time.end_ms < time_ms &&
-          (name == "readmit" || event->verdict == "healthy") && !evidence.may_be_outdated(*event)) {
+          (name != "view" || event->verdict == "healthy") && !evidence.may_be_outdated(*event)) {
         admission_ms = std::max(admission_ms, time.begin_ms);
       }
     }
@@ -147,11 +148,21 @@ double find_outage_start_ms(const Evidence& evidence, const TimedFault& fault,
   return start_ms;
 }
 
+/// The prefill pods of `fault`, and its target if the trackers had admitted that as a source.
+std::vector<std::string> list_sources(const Evidence& evidence, const TimedFault& fault) {
+  std::vector<std::string> sources = fault.pods;
+  if (fault.target.starts_with("decode/") &&
+      get_last_admission_ms(evidence, fault.target, fault.start_ms) > -kForever) {
+    sources.push_back(fault.target);
+  }
+  return sources;
+}
+
 /// Without this rule, a system that never declares a pod dead would keep the promise.
 void check_verdicts_arrive(const Evidence& evidence, const DeclarationsByPod& declarations,
                            Findings& findings) {
   for (const TimedFault& fault : evidence.faults.get_faults()) {
-    for (const std::string& pod : fault.pods) {
+    for (const std::string& pod : list_sources(evidence, fault)) {
       if (!is_verdict_due(evidence, fault, pod)) continue;
       // A verdict from before the fault counts if the pod has not been admitted since.
       const Interval expected{get_last_admission_ms(evidence, pod, fault.start_ms),

@@ -32,7 +32,7 @@ bool is_justified(const Evidence& evidence, const EventRecord& verdict) {
 
 std::vector<const EventRecord*> list_verdict_events(const Evidence& evidence) {
   std::vector<const EventRecord*> events;
-  for (const std::string_view name : {"verdict", "view"}) {
+  for (const std::string_view name : {"verdict", "decode_verdict", "view"}) {
     for (const EventRecord* event : evidence.index.get_events(name)) {
       if (event->verdict == "dead" || event->verdict == "quarantined") events.push_back(event);
     }
@@ -63,8 +63,10 @@ std::vector<FalseVerdict> find_false_verdicts(const Evidence& evidence) {
              readmit->time_ms > state.first_ms && readmit->time_ms < event->time_ms;
     };
     const bool is_recurrence =
-        event->verdict == "quarantined" && event->event == "verdict" &&
-        std::ranges::any_of(evidence.index.get_events("readmit"), is_readmission);
+        event->verdict == "quarantined" && event->event != "view" &&
+        std::ranges::any_of(
+            evidence.index.get_events(event->event == "verdict" ? "readmit" : "decode_readmit"),
+            is_readmission);
     if (state.is_counted || !(is_first || is_recurrence) || is_justified(evidence, *event))
       continue;
     state.is_counted = true;

@@ -108,8 +108,9 @@ bool check_pod_serves(const Evidence& evidence, const std::string& pod, double r
       std::ranges::count_if(evidence.index.get_events("admit"), [&](const EventRecord* admit) {
         return is_after(admit) && could_use_any_pod(evidence, *admit);
       }));
-  if (std::ranges::any_of(evidence.index.get_events("transfer_end"),
-                          [&](const auto* end) { return end->pod == pod && is_after(end); })) {
+  if (std::ranges::any_of(evidence.index.get_events("transfer_end"), [&](const auto* end) {
+        return end->pod == pod && is_after(end) && !is_history_event(*end);
+      })) {
     return true;
   }
   if (admit_count < kExpectedTransferCount * evidence.record.run.settings.pods) return false;

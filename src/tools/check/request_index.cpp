@@ -32,6 +32,14 @@ const EventRecord* EventList::find_load_end() const {
   return is_complete ? ends.back() : nullptr;
 }
 
+EventList EventList::select_link(const EventRecord& event) const {
+  EventList link;
+  for (const EventRecord* other : events_) {
+    if (other->node == event.node && other->rank == event.rank) link.add_event(*other);
+  }
+  return link;
+}
+
 RequestIndex::RequestIndex(const Record& record) {
   for (const RequestRecord& request : record.requests) {
     histories_[request.request_id].client = &request;
@@ -46,7 +54,7 @@ RequestIndex::RequestIndex(const Record& record) {
           (event.event == "request" && history.events.find_event("request") != nullptr) ||
           (event.event == "admit" && attempt.find_event("admit") != nullptr);
     }
-    history.events.add_event(event);
+    if (!is_history_event(event)) history.events.add_event(event);
     attempt.add_event(event);
   }
 }

@@ -8,6 +8,12 @@
 
 namespace kvhandoff::check {
 
+/// Whether `event` is about the load of a history by a prefill instance. That has an attempt of its
+/// own, which is that of the prefill plus 1,000,000.
+[[nodiscard]] inline bool is_history_event(const EventRecord& event) {
+  return event.attempt > 1'000'000;
+}
+
 /// A few events, in the order of `Record::events`. An empty `node` argument matches every node.
 class EventList {
  public:
@@ -21,6 +27,8 @@ class EventList {
                                                               std::string_view node = {}) const;
   /// The first `abandon`, or the last `transfer_end` if every part of the load has one, or null.
   [[nodiscard]] const EventRecord* find_load_end() const;
+  /// The events that the node of `event` wrote about the same source rank.
+  [[nodiscard]] EventList select_link(const EventRecord& event) const;
 
  private:
   std::vector<const EventRecord*> events_;
@@ -29,7 +37,7 @@ class EventList {
 struct RequestHistory {
   /// Null for a request of another client.
   const RequestRecord* client = nullptr;
-  /// The events of all attempts, and those that belong to none.
+  /// The events of all attempts but the loads of histories, and those that belong to none.
   EventList events;
   std::map<std::uint32_t, EventList> attempts;
   /// The id arrived twice, or one attempt was admitted twice. A killed gateway can lose an arrival.

@@ -71,6 +71,23 @@ std::vector<std::string> list_node_names(std::string_view prefix, std::uint32_t 
   return names;
 }
 
+std::string get_source_name(const EventRecord& event) {
+  return event.rank && !event.pod.starts_with("decode/")
+             ? fmt::format("{}/rank/{}", event.pod, *event.rank)
+             : std::string(event.pod);
+}
+
+std::size_t count_skipped_stripes(const Evidence& evidence, const EventList& attempt) {
+  const RunSettings& settings = evidence.record.run.settings;
+  const EventRecord* start = attempt.find_event("transfer_start");
+  if (start == nullptr || start->rank || !start->bytes || settings.block_bytes == 0 ||
+      settings.prefix_cache_tokens == 0) {
+    return 0;
+  }
+  const std::size_t block_count = (*start->bytes + settings.block_bytes - 1) / settings.block_bytes;
+  return std::max(attempt.select_events("offer").size(), block_count) - block_count;
+}
+
 std::vector<std::string> Evidence::list_nodes() const {
   const RunSettings& settings = record.run.settings;
   std::vector<std::string> nodes;

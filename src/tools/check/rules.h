@@ -60,7 +60,12 @@ class Findings {
 /// "PREFIX/0" to "PREFIX/N", where N is `count` - 1.
 [[nodiscard]] std::vector<std::string> list_node_names(std::string_view prefix,
                                                        std::uint32_t count);
-/// The `verdict` and `view` events that show a majority for `dead` or `quarantined`, by time.
+/// The node that offers the blocks of the load of `event`, or its pod if several ranks do.
+[[nodiscard]] std::string get_source_name(const EventRecord& event);
+/// How many ranks of a striped handoff offer only blocks that the decode worker has cached.
+[[nodiscard]] std::size_t count_skipped_stripes(const Evidence& evidence, const EventList& attempt);
+/// The `verdict`, `decode_verdict` and `view` events that show a majority for `dead` or
+/// `quarantined`, by time.
 [[nodiscard]] std::vector<const EventRecord*> list_verdict_events(const Evidence& evidence);
 [[nodiscard]] std::vector<FalseVerdict> find_false_verdicts(const Evidence& evidence);
 

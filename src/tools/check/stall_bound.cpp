@@ -43,28 +43,50 @@ bool blocks_payload(const Evidence& evidence, const TimedFault& fault, std::stri
          (fault.action == "freeze_data" && evidence.faults.is_inside(rank, fault.target));
 }
 
-/// For how long the load stayed open while a fault stopped payload that was due from a rank. This
-/// uses none of the consumer's figures, so it also finds a stall clock that never started.
-double get_blocked_ms(const Evidence& evidence, const Load& load) {
+/// For how long the load stayed open while `fault` stopped payload that was due from `source`.
+double get_blocked_ms(const Evidence& evidence, const Load& load, const TimedFault& fault,
+                      std::string_view source, const EventRecord& due_event) {
+  if (!blocks_payload(evidence, fault, source, load.start.node)) return 0;
+  const Interval blocked{
+      std::max({fault.certain->begin_ms, get_possible_interval(due_event).end_ms,
+                get_possible_interval(load.start).end_ms}),
+      std::min(fault.certain->end_ms, get_possible_interval(*load.end).begin_ms)};
+  return blocked.get_length_ms() - evidence.faults.get_paused_ms(load.start.node, blocked);
+}
+
+/// Whether the stripe that `prefill` starts may have owed the load no payload from `time_ms` on.
+bool may_be_complete(const Evidence& evidence, const Load& load, const EventRecord& prefill,
+                     double time_ms) {
+  if (load.events.select_events("offer").size() <=
+      load.events.select_events("offer", prefill.node).size()) {
+    return false;
+  }
+  // One stripe may have been complete, while the others progress or wait for prefill.
+  const EventRecord* end = load.events.find_event("prefill_end", prefill.node);
+  if (end != nullptr && get_possible_interval(*end).begin_ms <= time_ms) return true;
+  const EventRecord* release = load.events.find_event("release", prefill.node);
+  return count_skipped_stripes(evidence, load.events) > 0 &&
+         (release == nullptr || release->reason == "unread");
+}
+
+/// The longest such time. This uses none of the consumer's figures, so it also finds a stall clock
+/// that never started.
+double get_max_blocked_ms(const Evidence& evidence, const Load& load) {
   double max_blocked_ms = 0;
+  const auto add_source = [&](const TimedFault& fault, std::string_view source,
+                              const EventRecord& due_event) {
+    max_blocked_ms =
+        std::max(max_blocked_ms, get_blocked_ms(evidence, load, fault, source, due_event));
+  };
   for (const TimedFault& fault : evidence.faults.get_faults()) {
     const std::optional<Interval> active = fault.certain;
     if (!active || !active->overlaps({load.start.time_ms, load.end->time_ms})) continue;
+    // A history is computed already, so its payload is due from the start.
+    if (is_history_event(load.start)) add_source(fault, get_source_name(load.start), load.start);
     for (const EventRecord* prefill : load.events.select_events("prefill_start")) {
-      if (!blocks_payload(evidence, fault, prefill->node, load.start.node)) continue;
-      // One stripe may have been complete, while the others progress or wait for prefill.
-      const EventRecord* prefill_end = load.events.find_event("prefill_end", prefill->node);
-      const bool was_computing =
-          prefill_end == nullptr || get_possible_interval(*prefill_end).begin_ms > active->begin_ms;
-      const bool is_striped = load.events.select_events("offer").size() >
-                              load.events.select_events("offer", prefill->node).size();
-      if (is_striped && !was_computing) continue;
-      const Interval blocked{std::max({active->begin_ms, get_possible_interval(*prefill).end_ms,
-                                       get_possible_interval(load.start).end_ms}),
-                             std::min(active->end_ms, get_possible_interval(*load.end).begin_ms)};
-      max_blocked_ms =
-          std::max(max_blocked_ms, blocked.get_length_ms() -
-                                       evidence.faults.get_paused_ms(load.start.node, blocked));
+      if (!may_be_complete(evidence, load, *prefill, active->begin_ms)) {
+        add_source(fault, prefill->node, *prefill);
+      }
     }
   }
   return max_blocked_ms;
@@ -91,6 +113,9 @@ void check_open_load(const Evidence& evidence, const Load& load, Findings& findi
   // A load may wait for prefill, but not beyond its request's end or deadline.
   double due_ms = admit != nullptr ? admit->deadline_ms.value_or(kForever) : kForever;
   if (decode_end != nullptr) due_ms = std::min(due_ms, decode_end->time_ms);
+  const EventRecord* history_end =
+      evidence.index.get_attempt(load.start).find_event("history_load_end");
+  if (history_end != nullptr) due_ms = history_end->time_ms;
   if (evidence.was_drained_after(load.start) ||
       evidence.has_outlived(load.start, due_ms - load.start.time_ms + kPromiseBoundMs)) {
     findings.add_violation("load_never_ended", load.start,
@@ -112,7 +137,17 @@ void check_fallback(const Evidence& evidence, const Load& load, Findings& findin
   if (load.end->event != "abandon") return;
   if (is_cancelled_within_step(evidence, load)) return;
   const EventRecord* next = load.events.find_event("fallback", load.start.node);
-  if (next == nullptr) {
+  if (is_history_event(load.start)) {
+    // The instance's first rank ends the load, once every rank has.
+    const Interval due = get_possible_interval(*load.end).widen(0, kFallbackMs);
+    if (evidence.faults.has_fault(due, [&](const TimedFault& fault) {
+          return (kills_target(fault) || has_action(fault, {"pause", "partition"})) &&
+                 evidence.faults.affects_node(fault, load.start.node);
+        })) {
+      return;
+    }
+    next = evidence.index.get_attempt(load.start).find_event("history_load_end");
+  } else if (next == nullptr) {
     next = get_admitted_attempt(evidence, load).find_event("decode_end");
   }
   const bool is_late = next == nullptr
@@ -199,7 +234,9 @@ Coverage check_stall_bound(const Evidence& evidence, Findings& findings) {
   std::size_t stalled_count = check_load_starts(evidence, findings);
   double max_stall_ms = 0;
   for (const EventRecord* start : starts) {
-    const EventList& events = evidence.index.get_attempt(*start);
+    const EventList& attempt = evidence.index.get_attempt(*start);
+    // Each rank loads its own parts of a history.
+    const EventList events = is_history_event(*start) ? attempt.select_link(*start) : attempt;
     const Load load{events, *start, events.find_load_end()};
     if (load.end == nullptr) {
       check_open_load(evidence, load, findings);
@@ -208,7 +245,7 @@ Coverage check_stall_bound(const Evidence& evidence, Findings& findings) {
     check_fallback(evidence, load, findings);
 
     const double reported_ms = get_reported_stall_ms(evidence, load);
-    const double blocked_ms = get_blocked_ms(evidence, load);
+    const double blocked_ms = get_max_blocked_ms(evidence, load);
     if (reported_ms >= kPromiseBoundMs) {
       findings.add_violation(
           "stall_too_long", *load.end,
@@ -224,9 +261,13 @@ Coverage check_stall_bound(const Evidence& evidence, Findings& findings) {
       ++stalled_count;
     }
   }
+  const auto history_count =
+      std::ranges::count_if(starts, [](const auto* start) { return is_history_event(*start); });
   return {.is_exercised = stalled_count > 0,
-          .summary = fmt::format("{} loads, {} stalled, at most {:.0f} ms without payload",
-                                 starts.size(), stalled_count, max_stall_ms)};
+          .summary = fmt::format(
+              "{} loads{}, {} stalled, at most {:.0f} ms without payload", starts.size(),
+              history_count > 0 ? fmt::format(" ({} of histories)", history_count) : "",
+              stalled_count, max_stall_ms)};
 }
 
 }  // namespace kvhandoff::check

@@ -14,6 +14,16 @@ prometheus::Family<prometheus::Histogram>& add_histogram(prometheus::Registry& r
   return prometheus::BuildHistogram().Name(name).Help(help).Register(registry);
 }
 
+prometheus::Labels create_labels(const Event& event) {
+  prometheus::Labels labels{{"event", std::string(event.name)}};
+  if (!event.verdict.empty()) {
+    labels.emplace("verdict", event.verdict);
+  } else if (!event.reason.empty()) {
+    labels.emplace("reason", event.reason);
+  }
+  return labels;
+}
+
 }  // namespace
 
 EventMetrics::EventMetrics()
@@ -25,12 +35,19 @@ EventMetrics::EventMetrics()
                          .Name("kvhandoff_event_bytes_total")
                          .Help("The sum of the bytes field of events, by name.")
                          .Register(registry_)),
+      token_counters_(prometheus::BuildCounter()
+                          .Name("kvhandoff_event_tokens_total")
+                          .Help("The sum of the tokens field of events, by name and by reason.")
+                          .Register(registry_)),
       intervals_{{"admit", "first_token", "decode_end", "path",
                   add_histogram(registry_, "kvhandoff_time_to_first_token_seconds",
                                 "From admission on a decode worker to its first token.")},
                  {"transfer_start", "transfer_end", "abandon", "",
                   add_histogram(registry_, "kvhandoff_transfer_seconds",
                                 "From the start of a load to its last verified block.")},
+                 {"history_load", "history_load_end", "", "outcome",
+                  add_histogram(registry_, "kvhandoff_history_load_seconds",
+                                "From the plan of a history's load to its end on every rank.")},
                  {"request", "finish", "", "outcome",
                   add_histogram(registry_, "kvhandoff_request_seconds",
                                 "From a request's arrival at a gateway to its end.")}} {
@@ -57,6 +74,11 @@ void EventMetrics::record_event(const Event& event) {
       series.byte_counter = &byte_counters_.Add({{"event", series.name}});
     series.byte_counter->Increment(static_cast<double>(*event.byte_count));
   }
+  if (event.token_count) {
+    if (series.token_counter == nullptr)
+      series.token_counter = &token_counters_.Add(create_labels(event));
+    series.token_counter->Increment(static_cast<double>(*event.token_count));
+  }
   for (Interval& interval : intervals_) interval.record_event(event, series);
 }
 
@@ -70,14 +92,9 @@ EventMetrics::Series& EventMetrics::get_series(const Event& event) {
         series.reason == event.reason)
       return series;
   }
-  prometheus::Labels labels{{"event", std::string(event.name)}};
-  if (!event.verdict.empty()) {
-    labels.emplace("verdict", event.verdict);
-  } else if (!event.reason.empty()) {
-    labels.emplace("reason", event.reason);
-  }
   return series_.emplace_back(Series{std::string(event.name), std::string(event.verdict),
-                                     std::string(event.reason), &event_counters_.Add(labels)});
+                                     std::string(event.reason),
+                                     &event_counters_.Add(create_labels(event))});
 }
 
 void EventMetrics::Interval::record_event(const Event& event, Series& series) {

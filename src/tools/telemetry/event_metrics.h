@@ -29,8 +29,9 @@ class EventMetrics {
     std::string verdict;
     std::string reason;
     prometheus::Counter* event_counter;
-    /// These two are null until their first use.
+    /// These three are null until their first use.
     prometheus::Counter* byte_counter = nullptr;
+    prometheus::Counter* token_counter = nullptr;
     prometheus::Histogram* histogram = nullptr;
   };
 
@@ -55,6 +56,7 @@ class EventMetrics {
   prometheus::Registry registry_;
   prometheus::Family<prometheus::Counter>& event_counters_;
   prometheus::Family<prometheus::Counter>& byte_counters_;
+  prometheus::Family<prometheus::Counter>& token_counters_;
   /// Guards the members below.
   std::mutex mutex_;
   /// A node has a few dozen at most.

@@ -9,6 +9,17 @@
 #include "library/net/units.h"
 
 namespace kvhandoff::agent {
+namespace {
+
+AgentOptions resolve_history_options(AgentOptions options) {
+  HistoryOptions& history = options.history;
+  if (history.page_tokens == 0) throw std::invalid_argument("history.page_tokens must be positive");
+  if (options.prefix_cache_tokens == 0) history = {};
+  if (history.max_offered_tokens == 0) history.max_offered_tokens = options.prefix_cache_tokens / 2;
+  return options;
+}
+
+}  // namespace
 
 AgentCore::Connection::Connection(AgentCore& core, net::ConnectionId index,
                                   std::unique_ptr<Stream> stream)
@@ -39,6 +50,9 @@ void AgentCore::Connection::handle_open() {
   hello.set_step_work(options.work_model.step_work);
   hello.set_attention_tokens(options.work_model.attention_tokens);
   hello.set_prefix_cache_tokens(options.prefix_cache_tokens);
+  hello.set_can_offer_history(options.history.can_offer);
+  hello.set_page_tokens(options.history.page_tokens);
+  if (core_.sources_.endpoints_size() > 0) *hello.mutable_sources() = core_.sources_;
   core_.write_hello(hello);
   *output->mutable_adapters() = core_.adapters_;
   prefix_changes = core_.prefix_directory_.create_snapshot();
@@ -56,18 +70,20 @@ void AgentCore::Connection::handle_message(const proto::GatewayMessage& message)
 void AgentCore::Connection::handle_close(const net::CloseReason& reason) {
   net::report_rejection(core_.options_.on_event, core_.get_time(), reason);
   while (!request_ids.empty()) core_.detach_request(request_ids.begin()->second);
+  core_.offers_.cancel_connection(id);
   core_.server_.remove_connection(index_);
 }
 
 AgentCore::AgentCore(Runtime& runtime, AgentOptions options)
     : runtime_(runtime),
-      options_(net::guard_event_sink(runtime, std::move(options))),
+      options_(net::guard_event_sink(runtime, resolve_history_options(std::move(options)))),
       meter_(options_.work_model, options_.initial_unit_time),
       server_(runtime, options_.listen_address, Traffic::kControl, options_.secret,
               net::Server<Connection>::create_factory(*this)),
       connection_timer_(runtime, timeouts::kGatewayCheckInterval,
                         [this] {
                           check_detached_requests();
+                          offers_.check_timeouts(timeouts::kGatewayCheckInterval);
                           close_silent_connections();
                         }),
       loss_probe_timer_(runtime, timeouts::kLossProbeInterval, [this] { send_loss_probes(); }) {
@@ -93,6 +109,93 @@ void AgentCore::set_adapters(const std::vector<std::string>& names) {
 void AgentCore::start_drain() {
   is_draining_ = true;
   schedule_flush();
+}
+
+void AgentCore::set_sources(std::span<const SourceEndpoint> endpoints,
+                            const std::string& layout_description) {
+  sources_ = encode_sources(endpoints, layout_description);
+  validate_sources(sources_);
+}
+
+std::optional<RequestId> AgentCore::try_add_offer_only_request(const proto::Dispatch& dispatch,
+                                                               std::size_t prompt_tokens,
+                                                               std::size_t cached_tokens) {
+  if (!dispatch.is_offer_only() || dispatch.connection_id() == 0) return std::nullopt;
+  const RequestId request_id = allocate_id();
+  // A dispatch with several sequences gets one report.
+  const Origin origin{
+      offers_.has_dispatch(dispatch.dispatch_id()) ? nullptr : find_connection(dispatch),
+      dispatch.dispatch_id()};
+  if (offers_.add_offer_only_request(request_id, dispatch, cached_tokens,
+                                     origin.connection != nullptr)) {
+    proto::Report::Arrived& report = *add_report(origin).mutable_arrived();
+    report.set_prompt_tokens(prompt_tokens);
+    report.set_cached_tokens(cached_tokens);
+  } else {
+    add_report(origin).mutable_refused();
+  }
+  return request_id;
+}
+
+void AgentCore::remove_request(RequestId request_id, bool is_completed) {
+  offers_.remove_request(request_id);
+  erase_request(request_id, is_completed);
+  commands_.remove_request(request_id);
+}
+
+std::size_t AgentCore::get_request_count() const {
+  return count_requests() + offers_.get_offer_only_count();
+}
+
+void AgentCore::send_command(RequestId request_id, Command command, const FallbackCause& cause) {
+  command.request_id = request_id;
+  const auto* reason = std::get_if<FallbackReason>(&cause);
+  commands_.replace_command(std::move(command),
+                            reason != nullptr ? *reason : FallbackReason::kCancelled);
+}
+
+void AgentCore::report_load(RequestId request_id, const LoadProgress& progress) {
+  commands_.record_progress(request_id, progress, get_time());
+}
+
+void AgentCore::report_load_between_steps(RequestId request_id, const LoadProgress& progress) {
+  commands_.record_progress_between_steps(request_id, progress, get_time());
+}
+
+void AgentCore::report_load_failure(RequestId request_id, FallbackReason failure) {
+  if (!commands_.has_current_load(request_id)) return;
+  commands_.abandon_load(request_id);
+  handle_load_failure(request_id, failure);
+}
+
+bool AgentCore::try_accept_load(RequestId request_id) {
+  if (!commands_.has_current_load(request_id)) return false;
+  commands_.close_load(request_id);
+  handle_load_success(request_id);
+  return true;
+}
+
+bool AgentCore::finish_load(RequestId request_id, std::optional<FallbackReason> failure) {
+  if (!failure && try_accept_load(request_id)) return true;
+  if (failure) report_load_failure(request_id, *failure);
+  // The state of a cancelled load is not used even if it is complete.
+  commands_.close_load(request_id);
+  return false;
+}
+
+void AgentCore::finish_offer(OfferId offer_id, bool is_delivered) {
+  offers_.finish_offer(offer_id, is_delivered);
+}
+
+void AgentCore::report_offer_end(const HistoryOffers::Requester& requester,
+                                 const proto::Report::OfferEnded& report) {
+  *add_report({find_connection(requester.connection_id), requester.dispatch_id})
+       .mutable_offer_ended() = report;
+}
+
+void AgentCore::emit_offer_event(Event event) {
+  event.time = get_time();
+  options_.on_event(event);
 }
 
 AgentCore::Connection* AgentCore::find_connection(std::uint64_t connection_id) const {
@@ -146,13 +249,31 @@ policy::UnitTime AgentCore::get_queue_unit_time() const {
                                                         : policy::UnitTime{});
 }
 
+void AgentCore::handle_history_messages(Connection& connection,
+                                        const proto::GatewayMessage& message) {
+  for (const proto::HistoryOffer& offer : message.history_offers()) {
+    offers_.start_offer(connection.id, offer);
+  }
+  for (const proto::PrefillPlan& plan : message.prefill_plans()) {
+    if (const auto id = connection.find_request(plan.dispatch_id())) handle_plan(*id, plan);
+  }
+  for (const proto::HistoryCancellation& cancellation : message.history_cancellations()) {
+    offers_.cancel_offer(cancellation.dispatch_id(), cancellation.attempt());
+    if (const auto id = connection.find_request(cancellation.dispatch_id())) {
+      cancel_history_load(*id, cancellation);
+    }
+  }
+}
+
 void AgentCore::handle_message(Connection& connection, const proto::GatewayMessage& message) {
+  handle_history_messages(connection, message);
   for (const proto::Assignment& assignment : message.assignments()) {
     if (const auto id = connection.find_request(assignment.dispatch_id())) {
       handle_assignment(*id, assignment);
     }
   }
   for (const std::uint64_t dispatch_id : message.cancelled_ids()) {
+    offers_.cancel_dispatch(dispatch_id);
     if (const auto id = connection.find_request(dispatch_id)) cancel_request(*id);
     connection.cancelled_ids.insert(dispatch_id);
   }
@@ -187,6 +308,8 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
     if (!connection.find_request(dispatch_id)) reattach_dispatch(connection, dispatch_id);
     if (const auto id = connection.find_request(dispatch_id)) {
       request_ids.push_back(*id);
+    } else if (offers_.has_dispatch(dispatch_id)) {
+      add_report({&connection, dispatch_id}).mutable_running();
     } else {
       add_report({&connection, dispatch_id}).mutable_absent();
     }
@@ -221,6 +344,11 @@ void AgentCore::schedule_flush() {
     flush_output();
     if (std::exchange(has_update_, false) && options_.on_update) options_.on_update();
   }));
+}
+
+void AgentCore::schedule_update() {
+  has_update_ = true;
+  schedule_flush();
 }
 
 void AgentCore::flush_output() {
@@ -332,6 +460,7 @@ void AgentCore::detach_dispatch(std::uint64_t dispatch_id) {
 
 void AgentCore::abort_dispatch(std::uint64_t dispatch_id) {
   abandon_dispatch(dispatch_id);
+  offers_.cancel_dispatch(dispatch_id);
   const auto [begin, end] = detached_requests_.equal_range(dispatch_id);
   for (auto entry = begin; entry != end; ++entry) abort_detached_request(entry->second.request_id);
   // The end of its connection may not have arrived.
@@ -366,6 +495,10 @@ void Agent::start_prefill_step(std::span<const PrefillChunk> chunks) {
 
 void Agent::finish_prefill_step() {
   runtime_.run_and_wait([&] { core_->finish_prefill_step(); });
+}
+
+void Agent::record_cached_chunk(RequestId request_id) {
+  core_->run_or_post([=, this] { core_->record_cached_chunk(request_id); });
 }
 
 std::vector<RequestId> Agent::get_prefill_order(std::size_t max_count) const {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <atomic>
 #include <set>
 #include <unordered_map>
 
 #include "agent/device_meter.h"
+#include "agent/history_offers.h"
 #include "agent/loss_meter.h"
 #include "agent/prefix_directory.h"
 #include "agent/protocol.h"
@@ -13,9 +13,10 @@
 
 namespace kvhandoff::agent {
 
-/// The part of an agent that both roles share: the gateways' connections, the device's meter, and
-/// the publication of the load. Use it on the runtime's thread.
-class AgentCore {
+/// The part of an agent that both roles share: the gateways' connections, the device's meter, the
+/// publication of the load, the engine's loads, and its offers of histories. Use it on the
+/// runtime's thread.
+class AgentCore : private HistoryOffers::Owner {
  public:
   virtual ~AgentCore() = default;
 
@@ -26,27 +27,22 @@ class AgentCore {
 
   /// Any thread may call these two.
   void run_or_post(Task task) const { runtime_.run_or_post(lifetime_.guard(std::move(task))); }
-  [[nodiscard]] bool may_have_commands() const { return may_have_commands_; }
+  [[nodiscard]] bool may_have_commands() const { return commands_.may_have_commands(); }
 
-  std::vector<Command> take_commands() {
-    may_have_commands_ = false;
-    ++batch_index_;
-    return std::exchange(commands_, {});
-  }
-  virtual void report_load(RequestId /*request_id*/, const LoadProgress& /*progress*/) {}
-  virtual void report_load_between_steps(RequestId /*request_id*/,
-                                         const LoadProgress& /*progress*/) {}
-  virtual void report_load_failure(RequestId /*request_id*/, FallbackReason /*failure*/) {}
-  virtual bool try_accept_load(RequestId /*request_id*/) { return false; }
-  virtual bool finish_load(RequestId /*request_id*/, std::optional<FallbackReason> /*failure*/) {
-    return false;
-  }
-  void finish_offer(OfferId /*offer_id*/, bool /*is_delivered*/) {}
+  std::vector<Command> take_commands() { return commands_.take_commands(); }
+  void report_load(RequestId request_id, const LoadProgress& progress);
+  void report_load_between_steps(RequestId request_id, const LoadProgress& progress);
+  void report_load_failure(RequestId request_id, FallbackReason failure);
+  bool try_accept_load(RequestId request_id);
+  bool finish_load(RequestId request_id, std::optional<FallbackReason> failure);
+  void finish_offer(OfferId offer_id, bool is_delivered);
+  void remove_request(RequestId request_id, bool is_completed);
+  [[nodiscard]] std::size_t get_request_count() const;
+
+  virtual void record_cached_chunk(RequestId /*request_id*/) {}
   virtual void start_prefill_step(std::span<const PrefillChunk> chunks) = 0;
   virtual void finish_prefill_step() = 0;
   [[nodiscard]] virtual std::vector<RequestId> get_prefill_order(std::size_t max_count) const = 0;
-  virtual void remove_request(RequestId request_id, bool is_completed) = 0;
-  [[nodiscard]] virtual std::size_t get_request_count() const = 0;
   [[nodiscard]] virtual Duration get_queue_time() const = 0;
 
  protected:
@@ -110,10 +106,21 @@ class AgentCore {
 
   AgentCore(Runtime& runtime, AgentOptions options);
 
+  /// These two concern the role's own requests, which do not include the offer-only ones.
+  virtual void erase_request(RequestId request_id, bool is_completed) = 0;
+  [[nodiscard]] virtual std::size_t count_requests() const = 0;
+  /// The request's current load has delivered its state, and is closed.
+  virtual void handle_load_success(RequestId request_id) = 0;
+  /// That load has failed. It stays open until the engine finishes it.
+  virtual void handle_load_failure(RequestId request_id, FallbackReason failure) = 0;
   virtual void write_hello(proto::AgentMessage::Hello& /*hello*/) const {}
   virtual void write_load(proto::AgentMessage::Load& load) const = 0;
   /// May throw std::invalid_argument, which closes the connection.
   virtual void handle_assignment(RequestId /*request_id*/, const proto::Assignment& /*message*/) {}
+  /// The same holds for this one.
+  virtual void handle_plan(RequestId /*request_id*/, const proto::PrefillPlan& /*message*/) {}
+  virtual void cancel_history_load(RequestId /*request_id*/,
+                                   const proto::HistoryCancellation& /*message*/) {}
   /// The request's gateway has given it up.
   virtual void cancel_request(RequestId request_id) = 0;
   /// The request must forget its connection, which has ended.
@@ -134,6 +141,18 @@ class AgentCore {
   /// Adds a report on each of the requests.
   virtual void answer_poll(std::span<const RequestId> request_ids) = 0;
 
+  [[nodiscard]] RequestId allocate_id() final { return ++last_id_; }
+  /// Sets the instance's own ranks. Throws std::invalid_argument if no ticket could name them.
+  void set_sources(std::span<const SourceEndpoint> endpoints,
+                   const std::string& layout_description);
+  /// If `dispatch` is offer-only, adds its request, which the role then never sees.
+  [[nodiscard]] std::optional<RequestId> try_add_offer_only_request(const proto::Dispatch& dispatch,
+                                                                    std::size_t prompt_tokens,
+                                                                    std::size_t cached_tokens);
+  /// Replaces the request's previous command. If a load is open, it is cancelled with `cause`
+  /// first.
+  void send_command(RequestId request_id, Command command, const FallbackCause& cause = {});
+
   /// Null unless a connection with this `Connection::id` is open.
   [[nodiscard]] Connection* find_connection(std::uint64_t connection_id) const;
   /// Null if `dispatch` names no open connection, or is cancelled.
@@ -146,6 +165,8 @@ class AgentCore {
   proto::Report& add_report(const Origin& origin);
   /// Call it after any change of the load.
   void schedule_flush();
+  /// Makes the next flush call `on_update`.
+  void schedule_update();
   /// The time that the device needs for `work` from now on, if `work` includes the open steps.
   [[nodiscard]] Duration estimate_wait(double work, policy::UnitTime max_unit_time) const;
   /// The usual `max_unit_time` of that estimate.
@@ -159,14 +180,16 @@ class AgentCore {
   std::optional<LossMeter> loss_meter_;
   /// The requests that have outlasted their connection, by dispatch id.
   std::multimap<std::uint64_t, DetachedRequest> detached_requests_;
-  /// Makes the next flush call `on_update`.
-  bool has_update_ = false;
-  std::vector<Command> commands_;
-  std::atomic<bool> may_have_commands_ = false;
-  /// Counts the calls of `take_commands`.
-  std::uint64_t batch_index_ = 0;
+  CommandQueue commands_{[this] { schedule_update(); }};
+  /// The instance's own ranks. Empty for a decode instance that offers nothing.
+  proto::SourceSet sources_;
+  HistoryOffers offers_{options_.history, sources_, commands_, *this};
 
  private:
+  void report_offer_end(const HistoryOffers::Requester& requester,
+                        const proto::Report::OfferEnded& report) override;
+  void emit_offer_event(Event event) override;
+  void handle_history_messages(Connection& connection, const proto::GatewayMessage& message);
   proto::AgentMessage& get_output(Connection& connection);
   void handle_message(Connection& connection, const proto::GatewayMessage& message);
   void update_directory(const Connection& sender, const proto::CachedPrefix& prompt);
@@ -184,8 +207,10 @@ class AgentCore {
 
   proto::AgentMessage::Adapters adapters_;
   PrefixDirectory prefix_directory_{options_.prefix_cache_tokens};
+  RequestId last_id_ = 0;
   bool is_draining_ = false;
   bool is_flush_scheduled_ = false;
+  bool has_update_ = false;
   /// What all gateways were last told.
   proto::AgentMessage::Load published_load_;
   TimePoint published_queue_end_;

@@ -29,10 +29,16 @@ DecodeCore::DecodeCore(Runtime& runtime, DecodeAgentOptions options)
       scheduler_(schedule_, timeouts::kFallbackReactionTime),
       step_interval_({.prior_time_per_unit = initial_step_interval_, .prior_unit_count = 1}),
       progress_timer_(runtime, timeouts::kAgentCheckInterval,
-                      std::bind_front(&DecodeCore::check_requests, this)) {}
+                      std::bind_front(&DecodeCore::check_requests, this)) {
+  if (options_.history.can_offer) set_sources(options.endpoints, options.layout_description);
+}
 
 RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
   const proto::Dispatch dispatch = decode_dispatch(arrival.dispatch, arrival.engine_request_id);
+  if (const auto id =
+          try_add_offer_only_request(dispatch, arrival.prompt_tokens, arrival.cached_tokens)) {
+    return *id;
+  }
   std::optional<Handoff> handoff;
   if (dispatch.has_sources()) {
     handoff = decode_handoff(dispatch.request_id(), dispatch.attempt(), dispatch.key(),
@@ -56,7 +62,7 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
   const std::optional<std::string_view> shortage = capacity_.find_shortage(
       arrival.required_memory, sequence_count, dispatch.is_accepted(), dispatch.is_short());
 
-  const RequestId request_id = ++last_request_id_;
+  const RequestId request_id = allocate_id();
   const policy::WorkModel& model = options_.work_model;
   Request& request = requests_[request_id] = {
       .id = request_id,
@@ -64,6 +70,7 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
       .name = is_repeated || previous_turn != nullptr ? "" : dispatch.request_id(),
       .attempt = dispatch.attempt(),
       .prompt_tokens = arrival.prompt_tokens,
+      .cached_tokens = arrival.cached_tokens,
       .work = model.step_work +
               std::max(model.count_work(arrival.cached_tokens, arrival.prompt_tokens), 1.0),
       .min_prefill_time = arrival.min_prefill_time,
@@ -113,6 +120,7 @@ void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
         policy::estimate_time(options_.work_model.count_work(0, arrival.cached_tokens),
                               meter_.get_base_unit_time());
   }
+  offers_.add_request(request.id, dispatch, arrival.cached_tokens);
   proto::Report::Arrived& report = *add_report(request.origin).mutable_arrived();
   report.set_prompt_tokens(arrival.prompt_tokens);
   report.set_cached_tokens(arrival.cached_tokens);
@@ -182,6 +190,7 @@ void DecodeCore::apply_assignment(Request& request, const proto::Assignment& mes
   if (message.has_handoff()) {
     handoff = decode_handoff(request.name, message.attempt(), message.handoff().key(),
                              message.handoff().sources());
+    handoff->begin_token = message.handoff().begin_token();
   }
   const bool is_first = request.state == State::kArrived;
   const bool is_second_attempt = handoff && message.has_fallback();
@@ -194,8 +203,11 @@ void DecodeCore::apply_assignment(Request& request, const proto::Assignment& mes
                          ? handoff->endpoints.front().domain
                          : FailureDomain{message.fallback().host(), message.fallback().pod()};
   }
+  const std::size_t max_begin_token = options_.history.can_offer ? request.cached_tokens : 0;
+  const bool is_unusable =
+      request.declines_handoff || (handoff && handoff->begin_token > max_begin_token);
   const FallbackCause skip_cause =
-      request.declines_handoff ? SkipReason::kNotTransferable : SkipReason::kShortDeadline;
+      is_unusable ? SkipReason::kNotTransferable : SkipReason::kShortDeadline;
   FallbackCause cause =
       message.has_fallback() ? decode_cause(message.fallback().cause()) : skip_cause;
   // A failed load cancels its prefill, and the gateway may have seen only that effect.
@@ -214,7 +226,7 @@ void DecodeCore::apply_assignment(Request& request, const proto::Assignment& mes
     const Duration wait = net::from_microseconds(message.handoff().wait_us()) * 5 / 4;
     policy::Reservation unqueued = remote;
     if (!is_second_attempt && 2 * wait > remote.expected_end - now) unqueued.expected_end -= wait;
-    if (request.declines_handoff || !schedule_.has_time_for_handoff(unqueued)) handoff.reset();
+    if (is_unusable || !schedule_.has_time_for_handoff(unqueued)) handoff.reset();
     if (handoff) reservation = remote;
   }
   if (is_first && !handoff && estimate_local_wait(request) > request.max_wait) {
@@ -291,13 +303,12 @@ void DecodeCore::refuse_request(Request& request, std::string_view reason, bool 
 
 void DecodeCore::start_load(Request& request, Handoff handoff, const FallbackCause& cause) {
   request.state = State::kLoading;
-  request.progress.reset();
   request.load_start_time = get_time();
   Command command{.kind = Command::Kind::kLoad, .handoff = std::move(handoff)};
   if (request.origin.connection == nullptr) {
     command.recompute_time = get_queue_time() + estimate_service_time(request);
   }
-  send_command(request, std::move(command), cause);
+  send_command(request.id, std::move(command), cause);
 }
 
 void DecodeCore::start_local_prefill(Request& request, const FallbackCause& cause) {
@@ -305,7 +316,7 @@ void DecodeCore::start_local_prefill(Request& request, const FallbackCause& caus
   request.local_cause = cause;
   schedule_.start_local_prefill(get_time(), request.id);
   emit_event("fallback", request, to_string(cause));
-  send_command(request, {.kind = Command::Kind::kPrefill}, cause);
+  send_command(request.id, {.kind = Command::Kind::kPrefill}, cause);
 }
 
 void DecodeCore::fall_back(Request& request, const FallbackCause& cause) {
@@ -320,80 +331,24 @@ void DecodeCore::report_handoff_end(const Request& request, const FallbackCause&
   report.set_is_local(request.state == State::kLocal);
 }
 
-void DecodeCore::send_command(Request& request, Command command, const FallbackCause& cause) {
-  command.request_id = request.id;
-  // The engine need not run a command that it has not taken yet.
-  if (request.command_batch_index == batch_index_) close_load(request);
-  if (!request.has_open_load) {
-    request.has_open_load = command.kind == Command::Kind::kLoad;
-    request.command_batch_index = batch_index_;
-    commands_.push_back(std::move(command));
-  } else if (!std::exchange(request.deferred_command, std::move(command))) {
-    const auto* reason = std::get_if<FallbackReason>(&cause);
-    commands_.push_back({.request_id = request.id,
-                         .kind = Command::Kind::kCancelLoad,
-                         .reason = reason != nullptr ? *reason : FallbackReason::kCancelled});
-  }
-  may_have_commands_ = has_update_ = true;
-  schedule_flush();
-}
-
-void DecodeCore::close_load(Request& request) {
-  request.has_open_load = false;
-  std::erase_if(commands_,
-                [&](const Command& command) { return command.request_id == request.id; });
-}
-
-void DecodeCore::report_load(RequestId request_id, const LoadProgress& progress) {
-  Request* request = find_request(request_id);
-  if (request == nullptr || request->deferred_command) return;
-  request->report_time = get_time();
-  if (request->progress && request->report_time < request->direct_report_expiry) return;
-  request->progress = progress;
-  request->progress_time = request->report_time;
-}
-
-void DecodeCore::report_load_between_steps(RequestId request_id, const LoadProgress& progress) {
-  Request* request = find_loading_request(request_id);
-  if (request == nullptr) return;
-  if (!request->progress) request->report_time = get_time();
-  request->progress = progress;
-  request->progress_time = get_time();
-  request->direct_report_expiry = get_time() + timeouts::kLoadReportTimeout;
-}
-
-void DecodeCore::report_load_failure(RequestId request_id, FallbackReason failure) {
-  Request* request = find_loading_request(request_id);
-  if (request == nullptr) return;
+void DecodeCore::handle_load_failure(RequestId request_id, FallbackReason failure) {
+  Request& request = requests_.at(request_id);
   schedule_.record_handoff(get_time(), /*is_delivered=*/false);
-  if (request->origin.connection == nullptr) return start_local_prefill(*request, failure);
-  request->state = State::kFailed;
-  request->failure = failure;
-  request->report_time = get_time();
-  report_handoff_end(*request, failure);
+  if (request.origin.connection == nullptr) return start_local_prefill(request, failure);
+  request.state = State::kFailed;
+  request.failure = failure;
+  request.failure_time = get_time();
+  report_handoff_end(request, failure);
 }
 
-bool DecodeCore::try_accept_load(RequestId request_id) {
-  Request* request = find_loading_request(request_id);
-  if (request == nullptr) return false;
-  close_load(*request);
+void DecodeCore::handle_load_success(RequestId request_id) {
   schedule_.record_handoff(get_time(), /*is_delivered=*/true);
-  request->state = State::kLoaded;
+  requests_.at(request_id).state = State::kLoaded;
   schedule_.release(request_id);
-  return true;
 }
 
-bool DecodeCore::finish_load(RequestId request_id, std::optional<FallbackReason> failure) {
-  if (!failure && try_accept_load(request_id)) return true;
-  if (failure) report_load_failure(request_id, *failure);
-  Request* request = find_request(request_id);
-  if (request == nullptr || !request->has_open_load) return false;
-  close_load(*request);
-  // The state of a cancelled load is not used even if it is complete.
-  if (auto command = std::exchange(request->deferred_command, std::nullopt)) {
-    send_command(*request, std::move(*command), {});
-  }
-  return false;
+void DecodeCore::abort_offer_only_request(RequestId request_id) {
+  send_command(request_id, {.kind = Command::Kind::kAbort});
 }
 
 void DecodeCore::decline_handoff(RequestId request_id) {
@@ -425,7 +380,7 @@ void DecodeCore::cancel_request(RequestId request_id) {
   Request& request = requests_.at(request_id);
   if (request.state >= State::kRunning) return;
   end_request(request);
-  send_command(request, {.kind = Command::Kind::kAbort}, FallbackReason::kCancelled);
+  send_command(request.id, {.kind = Command::Kind::kAbort}, FallbackReason::kCancelled);
 }
 
 void DecodeCore::detach_request(RequestId request_id) {
@@ -462,7 +417,7 @@ void DecodeCore::abort_detached_request(RequestId request_id) {
   Request& request = requests_.at(request_id);
   if (request.state == State::kAborted) return;
   end_request(request);
-  send_command(request, {.kind = Command::Kind::kAbort}, FallbackReason::kCancelled);
+  send_command(request.id, {.kind = Command::Kind::kAbort}, FallbackReason::kCancelled);
 }
 
 void DecodeCore::abandon_dispatch(std::uint64_t dispatch_id) {
@@ -470,7 +425,7 @@ void DecodeCore::abandon_dispatch(std::uint64_t dispatch_id) {
     ended.is_abandoned |= ended.dispatch_id == dispatch_id;
 }
 
-void DecodeCore::remove_request(RequestId request_id, bool is_completed) {
+void DecodeCore::erase_request(RequestId request_id, bool is_completed) {
   Request* request = find_request(request_id);
   if (request == nullptr) return;
   end_request(*request);
@@ -489,8 +444,6 @@ void DecodeCore::remove_request(RequestId request_id, bool is_completed) {
     request->attempt = *request->admitted_attempt;
     emit_event("decode_end", *request, is_completed ? "completed" : "cancelled");
   }
-  std::erase_if(commands_,
-                [&](const Command& command) { return command.request_id == request_id; });
   requests_.erase(request_id);
 }
 
@@ -502,6 +455,7 @@ void DecodeCore::end_request(Request& request) {
 
 void DecodeCore::end_pending(Request& request, State state) {
   request.state = state;
+  commands_.abandon_load(request.id);
   pending_requests_.erase(request.id);
   schedule_.release(request.id);
   capacity_.release_memory(request.claim);
@@ -514,22 +468,17 @@ void DecodeCore::answer_poll(std::span<const RequestId> request_ids) {
     const Request& request = requests_.at(request_id);
     proto::Report& report = add_report(request.origin);
     report.set_is_admitted(request.admitted_attempt.has_value());
-    const std::optional<LoadProgress>& progress = request.progress;
+    const CommandQueue::Progress* progress = commands_.find_progress(request_id);
     if (request.state == State::kAborted) {
       report.mutable_absent();
     } else if (is_confirmed_late(request)) {
       report.mutable_late();
-    } else if (request.state != State::kLoading || !progress ||
-               progress->received_bytes >= progress->total_bytes) {
+    } else if (progress == nullptr || progress->is_complete()) {
       report.mutable_running();
     } else {
       proto::Report::Loading& loading = *report.mutable_loading();
       loading.set_attempt(request.attempt);
-      loading.set_received_share(static_cast<float>(progress->received_bytes) /
-                                 static_cast<float>(progress->total_bytes));
-      loading.set_remaining_us(net::to_microseconds(progress->remaining_time.value_or(Duration{})));
-      loading.set_silence_us(net::to_microseconds(progress->silence));
-      loading.set_age_us(net::to_microseconds(get_time() - request.progress_time));
+      write_progress(*progress, get_time(), loading);
     }
   }
 }
@@ -619,10 +568,11 @@ bool DecodeCore::is_confirmed_late(const Request& request) const {
 
 bool DecodeCore::try_extend_load(Request& request) {
   const TimePoint now = get_time();
-  if (request.state != State::kLoading || !request.progress) return false;
+  const CommandQueue::Progress* progress = commands_.find_progress(request.id);
+  if (progress == nullptr) return false;
   if (!request.completion_deadline) {
-    const auto received_bytes = static_cast<double>(request.progress->received_bytes);
-    const auto missing_bytes = static_cast<double>(request.progress->total_bytes) - received_bytes;
+    const auto received_bytes = static_cast<double>(progress->value.received_bytes);
+    const auto missing_bytes = static_cast<double>(progress->value.total_bytes) - received_bytes;
     // At the load's mean rate.
     if (missing_bytes * (now - request.load_start_time) >=
         received_bytes * timeouts::kLoadCompletionTime) {
@@ -647,18 +597,18 @@ void DecodeCore::check_requests(Duration idle_time) {
   bool has_work = running_count_ > 0 || meter_.is_busy();
   for (const auto& [request_id, request] : pending_requests_) {
     if (request->state == State::kFailed &&
-        now - request->report_time >= timeouts::kAssignmentTimeout) {
+        now - request->failure_time >= timeouts::kAssignmentTimeout) {
       fall_back(*request, request->failure);
     }
     // A load that has all its bytes waits for a copy to the device, and one that is no longer
     // reported waits for the engine's next step. So does one that has not started, unless the
     // engine runs and has no memory for it.
-    const std::optional<LoadProgress>& progress = request->progress;
+    const CommandQueue::Progress* progress = commands_.find_progress(request_id);
     const bool waits_for_engine =
         request->state == State::kLoading &&
-        (progress ? progress->received_bytes >= progress->total_bytes ||
-                        now - request->report_time > timeouts::kLoadReportTimeout
-                  : !has_reported_memory);
+        (progress != nullptr
+             ? progress->is_complete() || now - progress->loop_time > timeouts::kLoadReportTimeout
+             : !has_reported_memory);
     has_work |=
         waits_for_engine || request->state == State::kLocal || request->state == State::kLoaded;
   }
@@ -709,13 +659,6 @@ const DecodeCore::EndedRequest* DecodeCore::find_previous_turn(
 DecodeCore::Request* DecodeCore::find_request(RequestId request_id) {
   const auto entry = requests_.find(request_id);
   return entry != requests_.end() ? &entry->second : nullptr;
-}
-
-DecodeCore::Request* DecodeCore::find_loading_request(RequestId request_id) {
-  Request* request = find_request(request_id);
-  const bool is_loading = request != nullptr && request->state == State::kLoading &&
-                          request->has_open_load && !request->deferred_command;
-  return is_loading ? request : nullptr;
 }
 
 policy::Reservation DecodeCore::create_local_reservation(const Request& request) const {

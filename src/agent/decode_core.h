@@ -19,11 +19,6 @@ class DecodeCore final : public AgentCore {
 
   RequestId add_request(const DecodeArrival& arrival);
   void set_free_memory(Memory free_memory, std::span<const RequestId> allocated_requests);
-  void report_load(RequestId request_id, const LoadProgress& progress) override;
-  void report_load_between_steps(RequestId request_id, const LoadProgress& progress) override;
-  void report_load_failure(RequestId request_id, FallbackReason failure) override;
-  bool try_accept_load(RequestId request_id) override;
-  bool finish_load(RequestId request_id, std::optional<FallbackReason> failure) override;
   void decline_handoff(RequestId request_id);
   void record_layer() { record_progress(); }
   void record_first_token(RequestId request_id, std::size_t stored_tokens);
@@ -36,8 +31,6 @@ class DecodeCore final : public AgentCore {
   void start_prefill_step(std::span<const PrefillChunk> chunks) override;
   void finish_prefill_step() override;
   [[nodiscard]] std::vector<RequestId> get_prefill_order(std::size_t max_count) const override;
-  void remove_request(RequestId request_id, bool is_completed) override;
-  [[nodiscard]] std::size_t get_request_count() const override { return requests_.size(); }
   [[nodiscard]] Duration get_queue_time() const override;
 
  private:
@@ -63,6 +56,7 @@ class DecodeCore final : public AgentCore {
     std::string name;
     std::uint32_t attempt = 0;
     std::size_t prompt_tokens = 0;
+    std::size_t cached_tokens = 0;
     /// That of local prefill.
     double work = 0;
     Duration min_prefill_time{};
@@ -87,17 +81,8 @@ class DecodeCore final : public AgentCore {
     /// Since when `find_late_prefills` has included it at every check.
     std::optional<TimePoint> late_forecast_time{};
     TimePoint load_start_time{};
-    /// The engine owes a `finish_load`. The next command waits for that.
-    bool has_open_load = false;
-    std::uint64_t command_batch_index = 0;
-    std::optional<Command> deferred_command{};
-    std::optional<LoadProgress> progress{};
-    TimePoint progress_time{};
-    /// Until then, `progress` comes from `report_load_between_steps` alone.
-    TimePoint direct_report_expiry{};
     FallbackReason failure = FallbackReason::kCancelled;
-    /// When the engine's loop last reported the load, or `failure` was set.
-    TimePoint report_time{};
+    TimePoint failure_time{};
     /// Why the request is in kLocal.
     FallbackCause local_cause{};
     std::optional<proto::Report::FirstToken> first_token{};
@@ -114,6 +99,11 @@ class DecodeCore final : public AgentCore {
     bool is_abandoned = false;
   };
 
+  void erase_request(RequestId request_id, bool is_completed) override;
+  [[nodiscard]] std::size_t count_requests() const override { return requests_.size(); }
+  void handle_load_success(RequestId request_id) override;
+  void handle_load_failure(RequestId request_id, FallbackReason failure) override;
+  void abort_offer_only_request(RequestId request_id) override;
   void write_hello(proto::AgentMessage::Hello& hello) const override;
   void write_load(proto::AgentMessage::Load& load) const override;
   void handle_assignment(RequestId request_id, const proto::Assignment& message) override;
@@ -147,10 +137,6 @@ class DecodeCore final : public AgentCore {
   /// Starts local prefill without an assignment, and tells the gateway.
   void fall_back(Request& request, const FallbackCause& cause);
   void report_handoff_end(const Request& request, const FallbackCause& cause);
-  /// If a load is open, it is cancelled with `cause` first.
-  void send_command(Request& request, Command command, const FallbackCause& cause);
-  /// Also withdraws the commands for that load which the engine has not taken.
-  void close_load(Request& request);
   void end_request(Request& request);
   void end_pending(Request& request, State state);
 
@@ -167,8 +153,6 @@ class DecodeCore final : public AgentCore {
   /// The latest ended request of `dispatch`, or null.
   [[nodiscard]] const EndedRequest* find_previous_turn(const proto::Dispatch& dispatch) const;
   [[nodiscard]] Request* find_request(RequestId request_id);
-  /// Null unless the request's open load is the one that it is to use.
-  [[nodiscard]] Request* find_loading_request(RequestId request_id);
   [[nodiscard]] policy::Reservation create_local_reservation(const Request& request) const;
   [[nodiscard]] Duration estimate_local_wait(const Request& request) const;
   [[nodiscard]] Duration estimate_service_time(const Request& request) const;
@@ -185,7 +169,6 @@ class DecodeCore final : public AgentCore {
   std::set<RequestId> deferred_ids_;
   std::size_t running_count_ = 0;
   std::uint64_t resumed_count_ = 0;
-  RequestId last_request_id_ = 0;
   /// Whether `set_free_memory` was called since the last `check_requests`.
   bool has_new_memory_report_ = false;
   policy::ReservationSchedule schedule_;

@@ -106,6 +106,24 @@ void validate_sources(const proto::SourceSet& sources) {
   std::ignore = decode_handoff("", 0, "key", sources);
 }
 
+void validate_history(const proto::History& history) {
+  if (history.key().empty()) throw std::invalid_argument("a history has no key");
+  if (history.begin_token() >= history.end_token()) {
+    throw std::invalid_argument(fmt::format("a history has begin_token {} and end_token {}",
+                                            history.begin_token(), history.end_token()));
+  }
+}
+
+Handoff decode_history(const std::string& request_id, const proto::History& history,
+                       const proto::SourceSet& sources) {
+  validate_history(history);
+  Handoff handoff =
+      decode_handoff(request_id, history.attempt() + kHistoryAttemptOffset, history.key(), sources);
+  handoff.begin_token = history.begin_token();
+  handoff.end_token = history.end_token();
+  return handoff;
+}
+
 std::string generate_handoff_key(Runtime& runtime) {
   const auto key = net::generate_random<std::array<char, 16>>(runtime);
   return {key.begin(), key.end()};

@@ -47,6 +47,11 @@ using FallbackCause = std::variant<FallbackReason, SkipReason>;
                                      const std::string& key, const proto::SourceSet& sources);
 /// Throws std::invalid_argument if `decode_handoff` would reject `sources`.
 void validate_sources(const proto::SourceSet& sources);
+/// Throws std::invalid_argument unless `history` has a key and at least one token.
+void validate_history(const proto::History& history);
+/// Throws as `decode_handoff` and `validate_history` do.
+[[nodiscard]] Handoff decode_history(const std::string& request_id, const proto::History& history,
+                                     const proto::SourceSet& sources);
 [[nodiscard]] std::string generate_handoff_key(Runtime& runtime);
 
 }  // namespace kvhandoff::agent

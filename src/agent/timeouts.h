@@ -20,6 +20,8 @@ inline constexpr Duration kSingleReservationTime = seconds(3);
 /// The longest that a request waits for its `PrefillPlan`, or for a `HistoryOffer` if it only
 /// offers.
 inline constexpr Duration kMaxPlanTimeout = seconds(4);
+/// An agent cancels the offer of a history after this long, whatever its gateway and its loader do.
+inline constexpr Duration kMaxHistoryOfferTime = seconds(60);
 /// A decode engine is stalled when a step is late by this much.
 inline constexpr Duration kDecodeStallTimeout = seconds(1);
 /// An engine that runs no step reports its loads more often than this.

@@ -160,7 +160,7 @@ MUTATIONS = [
         "abandoned_attempt_used",
         [
             Replacement(
-                "src/agent/decode_core.cpp",
+                "src/agent/agent_core.cpp",
                 "if (!failure && try_accept_load(request_id)) return true;",
                 "if (try_accept_load(request_id)) return true;",
             ),

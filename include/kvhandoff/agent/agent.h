@@ -183,6 +183,9 @@ class Agent {
   void start_prefill_step(std::span<const PrefillChunk> chunks);
   /// The oldest such step has ended.
   void finish_prefill_step();
+  /// The engine has published a cached part of the prompt without a prefill step. The load has then
+  /// begun, so `get_prefill_order` does not let other requests delay this one for long.
+  void record_cached_chunk(RequestId request_id);
   /// The requests that have prompt tokens left to compute here, in the order in which the engine
   /// should compute them, up to `max_count`. Ask again before each step.
   [[nodiscard]] std::vector<RequestId> get_prefill_order(std::size_t max_count) const;

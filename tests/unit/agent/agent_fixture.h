@@ -49,6 +49,30 @@ class AgentFixture : public testing::Test {
   }
   void deliver_messages() { world_.run_for({}); }
 
+  AgentOptions create_history_options() {
+    AgentOptions options = create_options();
+    options.prefix_cache_tokens = 4000;
+    options.history = {.can_offer = true, .can_load = true, .page_tokens = 10};
+    return options;
+  }
+  static proto::History create_history(std::size_t begin_token, std::size_t end_token,
+                                       std::uint32_t attempt = 1) {
+    proto::History history;
+    history.set_attempt(attempt);
+    history.set_key("history key");
+    history.set_begin_token(begin_token);
+    history.set_end_token(end_token);
+    return history;
+  }
+  void cancel_history(std::uint64_t dispatch_id, std::uint32_t attempt = 1) {
+    proto::GatewayMessage message;
+    proto::HistoryCancellation& cancellation = *message.add_history_cancellations();
+    cancellation.set_dispatch_id(dispatch_id);
+    cancellation.set_attempt(attempt);
+    cancellation.set_cause(encode_cause(FallbackReason::kSlow));
+    send_message(message);
+  }
+
   /// Takes the next dispatch id, so that dispatch ids and request ids are equal in most tests.
   std::string create_dispatch(proto::Dispatch message = {}) {
     message.set_connection_id(gateway_->messages.front().hello().connection_id());
@@ -85,6 +109,14 @@ class AgentFixture : public testing::Test {
     }
     return report;
   }
+  std::vector<Command::Kind> take_commands() {
+    std::vector<Command::Kind> kinds;
+    for (const Command& command : agent_->take_commands()) {
+      kinds.push_back(command.kind);
+      last_command_ = command;
+    }
+    return kinds;
+  }
   void run_step(const PrefillChunk& chunk, Duration time) {
     agent_->start_prefill_step({&chunk, 1});
     world_.run_for(time);
@@ -96,6 +128,7 @@ class AgentFixture : public testing::Test {
   simulation::Process& process_ = world_.start_process("instance");
   simulation::Process& gateway_process_ = world_.start_process("gateway");
   int update_count_ = 0;
+  Command last_command_;
   std::uint16_t last_port_ = 7000;
   std::uint64_t last_dispatch_id_ = 0;
   std::unique_ptr<AgentType> agent_;

@@ -14,6 +14,7 @@ struct AssignmentOptions {
   Duration wait{};
   Duration service_time{};
   FallbackCause cause = FallbackReason::kSlow;
+  std::size_t begin_token = 0;
 };
 
 class Decode : public AgentFixture<DecodeAgent> {
@@ -38,6 +39,7 @@ class Decode : public AgentFixture<DecodeAgent> {
     assignment.set_first_token_timeout_us(to_microseconds(options.timeout));
     if (options.host) {
       assignment.mutable_handoff()->set_key("key");
+      assignment.mutable_handoff()->set_begin_token(options.begin_token);
       assignment.mutable_handoff()->set_wait_us(to_microseconds(options.wait));
       assignment.mutable_handoff()->set_remaining_us(
           to_microseconds(options.wait + options.service_time));
@@ -63,16 +65,6 @@ class Decode : public AgentFixture<DecodeAgent> {
     agent_->record_first_token(id);
     return id;
   }
-  std::vector<Command::Kind> take_commands() {
-    std::vector<Command::Kind> kinds;
-    for (const Command& command : agent_->take_commands()) {
-      kinds.push_back(command.kind);
-      last_command_ = command;
-    }
-    return kinds;
-  }
-
-  Command last_command_;
 };
 
 }  // namespace kvhandoff::agent

@@ -48,6 +48,24 @@ TEST_F(Prefill, PriorityPrecedesLengthButNotADeadline) {
   EXPECT_THAT(agent_->get_prefill_order(4), ElementsAre(1, 3, 4, 2));
 }
 
+TEST_F(Prefill, PublishedCachedPrefixIsNotOvertakenUntilItsLoadStalls) {
+  const RequestId cached_turn = add_job({.cached_tokens = 900});
+  agent_->record_cached_chunk(cached_turn);
+  const RequestId second_attempt = add_job({.token_count = 5000, .is_urgent = true});
+  EXPECT_THAT(agent_->get_prefill_order(1), ElementsAre(second_attempt));
+  run_step({second_attempt, 0, 450}, 450ms);
+  EXPECT_THAT(agent_->get_prefill_order(1), ElementsAre(cached_turn));
+}
+
+TEST_F(Prefill, OvertakenPromptCountsTheOpenStepsAsPartOfItsWait) {
+  const RequestId overtaken = add_job();
+  run_step({overtaken, 0, 100}, 100ms);
+  const RequestId urgent = add_job({.token_count = 5000, .is_urgent = true});
+  const PrefillChunk chunk{urgent, 0, 900};
+  agent_->start_prefill_step({&chunk, 1});
+  EXPECT_THAT(agent_->get_prefill_order(1), ElementsAre(overtaken));
+}
+
 TEST_F(Prefill, RejectsInvalidOptionsAndDispatches) {
   proto::Dispatch long_name;
   long_name.set_request_id(std::string(kMaxRequestIdBytes + 1, 'x'));

@@ -39,7 +39,8 @@ template <typename Numerator, typename Denominator>
   if (denominator == 0) return nullptr;
   return static_cast<double>(numerator) / static_cast<double>(denominator);
 }
-/// `transfer`, `second_attempt`, `planned_local`, `local_fallback`, or `none` without a token.
+/// `transfer`, `history_load` if a load supplied half of the prompt, `second_attempt`,
+/// `planned_local`, `local_fallback`, or `none` without a token.
 [[nodiscard]] std::string_view get_path_name(const RequestHistory& history);
 
 /// Counts, rates and latencies of all requests.

@@ -15,6 +15,7 @@ enum Phase : std::uint8_t {
   kUpload,
   kPlacement,
   kFailedAttempts,
+  kHistoryLoad,
   kPrefillQueue,
   kPrefillCompute,
   kTransferTail,
@@ -26,8 +27,9 @@ enum Phase : std::uint8_t {
 };
 
 constexpr std::array<const char*, kPhaseCount> kPhaseNames{
-    "upload",        "placement",  "failed_attempts", "prefill_queue", "prefill_compute",
-    "transfer_tail", "first_step", "delivery",        "total",         "least_possible"};
+    "upload",        "placement",       "failed_attempts", "history_load",
+    "prefill_queue", "prefill_compute", "transfer_tail",   "first_step",
+    "delivery",      "total",           "least_possible"};
 
 using PhaseTimes = std::array<double, kPhaseCount>;
 
@@ -63,6 +65,7 @@ PhaseTimes find_phase_ends(const RequestHistory& history, const EventRecord& fir
                   ? kPlacement
                   : kFailedAttempts] = event->time_ms;
     }
+    if (name == "history_load_end") ends_ms[kHistoryLoad] = event->time_ms;
     if (name == "compute_start" && is_final_device) ends_ms[kPrefillQueue] = event->time_ms;
     if (name == "compute_end" && is_final_device) ends_ms[kPrefillCompute] = event->time_ms;
     if (name == "transfer_end" && is_final_attempt && !is_local)

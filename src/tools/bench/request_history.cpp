@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "tools/check/request_index.h"
+
 namespace kvhandoff::bench {
 namespace {
 
@@ -51,7 +53,12 @@ void apply_event(const check::EventRecord& event, RequestHistory& history) {
   if (event.event == "finish" && event.reason == "failed" && history.result == Result::kRefused) {
     history.result = Result::kFailed;
   }
-  if (event.attempt == 0) return;
+  if (event.event == "history_load_end") {
+    const bool is_loaded = event.reason == "loaded";
+    history.loaded_token_count += is_loaded ? event.tokens.value_or(0) : 0;
+    history.failed_load_count += is_loaded ? 0 : 1;
+  }
+  if (event.attempt == 0 || check::is_history_event(event)) return;
   apply_attempt_event(event, get_handoff(history, event.attempt));
   if (event.event != "dispatch") return;
   // A lost decode worker never ends its attempt; the next dispatch does.

@@ -42,6 +42,9 @@ struct RequestHistory {
   std::vector<const check::EventRecord*> events;
   /// By all attempts together. Empty if no event of the request has a token count.
   std::optional<std::uint64_t> computed_token_count;
+  /// The tokens of the histories that its prefill instances have loaded, and the loads that failed.
+  std::uint64_t loaded_token_count = 0;
+  std::uint64_t failed_load_count = 0;
 
   /// Whether the gateway chose local prefill because that was faster, and not as a fallback.
   [[nodiscard]] bool is_planned_local() const;

@@ -68,11 +68,17 @@ std::string format_work(const json::value& figures) {
         format_share(work.at("offered_load")));
   }
   if (!figures.at("promises_checked").as_bool()) return text;
-  return text + fmt::format(
-                    "Paths           {}\n"
-                    "Transferred     {:.2f} GB, or {:.0f} GB at 128 KiB a token\n",
-                    format_counts(work.at("paths")), get_number(work, "/bytes") / 1e9,
-                    get_number(work, "/full_size_bytes") / 1e9);
+  text += fmt::format(
+      "Paths           {}\n"
+      "Transferred     {:.2f} GB, or {:.0f} GB at 128 KiB a token\n",
+      format_counts(work.at("paths")), get_number(work, "/bytes") / 1e9,
+      get_number(work, "/full_size_bytes") / 1e9);
+  const json::value& loads = work.at("history_loads");
+  if (get_number(loads, "/count") == 0) return text;
+  return text +
+         fmt::format("History loads   {}, of which {} failed; {} tokens, {:.0f} of those GB\n",
+                     get_number(loads, "/count"), get_number(loads, "/failed_count"),
+                     get_number(loads, "/tokens"), get_number(loads, "/full_size_bytes") / 1e9);
 }
 
 std::string format_turn_group(std::string_view label, const json::value& group) {

@@ -5,6 +5,7 @@
 
 #include "backends/fake/fake_model.h"
 #include "tools/bench/figures.h"
+#include "tools/check/request_index.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -17,9 +18,16 @@ struct WorkTotals {
     const check::RequestRecord& request = *history.request;
     ++path_counts[std::string(get_path_name(history))];
     for (const check::EventRecord* event : history.events) {
-      if (event->event == "transfer_end") byte_count += event->bytes.value_or(0);
-      if (event->event == "abandon") ++abandoned_count;
+      const bool is_history = check::is_history_event(*event);
+      if (event->event == "transfer_end") {
+        byte_count += event->bytes.value_or(0);
+        history_byte_count += is_history ? event->bytes.value_or(0) : 0;
+      }
+      if (event->event == "abandon" && !is_history) ++abandoned_count;
+      if (event->event == "history_load_end") ++load_count;
     }
+    loaded_token_count += history.loaded_token_count;
+    failed_load_count += history.failed_load_count;
     const std::uint64_t computed_count = history.computed_token_count.value_or(0);
     computed_token_count += computed_count;
     if (!request.first_token_ms) return;
@@ -34,6 +42,10 @@ struct WorkTotals {
   std::uint64_t hit_token_count = 0;
   std::uint64_t byte_count = 0;
   std::uint64_t abandoned_count = 0;
+  std::uint64_t load_count = 0;
+  std::uint64_t failed_load_count = 0;
+  std::uint64_t loaded_token_count = 0;
+  std::uint64_t history_byte_count = 0;
   double offered_prefill_ms = 0;
   std::map<std::string, std::uint64_t> path_counts;
 };
@@ -68,7 +80,11 @@ std::string_view get_path_name(const RequestHistory& history) {
   const auto is_second_attempt = [&](const check::EventRecord* event) {
     return event->event == "second_attempt" && event->time_ms <= history.request->first_token_ms;
   };
-  return std::ranges::any_of(history.events, is_second_attempt) ? "second_attempt" : "transfer";
+  if (std::ranges::any_of(history.events, is_second_attempt)) return "second_attempt";
+  return 2 * history.loaded_token_count >= history.request->input_length &&
+                 history.loaded_token_count > 0
+             ? "history_load"
+             : "transfer";
 }
 
 json::object compute_work_figures(const RunAnalysis& analysis) {
@@ -76,8 +92,10 @@ json::object compute_work_figures(const RunAnalysis& analysis) {
   const check::RunInfo& run = analysis.record.run;
   const check::RunSettings& settings = run.settings;
   const bool has_token_counts = totals.computed_token_count > 0;
-  const std::uint64_t token_count =
-      totals.byte_count / std::max<std::uint64_t>(1, settings.kv_bytes_per_token);
+  const auto to_full_size = [&](std::uint64_t byte_count) {
+    return byte_count / std::max<std::uint64_t>(1, settings.kv_bytes_per_token) *
+           model::ModelOptions().kv_bytes_per_token;
+  };
   return {
       {"prompt_tokens", totals.prompt_token_count},
       {"new_tokens", totals.new_token_count},
@@ -93,7 +111,13 @@ json::object compute_work_figures(const RunAnalysis& analysis) {
                                          (run.traffic_end_ms - run.warmup_ms))},
       {"paths", json::value_from(totals.path_counts)},
       {"bytes", totals.byte_count},
-      {"full_size_bytes", token_count * model::ModelOptions().kv_bytes_per_token},
+      {"full_size_bytes", to_full_size(totals.byte_count)},
+      {"history_loads",
+       {{"count", totals.load_count},
+        {"failed_count", totals.failed_load_count},
+        {"tokens", totals.loaded_token_count},
+        {"bytes", totals.history_byte_count},
+        {"full_size_bytes", to_full_size(totals.history_byte_count)}}},
       {"abandoned_transfer_count", totals.abandoned_count}};
 }
 

@@ -243,8 +243,25 @@ TEST_F(SessionFiguresTest, PhasesAddUpToTheTtft) {
     medians_ms.push_back(phase.value().at("p50").as_double());
     slowest_ms.push_back(phase.value().at("slowest").as_double());
   }
-  EXPECT_THAT(medians_ms, ElementsAre(1, 2, 0, 87, 100, 4, 5, 1, 200, 100));
-  EXPECT_THAT(slowest_ms, ElementsAre(1, 2, 300, 487, 100, 4, 5, 1, 900, 100));
+  EXPECT_THAT(medians_ms, ElementsAre(1, 2, 0, 0, 87, 100, 4, 5, 1, 200, 100));
+  EXPECT_THAT(slowest_ms, ElementsAre(1, 2, 300, 0, 487, 100, 4, 5, 1, 900, 100));
+}
+
+TEST_F(SessionFiguresTest, HistoryLoadHasItsOwnPathPhaseAndBytes) {
+  add_turn({.sent_ms = 0});
+  add_event(30, "transfer_end", "pod/0", "decode/0").bytes = 48'000 * 16;
+  record_.events.back().attempt = 1'000'001;
+  add_event(33, "history_load_end", "pod/0", "decode/0").tokens = 48'000;
+  record_.events.back().attempt = 1'000'001;
+  record_.events.back().reason = "loaded";
+  compute_figures();
+  EXPECT_EQ(get_number("/work/paths/history_load"), 1);
+  EXPECT_EQ(get_number("/work/history_loads/tokens"), 48'000);
+  EXPECT_EQ(get_number("/work/history_loads/failed_count"), 0);
+  EXPECT_EQ(get_number("/work/history_loads/full_size_bytes"), 48'000.0 * 131'072);
+  EXPECT_EQ(get_number("/work/bytes"), (50'000 + 48'000) * 16);
+  EXPECT_EQ(get_number("/phases/all/phases_ms/history_load/p50"), 30);
+  EXPECT_EQ(get_number("/phases/all/phases_ms/prefill_queue/p50"), 57);
 }
 
 TEST_F(SessionFiguresTest, OverlappingWorkKeepsADeviceBusyOnce) {

@@ -58,6 +58,15 @@ ONE_RANK_PAUSED = [
     {"at_ms": 1000, "action": "pause", "target": "pod/0/rank/0", "duration_ms": 4500}
 ]
 
+# After POD_RESTART, the rank loads the first turn from the decode worker, which does not load it
+# back. Local prefill gets a fifth of the device, so the second turn is a handoff.
+TWO_TURNS = [
+    {"timestamp": 0, "session_id": "a", "input_length": 2000, "output_length": 2},
+    {"delay": 6000, "session_id": "a", "input_length": 3000, "output_length": 4},
+]
+HISTORY_SETTINGS = {"prefix_cache_tokens": 100_000, "decode_step_us": 40_000}
+POD_RESTART = {"at_ms": 1500, "action": "restart", "target": "pod/0"}
+
 MUTATIONS = [
     Mutation(
         "no_stall_timer",
@@ -175,6 +184,21 @@ MUTATIONS = [
         LONG_PREFILL,
         [{"at_ms": 700, "action": "kill", "target": "pod/0"}],
         suspends_rescues=True,
+    ),
+    # A source offers the bytes of another block of the history, under valid checksums.
+    Mutation(
+        "wrong_history_block",
+        [
+            Replacement(
+                "src/backends/fake/history_sender.cpp",
+                "write_cached_block(*state, stripe.get_block_index(index),",
+                "write_cached_block(*state, stripe.get_block_index(index == 7 ? 8 : index),",
+            )
+        ],
+        "exactly_once: wrong_output",
+        TWO_TURNS,
+        [POD_RESTART],
+        HISTORY_SETTINGS,
     ),
     # After the loss of its decode worker, a stream starts again from its first token.
     Mutation(

@@ -25,7 +25,7 @@ PREFILL_STEP_MS = 100
 # The gauges that are 0 on an idle node, by the first component of its target.
 IDLE_GAUGES = {
     "pod": ("pool_blocks_used", "open_requests", "open_offers"),
-    "decode": ("pool_blocks_used", "open_requests", "decode_cache_tokens_used"),
+    "decode": ("pool_blocks_used", "open_requests", "open_offers", "decode_cache_tokens_used"),
     "gateway": ("open_requests",),
     "tracker": (),
 }

@@ -42,7 +42,10 @@ class EngineFixture : public testing::Test {
                               .capacity_bytes = pool_tokens * options.model.kv_bytes_per_token})});
       Devices devices{
           std::make_unique<simulation::VirtualDevice>(world.get_network(), process, cpus)};
-      options.on_event = log.create_sink(process);
+      options.on_event = [this, sink = log.create_sink(process)](const Event& event) {
+        sink(event);
+        on_event(event);
+      };
       options.api_port = rank < rank_count ? kPrefillPort : kDecodePort;
       node.role = rank < rank_count
                       ? create_prefill_rank(
@@ -102,6 +105,7 @@ class EngineFixture : public testing::Test {
   std::size_t pool_tokens = 4000;
   simulation::World world;
   simulation::EventLog log{world};
+  EventSink on_event = ignore_event;
   simulation::SharedCpus cpus;
   EngineOptions options{.model = {.kv_bytes_per_token = 37, .block_bytes = 1000},
                         .trackers = {{.port = 7000}},

@@ -104,19 +104,19 @@ void PrefillScheduler::submit_step(agent::RequestId request_id) {
   if (!is_cached) agent_.start_prefill_step({&chunk, 1});
   if (queued_step_count_++ == 0) step_start_ = runtime_.get_time();
   const std::size_t charged_bytes = is_cached ? 0 : (end - begin) * model_.kv_bytes_per_token;
-  executor_.submit_step(chunk, model_.get_prefill_time(charged_bytes) / rank_count_,
-                        [this, request_id, is_cached, log = job.log, token_count = end - begin,
-                         is_last = end == job.token_count] {
-                          --queued_step_count_;
-                          const TimePoint now = runtime_.get_time();
-                          log->finish_step(std::exchange(step_start_, now), now,
-                                           is_cached ? 0 : token_count);
-                          if (!is_cached) agent_.finish_prefill_step();
-                          if (is_last && jobs_.erase(request_id) > 0) {
-                            executor_.finish_prefill(request_id);
-                          }
-                          submit_steps();
-                        });
+  executor_.submit_step(
+      chunk, model_.get_prefill_time(charged_bytes) / rank_count_,
+      [this, request_id, is_cached, log = job.log, token_count = end - begin,
+       is_last = end == job.token_count] {
+        --queued_step_count_;
+        const TimePoint now = runtime_.get_time();
+        log->finish_step(std::exchange(step_start_, now), now, is_cached ? 0 : token_count);
+        is_cached ? agent_.record_cached_chunk(request_id) : agent_.finish_prefill_step();
+        if (is_last && jobs_.erase(request_id) > 0) {
+          executor_.finish_prefill(request_id);
+        }
+        submit_steps();
+      });
 }
 
 }  // namespace kvhandoff::model

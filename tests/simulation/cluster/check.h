@@ -14,6 +14,11 @@ namespace kvhandoff::simulation {
 /// The bound of the promises about dead pods and stalls.
 inline constexpr Duration kPromisedBound = std::chrono::seconds(2);
 
+/// Whether `event` is about the load or the offer of a history.
+[[nodiscard]] inline bool is_history_event(const Event& event) {
+  return event.attempt > agent::kHistoryAttemptOffset;
+}
+
 /// The ground truth that a check compares events with.
 struct CheckContext {
   /// Returns null for a request that a test has sent without a `Client`.

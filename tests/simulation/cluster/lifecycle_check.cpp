@@ -17,13 +17,16 @@ struct Transition {
   bool ends_predecessor = false;
 };
 
-constexpr std::array kOpeningEvents{"request", "admit", "offer", "transfer_start"};
+constexpr std::array kOpeningEvents{"request",        "admit",        "offer",
+                                    "transfer_start", "history_load", "history_offer"};
 constexpr std::array kTransitions{
     Transition{"finish", "request", true},
     Transition{"decode_end", "admit", true},
     Transition{"release", "offer", true},
     Transition{"transfer_end", "transfer_start", true},
     Transition{"abandon", "transfer_start", true},
+    Transition{"history_load_end", "history_load", true},
+    Transition{"history_offer_end", "history_offer", true},
     Transition{"dispatch", "request"},
     Transition{"fallback", "admit"},
     Transition{"first_token", "admit"},
@@ -44,7 +47,11 @@ class LifecycleCheck final : public Check {
                                         member.name));
     };
     if (std::ranges::count(kOpeningEvents, event.name) > 0) {
-      if (history.seen_events.contains(event.name)) report("came twice");
+      // A history has an offer for each rank that loads it.
+      const std::size_t max_count = event.name == "offer" && is_history_event(event)
+                                        ? context_.fleet.get_topology().ranks_per_pod
+                                        : 1;
+      if (history.seen_events.count(event.name) >= max_count) report("came twice");
       if (member.has_other_model) report("came from a node with another model");
       history.open_events.insert(event.name);
     }
@@ -57,7 +64,7 @@ class LifecycleCheck final : public Check {
       if (!history.open_events.contains(transition.predecessor) && !continues_admission) {
         report("has no open predecessor");
       }
-      if (transition.ends_predecessor) history.open_events.erase(transition.predecessor);
+      if (transition.ends_predecessor) history.open_events.extract(transition.predecessor);
     }
     if (event.name == "second_attempt" && !has_open_admission(member, event.request_id)) {
       report("has no open predecessor");
@@ -83,8 +90,8 @@ class LifecycleCheck final : public Check {
 
  private:
   struct History {
-    std::set<std::string_view> seen_events;
-    std::set<std::string_view> open_events;
+    std::multiset<std::string_view> seen_events;
+    std::multiset<std::string_view> open_events;
   };
 
   [[nodiscard]] bool has_open_admission(const Member& worker, const std::string& request_id) const {

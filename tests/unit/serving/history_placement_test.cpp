@@ -18,12 +18,13 @@ class HistoryPlacement : public TrafficFixture {
                    .prefix_cache_tokens = cache_tokens},
                   FaultExtent::kAnyNode);
   }
-  void start_small_fleet() {
+  void start_small_fleet(bool allows_history_transfer = true) {
     start_cluster({.pod_count = 2,
                    .ranks_per_pod = 1,
                    .rank_pool_blocks = 1024,
                    .worker_pool_blocks = 1024,
-                   .prefix_cache_tokens = 1'000'000},
+                   .prefix_cache_tokens = 1'000'000,
+                   .allows_history_transfer = allows_history_transfer},
                   FaultExtent::kAnyNode);
   }
   /// Each prompt of a conversation starts with the earlier ones.
@@ -113,8 +114,20 @@ TEST_F(HistoryPlacement, TurnAfterTheLossOfItsPodComputesOnlyItsNewTokens) {
   EXPECT_LT(expect_completion(start_turn(0, 4600, /*gateway_index=*/1)), 1s);
 }
 
-TEST_F(HistoryPlacement, TurnWaitsBeyondTheLimitForTheDecodeInstanceWithItsHistory) {
+TEST_F(HistoryPlacement, TurnLoadsItsHistoryFromADecodeInstanceWithALongQueue) {
   start_small_fleet();
+  for (const model::Token conversation : {0, 1}) expect_completion(start_turn(conversation, 8000));
+  restart_nodes("pod");
+  simulation_->run_for(10s);
+  Client& long_turn = start_turn(0, 12'000);
+  simulation_->run_for(100ms);
+  EXPECT_LT(expect_completion(start_turn(1, 9000)), 1500ms);
+  EXPECT_GE(events_->count_events("history_load_end", "loaded"), 1);
+  expect_completion(long_turn);
+}
+
+TEST_F(HistoryPlacement, TurnWaitsBeyondTheLimitForTheDecodeInstanceWithItsHistory) {
+  start_small_fleet(/*allows_history_transfer=*/false);
   for (const model::Token conversation : {0, 1}) expect_completion(start_turn(conversation, 8000));
   restart_nodes("pod");
   simulation_->run_for(10s);

@@ -52,6 +52,8 @@ class ScriptedCore:
         self.scripts = collections.deque()
         self.requests = []
         self.open_ids = set()
+        # The route takes the previous output in this time.
+        self.output_interval_s = 0.01
         self.resources = mock.Mock(engine_dead=False)
         self._tokenizer = tokenizer
         self._outputs = asyncio.Queue()
@@ -70,7 +72,7 @@ class ScriptedCore:
 
     async def get_output_async(self):
         output = await self._outputs.get()
-        await asyncio.sleep(0.01)  # The route takes the previous output first.
+        await asyncio.sleep(self.output_interval_s)
         return EngineCoreOutputs(outputs=[output])
 
     async def abort_requests_async(self, request_ids):
@@ -110,7 +112,8 @@ def serve_app(create_app):
 
 
 class ApiServer:
-    def __init__(self, model, flags, resources):
+    def __init__(self, model, flags, resources, core_class=ScriptedCore):
+        self._core_class = core_class
         register_connector()
         self._arguments = make_arg_parser(FlexibleArgumentParser()).parse_args(
             [
@@ -130,16 +133,16 @@ class ApiServer:
 
     def abort_requests(self):
         """As the route /abort_requests does, without the engine core."""
-        abort = self._engine.abort(list(self.core.open_ids), internal=True)
+        abort = self.engine.abort(list(self.core.open_ids), internal=True)
         asyncio.run_coroutine_threadsafe(abort, self._loop).result(TIMEOUT_S)
 
     async def _create_app(self):
         def create_core(renderer, **_):
-            self.core = ScriptedCore(renderer.tokenizer)
+            self.core = self._core_class(renderer.tokenizer)
             return self.core
 
         with mock.patch.object(EngineCoreClient, "make_async_mp_client", create_core):
-            self._engine = AsyncLLM(vllm_config=self.config, executor_class=None, log_stats=False)
+            self.engine = AsyncLLM(vllm_config=self.config, executor_class=None, log_stats=False)
         app = build_app(self._arguments, TASKS, self.config.model_config)
-        await init_app_state(self._engine, app.state, self._arguments, TASKS)
+        await init_app_state(self.engine, app.state, self._arguments, TASKS)
         return app

@@ -3,8 +3,7 @@
 It exits with 1 if an engine crashed, or if `kvhandoff check` finds a violation in the run's record,
 such as a wrong response or a leaked block.
 
-The gateway cannot move a stream that has log probabilities, and the text alone seldom reveals a
-wrong block. So run it both with and without --check-logprobs.
+The text alone seldom reveals a wrong block, so also run it with --check-logprobs.
 """
 
 import argparse
@@ -141,7 +140,7 @@ def main() -> int:
     parser.add_argument(
         "--check-logprobs",
         action="store_true",
-        help="compare log probabilities in float32, with faults of prefill instances only",
+        help="compare log probabilities in float32",
     )
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
@@ -164,8 +163,7 @@ def main() -> int:
         traffic = executor.submit(
             send_requests, url, options.seed, options.minutes * 60, options.check_logprobs
         )
-        decode_fault_probability = 0 if options.check_logprobs else DECODE_FAULT_PROBABILITY
-        injector = FaultInjector(fleet, options.seed, executor, decode_fault_probability)
+        injector = FaultInjector(fleet, options.seed, executor, DECODE_FAULT_PROBABILITY)
         while not traffic.done():
             injector.inject_fault()
             time.sleep(3)

@@ -140,7 +140,6 @@ def test_stream_continues_when_its_decode_instance_is_paused(fleet, client, is_c
         assert chunks[-1]["usage"][name] == reference["usage"][name]
     assert len({(chunk["id"], chunk["created"]) for chunk in chunks}) == 1
     assert "worker_lost" in [event["event"] for event in fleet.read_events(start_ms)]
-    # The gateway would not move a stream that has log probabilities.
     for engine in fleet.decode_engines:
         assert_correct_prefix_cache(engine, get_body(arguments))
 

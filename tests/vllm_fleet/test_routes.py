@@ -106,8 +106,9 @@ def test_other_routes_answer_as_an_instance_does(fleet, gateway_url):
 
 
 @for_each_route
-def test_client_raises_if_the_instance_dies_in_a_stream(fleet, gateway_url, route):
-    pieces = generate_text(gateway_url, route, create_messages(), max_tokens=500)
+def test_client_raises_if_the_instance_dies_in_a_stream_without_replay(fleet, gateway_url, route):
+    fields = {"max_tokens": 500, "return_weight_versions": True}
+    pieces = generate_text(gateway_url, route, create_messages(), **fields)
     next(pieces)
     with (
         apply_fault(fleet, wait_for_request(fleet.decode_engines), "kill"),

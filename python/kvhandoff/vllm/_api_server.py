@@ -68,8 +68,10 @@ def has_connector(config: VllmConfig) -> bool:
 @functools.cache
 def install_request_hooks() -> None:
     from kvhandoff.vllm._responses_route import install_responses_hooks
+    from kvhandoff.vllm._stream_replay import install_replay_hooks
 
     AsyncLLM.generate = add_finish_check(AsyncLLM.generate)
+    install_replay_hooks()
     install_responses_hooks()
 
 

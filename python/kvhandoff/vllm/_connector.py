@@ -45,6 +45,11 @@ from kvhandoff.vllm._parameters import TransferParameters, parse_parameters
 from kvhandoff.vllm._prefill_scheduler import PrefillScheduler
 from kvhandoff.vllm._ranks import count_host_workers, is_on_one_host, resolve_options
 from kvhandoff.vllm._readiness import serve_readiness
+from kvhandoff.vllm._replay_scheduler import (
+    ReplayScheduler,
+    install_model_runner_hook,
+    set_new_outputs,
+)
 from kvhandoff.vllm._scheduler import Instance
 from kvhandoff.vllm._scheduler_control import SchedulerControl
 from kvhandoff.vllm._staging_allocator import StagingAllocator
@@ -65,6 +70,7 @@ class HandshakeMetadata(KVConnectorHandshakeMetadata):
 @dataclass
 class StepMetadata(KVConnectorMetadata):
     step: Step
+    replayed_outputs: dict[str, list[int]]
 
 
 @dataclass
@@ -127,15 +133,18 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
         self._nodes = Nodes(options, name, workers[0].fingerprint, is_producer)
         self._engine_core = find_caller("shutdown_state")
         self._identifier = RequestIdentifier(self._vllm_config)
+        scheduler = SchedulerControl(self._scheduler)
+        self._replays = ReplayScheduler(self._vllm_config, scheduler)
         instance = Instance(
             self._vllm_config,
-            SchedulerControl(self._scheduler),
+            scheduler,
             self._kv_cache_manager,
             workers[0].layout,
             workers[0].page_bytes,
             StagingAllocator(min(worker.staging_page_count or 0 for worker in workers) or None),
             self._identifier,
             self._nodes,
+            self._replays,
             [worker.relay_endpoint for worker in workers if worker.relay_endpoint],
         )
         self._offers = OfferTable(instance)
@@ -160,6 +169,7 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
         if request.resumable:  # A session's prompt grows, and it may wait for its client.
             return
         parameters = parse_parameters(request)
+        self._replays.add_request(request, parameters)
         prefill, decode = self._prefill_scheduler, self._decode_scheduler
         role = prefill if prefill and parameters.do_remote_decode else decode or prefill
         assert role is not None, "set_xfer_handshake_metadata was not called"
@@ -172,6 +182,8 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int
     ) -> tuple[int | None, bool]:
+        if not self._replays.try_restore_output(request):
+            return None, False
         role = self._find_role(request)
         token_count = role.count_loadable_tokens(request, num_computed_tokens) if role else 0
         return token_count, bool(token_count)
@@ -192,7 +204,7 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
             step = Step(self._get_offers().start_step())
         if decode:
             step.decode.extend(decode.start_step(scheduler_output, has_remote_prompts))
-        return StepMetadata(step)
+        return StepMetadata(step, self._replays.get_new_outputs(scheduler_output))
 
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
         report = connector_output.kv_connector_worker_meta.report
@@ -219,7 +231,9 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
         """vLLM may free the request, because its offers hold references to their blocks."""
         prefill, decode = self._prefill_scheduler, self._decode_scheduler
         parameters = prefill.finish_request(request) if prefill else None
-        return False, parameters or (decode.finish_request(request) if decode else None)
+        parameters = parameters or (decode.finish_request(request) if decode else None)
+        self._replays.remove_request(request)
+        return False, parameters
 
     request_finished_all_groups = request_finished
 
@@ -241,6 +255,8 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
             is_on_one_host=is_on_one_host(parallel_config),
         )
         self._nodes = self._worker.nodes
+        if not config.use_v2_model_runner:
+            install_model_runner_hook()
         watch_encoder_layers(find_model(), self._worker.finish_layer)
         if parallel_config.data_parallel_size > 1:
             self._draft_slot_mapping = find_draft_slot_mapping()
@@ -250,6 +266,7 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
 
     def handle_preemptions(self, kv_connector_metadata: StepMetadata) -> None:
         """vLLM's first call in a step. Its first model runner then prepares the inputs."""
+        set_new_outputs(kv_connector_metadata.replayed_outputs)
         self._get_worker().prepare_step(kv_connector_metadata.step)
 
     def bind_connector_metadata(self, connector_metadata: StepMetadata) -> None:

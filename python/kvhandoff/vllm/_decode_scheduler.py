@@ -115,9 +115,11 @@ class DecodeScheduler:
         min_output_tokens = (
             request.max_tokens if sampling.ignore_eos else max(sampling.min_tokens, 1)
         )
+        replayed_count = instance.replays.count_tokens(request)
         typical_length = (
             OUTPUT_RESERVATION_FACTOR * sum(self._output_lengths) // OUTPUT_SAMPLE_COUNT
         )
+        typical_length += replayed_count
         output_tokens = min(request.max_tokens, max(min_output_tokens, typical_length))
         # A step allocates slots for the proposals that it verifies, and for the next ones.
         output_tokens += instance.config.num_speculative_tokens
@@ -140,7 +142,7 @@ class DecodeScheduler:
             engine_request_id=parameters.get_event_request_id(request) if has_events else "",
             prompt_tokens=request.num_prompt_tokens,
             cached_tokens=cached_token_count,
-            min_output_tokens=min_output_tokens,
+            min_output_tokens=max(min_output_tokens - replayed_count, 1),
             required_memory=self._convert_to_memory(
                 max(page_count - shared_page_count, 0), loaded_page_count if can_stage else 0
             ),
@@ -195,7 +197,7 @@ class DecodeScheduler:
         decodes = self._order.list_scheduled_entries(output)
         self._steps_in_flight.append(decodes)
         prefills = [each for each in decodes if each.needs_prefill()]
-        self._order.start_step(output, prefills)
+        self._order.start_step(output, prefills, self._instance.replays.list_chunks(output))
         self._reserve_step_tokens(output, prefills)
         self._report_free_memory()
         return self._loads.take_commands()
@@ -339,7 +341,7 @@ class DecodeScheduler:
         decode.state = State.LOADED if is_loaded else State.WAITING_FOR_COMMAND
 
     def _record_first_token(self, decode: Decode) -> None:
-        if not decode.has_first_token and decode.request.num_output_tokens > 0:
+        if not decode.has_first_token and self._instance.replays.has_new_output(decode.request):
             decode.has_first_token = True
             # As in vLLM's PrefillStats.finalize.
             stored_token_count = min(

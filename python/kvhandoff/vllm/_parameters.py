@@ -27,10 +27,15 @@ class TransferParameters(BaseModel):
     is_proxied: bool = False
     # The API server sets it if it can run tools for this request.
     has_side_effects: bool = False
+    # The API server sets it to the output that the request's stream had on another instance.
+    replayed_token_ids: list[int] | None = None
 
     def is_from_gateway(self) -> bool:
         """Another router has no dispatch but the one that a prefill instance returned."""
         return bool(self.dispatch) and not self.do_remote_prefill
+
+    def allows_replay(self) -> bool:
+        return self.is_from_gateway() and not self.do_remote_decode and not self.has_side_effects
 
     def get_event_request_id(self, request: Request) -> str:
         encoded = (self.request_id or request.request_id).encode(errors="replace")

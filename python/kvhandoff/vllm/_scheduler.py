@@ -7,7 +7,7 @@ import itertools
 import json
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import asdict, dataclass, field
 from typing import Generic, TypeVar
 
@@ -21,6 +21,7 @@ from kvhandoff import _native
 from kvhandoff.vllm._generation import create_generation_report
 from kvhandoff.vllm._identity import RequestIdentifier
 from kvhandoff.vllm._nodes import NodeContext, Nodes
+from kvhandoff.vllm._replay_scheduler import ReplayScheduler
 from kvhandoff.vllm._scheduler_control import SchedulerControl
 from kvhandoff.vllm._staging_allocator import StagingAllocator
 
@@ -48,6 +49,7 @@ class Instance:
     staging: StagingAllocator
     identifier: RequestIdentifier
     nodes: Nodes
+    replays: ReplayScheduler
     # Empty unless several ranks hold the same state.
     relay_endpoints: list[_native.SourceEndpoint]
     # The roles share the workers' receivers.
@@ -212,12 +214,17 @@ class PrefillOrder(Generic[EntryT]):
             self._scheduler.set_paused(entry.request, entry in deferred_entries)
         self._deferred_entries = deferred_entries
 
-    def start_step(self, output: SchedulerOutput, computed_entries: list[EntryT]) -> None:
+    def start_step(
+        self,
+        output: SchedulerOutput,
+        computed_entries: list[EntryT],
+        replayed_chunks: Sequence[tuple[int, int, int]] = (),
+    ) -> None:
         """`computed_entries` are those of `output` whose prompt this instance is computing."""
         for request_id in self.entries.keys() & (output.preempted_req_ids or ()):
             self.entries[request_id].computed_token_count = 0
             self.entries[request_id].start_index = None
-        chunks = []
+        chunks = list(replayed_chunks)
         for entry in computed_entries:
             request = entry.request
             end = request.num_computed_tokens + output.num_scheduled_tokens[request.request_id]

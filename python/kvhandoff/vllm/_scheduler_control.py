@@ -15,6 +15,7 @@ REQUIRED_MEMBERS = (
     "has_unfinished_requests",
     "max_num_scheduled_tokens",
     "recompute_kv_load_failures",
+    "structured_output_manager",
 )
 
 
@@ -87,6 +88,17 @@ class SchedulerControl:
     def fail_request(self, request: Request) -> None:
         """Ends `request` with an error, when vLLM processes the next output of a step."""
         self._scheduler.encoder_cache_mismatch_reqs.add(request.request_id)
+
+    def append_output(self, request: Request, token_ids: list[int]) -> bool:
+        """Returns False if the grammar of `request`, which must be compiled, rejects a token."""
+        if not request.use_structured_output:
+            request.append_output_token_ids(token_ids)
+            return True
+        for token_id in token_ids:
+            request.append_output_token_ids(token_id)
+            if not self._scheduler.structured_output_manager.accept_tokens(request, [token_id]):
+                return False
+        return True
 
     def discard_load(self, request: Request) -> None:
         """Makes vLLM free the blocks of a load that has just ended, and ask the connector again."""

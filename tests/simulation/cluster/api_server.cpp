@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "http/request_fields.h"
+#include "simulation/cluster/stream_replayer.h"
 #include "simulation/cluster/vllm_profile.h"
 
 namespace kvhandoff::simulation {
@@ -64,22 +65,30 @@ class ApiServer::Relay final : public http::PendingResponse {
                     "Content-Length stays valid");
       body.replace(offset, kLimitMember.size(), kLimitMember);
     }
+    replayer_ = StreamReplayer::create(owner_.model_, request_);
     if (body.find(kSampledMember) != std::string::npos) {
       owner_.sampled_request_ids_.insert(http::read_request_id(request_, owner_.process_));
       sampler_.emplace();
+      if (replayer_) {
+        edit_texts(std::string(replayer_->get_last_record()), [this](std::string_view text) {
+          sampler_->skip_tokens(text);
+          return std::string(text);
+        });
+      }
     }
     exchange_ = owner_.client_->start_exchange(std::move(request_), [this] { relay_output(); });
   }
 
-  void sample_text(std::string& body) {
+  /// Replaces the text of each choice in `body` with the result of `edit_text`.
+  static std::string edit_texts(std::string body, const auto& edit_text) {
     for (const std::string_view key : {R"("text":")", R"("content":")"}) {
       for (std::size_t offset = 0; (offset = body.find(key, offset)) != std::string::npos;) {
         offset += key.size();
         const std::size_t size = body.find('"', offset) - offset;
-        body.replace(offset, size,
-                     sampler_->add_suffixes(body.substr(offset, size), owner_.random_));
+        body.replace(offset, size, edit_text(std::string_view(body).substr(offset, size)));
       }
     }
+    return body;
   }
 
   void relay_output() {
@@ -87,8 +96,14 @@ class ApiServer::Relay final : public http::PendingResponse {
     http::Response& response = exchange_->get_response();
     const std::string& error = exchange_->get_error();
     has_ended_ = exchange_->is_complete() || !error.empty();
-    if (!has_ended_ && !response.content_type.starts_with("text/event-stream")) return;
-    if (sampler_) sample_text(response.body);
+    const bool is_stream = response.content_type.starts_with("text/event-stream");
+    if (!has_ended_ && !is_stream) return;
+    if (sampler_) {
+      response.body = edit_texts(std::move(response.body), [this](std::string_view text) {
+        return sampler_->add_suffixes(text, owner_.random_);
+      });
+    }
+    if (replayer_ && is_stream) replayer_->edit_events(response.body);
     if (owner_.on_output) owner_.on_output(response.body);
     if (std::exchange(has_sent_header_, true)) {
       has_ended_ ? responder_.end_stream(response.body) : responder_.write_chunk(response.body);
@@ -106,13 +121,15 @@ class ApiServer::Relay final : public http::PendingResponse {
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<http::Exchange> exchange_;
   std::optional<Sampler> sampler_;
+  std::optional<StreamReplayer> replayer_;
   bool has_sent_header_ = false;
   bool has_ended_ = false;
 };
 
 ApiServer::ApiServer(World& world, Process& engine_process, const model::EngineOptions& options,
                      Duration start_delay)
-    : random_(world.get_random()),
+    : model_(options.model),
+      random_(world.get_random()),
       process_(world.start_process(engine_process.get_node().name)),
       loopback_(world, process_),
       engine_runtime_(std::make_unique<EngineRuntime>(world, engine_process, options.api_port)),

@@ -11,8 +11,8 @@
 namespace kvhandoff::simulation {
 
 /// An API server in a process of its own, as vLLM has. It relays each request to the fake engine on
-/// its node, so the two can fail separately. It applies the API faults of `HostConditions`, and the
-/// body members of vllm_profile.h.
+/// its node, so the two can fail separately. It applies the API faults of `HostConditions` and the
+/// body members of vllm_profile.h, and replays streams.
 class ApiServer {
  public:
   ApiServer(World& world, Process& engine_process, const model::EngineOptions& options,
@@ -38,6 +38,7 @@ class ApiServer {
 
   void start_listening(const model::EngineOptions& options);
 
+  const model::ModelOptions model_;
   Random& random_;
   Process& process_;
   LoopbackRuntime loopback_;

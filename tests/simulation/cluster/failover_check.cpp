@@ -102,11 +102,7 @@ class FailoverCheck final : public Check {
                                               const Recoveries& recoveries) const {
     const Client& client = *request.client;
     if (exposures.empty() || client.get_error_kind() != ErrorKind::kFailed) return kUnclassified;
-    if (client.has_output()) {
-      return client.get_request().is_sampled && recoveries.can_restart() ? kCutSampledStream
-                                                                         : kUnclassified;
-    }
-    if (!client.get_request().timeout) return kUnclassified;
+    if (client.has_output() || !client.get_request().timeout) return kUnclassified;
     const bool has_vllm_profile = context_.fleet.get_topology().has_vllm_profile;
     const AttemptRecord* first = request.find_first_admission();
     const std::span later_attempts(first + 1, &request.attempts.back() + 1);

@@ -10,7 +10,6 @@ namespace kvhandoff::simulation {
 /// While a switch is true, its causes are expected failures, and `KnownIssueOfFailover` requires a
 /// seed for each of them. The fix sets it to false, which makes each such failure a violation.
 inline constexpr bool kHasMoveBugs = true;
-inline constexpr bool kCutsSampledStreams = true;
 
 /// A cause is defined by what happened to the request, and by the recovery that was in time.
 struct FailureCause {
@@ -30,12 +29,11 @@ inline constexpr FailureCause kRefusedLocalPrefill{"refused_local_prefill", kHas
 inline constexpr FailureCause kRefusedForRoom{"refused_for_room", kHasMoveBugs};
 inline constexpr FailureCause kDisplacedByLateResponse{"displaced_by_late_response", kHasMoveBugs};
 inline constexpr FailureCause kReturnedToDrain{"returned_to_drain", kHasMoveBugs};
-/// These four occur only with the vLLM profile.
+/// These three occur only with the vLLM profile.
 inline constexpr FailureCause kLeftPauseWithoutSpeed{"left_pause_without_speed", kHasMoveBugs};
 inline constexpr FailureCause kStayedOnDrainWithoutSpeed{"stayed_on_drain_without_speed",
                                                          kHasMoveBugs};
 inline constexpr FailureCause kDeclinedHandoff{"declined_handoff", kHasMoveBugs};
-inline constexpr FailureCause kCutSampledStream{"cut_sampled_stream", kCutsSampledStreams};
 
 /// An accepted request that failed, although staying or restarting would have been in time.
 struct AvoidableFailure {

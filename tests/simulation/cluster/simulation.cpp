@@ -188,12 +188,9 @@ void Simulation::check_pods_serve() {
   });
 }
 
-void Simulation::require_ends(Duration timeout, bool includes_sampled) {
-  require_within(timeout, [=, this] {
-    const auto client = std::ranges::find_if(clients_, [=](const Client& other) {
-      return !other.has_ended() &&
-             (includes_sampled || !other.get_request().is_sampled || !other.has_output());
-    });
+void Simulation::require_ends(Duration timeout) {
+  require_within(timeout, [this] {
+    const auto client = std::ranges::find_if_not(clients_, &Client::has_ended);
     return client == clients_.end() ? "" : "request " + client->get_request_id() + " never ends";
   });
 }
@@ -222,9 +219,7 @@ void Simulation::check_recovery() {
   // The simulated pools are smaller than one window, so those blocks can be all that a rank has.
   if (world_.get_network().get_options().is_one_sided) fleet_.restore_abandoned_nodes();
   check_pods_serve();
-  require_ends(kRecoveryTimeout, /*includes_sampled=*/!kCutsSampledStreams);
-  // A sampled stream cannot move, so it waits a minute even for an engine that has lost it.
-  require_ends(90s, /*includes_sampled=*/true);
+  require_ends(kRecoveryTimeout);
   check_outcomes();
   const Members members = fleet_.find_members("");
   require_within(kRecoveryTimeout, [&]() -> std::string {

@@ -53,8 +53,7 @@ class Simulation {
   void require_within(Duration timeout, const std::function<std::string()>& find_problem);
   /// Starts a request of a few tokens on the next gateway.
   const Client& start_probe();
-  /// Without `includes_sampled`, a sampled stream that has output may stay open.
-  void require_ends(Duration timeout, bool includes_sampled);
+  void require_ends(Duration timeout);
   void check_outcomes();
   void check_pods_serve();
   void check_service_is_normal();

@@ -62,6 +62,10 @@ std::optional<std::string> Sampler::remove_suffixes(std::string_view text) {
   return result;
 }
 
+void Sampler::skip_tokens(std::string_view text) {
+  previous_suffix_ = std::stoi(std::string(text.substr(text.size() - kSuffixBytes)));
+}
+
 std::string Sampler::format_suffix(unsigned choice) const {
   return fmt::format("{:0{}}", (previous_suffix_ * kChoiceCount + choice) % kSuffixModulus,
                      kSuffixBytes);

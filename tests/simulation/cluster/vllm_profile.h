@@ -29,6 +29,8 @@ class Sampler {
   [[nodiscard]] std::string add_suffixes(std::string_view text, Random& random);
   /// Returns nothing if a suffix cannot follow the previous one.
   [[nodiscard]] std::optional<std::string> remove_suffixes(std::string_view text);
+  /// Continues after `text`, which has its suffixes.
+  void skip_tokens(std::string_view text);
 
  private:
   [[nodiscard]] std::string format_suffix(unsigned choice) const;

@@ -35,8 +35,7 @@ TEST_P(KnownIssueOfFailover, OccursOnlyWhileItIsExpected) {
 
 INSTANTIATE_TEST_SUITE_P(
     , KnownIssueOfFailover,
-    testing::Values(CauseSeeds{kCutSampledStream, {106, 124, 212, 280, 301}},
-                    CauseSeeds{kDeclinedHandoff, {24254, 28326}},
+    testing::Values(CauseSeeds{kDeclinedHandoff, {24254, 28326}},
                     CauseSeeds{kDisplacedByLateResponse, {11973, 18729, 20447}},
                     CauseSeeds{kLeftForSlowerWorker, {621, 1269, 1357, 2391, 2511}},
                     CauseSeeds{kLeftLocalPrefill, {381, 4251, 7800, 8898, 11864}},

@@ -73,38 +73,38 @@ class VllmFleet : public TrafficFixture {
 
 using KnownIssueOfVllm = VllmFleet;
 
-TEST_F(KnownIssueOfVllm, SampledStreamEndsWithItsKilledInstance) {
+TEST_F(VllmFleet, SampledStreamSurvivesItsKilledInstance) {
   const Client& client =
       run_request({.max_tokens = 200, .is_sampled = true}, 5s, FaultKind::kKill, 10s);
   ASSERT_TRUE(client.has_output());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_completed(&client)), "is_completed");
+  EXPECT_TRUE(is_completed(&client));
   EXPECT_EQ(count_long_gaps({&client}), 0);
 }
 
-TEST_F(KnownIssueOfVllm, SampledStreamEndsWithItsDrainedInstance) {
+TEST_F(VllmFleet, SampledStreamSurvivesItsDrainedInstance) {
   const Client& client =
       run_request({.max_tokens = 200, .is_sampled = true}, 5s, FaultKind::kDrain, kDrainTimeout);
   ASSERT_TRUE(client.has_output());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_completed(&client)), "is_completed");
+  EXPECT_TRUE(is_completed(&client));
   EXPECT_EQ(count_long_gaps({&client}), 0);
 }
 
-TEST_F(KnownIssueOfVllm, GreedyStreamIsSilentWhileItsTextIsGeneratedAgain) {
+TEST_F(VllmFleet, GreedyStreamContinuesWithoutGeneratingItsTextAgain) {
   const Client& client = run_request({.max_tokens = 200}, 5s, FaultKind::kKill, 10s);
   ASSERT_TRUE(is_completed(&client));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_long_gaps({&client}), 0), "count_long_gaps");
+  EXPECT_EQ(count_long_gaps({&client}), 0);
 }
 
-TEST_F(KnownIssueOfVllm, RollingReplacementCutsSampledStreams) {
+TEST_F(VllmFleet, RollingReplacementIsInvisibleToSampledStreams) {
   const Clients clients = replace_workers(/*has_vllm_profile=*/true, /*is_sampled=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_failures(clients), 0), "count_failures");
+  EXPECT_EQ(count_failures(clients), 0);
   EXPECT_EQ(count_long_gaps(clients), 0);
 }
 
-TEST_F(KnownIssueOfVllm, RollingReplacementSilencesGreedyStreams) {
+TEST_F(VllmFleet, RollingReplacementIsInvisibleToGreedyStreams) {
   const Clients clients = replace_workers(/*has_vllm_profile=*/true, /*is_sampled=*/false);
   EXPECT_EQ(count_failures(clients), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_long_gaps(clients), 0), "count_long_gaps");
+  EXPECT_EQ(count_long_gaps(clients), 0);
 }
 
 TEST_F(VllmFleet, RollingReplacementIsInvisibleIfEnginesResumeFromTokens) {

@@ -50,8 +50,8 @@ class PrefillCore final : public AgentCore {
                                                     : 0);
     const Slot slot = find_slot(job, first_token);
     // A refusal would make another instance compute the cached prefix.
-    const Duration saved_time = policy::estimate_time(
-        options_.work_model.count_work(0, arrival.cached_tokens), get_unit_time(job));
+    const Duration saved_time =
+        policy::estimate_time(options_.work_model.count_work(0, first_token), get_unit_time(job));
     if (has_gateway && slot.wait - saved_time > net::from_microseconds(dispatch.max_wait_us())) {
       add_report(origin).mutable_refused()->set_retry_us(net::to_microseconds(slot.wait));
       return std::nullopt;

@@ -16,6 +16,8 @@ constexpr std::uint32_t kSecondAttemptOffset = 10'000;
 /// follow.
 constexpr std::uint32_t kMaxReplacementCount = 2;
 constexpr std::uint32_t kMaxSecondAttemptCount = 2;
+/// A prefill that has not failed is replaced only by a plan that is this much sooner.
+constexpr Duration kMinGain = 2 * timeouts::kMaxQueueDrift;
 
 policy::Choice to_choice(const Instance& instance, const proto::Report::Arrived& arrived) {
   return {.instance_id = instance.get_id(),
@@ -134,6 +136,7 @@ void Handoff::handle_prefill_report(const proto::Report* report) {
     prefill_->arrival = report->arrived();
     request_.placement.demand.token_count = report->arrived().prompt_tokens();
     hits_[get_prefill_instance()] = report->arrived().cached_tokens();
+    if (rescue_count_ == 0 && !is_assigned_ && try_leave_prefill()) return;
   }
   prefill_->history.record_prefill_report(*report);
   if (report->has_planned() || (report->has_arrived() && !prefill_->history.awaits_plan())) {
@@ -147,10 +150,11 @@ void Handoff::handle_prefill_report(const proto::Report* report) {
 }
 
 void Handoff::handle_prefill_start(bool is_loading) {
-  // A second attempt was assigned at once, and stays unless it lacks the expected history.
-  const bool may_leave =
-      rescue_count_ == 0 ? !is_assigned_ : prefill_->history.is_history_missing();
-  if (may_leave && try_leave_prefill()) return;
+  // The plan may have found less of the history than the instance expected at the arrival.
+  const Duration expected_time = from_microseconds(prefill_->arrival.service_us());
+  const bool lacks_history = prefill_->progress.get_service_time() > expected_time + kMinGain ||
+                             prefill_->history.is_history_missing();
+  if (lacks_history && try_leave_prefill()) return;
   proto::Report::Arrived forecast = prefill_->arrival;
   forecast.set_wait_us(to_microseconds(get_prefill_choice().wait));
   forecast.set_service_us(to_microseconds(get_prefill_choice().service_time));
@@ -164,10 +168,9 @@ void Handoff::handle_history_failure() {
 }
 
 bool Handoff::try_leave_prefill() {
-  const Duration margin = 2 * timeouts::kMaxQueueDrift;
   policy::Choice best = get_prefill_choice();
-  if (is_proxied() || best.get_total_time() <= margin) return false;
-  best.wait -= margin;
+  if (is_proxied() || best.get_total_time() <= kMinGain) return false;
+  best.wait -= kMinGain;
   const bool is_slow = has_slow_device();
   Placement others = create_placement();
   others.demand.is_urgent |= is_slow || is_assigned_;
@@ -176,11 +179,17 @@ bool Handoff::try_leave_prefill() {
   const bool has_attempts = is_assigned_ ? rescue_count_ < kMaxSecondAttemptCount
                                          : replacement_count_ < kMaxReplacementCount;
   std::optional<policy::Choice> other = has_attempts ? others.select_prefill() : std::nullopt;
+  // Until its plan, the instance can expect to load what any other one would.
+  const bool awaits_plan = prefill_->history.awaits_plan();
+  if (other && awaits_plan && !is_slow) {
+    best.service_time = std::min(best.service_time, other->service_time);
+  }
   if (other && other->get_total_time() + other->service_time / 2 >= best.get_total_time()) {
     other.reset();
   }
   const bool is_local =
-      local_choice_ && decode_arrival_.cached_tokens() > prefill_->arrival.cached_tokens() &&
+      local_choice_ && !awaits_plan &&
+      decode_arrival_.cached_tokens() > prefill_->arrival.cached_tokens() &&
       has_history(*local_choice_) &&
       !others.select_route({get_local_choice(), other.value_or(best)}, /*has_request=*/true)
            .prefill;

@@ -39,9 +39,9 @@ class HistoryTransfer {
 
   /// Whether the prefill agent has yet to report `Planned`.
   [[nodiscard]] bool awaits_plan() const { return state_ <= State::kPlanSent; }
-  /// Whether a load was expected, and none has started.
+  /// Whether the instance computes most of the prefix that it was expected to have or to load.
   [[nodiscard]] bool is_history_missing() const {
-    return state_ == State::kWithoutLoad && expected_end_ > prefill_tokens_;
+    return state_ == State::kWithoutLoad && expected_tokens_ > 2 * prefill_tokens_;
   }
   /// The first token of the handoff. Empty while that depends on the plan.
   [[nodiscard]] std::optional<std::size_t> get_handoff_begin() const { return handoff_begin_; }
@@ -95,7 +95,9 @@ class HistoryTransfer {
   /// Estimates until the prefill instance has arrived. The first is its prefix hit.
   std::size_t prefill_tokens_;
   Duration prefill_wait_;
+  /// The end of the expected load, or 0 without one; and the same or the expected prefix hit.
   const std::size_t expected_end_;
+  const std::size_t expected_tokens_ = std::max(expected_end_, prefill_tokens_);
   /// Empty until the prefill instance has arrived.
   std::optional<std::size_t> prompt_tokens_;
   std::optional<DispatchId> decode_;

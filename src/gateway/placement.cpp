@@ -261,8 +261,10 @@ std::optional<Placement::Source> Placement::select_source(const Instance* loader
   if (!loads_histories) return std::nullopt;
   std::optional<Source> best;
   Duration best_gain{};
-  for (const HistorySource& history : find_histories(kSourceCount)) {
+  for (HistorySource history : find_histories(kSourceCount)) {
     const Instance& instance = *history.instance;
+    history.token_count -=
+        history.token_count % std::max<std::size_t>(instance.get_hello().page_tokens(), 1);
     const bool is_own = may_be_own_decode(instance);
     if (&instance == loader || !instance.get_hello().can_offer_history() ||
         (!is_own && instance.get_api_state() != ApiMonitor::State::kResponsive)) {

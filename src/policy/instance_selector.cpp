@@ -18,6 +18,8 @@ constexpr std::size_t kHolderCount = 6;
 constexpr double kSessionSavingShare = 0.25;
 /// A loaded history displaces others from the cache. That counts as this part of its prefill time.
 constexpr double kEvictionShare = 1.0 / 128;
+/// An instance that has been idle for this long gets a new conversation that it delays little.
+constexpr Duration kUnusedTime = std::chrono::seconds(1);
 /// Each affinity key prefers this many instances. A step down their order costs this many streams.
 constexpr std::size_t kPreferredCount = 8;
 constexpr double kStreamsPerPreference = 3;
@@ -95,6 +97,7 @@ void InstanceSelector::update_load(TimePoint now, InstanceId instance_id,
                                    const InstanceLoad& load) {
   Instance* instance = find_instance(instance_id);
   if (instance == nullptr) return;
+  if (load.wait > Duration::zero() || instance->queue_end > now) instance->last_work_time = now;
   instance->load = load;
   instance->queue_end = now + load.wait + instance->booked_time;
   instance->urgent_queue_end = now + load.urgent_wait + instance->booked_urgent_time;
@@ -205,7 +208,11 @@ std::optional<Choice> InstanceSelector::select_instance(TimePoint now, const Dem
   const std::uint64_t seed = shuffled_.empty() ? 0 : shuffled_.front()->id;
   for (const PrefixIndex::Lookup* lookup : {&holders, &session_holders}) {
     for (const PrefixMatch& match : lookup->find_matches(kHolderCount, seed, demand.accepts)) {
-      visit_instance(instances_.at(match.instance_id), 0);
+      // Many instances hold a short prefix. If that counted as affinity, the others would stay
+      // idle.
+      const bool is_shared = lookup == &holders && demand.affinity_key &&
+                             demand.prefixes->shares.at(match.key_index) < 0.5;
+      visit_instance(instances_.at(match.instance_id), is_shared ? kPreferredCount : 0);
     }
   }
   return best;
@@ -268,9 +275,14 @@ Duration InstanceSelector::compute_cost(TimePoint now, const Demand& demand,
   if (role_ == InstanceRole::kPrefill) {
     // So does a load, on its links.
     const Duration overtaken_time = get_remaining_time(now + choice.wait, instance.queue_end);
+    // An instance that lacks the system prompts would lose every tie, and so stay idle.
+    const bool is_unused = choice.history_share > 0 &&
+                           2 * demand.loadable_tokens < demand.token_count &&
+                           now - instance.last_work_time > kUnusedTime;
     const bool moves_history = choice.history_share > 2 * choice.cached_share;
     return choice.wait + 2 * choice.service_time + choice.load_time + overtaken_time / 8 +
-           estimate_time(moves_history ? kEvictionShare : 0, choice.saved_time);
+           estimate_time(moves_history ? kEvictionShare : 0, choice.saved_time) -
+           (is_unused ? LoadCost::kMaxDelay : Duration{});
   }
   const auto entry = instance.fallback_times.find(demand.prefill_host);
   const Duration fallback_time =
@@ -294,6 +306,7 @@ BookingId InstanceSelector::add_booking(TimePoint now, const Demand& demand, con
   if (instance == nullptr) return 0;
   outliers_.record_start(now, instance->info.domain);
   mean_token_count_ = mean_token_count_ / 4 * 3 + demand.token_count / 4;
+  instance->last_work_time = now;
   ++instance->booked_count;
   instance->booked_tokens += demand.token_count;
   const Duration time = std::min(choice.service_time, kMaxQueueTime - instance->open_time);

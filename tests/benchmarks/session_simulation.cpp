@@ -15,13 +15,13 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr model::ModelOptions kModel{.kv_bytes_per_token = 2,
-                                     .block_bytes = 16'384,
+                                     .block_bytes = 1024,
                                      .prefill_us_per_token = 110,
                                      .decode_step_us = model::kFullSizeDecodeStepUs,
                                      .prefill_step_tokens = 512};
 /// The prefill times of `kModel` with a tenth of the tokens, and short steps.
 constexpr model::ModelOptions kScaledModel{.kv_bytes_per_token = 2,
-                                           .block_bytes = 16'384,
+                                           .block_bytes = 128,
                                            .prefill_us_per_token = 1100,
                                            .decode_step_us = model::kFullSizeDecodeStepUs,
                                            .prefill_step_tokens = 16};
@@ -166,8 +166,8 @@ class SessionRun {
                      .worker_count = workload.fleet.worker_count,
                      .gateway_count = 2,
                      .model = workload.fleet.model,
-                     .rank_pool_blocks = 1024,
-                     .worker_pool_blocks = 1024,
+                     .rank_pool_blocks = 16'384,
+                     .worker_pool_blocks = 16'384,
                      .prefix_cache_tokens = workload.cache_tokens,
                      .api_protocol = agent::ApiProtocol::kMultiplexed},
                     {}, FaultExtent::kAnyNode),

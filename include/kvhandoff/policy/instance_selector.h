@@ -198,6 +198,8 @@ class InstanceSelector {
     /// Both include the unconfirmed bookings.
     TimePoint queue_end;
     TimePoint urgent_queue_end;
+    /// When it was last known to have work.
+    TimePoint last_work_time;
     /// The sum over all bookings.
     Duration open_time{};
     /// Sums over the unconfirmed bookings.

@@ -294,5 +294,35 @@ TEST_F(HistoryPlan, PrefillAfterARefusedSuffixHasANewAttemptNumber) {
   EXPECT_GT(prefill_calls_[1].dispatch.attempt(), prefill_calls_[0].dispatch.attempt());
 }
 
+TEST_F(HistoryPlan, TurnStaysWithItsHolderIfNoWholePageCanBeLoaded) {
+  run_first_turn();
+  for (ScriptedInstance* instance : {prefill_holder_, decode_holder_}) {
+    instance->hello.set_page_tokens(8192);
+    reconnect_instance(*instance);
+  }
+  publish_wait(&pods_[0] == prefill_holder_ ? pods_[1] : pods_[0], 1ms);
+  start_request({.token_count = 4096});
+  report_arrival(get_prefill_call(), 0, 4096);
+  report_arrival(get_decode_call(), 0, 4096);
+  get_prefill_call().send_report("computed {}");
+  publish_wait(*prefill_holder_, 500ms);
+  start_later_turn();
+  EXPECT_EQ(&get_prefill_call().instance, prefill_holder_);
+}
+
+TEST_F(HistoryPlan, InstanceWithAnUnexpectedQueueIsLeftBeforeAnyLoad) {
+  run_first_turn();
+  start_later_turn();
+  EngineCall& first = get_prefill_call();
+  report_arrival(get_decode_call(), 4200);
+  first.send_report(
+      "arrived {prompt_tokens: 4500 cached_tokens: 4096 wait_us: 900000 service_us: 404000}");
+  EXPECT_TRUE(first.is_cancelled);
+  EXPECT_TRUE(get_decode_call().history_offers.empty());
+  report_arrival(get_prefill_call(), 0);
+  EXPECT_EQ(describe_load(get_prefill_call(), get_decode_call()),
+            "loads 0-4192, hands off from 4200");
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

@@ -396,5 +396,33 @@ TEST_F(Selector, LoadsAHistoryIfThatIsSoonerThanItsHolderAndThanComputingIt) {
   EXPECT_EQ(select_instance().get_total_time(), 1s);
 }
 
+TEST_F(Selector, RestartedInstanceGetsOneNewConversationAtATime) {
+  create_instances(InstanceRole::kPrefill, 2);
+  selector_.update_instance(1, {{"host/1", "pod/1"}, Availability::kAvailable, {}, 100'000, true});
+  prefixes_ = {{1}, {0.25}};
+  selector_.add_prefixes(0, prefixes_.keys, 0);
+  demand_.loadable_tokens = 256;
+  demand_.load_cost = {5ms};
+  int restarted_count = 0;
+  for (int index = 0; index < 50; ++index, now_ += 100ms) {
+    const Choice choice = select_instance();
+    selector_.end_booking(selector_.add_booking(now_, demand_, choice));
+    restarted_count += choice.instance_id == 1 ? 1 : 0;
+  }
+  EXPECT_THAT(restarted_count, testing::AllOf(testing::Ge(1), testing::Le(5)));
+}
+
+TEST_F(Selector, SharedPrefixLeavesNoDecodeInstanceUnused) {
+  create_instances(InstanceRole::kDecode, 8);
+  prefixes_ = {{1}, {0.125}};
+  for (InstanceId id = 0; id < 7; ++id) {
+    selector_.add_prefixes(id, prefixes_.keys, 0);
+    selector_.update_load(now_, id, {.unit_time = kUnitTime, .stream_count = id == 6 ? 12U : 6U});
+  }
+  // The instance 7 is the second choice of this key.
+  demand_.affinity_key = 6;
+  EXPECT_EQ(select_instance().instance_id, 7);
+}
+
 }  // namespace
 }  // namespace kvhandoff::policy

@@ -147,6 +147,7 @@ py::dict EventQueue::convert_to_dict(const StoredEvent& stored) {
   add_text("detail", event.detail);
   add_text("peer", event.peer);
   add_number("bytes", event.byte_count);
+  add_number("tokens", event.token_count);
   add_time("last_progress_ms", event.last_progress);
   if (event.longest_stall) fields["longest_stall_ms"] = to_milliseconds(*event.longest_stall);
   add_time("deadline_ms", event.deadline);

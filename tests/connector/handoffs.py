@@ -118,11 +118,11 @@ class Relay:
         threading.Thread(target=self._accept, args=[(host, int(port))], daemon=True).start()
 
     def close(self):
-        self._is_closed = True
         for connection in self._sockets:
             with contextlib.suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
             connection.close()
+        self._is_closed = True  # Only now, so that no withheld byte arrives.
 
     def _accept(self, source_address):
         with contextlib.suppress(OSError):

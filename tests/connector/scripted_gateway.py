@@ -23,6 +23,7 @@ class DispatchedRequest:
     key: bytes
     response: Response | None
     is_assigned: bool = False
+    handoff_begin_token: int = 0
 
     def find_report(self, kind):
         return self.engine.control.find_report(self.dispatch_id, kind)
@@ -41,11 +42,11 @@ class ScriptedGateway:
         watcher = kvhandoff.FleetWatcher([self._tracker.address], on_consumer=self._add_consumer)
         self._watcher = resources.enter_context(watcher)
 
-    def start_engine(self, role, **options):
+    def start_engine(self, role, extra_config=None, **options):
         """Finds the engine's agent through the tracker, and sets `engine.control`."""
         name = f"instance-{next(self._ids)}"
         config = {"name": name, "trackers": [self._tracker.address], "api_address": "127.0.0.1:1"}
-        engine = self._start_engine(role, config, **options)
+        engine = self._start_engine(role, config | (extra_config or {}), **options)
         find_address = self._consumer_addresses.get if role == "kv_consumer" else self._find_address
         run_until(lambda: find_address(name))
         control = ControlConnection(find_address(name))
@@ -67,18 +68,21 @@ class ScriptedGateway:
         max_tokens=OUTPUT_TOKEN_COUNT,
         request_id=b"id",
         parameters=None,
+        is_offer_only=False,
         **options,
     ):
         dispatch_id = next(self._ids)
-        dispatch = engine.control.create_dispatch(dispatch_id, request_id=request_id, attempt=1)
+        dispatch = engine.control.create_dispatch(
+            dispatch_id, request_id=request_id, attempt=1, is_offer_only=is_offer_only
+        )
         parameters = {"kvhandoff": dispatch, **(parameters or {})}
         response = engine.submit_request(prompt, max_tokens, parameters, **options)
         return DispatchedRequest(engine, dispatch_id, request_id, 1, b"", response)
 
-    def dispatch_prefill(self, engine, prompt, parameters=None, **fields):
+    def dispatch_prefill(self, engine, prompt, parameters=None, options=None, **fields):
         request, dispatch_parameters = self.create_prefill_dispatch(engine, **fields)
         request.response = engine.submit_request(
-            prompt, 1, dispatch_parameters | (parameters or {})
+            prompt, 1, dispatch_parameters | (parameters or {}), **options or {}
         )
         return request
 
@@ -104,10 +108,40 @@ class ScriptedGateway:
         decode.is_assigned, decode.attempt = True, assignment.attempt
         if prefill:
             assignment.handoff.key = prefill.key
+            assignment.handoff.begin_token = prefill.handoff_begin_token
             assignment.handoff.sources.CopyFrom(prefill.engine.control.hello.sources)
         if relay:
             relay.redirect_endpoint(assignment.handoff.sources.endpoints[-1])
         decode.engine.control.send_message(assignments=[assignment])
+
+    def offer_history(self, source, prefill):
+        """Returns the `History` between the two requests' prefix hits."""
+        history = MESSAGES["History"](
+            attempt=prefill.attempt,
+            key=secrets.token_bytes(16),
+            begin_token=prefill.find_report("arrived").cached_tokens,
+            end_token=source.find_report("arrived").cached_tokens,
+        )
+        offer = MESSAGES["HistoryOffer"](
+            dispatch_id=source.dispatch_id,
+            history=history,
+            loader_rank_count=len(prefill.engine.control.hello.sources.endpoints),
+        )
+        source.engine.control.send_message(history_offers=[offer])
+        return history
+
+    def plan_prefill(self, prefill, decode, source=None, history=None, relay=None):
+        """Makes `prefill` load `history` from `source`, and offer only what `decode` lacks."""
+        plan = MESSAGES["PrefillPlan"](
+            dispatch_id=prefill.dispatch_id,
+            history=history,
+            sources=source.engine.control.hello.sources if source else None,
+            handoff_begin_token=decode.find_report("arrived").cached_tokens,
+        )
+        if relay:
+            relay.redirect_endpoint(plan.sources.endpoints[-1])
+        prefill.engine.control.send_message(prefill_plans=[plan])
+        prefill.handoff_begin_token = prefill.find_report("planned").handoff_begin_token
 
     def start_handoff(self, prefill_engine, decode_engine, prompt, relay=None, **options):
         prefill = self.dispatch_prefill(prefill_engine, prompt)

@@ -74,3 +74,9 @@ def test_blocks_of_a_failed_synchronous_load_are_not_transferred(
     run_until_empty(prefill, decode)
     assert request.response.has_expected_tokens()
     assert_transferred(next_request.response)
+
+
+def test_instance_with_another_connector_announces_no_histories(gateway):
+    hello = gateway.start_engine("kv_producer").control.hello
+    assert not hello.can_offer_history
+    assert not hello.can_load_history

@@ -172,3 +172,9 @@ def test_draft_model_with_windows_is_refused(start_engine, window):
     layers = [AttentionLayer(**window), AttentionLayer(), AttentionLayer()]
     with pytest.raises(ValueError, match="'draft_model' needs --disable-hybrid-kv-cache-manager"):
         start_engine("kv_consumer", layers=layers)
+
+
+def test_instance_with_a_draft_model_announces_no_histories(start_engine, resources):
+    hello = ScriptedGateway(start_engine, resources).start_engine("kv_producer").control.hello
+    assert not hello.can_offer_history
+    assert not hello.can_load_history

@@ -14,8 +14,10 @@ if(KVHANDOFF_BUILD_CLUSTER)
   target_link_libraries(simulate PRIVATE kvhandoff_simulation)
   add_test(NAME simulation_seeds COMMAND simulate --seeds 1000 --jobs 2)
   add_test(NAME simulation_failover_seeds COMMAND simulate --scenario failover --seeds 1000 --jobs 2)
+  add_test(NAME simulation_history_seeds COMMAND simulate --scenario history --seeds 500 --jobs 2)
   add_test(NAME simulation_scale COMMAND simulate --scale 0.25)
-  set_tests_properties(simulation_seeds simulation_failover_seeds simulation_scale
-                       PROPERTIES LABELS serving)
-  set_tests_properties(simulation_seeds simulation_failover_seeds PROPERTIES PROCESSORS 2)
+  set_tests_properties(simulation_seeds simulation_failover_seeds simulation_history_seeds
+                       simulation_scale PROPERTIES LABELS serving)
+  set_tests_properties(simulation_seeds simulation_failover_seeds simulation_history_seeds
+                       PROPERTIES PROCESSORS 2)
 endif()

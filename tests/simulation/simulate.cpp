@@ -17,6 +17,10 @@ namespace {
 
 constexpr std::ptrdiff_t kExampleSeedCount = 5;
 
+const std::map<std::string, ScenarioGenerator> kGenerators{{"general", generate_scenario},
+                                                           {"failover", generate_failover_scenario},
+                                                           {"history", generate_history_scenario}};
+
 struct Options {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
@@ -61,8 +65,7 @@ class SeedRunner {
       const std::uint64_t seed = options_.first_seed + index;
       crash_message = fmt::format("seed {}: crashed\n", seed);
       record_result(seed, run_seed(seed, options_.prints_trace ? &std::cout : nullptr,
-                                   options_.scenario_kind == "failover" ? generate_failover_scenario
-                                                                        : generate_scenario));
+                                   kGenerators.at(options_.scenario_kind)));
     }
   }
 
@@ -115,8 +118,9 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", options.seed_count, "How many seeds to run")
       ->check(CLI::PositiveNumber);
   app.add_option("--scenario", options.scenario_kind,
-                 "general: any fault of any node; failover: tight deadlines and decode faults")
-      ->check(CLI::IsMember({"general", "failover"}));
+                 "general: any fault of any node; failover: tight deadlines and decode faults; "
+                 "history: conversations, and faults during the loads of their histories")
+      ->check(CLI::IsMember(simulation::kGenerators));
   auto* jobs = app.add_option("--jobs", options.job_count, "Threads")->check(CLI::Range(1, 1024));
   app.add_flag("--trace", options.prints_trace, "Print the scenario and every event")
       ->excludes(jobs);

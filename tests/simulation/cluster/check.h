@@ -58,6 +58,9 @@ class Check {
 [[nodiscard]] std::unique_ptr<Check> create_deadline_check(const CheckContext& context);
 /// An accepted request fails only if neither staying nor restarting would have been in time.
 [[nodiscard]] std::unique_ptr<Check> create_failover_check(const CheckContext& context);
+/// A history is used only if all of it is verified, and is then not computed. Without a fault,
+/// nothing stalls.
+[[nodiscard]] std::unique_ptr<Check> create_history_check(const CheckContext& context);
 /// A client gets an engine's 500 only if no decode worker without a fault could have answered.
 [[nodiscard]] std::unique_ptr<Check> create_internal_error_check(const CheckContext& context);
 /// No load goes 2 s without payload from any one of its ranks.

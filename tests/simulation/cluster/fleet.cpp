@@ -260,6 +260,12 @@ void Fleet::create_engine(Member& member, EventSink on_event) {
                                .prefix_cache_tokens = topology_.prefix_cache_tokens,
                                .allows_history_transfer = topology_.allows_history_transfer,
                                .on_event = std::move(on_event)};
+  if (topology_.has_mixed_history_support) {
+    const Members members = find_members("");
+    const auto index =
+        std::ranges::find(members, get_pod_members(member).front()) - members.begin();
+    options.allows_history_transfer &= index % 3 != 0;
+  }
   if (topology_.has_vllm_profile) apply_vllm_profile(options);
   if (member.has_other_model) ++options.model.kv_bytes_per_token;
   if (topology_.has_api_servers && (member.rank == 0 || !topology_.is_striped)) {

@@ -32,6 +32,8 @@ struct Topology {
   std::size_t max_stream_count = 4096;
   std::size_t prefix_cache_tokens = 0;
   bool allows_history_transfer = true;
+  /// Some pods and decode workers announce no history transfer, as an older version does.
+  bool has_mixed_history_support = false;
   /// Each pod is one tensor-parallel instance.
   bool is_striped = false;
   agent::ApiProtocol api_protocol = agent::ApiProtocol::kHttp;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "backends/fake/tokenizer.h"
+
 namespace kvhandoff::simulation {
 namespace {
 
@@ -221,6 +223,81 @@ PlannedFault draw_fault(Random& random, const Scenario& scenario) {
   return {start_offset, std::move(fault)};
 }
 
+void draw_faults(Random& random, Scenario& scenario) {
+  const std::size_t fault_count = scenario.fault_extent == FaultExtent::kNone
+                                      ? 0
+                                      : random.draw_integer(1, random.draw_choice({2, 10}));
+  for (std::size_t index = 0; index < fault_count; ++index) {
+    scenario.faults.push_back(draw_fault(random, scenario));
+  }
+  std::ranges::stable_sort(scenario.faults, {}, &PlannedFault::start_offset);
+  for (const auto& [start_offset, fault, request_id] : scenario.faults) {
+    scenario.duration = std::max(scenario.duration, start_offset + fault.duration);
+    if (needs_api_server(fault.kind)) scenario.topology.has_api_servers = true;
+  }
+}
+
+Topology draw_history_topology(Random& random) {
+  Topology topology = draw_topology(random);
+  topology.gateway_count = std::min<std::size_t>(topology.gateway_count, 2);
+  // Histories move in whole blocks, and pay only if prefill is slow.
+  topology.model.block_bytes = random.draw_choice<std::size_t>({128, 500});
+  topology.model.kv_bytes_per_token = random.draw_choice<std::size_t>({8, 16, 40});
+  topology.model.prefill_us_per_token = random.draw_choice({500.0, 1000.0, 2000.0, 4000.0});
+  topology.prefix_cache_tokens = kMaxPromptTokens * random.draw_choice({1, 3, 100, 100});
+  topology.has_mixed_history_support = random.draw_boolean(0.15);
+  const std::size_t prompt_blocks = topology.model.get_layout(kMaxPromptTokens).get_block_count();
+  topology.rank_pool_blocks = prompt_blocks * random.draw_choice({1, 2, 8});
+  topology.worker_pool_blocks = prompt_blocks * random.draw_choice({1, 2, 8, 32});
+  return topology;
+}
+
+/// Each turn repeats the previous one and its answer. It may start before that answer has ended.
+void draw_conversation(Random& random, Scenario& scenario) {
+  const Topology& topology = scenario.topology;
+  std::vector<model::Token> history;
+  if (!scenario.requests.empty() && random.draw_boolean(0.2)) {
+    history = scenario.requests[random.draw_index(scenario.requests.size())].request.prompt;
+    history.resize(history.size() / 2);
+  }
+  Duration start_offset = random.draw_duration(0s, 2s);
+  for (std::size_t new_tokens = random.draw_integer(50, 250);
+       history.size() + new_tokens <= kMaxPromptTokens;
+       new_tokens = random.draw_integer(1, random.draw_choice({20, 200}))) {
+    PlannedRequest planned{.start_offset = start_offset,
+                           .gateway_index = random.draw_index(topology.gateway_count),
+                           .request = draw_request(random, scenario.requests.size())};
+    for (std::size_t index = 0; index < new_tokens; ++index) {
+      history.push_back(random.draw_index(model::kVocabularySize));
+    }
+    ClientRequest& request = planned.request;
+    request.prompt = history;
+    request.is_chat = false;
+    request.max_tokens += random.draw_integer(0, 60);
+    if (request.timeout) *request.timeout += model::kDecodeStepInterval * request.max_tokens;
+    if (random.draw_boolean(0.1)) planned.cancel_delay = random.draw_duration(0s, 60ms);
+    std::ranges::copy(model::tokenize_answer(model::compute_reference(topology.model, history),
+                                             request.max_tokens, model::AnswerFormat::kTokenIds),
+                      std::back_inserter(history));
+    scenario.duration = std::max(scenario.duration, start_offset + 100ms);
+    start_offset += std::chrono::ceil<Duration>(topology.model.get_token_time() * new_tokens) +
+                    model::kDecodeStepInterval * request.max_tokens * 3 / 4 +
+                    random.draw_duration(0s, 1s);
+    scenario.requests.push_back(std::move(planned));
+  }
+}
+
+void draw_load_faults(Random& random, Scenario& scenario) {
+  for (int count = random.draw_choice({0, 1, 2, 4}); count > 0; --count) {
+    const Fault fault = draw_fault(random, scenario).fault;
+    // These kinds have no single node as their target.
+    if (fault.kind == FaultKind::kScaleUp || fault.kind == FaultKind::kScaleDown) continue;
+    if (needs_api_server(fault.kind)) scenario.topology.has_api_servers = true;
+    scenario.load_faults[random.draw_index(random.draw_choice({2, 8}))] = {
+        random.draw_duration(0s, 4 * scenario.network.max_delay), random.draw_boolean(0.6), fault};
+  }
+}
+
 double to_milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
@@ -242,17 +319,24 @@ Scenario generate_scenario(std::uint64_t seed) {
     scenario.topology.shared_cpu_count = random.draw_choice({0, 0, 0, 2, 4});
   }
   draw_requests(random, scenario);
-  const std::size_t fault_count = scenario.fault_extent == FaultExtent::kNone
-                                      ? 0
-                                      : random.draw_integer(1, random.draw_choice({2, 10}));
-  for (std::size_t index = 0; index < fault_count; ++index) {
-    scenario.faults.push_back(draw_fault(random, scenario));
+  draw_faults(random, scenario);
+  return scenario;
+}
+
+Scenario generate_history_scenario(std::uint64_t seed) {
+  // The offset keeps the topologies apart from those of `generate_scenario`.
+  Random random(~seed - (std::uint64_t{1} << 62));
+  Scenario scenario{.topology = draw_history_topology(random),
+                    .network = draw_network(random),
+                    .fault_extent = random.draw_choice(
+                        {FaultExtent::kNone, FaultExtent::kTrackers, FaultExtent::kOneHost,
+                         FaultExtent::kOneHost, FaultExtent::kAnyNode, FaultExtent::kAnyNode,
+                         FaultExtent::kAnyNode, FaultExtent::kAnyNode})};
+  for (int count = random.draw_choice({1, 3, 6, 12}); count > 0; --count) {
+    draw_conversation(random, scenario);
   }
-  std::ranges::stable_sort(scenario.faults, {}, &PlannedFault::start_offset);
-  for (const auto& [start_offset, fault, request_id] : scenario.faults) {
-    scenario.duration = std::max(scenario.duration, start_offset + fault.duration);
-    if (needs_api_server(fault.kind)) scenario.topology.has_api_servers = true;
-  }
+  if (scenario.fault_extent == FaultExtent::kAnyNode) draw_load_faults(random, scenario);
+  draw_faults(random, scenario);
   return scenario;
 }
 
@@ -294,6 +378,10 @@ std::string describe_scenario(const Scenario& scenario) {
     text += fmt::format("fault: {:.1f} to {:.1f} ms {}{}\n", to_milliseconds(start_offset),
                         to_milliseconds(start_offset + fault.duration), describe_fault(fault),
                         request_id.empty() ? "" : ", or the worker of " + request_id);
+  }
+  for (const auto& [index, planned] : scenario.load_faults) {
+    text += fmt::format("fault: {} of the {} of history load {}\n", to_string(planned.fault.kind),
+                        planned.targets_source ? "source" : "loader", index);
   }
   return text;
 }

@@ -1,6 +1,7 @@
 // Everything that one seed determines before the run starts.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -35,6 +36,14 @@ struct PlannedFault {
   std::string request_id{};
 };
 
+/// A fault of the loader or the source of a history, which replaces its target.
+struct LoadFault {
+  /// From the start of the load.
+  Duration delay{};
+  bool targets_source = false;
+  Fault fault;
+};
+
 struct Scenario {
   Topology topology;
   NetworkOptions network;
@@ -43,12 +52,16 @@ struct Scenario {
   Duration duration{};
   std::vector<PlannedRequest> requests;
   std::vector<PlannedFault> faults;
+  /// By the index of the load in the run. These may end after `duration`.
+  std::map<std::size_t, LoadFault> load_faults;
 };
 
 /// Any traffic, with any fault of any node.
 [[nodiscard]] Scenario generate_scenario(std::uint64_t seed);
 /// A few long requests with tight deadlines, and faults of their decode workers.
 [[nodiscard]] Scenario generate_failover_scenario(std::uint64_t seed);
+/// Conversations whose turns load their histories, with any fault, also in the middle of a load.
+[[nodiscard]] Scenario generate_history_scenario(std::uint64_t seed);
 using ScenarioGenerator = Scenario (*)(std::uint64_t seed);
 /// A few lines for the start of a trace.
 [[nodiscard]] std::string describe_scenario(const Scenario& scenario);

@@ -32,6 +32,7 @@ std::string format_event(const Event& event) {
   append(event.reason);
   append(event.peer);
   append_number("bytes", event.byte_count);
+  append_number("tokens", event.token_count);
   if (event.deadline) append(fmt::format("timeout_ms={}", (*event.deadline - event.time) / 1ms));
   append(event.detail);
   return text;
@@ -60,7 +61,7 @@ Simulation::Simulation(std::uint64_t seed, const Topology& topology, const Netwo
                              faults_,      clients_,
                              fault_extent, std::bind_front(&Simulation::report_violation, this)};
   for (const auto create_check :
-       {create_lifecycle_check, create_deadline_check, create_failover_check,
+       {create_lifecycle_check, create_deadline_check, create_failover_check, create_history_check,
         create_internal_error_check, create_stall_check, create_verdict_check}) {
     checks_.push_back(create_check(context));
   }
@@ -84,6 +85,7 @@ void Simulation::handle_event(const Member& member, const Event& event) {
     ++event_counts_[fmt::format("{} {}", event.name, label)];
   }
   if (event.name == "admit") workers_by_request_[event.request_id] = member.name;
+  if (event.name == "history_load") start_load_fault(member, event);
   for (const auto& check : checks_) check->observe_event(member, event);
   if (on_event_) on_event_(member, event);
 }
@@ -124,6 +126,25 @@ void Simulation::start_fault(const Fault& fault) {
   write_trace("FAULT", fmt::format("{} for {} ms", describe_fault(fault), fault.duration / 1ms));
   ++event_counts_[fmt::format("fault {}", to_string(fault.kind))];
   faults_.start_fault(fault);
+}
+
+void Simulation::start_load_fault(const Member& loader, const Event& event) {
+  const auto planned = load_faults_.extract(load_count_++);
+  if (!planned) return;
+  Fault fault = planned.mapped().fault;
+  const Members members = fleet_.find_members("");
+  const auto source = std::ranges::find_if(members, [&](const Member* member) {
+    return member->domain == event.domain || member->advertised_name == event.domain.pod;
+  });
+  const Member& target =
+      planned.mapped().targets_source && source != members.end() ? **source : loader;
+  fault.target = fleet_.get_pod_members(target).back()->name;
+  if (fault.kind == FaultKind::kKillAndPauseSiblings && target.kind != RoleKind::kRank) {
+    fault.kind = FaultKind::kKill;
+  }
+  last_fault_end_ =
+      std::max(last_fault_end_, world_.get_time() + planned.mapped().delay + fault.duration);
+  world_.schedule_task(planned.mapped().delay, [this, fault] { start_fault(fault); });
 }
 
 bool Simulation::run_until(const std::function<bool()>& is_done, Duration timeout) {
@@ -266,7 +287,10 @@ void Simulation::run_scenario(const Scenario& scenario) {
       start_fault(fault);
     });
   }
+  load_faults_ = scenario.load_faults;
   run_for(scenario.duration);
+  load_faults_.clear();
+  if (world_.get_time() < last_fault_end_) run_for(last_fault_end_ - world_.get_time());
   check_recovery();
 }
 

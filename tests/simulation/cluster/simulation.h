@@ -46,6 +46,8 @@ class Simulation {
  private:
   void handle_event(const Member& member, const Event& event);
   void handle_stop(const Member& member);
+  /// `event` starts a history load on `loader`.
+  void start_load_fault(const Member& loader, const Event& event);
   void report_violation(std::string message);
   void write_trace(std::string_view node, std::string_view text);
   void schedule_timeout_checks();
@@ -66,6 +68,10 @@ class Simulation {
   FailoverResult failover_result_;
   /// For each request, the name of the worker that admitted it last.
   std::map<std::string, std::string> workers_by_request_;
+  /// Those of `Scenario::load_faults` that have not started, and when the others end.
+  std::map<std::size_t, LoadFault> load_faults_;
+  TimePoint last_fault_end_;
+  std::size_t load_count_ = 0;
   std::function<void(const Member&, const Event&)> on_event_;
   std::vector<std::unique_ptr<Check>> checks_;
   std::deque<Client> clients_;

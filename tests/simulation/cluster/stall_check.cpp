@@ -22,19 +22,20 @@ class StallCheck final : public Check {
   explicit StallCheck(const CheckContext& context) : context_(context) {}
 
   void observe_start(const Member& member) override {
-    if (member.kind != RoleKind::kWorker) return;
-    member.process->observe_data_connections([this](const Node& source) {
+    if (member.kind != RoleKind::kWorker && member.kind != RoleKind::kRank) return;
+    member.process->observe_data_connections([this, loader = member.process](const Node& source) {
       return std::make_unique<PayloadObserver>(
-          std::bind_front(&StallCheck::record_payload, this, &source));
+          std::bind_front(&StallCheck::record_payload, this, loader, &source));
     });
   }
 
   void observe_event(const Member& member, const Event& event) override {
     if (!event.attempt) return;
-    const Key key(event.request_id, *event.attempt);
+    const Key key = create_key(event.request_id, *event.attempt, member.process);
     if (event.longest_stall) {
       check_reported_stall(member, event, *event.longest_stall, load_start_times_[key]);
     }
+    if (is_history_event(event)) return observe_history_event(key, member, event);
     // `admit` is written when the ranks have answered, and has the time at which they were asked.
     if (event.name == "admit") {
       const Duration wait = member.process->get_time() - event.time;
@@ -53,7 +54,7 @@ class StallCheck final : public Check {
                event.name == "fallback" || event.name == "decode_end") {
       // A worker's second attempts have higher numbers than the attempt that it admitted.
       for (auto entry = handoffs_.lower_bound(key);
-           entry != handoffs_.end() && entry->first.first == event.request_id;) {
+           entry != handoffs_.end() && entry->first.request_id == event.request_id;) {
         if (entry->second.worker != member.process ||
             (event.name == "abandon" && entry->first != key)) {
           ++entry;
@@ -75,7 +76,14 @@ class StallCheck final : public Check {
   }
 
  private:
-  using Key = std::pair<std::string, std::uint32_t>;
+  struct Key {
+    std::string request_id;
+    std::uint32_t attempt = 0;
+    /// Each rank has a load of its own for a history. Empty for a handoff.
+    std::string loader_name;
+
+    auto operator<=>(const Key&) const = default;
+  };
   /// One rank's share of a handoff.
   struct Stripe {
     const Process* rank = nullptr;
@@ -93,12 +101,32 @@ class StallCheck final : public Check {
     std::map<const Node*, Stripe> stripes;
   };
 
-  void record_payload(const Node* source, const std::string& request_id, std::uint32_t attempt,
-                      bool is_complete) {
-    const auto entry = handoffs_.find({request_id, attempt});
+  static Key create_key(const std::string& request_id, std::uint32_t attempt,
+                        const Process* loader) {
+    return {request_id, attempt,
+            attempt > agent::kHistoryAttemptOffset ? loader->get_node().name : ""};
+  }
+
+  /// A history waits in no queue, so its payload is due from the start. It has one stripe.
+  void observe_history_event(const Key& key, const Member& member, const Event& event) {
+    if (event.name == "transfer_start") {
+      Handoff& handoff = handoffs_[key];
+      handoff.worker = member.process;
+      handoff.start_time = handoff.get_time();
+      handoff.stripes[nullptr] = {
+          .rank = member.process, .has_started = true, .due_time = handoff.start_time};
+      load_start_times_[key] = context_.world.get_time();
+    } else if (event.name == "transfer_end" || event.name == "abandon") {
+      if (auto entry = handoffs_.extract(key)) check_handoff(key, entry.mapped());
+    }
+  }
+
+  void record_payload(const Process* loader, const Node* source, const std::string& request_id,
+                      std::uint32_t attempt, bool is_complete) {
+    const auto entry = handoffs_.find(create_key(request_id, attempt, loader));
     if (entry == handoffs_.end() || entry->second.worker == nullptr) return;
     check_handoff(entry->first, entry->second);
-    Stripe& stripe = entry->second.stripes[source];
+    Stripe& stripe = entry->second.stripes[entry->first.loader_name.empty() ? source : nullptr];
     stripe.due_time = entry->second.get_time();
     stripe.has_started = true;
     stripe.is_complete = is_complete;
@@ -129,7 +157,7 @@ class StallCheck final : public Check {
     }
     if (stall <= kPromisedBound) return;
     context_.on_violation(fmt::format("stall: no payload for {} ms: request {}, attempt {}, on {}",
-                                      stall / 1ms, key.first, key.second,
+                                      stall / 1ms, key.request_id, key.attempt,
                                       handoff.worker->get_node().name));
   }
 

@@ -57,7 +57,10 @@ class VerdictCheck final : public Check {
       pods_[event.domain.pod].first_event_times.try_emplace(*event.incarnation,
                                                             context_.world.get_time());
     }
-    if (event.name == "vote" && event.verdict == "dead") record_vote(member, event);
+    if ((event.name == "vote" || event.name == "decode_vote") && event.verdict == "dead") {
+      record_vote(member, event);
+    }
+    if (event.name == "decode_verdict") check_decode_justification(member, event);
     if (event.name == "offer") {
       source_start_times_[{event.request_id, *event.attempt}] = member.process->get_start_time();
     }
@@ -115,8 +118,9 @@ class VerdictCheck final : public Check {
   [[nodiscard]] TimePoint get_source_start_time(const Event& load) const {
     const auto offer = source_start_times_.find({load.request_id, load.attempt.value()});
     if (offer != source_start_times_.end()) return offer->second;
-    for (const Member* rank : context_.fleet.get_members(RoleKind::kRank)) {
-      if (rank->domain == load.domain) return rank->process->get_start_time();
+    for (const Member* member : context_.fleet.find_members("")) {
+      if (member->domain == load.domain || member->advertised_name == load.domain.pod)
+        return member->process->get_start_time();
     }
     return {};
   }
@@ -150,6 +154,20 @@ class VerdictCheck final : public Check {
         !has_fault_since(observer, window_start);
     if (is_justified(event, is_fresh ? window_start : TimePoint())) return;
     context_.on_violation(fmt::format("false verdict: {} sees {} as {}: {}", observer.name,
+                                      event.domain.pod, event.verdict, event.detail));
+  }
+
+  /// A verdict on a decode worker needs an earlier fault of that worker or of a tracker.
+  void check_decode_justification(const Member& tracker, const Event& event) const {
+    const auto is_cause = [&](const Member* member) {
+      return member->kind == RoleKind::kTracker || event.domain.pod.starts_with(member->name);
+    };
+    for (const FaultRecord& record : context_.faults.get_records()) {
+      if (std::ranges::any_of(record.targets, is_cause) ||
+          std::ranges::any_of(record.peers, is_cause))
+        return;
+    }
+    context_.on_violation(fmt::format("false verdict: {} sees {} as {}: {}", tracker.name,
                                       event.domain.pod, event.verdict, event.detail));
   }
 

@@ -100,6 +100,9 @@ class Offer {
   /// publish more bytes within each `LoaderOptions::stall_timeout` until all are published, or the
   /// load falls back. Throws std::invalid_argument if `byte_count` shrinks or is too large.
   void publish(std::size_t byte_count);
+  /// The same without implying progress. Use it for state that the engine had cached, if the engine
+  /// can publish that while its compute hangs.
+  void publish_cached(std::size_t byte_count);
   /// Declares the first `byte_count` bytes final and checksums the new ones, but sends nothing. A
   /// producer that publishes more than its L2 cache holds at a time can call it in between.
   /// Throws as `publish` does, whose next `byte_count` must not be smaller.

@@ -119,14 +119,17 @@ class PrefillCore final : public AgentCore {
 
   [[nodiscard]] std::vector<RequestId> get_prefill_order(std::size_t max_count) const override {
     std::vector<RequestId> order;
-    // The next step starts only when the open ones have ended.
-    const TimePoint step_start =
-        get_time() + meter_.estimate_confirmed_time(get_time(), meter_.count_open_work());
+    // A job that lets another go first has its chunk only after the open steps and two like them.
+    const Duration chunk_delay =
+        3 * meter_.estimate_confirmed_time(get_time(), meter_.count_open_work());
+    const TimePoint horizon =
+        get_time() +
+        std::max(chunk_delay - (timeouts::kMaxPayloadGap - timeouts::kMaxChunkInterval), {});
     for (const bool is_overdue : {true, false}) {
       for (const Job* job : queue_) {
         if (order.size() == max_count) break;
         if (job->submitted_end < job->prompt_tokens &&
-            (step_start > job->next_chunk_deadline) == is_overdue && !job->plan &&
+            (horizon > job->next_chunk_deadline) == is_overdue && !job->plan &&
             commands_.is_taken(job->id)) {
           order.push_back(job->id);
         }

@@ -28,6 +28,8 @@ inline constexpr Duration kDecodeStallTimeout = seconds(1);
 inline constexpr Duration kLoadReportTimeout = milliseconds(250);
 /// A prompt that was overtaken gets a chunk after this long, or its load would count as stalled.
 inline constexpr Duration kMaxChunkInterval = milliseconds(400);
+/// With long steps it gets one sooner, so that this is the most from one chunk's end to the next.
+inline constexpr Duration kMaxPayloadGap = milliseconds(1500);
 /// An agent tells all gateways when the end of its queue has moved by more than this. So gateways
 /// rarely choose the same idle instance, and prefills that are shorter cost no message.
 inline constexpr Duration kMaxQueueDrift = milliseconds(50);
@@ -100,6 +102,7 @@ inline constexpr Duration kDeliveryMargin = milliseconds(50);
 
 static_assert(kAssignmentTimeout + kAgentCheckInterval < kFallbackReactionTime &&
               kLoadCompletionTime + 2 * kAgentCheckInterval < kFallbackReactionTime);
+static_assert(kMaxChunkInterval < kMaxPayloadGap && kMaxPayloadGap < defaults::kStallTimeout);
 static_assert(2 * kIdlePrefillPollInterval < kGatewayTimeout &&
               2 * kIdleDecodePollInterval < kOfferingGatewayTimeout);
 static_assert(kPollInterval + kGatewayTickInterval + kRetransmissionTimeout <

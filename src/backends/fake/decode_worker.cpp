@@ -90,7 +90,7 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
         load_timer_(runtime, kLoadReportInterval, [this] { report_loads(); }),
         probe_(runtime, *devices_.device, model_, stepper_, agent_, options_.samples_speed) {
     if (source_)
-      history_sender_.emplace(runtime, *source_, pool,
+      history_sender_.emplace(runtime, *source_, /*has_prefill_offers=*/false, pool,
                               std::bind_front(&DecodeWorker::finish_offer, this));
     report_free_memory();
   }

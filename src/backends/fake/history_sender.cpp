@@ -32,10 +32,11 @@ SourceOptions create_source_options(const EngineOptions& engine, const Address& 
   return options;
 }
 
-HistorySender::HistorySender(Runtime& runtime, Source& source, BlockPool& pool,
-                             ReleaseHandler on_released)
+HistorySender::HistorySender(Runtime& runtime, Source& source, bool has_prefill_offers,
+                             BlockPool& pool, ReleaseHandler on_released)
     : runtime_(runtime),
       source_(source),
+      has_prefill_offers_(has_prefill_offers),
       pool_(pool),
       on_released_(std::move(on_released)),
       copy_engine_(runtime) {}
@@ -86,7 +87,8 @@ void HistorySender::add_part(agent::OfferId offer_id, const StatePart& part, Blo
       write_cached_block(*state, stripe.get_block_index(index),
                          output->get_blocks().get_block(index));
     }
-    output->publish(std::min(end * layout.block_bytes, layout.total_bytes));
+    output->publish_cached(std::min(end * layout.block_bytes, layout.total_bytes));
+    if (!has_prefill_offers_) source_.report_progress();
     if (end == layout.get_block_count()) output.reset();
     return true;
   });

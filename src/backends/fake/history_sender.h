@@ -31,7 +31,10 @@ class HistorySender {
   /// It runs once for each `start_offer`, never inline, when the offer's blocks are free.
   using ReleaseHandler = std::function<void(agent::OfferId offer_id, bool is_delivered)>;
 
-  HistorySender(Runtime& runtime, Source& source, BlockPool& pool, ReleaseHandler on_released);
+  /// If `source` also has offers of prefill, a copy must not count as its progress: that would hide
+  /// a hung device.
+  HistorySender(Runtime& runtime, Source& source, bool has_prefill_offers, BlockPool& pool,
+                ReleaseHandler on_released);
 
   /// Offers nothing if the pool lacks blocks for `parts`, or the source rejects one of them.
   void start_offer(agent::OfferId offer_id, std::span<const StatePart> parts, CachedState state);
@@ -55,6 +58,7 @@ class HistorySender {
 
   Runtime& runtime_;
   Source& source_;
+  const bool has_prefill_offers_;
   BlockPool& pool_;
   ReleaseHandler on_released_;
   std::map<agent::OfferId, OpenOffer> offers_;

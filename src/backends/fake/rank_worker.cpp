@@ -49,7 +49,7 @@ RankWorker::RankWorker(Runtime& runtime, std::unique_ptr<ComputeDevice> device, 
       options_(options),
       on_report_(std::move(on_report)),
       source_(runtime, create_rank_source_options(options, std::move(service_address))),
-      history_sender_(runtime, source_, pool,
+      history_sender_(runtime, source_, /*has_prefill_offers=*/true, pool,
                       [this](agent::OfferId offer_id, bool is_delivered) {
                         proto::RankReport report = create_report(offer_id);
                         report.mutable_history_released()->set_is_delivered(is_delivered);

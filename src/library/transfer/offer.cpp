@@ -17,6 +17,17 @@ void post_to_table(const std::shared_ptr<OfferState>& state,
   });
 }
 
+void publish_bytes(const std::shared_ptr<OfferState>& state, std::size_t byte_count,
+                   bool is_progress) {
+  state->blocks->publish(byte_count, [&] {
+    if (is_progress) ++*state->progress_counter;
+    if (state->blocks->take_wakeup_request()) post_to_table(state, &OfferTable::resume_offer);
+  });
+  if (byte_count == state->ticket.layout.total_bytes) {
+    post_to_table(state, &OfferTable::finish_publishing);
+  }
+}
+
 }  // namespace
 
 Offer::Offer(std::shared_ptr<OfferState> state) : state_(std::move(state)) {}
@@ -46,13 +57,11 @@ const BlockList& Offer::get_blocks() const {
 }
 
 void Offer::publish(std::size_t byte_count) {
-  state_->blocks->publish(byte_count, [this] {
-    ++*state_->progress_counter;
-    if (state_->blocks->take_wakeup_request()) post_to_table(state_, &OfferTable::resume_offer);
-  });
-  if (byte_count == state_->ticket.layout.total_bytes) {
-    post_to_table(state_, &OfferTable::finish_publishing);
-  }
+  publish_bytes(state_, byte_count, /*is_progress=*/true);
+}
+
+void Offer::publish_cached(std::size_t byte_count) {
+  publish_bytes(state_, byte_count, /*is_progress=*/false);
 }
 
 void Offer::compute_checksums(std::size_t byte_count) {

@@ -42,12 +42,14 @@ class StallCheck final : public Check {
       check_reported_stall(member, event, wait, context_.world.get_time() - wait);
     } else if (event.name == "offer") {
       handoffs_[key].stripes[&member.process->get_node()].rank = member.process;
+      handoffs_[key].offered_bytes += event.byte_count.value();
     } else if (event.name == "prefill_start") {
-      handoffs_[key].stripes[&member.process->get_node()].has_started = true;
+      handoffs_[key].stripes[&member.process->get_node()].is_computing = true;
     } else if (event.name == "transfer_start") {
       Handoff& handoff = handoffs_[key];
       handoff.worker = member.process;
       handoff.start_time = handoff.get_time();
+      handoff.loaded_bytes = event.byte_count.value();
       load_start_times_[key] = context_.world.get_time();
     } else if (event.name == "transfer_end" ||
                (event.name == "abandon" && event.reason == "cancelled") ||
@@ -87,6 +89,8 @@ class StallCheck final : public Check {
   /// One rank's share of a handoff.
   struct Stripe {
     const Process* rank = nullptr;
+    bool is_computing = false;
+    /// The load's first byte is published.
     bool has_started = false;
     bool is_complete = false;
     /// Since when payload is due. Waiting in the queue of a working rank is no stall.
@@ -98,6 +102,9 @@ class StallCheck final : public Check {
     /// Null until the load starts.
     Process* worker = nullptr;
     TimePoint start_time;
+    /// A worker skips the offered blocks that it has cached.
+    std::size_t offered_bytes = 0;
+    std::size_t loaded_bytes = 0;
     std::map<const Node*, Stripe> stripes;
   };
 
@@ -145,7 +152,8 @@ class StallCheck final : public Check {
     Duration stall = 0s;
     for (auto& [node, stripe] : handoff.stripes) {
       if (stripe.is_complete || stripe.rank == nullptr) continue;
-      if (stripe.has_started) {
+      if (stripe.has_started ||
+          (stripe.is_computing && handoff.loaded_bytes >= handoff.offered_bytes)) {
         stripe.due_time = stripe.due_time.value_or(now + kPublishInterval);
       } else if (is_blocked(*stripe.rank, *handoff.worker)) {
         stripe.due_time = stripe.due_time.value_or(now);

@@ -57,13 +57,15 @@ TEST_F(Prefill, PublishedCachedPrefixIsNotOvertakenUntilItsLoadStalls) {
   EXPECT_THAT(agent_->get_prefill_order(1), ElementsAre(cached_turn));
 }
 
-TEST_F(Prefill, OvertakenPromptCountsTheOpenStepsAsPartOfItsWait) {
+TEST_F(Prefill, OvertakenPromptGoesFirstIfAnotherLongStepWouldStallItsLoad) {
   const RequestId overtaken = add_job();
   run_step({overtaken, 0, 100}, 100ms);
   const RequestId urgent = add_job({.token_count = 5000, .is_urgent = true});
-  const PrefillChunk chunk{urgent, 0, 900};
-  agent_->start_prefill_step({&chunk, 1});
-  EXPECT_THAT(agent_->get_prefill_order(1), ElementsAre(overtaken));
+  for (const auto& [chunk, first_id] :
+       {std::pair(PrefillChunk{urgent, 0, 450}, urgent), {{urgent, 450, 600}, overtaken}}) {
+    agent_->start_prefill_step({&chunk, 1});
+    EXPECT_THAT(agent_->get_prefill_order(1), ElementsAre(first_id));
+  }
 }
 
 TEST_F(Prefill, RejectsInvalidOptionsAndDispatches) {

@@ -57,6 +57,19 @@ TEST_F(EngineProgress, PublishOfAnotherOfferIsProgressWhileItsPayloadFillsTheCon
   EXPECT_TRUE(load.has_succeeded());
 }
 
+TEST_F(EngineProgress, PublishOfCachedStateDeliversItAndHidesNoHang) {
+  TestOffer& cached = rank_.create_offer({kBlockBytes, 10 * kBlockBytes});
+  const TestLoad& cached_load = consumer_.start_load(cached.ticket);
+  const TestLoad& load = consumer_.start_load(rank_.create_offer().ticket);
+  for (std::size_t block_count = 1; block_count <= 10; ++block_count) {
+    cached.offer->publish_cached(block_count * kBlockBytes);
+    world_.run_for(100ms);
+  }
+  EXPECT_TRUE(cached_load.has_succeeded());
+  EXPECT_LT(wait_for_load(load), 1s);
+  EXPECT_EQ(load.fallback_reason, FallbackReason::kStalled);
+}
+
 TEST_F(EngineProgress, ProgressTimeoutOfTheSourceDecidesHowLongALoadWaits) {
   for (const Duration timeout : {500ms, 5000ms}) {
     Rank& rank = start_rank(

@@ -298,9 +298,6 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
     }
     output.mutable_outlier_notices()->MergeFrom(message.outlier_notices());
   }
-  for (const std::string& request_id : renew_room_reservations(message)) {
-    get_output(connection).add_ready_request_ids(request_id);
-  }
   if (!message.is_poll()) return;
   get_output(connection).set_answers_poll(true);
   std::vector<RequestId> request_ids;

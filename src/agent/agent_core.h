@@ -133,11 +133,6 @@ class AgentCore : private HistoryOffers::Owner {
   /// A gateway has given up a dispatch of an earlier connection, so no later turn of it may run.
   virtual void abandon_dispatch(std::uint64_t /*dispatch_id*/) {}
   [[nodiscard]] virtual Duration get_busy_gateway_timeout() const;
-  /// Renews the reservations of `message.waiting_request_ids`, and returns the ready ones.
-  [[nodiscard]] virtual std::vector<std::string> renew_room_reservations(
-      const proto::GatewayMessage& /*message*/) {
-    return {};
-  }
   /// Adds a report on each of the requests.
   virtual void answer_poll(std::span<const RequestId> request_ids) = 0;
 

@@ -52,15 +52,10 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
       origin.connection != nullptr ? origin.connection->find_request(origin.dispatch_id)
                                    : std::nullopt;
   const bool is_repeated = first_id.has_value();
-  RoomReservations& reservations = capacity_.get_reservations();
-  // A repeated dispatch can arrive only between the engine's steps.
-  reservations.remove_expired_reservations(get_time() - meter_.get_intake_delay(get_time()));
-  if (dispatch.is_accepted()) reservations.remove_reservation(dispatch.request_id());
-  // An idle instance takes any batch.
-  const std::size_t sequence_count =
-      std::max<std::size_t>(std::min(arrival.sequence_count, capacity_.get_max_stream_count()), 1);
-  const std::optional<std::string_view> shortage = capacity_.find_shortage(
-      arrival.required_memory, sequence_count, dispatch.is_accepted(), dispatch.is_short());
+  const std::size_t slot_count = count_stream_slots(arrival);
+  const std::optional<std::string_view> shortage =
+      queue_.empty() ? capacity_.find_shortage(arrival.required_memory, slot_count)
+                     : "accepted_requests";
 
   const RequestId request_id = allocate_id();
   const policy::WorkModel& model = options_.work_model;
@@ -74,7 +69,7 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
       .work = model.step_work +
               std::max(model.count_work(arrival.cached_tokens, arrival.prompt_tokens), 1.0),
       .min_prefill_time = arrival.min_prefill_time,
-      .claim = capacity_.add_claim(arrival.required_memory, sequence_count),
+      .claim = capacity_.add_claim(arrival.required_memory, slot_count),
       .arrival_time = get_time(),
       .is_accepted = dispatch.is_accepted()};
   pending_requests_.emplace(request_id, &request);
@@ -88,24 +83,51 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
 
   if (previous_turn != nullptr) {
     start_later_turn(request, *previous_turn);
+  } else if (is_repeated && requests_.at(*first_id).state == State::kQueued) {
+    enqueue_request(request, {request_id, arrival, dispatch, /*is_repeated=*/true}, {});
   } else if (dispatch.connection_id() == 0 ||
              (is_repeated && requests_.at(*first_id).state != State::kAborted)) {
     start_without_gateway(request, std::move(handoff));
   } else if (origin.connection == nullptr || is_repeated) {
     cancel_request(request_id);
-  } else if (shortage) {
-    if (dispatch.needs_reservation()) {
-      reservations.add_reservation(
-          dispatch.request_id(),
-          {arrival.required_memory, sequence_count, get_time() + timeouts::kRoomReservationTimeout,
-           dispatch.allows_backfill()});
-    }
-    refuse_request(request, *shortage, /*reserves_room=*/dispatch.needs_reservation());
-  } else {
-    if (!dispatch.is_accepted() && dispatch.is_short()) capacity_.record_backfill(request.claim);
+  } else if (!shortage) {
     report_arrival(request, arrival, dispatch);
+  } else if (request.is_accepted) {
+    enqueue_request(request, {request_id, arrival, dispatch}, *shortage);
+  } else {
+    refuse_request(request, *shortage);
   }
   return request_id;
+}
+
+// An idle instance takes any batch.
+std::size_t DecodeCore::count_stream_slots(const DecodeArrival& arrival) const {
+  return std::max<std::size_t>(std::min(arrival.sequence_count, capacity_.get_max_stream_count()),
+                               1);
+}
+
+void DecodeCore::enqueue_request(Request& request, QueueEntry entry, std::string_view reason) {
+  request.state = State::kQueued;
+  capacity_.release_claim(request.claim);
+  add_report(request.origin)
+      .mutable_queued()
+      ->set_required_tokens(entry.arrival.required_memory.cache_tokens);
+  emit_event("enqueue", request, reason);
+  queue_.push_back(std::move(entry));
+}
+
+void DecodeCore::release_queued_requests() {
+  for (; !queue_.empty(); queue_.pop_front()) {
+    const auto& [request_id, arrival, dispatch, is_repeated] = queue_.front();
+    const std::size_t slot_count = count_stream_slots(arrival);
+    if (!is_repeated && capacity_.find_shortage(arrival.required_memory, slot_count)) return;
+    Request& request = requests_.at(request_id);
+    request.state = State::kArrived;
+    request.claim = capacity_.add_claim(arrival.required_memory, slot_count);
+    request.arrival_time = get_time();
+    is_repeated ? start_without_gateway(request, std::nullopt)
+                : report_arrival(request, arrival, dispatch);
+  }
 }
 
 void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
@@ -134,9 +156,6 @@ void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
       net::to_microseconds(policy::estimate_time(request.work, min_unit_time) +
                            policy::estimate_time(step_count, initial_step_interval_)));
   report.set_generation_report(arrival.generation_report);
-  report.set_reserved_output_tokens(
-      std::max(arrival.required_memory.cache_tokens, arrival.prompt_tokens) -
-      arrival.prompt_tokens);
   // A request that the gateway is about to reject must not get a valid one refused.
   if (dispatch.has_max_response_us() && report.min_response_us() > dispatch.max_response_us()) {
     capacity_.release_memory(request.claim);
@@ -168,7 +187,7 @@ void DecodeCore::start_without_gateway(Request& request, std::optional<Handoff> 
 void DecodeCore::handle_assignment(RequestId request_id, const proto::Assignment& message) {
   Request& request = requests_.at(request_id);
   // In a later state, the assignment has crossed the report that makes it obsolete.
-  if (request.state > State::kFailed) return;
+  if (request.state == State::kQueued || request.state > State::kFailed) return;
   request.assignment_time = get_time();
   apply_assignment(request, message);
 }
@@ -226,13 +245,21 @@ void DecodeCore::apply_assignment(Request& request, const proto::Assignment& mes
     const Duration wait = net::from_microseconds(message.handoff().wait_us()) * 5 / 4;
     policy::Reservation unqueued = remote;
     if (!is_second_attempt && 2 * wait > remote.expected_end - now) unqueued.expected_end -= wait;
-    if (is_unusable || !schedule_.has_time_for_handoff(unqueued)) handoff.reset();
+    // An accepted request that has no time for both paths takes the faster one. Until this device
+    // is measured, both estimates assume the same speed, and that tie goes to the handoff.
+    const bool uses_handoff =
+        request.is_accepted
+            ? schedule_.has_time_for_handoff(remote) ||
+                  net::from_microseconds(message.handoff().remaining_us()) <=
+                      get_queue_time() + estimate_service_time(request) + timeouts::kDeliveryMargin
+            : schedule_.has_time_for_handoff(unqueued);
+    if (is_unusable || !uses_handoff) handoff.reset();
     if (handoff) reservation = remote;
   }
   if (is_first && !handoff && estimate_local_wait(request) > request.max_wait) {
     return refuse_request(request, "queue");
   }
-  if (is_first && should_defer_admission(request, reservation)) {
+  if (is_first && !request.is_accepted && should_defer_admission(request, reservation)) {
     request.deferred_assignment = message;
     deferred_ids_.insert(request.id);
     return;
@@ -283,7 +310,12 @@ bool DecodeCore::should_defer_admission(const Request& request,
   return !is_safe;
 }
 
-bool DecodeCore::try_admit(Request& request, const policy::Reservation& reservation) {
+bool DecodeCore::try_admit(Request& request, policy::Reservation reservation) {
+  const TimePoint deadline = std::max(reservation.deadline, get_time());
+  for (Duration delay = timeouts::kAgentCheckInterval;
+       request.is_accepted && !schedule_.can_reserve(get_time(), reservation); delay *= 2) {
+    reservation.deadline = deadline + delay;
+  }
   if (!schedule_.try_reserve(get_time(), request.id, reservation)) {
     refuse_request(request, "deadline");
     return false;
@@ -293,10 +325,10 @@ bool DecodeCore::try_admit(Request& request, const policy::Reservation& reservat
   return true;
 }
 
-void DecodeCore::refuse_request(Request& request, std::string_view reason, bool reserves_room) {
-  proto::Report::Refused& report = *add_report(request.origin).mutable_refused();
-  report.set_retry_us(net::to_microseconds(get_queue_time()));
-  report.set_reserves_room(reserves_room);
+void DecodeCore::refuse_request(Request& request, std::string_view reason) {
+  add_report(request.origin)
+      .mutable_refused()
+      ->set_retry_us(net::to_microseconds(get_queue_time()));
   emit_event("refuse", request, reason);
   cancel_request(request.id);
 }
@@ -373,7 +405,6 @@ void DecodeCore::record_first_token(RequestId request_id, std::size_t stored_tok
   emit_event("first_token", *request, used_transfer ? "transfer" : "local_prefill");
   end_pending(*request, State::kRunning);
   ++running_count_;
-  if (request->is_accepted) ++resumed_count_;
 }
 
 void DecodeCore::cancel_request(RequestId request_id) {
@@ -386,7 +417,7 @@ void DecodeCore::cancel_request(RequestId request_id) {
 void DecodeCore::detach_request(RequestId request_id) {
   Request& request = requests_.at(request_id);
   // Without an admission it has no progress to lose, and it would hold memory while it waits.
-  if (request.state == State::kArrived) cancel_request(request_id);
+  if (request.state <= State::kArrived) cancel_request(request_id);
   Origin& origin = request.origin;
   detached_requests_.emplace(origin.dispatch_id,
                              DetachedRequest{request_id, origin.connection->silence});
@@ -428,12 +459,14 @@ void DecodeCore::abandon_dispatch(std::uint64_t dispatch_id) {
 void DecodeCore::erase_request(RequestId request_id, bool is_completed) {
   Request* request = find_request(request_id);
   if (request == nullptr) return;
+  // The engine can finish a turn before it takes the command to abort it.
+  const bool is_abandoned = request->state == State::kAborted;
   end_request(*request);
   if (const Origin& origin = request->origin; request->first_token && origin.dispatch_id != 0) {
     if (ended_requests_.size() == kMaxEndedRequestCount) ended_requests_.pop_front();
     ended_requests_.push_back({origin.dispatch_id,
                                origin.connection != nullptr ? origin.connection->id : 0,
-                               *request->first_token});
+                               *request->first_token, is_abandoned});
   }
   release_origin(request->origin, request_id);
   const auto [begin, end] = detached_requests_.equal_range(request->origin.dispatch_id);
@@ -445,6 +478,7 @@ void DecodeCore::erase_request(RequestId request_id, bool is_completed) {
     emit_event("decode_end", *request, is_completed ? "completed" : "cancelled");
   }
   requests_.erase(request_id);
+  release_queued_requests();
 }
 
 void DecodeCore::end_request(Request& request) {
@@ -454,7 +488,9 @@ void DecodeCore::end_request(Request& request) {
 }
 
 void DecodeCore::end_pending(Request& request, State state) {
-  request.state = state;
+  if (std::exchange(request.state, state) == State::kQueued) {
+    queue_.erase(std::ranges::find(queue_, request.id, &QueueEntry::request_id));
+  }
   commands_.abandon_load(request.id);
   pending_requests_.erase(request.id);
   schedule_.release(request.id);
@@ -471,6 +507,8 @@ void DecodeCore::answer_poll(std::span<const RequestId> request_ids) {
     const CommandQueue::Progress* progress = commands_.find_progress(request_id);
     if (request.state == State::kAborted) {
       report.mutable_absent();
+    } else if (request.state == State::kQueued) {
+      report.mutable_queued();
     } else if (is_confirmed_late(request)) {
       report.mutable_late();
     } else if (progress == nullptr || progress->is_complete()) {
@@ -516,10 +554,7 @@ void DecodeCore::set_free_memory(Memory free_memory,
   for (const RequestId request_id : allocated_requests) {
     if (Request* request = find_request(request_id)) capacity_.release_memory(request->claim);
   }
-}
-
-std::vector<std::string> DecodeCore::renew_room_reservations(const proto::GatewayMessage& message) {
-  return capacity_.renew_reservations(message, get_time());
+  release_queued_requests();
 }
 
 void DecodeCore::finish_prefill_step() {
@@ -586,6 +621,7 @@ bool DecodeCore::try_extend_load(Request& request) {
 void DecodeCore::check_requests(Duration idle_time) {
   const TimePoint now = get_time();
   update_slowdown();
+  release_queued_requests();
   retry_deferred_assignments();
   for (const RequestId request_id : scheduler_.select_late_handoffs(now)) {
     if (try_extend_load(requests_.at(request_id))) continue;
@@ -633,10 +669,9 @@ void DecodeCore::write_hello(proto::AgentMessage::Hello& hello) const {
 void DecodeCore::write_load(proto::AgentMessage::Load& load) const {
   const std::size_t stream_count = capacity_.get_stream_count();
   load.set_is_stalled(is_stalled_);
-  load.set_stream_count(stream_count);
+  load.set_stream_count(stream_count + queue_.size());
   load.set_pending_count(pending_requests_.size());
-  load.set_resumed_count(resumed_count_);
-  load.set_is_full(stream_count >= capacity_.get_max_stream_count());
+  load.set_is_full(stream_count >= capacity_.get_max_stream_count() || !queue_.empty());
   load.set_free_tokens(capacity_.get_unreserved_memory().cache_tokens);
   load.set_step_interval_us(net::to_microseconds(step_interval_.estimate_mean(get_time(), 1)));
 }

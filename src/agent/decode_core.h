@@ -36,6 +36,7 @@ class DecodeCore final : public AgentCore {
  private:
   /// | State     | Waits for                      | Becomes                                      |
   /// |-----------|--------------------------------|----------------------------------------------|
+  /// | kQueued   | room; only an accepted request | kArrived                                     |
   /// | kArrived  | an assignment and admission    | kLoading, kLocal; kAborted if it is refused  |
   /// | kLoading  | `finish_load`                  | kLoaded, kFailed; kLoading, kLocal on rescue |
   /// | kFailed   | the next assignment, briefly   | kLoading, kLocal                             |
@@ -44,10 +45,10 @@ class DecodeCore final : public AgentCore {
   /// | kRunning  | the end of the response        |                                              |
   /// | kAborted  | the engine to remove it        |                                              |
   ///
-  /// The first five are *pending*, and become kAborted if the gateway gives up. The three after
-  /// kArrived hold a reservation. The end of its connection aborts a request only in kArrived. An
-  /// admitted one goes on, and is aborted if no gateway reattaches it.
-  enum class State { kArrived, kLoading, kFailed, kLocal, kLoaded, kRunning, kAborted };
+  /// The first six are *pending*, and become kAborted if the gateway gives up. The three after
+  /// kArrived hold a reservation. The end of its connection aborts a request only up to kArrived.
+  /// An admitted one goes on, and is aborted if no gateway reattaches it.
+  enum class State { kQueued, kArrived, kLoading, kFailed, kLocal, kLoaded, kRunning, kAborted };
 
   struct Request {
     RequestId id = 0;
@@ -60,7 +61,8 @@ class DecodeCore final : public AgentCore {
     /// That of local prefill.
     double work = 0;
     Duration min_prefill_time{};
-    DecodeCapacity::Claim claim;
+    DecodeCapacity::Claim claim{};
+    /// For a queued request, the end of its wait.
     TimePoint arrival_time;
     /// See `proto::Dispatch::is_accepted`.
     bool is_accepted = false;
@@ -99,6 +101,14 @@ class DecodeCore final : public AgentCore {
     bool is_abandoned = false;
   };
 
+  struct QueueEntry {
+    RequestId request_id = 0;
+    DecodeArrival arrival;
+    proto::Dispatch dispatch;
+    /// It repeats the dispatch of an earlier entry, and starts with that one.
+    bool is_repeated = false;
+  };
+
   void erase_request(RequestId request_id, bool is_completed) override;
   [[nodiscard]] std::size_t count_requests() const override { return requests_.size(); }
   void handle_load_success(RequestId request_id) override;
@@ -112,10 +122,12 @@ class DecodeCore final : public AgentCore {
   void reattach_dispatch(Connection& connection, std::uint64_t dispatch_id) override;
   void abort_detached_request(RequestId request_id) override;
   void abandon_dispatch(std::uint64_t dispatch_id) override;
-  [[nodiscard]] std::vector<std::string> renew_room_reservations(
-      const proto::GatewayMessage& message) override;
   void answer_poll(std::span<const RequestId> request_ids) override;
 
+  void enqueue_request(Request& request, QueueEntry entry, std::string_view reason);
+  /// Lets the first queued requests arrive, as far as they fit.
+  void release_queued_requests();
+  [[nodiscard]] std::size_t count_stream_slots(const DecodeArrival& arrival) const;
   void report_arrival(Request& request, const DecodeArrival& arrival,
                       const proto::Dispatch& dispatch);
   /// It inherits the admission of `previous`, and the connection that now has their dispatch.
@@ -129,9 +141,10 @@ class DecodeCore final : public AgentCore {
   /// Whether the answer depends on a late step, which may be a stall or the start of a slowdown.
   [[nodiscard]] bool should_defer_admission(const Request& request,
                                             const policy::Reservation& reservation);
-  /// Returns false if it has refused the request.
-  [[nodiscard]] bool try_admit(Request& request, const policy::Reservation& reservation);
-  void refuse_request(Request& request, std::string_view reason, bool reserves_room = false);
+  /// Returns false if it has refused the request. An accepted request that cannot be guaranteed its
+  /// deadline gets a later one, so it makes no admitted request late.
+  [[nodiscard]] bool try_admit(Request& request, policy::Reservation reservation);
+  void refuse_request(Request& request, std::string_view reason);
   void start_load(Request& request, Handoff handoff, const FallbackCause& cause);
   void start_local_prefill(Request& request, const FallbackCause& cause);
   /// Starts local prefill without an assignment, and tells the gateway.
@@ -163,12 +176,13 @@ class DecodeCore final : public AgentCore {
   const Duration initial_step_interval_;
   std::unordered_map<RequestId, Request> requests_;
   std::map<RequestId, Request*> pending_requests_;
+  /// The requests in kQueued, oldest first. They hold no claim, and no new request passes them.
+  std::deque<QueueEntry> queue_;
   /// The latest ones, oldest first.
   std::deque<EndedRequest> ended_requests_;
   /// Includes every request with a `deferred_assignment`.
   std::set<RequestId> deferred_ids_;
   std::size_t running_count_ = 0;
-  std::uint64_t resumed_count_ = 0;
   /// Whether `set_free_memory` was called since the last `check_requests`.
   bool has_new_memory_report_ = false;
   policy::ReservationSchedule schedule_;

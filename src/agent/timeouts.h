@@ -13,10 +13,6 @@ inline constexpr Duration kAgentCheckInterval = milliseconds(50);
 inline constexpr Duration kFallbackReactionTime = milliseconds(300);
 /// After a failed load, a decode agent prefills locally if its gateway says nothing for this long.
 inline constexpr Duration kAssignmentTimeout = milliseconds(150);
-/// A decode agent reserves room for an accepted request for this long after it has refused it.
-inline constexpr Duration kRoomReservationTimeout = milliseconds(500);
-/// After this wait, every instance that refuses the request reserves room, and not only one.
-inline constexpr Duration kSingleReservationTime = seconds(3);
 /// The longest that a request waits for its `PrefillPlan`, or for a `HistoryOffer` if it only
 /// offers.
 inline constexpr Duration kMaxPlanTimeout = seconds(4);
@@ -77,6 +73,8 @@ inline constexpr Duration kMaxIntakeTime = milliseconds(100);
 /// The same for an instance without such requests. Trackers also watch the prefill instances.
 inline constexpr Duration kIdleDecodePollInterval = seconds(1);
 inline constexpr Duration kIdlePrefillPollInterval = seconds(4);
+/// The same for every decode instance, while a request needs a second attempt and finds no room.
+inline constexpr Duration kRoomPollInterval = milliseconds(100);
 /// A gateway replaces a connection when a poll is unanswered for this long beyond its silence
 /// timeout. After a partition, a new connection recovers sooner than TCP's back-off.
 inline constexpr Duration kReconnectDelay = seconds(1);
@@ -89,6 +87,12 @@ inline constexpr Duration kMinStableOutputTime = seconds(1);
 /// A request that no other instance can take waits this long for a silent or stalled one. An engine
 /// that compiles a kernel can need most of it.
 inline constexpr Duration kLastResortTimeout = seconds(60);
+/// The same for a stream that is past its client's deadline.
+inline constexpr Duration kLateResponseTimeout = milliseconds(350);
+/// A request whose attempt makes progress starts a second one at most this often, and only if the
+/// prefill of that one would start within `kMaxHedgeWait`.
+inline constexpr Duration kMinHedgeInterval = seconds(1);
+inline constexpr Duration kMaxHedgeWait = milliseconds(500);
 /// An agent aborts a running request whose gateway has been silent for this long. It cannot tell a
 /// lost gateway from its own isolation, during which the gateway waits for it.
 inline constexpr Duration kDetachedRequestTimeout = kLastResortTimeout + seconds(4);
@@ -108,6 +112,8 @@ static_assert(2 * kIdlePrefillPollInterval < kGatewayTimeout &&
 static_assert(kPollInterval + kGatewayTickInterval + kRetransmissionTimeout <
                   defaults::kSilenceTimeout,
               "a handoff outlasts one lost packet");
+static_assert(defaults::kSilenceTimeout + kGatewayTickInterval < kLateResponseTimeout,
+              "a late stream outlasts the wait for the outages of its failures");
 static_assert(kDecodeStallTimeout + 2 * kOutputPollInterval < kPromisedBound &&
                   kApiStallTimeout + 2 * kOutputPollInterval < kPromisedBound,
               "a request leaves a hung decode instance in time");

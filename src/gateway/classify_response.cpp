@@ -29,7 +29,7 @@ ResponseVerdict classify_error_status(const ResponseState& state) {
     return {kLost, std::move(detail), /*may_be_cause=*/status != 503};
   }
   if (status != 400 && status != 422) return {kUnconfirmedError, std::move(detail)};
-  return {state.attempt_state == AttemptState::kDispatched ? kInvalid : kInvalidOutput,
+  return {state.attempt_state < AttemptState::kArrived ? kInvalid : kInvalidOutput,
           std::move(detail)};
 }
 

@@ -7,12 +7,14 @@
 
 namespace kvhandoff::gateway {
 
-/// How far one attempt has got at its decode instance. An attempt never returns to an earlier
-/// state.
+/// How far one attempt has got at its decode instance. It returns to an earlier
+/// state only when it is sent to another instance.
 enum class AttemptState {
   /// The request has been sent to the instance's API.
   kDispatched,
-  /// The agent has reported that the engine has the request.
+  /// The engine has the accepted request, which waits for room in the agent's queue.
+  kQueued,
+  /// The agent has reported that the engine has the request, and room for it.
   kArrived,
   /// The agent has been sent the source of the KV state, so it may have admitted the request.
   kAssigned,

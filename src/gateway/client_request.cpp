@@ -18,10 +18,6 @@ constexpr std::size_t kMaxRefusalCount = 4;
 /// The default deadline leaves this many prefill times: for a handoff that fails at its end, for
 /// local prefill, and for the error of an estimate that precedes tokenization.
 constexpr int kDefaultPrefillTimes = 3;
-/// This long after a dispatch, the instances that were full or paused before it are eligible again.
-constexpr Duration kExclusionTimeout = std::chrono::seconds(1);
-/// The longest request that may pass a room reservation, and so the delay that it can add.
-constexpr Duration kMaxBackfillTime = std::chrono::seconds(3);
 
 Duration get_min_timeout(Duration min_response_time) {
   return min_response_time + 2 * timeouts::kDeliveryMargin;
@@ -33,6 +29,15 @@ bool has_at_most_memory_of(const Instance& instance, const Instance& other) {
   return hello.max_cache_tokens() > 0 && hello.fingerprint() == other.get_hello().fingerprint() &&
          hello.max_cache_tokens() <= other.get_hello().max_cache_tokens() &&
          hello.max_staging_bytes() <= other.get_hello().max_staging_bytes();
+}
+
+/// Keeps `count` equal to the number of requests whose `was_counted` is true. Returns whether it
+/// has decreased.
+bool update_count(std::size_t& count, bool& was_counted, bool is_counted) {
+  const std::size_t old_count = count;
+  count += static_cast<std::size_t>(is_counted);
+  count -= static_cast<std::size_t>(std::exchange(was_counted, is_counted));
+  return count < old_count;
 }
 
 }  // namespace
@@ -54,11 +59,11 @@ ClientRequest::ClientRequest(Context& context, const http::Request& request, std
       placement_(context, body_.get_model(), body_.get_prefixes(),
                  body_.get_estimated_token_count()),
       response_(scope_, responder),
-      arrival_time_(context.runtime.get_time()),
-      deadline_{http::read_timeout(request)} {
+      arrival_time_(get_time()),
+      timeout_(http::read_timeout(request)) {
+  placement_.failures = &failures_;
   if (body_.needs_abort_check()) placement_.require_abort_check();
-  const std::optional<Route> route = select_route();
-  Duration prefill_time{};
+  const std::optional<Route> route = placement_.select_any_route(body_.is_transferable());
   Duration decode_time{};
   if (route) {
     const Instance& decode = context_.decode_pool.get_instance(route->decode.instance_id);
@@ -67,47 +72,32 @@ ClientRequest::ClientRequest(Context& context, const http::Request& request, std
                                "the engine does not support Last-Event-ID");
     }
     // A deadline that grew with a passing slowdown would let a long backlog be admitted.
-    prefill_time = decode.estimate_base_time(placement_.demand.token_count);
+    prefill_time_ = decode.estimate_base_time(placement_.demand.token_count);
     if (route->prefill) {
       const Instance& prefill = context_.prefill_pool.get_instance(route->prefill->instance_id);
-      prefill_time =
-          std::max(prefill_time, prefill.estimate_base_time(placement_.demand.token_count));
+      prefill_time_ =
+          std::max(prefill_time_, prefill.estimate_base_time(placement_.demand.token_count));
     }
     decode_time = policy::estimate_time(static_cast<double>(body_.get_max_tokens()),
                                         from_microseconds(decode.get_load().step_interval_us()));
   }
-  prefill_time_ = prefill_time;
-  is_short_ = body_.get_max_tokens() > 0 && prefill_time + decode_time <= kMaxBackfillTime;
-  deadline_.time = arrival_time_ + deadline_.timeout.value_or(get_default_timeout());
+  deadline_ = arrival_time_ + timeout_.value_or(get_default_timeout());
   context_.options.on_event(
       {.name = "request",
        .time = arrival_time_,
        .request_id = request_id_,
-       .deadline = deadline_.timeout ? deadline_.time : deadline_.time + decode_time});
+       .deadline = arrival_time_ + timeout_.value_or(get_default_timeout() + decode_time)});
   entry_ = context_.requests.insert(context_.requests.end(), {*this});
   check_admission(route);
 }
 
 ClientRequest::~ClientRequest() {
-  if (state_ == State::kFinished) return;
+  if (is_finished_) return;
   if (!response_.get_responder().is_server_stopping()) {
     finish_request("cancelled");
     return;
   }
   send_error(create_shutdown_error(), "failed");
-}
-
-void ClientRequest::enter_state(State state) {
-  KVHANDOFF_ASSERT(state_ != State::kFinished);
-  if (state_ == State::kDispatched) --context_.dispatched_count;
-  if (state == State::kDispatched) ++context_.dispatched_count;
-  state_ = state;
-  entry_->is_running = state == State::kRunning;
-  entry_->output_silence = {};
-  KVHANDOFF_ASSERT(held_position_.has_value() == (state == State::kHeld));
-  KVHANDOFF_ASSERT((get_handoff() != nullptr) == (state == State::kDispatched));
-  KVHANDOFF_ASSERT(attempt_.has_value() ==
-                   (state == State::kDispatched || state == State::kRunning));
 }
 
 void ClientRequest::check_admission(std::optional<Route> route) {
@@ -122,314 +112,447 @@ void ClientRequest::check_admission(std::optional<Route> route) {
   // A prefix hit can outweigh a queue that is too long, while other instances are idle.
   if (net_wait > max_wait_ && route->prefill && route->prefill->cached_share > 0) {
     placement_.max_prefill_wait = max_wait_ - hold_time;
-    route = select_route();
+    route = placement_.select_any_route(body_.is_transferable());
     if (!route) return refuse_without_route();
     net_wait = hold_time + placement_.estimate_net_wait(*route);
   }
   const Duration wait = hold_time + route->prefill.value_or(route->decode).published_wait;
-  if (net_wait > max_wait_ || arrival_time_ + wait > deadline_.time) return refuse_request(wait);
-  if (is_next && context_.try_start_request(*this)) {
-    return start_attempt(*route);
-  }
+  if (net_wait > max_wait_ || arrival_time_ + wait > deadline_) return refuse_request(wait);
+  if (is_next && context_.try_start_request(*this)) return start_attempt(*route);
   held_position_ = context_.held_requests.insert(context_.held_requests.end(), this);
-  enter_state(State::kHeld);
 }
 
 void ClientRequest::release_hold() {
   // Agents admit by the speed of their own devices, which shows a shared bottleneck too late.
-  const Duration delay =
-      context_.runtime.get_time() - arrival_time_ + context_.admission.get_median_lateness();
+  const Duration delay = get_time() - arrival_time_ + context_.admission.get_median_lateness();
   if (delay > get_max_hold_time()) return refuse_request(delay);
   context_.held_requests.erase(std::exchange(held_position_, std::nullopt).value());
-  const std::optional<Route> route = select_route();
-  overdue_prefill_expiry_ = context_.runtime.get_time() + timeouts::kFallbackReactionTime;
+  overdue_prefill_expiry_ = get_time() + timeouts::kFallbackReactionTime;
   set_overdue(true, /*has_overdue_prefill=*/true);
-  route ? start_attempt(*route) : refuse_without_route();
+  update_attempts();
 }
 
 void ClientRequest::set_overdue(bool is_overdue, bool has_overdue_prefill) {
-  const auto update_count = [&](std::size_t& count, bool& was_counted, bool is_counted) {
-    if (std::exchange(was_counted, is_counted) == is_counted) return;
-    is_counted ? ++count : --count;
-    if (!is_counted && !context_.held_requests.empty()) context_.schedule_release();
-  };
-  update_count(context_.overdue_count, is_overdue_, is_overdue);
-  update_count(context_.overdue_prefill_count, has_overdue_prefill_, has_overdue_prefill);
+  bool has_decreased = update_count(context_.overdue_count, is_overdue_, is_overdue);
+  has_decreased |=
+      update_count(context_.overdue_prefill_count, has_overdue_prefill_, has_overdue_prefill);
+  if (has_decreased && !context_.held_requests.empty()) context_.schedule_release();
 }
 
-std::optional<Route> ClientRequest::select_route() {
-  const std::optional<policy::Choice> prefill =
-      body_.is_transferable() && !is_late_ ? placement_.select_prefill() : std::nullopt;
-  if (prefill) {
-    if (const auto decode =
-            placement_.select_decode(&context_.prefill_pool.get_instance(prefill->instance_id))) {
-      const Instance& instance = context_.decode_pool.get_instance(decode->instance_id);
-      if (const auto other = decode->has_room ? std::nullopt : select_other_fingerprint(instance)) {
-        return Route{*other};
-      }
-      return placement_.select_route({*decode, prefill});
+void ClientRequest::update_overdue(TimePoint now) {
+  if (!is_dispatched_) return;
+  const Handoff& handoff = *attempts_.back()->get_handoff();
+  // Overdue requests would tell the comparison baseline of a stall, which it must not detect.
+  const bool is_overdue = now > handoff.get_predicted_end() && !context_.is_baseline;
+  if (is_overdue && handoff.awaits_prefill()) {
+    overdue_prefill_expiry_ = now + timeouts::kFallbackReactionTime;
+  }
+  set_overdue(is_overdue, now < overdue_prefill_expiry_);
+}
+
+void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
+  if (held_position_) {
+    if (now - arrival_time_ > get_max_hold_time()) refuse_request(get_max_hold_time());
+    return;
+  }
+  idle_time_ += timeouts::kGatewayTickInterval;
+  for (const auto& attempt : attempts_) {
+    attempt->handle_tick(tick_index, entry_->output_silence);
+    if (attempt->was_hung() || attempt->get_state() == AttemptState::kDispatched) continue;
+    idle_time_ = {};
+    if (!body_.is_streaming()) clear_earlier_failures(*attempt, max_failed_run_time_);
+  }
+  update_entry();
+  update_overdue(now);
+  update_attempts();
+}
+
+void ClientRequest::update_attempts() {
+  for (const auto& attempt : attempts_) {
+    const ResponseVerdict verdict = attempt->inspect_instance();
+    if (verdict.kind == VerdictKind::kLost) return handle_verdict(*attempt, verdict);
+    if (attempt->detect_new_hang()) {
+      record_failure(*attempt, fmt::format("it is {}", to_string(attempt->get_health())),
+                     attempt->may_have_caused_hang());
     }
   }
-  const std::optional<policy::Choice> decode = placement_.select_decode(nullptr);
-  return decode ? std::optional(Route{*decode}) : std::nullopt;
+  if (retry_time_ && get_time() >= *retry_time_) {
+    retry_time_.reset();
+    if (has_caused_crashes()) {
+      return fail_request(
+          failure_message_ + "; two instances crashed at the same point of the request",
+          "repeated_crash");
+    }
+  }
+  RequestStatus status = get_status();
+  const std::optional<Route> route =
+      find_required_alternative(status) ? select_alternative() : std::nullopt;
+  status.alternative = rate_route(route);
+  const auto [kind, index] = select_action(status);
+  if (index) end_attempt(*attempts_[*index], "cancelled");
+  switch (kind) {
+    case Action::Kind::kWait:
+    case Action::Kind::kCancel:
+      return;
+    case Action::Kind::kStart:
+      return start_attempt(route.value());
+    case Action::Kind::kTimeOut:
+      if (!may_be_admitted()) return refuse_request({});
+      return fail_request(has_begun() ? failure_message_ : "no output arrived by the deadline");
+    case Action::Kind::kFail:
+      return fail_request(failure_message_);
+    case Action::Kind::kRefuse:
+      return refuse_without_route();
+  }
 }
 
-// Its attempt chooses a matching prefill instance once that one has the request.
-std::optional<policy::Choice> ClientRequest::select_other_fingerprint(
-    const Instance& decode) const {
-  if (!context_.decode_pool.has_several_fingerprints() || history_.has_output())
+RequestStatus ClientRequest::get_status() const {
+  // An error that is sent later could miss the deadline.
+  const bool is_due = get_time() + timeouts::kDeliveryMargin >= deadline_;
+  RequestStatus status{.has_begun = has_begun(),
+                       .is_deadline_due = is_due && (timeout_ || !has_begun()),
+                       .idle_time = idle_time_,
+                       .can_wait = is_accepted_ || retry_time_,
+                       .is_exhausted = failures_.is_exhausted(),
+                       .is_start_too_late = get_time() > last_start_time_};
+  for (const auto& attempt : attempts_) status.attempts.push_back(attempt->get_status());
+  return status;
+}
+
+bool ClientRequest::has_attempt(bool (DecodeAttempt::*predicate)() const) const {
+  return std::ranges::any_of(attempts_, predicate);
+}
+
+Placement ClientRequest::create_placement() const {
+  Placement placement = placement_;
+  placement.demand.is_urgent |= may_be_admitted();
+  for (const auto& attempt : attempts_) placement.exclude_decode(attempt->get_instance());
+  return placement;
+}
+
+std::optional<Route> ClientRequest::select_alternative() {
+  if (retry_time_ || has_attempt(&DecodeAttempt::has_tools) || !history_.can_continue()) {
     return std::nullopt;
-  Placement others = placement_;
-  others.fingerprint.reset();
-  const auto has_same_fingerprint = [&](const Instance& instance) {
-    return instance.get_hello().fingerprint() == decode.get_hello().fingerprint();
-  };
-  for (const Instance* instance : context_.decode_pool.find_instances(has_same_fingerprint)) {
-    others.excluded_decode_ids.push_back(instance->get_id());
   }
-  const std::optional<policy::Choice> choice = others.select_decode(nullptr);
-  return choice && choice->has_room ? choice : std::nullopt;
+  Placement placement = create_placement();
+  if (const std::optional<ResumePoint> point = history_.get_resume_point()) {
+    placement.demand.token_count = point->token_ids.size();
+  }
+  std::optional<Route> route = placement.select_any_route(body_.is_transferable());
+  if ((rate_route(route) < Alternative::kBusy || refusal_count_ > 0) && may_be_admitted()) {
+    route = placement.select_queue();
+  }
+  if (rate_route(route) == Alternative::kBusy) context_.decode_pool.request_loads();
+  if (rate_route(route) >= Alternative::kBusy) return route;
+  // The instances that have refused or failed it may have recovered by the next tick.
+  std::erase_if(placement_.excluded_decode_ids, [this](policy::InstanceId instance_id) {
+    return attempts_.empty()
+               ? is_accepted_
+               : !(failures_.has_failure(instance_id) || undersized_ids_.contains(instance_id));
+  });
+  return route;
+}
+
+Alternative ClientRequest::rate_route(const std::optional<Route>& route) const {
+  if (!route) return Alternative::kNone;
+  if (!placement_.is_decode_available(route->decode.instance_id)) return Alternative::kLastResort;
+  return route->decode.has_room && get_time() >= next_hedge_time_ &&
+                 route->prefill.value_or(route->decode).wait <= timeouts::kMaxHedgeWait
+             ? Alternative::kReady
+             : Alternative::kBusy;
 }
 
 void ClientRequest::start_attempt(const Route& route) {
-  auto handoff = std::make_unique<Handoff>(
-      scope_,
-      Handoff::Options{.max_wait = max_wait_,
-                       .first_token_deadline = deadline_.time - timeouts::kDeliveryMargin,
-                       .on_overload = std::bind_front(&ClientRequest::refuse_request, this)});
-  // A request that will probably be refused must cost no prefill.
-  if (route.prefill && route.decode.has_room) handoff->start_prefill(*route.prefill);
-  send_to_decode(route.decode, std::move(handoff));
+  is_accepted_ = may_be_admitted();
+  placement_.demand.is_urgent |= is_accepted_;
+  DecodeAttempt* const suspect = get_newest_attempt();
+  if (suspect != nullptr) {
+    context_.options.on_event({.name = "hedge",
+                               .time = get_time(),
+                               .request_id = request_id_,
+                               .reason = to_string(suspect->get_health()),
+                               .peer = suspect->get_instance().get_listing().domain.pod});
+    suspect->record_hedge();
+    record_prefix_hit(*suspect);
+    // An instance can seem ready and lack room.
+    if (route.decode.has_room) next_hedge_time_ = get_time() + timeouts::kMinHedgeInterval;
+  }
+  if (const std::optional<ResumePoint> point = history_.get_resume_point()) {
+    body_.set_resume_point(*point);
+    placement_.demand.token_count = body_.get_estimated_token_count();
+  }
+  refusal_count_ = 0;
+  DecodeAttempt& attempt = *attempts_.emplace_back(std::make_unique<DecodeAttempt>(
+      scope_, static_cast<DecodeAttempt::Listener&>(*this),
+      Handoff::Options{.max_wait = max_wait_, .first_token_deadline = get_first_token_deadline({})},
+      StreamParser(history_, tracks_tokens_, body_.returns_token_ids())));
+  attempt.start_prefill(route, suspect);
+  send_to_decode(attempt, route.decode);
 }
 
-void ClientRequest::redirect_attempt(const policy::Choice& choice) {
-  send_to_decode(choice, attempt_->release_handoff());
-}
-
-void ClientRequest::send_to_decode(const policy::Choice& choice, std::unique_ptr<Handoff> handoff) {
-  attempt_.emplace(
-      scope_, choice, std::move(handoff),
-      StreamParser(history_, tracks_tokens_, body_.returns_token_ids()),
-      [this](const proto::Report* report) { handle_decode_report(report); },
-      [this] { handle_decode_response(); });
-  placement_.fingerprint = attempt_->get_instance().get_hello().fingerprint();
+void ClientRequest::send_to_decode(DecodeAttempt& attempt, const policy::Choice& choice) {
   proto::Dispatch message;
   message.set_is_accepted(is_accepted_);
-  // The dispatch replaces a reservation on its instance.
-  const bool had_reservation = placement_.room_reservations.erase(choice.instance_id) > 0;
-  message.set_needs_reservation(had_reservation || needs_further_reservation());
-  message.set_allows_backfill(placement_.has_room_reservation());
-  message.set_is_short(is_short_);
   if (!is_accepted_) {
     message.set_max_wait_us(std::max<std::uint64_t>(net::to_microseconds(max_wait_), 1));
-    if (deadline_.timeout) {
-      message.set_max_response_us(
-          net::to_microseconds(*deadline_.timeout - 2 * timeouts::kDeliveryMargin));
+    if (timeout_) {
+      message.set_max_response_us(net::to_microseconds(*timeout_ - get_min_timeout({})));
     }
   }
   message.set_unit_seconds(context_.prefill_pool.get_selector().get_typical_unit_time().count());
-  attempt_->send_request(std::move(message));
-  enter_state(State::kDispatched);
+  attempt.send_request(choice, std::move(message));
+  entry_->output_silence = {};
+  update_entry();
 }
 
-// The first reserving instance may free nothing in time.
-bool ClientRequest::needs_further_reservation() const {
-  const bool has_waited =
-      first_refusal_time_ &&
-      context_.runtime.get_time() - *first_refusal_time_ >= timeouts::kSingleReservationTime;
-  return is_accepted_ && (has_waited || !placement_.has_room_reservation());
-}
-
-void ClientRequest::handle_decode_report(const proto::Report* report) {
-  using enum DecodeAttempt::ReportKind;
-  switch (attempt_->record_report(report)) {
-    case kNone:
-      return;
-    case kResponse:
-      return handle_decode_response();
-    case kDisconnection:
-      return handle_decode_loss("its control connection closed");
-    case kRefusal:
-      return handle_decode_refusal(from_microseconds(report->refused().retry_us()),
-                                   report->refused().reserves_room());
-    case kArrival:
-      return handle_decode_arrival(*report);
-    case kLatePrefill:
-      if (!move_rules_.try_leave_late_prefill(*attempt_)) return;
-      return handle_decode_loss("its prefill would miss the deadline", /*may_be_cause=*/false);
-    case kFirstToken:
-      return handle_first_token(report->first_token());
+bool ClientRequest::try_redirect(DecodeAttempt& attempt) {
+  Placement placement = placement_;
+  for (const auto& other : attempts_) {
+    placement.excluded_decode_ids.push_back(other->get_instance().get_id());
   }
+  placement.fingerprint = attempt.get_instance().get_hello().fingerprint();
+  const auto choice = placement.select_decode(attempt.get_handoff()->get_prefill_instance());
+  if (choice) send_to_decode(attempt, *choice);
+  return choice.has_value();
 }
 
-void ClientRequest::handle_decode_arrival(const proto::Report& report) {
+void ClientRequest::end_attempt(const DecodeAttempt& attempt, std::string_view reason) {
+  const std::string name = attempt.get_instance().get_listing().domain.pod;
+  attempts_.erase(std::ranges::find(attempts_, &attempt, &std::unique_ptr<DecodeAttempt>::get));
+  for (const auto& other : attempts_) {
+    context_.options.on_event({.name = "hedge_end",
+                               .time = get_time(),
+                               .request_id = request_id_,
+                               .reason = reason,
+                               .detail = name,
+                               .peer = other->get_instance().get_listing().domain.pod});
+  }
+  update_entry();
+}
+
+void ClientRequest::retry_attempt(const DecodeAttempt& attempt) {
+  record_prefix_hit(attempt);
+  end_attempt(attempt, "refused");
+  update_attempts();
+}
+
+void ClientRequest::update_entry() {
+  const DecodeAttempt* attempt = get_newest_attempt();
+  const bool is_dispatched = attempt != nullptr && !attempt->is_generating() &&
+                             attempt->get_state() != AttemptState::kQueued;
+  update_count(context_.dispatched_count, is_dispatched_, is_dispatched);
+  if (!is_dispatched) set_overdue(false);
+  const bool is_only_generating = attempts_.size() == 1 && attempt->is_generating();
+  entry_->only_instance = is_only_generating ? &attempt->get_instance() : nullptr;
+}
+
+void ClientRequest::handle_arrival(DecodeAttempt& attempt, const proto::Report& report) {
   const proto::Report::Arrived& arrived = report.arrived();
   for (const auto& [instance_id, start_time] : std::exchange(unconfirmed_errors_, {})) {
     context_.decode_pool.record_result(instance_id, start_time, Outcome::kError);
   }
-  placement_.room_reservations.clear();
-  first_refusal_time_.reset();
-  // An instance that has refused it may have the prompt cached, so a retry can succeed there.
-  const Duration min_response_time = from_microseconds(arrived.min_response_us());
-  if (!move_rules_.has_min_response_time() && is_timeout_too_short(min_response_time)) {
-    return handle_short_timeout(min_response_time, from_microseconds(arrived.service_us()));
+  placement_.demand.token_count = arrived.prompt_tokens();
+  if (!may_be_admitted() && !check_response_time(attempt, arrived)) return;
+  const OutputStatus& status = attempt.get_parser().record_report(arrived.generation_report());
+  if (status.state != OutputStatus::State::kOpen) return handle_loss(attempt, status.detail);
+  // The other attempt cannot have run a tool, or this one would not have started.
+  if (attempt.has_tools() && attempts_.size() > 1) {
+    end_attempt(get_other_attempt(attempt), "cancelled");
   }
-  move_rules_.record_arrival(arrived);
-  const Duration decode_time = from_microseconds(arrived.decode_us());
-  if (!is_accepted_ && context_.exit_time &&
-      min_response_time > *context_.exit_time - context_.runtime.get_time()) {
-    return send_error(create_shutdown_error(), "refused");
+  if (timeout_ && !body_.is_streaming()) {
+    last_start_time_ = deadline_ - from_microseconds(arrived.min_response_us()) +
+                       from_microseconds(arrived.service_us());
   }
-  // The queue of its prefill is not known yet, so the limit for it stands in.
-  const TimePoint end_time = context_.runtime.get_time() + context_.options.max_queue_wait +
-                             from_microseconds(arrived.service_us()) + decode_time;
-  if (!is_accepted_ && move_rules_.would_exit_before(attempt_->get_instance(), end_time)) {
-    if (placement_.has_available_decode()) return handle_decode_refusal({});
-    return send_error(context_.decode_pool.create_unavailable_error(), "refused");
-  }
-  const OutputStatus& status = attempt_->get_parser().record_report(arrived.generation_report());
-  if (status.state != OutputStatus::State::kOpen) return handle_decode_loss(status.detail);
-  // A moved stream is late rather than cut. Until an instance has it, its error is due in time.
-  if (history_.has_output() && deadline_.timeout) extend_deadline();
-  // The second margin is for the way back from the engine, and for a step that is running.
-  TimePoint first_token_deadline = deadline_.time - 2 * timeouts::kDeliveryMargin;
-  if (deadline_.timeout && !is_late_) first_token_deadline -= decode_time;
-  get_handoff()->set_first_token_deadline(first_token_deadline, is_late_);
-  get_handoff()->handle_decode_report(report);
+  // The further margin is for the way back from the engine, and for a step that is running.
+  attempt.get_handoff()->set_first_token_deadline(
+      get_first_token_deadline(from_microseconds(arrived.decode_us())) - timeouts::kDeliveryMargin);
+  attempt.get_handoff()->handle_decode_report(report);
+  update_entry();
+  update_attempts();
 }
 
-void ClientRequest::handle_first_token(const proto::Report::FirstToken& report) {
-  const TimePoint now = context_.runtime.get_time();
-  const Handoff& handoff = *get_handoff();
+bool ClientRequest::check_response_time(DecodeAttempt& attempt,
+                                        const proto::Report::Arrived& arrived) {
+  const Duration min_time = from_microseconds(arrived.min_response_us());
+  const Duration prefill_time = from_microseconds(arrived.service_us());
+  min_response_time_ = std::min(min_time, min_response_time_.value_or(min_time));
+  // Another instance may have the prompt cached, even if the prefix index does not say so.
+  const Duration max_saving = context_.decode_pool.has_prefix_caches() ? prefill_time : Duration{};
+  const Instance& instance = attempt.get_instance();
+  // The queue of its prefill is not known yet, so the limit for it stands in.
+  const bool outlasts_instance =
+      instance.get_load().is_draining() &&
+      get_time() + context_.options.max_queue_wait + prefill_time +
+              from_microseconds(arrived.decode_us()) >
+          instance.get_drain_report_time() + context_.options.decode_drain_timeout;
+  if (is_timeout_too_short(min_time - max_saving)) {
+    reject_timeout(min_time);
+  } else if (is_timeout_too_short(min_time)) {
+    placement_.excluded_decode_ids.push_back(instance.get_id());
+    if (++refusal_count_ >= kMaxRefusalCount ||
+        !placement_.select_decode(nullptr, /*accepts_full=*/true)) {
+      refuse_request({}, *min_response_time_);
+    } else if (!try_redirect(attempt)) {
+      refuse_request({});
+    }
+  } else if (min_time > context_.exit_time.value_or(TimePoint::max()) - get_time()) {
+    send_error(create_shutdown_error(), "refused");
+  } else if (!outlasts_instance) {
+    return true;
+  } else if (placement_.has_available_decode()) {
+    handle_refusal(attempt, {});
+  } else {
+    send_error(context_.decode_pool.create_unavailable_error(), "refused");
+  }
+  return false;
+}
+
+// Only an agent of an earlier release refuses an accepted request.
+void ClientRequest::handle_refusal(DecodeAttempt& attempt, Duration retry_delay) {
+  const Instance& instance = attempt.get_instance();
+  placement_.excluded_decode_ids.push_back(instance.get_id());
+  min_response_time_.emplace();
+  // A slow instance stays empty and so is asked first, but says nothing about the others.
+  refusal_count_ += static_cast<std::size_t>(!context_.decode_pool.has_slow_device(instance));
+  // An instance without room was chosen only because no other seemed to have any.
+  if (refusal_count_ < kMaxRefusalCount && attempt.expects_room() && try_redirect(attempt)) return;
+  const std::optional<policy::Choice> other = create_placement().select_other_fingerprint(instance);
+  if (!other) return handle_overload(attempt, retry_delay);
+  end_attempt(attempt, "refused");
+  start_attempt({*other});
+}
+
+void ClientRequest::handle_overload(DecodeAttempt& attempt, Duration retry_delay) {
+  record_prefix_hit(attempt);
+  end_attempt(attempt, "refused");
+  if (attempts_.empty() && !is_accepted_) return refuse_request(retry_delay);
+  retry_time_ = retry_time_.value_or(get_time() + timeouts::kPollInterval);
+}
+
+void ClientRequest::handle_first_token(DecodeAttempt& attempt,
+                                       const proto::Report::FirstToken& report) {
+  const Handoff& handoff = *attempt.get_handoff();
   // The engine's own count is right only if it has computed the state in the first attempt.
   const bool replaces_count = report.used_transfer() || max_cached_tokens_;
-  record_prefix_hit(report.used_transfer() ? handoff.get_delivered_cached_token_count()
-                                           : handoff.get_cached_token_count());
+  const std::size_t hit_count = report.used_transfer() ? handoff.get_delivered_cached_token_count()
+                                                       : handoff.get_cached_token_count();
+  max_cached_tokens_ = std::min(hit_count, max_cached_tokens_.value_or(hit_count));
   const CacheUsage usage{*max_cached_tokens_, report.stored_tokens()};
-  has_had_first_token_ = true;
-  if (std::exchange(is_accepted_, true)) context_.decode_pool.record_move(now);
-  context_.admission.record_first_token(now, now - handoff.get_predicted_end());
-  set_overdue(false);
+  is_accepted_ = has_had_first_token_ = true;
+  context_.admission.record_first_token(get_time(), get_time() - handoff.get_predicted_end());
   placement_.excluded_decode_ids.clear();
-  placement_.prefill_crash_count = 0;
-  attempt_->start_generation(now, report.used_transfer(),
-                             replaces_count ? std::optional(usage) : std::nullopt);
-  enter_state(State::kRunning);
-  handle_decode_response();
+  refusal_count_ = 0;
+  failures_.clear_prefill_crashes();
+  attempt.start_generation(report.used_transfer(),
+                           replaces_count ? std::optional(usage) : std::nullopt);
+  entry_->output_silence = {};
+  update_entry();
+  handle_response(attempt);
 }
 
-void ClientRequest::record_prefix_hit(std::size_t hit_count) {
+void ClientRequest::record_prefix_hit(const DecodeAttempt& attempt) {
+  if (attempt.is_generating() || !attempt.get_handoff()->may_have_computed()) return;
+  const std::size_t hit_count = attempt.get_handoff()->get_cached_token_count();
   max_cached_tokens_ = std::min(hit_count, max_cached_tokens_.value_or(hit_count));
 }
 
-void ClientRequest::handle_decode_refusal(Duration retry_delay, bool reserves_room) {
-  if (!first_refusal_time_) first_refusal_time_ = context_.runtime.get_time();
-  // A notice from before the refusal is obsolete.
-  attempt_->get_instance().take_room_notice(request_id_);
-  placement_.record_decode_refusal(attempt_->get_instance().get_id(), reserves_room);
-  // A slow instance stays empty and so is asked first, but says nothing about the others.
-  if (!context_.decode_pool.has_slow_device(attempt_->get_instance())) ++refusal_count_;
-  // An instance without room was chosen only because no other seemed to have any.
-  if (refusal_count_ < kMaxRefusalCount && attempt_->expects_room()) {
-    if (const auto choice = placement_.select_decode(get_handoff()->get_prefill_instance())) {
-      return redirect_attempt(*choice);
-    }
-  }
-  if (!is_accepted_) {
-    const std::optional<policy::Choice> other = select_other_fingerprint(attempt_->get_instance());
-    if (!other) return refuse_request(retry_delay);
-    restart_request();
-    return start_attempt({*other});
-  }
-  is_late_ = true;
-  // A host that it has left may have been slow only briefly, and no other path is in time.
-  placement_.excluded_hosts.clear();
-  restart_request();
-}
-
-void ClientRequest::handle_decode_response() {
+void ClientRequest::handle_response(DecodeAttempt& attempt) {
   http::prefetch_memory(this, sizeof(*this));
+  http::prefetch_memory(&attempt, sizeof(attempt));
   http::prefetch_memory(&response_.get_responder());
-  handle_verdict(attempt_->inspect_response());
+  // Each event of a retiring attempt would outdate its successor. The events stay in the response,
+  // and reach the client if the successor becomes suspect, or the response ends first.
+  if (attempts_.size() > 1 && history_.has_output() && attempt.is_retiring() &&
+      attempts_.back()->get_health() == AttemptHealth::kWorking &&
+      !attempt.get_exchange().is_complete() && attempt.get_exchange().get_error().empty()) {
+    return attempt.record_progress();
+  }
+  handle_verdict(attempt, attempt.inspect_response());
 }
 
-void ClientRequest::handle_verdict(const ResponseVerdict& verdict) {
+void ClientRequest::handle_verdict(DecodeAttempt& attempt, const ResponseVerdict& verdict) {
   switch (verdict.kind) {
     case VerdictKind::kPending:
       return;
     case VerdictKind::kOutput:
-      return handle_verdict(body_.is_streaming() ? relay_stream() : relay_response());
+      return handle_verdict(attempt,
+                            body_.is_streaming() ? relay_stream(attempt) : relay_response(attempt));
     case VerdictKind::kCompleted:
       return finish_request("completed");
     case VerdictKind::kRefused:
-      return handle_decode_refusal({});
+      return handle_refusal(attempt, {});
     case VerdictKind::kTooLarge:
-      return handle_size_rejection();
+      return handle_size_rejection(attempt);
     case VerdictKind::kInvalid:
     case VerdictKind::kUnconfirmedError:
-      return handle_client_error(verdict);
+      return handle_client_error(attempt, verdict);
     case VerdictKind::kInvalidOutput:
-      return relay_confirmed_error("rejected");
+      return relay_confirmed_error(attempt, "rejected");
     case VerdictKind::kInvalidEvent:
       response_.send_error({.status = 400, .body = verdict.detail});
       return finish_request("rejected");
     case VerdictKind::kInternalError:
     case VerdictKind::kInternalErrorEvent:
-      return handle_internal_error(verdict.detail);
-    case VerdictKind::kLost:
-      return handle_decode_loss(verdict.detail, verdict.may_be_cause);
+      return handle_internal_error(attempt, verdict.detail);
     case VerdictKind::kDiverged:
-      return fail_request(fmt::format("the stream moved to the decode instance {}, but {}",
-                                      attempt_->get_instance().get_listing().domain.pod,
-                                      verdict.detail));
+      if (attempts_.size() == 1) {
+        return fail_request(fmt::format("the stream moved to the decode instance {}, but {}",
+                                        attempt.get_instance().get_listing().domain.pod,
+                                        verdict.detail));
+      }
+      [[fallthrough]];
+    case VerdictKind::kLost:
+      return handle_loss(attempt, verdict.detail, verdict.may_be_cause);
   }
 }
 
-ResponseVerdict ClientRequest::relay_stream() {
+ResponseVerdict ClientRequest::relay_stream(DecodeAttempt& attempt) {
   context_.events.clear();
-  auto [verdict, has_progress] = attempt_->read_stream(context_.events);
-  if (has_progress) {
-    entry_->output_silence = {};
-    if (!attempt_->get_parser().has_unrepeated_text() && !context_.events.empty()) {
-      attempt_->set_extended_output(!failures_.is_empty());
-      clear_earlier_failures(/*has_new_output=*/true);
-    }
-  }
-  if (!context_.events.empty()) entry_->client_silence = {};
+  auto [verdict, has_progress] = attempt.read_stream(context_.events);
+  if (has_progress) entry_->output_silence = idle_time_ = {};
+  if (context_.events.empty() && verdict.kind != VerdictKind::kCompleted) return std::move(verdict);
+  entry_->client_silence = {};
   response_.write_events(context_.events, verdict.kind == VerdictKind::kCompleted,
-                         attempt_->has_used_transfer());
+                         attempt.has_used_transfer());
+  if (!placement_.fingerprint) {
+    placement_.fingerprint = attempt.get_instance().get_hello().fingerprint();
+  }
+  if (has_progress && !attempt.get_parser().has_unrepeated_text()) {
+    attempt.set_extended_output(!failures_.is_empty());
+    clear_earlier_failures(attempt, {});
+  }
+  if (attempts_.size() > 1 && get_other_attempt(attempt).get_parser().is_outdated()) {
+    end_attempt(get_other_attempt(attempt), "cancelled");
+  }
   return std::move(verdict);
 }
 
-ResponseVerdict ClientRequest::relay_response() {
-  entry_->output_silence = {};
-  ResponseVerdict verdict = attempt_->read_response();
+ResponseVerdict ClientRequest::relay_response(DecodeAttempt& attempt) {
+  ResponseVerdict verdict = attempt.read_response();
   if (verdict.kind == VerdictKind::kCompleted) {
-    response_.send_response(attempt_->get_response(), attempt_->has_used_transfer());
+    response_.send_response(attempt.get_response(), attempt.has_used_transfer());
   }
   return verdict;
 }
 
-void ClientRequest::handle_client_error(const ResponseVerdict& verdict) {
-  Instance& instance = attempt_->get_instance();
-  if (instance.remove_unloaded_adapter(body_.get_model(), attempt_->get_response()) &&
-      attempt_->is_replaceable()) {
-    restart_request();
-    return try_next_attempt();
+void ClientRequest::handle_client_error(DecodeAttempt& attempt, const ResponseVerdict& verdict) {
+  Instance& instance = attempt.get_instance();
+  if (instance.remove_unloaded_adapter(body_.get_model(), attempt.get_response()) &&
+      attempt.is_replaceable()) {
+    return retry_attempt(attempt);
   }
-  if (is_accepted_) return handle_decode_loss(verdict.detail);
-  if (verdict.kind == VerdictKind::kUnconfirmedError && unconfirmed_errors_.empty() &&
-      move_rules_.can_move(*attempt_)) {
-    unconfirmed_errors_.emplace_back(instance.get_id(), attempt_->get_dispatch().get_start_time());
-    placement_.excluded_decode_ids.push_back(instance.get_id());
-    restart_request();
-    return try_next_attempt();
+  if (is_accepted_) return handle_loss(attempt, verdict.detail);
+  if (verdict.kind != VerdictKind::kUnconfirmedError || !unconfirmed_errors_.empty() ||
+      rate_route(select_alternative()) < Alternative::kBusy) {
+    return relay_confirmed_error(attempt, "rejected");
   }
-  relay_confirmed_error("rejected");
+  unconfirmed_errors_.emplace_back(instance.get_id(), attempt.get_dispatch().get_start_time());
+  placement_.excluded_decode_ids.push_back(instance.get_id());
+  retry_attempt(attempt);
 }
 
-void ClientRequest::handle_internal_error(const std::string& detail) {
-  const Instance& instance = attempt_->get_instance();
+void ClientRequest::handle_internal_error(DecodeAttempt& attempt, const std::string& detail) {
+  const Instance& instance = attempt.get_instance();
   const auto has_not_failed = [&](const Instance& other) {
     return &other != &instance && (other.get_listing().is_listed || other.is_usable()) &&
            other.get_availability() != policy::Availability::kLastResort &&
@@ -438,107 +561,88 @@ void ClientRequest::handle_internal_error(const std::string& detail) {
   // If every live engine gives this answer, the request is the cause, and a retry would not help.
   // An API server that shuts down gives it to every request.
   const bool is_request_cause =
-      !history_.has_output() && attempt_->is_replaceable() &&
-      attempt_->get_dispatch().is_attached() && !instance.get_load().is_draining() &&
-      failures_.has_only_internal_errors() &&
-      (failures_.is_last_attempt(attempt_->describe_failure().kind) ||
+      !history_.has_output() && attempt.is_replaceable() && attempt.get_dispatch().is_attached() &&
+      !instance.get_load().is_draining() && failures_.has_only_internal_errors() &&
+      (failures_.is_last_attempt(attempt.describe_failure().kind) ||
        (!may_be_admitted() && context_.decode_pool.find_instances(has_not_failed).empty()));
-  if (!is_request_cause) return handle_decode_loss(detail);
-  if (!try_resend_request()) relay_confirmed_error("failed");
-}
-
-// A request that is aborted during preprocessing leaves its media in the cache of vLLM's API
-// server, but not in the engine's. The next request with that media gets status 500, which repairs
-// the cache.
-bool ClientRequest::try_resend_request() {
-  const bool may_be_cache_miss = body_.has_media() && !attempt_->has_arrived();
-  if (!may_be_cache_miss || std::exchange(has_resent_request_, true)) return false;
-  // The other instances may have had the same cache miss, which is no fault.
+  if (!is_request_cause) return handle_loss(attempt, detail);
+  // A request that is aborted during preprocessing leaves its media in the cache of vLLM's API
+  // server, but not in the engine's. The next request with that media gets status 500, which
+  // repairs the cache. The other instances may have had the same cache miss, which is no fault.
+  if (!body_.has_media() || attempt.has_arrived() || std::exchange(has_resent_request_, true)) {
+    return relay_confirmed_error(attempt, "failed");
+  }
   unconfirmed_errors_.clear();
-  restart_request();
-  try_next_attempt();
-  return true;
+  retry_attempt(attempt);
 }
 
-void ClientRequest::handle_size_rejection() {
-  undersized_ids_.insert(attempt_->get_instance().get_id());
+void ClientRequest::handle_size_rejection(DecodeAttempt& attempt) {
+  const Instance& instance = attempt.get_instance();
+  undersized_ids_.insert(instance.get_id());
   // A lost instance cannot be asked, but its last hello states its size.
   const auto is_lost_and_undersized = [&](const Instance& other) {
-    return !other.is_usable() && has_at_most_memory_of(other, attempt_->get_instance());
+    return !other.is_usable() && has_at_most_memory_of(other, instance);
   };
   for (const Instance* other : context_.decode_pool.find_instances(is_lost_and_undersized)) {
     undersized_ids_.insert(other->get_id());
   }
   const std::vector<const Instance*> candidates = context_.decode_pool.find_instances(
-      [&](const Instance& instance) { return !undersized_ids_.contains(instance.get_id()); });
-  if (candidates.empty() && !is_accepted_) return relay_confirmed_error("rejected");
-  placement_.excluded_decode_ids.push_back(attempt_->get_instance().get_id());
-  // The handoff goes on, so this costs no prefill.
-  if (const auto choice = placement_.select_decode(get_handoff()->get_prefill_instance())) {
-    return redirect_attempt(*choice);
-  }
-  if (!is_accepted_ && std::ranges::any_of(candidates, [&](const Instance* instance) {
-        return instance->is_usable() &&
-               std::ranges::count(placement_.excluded_decode_ids, instance->get_id()) > 0;
-      })) {
-    return refuse_request({});
-  }
-  restart_request();
-  if (!is_accepted_) try_next_attempt();
+      [&](const Instance& other) { return !undersized_ids_.contains(other.get_id()); });
+  if (candidates.empty() && !is_accepted_) return relay_confirmed_error(attempt, "rejected");
+  placement_.excluded_decode_ids.push_back(instance.get_id());
+  if (try_redirect(attempt)) return;
+  const auto has_refused = [&](const Instance* other) {
+    return other->is_usable() &&
+           std::ranges::count(placement_.excluded_decode_ids, other->get_id()) > 0;
+  };
+  std::ranges::any_of(candidates, has_refused) ? handle_overload(attempt, {})
+                                               : retry_attempt(attempt);
 }
 
 // Unless the agent still answers, the error may be that of a dying engine, or of a new process at
 // the same address.
-void ClientRequest::relay_confirmed_error(std::string_view outcome) {
-  if (!attempt_->is_absent()) return attempt_->get_dispatch().send_poll();
+void ClientRequest::relay_confirmed_error(DecodeAttempt& attempt, std::string_view outcome) {
+  if (!attempt.is_absent()) return attempt.get_dispatch().send_poll();
   // An API server fails every request from its engine's exception on, before the agent stops.
-  if (attempt_->get_response().status == 500) {
-    const DecodeAttempt::Health health = attempt_->probe_health();
-    if (health == DecodeAttempt::Health::kUnknown) return;
-    if (health == DecodeAttempt::Health::kFailed) {
-      return handle_decode_loss("it answered with status 500, and /health failed too");
+  if (attempt.get_response().status == 500) {
+    const DecodeAttempt::ApiHealth health = attempt.probe_api();
+    if (health == DecodeAttempt::ApiHealth::kUnknown) return;
+    if (health == DecodeAttempt::ApiHealth::kFailed) {
+      return handle_loss(attempt, "it answered with status 500, and /health failed too");
     }
   }
-  response_.send_error(std::move(attempt_->get_response()));
+  response_.send_error(std::move(attempt.get_response()));
   finish_request(outcome);
 }
 
-void ClientRequest::handle_decode_loss(const std::string& detail, bool may_be_cause) {
-  const Instance& instance = attempt_->get_instance();
+void ClientRequest::handle_loss(DecodeAttempt& attempt, const std::string& detail,
+                                bool may_be_cause) {
+  record_failure(attempt, detail, may_be_cause && !attempt.was_hung());
+  is_accepted_ |= attempt.is_assigned();
+  placement_.exclude_decode(attempt.get_instance());
+  if (attempts_.size() == 1 && !attempt.is_replaceable()) return fail_request(failure_message_);
+  record_prefix_hit(attempt);
+  end_attempt(attempt, "lost");
+  update_attempts();
+}
+
+void ClientRequest::record_failure(DecodeAttempt& attempt, std::string_view detail,
+                                   bool may_be_cause) {
+  const Instance& instance = attempt.get_instance();
   failure_message_ =
       fmt::format("the decode instance {} failed: {}", instance.get_listing().domain.pod, detail);
-  is_accepted_ |= attempt_->is_assigned();
-  is_late_ = false;
-  const TimePoint now = context_.runtime.get_time();
-  const FailureHistory::Failure failure = attempt_->describe_failure();
-  // An engine that has exited is silent too.
-  const bool is_paused = instance.is_silent() && !instance.is_refused();
-  if (may_be_cause && !is_paused && !instance.get_load().is_draining()) {
+  const FailureHistory::Failure failure = attempt.describe_failure();
+  if (may_be_cause && !instance.get_load().is_draining()) {
     failures_.add_failure(failure);
-    if (state_ == State::kRunning) {
-      max_failed_run_time_ = std::max(max_failed_run_time_, now - attempt_->get_first_token_time());
-    }
+    max_failed_run_time_ = std::max(max_failed_run_time_, attempt.get_run_time());
     // Besides, one fault can end many connections, and the last attempt must avoid them all.
-    if (failures_.awaits_outages()) retry_time_ = now + defaults::kSilenceTimeout;
-  } else if (is_paused && failure.phase == FailureHistory::Phase::kResponse) {
-    move_rules_.record_silent_loss();
-    failures_.add_failure(
-        {.instance_id = instance.get_id(), .kind = FailureHistory::Kind::kSilence});
-    max_failed_run_time_ = std::max(max_failed_run_time_, now - attempt_->get_first_token_time());
+    if (failures_.awaits_outages()) retry_time_ = get_time() + defaults::kSilenceTimeout;
   }
   if (failure.kind == FailureHistory::Kind::kApiError) {
-    unconfirmed_errors_.emplace_back(instance.get_id(), attempt_->get_dispatch().get_start_time());
+    unconfirmed_errors_.emplace_back(instance.get_id(), attempt.get_dispatch().get_start_time());
   } else {
-    attempt_->get_dispatch().record_result(Outcome::kError);
+    attempt.record_error();
   }
-  placement_.excluded_decode_ids.push_back(instance.get_id());
-  placement_.avoid_deployment(instance);
-  placement_.readmit_cancelling_host();
-  if (!attempt_->is_replaceable() || failures_.is_exhausted()) {
-    return fail_request(failure_message_);
-  }
-  restart_request();
-  try_next_attempt();
 }
 
 bool ClientRequest::has_caused_crashes() const {
@@ -548,98 +652,20 @@ bool ClientRequest::has_caused_crashes() const {
          });
 }
 
-void ClientRequest::clear_earlier_failures(bool has_new_output) {
-  if ((failures_.is_empty() && !move_rules_.has_left_stall()) || state_ != State::kRunning) return;
-  const Duration run_time = context_.runtime.get_time() - attempt_->get_first_token_time();
-  if (run_time <
-      timeouts::kMinStableOutputTime + (has_new_output ? Duration{} : max_failed_run_time_))
-    return;
-  failures_.clear_failures();
-  move_rules_.clear_stall();
+void ClientRequest::clear_earlier_failures(const DecodeAttempt& attempt, Duration min_run_time) {
+  if (!failures_.is_empty() &&
+      attempt.get_run_time() >= timeouts::kMinStableOutputTime + min_run_time) {
+    failures_.clear_failures();
+  }
 }
 
 Duration ClientRequest::get_default_timeout() const {
   return context_.options.default_timeout + kDefaultPrefillTimes * prefill_time_;
 }
 
-void ClientRequest::extend_deadline() {
-  deadline_.timeout.reset();
-  deadline_.time = context_.runtime.get_time() + context_.options.default_timeout +
-                   (deadline_.time - arrival_time_) / 2;
-}
-
-void ClientRequest::restart_request() {
-  const TimePoint now = context_.runtime.get_time();
-  // A stream that has begun is late rather than cut.
-  const bool is_late_stream = history_.has_output() && deadline_.is_due(now);
-  if (state_ == State::kRunning && (!deadline_.timeout || is_late_stream)) extend_deadline();
-  if (const Handoff* handoff = get_handoff(); handoff != nullptr && handoff->may_have_computed()) {
-    record_prefix_hit(handoff->get_cached_token_count());
-  }
-  end_attempt();
-  enter_state(State::kRetrying);
-  if (const std::optional<ResumePoint> point = history_.get_resume_point()) {
-    body_.set_resume_point(*point);
-    placement_.demand.token_count = body_.get_estimated_token_count();
-  }
-  if (!history_.has_output()) placement_.fingerprint.reset();
-  placement_.demand.is_urgent |= is_accepted_;
-  refusal_count_ = 0;
-}
-
-void ClientRequest::try_next_attempt() {
-  if (retry_time_ && context_.runtime.get_time() < *retry_time_) return;
-  const bool is_judged = std::exchange(retry_time_, std::nullopt).has_value();
-  if (is_judged && has_caused_crashes()) {
-    return fail_request(
-        failure_message_ + "; two instances crashed at the same point of the request",
-        "repeated_crash");
-  }
-  if (failures_.is_exhausted()) {
-    return fail_request(failure_message_);
-  }
-  if (const std::optional<Route> route = select_route()) return start_attempt(*route);
-  if (!is_accepted_) return refuse_without_route();
-  // New requests would take each stream slot that becomes free, unless an instance reserves one.
-  if (const auto choice =
-          placement_.select_decode(nullptr, /*accepts_full=*/needs_further_reservation())) {
-    return start_attempt({*choice});
-  }
-  // The instances that have failed or refused it may have recovered by the next try.
-  placement_.excluded_decode_ids.clear();
-}
-
-void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
-  Handoff* const handoff = get_handoff();
-  // Overdue requests would tell the comparison baseline of a stall, which it must not detect.
-  const bool is_overdue =
-      handoff != nullptr && now > handoff->get_predicted_end() && !context_.is_baseline;
-  if (is_overdue && handoff->awaits_prefill()) {
-    overdue_prefill_expiry_ = now + timeouts::kFallbackReactionTime;
-  }
-  set_overdue(is_overdue, handoff != nullptr && now < overdue_prefill_expiry_);
-  if (!check_deadline(now)) return;
-  const bool is_poll_due = is_due(tick_index, timeouts::kPollInterval);
-  if (is_poll_due) placement_.renew_room_reservations(request_id_);
-  if (state_ == State::kHeld) {
-    if (now - arrival_time_ > get_max_hold_time()) refuse_request(get_max_hold_time());
-    return;
-  }
-  if (state_ == State::kRetrying) {
-    if (is_poll_due) try_next_attempt();
-    return;
-  }
-  if (handoff != nullptr) {
-    handoff->check_prefill(is_poll_due);
-    if (may_be_admitted() && now - attempt_->get_dispatch().get_start_time() >= kExclusionTimeout) {
-      std::erase_if(placement_.excluded_decode_ids, [this](policy::InstanceId instance_id) {
-        return !failures_.has_failure(instance_id) && !undersized_ids_.contains(instance_id);
-      });
-    }
-  }
-  attempt_->handle_tick(tick_index, entry_->output_silence);
-  execute_decision(
-      move_rules_.check_attempt(*attempt_, now, entry_->output_silence, refusal_count_ > 0));
+TimePoint ClientRequest::get_first_token_deadline(Duration decode_time) const {
+  if (has_begun()) return get_time() + get_default_timeout();
+  return deadline_ - timeouts::kDeliveryMargin - (timeout_ ? decode_time : Duration{});
 }
 
 void ClientRequest::send_keep_alive(TimePoint now) {
@@ -647,62 +673,11 @@ void ClientRequest::send_keep_alive(TimePoint now) {
     // The status costs later errors their own, so it waits for as long as proxies allow. An
     // engine's comment shows that its operator has set a shorter interval.
     const bool is_due = now - arrival_time_ >= timeouts::kMaxStatusDelay ||
-                        (attempt_ && attempt_->has_keep_alive_comment());
-    if (!is_due || !(is_accepted_ || (attempt_ && attempt_->is_admitted()))) return;
+                        has_attempt(&DecodeAttempt::has_keep_alive_comment);
+    if (!is_due || !(is_accepted_ || has_attempt(&DecodeAttempt::is_admitted))) return;
   }
   entry_->client_silence = {};
   if (body_.is_streaming()) response_.write_comment();
-}
-
-bool ClientRequest::check_deadline(TimePoint now) {
-  if (!deadline_.timeout && has_had_first_token_) {
-    // A response that has begun is late rather than cut while a working instance has its prefill.
-    if (const Handoff* handoff = get_handoff();
-        handoff != nullptr && handoff->is_assigned() && handoff->awaits_prefill()) {
-      deadline_.time = std::max(deadline_.time, now + context_.options.default_timeout);
-    }
-    // The same holds while instances refuse it because other moved requests take their turns.
-    if (is_late_ && state_ != State::kRunning) {
-      deadline_.time = std::max(deadline_.time,
-                                context_.decode_pool.get_last_move_time() + get_default_timeout());
-    }
-  }
-  const bool has_deadline =
-      state_ != State::kRunning || (deadline_.timeout && !history_.has_output());
-  if (!has_deadline || !deadline_.is_due(now)) return true;
-  if (!may_be_admitted()) {
-    refuse_request({});
-    return false;
-  }
-  // A stream that has somewhere to move is late rather than cut.
-  const bool is_moving =
-      history_.has_output() && deadline_.timeout &&
-      (attempt_ ? attempt_->get_instance().is_usable()
-                : placement_.has_room_reservation() || select_route().has_value());
-  is_moving ? extend_deadline() : fail_request("no output arrived by the deadline");
-  return is_moving;
-}
-
-void ClientRequest::execute_decision(const MoveRules::Decision& decision) {
-  using enum MoveRules::Decision::Action;
-  switch (decision.action) {
-    case kWait:
-      return;
-    case kRecordProgress:
-      return clear_earlier_failures(/*has_new_output=*/false);
-    case kRedirect:
-      attempt_->get_dispatch().record_result(Outcome::kError);
-      placement_.avoid_deployment(attempt_->get_instance());
-      return handle_decode_refusal({});
-    case kAbandon:
-      return handle_decode_loss(decision.detail, decision.may_be_cause);
-    case kLeaveDrain:
-      is_accepted_ = true;
-      restart_request();
-      return try_next_attempt();
-    case kFail:
-      return fail_request("the decode instance failed: " + decision.detail);
-  }
 }
 
 void ClientRequest::refuse_without_route() {
@@ -711,46 +686,21 @@ void ClientRequest::refuse_without_route() {
 }
 
 bool ClientRequest::is_timeout_too_short(Duration min_response_time) const {
-  return deadline_.timeout && *deadline_.timeout < get_min_timeout(min_response_time) &&
-         !is_accepted_;
-}
-
-// The prefix index can lack a prompt, so any instance with a cache may have it.
-void ClientRequest::handle_short_timeout(Duration min_response_time, Duration prefill_time) {
-  const policy::InstanceId instance_id = attempt_->get_instance().get_id();
-  late_response_times_[instance_id] = min_response_time;
-  const auto may_have_prefix = [this](const Instance& other) {
-    return other.get_availability() == policy::Availability::kAvailable &&
-           other.get_hello().prefix_cache_tokens() > 0 &&
-           other.get_hello().fingerprint() == placement_.fingerprint &&
-           placement_.has_model(other) && !late_response_times_.contains(other.get_id());
-  };
-  if (is_timeout_too_short(min_response_time - prefill_time) ||
-      late_response_times_.size() >= kMaxRefusalCount ||
-      context_.decode_pool.find_instances(may_have_prefix).empty()) {
-    for (const auto& [id, time] : late_response_times_) {
-      min_response_time = std::min(min_response_time, time);
-    }
-    return reject_timeout(min_response_time);
-  }
-  placement_.excluded_decode_ids.push_back(instance_id);
-  const std::optional<policy::Choice> choice =
-      placement_.select_decode(get_handoff()->get_prefill_instance());
-  choice ? redirect_attempt(*choice) : refuse_request({});
+  return timeout_.value_or(Duration::max()) < get_min_timeout(min_response_time);
 }
 
 void ClientRequest::reject_timeout(Duration min_response_time) {
   send_error({400, "timeout_too_short", http::kTimeoutHeader,
               fmt::format("{} is {}, but this request needs at least {} ms", http::kTimeoutHeader,
-                          net::to_milliseconds(deadline_.timeout.value()),
+                          net::to_milliseconds(timeout_.value()),
                           net::to_milliseconds(get_min_timeout(min_response_time)) + 1)},
              "rejected");
 }
 
-void ClientRequest::refuse_request(Duration retry_delay) {
+void ClientRequest::refuse_request(Duration retry_delay, Duration min_response_time) {
   KVHANDOFF_ASSERT(!is_accepted_);
-  // Such a timeout can expire before the engine has reported, and no retry would succeed.
-  if (is_timeout_too_short({})) return reject_timeout({});
+  // No retry would succeed. The shortest timeouts can expire before an engine has reported.
+  if (is_timeout_too_short(min_response_time)) return reject_timeout(min_response_time);
   send_error(create_overload_error(retry_delay), "refused");
 }
 
@@ -760,29 +710,26 @@ void ClientRequest::fail_request(const std::string& message, std::string_view de
 
 void ClientRequest::send_error(const http::RequestError& error, std::string_view outcome,
                                std::string_view detail) {
-  const bool may_have_run_tools = attempt_ && attempt_->may_have_side_effects();
-  response_.send_error(may_have_run_tools ? create_response_without_retry(error)
-                                          : error.to_response());
+  response_.send_error(has_attempt(&DecodeAttempt::may_have_side_effects)
+                           ? create_response_without_retry(error)
+                           : error.to_response());
   finish_request(outcome, detail);
 }
 
 void ClientRequest::finish_request(std::string_view outcome, std::string_view detail) {
-  end_attempt();
+  KVHANDOFF_ASSERT(!is_finished_);
+  is_finished_ = true;
+  attempts_.clear();
+  update_entry();
   if (held_position_) context_.held_requests.erase(*std::exchange(held_position_, std::nullopt));
-  enter_state(State::kFinished);
   context_.requests.erase(entry_);
   Event event{.name = "finish",
-              .time = context_.runtime.get_time(),
+              .time = get_time(),
               .request_id = request_id_,
               .reason = outcome,
               .detail = std::string(detail)};
-  if (attempts_.get_last_number() > 0) event.attempt = attempts_.get_last_number();
+  if (attempt_sequence_.get_last_number() > 0) event.attempt = attempt_sequence_.get_last_number();
   context_.options.on_event(event);
-}
-
-void ClientRequest::end_attempt() {
-  set_overdue(false);
-  attempt_.reset();
 }
 
 }  // namespace kvhandoff::gateway

@@ -1,35 +1,29 @@
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "gateway/body_reservation.h"
 #include "gateway/client_response.h"
-#include "gateway/move_rules.h"
+#include "gateway/decode_attempt.h"
 
 namespace kvhandoff::gateway {
 
 [[nodiscard]] http::RequestError create_overload_error(Duration retry_delay);
 
-/// One client's request. It owns admission and exactly-once delivery, for every engine.
+/// One client's request. It owns admission and exactly-once delivery, for every engine. It may be
+/// held before its first attempt. From then on it executes the actions of `select_action`.
 ///
-/// | State       | Waits for                 | Next                                               |
-/// |-------------|---------------------------|----------------------------------------------------|
-/// | kHeld       | the admission controller  | kDispatched                                        |
-/// | kDispatched | the attempt's first token | kRunning; kDispatched at another decode instance   |
-/// |             |                           | after a refusal; kRetrying if the instance is lost |
-/// | kRunning    | the end of the output     | kRetrying if the instance is lost                  |
-/// | kRetrying   | a decode instance         | kDispatched                                        |
-///
-/// Every state can become kFinished. A request is refused only while no agent can have admitted it.
-class ClientRequest final : public http::PendingResponse {
+/// - At most two attempts are live, on different instances, and only one if it runs tools.
+/// - An attempt that writes to the client ends the other one.
+/// - A request is refused only while no agent can have admitted it.
+class ClientRequest final : public http::PendingResponse, private DecodeAttempt::Listener {
  public:
   /// Throws `http::RequestError` if the request is malformed.
   ClientRequest(Context& context, const http::Request& request, std::string request_id,
                 http::Responder& responder);
   ~ClientRequest() override;
 
-  /// Call it at each tick, unless it is running and has recent output. `tick_index` counts ticks.
+  /// Call it at each tick, unless `RequestEntry::is_flowing`. `tick_index` counts ticks.
   void check_progress(TimePoint now, std::uint64_t tick_index);
   /// Call it while the client's connection is idle. It writes a comment if the request is a stream
   /// that can no longer be refused.
@@ -38,84 +32,93 @@ class ClientRequest final : public http::PendingResponse {
   void release_hold();
   [[nodiscard]] Duration get_prefill_time() const { return prefill_time_; }
   [[nodiscard]] std::size_t get_device_limit() const {
-    return deadline_.timeout
-               ? context_.admission.get_device_limit(prefill_time_, *deadline_.timeout)
-               : context_.admission.get_device_limit();
+    return timeout_ ? context_.admission.get_device_limit(prefill_time_, *timeout_)
+                    : context_.admission.get_device_limit();
   }
 
  private:
-  enum class State { kHeld, kDispatched, kRunning, kRetrying, kFinished };
-
-  // Admission and placement.
-  /// Asserts that the request holds exactly what `state` needs.
-  void enter_state(State state);
+  // Admission.
+  void check_admission(std::optional<Route> route);
   /// Keeps `Context::overdue_count` and `Context::overdue_prefill_count`.
   void set_overdue(bool is_overdue, bool has_overdue_prefill = false);
-  [[nodiscard]] Duration get_max_hold_time() const { return (deadline_.time - arrival_time_) / 2; }
+  void update_overdue(TimePoint now);
+  [[nodiscard]] Duration get_max_hold_time() const { return (deadline_ - arrival_time_) / 2; }
   [[nodiscard]] bool may_be_admitted() const {
-    return is_accepted_ || (attempt_ && attempt_->is_assigned());
+    return is_accepted_ || has_attempt(&DecodeAttempt::is_assigned);
   }
-  /// Null unless the state is kDispatched.
-  [[nodiscard]] Handoff* get_handoff() const {
-    return attempt_ ? attempt_->get_handoff() : nullptr;
+  [[nodiscard]] bool is_timeout_too_short(Duration min_response_time) const;
+  /// Returns false if it has ended `attempt`, because the response could not end in time.
+  [[nodiscard]] bool check_response_time(DecodeAttempt& attempt,
+                                         const proto::Report::Arrived& arrived);
+
+  // The set of attempts.
+  void update_attempts() override;
+  [[nodiscard]] RequestStatus get_status() const;
+  [[nodiscard]] bool has_attempt(bool (DecodeAttempt::*predicate)() const) const;
+  [[nodiscard]] DecodeAttempt* get_newest_attempt() const {
+    return attempts_.empty() ? nullptr : attempts_.back().get();
   }
-  void check_admission(std::optional<Route> route);
-  [[nodiscard]] std::optional<Route> select_route();
-  /// Returns a decode instance with room and another fingerprint than `decode`, as in an upgrade.
-  [[nodiscard]] std::optional<policy::Choice> select_other_fingerprint(
-      const Instance& decode) const;
+  /// Requires two live attempts.
+  [[nodiscard]] DecodeAttempt& get_other_attempt(const DecodeAttempt& attempt) const {
+    return *attempts_.at(static_cast<std::size_t>(attempts_[0].get() == &attempt));
+  }
+  /// Returns `placement_` without the instances of the live attempts.
+  [[nodiscard]] Placement create_placement() const;
+  /// Returns nothing if no instance can take another attempt, or none may start now.
+  [[nodiscard]] std::optional<Route> select_alternative();
+  [[nodiscard]] Alternative rate_route(const std::optional<Route>& route) const;
   void start_attempt(const Route& route);
-  /// Replaces the attempt with one at the instance of `choice`. The handoff goes on.
-  void redirect_attempt(const policy::Choice& choice);
-  void send_to_decode(const policy::Choice& choice, std::unique_ptr<Handoff> handoff);
-  [[nodiscard]] bool needs_further_reservation() const;
+  void send_to_decode(DecodeAttempt& attempt, const policy::Choice& choice);
+  /// Sends an attempt that no instance has admitted to another one, so its handoff goes on.
+  [[nodiscard]] bool try_redirect(DecodeAttempt& attempt);
+  /// `reason` is for the `hedge_end` event.
+  void end_attempt(const DecodeAttempt& attempt, std::string_view reason);
+  /// Ends an attempt that has neither failed nor been admitted, and starts the next one.
+  void retry_attempt(const DecodeAttempt& attempt);
+  /// Call it after each change of `attempts_`, or of the state of one.
+  void update_entry();
 
-  // The reports and the response of the decode instance.
-  void handle_decode_report(const proto::Report* report);
-  void handle_decode_arrival(const proto::Report& report);
-  void handle_first_token(const proto::Report::FirstToken& report);
-  /// Lowers `max_cached_tokens_` to `hit_count`.
-  void record_prefix_hit(std::size_t hit_count);
-  void handle_decode_refusal(Duration retry_delay, bool reserves_room = false);
-  void handle_decode_response();
-  void handle_verdict(const ResponseVerdict& verdict);
+  // The reports and the response of one attempt.
+  void handle_arrival(DecodeAttempt& attempt, const proto::Report& report) override;
+  void handle_refusal(DecodeAttempt& attempt, Duration retry_delay) override;
+  void handle_overload(DecodeAttempt& attempt, Duration retry_delay) override;
+  void handle_first_token(DecodeAttempt& attempt, const proto::Report::FirstToken& report) override;
+  void handle_response(DecodeAttempt& attempt) override;
+  void handle_verdict(DecodeAttempt& attempt, const ResponseVerdict& verdict);
   /// These two send the attempt's new output to the client, and return what the rest means.
-  [[nodiscard]] ResponseVerdict relay_stream();
-  [[nodiscard]] ResponseVerdict relay_response();
-  void handle_client_error(const ResponseVerdict& verdict);
-  void handle_internal_error(const std::string& detail);
-  /// Returns whether it has restarted a request whose status 500 may not recur.
-  [[nodiscard]] bool try_resend_request();
+  [[nodiscard]] ResponseVerdict relay_stream(DecodeAttempt& attempt);
+  [[nodiscard]] ResponseVerdict relay_response(DecodeAttempt& attempt);
+  /// Lowers `max_cached_tokens_` to the prefix hit of an attempt that may have computed state.
+  void record_prefix_hit(const DecodeAttempt& attempt);
+  void handle_client_error(DecodeAttempt& attempt, const ResponseVerdict& verdict);
+  void handle_internal_error(DecodeAttempt& attempt, const std::string& detail);
   /// Handles status 413, which another instance with a larger pool may not give.
-  void handle_size_rejection();
+  void handle_size_rejection(DecodeAttempt& attempt);
   /// Passes the engine's error on, once its agent has answered a poll.
-  void relay_confirmed_error(std::string_view outcome);
+  void relay_confirmed_error(DecodeAttempt& attempt, std::string_view outcome);
 
-  // Further attempts, the deadline and the end.
-  /// Starts another attempt if that can give the client the rest of its response.
+  // Failures, the deadline and the end.
   /// `may_be_cause` is false if the request cannot have made the instance fail.
-  void handle_decode_loss(const std::string& detail, bool may_be_cause = true);
+  void handle_loss(DecodeAttempt& attempt, const std::string& detail, bool may_be_cause = true);
+  /// Counts a hang or a loss against the request's budget, and against the instance.
+  void record_failure(DecodeAttempt& attempt, std::string_view detail, bool may_be_cause);
   /// Whether this request is the only one that explains two crashes.
   [[nodiscard]] bool has_caused_crashes() const;
-  /// Clears `failures_` if the running attempt shows that the request was not the cause.
-  void clear_earlier_failures(bool has_new_output);
-  void restart_request();
+  /// Clears `failures_` if `attempt` has generated for `min_run_time` beyond a stable time.
+  void clear_earlier_failures(const DecodeAttempt& attempt, Duration min_run_time);
+  /// See `RequestStatus::has_begun`.
+  [[nodiscard]] bool has_begun() const {
+    return timeout_ ? history_.has_output() : has_had_first_token_;
+  }
   /// The timeout for the first token, if the client has set no timeout.
   [[nodiscard]] Duration get_default_timeout() const;
-  /// Replaces the client's timeout with the default one, from now on.
-  void extend_deadline();
-  void try_next_attempt();
-  /// Returns false if it has ended the request.
-  [[nodiscard]] bool check_deadline(TimePoint now);
-  void execute_decision(const MoveRules::Decision& decision);
+  /// When the first token of an attempt that starts now is due, if `decode_time` must follow it.
+  [[nodiscard]] TimePoint get_first_token_deadline(Duration decode_time) const;
   void refuse_without_route();
-  [[nodiscard]] bool is_timeout_too_short(Duration min_response_time) const;
-  /// Handles an instance that would miss the timeout even if idle. Another one may have the prompt
-  /// cached, which saves at most `prefill_time`.
-  void handle_short_timeout(Duration min_response_time, Duration prefill_time);
   /// Answers with status 400.
   void reject_timeout(Duration min_response_time);
-  void refuse_request(Duration retry_delay);
+  /// Answers with status 429, or with 400 if the timeout is too short for `min_response_time`.
+  void refuse_request(Duration retry_delay, Duration min_response_time = {});
   /// Answers with status 503.
   void fail_request(const std::string& message, std::string_view detail = {});
   /// Status 503 becomes 424 if a retry could repeat a side effect. `outcome` and `detail` are for
@@ -123,9 +126,8 @@ class ClientRequest final : public http::PendingResponse {
   void send_error(const http::RequestError& error, std::string_view outcome,
                   std::string_view detail = {});
   void finish_request(std::string_view outcome, std::string_view detail = {});
-  void end_attempt();
+  [[nodiscard]] TimePoint get_time() const { return context_.runtime.get_time(); }
 
-  State state_ = State::kHeld;
   std::pmr::list<RequestEntry>::iterator entry_;
   Context& context_;
   const std::string request_id_;
@@ -133,22 +135,34 @@ class ClientRequest final : public http::PendingResponse {
   EngineRequest body_;
   /// See `StreamParser`. It is the same for all attempts.
   const bool tracks_tokens_;
+  /// The failures since an attempt last got further than its predecessors.
+  FailureHistory failures_{context_.decode_pool, context_.options.max_failed_attempts};
+  /// Each attempt starts with a copy. It has a fingerprint once the client has output.
   Placement placement_;
-  AttemptSequence attempts_;
-  const RequestScope scope_{context_, request_id_, body_, placement_, attempts_};
+  AttemptSequence attempt_sequence_;
+  const RequestScope scope_{context_, request_id_, body_, placement_, attempt_sequence_};
   ClientResponse response_;
   /// The output that the client has received.
   StreamHistory history_;
-  /// Set in kDispatched and kRunning.
-  std::optional<DecodeAttempt> attempt_;
+  /// The live ones, oldest first.
+  boost::container::static_vector<std::unique_ptr<DecodeAttempt>, kMaxLiveAttemptCount> attempts_;
 
   const TimePoint arrival_time_;
-  RequestDeadline deadline_;
+  /// The client's timeout, for the whole response.
+  const std::optional<Duration> timeout_;
+  /// The end of `timeout_`, or else of the default timeout for the first token. It never changes.
+  TimePoint deadline_;
+  /// See `RequestStatus::idle_time`. It is counted in ticks.
+  Duration idle_time_{};
   /// The longest wait in an instance's queue that admission allows this request.
   Duration max_wait_{};
   /// The prefill time of the uncached prompt on an undisturbed device.
   Duration prefill_time_{};
-  /// The request's position in `Context::held_requests`. Set in kHeld.
+  /// An attempt that starts later cannot give the client any output within its timeout.
+  TimePoint last_start_time_ = TimePoint::max();
+  /// The least response time that an agent has stated. It is 0 if one has refused to state it.
+  std::optional<Duration> min_response_time_;
+  /// The request's position in `Context::held_requests`, while it is held.
   std::optional<std::list<ClientRequest*>::iterator> held_position_;
   /// Until this time, a rescued or released request counts in `Context::overdue_prefill_count`, so
   /// that its new device can be measured.
@@ -157,38 +171,31 @@ class ClientRequest final : public http::PendingResponse {
   /// computed, which was not cached when the request arrived.
   std::optional<std::size_t> max_cached_tokens_;
 
-  /// The failures since an attempt last got further than its predecessors.
-  FailureHistory failures_{context_.decode_pool};
-  MoveRules move_rules_{scope_, deadline_, history_, failures_};
-  /// Describes the latest loss of a decode instance.
+  /// Describes the latest failure of a decode instance.
   std::string failure_message_;
   /// The longest time from a first token to a failure that the request may have caused.
   Duration max_failed_run_time_{};
   /// `failures_` is judged at this time, and no attempt starts before it.
   std::optional<TimePoint> retry_time_;
-  /// How many decode instances have refused the request since its handoff began.
+  /// No alternative is `kReady` before this time.
+  TimePoint next_hedge_time_ = TimePoint::min();
+  /// How many decode instances have refused the request since its latest attempt began.
   std::size_t refusal_count_ = 0;
-  /// The time of the first refusal since the request last arrived at an engine.
-  std::optional<TimePoint> first_refusal_time_;
   /// Instances that answered with an error which another one may not give, such as 404 or 500. It
   /// counts against them once an instance has found the request valid.
   std::vector<std::pair<policy::InstanceId, TimePoint>> unconfirmed_errors_;
   /// The instances that answered with status 413, and the lost ones that are no larger.
   std::set<policy::InstanceId> undersized_ids_;
-  /// The minimum response times of the instances for which the timeout is too short.
-  std::map<policy::InstanceId, Duration> late_response_times_;
-  /// See `proto::Dispatch::is_short`.
-  bool is_short_ = false;
-  /// Whether the request counts in `Context::overdue_count` and `Context::overdue_prefill_count`.
+  /// Whether the request counts in the `Context`'s counts of these names.
+  bool is_dispatched_ = false;
   bool is_overdue_ = false;
   bool has_overdue_prefill_ = false;
-  /// An attempt has had its first token, or was lost after its assignment. An accepted request is
-  /// never refused.
+  /// An attempt has had its first token, or was lost or hedged after its assignment. An accepted
+  /// request is never refused.
   bool is_accepted_ = false;
   bool has_had_first_token_ = false;
-  /// No instance could finish in time, so only the next token is still due by the deadline.
-  bool is_late_ = false;
   bool has_resent_request_ = false;
+  bool is_finished_ = false;
 };
 
 }  // namespace kvhandoff::gateway

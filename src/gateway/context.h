@@ -29,12 +29,19 @@ class ClientRequest;
 
 /// What each tick reads of every request. A tick touches no other memory of a stream with output.
 struct RequestEntry {
+  /// Whether the request needs no check, because its only attempt has recent output and can stay.
+  [[nodiscard]] bool is_flowing() const {
+    return only_instance != nullptr && output_silence <= timeouts::kOutputPollInterval &&
+           !only_instance->get_load().is_draining();
+  }
+
   ClientRequest& request;
   /// The time since the last output or change of state, counted in ticks.
   Duration output_silence{};
   /// The time since the last write to the client, counted in ticks.
   Duration client_silence{};
-  bool is_running = false;
+  /// Set while the request has one attempt, which has had its first token.
+  const Instance* only_instance = nullptr;
 };
 
 /// What the requests of one gateway share.

@@ -3,93 +3,198 @@
 #include "library/net/units.h"
 
 namespace kvhandoff::gateway {
+namespace {
 
+using net::from_microseconds;
 using VerdictKind = ResponseVerdict::Kind;
 
-DecodeAttempt::DecodeAttempt(const RequestScope& request, const policy::Choice& choice,
-                             std::unique_ptr<Handoff> handoff, StreamParser parser,
-                             Instance::ReportHandler on_report, Task on_response)
-    : request_(request),
-      on_response_(std::move(on_response)),
-      dispatch_(request.context.runtime, request.context.decode_pool,
-                request.placement.create_decode_demand(handoff->get_prefill_instance()), choice,
-                std::move(on_report)),
-      handoff_(std::move(handoff)),
-      parser_(std::move(parser)),
-      expects_room_(choice.has_room) {}
+/// An instance that pauses repeatedly would otherwise cancel each second attempt as it resumes.
+constexpr std::size_t kRetiringHangCount = 2;
 
-void DecodeAttempt::send_request(proto::Dispatch message) {
+}  // namespace
+
+DecodeAttempt::OwnedHandoff::OwnedHandoff(DecodeAttempt& attempt, Handoff::Options options)
+    : owner(&attempt),
+      placement(attempt.request_.placement),
+      scope{attempt.request_.context, attempt.request_.id, attempt.request_.body, placement,
+            attempt.request_.attempts},
+      handoff(scope, [&] {
+        options.on_overload = [this](Duration wait) {
+          owner->listener_.handle_overload(*owner, wait);
+        };
+        return std::move(options);
+      }()) {}
+
+DecodeAttempt::DecodeAttempt(const RequestScope& request, Listener& listener,
+                             const Handoff::Options& options, StreamParser parser)
+    : listener_(listener),
+      request_(request),
+      handoff_options_(options),
+      handoff_(std::make_unique<OwnedHandoff>(*this, options)),
+      parser_(std::move(parser)) {}
+
+void DecodeAttempt::start_prefill(const Route& route, DecodeAttempt* suspect) {
+  const Instance& instance = request_.context.decode_pool.get_instance(route.decode.instance_id);
+  handoff_->placement.fingerprint = instance.get_hello().fingerprint();
+  // A request that will probably be refused or queued must cost no prefill.
+  if (!route.prefill || !route.decode.has_room) return;
+  if (suspect == nullptr || suspect->has_arrived() ||
+      suspect->get_handoff()->get_prefill_instance() == nullptr ||
+      suspect->handoff_->placement.fingerprint != handoff_->placement.fingerprint) {
+    return get_handoff()->start_prefill(*route.prefill);
+  }
+  std::swap(handoff_, suspect->handoff_);
+  std::swap(handoff_->owner, suspect->handoff_->owner);
+  suspect->get_handoff()->set_decode(*suspect->dispatch_);
+}
+
+void DecodeAttempt::replace_handoff() {
+  handoff_ = std::make_unique<OwnedHandoff>(*this, handoff_options_);
+  handoff_->placement.fingerprint = get_instance().get_hello().fingerprint();
+  get_handoff()->set_decode(*dispatch_);
+}
+
+void DecodeAttempt::send_request(const policy::Choice& choice, proto::Dispatch message) {
+  Dispatch& dispatch = dispatch_.emplace(
+      request_.context.runtime, request_.context.decode_pool,
+      request_.placement.create_decode_demand(get_handoff()->get_prefill_instance()), choice,
+      [this](const proto::Report* report) { handle_report(report); });
+  record_progress();
+  report_kind_ = proto::Report::KIND_NOT_SET;
+  is_queued_ = false;
+  expects_room_ = choice.has_room;
   message.set_request_id(request_.id);
   message.set_attempt(request_.attempts.get_last_number());
-  dispatch_.send_request(
-      request_.body.create_decode_request(dispatch_.encode_message(std::move(message)),
+  dispatch.send_request(
+      request_.body.create_decode_request(dispatch.encode_message(std::move(message)),
                                           parser_.tracks_tokens(), parser_.get_replay_records()),
-      on_response_);
-  handoff_->set_decode(dispatch_);
+      [this] { listener_.handle_response(*this); });
+  get_handoff()->set_decode(dispatch);
 }
 
-DecodeAttempt::ReportKind DecodeAttempt::record_report(const proto::Report* report) {
-  const bool has_response = dispatch_.get_exchange().is_complete();
-  is_absent_ = report != nullptr && report->has_absent();
-  if (is_absent_ && has_response) return ReportKind::kResponse;
-  if (report == nullptr) {
-    if (!is_generating())
-      return survives_disconnection() ? ReportKind::kNone : ReportKind::kDisconnection;
-    return has_response ? ReportKind::kResponse : ReportKind::kNone;
-  }
-  if (is_generating()) {
-    if (report->has_arrived()) assign_further_sequence();
-    return ReportKind::kNone;
-  }
-  is_admitted_ |= report->is_admitted();
-  if (report->has_refused()) return ReportKind::kRefusal;
-  if (report->has_arrived()) return ReportKind::kArrival;
-  if (report->has_late()) return ReportKind::kLatePrefill;
-  handoff_->handle_decode_report(*report);
-  return report->has_first_token() ? ReportKind::kFirstToken : ReportKind::kNone;
+void DecodeAttempt::handle_report(const proto::Report* report) {
+  report_kind_ = report != nullptr ? report->kind_case() : proto::Report::KIND_NOT_SET;
+  is_detached_ = report == nullptr || (is_detached_ && is_absent());
+  if (is_absent() && get_exchange().is_complete()) return listener_.handle_response(*this);
+  if (report == nullptr) return listener_.update_attempts();
+  if (!is_generating()) return handle_pending_report(*report);
+  if (report->has_arrived()) assign_further_sequence();
 }
 
-// A connection that ends without a preceding silence usually ends with its process.
-bool DecodeAttempt::survives_disconnection() const {
-  const Instance& instance = get_instance();
-  return is_assigned() && instance.get_hello().retains_admitted_requests() &&
-         instance.is_reconnection_due();
+void DecodeAttempt::handle_pending_report(const proto::Report& report) {
+  is_admitted_ |= report.is_admitted();
+  switch (report.kind_case()) {
+    case proto::Report::kRefused:
+      return listener_.handle_refusal(*this, from_microseconds(report.refused().retry_us()));
+    case proto::Report::kArrived:
+      return listener_.handle_arrival(*this, report);
+    case proto::Report::kQueued:
+      is_queued_ = true;
+      request_.placement.min_decode_tokens = std::max<std::size_t>(
+          request_.placement.min_decode_tokens, report.queued().required_tokens());
+      // An offer would hold the memory of its prefill instance for the whole wait.
+      if (get_handoff()->get_prefill_instance() != nullptr) replace_handoff();
+      return;
+    case proto::Report::kLate:
+      // If all devices share the cause, a second attempt only adds work.
+      is_late_ |= request_.placement.has_timely_decode(get_instance(),
+                                                       get_handoff()->get_first_token_deadline());
+      return;
+    case proto::Report::kFirstToken:
+      get_handoff()->handle_decode_report(report);
+      return listener_.handle_first_token(*this, report.first_token());
+    default:
+      return get_handoff()->handle_decode_report(report);
+  }
 }
 
 void DecodeAttempt::assign_further_sequence() {
-  proto::Assignment& assignment = dispatch_.add_assignment();
+  proto::Assignment& assignment = dispatch_->add_assignment();
   assignment.set_first_token_timeout_us(net::to_microseconds(Duration::max()));
   assignment.mutable_fallback()->set_attempt(request_.attempts.allocate_number());
   assignment.mutable_fallback()->set_cause(encode_cause(agent::SkipReason::kNotTransferable));
 }
 
-void DecodeAttempt::start_generation(TimePoint now, bool used_transfer,
-                                     std::optional<CacheUsage> cache_usage) {
-  first_token_time_ = now;
+void DecodeAttempt::start_generation(bool used_transfer, std::optional<CacheUsage> cache_usage) {
+  first_token_time_ = get_time();
   used_transfer_ = used_transfer;
-  absent_time_ = {};
+  record_progress();
+  hung_time_ = unexplained_time_ = {};
+  is_late_ = false;
   parser_.set_cache_usage(cache_usage);
   handoff_.reset();
-  dispatch_.end_prefill();
-  dispatch_.record_result(Outcome::kSuccess);
+  dispatch_->end_prefill();
+  dispatch_->record_result(Outcome::kSuccess);
 }
 
-void DecodeAttempt::handle_tick(std::uint64_t tick_index, Duration output_silence) {
-  absent_time_ = is_absent_ ? absent_time_ + timeouts::kGatewayTickInterval : Duration{};
-  const Duration interval = handoff_ ? timeouts::kPollInterval : timeouts::kOutputPollInterval;
-  if (is_due(tick_index, interval) && output_silence >= timeouts::kPollInterval) {
-    dispatch_.send_poll();
+void DecodeAttempt::handle_tick(std::uint64_t tick_index, Duration min_silence) {
+  const auto count_time = [](Duration& time, bool is_counted) {
+    time = is_counted ? time + timeouts::kGatewayTickInterval : Duration{};
+  };
+  silence_ = std::max(silence_ + timeouts::kGatewayTickInterval, min_silence);
+  hung_time_ += static_cast<int>(was_hung_) * timeouts::kGatewayTickInterval;
+  count_time(absent_time_, is_absent());
+  Duration poll_interval = timeouts::kOutputPollInterval;
+  if (handoff_) {
+    poll_interval = timeouts::kPollInterval;
+    get_handoff()->check_prefill(is_due(tick_index, poll_interval));
+    count_time(unexplained_time_, report_kind_ == proto::Report::kRunning &&
+                                      !get_handoff()->awaits_prefill() &&
+                                      get_instance().get_load().wait_us() == 0);
+  }
+  if (is_due(tick_index, poll_interval) && silence_ >= timeouts::kPollInterval) {
+    dispatch_->send_poll();
   }
 }
 
+bool DecodeAttempt::detect_new_hang() {
+  const bool was_hung = std::exchange(was_hung_, is_hung(get_health()));
+  const bool is_new_hang = was_hung_ && !was_hung;
+  hang_count_ += static_cast<std::size_t>(is_new_hang);
+  return is_new_hang;
+}
+
+// The delay is expected to last as long again.
+void DecodeAttempt::record_hedge() {
+  const Duration delay = get_intake_delay();
+  if (get_health() == AttemptHealth::kSlow &&
+      (is_late_ || request_.context.rescue_policy.try_rescue({delay, delay}, {}))) {
+    record_error();
+  }
+}
+
+void DecodeAttempt::record_error() {
+  if (!std::exchange(has_recorded_error_, true)) dispatch_->record_result(Outcome::kError);
+}
+
+ResponseVerdict DecodeAttempt::inspect_instance() const {
+  const Instance& instance = get_instance();
+  // An API server can keep its connections open after its engine has exited.
+  if (is_silent() && instance.is_refused()) return {VerdictKind::kLost, "its engine has exited"};
+  if (!dispatch_->is_attached()) {
+    // An agent keeps only admitted requests beyond their connection, and an older one only those
+    // that have a first token. If it lacks the request later, the response may still be on its way.
+    const bool is_retained = is_assigned() && instance.get_hello().retains_admitted_requests();
+    if (is_generating() ? is_absent() && is_stalled() && is_replaceable()
+                        : is_absent() || !is_retained) {
+      return {VerdictKind::kLost, "its control connection closed"};
+    }
+  }
+  if (!has_arrived() && !get_exchange().is_complete() &&
+      instance.get_api_state() == ApiMonitor::State::kUnreachable) {
+    return {VerdictKind::kLost, instance.describe_api_failure(), /*may_be_cause=*/false};
+  }
+  return {};
+}
+
 ResponseState DecodeAttempt::get_response_state() const {
-  http::Exchange& exchange = dispatch_.get_exchange();
+  http::Exchange& exchange = get_exchange();
   return {.response = exchange.get_response(),
           .is_complete = exchange.is_complete(),
           .error = exchange.get_error(),
           .is_connection_refused = exchange.is_refused(),
           .attempt_state = get_state(),
-          .is_absent = is_absent_,
+          .is_absent = is_absent(),
           .is_streaming = request_.body.is_streaming(),
           .has_delivered_output = parser_.get_history().has_output()};
 }
@@ -104,7 +209,7 @@ DecodeAttempt::StreamProgress DecodeAttempt::read_stream(std::string& events) {
                          (kind == VerdictKind::kPending && output.internal_error.empty());
   if (is_intact || state.has_delivered_output) {
     progress.has_progress = parser_.get_event_count() > old_event_count;
-    if (progress.has_progress) absent_time_ = {};
+    if (progress.has_progress) record_progress();
     return progress;
   }
   // vLLM announces the role even of a chat that it aborts. That must not prevent another attempt.
@@ -117,54 +222,122 @@ DecodeAttempt::StreamProgress DecodeAttempt::read_stream(std::string& events) {
 
 ResponseVerdict DecodeAttempt::read_response() {
   const ResponseState state = get_response_state();
-  absent_time_ = {};
+  record_progress();
   const bool has_body = state.is_complete && state.error.empty();
   return classify_output(
       has_body ? filter_response(get_response().body, parser_.get_cache_usage()) : OutputStatus{},
       state);
 }
 
-DecodeAttempt::Health DecodeAttempt::probe_health() {
-  if (!health_probe_) {
-    health_probe_ =
-        get_instance().start_exchange({.method = "GET", .path = "/health"}, on_response_);
+DecodeAttempt::ApiHealth DecodeAttempt::probe_api() {
+  if (!api_probe_) {
+    api_probe_ = get_instance().start_exchange({.method = "GET", .path = "/health"},
+                                               [this] { listener_.handle_response(*this); });
   }
-  if (!health_probe_->get_error().empty() || health_probe_->get_response().status >= 500) {
-    return Health::kFailed;
+  if (!api_probe_->get_error().empty() || api_probe_->get_response().status >= 500) {
+    return ApiHealth::kFailed;
   }
-  return health_probe_->is_complete() ? Health::kHealthy : Health::kUnknown;
+  return api_probe_->is_complete() ? ApiHealth::kHealthy : ApiHealth::kUnknown;
 }
 
 AttemptState DecodeAttempt::get_state() const {
   if (!handoff_) return AttemptState::kGenerating;
-  if (handoff_->is_assigned()) return AttemptState::kAssigned;
-  return handoff_->has_decode_arrival() ? AttemptState::kArrived : AttemptState::kDispatched;
+  if (get_handoff()->is_assigned()) return AttemptState::kAssigned;
+  if (get_handoff()->has_decode_arrival()) return AttemptState::kArrived;
+  return is_queued_ ? AttemptState::kQueued : AttemptState::kDispatched;
 }
 
-Duration DecodeAttempt::estimate_tokenization_time() const {
-  if (has_arrived()) return {};
-  return get_instance().estimate_base_time(request_.placement.demand.token_count) /
-         kTokenizationDivisor;
+AttemptStatus DecodeAttempt::get_status() const {
+  AttemptStatus status{get_state(), get_health()};
+  if (!is_generating()) return status;
+  // A hang begins before it is noticed. Its length counts twice, so that a lost instance does not
+  // stay the more advanced one.
+  status.min_run_time = get_run_time() - timeouts::kDecodeStallTimeout - 2 * hung_time_;
+  // An instance that is cut off goes on generating. Among streams, only new output proves a lead.
+  status.max_run_time = parser_.get_history().has_output() ? Duration::max() : get_run_time();
+  return status;
+}
+
+AttemptHealth DecodeAttempt::get_health() const {
+  using enum AttemptHealth;
+  if (is_silent()) return kSilent;
+  if (is_stalled()) return kStalled;
+  if (get_state() == AttemptState::kQueued) return kQueued;
+  if (get_instance().get_load().is_draining() && !parser_.get_history().has_output()) {
+    return kDraining;
+  }
+  if (is_retiring()) return kRetiring;
+  const Duration delay = has_arrived() ? Duration{} : get_intake_delay();
+  return is_late_ || request_.context.rescue_policy.may_rescue({delay, delay}) ? kSlow : kWorking;
+}
+
+// A stream that would have to be generated again gains nothing by leaving early.
+bool DecodeAttempt::is_retiring() const {
+  const StreamHistory& history = parser_.get_history();
+  return (get_instance().get_load().is_draining() || hang_count_ >= kRetiringHangCount) &&
+         (!history.has_output() || history.is_resumable());
+}
+
+// Before the first token, the end of the connection usually is that of the engine's process. A new
+// connection ends no silence by itself, because the instance may have restarted.
+bool DecodeAttempt::is_silent() const {
+  const Instance& instance = get_instance();
+  return (instance.is_silent() && silence_ >= defaults::kSilenceTimeout) ||
+         (is_detached_ && (!is_generating() || was_hung_ || is_absent()));
+}
+
+bool DecodeAttempt::is_stalled() const {
+  const proto::AgentMessage::Load& load = get_instance().get_load();
+  // Preemption, a parser or `stream_interval` can pause the text of a stream, but not its token
+  // ids. An engine sends output only between steps.
+  const bool expects_output = is_generating() && request_.body.is_streaming() &&
+                              (parser_.tracks_tokens() || parser_.get_event_count() == 0);
+  return load.is_stalled() || get_intake_delay() > timeouts::kApiStallTimeout ||
+         unexplained_time_ > request_.context.options.default_timeout ||
+         (expects_output &&
+          silence_ > timeouts::kApiStallTimeout + from_microseconds(load.step_age_us()));
+}
+
+// A stall that is reported sooner than its timeout began before the request was sent.
+bool DecodeAttempt::may_have_caused_hang() const {
+  const Instance& instance = get_instance();
+  return !instance.get_load().is_stalled() ||
+         instance.get_stall_report_time() >= dispatch_->get_start_time() +
+                                                 timeouts::kDecodeStallTimeout -
+                                                 2 * timeouts::kAgentCheckInterval;
+}
+
+// An engine takes in requests only between steps, and its API server tokenizes them first.
+Duration DecodeAttempt::get_intake_delay() const {
+  const Instance& instance = get_instance();
+  const Duration delay = absent_time_ - from_microseconds(instance.get_load().step_age_us());
+  if (has_arrived()) return delay;
+  return delay -
+         instance.estimate_base_time(request_.placement.demand.token_count) / kTokenizationDivisor;
 }
 
 FailureHistory::Kind DecodeAttempt::get_failure_kind() const {
   using enum FailureHistory::Kind;
-  const http::Exchange& exchange = dispatch_.get_exchange();
+  const http::Exchange& exchange = get_exchange();
+  // An engine that has exited is silent too.
+  if (get_instance().is_silent() && !get_instance().is_refused()) return kSilence;
   if (!exchange.is_complete()) {
-    return exchange.get_error().empty() && dispatch_.is_attached() ? kOther : kConnectionLoss;
+    return exchange.get_error().empty() && dispatch_->is_attached() ? kOther : kConnectionLoss;
   }
   if (get_response().status != 500) return kOther;
-  return has_arrived() || !dispatch_.is_attached() ? kInternalError : kApiError;
+  return has_arrived() || !dispatch_->is_attached() ? kInternalError : kApiError;
 }
 
 FailureHistory::Failure DecodeAttempt::describe_failure() const {
   using Phase = FailureHistory::Phase;
   const TimePoint now = request_.context.runtime.get_time();
-  FailureHistory::Failure failure{get_instance().get_id(), dispatch_.get_outage_count(),
-                                  dispatch_.get_pool_outage_count(), get_failure_kind()};
+  FailureHistory::Failure failure{get_instance().get_id(), dispatch_->get_outage_count(),
+                                  dispatch_->get_pool_outage_count(), get_failure_kind()};
+  if (failure.kind == FailureHistory::Kind::kSilence) return failure;
   if (handoff_) {
-    if (handoff_->is_assigned() && !handoff_->awaits_prefill()) failure.phase = Phase::kPrefill;
-    failure.progress = (now - dispatch_.get_start_time()).count();
+    if (get_handoff()->is_assigned() && !get_handoff()->awaits_prefill())
+      failure.phase = Phase::kPrefill;
+    failure.progress = (now - dispatch_->get_start_time()).count();
   } else if (!request_.body.is_streaming()) {
     failure.phase = Phase::kResponse;
     failure.progress = (now - first_token_time_).count();

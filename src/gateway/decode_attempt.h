@@ -1,72 +1,92 @@
 #pragma once
 
-#include "gateway/classify_response.h"
 #include "gateway/failure_history.h"
 #include "gateway/handoff.h"
+#include "gateway/select_action.h"
 
 namespace kvhandoff::gateway {
 
-/// One dispatch of a request to one decode instance, with its handoff and its stream parser. It
+/// One handoff of a request, with its dispatch to a decode instance and its stream parser. It
 /// observes the instance and decides nothing for the request. Destroying it cancels the dispatch
 /// and the handoff.
 ///
-/// Attempts share only the objects of `RequestScope` and the `StreamHistory`. Each has its own
-/// handoff, so none can read KV state that another one has loaded.
+/// Each attempt has its own handoff, so none can read KV state that another one has loaded.
 class DecodeAttempt {
  public:
-  /// What a report of the decode agent requires of the request.
-  enum class ReportKind {
-    kNone,
-    /// The report can change the result of `classify_response`.
-    kResponse,
-    /// The control connection has closed before the first token, and that ends the attempt.
-    kDisconnection,
-    kRefusal,
-    kArrival,
-    kLatePrefill,
-    kFirstToken,
+  /// Each call may destroy the attempt.
+  class Listener {
+   public:
+    virtual void handle_arrival(DecodeAttempt& attempt, const proto::Report& report) = 0;
+    virtual void handle_refusal(DecodeAttempt& attempt, Duration retry_delay) = 0;
+    /// See `Handoff::Options::on_overload`.
+    virtual void handle_overload(DecodeAttempt& attempt, Duration retry_delay) = 0;
+    virtual void handle_first_token(DecodeAttempt& attempt,
+                                    const proto::Report::FirstToken& report) = 0;
+    /// The result of `inspect_response` may have changed.
+    virtual void handle_response(DecodeAttempt& attempt) = 0;
+    /// The result of `get_status` may have changed.
+    virtual void update_attempts() = 0;
+
+   protected:
+    ~Listener() = default;
   };
+
   /// The result of one call of `read_stream`.
   struct StreamProgress {
     ResponseVerdict verdict;
     /// Whether an event with data has arrived, even one that repeats delivered output.
     bool has_progress = false;
   };
-  enum class Health { kUnknown, kHealthy, kFailed };
+  enum class ApiHealth { kUnknown, kHealthy, kFailed };
 
-  /// Books the instance of `choice`. `on_report` and `on_response` may destroy the attempt.
-  DecodeAttempt(const RequestScope& request, const policy::Choice& choice,
-                std::unique_ptr<Handoff> handoff, StreamParser parser,
-                Instance::ReportHandler on_report, Task on_response);
+  /// Its handoff has no prefill yet. `send_request` must follow.
+  DecodeAttempt(const RequestScope& request, Listener& listener, const Handoff::Options& options,
+                StreamParser parser);
 
-  /// Call it once. It adds the identity of the request and the attempt to `message`.
-  void send_request(proto::Dispatch message);
-  /// Gives the running handoff to the attempt that replaces this one, which must then be destroyed.
-  [[nodiscard]] std::unique_ptr<Handoff> release_handoff() { return std::move(handoff_); }
-  /// Call it with each argument of `on_report`. The caller passes an arrival on to the handoff.
-  [[nodiscard]] ReportKind record_report(const proto::Report* report);
+  /// Starts the prefill of `route`, if any. It takes over that of `suspect` instead, if that has a
+  /// prefill which no decode agent knows of. `suspect` may be null.
+  void start_prefill(const Route& route, DecodeAttempt* suspect);
+  /// Sends the request to the instance of `choice`, with its identity added to `message`. A further
+  /// call leaves an instance that has not admitted the request, and keeps the handoff.
+  void send_request(const policy::Choice& choice, proto::Dispatch message);
   /// Enters `kGenerating` and ends the handoff. `cache_usage` is as for `filter_response`.
-  void start_generation(TimePoint now, bool used_transfer, std::optional<CacheUsage> cache_usage);
-  /// Call it at each tick. It polls the agent while the attempt has no output.
-  void handle_tick(std::uint64_t tick_index, Duration output_silence);
+  void start_generation(bool used_transfer, std::optional<CacheUsage> cache_usage);
+  /// Call it at each tick. It polls the agent while the attempt has no output. `min_silence` covers
+  /// the ticks that were skipped.
+  void handle_tick(std::uint64_t tick_index, Duration min_silence);
+  /// Returns true once each time that the attempt becomes hung.
+  [[nodiscard]] bool detect_new_hang();
+  /// Records that output has arrived.
+  void record_progress() {
+    silence_ = absent_time_ = {};
+    is_detached_ = false;
+  }
+  /// Uses the budget of `policy::RescuePolicy`, if the attempt is slow to arrive.
+  void record_hedge();
+  /// Counts the attempt against its instance in the outlier detector, at most once.
+  void record_error();
 
   [[nodiscard]] ResponseVerdict inspect_response() const {
     return classify_response(get_response_state());
   }
+  /// Returns `kLost` if the attempt cannot end, although its response may be open, or `kPending`.
+  [[nodiscard]] ResponseVerdict inspect_instance() const;
   /// Parses a `kOutput` stream, and writes the events that the client lacks to `events`. It
   /// replaces a `kInternalErrorEvent` response with status 500.
   [[nodiscard]] StreamProgress read_stream(std::string& events);
   /// Parses a `kOutput` response that is no stream. With `kCompleted`, its body is the client's.
   [[nodiscard]] ResponseVerdict read_response();
-  /// Requests /health from the instance at the first call. `on_response` runs with the answer.
-  [[nodiscard]] Health probe_health();
+  /// Requests /health from the instance at the first call. `handle_response` runs with the answer.
+  [[nodiscard]] ApiHealth probe_api();
   /// Records that this attempt has added to the output of an attempt that failed.
   void set_extended_output(bool has_extended_output) { has_extended_output_ = has_extended_output; }
 
+  [[nodiscard]] AttemptStatus get_status() const;
+  [[nodiscard]] AttemptHealth get_health() const;
   [[nodiscard]] AttemptState get_state() const;
   [[nodiscard]] bool is_generating() const { return handoff_ == nullptr; }
-  /// Whether the engine has the request, or has had it.
-  [[nodiscard]] bool has_arrived() const { return get_state() != AttemptState::kDispatched; }
+  /// Whether the agent has reported the arrival, which for a queued request follows the wait.
+  [[nodiscard]] bool has_arrived() const { return get_state() >= AttemptState::kArrived; }
   /// Whether the agent has confirmed the admission in the answer to a poll.
   [[nodiscard]] bool is_admitted() const { return is_admitted_; }
   /// Whether the engine has sent a comment while its stream waits for the first token.
@@ -75,64 +95,98 @@ class DecodeAttempt {
   }
   /// Whether the agent may have admitted the request.
   [[nodiscard]] bool is_assigned() const { return get_state() >= AttemptState::kAssigned; }
-  /// Whether the instance may have run a tool for the request. An engine generates nothing before
-  /// its assignment, but the report of its first token can be lost.
-  [[nodiscard]] bool may_have_side_effects() const {
-    return parser_.get_report().has_side_effects && is_assigned();
-  }
-  /// Whether another attempt may run after or beside this one. Every restart or move requires it,
-  /// unless the agent has refused the request.
+  /// Whether the instance runs tools for the request. Such an attempt must be the only live one.
+  [[nodiscard]] bool has_tools() const { return parser_.get_report().has_side_effects; }
+  /// Whether the instance may have run such a tool. An engine generates nothing before its
+  /// assignment, but the report of its first token can be lost.
+  [[nodiscard]] bool may_have_side_effects() const { return has_tools() && is_assigned(); }
+  /// Whether another attempt may follow this one, unless the agent has refused the request.
   [[nodiscard]] bool is_replaceable() const {
     return !may_have_side_effects() && parser_.get_history().can_continue();
   }
+  /// Whether another attempt should take over its stream, even while it has output.
+  [[nodiscard]] bool is_retiring() const;
+  /// Whether the last call of `detect_new_hang` found it hung.
+  [[nodiscard]] bool was_hung() const { return was_hung_; }
+  /// False if it is hung because of a stall that began before it was sent.
+  [[nodiscard]] bool may_have_caused_hang() const;
   /// Null in `kGenerating`.
-  [[nodiscard]] Handoff* get_handoff() const { return handoff_.get(); }
-  [[nodiscard]] Dispatch& get_dispatch() { return dispatch_; }
-  [[nodiscard]] const Dispatch& get_dispatch() const { return dispatch_; }
-  [[nodiscard]] Instance& get_instance() const { return dispatch_.get_instance(); }
-  [[nodiscard]] http::Response& get_response() const {
-    return dispatch_.get_exchange().get_response();
-  }
+  [[nodiscard]] Handoff* get_handoff() const { return handoff_ ? &handoff_->handoff : nullptr; }
+  [[nodiscard]] Dispatch& get_dispatch() { return *dispatch_; }
+  [[nodiscard]] Instance& get_instance() const { return dispatch_->get_instance(); }
+  [[nodiscard]] http::Exchange& get_exchange() const { return dispatch_->get_exchange(); }
+  [[nodiscard]] http::Response& get_response() const { return get_exchange().get_response(); }
   [[nodiscard]] StreamParser& get_parser() { return parser_; }
-  [[nodiscard]] const StreamParser& get_parser() const { return parser_; }
   /// Whether the instance seemed to have memory for the request when it was selected.
   [[nodiscard]] bool expects_room() const { return expects_room_; }
   /// Whether the agent's latest report says that the engine does not have the request.
-  [[nodiscard]] bool is_absent() const { return is_absent_; }
-  /// How long the agent has been reporting that, without any output.
-  [[nodiscard]] Duration get_absent_time() const { return absent_time_; }
-  /// Whether the agent lacks the request on a new connection. The instance can then take it again.
-  [[nodiscard]] bool has_instance_restarted() const {
-    return is_absent_ && !dispatch_.is_attached();
+  [[nodiscard]] bool is_absent() const { return report_kind_ == proto::Report::kAbsent; }
+  /// The time since its first token, or 0 before it.
+  [[nodiscard]] Duration get_run_time() const {
+    return get_time() - std::min(get_time(), first_token_time_);
   }
-  /// Requires `kGenerating`.
-  [[nodiscard]] TimePoint get_first_token_time() const { return first_token_time_; }
   [[nodiscard]] bool has_used_transfer() const { return used_transfer_; }
-  /// How long the request itself may keep the API server busy. It is zero once the engine has it.
-  [[nodiscard]] Duration estimate_tokenization_time() const;
   /// Describes the attempt as if it failed now.
   [[nodiscard]] FailureHistory::Failure describe_failure() const;
 
  private:
-  [[nodiscard]] ResponseState get_response_state() const;
-  [[nodiscard]] FailureHistory::Kind get_failure_kind() const;
-  /// Whether the attempt goes on without its control connection. Its next poll reattaches it.
-  [[nodiscard]] bool survives_disconnection() const;
+  /// A handoff has its own `Placement`, so a prefill host that fails it stays eligible for the next
+  /// attempt: the loss of a decode instance makes its prefill instance fail the handoff too.
+  struct OwnedHandoff {
+    OwnedHandoff(DecodeAttempt& attempt, Handoff::Options options);
+
+    DecodeAttempt* owner;
+    Placement placement;
+    const RequestScope scope;
+    Handoff handoff;
+  };
+
+  /// Gives the dispatch a new handoff without a prefill.
+  void replace_handoff();
+  /// `report` is null when the control connection has ended.
+  void handle_report(const proto::Report* report);
+  /// Handles a report that precedes the first token.
+  void handle_pending_report(const proto::Report& report);
   /// Tells the agent to compute a sequence that the engine has started after the first token.
   void assign_further_sequence();
 
+  [[nodiscard]] ResponseState get_response_state() const;
+  [[nodiscard]] FailureHistory::Kind get_failure_kind() const;
+  [[nodiscard]] bool is_silent() const;
+  [[nodiscard]] bool is_stalled() const;
+  /// How long the engine has lacked the request, beyond the time that its intake can need.
+  [[nodiscard]] Duration get_intake_delay() const;
+  [[nodiscard]] TimePoint get_time() const { return request_.context.runtime.get_time(); }
+
+  Listener& listener_;
   const RequestScope& request_;
-  Task on_response_;
-  Dispatch dispatch_;
-  std::unique_ptr<http::Exchange> health_probe_;
+  const Handoff::Options handoff_options_;
+  /// Set from `send_request` on.
+  std::optional<Dispatch> dispatch_;
+  std::unique_ptr<http::Exchange> api_probe_;
   /// It refers to `dispatch_`, so it is destroyed first.
-  std::unique_ptr<Handoff> handoff_;
+  std::unique_ptr<OwnedHandoff> handoff_;
   StreamParser parser_;
-  TimePoint first_token_time_;
+  TimePoint first_token_time_ = TimePoint::max();
+  /// These four are counted in ticks. The first is the time without output or a change of state.
+  Duration silence_{};
+  /// How long the agent has been reporting `absent`, without any output.
   Duration absent_time_{};
-  bool is_absent_ = false;
+  /// How long it has lacked its first token, although no prefill, load or queue precedes that.
+  Duration unexplained_time_{};
+  /// The total time for which it has been hung since its first token.
+  Duration hung_time_{};
+  std::size_t hang_count_ = 0;
+  proto::Report::KindCase report_kind_ = proto::Report::KIND_NOT_SET;
+  /// Its control connection has ended, and nothing has shown since that the engine has it.
+  bool is_detached_ = false;
+  bool is_queued_ = false;
   bool is_admitted_ = false;
-  const bool expects_room_;
+  /// Its local prefill will miss the deadline, which another instance could meet.
+  bool is_late_ = false;
+  bool was_hung_ = false;
+  bool has_recorded_error_ = false;
+  bool expects_room_ = false;
   bool used_transfer_ = false;
   bool has_extended_output_ = false;
 };

@@ -7,9 +7,7 @@
 namespace kvhandoff::gateway {
 namespace {
 
-/// How many instances may fail a request before it gets further.
-constexpr std::size_t kMaxFailureCount = 3;
-/// The same with the failures that harm no instance, such as resets.
+/// Bounds the failures, including those that harm no instance, such as resets.
 constexpr std::size_t kMaxAttemptCount = 10;
 /// Two run times are equal if they differ by at most the longer one divided by this.
 constexpr std::int64_t kRunTimeToleranceDivisor = 10;
@@ -23,12 +21,20 @@ bool needs_outage(FailureHistory::Kind kind) {
 }  // namespace
 
 bool FailureHistory::awaits_outages() const {
-  return has_repeated_point() || (failures_.size() + 1 >= kMaxFailureCount &&
-                                  failures_.back().kind == Kind::kConnectionLoss);
+  return has_repeated_point() ||
+         (failures_.size() + prefill_crash_count_ + 1 >= max_failure_count_ &&
+          failures_.back().kind == Kind::kConnectionLoss);
 }
 
 bool FailureHistory::is_exhausted() const {
-  return failures_.size() >= kMaxAttemptCount || count_confirmed_failures() >= kMaxFailureCount;
+  return failures_.size() >= kMaxAttemptCount || count_confirmed_failures() >= max_failure_count_;
+}
+
+// It cannot wait for the outages that confirm a failure.
+bool FailureHistory::allows_remote_prefill() const {
+  const std::size_t decode_count =
+      failures_.size() - std::ranges::count(failures_, Kind::kSilence, &Failure::kind);
+  return prefill_crash_count_ == 0 || prefill_crash_count_ + decode_count + 1 < max_failure_count_;
 }
 
 bool FailureHistory::has_failure(policy::InstanceId instance_id) const {
@@ -37,7 +43,7 @@ bool FailureHistory::has_failure(policy::InstanceId instance_id) const {
 
 bool FailureHistory::is_last_attempt(Kind kind) const {
   return failures_.size() + 1 >= kMaxAttemptCount ||
-         (!needs_outage(kind) && count_confirmed_failures() + 1 >= kMaxFailureCount);
+         (!needs_outage(kind) && count_confirmed_failures() + 1 >= max_failure_count_);
 }
 
 bool FailureHistory::has_only_internal_errors() const {
@@ -77,7 +83,7 @@ bool FailureHistory::has_outage(const Failure& failure) const {
 std::size_t FailureHistory::count_confirmed_failures() const {
   // A dying instance can fail several attempts before its one outage.
   std::set<std::pair<policy::InstanceId, std::uint64_t>> outages;
-  std::size_t other_count = 0;
+  std::size_t other_count = prefill_crash_count_;
   for (const Failure& failure : failures_) {
     if (failure.kind == Kind::kSilence) continue;
     if (has_outage(failure)) {

@@ -6,8 +6,8 @@
 
 namespace kvhandoff::gateway {
 
-/// The failures of decode instances that one request may have caused. It bounds how many instances
-/// that request can crash.
+/// The failures of instances that one request may have caused. It bounds how many instances of both
+/// roles together that request can crash or stall.
 class FailureHistory {
  public:
   enum class Kind {
@@ -43,11 +43,19 @@ class FailureHistory {
     std::int64_t progress = 0;
   };
 
-  explicit FailureHistory(const InstancePool& pool) : pool_(pool) {}
+  /// `pool` has the decode instances. `max_failure_count` is `GatewayOptions::max_failed_attempts`.
+  FailureHistory(const InstancePool& pool, std::size_t max_failure_count)
+      : pool_(pool), max_failure_count_(max_failure_count) {}
 
   void add_failure(const Failure& failure) { failures_.push_back(failure); }
   void clear_failures() { failures_.clear(); }
+  /// Records that a prefill instance may have crashed while it had the prompt to compute.
+  void add_prefill_crash() { ++prefill_crash_count_; }
+  /// Call it when an instance has computed the prompt.
+  void clear_prefill_crashes() { prefill_crash_count_ = 0; }
 
+  /// False once only the last attempt of the budget is left, which local prefill needs.
+  [[nodiscard]] bool allows_remote_prefill() const;
   [[nodiscard]] bool is_empty() const { return failures_.empty(); }
   [[nodiscard]] bool has_failure(policy::InstanceId instance_id) const;
   /// Whether the answers below can still change, until the outages of the latest failures show.
@@ -70,7 +78,9 @@ class FailureHistory {
   [[nodiscard]] bool has_repeated_point() const;
 
   const InstancePool& pool_;
+  const std::size_t max_failure_count_;
   std::vector<Failure> failures_;
+  std::size_t prefill_crash_count_ = 0;
 };
 
 }  // namespace kvhandoff::gateway

@@ -154,8 +154,7 @@ class FleetGateway final : public Gateway {
       entry.output_silence += timeouts::kGatewayTickInterval;
       entry.client_silence += timeouts::kGatewayTickInterval;
       if (entry.client_silence >= timeouts::kKeepAliveInterval) entry.request.send_keep_alive(now);
-      if (entry.is_running && entry.output_silence <= timeouts::kOutputPollInterval) continue;
-      entry.request.check_progress(now, tick_index_);
+      if (!entry.is_flowing()) entry.request.check_progress(now, tick_index_);
     }
     if (!context_.held_requests.empty()) context_.schedule_release();
   }

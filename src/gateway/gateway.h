@@ -28,6 +28,9 @@ struct GatewayOptions {
   std::size_t max_total_body_bytes = std::size_t{2} << 30;
   /// How long a decode instance is expected to run once it drains.
   Duration decode_drain_timeout = std::chrono::seconds(30);
+  /// How many instances of both roles together may crash or stall while they have one request,
+  /// before it gets no further attempt. At least 2.
+  std::size_t max_failed_attempts = 3;
   /// Set it for vLLM, whose beam search drops the dispatch, so that no agent can report on it.
   bool forwards_beam_search = false;
   EventSink on_event = ignore_event;

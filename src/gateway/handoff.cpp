@@ -101,11 +101,6 @@ void Handoff::set_decode(Dispatch& decode) {
   emit_dispatch_event();
 }
 
-void Handoff::set_first_token_deadline(TimePoint deadline, bool is_late) {
-  options_.first_token_deadline = deadline;
-  is_late_ = is_late;
-}
-
 const Instance* Handoff::get_prefill_instance() const {
   return prefill_ ? &prefill_->dispatch.get_instance() : nullptr;
 }
@@ -239,6 +234,12 @@ void Handoff::handle_prefill_response() {
                            request_.body.get_model(), exchange.get_response())) {
     return rescue_request(SkipReason::kPrefillRefused);
   }
+  // A prefill instance gives up a handoff whose consumer has failed, so that is no fault of its
+  // own.
+  if (is_assigned_ && decode_->get_instance().has_failed()) {
+    drop_prefill(SkipReason::kPrefillRefused);
+    return send_assignment();
+  }
   if (local_choice_) {
     prefill_->dispatch.record_result(Outcome::kError);
   } else {
@@ -246,7 +247,6 @@ void Handoff::handle_prefill_response() {
                                      prefill_->dispatch.get_start_time());
   }
   if (status == 500) count_possible_crash();
-  if (status == 503 && is_assigned_) request_.placement.cancelling_host = prefill_->domain.host;
   switch_source(SkipReason::kPrefillRefused, select_second_attempt());
 }
 
@@ -374,7 +374,7 @@ void Handoff::record_link_failure() const {
 void Handoff::count_possible_crash() {
   // An engine can crash before its agent has reported the request's arrival.
   if (!prefill_->dispatch.get_exchange().is_refused() && !prefill_->progress.is_computed()) {
-    ++request_.placement.prefill_crash_count;
+    request_.placement.failures->add_prefill_crash();
   }
 }
 
@@ -495,7 +495,8 @@ void Handoff::send_assignment() {
   is_assigned_ = true;
   assignment_time_ = now;
   proto::Assignment& assignment = decode_->add_assignment();
-  assignment.set_first_token_timeout_us(to_microseconds(get_first_token_timeout()));
+  assignment.set_first_token_timeout_us(
+      to_microseconds(options_.first_token_deadline - decode_arrival_time_));
   if (fallback_) *assignment.mutable_fallback() = *fallback_;
   if (!prefill_) {
     const policy::Choice local = get_local_choice();
@@ -512,12 +513,6 @@ void Handoff::send_assignment() {
   *message.mutable_sources() = prefill_->dispatch.get_instance().get_hello().sources();
   message.set_wait_us(to_microseconds(remaining_time - prefill_->progress.get_service_time()));
   message.set_remaining_us(to_microseconds(remaining_time));
-}
-
-Duration Handoff::get_first_token_timeout() const {
-  const Duration timeout = options_.first_token_deadline - decode_arrival_time_;
-  // A handoff may still be in time. Without a deadline, its fallback delays no other request.
-  return is_late_ && prefill_ ? Duration::max() : timeout;
 }
 
 void Handoff::predict_end(const Dispatch& dispatch, Duration remaining_time) {

@@ -33,9 +33,7 @@ class Handoff {
   void start_prefill(const policy::Choice& choice);
   /// `decode` stays valid until the next call, or for as long as the handoff.
   void set_decode(Dispatch& decode);
-  /// `is_late` says that the request is accepted, and no decode instance could reserve time for its
-  /// fallback.
-  void set_first_token_deadline(TimePoint deadline, bool is_late);
+  void set_first_token_deadline(TimePoint deadline) { options_.first_token_deadline = deadline; }
   /// Takes the decode agent's reports, except refusals.
   void handle_decode_report(const proto::Report& report);
   /// Call it at each tick.
@@ -100,7 +98,7 @@ class Handoff {
   void handle_handoff_end(const proto::Report::HandoffEnded& ended);
   void record_delivery();
   void record_link_failure() const;
-  /// Counts the failed prefill in `Placement::prefill_crash_count`, if its prompt was unfinished.
+  /// Counts the failed prefill in `Placement::failures`, if its prompt was unfinished.
   void count_possible_crash();
   /// Whether the device of the prefill instance is much slower than a typical one at present.
   [[nodiscard]] bool has_slow_device() const;
@@ -125,8 +123,6 @@ class Handoff {
   void drop_prefill(const agent::FallbackCause& cause);
   /// Does nothing until the decode instance has the request, and a first prefill has started.
   void send_assignment();
-  /// See `proto::Assignment::first_token_timeout_us`.
-  [[nodiscard]] Duration get_first_token_timeout() const;
 
   /// `remaining_time` is at the present speed of the instance of `dispatch`.
   void predict_end(const Dispatch& dispatch, Duration remaining_time);
@@ -145,8 +141,6 @@ class Handoff {
   const RequestScope& request_;
   Context& context_;
   Options options_;
-  /// See `set_first_token_deadline`.
-  bool is_late_ = false;
   std::uint32_t number_;
   Dispatch* decode_ = nullptr;
   /// The estimate for local prefill. Empty until the decode instance has the request.

@@ -119,15 +119,10 @@ void Instance::handle_message(const proto::AgentMessage& message) {
     stall_report_time_ = pool_.runtime_.get_time();
   if (message.load().is_draining() && !load_.is_draining())
     drain_report_time_ = pool_.runtime_.get_time();
-  if (!message.has_hello() && message.load().resumed_count() > load_.resumed_count())
-    pool_.last_move_time_ = pool_.runtime_.get_time();
   load_ = message.load();
   if (message.has_adapters()) {
     adapters_ = {message.adapters().names().begin(), message.adapters().names().end()};
     pool_.summary_.reset();
-  }
-  if (!message.ready_request_ids().empty()) {
-    ready_request_ids_ = {message.ready_request_ids().begin(), message.ready_request_ids().end()};
   }
   if (message.has_hello() || assess_availability() != availability_) pool_.update_selector(*this);
   for (const proto::CachedPrefix& change : message.cached_prefixes()) {
@@ -227,7 +222,9 @@ void Instance::check_connection() {
   if (!silence_) {
     const Duration interval =
         dispatches_.empty() ? pool_.idle_poll_interval_ : timeouts::kIdleDecodePollInterval;
-    if (time_since_poll_ >= interval) send_poll();
+    if (time_since_poll_ >= (pool_.needs_loads_ ? timeouts::kRoomPollInterval : interval)) {
+      send_poll();
+    }
     return;
   }
   if (*silence_ == Duration::zero()) reset_silence();

@@ -82,10 +82,6 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   /// The message that goes to the agent at the end of this turn of the event loop.
   [[nodiscard]] proto::GatewayMessage& get_output();
   void send_poll();
-  /// Returns whether the agent has called the waiting `request_id` ready, and forgets that.
-  bool take_room_notice(const std::string& request_id) {
-    return ready_request_ids_.erase(request_id) > 0;
-  }
 
  private:
   friend class InstancePool;
@@ -130,8 +126,6 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   Duration time_since_retention_{};
   /// The dispatches that have ended without their connection, until the agent is told.
   std::vector<std::uint64_t> abandoned_ids_;
-  /// The latest `AgentMessage::ready_request_ids` that were not empty.
-  std::set<std::string> ready_request_ids_;
   std::optional<proto::GatewayMessage> output_;
   /// Empty while the instance is connected and has answered its polls.
   std::optional<Duration> silence_ = Duration{};

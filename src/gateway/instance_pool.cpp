@@ -129,6 +129,7 @@ void InstancePool::check_instances(bool has_quorum) {
     entry = instances_.erase(entry);
     summary_.reset();
   }
+  needs_loads_ = false;
   if (get_summary().has_step_groups) check_step_groups();
 }
 

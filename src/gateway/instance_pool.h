@@ -22,6 +22,9 @@ class InstancePool {
   void check_instances(bool has_quorum);
   /// Passes the latest load of the instance to the selector.
   void update_load(const Instance& instance);
+  /// Makes the next tick poll the instances whose load is older than `kRoomPollInterval`. An agent
+  /// does not publish that memory has become free.
+  void request_loads() { needs_loads_ = true; }
   /// These two feed the selector, and tell the other gateways what their detectors need.
   [[nodiscard]] policy::BookingId add_booking(const policy::Demand& demand,
                                               const policy::Choice& choice);
@@ -42,10 +45,6 @@ class InstancePool {
   }
   /// The sum of `Instance::get_outage_count`, forgotten instances included.
   [[nodiscard]] std::uint64_t get_outage_count() const { return outage_count_; }
-  /// When an agent last reported the first token of a moved request, of any gateway.
-  [[nodiscard]] TimePoint get_last_move_time() const { return last_move_time_; }
-  /// For this gateway's own requests, because older agents report no `resumed_count`.
-  void record_move(TimePoint time) { last_move_time_ = time; }
   /// Returns the error for a request that no instance can take. It names a failed API, if any.
   [[nodiscard]] http::RequestError create_unavailable_error() const;
   [[nodiscard]] std::vector<const Instance*> find_instances(
@@ -115,7 +114,7 @@ class InstancePool {
   std::map<std::string, std::vector<ConsumerInfo>> consumers_by_address_;
   policy::InstanceId last_instance_id_ = 0;
   std::uint64_t outage_count_ = 0;
-  TimePoint last_move_time_ = TimePoint::min();
+  bool needs_loads_ = false;
   /// Empty after a change.
   mutable std::optional<Summary> summary_;
 };

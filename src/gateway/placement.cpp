@@ -14,7 +14,6 @@ constexpr double kMaxStreamDelayWeight = 2;
 constexpr double kRescueDelayWeight = 0.75;
 /// This many holders of each role compete as sources.
 constexpr std::size_t kSourceCount = 3;
-constexpr std::size_t kMaxPrefillCrashCount = 2;
 
 }  // namespace
 
@@ -32,7 +31,7 @@ Placement Placement::create_view(const PrefixHits& hits, const Instance* decode)
 }
 
 std::optional<policy::Choice> Placement::select_prefill(const http::Request* router_request) const {
-  if (prefill_crash_count >= kMaxPrefillCrashCount) return std::nullopt;
+  if (!failures->allows_remote_prefill()) return std::nullopt;
   policy::Demand prefill_demand = demand;
   prefill_demand.keeps_order = keeps_order();
   if (!demand.is_urgent) prefill_demand.max_wait = max_prefill_wait;
@@ -82,33 +81,21 @@ std::optional<policy::Choice> Placement::select_decode(
   }
   avoided_ids.insert(avoided_ids.end(), avoided_decode_ids_.begin(), avoided_decode_ids_.end());
   policy::Demand decode_demand = create_decode_demand(prefill);
-  std::optional<policy::InstanceId> reserving_id;
   decode_demand.accepts = [&](policy::InstanceId instance_id) {
-    if (instance_id != reserving_id.value_or(required_id.value_or(instance_id))) return false;
-    const auto reservation = room_reservations.find(instance_id);
-    if (reservation != room_reservations.end() && !reservation->second) return false;
+    if (instance_id != required_id.value_or(instance_id)) return false;
     const Instance& instance = context_.decode_pool.get_instance(instance_id);
     const std::string& own_fingerprint = instance.get_hello().fingerprint();
-    // Its arrival there would end the reservations, and a stalled instance computes nothing.
-    if (instance.get_load().is_stalled() && has_room_reservation()) return false;
     // A draining instance exits at its timeout, so a refusal is better than a new stream on it.
     if (instance.get_load().is_draining() && !demand.is_urgent && has_available_decode()) {
       return false;
     }
-    return can_decode(instance) &&
-           (accepts_full || reserving_id || !instance.get_load().is_full()) &&
+    return can_decode(instance) && (accepts_full || !instance.get_load().is_full()) &&
            std::ranges::count(excluded_decode_ids, instance_id) == 0 &&
            std::ranges::count(avoided_ids, instance_id) == 0 &&
            (!fingerprint || own_fingerprint == fingerprint) &&
            (prefill == nullptr || own_fingerprint == prefill->get_hello().fingerprint());
   };
   InstancePool& pool = context_.decode_pool;
-  for (const auto& [instance_id, has_room] : room_reservations) {
-    if (!has_room || !is_decode_available(instance_id)) continue;
-    reserving_id = instance_id;
-    if (auto choice = pool.get_selector().select_instance(now, decode_demand)) return choice;
-    reserving_id.reset();
-  }
   const std::optional<policy::Choice> choice =
       pool.get_selector().select_instance(now, decode_demand);
   if (std::exchange(avoided_ids, {}).empty()) return choice;
@@ -139,35 +126,46 @@ bool Placement::is_decode_available(policy::InstanceId instance_id) const {
   return instance != nullptr && instance->get_availability() == policy::Availability::kAvailable;
 }
 
-bool Placement::has_room_reservation() const {
-  return std::ranges::any_of(
-      room_reservations, [this](const auto& entry) { return is_decode_available(entry.first); });
-}
-
-void Placement::record_decode_refusal(policy::InstanceId instance_id, bool reserves_room) {
-  if (reserves_room) room_reservations[instance_id] = false;
-  excluded_decode_ids.push_back(instance_id);
-}
-
-void Placement::renew_room_reservations(const std::string& request_id) {
-  for (auto& [instance_id, has_room] : room_reservations) {
-    if (context_.decode_pool.find_instance(instance_id) == nullptr) continue;
-    Instance& instance = context_.decode_pool.get_instance(instance_id);
-    if (!instance.is_usable()) continue;
-    instance.get_output().add_waiting_request_ids(request_id);
-    if (!instance.take_room_notice(request_id)) continue;
-    has_room = true;
-    std::erase(excluded_decode_ids, instance_id);
+std::optional<Route> Placement::select_any_route(bool is_transferable) const {
+  const std::optional<policy::Choice> prefill = is_transferable ? select_prefill() : std::nullopt;
+  if (prefill) {
+    if (const auto decode =
+            select_decode(&context_.prefill_pool.get_instance(prefill->instance_id))) {
+      const Instance& instance = context_.decode_pool.get_instance(decode->instance_id);
+      if (const auto other = decode->has_room ? std::nullopt : select_other_fingerprint(instance)) {
+        return Route{*other};
+      }
+      return select_route({*decode, prefill});
+    }
   }
+  const std::optional<policy::Choice> decode = select_decode(nullptr);
+  return decode ? std::optional(Route{*decode}) : std::nullopt;
 }
 
-void Placement::readmit_cancelling_host() {
-  if (const auto host = std::exchange(cancelling_host, std::nullopt)) {
-    std::erase(excluded_hosts, *host);
+// Its handoff selects a prefill instance once the request has left the queue.
+std::optional<Route> Placement::select_queue() const {
+  std::optional<policy::Choice> decode = select_decode(nullptr, /*accepts_full=*/true);
+  if (!decode) return std::nullopt;
+  decode->has_room = false;
+  return Route{*decode};
+}
+
+// Its handoff selects a matching prefill instance once that one has the request.
+std::optional<policy::Choice> Placement::select_other_fingerprint(const Instance& decode) const {
+  if (!context_.decode_pool.has_several_fingerprints() || fingerprint) return std::nullopt;
+  Placement others = *this;
+  const auto has_same_fingerprint = [&](const Instance& instance) {
+    return instance.get_hello().fingerprint() == decode.get_hello().fingerprint();
+  };
+  for (const Instance* instance : context_.decode_pool.find_instances(has_same_fingerprint)) {
+    others.excluded_decode_ids.push_back(instance->get_id());
   }
+  const std::optional<policy::Choice> choice = others.select_decode(nullptr);
+  return choice && choice->has_room ? choice : std::nullopt;
 }
 
-void Placement::avoid_deployment(const Instance& failed) {
+void Placement::exclude_decode(const Instance& failed) {
+  excluded_decode_ids.push_back(failed.get_id());
   const proto::AgentMessage::Hello& hello = failed.get_hello();
   const auto is_sibling = [&](const Instance& other) {
     return &other != &failed &&
@@ -208,6 +206,7 @@ bool Placement::can_decode(const Instance& instance) const {
 
 policy::Demand Placement::create_decode_demand(const Instance* prefill) const {
   policy::Demand decode_demand = demand;
+  decode_demand.token_count = std::max(demand.token_count, min_decode_tokens);
   if (prefill != nullptr) {
     decode_demand.prefill_host = prefill->get_listing().domain.host;
     decode_demand.affinity_key = prefill->get_address_hash();
@@ -320,7 +319,7 @@ Route Placement::select_route(const Route& handoff, bool has_request) const {
     compare_route({local});
   }
   // Its streams can outweigh a hit when the decode instance is chosen for a handoff.
-  if (!has_history(local) && !has_request && room_reservations.empty()) {
+  if (!has_history(local) && !has_request) {
     if (const auto holder = select_history_holder()) compare_route({*holder});
   }
   return best;

@@ -1,9 +1,8 @@
 // Where one request goes: its decode instance, and its prefill instance or local prefill.
 #pragma once
 
-#include <map>
-
 #include "gateway/context.h"
+#include "gateway/failure_history.h"
 
 namespace kvhandoff::gateway {
 
@@ -59,22 +58,23 @@ class Placement {
   /// Whether an instance other than `current` has room, and could prefill the request by
   /// `deadline`.
   [[nodiscard]] bool has_timely_decode(const Instance& current, TimePoint deadline) const;
-  /// Excludes the instance. One that `reserves_room` stays excluded until it has that room.
-  void record_decode_refusal(policy::InstanceId instance_id, bool reserves_room);
-  /// Renews `room_reservations`, and takes the agents' answers. Call it at each poll interval.
-  void renew_room_reservations(const std::string& request_id);
+  /// Selects both instances. A request that is not `is_transferable` gets local prefill.
+  [[nodiscard]] std::optional<Route> select_any_route(bool is_transferable) const;
+  /// As `select_any_route`, but the decode instance may be full. An accepted request queues there.
+  [[nodiscard]] std::optional<Route> select_queue() const;
+  /// Returns a decode instance with room and another fingerprint than `decode`, as in an upgrade.
+  [[nodiscard]] std::optional<policy::Choice> select_other_fingerprint(
+      const Instance& decode) const;
   [[nodiscard]] bool has_model(const Instance& instance) const;
   /// Restricts the decode instances to those with `Hello::fails_aborted_requests`. Throws
   /// `http::RequestError` if some are usable, but no known one has it.
   void require_abort_check();
   /// Whether a decode instance could take the request, now or once it has room.
   [[nodiscard]] bool has_available_decode() const;
-  /// Whether an available instance is in `room_reservations`.
-  [[nodiscard]] bool has_room_reservation() const;
-  /// Call it when the decode instance is lost, which explains the answer of `cancelling_host`.
-  void readmit_cancelling_host();
-  /// Makes `select_decode` prefer the instances that share neither steps nor an API with `failed`.
-  void avoid_deployment(const Instance& failed);
+  [[nodiscard]] bool is_decode_available(policy::InstanceId instance_id) const;
+  /// Makes `select_decode` omit `failed`, and prefer the instances that share neither steps nor an
+  /// API with it.
+  void exclude_decode(const Instance& failed);
   [[nodiscard]] policy::Demand create_decode_demand(const Instance* prefill) const;
   /// Up to `max_count` instances of each role that answer and have the request's model and
   /// fingerprint, the longest history first. Draining instances count, and excluded hosts do not.
@@ -111,19 +111,15 @@ class Placement {
   Duration max_prefill_wait = Duration::max();
   /// False if another router calls the decode instance, whose prefix hit is then unknown.
   bool loads_histories = true;
+  /// The room that a decode agent has required for it, which includes its output. 0 if unknown.
+  std::size_t min_decode_tokens = 0;
   /// If set, both instances must have it.
   std::optional<std::string> fingerprint;
   std::vector<std::string> excluded_hosts;
-  /// The one of `excluded_hosts` that answered with status 503, as it does when its consumer exits.
-  std::optional<std::string> cancelling_host;
   std::vector<policy::InstanceId> excluded_prefill_ids;
-  /// How many prefill instances may have crashed while they had the prompt to compute, since an
-  /// instance last computed it. `select_prefill` returns nothing after two.
-  std::size_t prefill_crash_count = 0;
   std::vector<policy::InstanceId> excluded_decode_ids;
-  /// The instances that reserve room for the request, and whether each has that room by now.
-  /// `select_decode` prefers one that has, even if it seems full, and omits the others.
-  std::map<policy::InstanceId, bool> room_reservations;
+  /// `select_prefill` requires it. All copies of a placement share it.
+  FailureHistory* failures = nullptr;
 
  private:
   /// A history that a prefill instance can load.
@@ -148,7 +144,6 @@ class Placement {
   [[nodiscard]] bool may_use_reserve(const policy::Choice& local,
                                      const policy::Choice& remote) const;
   [[nodiscard]] bool can_decode(const Instance& instance) const;
-  [[nodiscard]] bool is_decode_available(policy::InstanceId instance_id) const;
 
   Context& context_;
   const std::string& model_;

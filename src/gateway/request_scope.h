@@ -26,24 +26,14 @@ class AttemptSequence {
   std::string first_pod_;
 };
 
-/// Refers to the objects that all attempts of one request use. They outlive every attempt.
+/// Refers to the objects that an attempt uses, which outlive it. All attempts of a request share
+/// them, except `placement`.
 struct RequestScope {
   Context& context;
   const std::string& id;
   const EngineRequest& body;
   Placement& placement;
   AttemptSequence& attempts;
-};
-
-/// When a request must have its output.
-struct RequestDeadline {
-  /// Whether an error that is sent after `now` could miss the deadline.
-  [[nodiscard]] bool is_due(TimePoint now) const { return now + timeouts::kDeliveryMargin >= time; }
-
-  /// The client's timeout, for the whole response. Without it, `time` applies only to the next
-  /// first token.
-  std::optional<Duration> timeout;
-  TimePoint time{};
 };
 
 }  // namespace kvhandoff::gateway

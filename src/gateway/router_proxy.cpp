@@ -79,6 +79,7 @@ class ProxiedPrefill final : public http::PendingResponse {
         responder_(responder),
         request_id_(http::read_request_id(request, context.runtime)),
         body_(request, request_id_, context.prefill_pool.has_prefix_caches(), parameters),
+        failures_(context.decode_pool, context.options.max_failed_attempts),
         placement_(context, body_.get_model(), body_.get_prefixes(),
                    body_.get_estimated_token_count()),
         scope_{context, request_id_, body_, placement_, attempts_},
@@ -89,6 +90,7 @@ class ProxiedPrefill final : public http::PendingResponse {
         timer_(context.runtime, timeouts::kGatewayTickInterval,
                [this] { handoff_.check_prefill(is_due(++tick_index_, timeouts::kPollInterval)); }) {
     placement_.loads_histories = false;
+    placement_.failures = &failures_;
     const auto choice = placement_.select_preferred_prefill(request);
     choice&& body_.is_transferable() ? handoff_.start_prefill(*choice) : send_response(nullptr);
     timer_.start();
@@ -104,6 +106,7 @@ class ProxiedPrefill final : public http::PendingResponse {
   http::Responder& responder_;
   const std::string request_id_;
   const EngineRequest body_;
+  FailureHistory failures_;
   Placement placement_;
   AttemptSequence attempts_;
   const RequestScope scope_;

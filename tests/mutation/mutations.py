@@ -215,6 +215,21 @@ MUTATIONS = [
         [{"at_ms": 1000, "action": "kill", "target": "decode/0"}],
         {"decode_workers": 2},
     ),
+    # A paused worker resumes after the second attempt has won, and its tokens reach the client too.
+    Mutation(
+        "loser_relayed",
+        [
+            Replacement(
+                "src/gateway/openai/stream_history.h",
+                "return output_count_ != history_.output_count_;",
+                "return false;",
+            )
+        ],
+        "exactly_once: token_sequence",
+        create_trace(range(0, 400, 50), input_length=100, output_length=100),
+        [{"at_ms": 1000, "action": "pause", "target": "decode/0", "duration_ms": 1200}],
+        {"decode_workers": 2},
+    ),
     # Every request is admitted, and then waits for as long as it takes.
     Mutation(
         "no_deadline_check",
@@ -227,7 +242,7 @@ MUTATIONS = [
             Replacement(
                 "src/gateway/client_request.cpp",
                 "check_admission(route);",
-                "deadline_.time += std::chrono::hours(1); max_wait_ = std::chrono::hours(1);"
+                "deadline_ += std::chrono::hours(1); max_wait_ = std::chrono::hours(1);"
                 "route ? start_attempt(*route) : check_admission(route);",
             ),
         ],

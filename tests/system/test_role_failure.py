@@ -203,7 +203,14 @@ def test_rolling_restart_of_every_decode_worker_interrupts_no_stream(start_clust
             cluster.events.wait_for("transfer_end", restart_ms, node=worker)
 
     cluster.assert_all_succeeded()
-    assert len(cluster.events.find("admit")) == len(cluster.completions)
+    # Every further admission is a handover from a draining worker, and none follows a loss.
+    handovers = [
+        hedge
+        for hedge in cluster.events.find("hedge")
+        if hedge["reason"] in ("draining", "retiring")
+    ]
+    assert len(cluster.events.find("admit")) <= len(cluster.completions) + len(handovers)
+    assert max(stream.get_max_token_gap_ms() for stream in cluster.completions) <= PROMISE_MS
     cluster.assert_promises()
 
 

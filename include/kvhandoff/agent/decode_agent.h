@@ -48,11 +48,13 @@ struct DecodeArrival {
 };
 
 /// Admits requests for all gateways, and decides where the state of each comes from. It writes the
-/// events `admit`, `refuse`, `fallback`, `second_attempt`, `first_token` and `decode_end`.
+/// events `admit`, `refuse`, `enqueue`, `fallback`, `second_attempt`, `first_token` and
+/// `decode_end`.
 ///
 /// It admits a request only if memory is free for it, and if local prefill would meet every
 /// deadline after the loss of any one prefill host. Requests that come from no gateway count as
-/// load, and are never refused.
+/// load, and are never refused. Nor are those that another instance has admitted: they get no
+/// command until they fit.
 class DecodeAgent final : public Agent {
  public:
   /// Throws std::invalid_argument on bad options and std::system_error if it cannot listen.

@@ -64,6 +64,39 @@ void check_single_end(const Evidence& evidence, std::string_view begin_name,
   }
 }
 
+/// A request has at most two live attempts, and the worker of the one that loses ends it.
+void check_second_attempts(const Evidence& evidence, Findings& findings) {
+  for (const EventRecord* hedge : evidence.index.select_unambiguous_events("hedge")) {
+    const std::vector<const EventRecord*>& events =
+        evidence.index.get_history(hedge->request_id).events.get_events();
+    const auto next =
+        std::find_if(std::ranges::find(events, hedge) + 1, events.end(), [&](const auto* event) {
+          return event->node == hedge->node &&
+                 (event->event == "hedge" || event->event == "hedge_end");
+        });
+    if (next != events.end() && (*next)->event == "hedge") {
+      findings.add_violation("too_many_attempts", **next, "a third attempt started");
+    }
+  }
+  for (const EventRecord* end : evidence.index.select_unambiguous_events("hedge_end")) {
+    const EventList& events = evidence.index.get_history(end->request_id).events;
+    const Interval cleanup = get_possible_interval(*end).widen(kPromiseBoundMs, kCleanupMs);
+    if (evidence.faults.has_node_fault(end->detail, cleanup) ||
+        evidence.faults.has_node_fault(end->node, cleanup)) {
+      continue;
+    }
+    for (const EventRecord* admit : events.select_events("admit", end->detail)) {
+      const EventRecord* decode_end =
+          evidence.index.get_attempt(*admit).find_event("decode_end", end->detail);
+      if (decode_end != nullptr && get_possible_interval(*admit).end_ms < end->time_ms &&
+          get_possible_interval(*decode_end).begin_ms > cleanup.end_ms) {
+        findings.add_violation("loser_not_cancelled", *decode_end,
+                               "it ran on after its gateway had chosen the other attempt");
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Coverage check_exactly_once(const Evidence& evidence, Findings& findings) {
@@ -76,6 +109,7 @@ Coverage check_exactly_once(const Evidence& evidence, Findings& findings) {
   }
   check_single_end(evidence, "request", "finish", /*is_per_attempt=*/false, findings);
   check_single_end(evidence, "admit", "decode_end", /*is_per_attempt=*/true, findings);
+  check_second_attempts(evidence, findings);
   return {.is_exercised = transfer_count + local_count > 0,
           .summary = fmt::format("{} correct by transfer, {} by local prefill, {} lost workers",
                                  transfer_count, local_count,

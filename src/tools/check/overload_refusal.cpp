@@ -11,9 +11,8 @@ namespace {
 /// The gateway's deadline starts when it reads the request, and the client takes its time when it
 /// reads the response. This allows for both deliveries.
 constexpr double kDeliveryMs = 250;
-/// A gateway gives up a request that this many workers have failed, because it may be the cause.
-constexpr std::size_t kMaxWorkerFailureCount = 3;
-/// The same if the gateway says that they crashed at the same point of the request.
+/// A gateway gives up a request that `max_failed_attempts` instances have failed, because it may be
+/// the cause. This many suffice if it says that they crashed at the same point of the request.
 constexpr std::size_t kMaxRepeatedCrashCount = 2;
 
 /// When a fault can have cost `request` time or capacity. Fallbacks of earlier requests still
@@ -33,6 +32,27 @@ std::size_t count_faulted_dispatches(const Evidence& evidence, const RequestReco
       std::ranges::count_if(events.select_events("dispatch"), [&](const EventRecord* dispatch) {
         return evidence.faults.has_node_fault(dispatch->peer, get_exposure(request));
       }));
+}
+
+/// Counts the pods with a fault whose handoff `request` gave up.
+std::size_t count_faulted_pods(const Evidence& evidence, const RequestRecord& request,
+                               const EventList& events) {
+  std::set<std::string_view> pods;
+  for (const EventRecord* fallback : events.select_events("fallback")) {
+    if (fallback->pod.empty()) continue;
+    if (evidence.faults.has_node_fault(fallback->pod, get_exposure(request))) {
+      pods.insert(fallback->pod);
+    }
+  }
+  return pods.size();
+}
+
+/// The latest event whose `peer` got the request, or kept it when its other attempt ended.
+const EventRecord& find_last_placement(const EventList& events) {
+  const std::vector<const EventRecord*>& all_events = events.get_events();
+  return **std::ranges::find_if(all_events.rbegin(), all_events.rend(), [](const auto* event) {
+    return event->event == "dispatch" || event->event == "hedge_end";
+  });
 }
 
 /// The workers that joined the service, each with the time from which its loss may be permanent.
@@ -104,12 +124,12 @@ void check_failover(const Evidence& evidence, const RequestRecord& request, cons
   if (may_be_unmovable) return;
   const bool has_repeated_crash = std::ranges::count(events.select_events("finish"),
                                                      "repeated_crash", &EventRecord::detail) > 0;
-  const bool gave_up_early =
-      request.end_ms < request.deadline_ms - kDeliveryMs &&
-      count_faulted_dispatches(evidence, request, events) <
-          (has_repeated_crash ? kMaxRepeatedCrashCount : kMaxWorkerFailureCount);
-  if (!gave_up_early &&
-      !stayed_on_lost_worker(evidence, request, *events.select_events("dispatch").back())) {
+  const std::size_t worker_count = count_faulted_dispatches(evidence, request, events);
+  const bool gave_up_early = request.end_ms < request.deadline_ms - kDeliveryMs &&
+                             !(has_repeated_crash && worker_count >= kMaxRepeatedCrashCount) &&
+                             worker_count + count_faulted_pods(evidence, request, events) <
+                                 evidence.record.run.settings.max_failed_attempts;
+  if (!gave_up_early && !stayed_on_lost_worker(evidence, request, find_last_placement(events))) {
     return;
   }
   for (const auto& [worker, serving_ms] : list_serving_workers(evidence, request)) {

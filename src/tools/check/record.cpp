@@ -17,7 +17,8 @@ namespace kvhandoff::check {
 BOOST_DESCRIBE_STRUCT(RunSettings, (),
                       (pods, ranks_per_pod, pods_per_host, decode_workers, gateways, trackers,
                        kv_bytes_per_token, block_bytes, prefill_us_per_token, prefix_cache_tokens,
-                       sharding, transport, liveness, failure_domain, decode_step_us))
+                       sharding, transport, liveness, failure_domain, decode_step_us,
+                       max_failed_attempts))
 BOOST_DESCRIBE_STRUCT(RunInfo, (),
                       (settings, clock_id, zero_monotonic_ms, zero_unix_ms, request_count,
                        unsent_count, warmup_ms, traffic_end_ms, end_ms, ready_ms, cpu_count,

@@ -30,6 +30,7 @@ struct RunSettings {
   std::string liveness = "domain";
   std::string failure_domain = "pod";
   double decode_step_us = 0;
+  std::uint32_t max_failed_attempts = 3;
 
   /// A record of vLLM instances has none of the fake model's settings.
   [[nodiscard]] bool is_fake_model() const { return kv_bytes_per_token > 0; }

@@ -270,6 +270,7 @@ void run_gateway(NodeOptions options, Backend backend) {
                                   .secret = read_secret(settings),
                                   .failure_scope = settings.get_failure_scope(),
                                   .on_event = node.get_event_sink()};
+  gateway.max_failed_attempts = settings.max_failed_attempts;
   gateway.decode_drain_timeout = settings.get_drain_timeout();
   http::ServerOptions server{.address = {settings.listen_host, settings.port},
                              .api_keys = read_gateway_api_keys(settings),

@@ -184,6 +184,8 @@ std::vector<SettingDefinition> create_definitions() {
                     "A pod is quarantined when a rank is silent for this long"),
       define_number("max_queue_wait_ms", &S::max_queue_wait_ms, 1, kMaxTimeoutMs,
                     "The longest wait for a rank that a gateway accepts under sustained load"),
+      define_number("max_failed_attempts", &S::max_failed_attempts, 2, 10,
+                    "How many instances of both roles may crash or stall with one request"),
       define_number("drain_timeout_ms", &S::drain_timeout_ms, 0, kMaxTimeoutMs,
                     "A node exits this long after SIGTERM even if it still has requests; "
                     "default: 30 minutes for a gateway, and otherwise 30 s"),

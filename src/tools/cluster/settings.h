@@ -54,6 +54,7 @@ struct Settings {
   std::optional<std::uint32_t> silence_timeout_ms;
   std::optional<std::uint32_t> heartbeat_timeout_ms;
   std::optional<std::uint32_t> max_queue_wait_ms;
+  std::uint32_t max_failed_attempts = 3;
   std::optional<std::uint32_t> drain_timeout_ms;
   std::uint32_t shutdown_delay_ms = 5000;
   std::optional<std::uint32_t> receive_threads;

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "simulation/cluster/failover_oracle.h"
 
@@ -11,6 +12,8 @@ using namespace std::chrono_literals;
 
 /// The README's known issues distinguish the pauses that are longer than this.
 constexpr Duration kMaxShortPause = 1350ms;
+constexpr std::array<std::string_view, 3> kCrashReasons{"connection_failed", "pod_dead",
+                                                        "offer_unavailable"};
 
 class FailoverCheck final : public Check {
  public:
@@ -84,7 +87,10 @@ class FailoverCheck final : public Check {
     const TimePoint now = context_.world.get_time();
     if (event.name == "admit") attempt->admit_time = now;
     if (event.name == "refuse") attempt->refusal_reason = event.reason;
-    if (event.name == "fallback") attempt->local_prefill_time = now;
+    if (event.name == "fallback") {
+      attempt->local_prefill_time = now;
+      request.prefill_crash_count += std::ranges::count(kCrashReasons, event.reason);
+    }
     if (event.name == "second_attempt") attempt->local_prefill_time.reset();
     if (event.name == "transfer_end") attempt->transfer_end_time = now;
     if (event.name != "first_token") return;

@@ -16,7 +16,8 @@ constexpr int kMaxMessageCount = 20;
 constexpr Duration kSilenceDetectionTime = 500ms;
 /// For a hung device to show: the agent's stall timeout and one poll.
 constexpr Duration kStallDetectionTime = 1300ms;
-/// A request may fail once this many faults have hit it, because it could be their cause.
+/// A request may fail once this many faults have hit it, because it could be their cause. Crashes
+/// of its prefill instances count too.
 constexpr std::size_t kMaxExposureCount = 3;
 constexpr std::size_t kCachePageTokens = 16;
 
@@ -115,7 +116,8 @@ Recoveries FailoverOracle::find_recoveries(const RequestRecord& request) const {
   const Goal goal = create_goal(request, exposures);
   const Client& client = *request.client;
   // Devices that share CPUs have no minimum speed.
-  if (topology_.shared_cpu_count > 0 || exposures.size() >= kMaxExposureCount ||
+  if (topology_.shared_cpu_count > 0 ||
+      exposures.size() + request.prefill_crash_count >= kMaxExposureCount ||
       (request.is_blamed_for_crashes && exposures.size() == 2) ||
       has_fault(client.get_gateway(), client.get_start_time(), goal.deadline)) {
     return {};
@@ -163,6 +165,16 @@ bool FailoverOracle::can_stay(const Goal& goal) const {
       client.has_output()
           ? *std::ranges::max_element(attempts, {}, &AttemptRecord::first_token_time)
           : *goal.request.find_first_admission();
+  // A second attempt that has overtaken this one, and is in time, may replace it. To keep both for
+  // a later fault of the second would need knowledge of the future.
+  if (!client.has_output() && std::ranges::any_of(attempts, [&](const AttemptRecord& other) {
+        const TimePoint time = other.first_token_time.value_or(goal.deadline);
+        return &other != &attempt && time < attempt.first_token_time.value_or(goal.deadline) &&
+               time + goal.remaining_time <= goal.deadline &&
+               has_fault(*other.worker, time, goal.deadline);
+      })) {
+    return false;
+  }
   const Member& worker = *attempt.worker;
   const TimePoint start_time =
       attempt.first_token_time.value_or(attempt.local_prefill_time.value_or(*attempt.admit_time));

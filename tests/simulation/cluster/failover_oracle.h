@@ -29,6 +29,8 @@ struct RequestRecord {
   std::vector<AttemptRecord> attempts{};
   /// The gateway has ended it as the cause of two crashes.
   bool is_blamed_for_crashes = false;
+  /// How many of its handoffs have ended as they do when a prefill instance crashes.
+  std::size_t prefill_crash_count = 0;
 };
 
 /// A prompt that an engine has had in its prefix cache from `start_time` until `end_time`.

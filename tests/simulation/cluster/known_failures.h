@@ -9,7 +9,7 @@ namespace kvhandoff::simulation {
 
 /// While a switch is true, its causes are expected failures, and `KnownIssueOfFailover` requires a
 /// seed for each of them. The fix sets it to false, which makes each such failure a violation.
-inline constexpr bool kHasMoveBugs = true;
+inline constexpr bool kHasMoveBugs = false;
 
 /// A cause is defined by what happened to the request, and by the recovery that was in time.
 struct FailureCause {

@@ -17,15 +17,6 @@ TEST_F(Decode, ReportsTheCostsOfAnArrival) {
   EXPECT_THAT(take_commands(), IsEmpty());
 }
 
-TEST_F(Decode, ReportsTheMemoryThatAnArrivalNeedsBeyondItsPrompt) {
-  for (const auto& [cache_tokens, expected_tokens] : {std::pair(130U, 30U), std::pair(60U, 0U)}) {
-    std::ignore = agent_->add_request({.dispatch = create_dispatch(),
-                                       .prompt_tokens = 100,
-                                       .required_memory = {.cache_tokens = cache_tokens}});
-    EXPECT_EQ(get_last_report().arrived().reserved_output_tokens(), expected_tokens);
-  }
-}
-
 TEST_F(Decode, ReservesMemoryForAllGatewaysUntilTheEngineAllocatesIt) {
   const RequestId id = add_request({600, 600});
   gateway_ = &connect_gateway();

@@ -158,5 +158,18 @@ TEST_P(LaterTurn, IsAbortedIfNoGatewayReattachesIt) {
 
 INSTANTIATE_TEST_SUITE_P(IsOldConnectionClosed, LaterTurn, testing::Bool());
 
+TEST_F(Decode, TurnThatEndsBeforeItsAbortHasNoLaterTurn) {
+  const DecodeArrival turn{.dispatch = create_dispatch(), .prompt_tokens = 10};
+  const RequestId request_id = assign_request(agent_->add_request(turn), {.host = std::nullopt});
+  agent_->record_first_token(request_id);
+  gateway_ = &connect_gateway();
+  proto::GatewayMessage message;
+  message.add_abandoned_ids(request_id);
+  send_message(message);
+  agent_->remove_request(request_id, /*is_completed=*/true);
+  std::ignore = agent_->add_request(turn);
+  EXPECT_THAT(take_commands(), ElementsAre(kAbort));
+}
+
 }  // namespace
 }  // namespace kvhandoff::agent

@@ -45,6 +45,32 @@ TEST_F(ExactlyOnceTest, RejectsBrokenStreamUnlessItsGatewayFailed) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+TEST_F(ExactlyOnceTest, RejectsAThirdLiveAttempt) {
+  for (const double time_ms : {1100, 1300}) {
+    add_event({.time_ms = time_ms, .node = "gateway/0", .event = "hedge", .request_id = "request"});
+  }
+  EXPECT_THAT(list_violations(), ElementsAre("exactly_once: too_many_attempts"));
+  add_event({.time_ms = 1200,
+             .node = "gateway/0",
+             .event = "hedge_end",
+             .request_id = "request",
+             .detail = "decode/1"});
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
+TEST_F(ExactlyOnceTest, RejectsALoserThatRunsOnUnlessItsWorkerHadAFault) {
+  add_event({.time_ms = 1200,
+             .node = "gateway/0",
+             .event = "hedge_end",
+             .request_id = "request",
+             .detail = "decode/0"});
+  EXPECT_THAT(list_violations(), IsEmpty());
+  get_event("decode_end").time_ms = 9000;
+  EXPECT_THAT(list_violations(), ElementsAre("exactly_once: loser_not_cancelled"));
+  add_fault("pause", "decode/0", 1100, 8900);
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
 TEST_F(ExactlyOnceTest, RejectsSecondFinishAndSecondDecodeEnd) {
   add_event(get_event("finish"));
   add_event(get_event("decode_end"));

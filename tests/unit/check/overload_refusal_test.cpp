@@ -190,6 +190,29 @@ TEST_F(FailoverTest, AcceptsARepeatedCrashOnlyAfterTwoFailedDispatches) {
   EXPECT_THAT(list_violations(), IsEmpty());
 }
 
+TEST_F(FailoverTest, RejectsARequestThatReturnsToItsLostWorker) {
+  get_request().end_ms = 10'950;
+  add_dispatch(1200, "decode/1");
+  add_event({.time_ms = 1300,
+             .node = "gateway/0",
+             .event = "hedge_end",
+             .request_id = "request",
+             .detail = "decode/1",
+             .peer = "decode/0"});
+  EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));
+}
+
+TEST_F(FailoverTest, CountsAFailedPodInTheBudgetOfTheRequest) {
+  record_.run.settings.max_failed_attempts = 2;
+  EventRecord fallback = get_event("admit");
+  fallback.event = "fallback";
+  fallback.pod = "pod/3";
+  add_event(fallback);
+  EXPECT_THAT(list_violations(), Contains("overload_refusal: missing_failover"));
+  add_fault("freeze_data", "pod/3/rank/0", 1000, 1100);
+  EXPECT_THAT(list_violations(), testing::Not(Contains("overload_refusal: missing_failover")));
+}
+
 TEST_F(FailoverTest, AcceptsFailureAtTheDeadlineOnlyIfTheRequestMoved) {
   get_request().end_ms = 10'950;
   EXPECT_THAT(list_violations(), ElementsAre("overload_refusal: missing_failover"));

@@ -198,7 +198,7 @@ class CrashingPrefill : public CrashingRequest {
   }
 };
 
-TEST_F(CrashingPrefill, StopsTwoPrefillInstancesInAllAttempts) {
+TEST_F(CrashingPrefill, StopsThreeInstancesOfBothRolesTogether) {
   start_fleet(6, 3);
   start_request();
   report_decode_arrival();
@@ -206,9 +206,19 @@ TEST_F(CrashingPrefill, StopsTwoPrefillInstancesInAllAttempts) {
   crash_prefill_instance();
   ASSERT_EQ(describe_assignment(), "local after connection_failed");
   crash_instance();
+  expect_failure(1);
+  EXPECT_EQ(prefill_calls_.size(), 2);
+}
+
+TEST_F(CrashingPrefill, KeepsTheLastAttemptOfItsBudgetForLocalPrefill) {
+  start_fleet(6, 3);
+  start_request();
   report_decode_arrival();
   crash_instance();
-  EXPECT_EQ(prefill_calls_.size(), 2);
+  report_decode_arrival();
+  crash_prefill_instance();
+  EXPECT_EQ(describe_assignment(), "local after connection_failed");
+  expect_completion();
 }
 
 TEST_F(CrashingPrefill, CountsCrashesBeforeTheArrivalReport) {

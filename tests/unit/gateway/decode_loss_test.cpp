@@ -1,4 +1,5 @@
 // A decode instance that answers with an error, hangs or is lost.
+#include "agent/timeouts.h"
 #include "unit/gateway/failover_fixture.h"
 
 namespace kvhandoff::gateway {
@@ -121,8 +122,8 @@ TEST_F(DecodeLoss, ResponseLeavesAnExitedEngineAndWaitsForAnotherInstance) {
   EXPECT_TRUE(world_.run_until([&] { return decode_calls_.size() == 2; }, 5s));
 }
 
-TEST_F(DecodeLoss, RequestMovesOnceForAStallAndAlwaysForSilence) {
-  start_fleet(1, 6);
+TEST_F(DecodeLoss, StallsUseTheBudgetOfARequestAndSilencesDoNot) {
+  start_fleet(1, 8);
   start_generation();
   world_.run_for(1s);
   stall_instance();
@@ -226,7 +227,8 @@ TEST_F(DecodeLoss, MovedResponseWithoutATimeoutWaitsForALongPrefillQueue) {
   world_.run_for(40s);
   ASSERT_EQ(get_status(), 0);
   get_prefill_call().send_report("computed {}");
-  world_.run_for(11s);
+  // No instance is left to replace one that has everything, and gives no token.
+  world_.run_for(options_.default_timeout + timeouts::kLastResortTimeout + 1s);
   EXPECT_EQ(get_status(), 503);
 }
 
@@ -302,8 +304,8 @@ TEST_F(DecodeLoss, RequestThatIsSlowToArriveMovesOnceAndKeepsItsHandoff) {
   start_request();
   get_prefill_call().send_report(kArrived);
   world_.run_for(1400ms);
-  EXPECT_EQ(decode_calls_.size(), kMaxStalledInstanceCount);
-  EXPECT_LE(prefill_calls_.size(), get_live_attempts().size());
+  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_EQ(prefill_calls_.size(), 1);
   EXPECT_TRUE(finish_attempt(&get_decode_call()));
 }
 

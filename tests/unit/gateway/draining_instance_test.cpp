@@ -1,6 +1,4 @@
 // Requests that cannot end on a draining decode instance before it exits.
-#include <gtest/gtest-spi.h>
-
 #include "unit/gateway/failover_fixture.h"
 
 namespace kvhandoff::gateway {
@@ -121,10 +119,7 @@ TEST_F(DrainingInstance, LosesAResponseThatHasWaitedTooLongForItsPrefill) {
   EXPECT_TRUE(finish_healthy_attempt());
 }
 
-using KnownIssueOfDrains = DrainingInstance;
-
-// After a kill, it would be sent to the other instance again within 100 ms.
-TEST_F(KnownIssueOfDrains, OneRefusalKeepsAResponseOnADrainingInstanceUntilARestartIsTooLate) {
+TEST_F(DrainingInstance, LosesAResponseInTimeDespiteOneRefusal) {
   start_fleet(0, 2);
   start_request({.headers = {{"X-Request-Timeout-Ms", "41500"}}});
   ScriptedInstance& draining = get_decode_call().instance;
@@ -134,7 +129,7 @@ TEST_F(KnownIssueOfDrains, OneRefusalKeepsAResponseOnADrainingInstanceUntilARest
   get_decode_call().send_report("refused {}");
   run_long_generation(draining);
   run_healthy_instances(1300ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finish_healthy_attempt()), "not live");
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 using DrainingGateway = ScriptedFleet;

@@ -11,8 +11,8 @@ namespace kvhandoff::gateway {
 /// Each function refers to the latest request of the client.
 class FailoverFixture : public ScriptedFleet {
  protected:
-  /// How many instances a request may occupy if it stalls each of them at the same point.
-  static constexpr std::size_t kMaxStalledInstanceCount = 2;
+  /// How many instances a request may occupy if it stalls each of them.
+  static constexpr std::size_t kMaxStalledInstanceCount = 3;
 
   /// Lets the engine of `call` complete the response. It succeeds if the client then has status 200
   /// and that output exactly once, and no attempt is left running. Before, at most two attempts

@@ -51,19 +51,19 @@ TEST_F(HungInstance, LosesARequestToAnInstanceThatRefusedItEarlier) {
   EXPECT_EQ(&get_decode_call().instance, &other);
 }
 
-TEST_F(HungInstance, GetsNoRequestBackThatHasAReservationElsewhere) {
+TEST_F(HungInstance, GetsNoRequestBackThatIsQueuedElsewhere) {
   ScriptedInstance& other = admit_after_refusal();
   stall_instance();
   ASSERT_EQ(decode_calls_.size(), 3);
-  get_decode_call().send_report("refused {reserves_room: true}");
+  EngineCall& queued = get_decode_call();
+  ASSERT_EQ(&queued.instance, &other);
+  queued.send_report("queued {}");
+  queued.set_poll_answer("queued {}");
   world_.run_for(2s);
   ASSERT_EQ(decode_calls_.size(), 3);
-  proto::AgentMessage message;
-  message.add_ready_request_ids(get_decode_call().dispatch.request_id());
-  other.send_message(message);
-  world_.run_for(100ms);
-  EXPECT_EQ(decode_calls_.size(), 4);
-  EXPECT_EQ(&get_decode_call().instance, &other);
+  queued.set_poll_answer("running {}");
+  queued.send_report(kArrived);
+  EXPECT_TRUE(finish_attempt(&queued));
 }
 
 TEST_F(HungInstance, KeepsARequestThatTheOtherInstanceHasFailed) {

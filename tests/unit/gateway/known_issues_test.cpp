@@ -39,22 +39,6 @@ TEST_F(KnownIssue, PrefillThatWaitsForASequenceSlotIsNotRescued) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_prefill_call().is_open()), "is_open");
 }
 
-// A restart with a handoff takes 10.1 s, and the instance is lost 11 s before the deadline.
-TEST_F(KnownIssue, ResponseWithoutSlackStaysOnALostInstance) {
-  start_fleet(1, 2);
-  start_request({.headers = {{"X-Request-Timeout-Ms", "20000"}}});
-  get_prefill_call().send_report(kArrived);
-  get_decode_call().send_report(
-      "arrived {prompt_tokens: 100 service_us: 5000000 decode_us: 10000000 "
-      "min_response_us: 15000000}");
-  get_prefill_call().send_report("computed {}");
-  get_decode_call().send_report("first_token {used_transfer: true attempt: 1}");
-  world_.run_for(9s);
-  start_pause(850ms);
-  ASSERT_EQ(get_status(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finish_healthy_attempt()), "not live");
-}
-
 TEST_F(KnownIssue, NewGatewayAsksOnlyFourInstancesForAPrefix) {
   start_fleet(0, 5);
   for (ScriptedInstance& instance : decoders_) {

@@ -51,6 +51,7 @@ TEST_F(Race, AdmittedRequestIsNotRefusedIfItsAbortOvertakesTheEndOfTheConnection
   start_fleet(1, 1);
   start_handoff();
   get_decode_call().send_response(429);
+  get_decode_call().set_poll_answer("absent {}");
   reconnect_instance(decoders_[0]);
   EXPECT_EQ(get_status(), 0);
   EXPECT_EQ(decode_calls_.size(), 2);

@@ -1,6 +1,4 @@
 // A request that meets stalls on several decode instances, as their cause or as a bystander.
-#include <gtest/gtest-spi.h>
-
 #include "unit/gateway/failover_fixture.h"
 
 namespace kvhandoff::gateway {
@@ -74,16 +72,28 @@ TEST_F(RepeatedStall, BystanderWaitsForItsThirdStall) {
   EXPECT_EQ(get_status(), 0);
 }
 
-TEST_F(RepeatedStall, CauseStallsOnlyTwoInstancesAlthoughTheirStepTimesDiffer) {
-  start_fleet(0, 3);
+TEST_F(RepeatedStall, CauseStallsOnlyTheInstancesOfItsBudget) {
+  start_fleet(0, 5);
   start_request();
   stall_after(11s);
-  stall_after(8s, /*timeout=*/70s);
+  stall_after(8s);
+  stall_after(9s, /*timeout=*/70s);
   EXPECT_EQ(decode_calls_.size(), kMaxStalledInstanceCount);
   EXPECT_EQ(get_status(), 503);
 }
 
-TEST_F(RepeatedStall, CauseStallsOnlyTwoInstancesAroundItsFirstToken) {
+TEST_F(RepeatedStall, CauseStallsOnlyTwoInstancesWithABudgetOfTwo) {
+  options_.max_failed_attempts = 2;
+  start_fleet(0, 3);
+  start_request();
+  stall_after(11s);
+  stall_after(8s, /*timeout=*/70s);
+  EXPECT_EQ(decode_calls_.size(), 2);
+  EXPECT_EQ(get_status(), 503);
+}
+
+TEST_F(RepeatedStall, StallsBeforeAndAfterTheFirstTokenShareTheBudget) {
+  options_.max_failed_attempts = 2;
   start_fleet(0, 3);
   start_request();
   stall_after(1200ms);
@@ -91,13 +101,11 @@ TEST_F(RepeatedStall, CauseStallsOnlyTwoInstancesAroundItsFirstToken) {
   world_.run_for(1100ms);
   get_decode_call().instance.load.set_is_stalled(true);
   world_.run_for(70s);
-  EXPECT_EQ(decode_calls_.size(), kMaxStalledInstanceCount);
+  EXPECT_EQ(decode_calls_.size(), 2);
 }
 
-using KnownIssueOfStalls = RepeatedStall;
-
 // Both requests have the same run times, so at least one of them has caused neither stall.
-TEST_F(KnownIssueOfStalls, BystanderOfTwoStallsAtSimilarRunTimesStaysOnTheSecondInstance) {
+TEST_F(RepeatedStall, BystanderOfTwoStallsAtSimilarRunTimesGetsAThirdInstance) {
   start_fleet(0, 1);
   start_request();
   start_request();
@@ -110,7 +118,7 @@ TEST_F(KnownIssueOfStalls, BystanderOfTwoStallsAtSimilarRunTimesStaysOnTheSecond
     stall_after(5s);
     world_.run_for(100ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(decode_calls_.size(), 4), "decode_calls_");
+  EXPECT_EQ(decode_calls_.size(), 6);
 }
 
 }  // namespace

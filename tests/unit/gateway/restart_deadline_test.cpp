@@ -1,6 +1,4 @@
 // An admitted request with a timeout, when a restart on another decode instance is barely in time.
-#include <gtest/gtest-spi.h>
-
 #include "unit/gateway/failover_fixture.h"
 
 namespace kvhandoff::gateway {
@@ -25,13 +23,11 @@ class RestartDeadline : public FailoverFixture {
     get_decode_call().send_report("first_token {}");
   }
   /// Its prompt has 100 tokens and its `max_tokens` is 200. Each instance has 200 free tokens.
-  void start_response_with_little_room(int reserved_output_tokens) {
+  void start_response_with_little_room() {
     start_fleet(0, 2);
     start_request(
         {.headers = {{"X-Request-Timeout-Ms", "14000"}}, .extra_fields = R"("max_tokens":200,)"});
-    get_decode_call().send_report(
-        fmt::format("arrived {{prompt_tokens: 100 service_us: 100000 reserved_output_tokens: {}}}",
-                    reserved_output_tokens));
+    get_decode_call().send_report(kArrived);
     get_decode_call().send_report("first_token {}");
     for (ScriptedInstance& instance : decoders_) {
       instance.load.set_free_tokens(200);
@@ -140,96 +136,75 @@ TEST_F(RestartDeadline, KeepsALocalPrefillAfterADeclinedHandoffDuringALongPause)
   EXPECT_TRUE(finish_first_attempt());
 }
 
-TEST_F(RestartDeadline, NeedsRoomForTheOutputDuringAShortPause) {
-  start_response_with_little_room(/*reserved_output_tokens=*/200);
+TEST_F(RestartDeadline, ShortPauseKeepsAResponseIfTheOtherInstanceHasLittleRoom) {
+  start_response_with_little_room();
   world_.run_for(3s);
   pause_instance(1200ms);
   EXPECT_TRUE(finish_first_attempt());
 }
 
-TEST_F(RestartDeadline, NeedsNoRoomForOutputThatTheEngineDoesNotReserve) {
-  start_response_with_little_room(/*reserved_output_tokens=*/50);
+TEST_F(RestartDeadline, IsMetOnAnInstanceWithLittleRoom) {
+  start_response_with_little_room();
   world_.run_for(3s);
   start_pause(600ms);
   EXPECT_TRUE(finish_healthy_attempt());
 }
 
-using KnownIssueOfRestarts = RestartDeadline;
+// A restart with a handoff takes 10.1 s, and the instance is lost 11 s before the deadline.
+TEST_F(RestartDeadline, IsMetByAHandoffWithoutSlack) {
+  start_fleet(1, 2);
+  start_request({.headers = {{"X-Request-Timeout-Ms", "20000"}}});
+  get_prefill_call().send_report(kArrived);
+  get_decode_call().send_report(
+      "arrived {prompt_tokens: 100 service_us: 5000000 decode_us: 10000000 "
+      "min_response_us: 15000000}");
+  get_prefill_call().send_report("computed {}");
+  get_decode_call().send_report("first_token {used_transfer: true attempt: 1}");
+  world_.run_for(9s);
+  start_pause(850ms);
+  ASSERT_EQ(get_status(), 0);
+  EXPECT_TRUE(finish_healthy_attempt());
+}
 
-TEST_F(KnownIssueOfRestarts, LongPauseMovesATurnThatNeedsThePrefixHitOfItsInstance) {
+TEST_F(RestartDeadline, LongPauseKeepsATurnThatNeedsThePrefixHitOfItsInstance) {
   start_fleet(0, 2);
   start_cached_turn("6000");
   world_.run_for(1s);
   pause_instance(1700ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finish_first_attempt()), "finish_first_attempt");
+  EXPECT_TRUE(finish_first_attempt());
 }
 
-// Its 4 s of prefill would be in time, but the agent adds at least a quarter and refuses it.
-TEST_F(KnownIssueOfRestarts, MovedLocalPrefillNeedsTheAdmissionMargin) {
-  const proto::Assignment& assignment = move_local_prefill(4500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(assignment.first_token_timeout_us(), 5'000'000),
-                          "first_token_timeout_us");
-}
-
-TEST_F(KnownIssueOfRestarts, LongPauseDiscardsAPrefillWhoseCancelledHandoffCountsAsCached) {
+TEST_F(RestartDeadline, LongPauseKeepsAPrefillWhoseCancelledHandoffCountsAsCached) {
   start_fleet(1, 2);
   pods_[0].hello.set_prefix_cache_tokens(100000);
   reconnect_instance(pods_[0]);
   pause_after_declined_handoff();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finish_first_attempt()), "finish_first_attempt");
+  EXPECT_TRUE(finish_first_attempt());
 }
 
 // It needs 5 s, and has 4 s left. Another moved request may need its room.
-TEST_F(KnownIssueOfRestarts, ResponseThatCannotBeInTimeIsAdmittedAgain) {
-  constexpr const char* kLongArrival =
-      "arrived {prompt_tokens: 100 decode_us: 5000000 min_response_us: 5000000}";
+TEST_F(RestartDeadline, ResponseThatCannotBeInTimeStartsNoAttempt) {
   start_fleet(0, 2);
   start_response();
   world_.run_for(4s);
   get_decode_call().instance.process.kill();
-  world_.run_for({});
-  get_decode_call().send_report(kLongArrival);
-  get_decode_call().send_report("refused {}");
-  ASSERT_TRUE(world_.run_until([this] { return decode_calls_.size() == 3; }, 200ms));
-  get_decode_call().send_report(kLongArrival);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_assignment().first_token_timeout_us(), 0),
-                          "first_token_timeout_us");
-}
-
-// Only a handoff is in time. The next one starts behind those of all other moved requests.
-TEST_F(KnownIssueOfRestarts, RefusalOfAMovedRequestCancelsItsRunningHandoff) {
-  start_fleet(1, 2);
-  start_request({.token_count = 5000, .headers = {{"X-Request-Timeout-Ms", "9000"}}});
-  const auto report_arrivals = [this] {
-    get_prefill_call().send_report("arrived {prompt_tokens: 5000 service_us: 2000000}");
-    get_decode_call().send_report(
-        "arrived {prompt_tokens: 5000 service_us: 6000000 min_response_us: 6000000}");
-  };
-  report_arrivals();
-  get_decode_call().send_report("first_token {}");
-  world_.run_for(5s);
-  get_decode_call().instance.process.kill();
-  world_.run_for({});
-  ASSERT_EQ(prefill_calls_.size(), 2);
-  report_arrivals();
-  ASSERT_TRUE(prefill_calls_[1].is_open());
-  get_decode_call().send_report("refused {}");
-  ASSERT_TRUE(world_.run_until([this] { return decode_calls_.size() == 3; }, 200ms));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(prefill_calls_[1].is_open()), "is_open");
+  world_.run_for(4s);
+  EXPECT_EQ(decode_calls_.size(), 1);
+  EXPECT_EQ(get_status(), 503);
 }
 
 // The other instance may have the prefix too, but a new gateway's index does not know that.
-TEST_F(KnownIssueOfRestarts, CachedTurnWithLittleSlackStaysOnALostInstanceOfANewGateway) {
+TEST_F(RestartDeadline, CachedTurnWithLittleSlackLeavesALostInstanceOfANewGateway) {
   start_fleet(0, 2);
   start_cached_turn("4500");
   ASSERT_EQ(decode_calls_.size(), 1);
   world_.run_for(500ms);
   start_pause(900ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finish_healthy_attempt()), "not live");
+  EXPECT_TRUE(finish_healthy_attempt());
 }
 
 // The restart has 1.6 s of slack, and the other instance a queue of 4 s.
-TEST_F(KnownIssueOfRestarts, ShortPauseMovesARequestBehindALongQueue) {
+TEST_F(RestartDeadline, ShortPauseKeepsARequestIfTheOtherInstanceHasALongQueue) {
   start_fleet(0, 2);
   start_response();
   for (ScriptedInstance& instance : decoders_) {
@@ -237,7 +212,7 @@ TEST_F(KnownIssueOfRestarts, ShortPauseMovesARequestBehindALongQueue) {
   }
   world_.run_for(1s);
   pause_instance(600ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(finish_first_attempt()), "finish_first_attempt");
+  EXPECT_TRUE(finish_first_attempt());
 }
 
 }  // namespace

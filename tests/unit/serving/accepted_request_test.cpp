@@ -39,13 +39,16 @@ TEST_F(AcceptedRequest, MovesByAHandoffIfLocalPrefillWouldBeTooLate) {
 
 TEST_F(AcceptedRequest, IsNotPlacedOnADrainingWorkerWhileAnotherIsOnlyFull) {
   start_cluster({.worker_count = 2, .max_stream_count = 2}, FaultExtent::kAnyNode);
-  start_request(10, 100);
+  const Client& first = start_request(10, 100);
   const std::string worker = wait_for_admission().node;
   start_fault({.kind = FaultKind::kDrain, .target = worker, .duration = 20s});
   simulation_->run_for(200ms);
   const TrafficResult result = wait_for_requests(send_requests(400ms, 100ms, 10, 100));
-  EXPECT_EQ(result.completed_count, 2);
-  EXPECT_EQ(result.refused_count, 2);
+  // The first stream has taken one slot of the other worker.
+  expect_completion(first);
+  EXPECT_EQ(result.completed_count, 1);
+  EXPECT_EQ(result.refused_count, 3);
+  EXPECT_EQ(std::ranges::count(events_->find_events("admit"), worker, &LoggedEvent::node), 1);
 }
 
 class HotPrefix : public TrafficFixture {

@@ -116,18 +116,18 @@ TEST_F(VllmFleet, RollingReplacementIsInvisibleIfEnginesResumeFromTokens) {
 /// It takes 5 s.
 const RequestOptions kResponse{.max_tokens = 100, .timeout = 7500ms, .is_streaming = false};
 
-TEST_F(KnownIssueOfVllm, ResponseLeavesAShortPauseAlthoughARestartIsTooLate) {
+TEST_F(VllmFleet, ResponseOutlastsAShortPauseWhenARestartIsTooLate) {
   const Client& client = run_request(kResponse, 4s, FaultKind::kPause, 600ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_completed(&client)), "is_completed");
+  EXPECT_TRUE(is_completed(&client));
 }
 
-TEST_F(KnownIssueOfVllm, ResponseStaysOnADrainingInstanceUntilARestartIsTooLate) {
+TEST_F(VllmFleet, ResponseLeavesADrainingInstanceInTime) {
   const Client& client = run_request(kResponse, 1s, FaultKind::kDrain, kDrainTimeout);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_completed(&client)), "is_completed");
+  EXPECT_TRUE(is_completed(&client));
 }
 
 // Each engine crashes when it computes the prompt. One budget for both roles allows three.
-TEST_F(KnownIssueOfVllm, RequestThatCrashesEnginesHasABudgetForEachRole) {
+TEST_F(VllmFleet, RequestThatCrashesEnginesHasOneBudgetForBothRoles) {
   start_fleet(4);
   const Client& client = start_request({.token_count = 1000, .timeout = 30s});
   std::set<std::string> computing_engines;
@@ -146,7 +146,7 @@ TEST_F(KnownIssueOfVllm, RequestThatCrashesEnginesHasABudgetForEachRole) {
   }
   simulation_->set_event_listener(nullptr);
   ASSERT_EQ(client.get_error_kind(), ErrorKind::kFailed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(crash_count, 3), "crash_count");
+  EXPECT_LE(crash_count, 3);
 }
 
 }  // namespace

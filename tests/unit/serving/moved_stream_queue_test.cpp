@@ -6,8 +6,8 @@ namespace {
 
 class WaitingStream : public TrafficFixture {
  protected:
-  std::size_t count_refusals(const Client& client) {
-    return std::ranges::count(events_->find_events("refuse"), client.get_request_id(),
+  std::size_t count_events(std::string_view name, const Client& client) {
+    return std::ranges::count(events_->find_events(name), client.get_request_id(),
                               [](const LoggedEvent& logged) { return logged.event.request_id; });
   }
 };
@@ -55,7 +55,8 @@ TEST_F(WaitingStream, IsNotSentAgainToAWorkerWithoutRoom) {
   start_fault({.kind = FaultKind::kKill, .target = worker, .duration = 20s});
   expect_completion(running);
   expect_completion(moved);
-  EXPECT_EQ(count_refusals(moved), 1);
+  EXPECT_EQ(count_events("enqueue", moved), 1);
+  EXPECT_EQ(count_events("refuse", moved), 0);
 }
 
 TEST_F(WaitingStream, IsSentOnlyForAsManySlotsAsBecomeFree) {
@@ -67,7 +68,10 @@ TEST_F(WaitingStream, IsSentOnlyForAsManySlotsAsBecomeFree) {
   }
   start_fault({.kind = FaultKind::kKill, .target = "decode/0", .duration = 20s});
   EXPECT_EQ(wait_for_requests(streams).error_count, 0);
-  for (const Client* client : streams) EXPECT_LE(count_refusals(*client), 2);
+  for (const Client* client : streams) {
+    EXPECT_LE(count_events("enqueue", *client), 1);
+    EXPECT_EQ(count_events("refuse", *client), 0);
+  }
 }
 
 // Only one of the remaining workers can free enough, and short requests keep that one full.
@@ -101,6 +105,22 @@ TEST_F(WaitingStream, LetsShortRequestsPassWhileOlderStreamsHoldItsRoom) {
   simulation_->run_for(1s);
   start_fault({.kind = FaultKind::kKill, .target = worker, .duration = 40s});
   EXPECT_EQ(wait_for_requests(send_requests(15s, 200ms, 20, 2)).error_count, 0);
+  expect_completion(moved);
+}
+
+TEST_F(WaitingStream, CausesNoRefusalOfASmallLongRequest) {
+  start_cluster({.worker_count = 4, .decode_cache_tokens = 1000}, FaultExtent::kAnyNode);
+  const Client& moved = start_request({.token_count = 600, .max_tokens = 100, .timeout = 60s});
+  const std::string worker = wait_for_admission().node;
+  for (int index = 0; index < 3; ++index) {
+    start_request({.token_count = 100, .max_tokens = 400});
+    wait_for_admission();
+  }
+  simulation_->run_for(1s);
+  start_fault({.kind = FaultKind::kKill, .target = worker, .duration = 40s});
+  simulation_->run_for(5s);
+  const Client& client = start_request({.token_count = 20, .max_tokens = 100});
+  expect_completion(client);
   expect_completion(moved);
 }
 

@@ -16,7 +16,8 @@ TEST_P(LostControlConnection, KeepsALocalPrefillThatCannotRestartInTime) {
   simulation_->run_for(4500ms);
   start_fault({.kind = kind, .target = worker, .duration = duration_ms * 1ms, .peer = "gateway"});
   expect_completion(client);
-  EXPECT_EQ(events_->count_events("admit"), 1);
+  EXPECT_EQ(events_->find_events("first_token").at(0).node, worker);
+  EXPECT_EQ(events_->count_events("first_token"), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, LostControlConnection,

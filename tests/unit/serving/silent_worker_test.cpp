@@ -23,7 +23,8 @@ class SilentWorker : public ClusterFixture {
 
 TEST_F(SilentWorker, KeepsARequestThatNoOtherWorkerCanFinishInTime) {
   expect_completion(start_request_and_partition(1600ms, 500ms));
-  EXPECT_EQ(events_->count_events("admit"), 1);
+  EXPECT_EQ(events_->find_events("first_token").at(0).node, events_->find_events("admit")[0].node);
+  EXPECT_EQ(events_->count_events("first_token"), 1);
 }
 
 TEST_F(SilentWorker, LosesARequestThatAnotherWorkerCanFinishInTime) {

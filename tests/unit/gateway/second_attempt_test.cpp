@@ -1,0 +1,191 @@
+// A request with two live decode attempts.
+#include "unit/gateway/failover_fixture.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+/// A stream whose engines resume from tokens. Each token has one letter as its text.
+class HedgedStream : public FailoverFixture {
+ protected:
+  HedgedStream() {
+    start_fleet(0, 2);
+    for (ScriptedInstance& instance : decoders_) {
+      instance.hello.set_supports_event_ids(true);
+      reconnect_instance(instance);
+    }
+    start_request({.token_count = 1, .is_streaming = true});
+    start_output(get_first_call(), "", 'a');
+  }
+  EngineCall& get_first_call() { return decode_calls_.at(0); }
+  ScriptedInstance& get_other_instance() {
+    return decoders_[&get_first_call().instance == &decoders_[0] ? 1 : 0];
+  }
+  static void send_token(EngineCall& call, char text, const std::string& members = "") {
+    call.send_event(fmt::format(R"({{"choices":[{{"index":0,"text":"{}","token_ids":[{}]{}}}]}})",
+                                text, int{text}, members));
+  }
+  /// Lets `call` continue after `resumed_text` with `text`.
+  static void start_output(EngineCall& call, const std::string& resumed_text, char text) {
+    const std::size_t count = resumed_text.size();
+    call.send_report(
+        fmt::format(R"(arrived {{generation_report: '{{"prompt_token_count":{},"max_tokens":{},)"
+                    R"("model_digest":"model","is_repeatable":false,"is_resumable":true,)"
+                    R"("resumed_token_count":{}}}'}})",
+                    1 + count, 100 - count, count));
+    call.send_report("first_token {}");
+    std::vector<int> prompt{1};
+    prompt.insert(prompt.end(), resumed_text.begin(), resumed_text.end());
+    send_token(call, text, fmt::format(R"(,"prompt_token_ids":[{}])", fmt::join(prompt, ",")));
+  }
+  std::string get_client_text() {
+    constexpr std::string_view kKey = R"("text":")";
+    const std::string& body = exchanges_[0]->get_response().body;
+    std::string text;
+    for (auto offset = body.find(kKey); offset != std::string::npos;
+         offset = body.find(kKey, offset + 1)) {
+      text += body[offset + kKey.size()];
+    }
+    return text;
+  }
+  /// Returns the second attempt, once the first instance has been silent or has begun to drain.
+  EngineCall& wait_for_second_attempt() {
+    const std::size_t call_count = decode_calls_.size();
+    EXPECT_TRUE(world_.run_until([&] { return decode_calls_.size() > call_count; }, 600ms));
+    world_.run_for({});
+    return get_decode_call();
+  }
+  void start_drain() {
+    get_first_call().instance.load.set_is_draining(true);
+    get_first_call().instance.send_message();
+  }
+};
+
+TEST_F(HedgedStream, StaysIfItsInstanceResumesFirst) {
+  get_first_call().instance.answers_polls = false;
+  const EngineCall& second = wait_for_second_attempt();
+  send_token(get_first_call(), 'b');
+  EXPECT_FALSE(second.is_open());
+  EXPECT_EQ(get_client_text(), "ab");
+}
+
+TEST_F(HedgedStream, MovesIfTheSecondAttemptIsFirst) {
+  get_first_call().instance.answers_polls = false;
+  EngineCall& second = wait_for_second_attempt();
+  ASSERT_TRUE(get_first_call().is_open());
+  start_output(second, "a", 'x');
+  EXPECT_FALSE(get_first_call().is_open());
+  EXPECT_EQ(get_client_text(), "ax");
+}
+
+TEST_F(HedgedStream, OutlastsASecondAttemptWithAnotherPrompt) {
+  get_first_call().instance.answers_polls = false;
+  start_output(wait_for_second_attempt(), "z", 'x');
+  send_token(get_first_call(), 'b');
+  EXPECT_EQ(get_client_text(), "ab");
+  EXPECT_FALSE(exchanges_[0]->is_complete());
+}
+
+TEST_F(HedgedStream, LeavesAnInstanceAtItsSecondPauseAlthoughItResumesFirst) {
+  ScriptedInstance& instance = get_first_call().instance;
+  for (const char text : {'b', 'c'}) {
+    instance.answers_polls = false;
+    wait_for_second_attempt();
+    instance.answers_polls = true;
+    send_token(get_first_call(), text);
+    world_.run_for(text == 'b' ? 1s : 150ms);
+  }
+  start_output(get_decode_call(), "ab", 'x');
+  EXPECT_EQ(get_client_text(), "abx");
+  EXPECT_FALSE(get_first_call().is_open());
+}
+
+TEST_F(HedgedStream, LeavesADrainingInstanceAtOnceWhileItsTokensFlow) {
+  start_drain();
+  world_.run_for(25ms);
+  ASSERT_EQ(decode_calls_.size(), 2);
+  for (int index = 0; index < 4; ++index) {
+    send_token(get_first_call(), 'b');
+    world_.run_for(20ms);
+  }
+  start_output(decode_calls_[1], "a", 'x');
+  EXPECT_EQ(get_client_text(), "ax");
+  EXPECT_FALSE(get_first_call().is_open());
+}
+
+TEST_F(HedgedStream, GoesOnAtADrainingInstanceIfItsSuccessorHasToQueue) {
+  start_drain();
+  EngineCall& second = wait_for_second_attempt();
+  send_token(get_first_call(), 'b');
+  second.send_report("queued {}");
+  send_token(get_first_call(), 'c');
+  EXPECT_EQ(get_client_text(), "abc");
+  EXPECT_FALSE(second.is_open());
+  world_.run_for(900ms);
+  EXPECT_EQ(decode_calls_.size(), 2);
+  start_output(wait_for_second_attempt(), "abc", 'x');
+  EXPECT_EQ(get_client_text(), "abcx");
+}
+
+TEST_F(HedgedStream, StaysOnADrainingInstanceWhileTheOtherHasAQueue) {
+  publish_wait(get_other_instance(), 2s);
+  start_drain();
+  world_.run_for(1s);
+  EXPECT_EQ(decode_calls_.size(), 1);
+  publish_wait(get_other_instance(), {});
+  start_output(wait_for_second_attempt(), "a", 'x');
+  EXPECT_EQ(get_client_text(), "ax");
+}
+
+using SecondAttempt = FailoverFixture;
+
+TEST_F(SecondAttempt, NeverRunsBesideOneThatRunsTools) {
+  constexpr const char* kToolArrival =
+      R"(arrived {generation_report: '{"prompt_token_count":100,"max_tokens":9,"model_digest":"m",)"
+      R"("is_repeatable":true,"is_resumable":false,"resumed_token_count":0,)"
+      R"("has_side_effects":true}'})";
+  start_fleet(1, 3);
+  for (const std::size_t index : {0U, 1U}) {
+    start_request();
+    ASSERT_TRUE(world_.run_until([this] { return get_live_attempts().size() == 2; }, 1s));
+    EngineCall& call = *get_live_attempts().at(index);
+    call.send_report(kToolArrival);
+    call.instance.answers_polls = false;
+    world_.run_for(1s);
+    EXPECT_THAT(get_live_attempts(), testing::ElementsAre(&call));
+    call.instance.answers_polls = true;
+    exchanges_.clear();
+    world_.run_for(1s);
+  }
+}
+
+TEST_F(SecondAttempt, ThatHasToQueueHoldsNoPrefill) {
+  start_fleet(1, 2);
+  start_generation();
+  get_decode_call().instance.process.kill();
+  world_.run_for({});
+  ASSERT_EQ(prefill_calls_.size(), 2);
+  get_decode_call().send_report("queued {}");
+  EXPECT_FALSE(get_prefill_call().is_open());
+  get_decode_call().set_poll_answer("queued {}");
+  world_.run_for(2min);
+  ASSERT_EQ(get_status(), 0);
+  get_decode_call().set_poll_answer("running {}");
+  get_decode_call().send_report("arrived {prompt_tokens: 100 service_us: 3000000}");
+  EXPECT_EQ(prefill_calls_.size(), 3);
+  EXPECT_TRUE(finish_attempt(&get_decode_call()));
+}
+
+TEST_F(SecondAttempt, LeavesThePrefillInstanceOfASilentConsumerUnblamed) {
+  start_fleet(2, 1);
+  start_request();
+  get_prefill_call().send_report(kArrived);
+  get_decode_call().send_report("arrived {prompt_tokens: 100 service_us: 3000000}");
+  decoders_[0].answers_polls = false;
+  world_.run_for(500ms);
+  get_prefill_call().send_response(503);
+  EXPECT_EQ(prefill_calls_.size(), 1);
+  EXPECT_EQ(describe_assignment(), "local after prefill_refused");
+}
+
+}  // namespace
+}  // namespace kvhandoff::gateway

@@ -158,7 +158,7 @@ std::string describe_turns(std::span<const Turn> turns, const model::ModelOption
 
 class SessionRun {
  public:
-  SessionRun(const Workload& workload, std::uint64_t seed)
+  SessionRun(const Workload& workload, std::uint64_t seed, bool allows_history_transfer)
       : workload_(workload),
         simulation_(seed,
                     {.pod_count = workload.fleet.pod_count,
@@ -169,6 +169,7 @@ class SessionRun {
                      .rank_pool_blocks = 16'384,
                      .worker_pool_blocks = 16'384,
                      .prefix_cache_tokens = workload.cache_tokens,
+                     .allows_history_transfer = allows_history_transfer,
                      .api_protocol = agent::ApiProtocol::kMultiplexed},
                     {}, FaultExtent::kAnyNode),
         random_(seed),
@@ -287,12 +288,15 @@ int main(int argument_count, char** arguments) {
   using kvhandoff::simulation::kWorkloads;
   using kvhandoff::simulation::SessionRun;
   using kvhandoff::simulation::Workload;
-  const auto* workload =
-      std::ranges::find(kWorkloads, argument_count == 3 ? arguments[1] : "", &Workload::name);
+  const bool is_off =
+      argument_count == 4 && std::string_view(arguments[3]) == "--no-history-transfer";
+  const auto* workload = std::ranges::find(
+      kWorkloads, argument_count == (is_off ? 4 : 3) ? arguments[1] : "", &Workload::name);
   if (workload == kWorkloads.end()) {
-    fmt::print(stderr, "usage: simulate_sessions WORKLOAD SEED\nworkloads:\n");
+    fmt::print(stderr,
+               "usage: simulate_sessions WORKLOAD SEED [--no-history-transfer]\nworkloads:\n");
     for (const Workload& each : kWorkloads) fmt::print(stderr, "  {}\n", each.name);
     return 2;
   }
-  SessionRun(*workload, std::stoul(arguments[2])).run_workload();
+  SessionRun(*workload, std::stoul(arguments[2]), !is_off).run_workload();
 }

@@ -317,7 +317,7 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
 // Most turns continue a conversation that all gateways know to be here. Their changes wait for the
 // next message to each gateway, so a gateway gets no message for them.
 void AgentCore::update_directory(const Connection& sender, const proto::CachedPrefix& prompt) {
-  const PrefixDirectory::Update update = prefix_directory_.add_prompt(prompt);
+  const PrefixDirectory::Update update = prefix_directory_.add_prompt(prompt, get_time());
   send_prefix_changes(update.changes, update.is_urgent, &sender);
   for (const std::uint64_t key : prompt.removed_keys()) {
     send_prefix_changes(prefix_directory_.cancel_prompt(key), /*is_urgent=*/true, nullptr);
@@ -357,6 +357,7 @@ void AgentCore::flush_output() {
   load.set_wait_us(net::to_microseconds(queue_time));
   load.set_step_age_us(net::to_microseconds(meter_.get_intake_delay(now)));
   load.set_is_draining(is_draining_);
+  load.set_cache_pressure(static_cast<float>(prefix_directory_.estimate_cache_pressure(now)));
   if (loss_meter_) {
     measure_packet_loss(now);
     load.set_is_lossy(is_host_lossy());

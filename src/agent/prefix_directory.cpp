@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMaxMessageKeyCount = 1024;
 /// It keeps the sums of token counts from overflowing.
 constexpr std::uint64_t kMaxPromptTokens = std::uint64_t{1} << 32;
+/// About this many turns make up the mean interval.
+constexpr int kIntervalCount = 16;
 
 using KeyField = google::protobuf::RepeatedField<std::uint64_t>;
 
@@ -27,13 +29,15 @@ void append_changes(std::span<const std::uint64_t> keys,
 
 }  // namespace
 
-PrefixDirectory::Update PrefixDirectory::add_prompt(const proto::CachedPrefix& prompt) {
+PrefixDirectory::Update PrefixDirectory::add_prompt(const proto::CachedPrefix& prompt,
+                                                    TimePoint now) {
   if (prompt.keys().empty()) return {};
   const std::size_t key_count = std::min<std::size_t>(prompt.keys_size(), kMaxPromptKeyCount);
   const std::size_t new_tokens = std::min(prompt.new_tokens(), kMaxPromptTokens);
   Record record{{prompt.keys().end() - static_cast<std::ptrdiff_t>(key_count), prompt.keys().end()},
                 std::clamp<std::uint64_t>(prompt.prompt_tokens(), new_tokens, kMaxPromptTokens),
-                new_tokens};
+                new_tokens,
+                now};
   record.is_cancellable = 4 * new_tokens >= record.prompt_tokens;
   KeyChanges changes;
   count_keys(record, changes);
@@ -44,6 +48,9 @@ PrefixDirectory::Update PrefixDirectory::add_prompt(const proto::CachedPrefix& p
     const auto entry = records_by_last_key_.find(key);
     if (entry == records_by_last_key_.end()) continue;
     Record earlier = remove_record(entry->second, changes);
+    const Duration age = now - earlier.time;
+    turn_interval_ +=
+        (age - turn_interval_) / (turn_interval_ == Duration::zero() ? 1 : kIntervalCount);
     const std::size_t shared_tokens = earlier.prompt_tokens - earlier.own_tokens;
     record.own_tokens = std::max(
         record.own_tokens, record.prompt_tokens - std::min(shared_tokens, record.prompt_tokens));
@@ -67,6 +74,15 @@ PrefixDirectory::Update PrefixDirectory::add_prompt(const proto::CachedPrefix& p
     remove_record(std::prev(records_.end()), changes);
   }
   return {changes.encode_changes(), is_urgent};
+}
+
+// The intervals have a heavy tail, which is modeled as a Lomax distribution of shape 2.
+double PrefixDirectory::estimate_cache_pressure(TimePoint now) const {
+  if (token_count_ < capacity_tokens_ || records_.empty() || turn_interval_ <= Duration::zero())
+    return 0;
+  const double ratio = std::chrono::duration<double>(turn_interval_) /
+                       (turn_interval_ + (now - records_.back().time));
+  return ratio * ratio;
 }
 
 PrefixDirectory::Changes PrefixDirectory::cancel_prompt(std::uint64_t last_key) {

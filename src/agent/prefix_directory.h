@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "kvhandoff/agent.pb.h"
+#include "kvhandoff/types.h"
 
 namespace kvhandoff::agent {
 
@@ -29,12 +30,15 @@ class PrefixDirectory {
 
   explicit PrefixDirectory(std::size_t capacity_tokens) : capacity_tokens_(capacity_tokens) {}
 
-  [[nodiscard]] Update add_prompt(const proto::CachedPrefix& prompt);
+  [[nodiscard]] Update add_prompt(const proto::CachedPrefix& prompt, TimePoint now = {});
   /// Reverts `add_prompt` for the prompt with `last_key`, unless the instance had most of it
   /// cached. The records that it has displaced do not return.
   [[nodiscard]] Changes cancel_prompt(std::uint64_t last_key);
   /// The changes that lead from the empty set to the present one, with the latest prompts first.
   [[nodiscard]] Changes create_snapshot() const;
+  /// The chance that a token which the cache evicts now would have been used again. It compares the
+  /// time that a record lasts with the time between a conversation's turns.
+  [[nodiscard]] double estimate_cache_pressure(TimePoint now) const;
 
  private:
   struct Record {
@@ -42,6 +46,7 @@ class PrefixDirectory {
     std::size_t prompt_tokens = 0;
     /// Without the prefix that another conversation had cached before its first turn.
     std::size_t own_tokens = 0;
+    TimePoint time{};
     /// Whether a large part of the prompt was not cached at its arrival.
     bool is_cancellable = false;
     /// For a cancellable record: the one that it has replaced, if that was valid.
@@ -70,6 +75,8 @@ class PrefixDirectory {
   /// The sums over `records_` of `own_tokens` and of the number of keys.
   std::size_t token_count_ = 0;
   std::size_t key_count_ = 0;
+  /// A moving average of the age at which a record is replaced.
+  Duration turn_interval_{};
 };
 
 /// Moves as many of `changes` to `message` as a gateway can apply without a noticeable pause.

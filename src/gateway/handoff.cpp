@@ -51,6 +51,7 @@ Handoff::Prefill::Prefill(Handoff& handoff, const policy::Choice& choice,
       history(handoff.request_, handoff.hits_, dispatch, choice, attempt_number),
       progress(handoff.get_time(), choice, handoff.context_.projection_delay),
       number(attempt_number),
+      eviction_time(choice.eviction_time),
       start_index(handoff.context_.rescue_policy.get_outcome_count()),
       domain(dispatch.get_instance().get_listing().domain),
       key(agent::generate_handoff_key(handoff.context_.runtime)) {}
@@ -178,8 +179,10 @@ bool Handoff::try_leave_prefill() {
   const bool awaits_plan = prefill_->history.awaits_plan();
   if (other && awaits_plan && !is_slow) {
     best.service_time = std::min(best.service_time, other->service_time);
+    best.wait += prefill_->eviction_time;
   }
-  if (other && other->get_total_time() + other->service_time / 2 >= best.get_total_time()) {
+  if (other && other->get_total_time() + other->service_time / 2 + other->eviction_time >=
+                   best.get_total_time()) {
     other.reset();
   }
   const bool is_local =

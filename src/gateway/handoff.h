@@ -78,6 +78,8 @@ class Handoff {
     HistoryTransfer history;
     HandoffProgress progress;
     const std::uint32_t number;
+    /// That of its `policy::Choice`.
+    const Duration eviction_time;
     /// See `policy::HandoffForecast`.
     const std::size_t start_index;
     const FailureDomain domain;

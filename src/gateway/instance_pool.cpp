@@ -251,7 +251,8 @@ void InstancePool::update_load(const Instance& instance) {
                          .stream_count = load.stream_count(),
                          .free_tokens = load.free_tokens(),
                          .pending_count = load.pending_count(),
-                         .overtakable_times = std::move(overtakable_times)});
+                         .overtakable_times = std::move(overtakable_times),
+                         .cache_pressure = load.cache_pressure()});
 }
 
 std::vector<const Instance*> InstancePool::find_instances(

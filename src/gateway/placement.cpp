@@ -342,7 +342,7 @@ Duration Placement::estimate_time(const Route& route) const {
 
 Duration Placement::estimate_cost(const Route& route) const {
   const Duration time = estimate_time(route);
-  if (route.prefill) return time;
+  if (route.prefill) return time + route.prefill->eviction_time;
   // The streams' delay is the known price of the reserve, which `may_use_reserve` has released.
   if (!has_history(route.decode)) {
     return time + policy::estimate_time(demand.is_urgent ? kRescueDelayWeight : 0,

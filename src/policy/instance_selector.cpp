@@ -16,8 +16,12 @@ constexpr std::size_t kSampleSize = 24;
 constexpr std::size_t kHolderCount = 6;
 /// The part of the uncached prefill that an instance with the session key is expected to save.
 constexpr double kSessionSavingShare = 0.25;
-/// A loaded history displaces others from the cache. That counts as this part of its prefill time.
-constexpr double kEvictionShare = 1.0 / 128;
+/// Even without cache pressure, an eviction counts as this part of its tokens' prefill time. So a
+/// conversation does not move for a negligible gain.
+constexpr double kMinEvictionWeight = 1.0 / 128;
+/// A miss is work, which counts twice, and the prompt that it computes evicts further ones. See
+/// journal/history-plans.md.
+constexpr double kPressureWeight = 4;
 /// An instance that has been idle for this long gets a new conversation that it delays little.
 constexpr Duration kUnusedTime = std::chrono::seconds(1);
 /// Each affinity key prefers this many instances. A step down their order costs this many streams.
@@ -234,10 +238,12 @@ Choice InstanceSelector::create_choice(TimePoint now, const Demand& demand,
   const WorkModel& model = instance.info.work_model;
   std::size_t cached_tokens = count_cached_tokens(demand, cached_share);
   const std::size_t history_end = std::min(demand.loadable_tokens, demand.token_count);
+  const Duration history_time =
+      estimate_time(model.count_work(cached_tokens, history_end), unit_time);
   if (instance.info.can_load_history && history_end > cached_tokens &&
-      demand.load_cost.is_worthwhile(
-          history_end - cached_tokens,
-          estimate_time(model.count_work(cached_tokens, history_end), unit_time), choice.wait)) {
+      demand.load_cost.is_worthwhile(history_end - cached_tokens, history_time, choice.wait)) {
+    choice.eviction_time = estimate_time(
+        kMinEvictionWeight + kPressureWeight * instance.load.cache_pressure, history_time);
     choice.load_time = demand.load_cost.estimate_load_time(history_end - cached_tokens);
     choice.history_share =
         static_cast<double>(history_end) / static_cast<double>(demand.token_count);
@@ -271,6 +277,8 @@ Duration InstanceSelector::compute_cost(TimePoint now, const Demand& demand,
                                         const Instance& instance, const Choice& choice,
                                         std::size_t preference_index,
                                         double min_stream_count) const {
+  const UnitTime unit_time =
+      typical_unit_time_ > UnitTime::zero() ? typical_unit_time_ : kAssumedUnitTime;
   // Work delays later requests as well as its own, and urgent work delays the queued ones.
   if (role_ == InstanceRole::kPrefill) {
     // So does a load, on its links.
@@ -279,10 +287,8 @@ Duration InstanceSelector::compute_cost(TimePoint now, const Demand& demand,
     const bool is_unused = choice.history_share > 0 &&
                            2 * demand.loadable_tokens < demand.token_count &&
                            now - instance.last_work_time > kUnusedTime;
-    const bool moves_history = choice.history_share > 2 * choice.cached_share;
     return choice.wait + 2 * choice.service_time + choice.load_time + overtaken_time / 8 +
-           estimate_time(moves_history ? kEvictionShare : 0, choice.saved_time) -
-           (is_unused ? LoadCost::kMaxDelay : Duration{});
+           choice.eviction_time - (is_unused ? LoadCost::kMaxDelay : Duration{});
   }
   const auto entry = instance.fallback_times.find(demand.prefill_host);
   const Duration fallback_time =
@@ -296,9 +302,7 @@ Duration InstanceSelector::compute_cost(TimePoint now, const Demand& demand,
       static_cast<double>(instance.booked_count) +
       std::min(kStreamsPerPreference * static_cast<double>(preference_index), streams_per_prompt);
   const double prompt_work = instance.info.work_model.count_work(0, demand.token_count + 1);
-  return fallback_time + estimate_time(prompt_work * stream_count / streams_per_prompt,
-                                       typical_unit_time_ > UnitTime::zero() ? typical_unit_time_
-                                                                             : kAssumedUnitTime);
+  return fallback_time + estimate_time(prompt_work * stream_count / streams_per_prompt, unit_time);
 }
 
 BookingId InstanceSelector::add_booking(TimePoint now, const Demand& demand, const Choice& choice) {

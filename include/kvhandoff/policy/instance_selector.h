@@ -67,6 +67,8 @@ struct InstanceLoad {
   /// For prefill instances: the remaining times of the last prompts in the queue, from its end.
   /// A request overtakes them until one is not `kPrefillOvertakingFactor` times as long as itself.
   std::vector<Duration> overtakable_times{};
+  /// The chance that a token which its prefix cache evicts now would have been used again.
+  double cache_pressure = 0;
 };
 
 struct Demand {
@@ -108,6 +110,8 @@ struct Choice {
   /// The part of the prompt that it has after a load, or 0 without one. `wait` includes the load.
   double history_share = 0;
   Duration load_time{};
+  /// What the loaded tokens cost other requests, whose histories they evict.
+  Duration eviction_time{};
 
   [[nodiscard]] Duration get_total_time() const { return wait + service_time; }
   /// Admission compares this with its limit. Otherwise a turn would be refused in favor of a cold

@@ -136,5 +136,18 @@ TEST(PrefixDirectory, BoundsItsKeysWhateverTheTokenCounts) {
   EXPECT_EQ(key_count, PrefixDirectory::kMaxKeyCount);
 }
 
+TEST_F(Directory, PublishesPressureIfRecordsLastLittleLongerThanATurn) {
+  start_directory(3000);
+  add_prompt({1}, 1000, 1000);
+  world_.run_for(1s);
+  add_prompt({1, 2}, 1100, 100);
+  world_.run_for(1s);
+  EXPECT_EQ(poll_load().cache_pressure(), 0) << "the cache has room";
+  add_prompt({10}, 2000, 2000);
+  EXPECT_NEAR(poll_load().cache_pressure(), 0.25, 0.01);
+  world_.run_for(2s);
+  EXPECT_NEAR(poll_load().cache_pressure(), 0.0625, 0.01);
+}
+
 }  // namespace
 }  // namespace kvhandoff::agent

@@ -324,5 +324,16 @@ TEST_F(HistoryPlan, InstanceWithAnUnexpectedQueueIsLeftBeforeAnyLoad) {
             "loads 0-4192, hands off from 4200");
 }
 
+TEST_F(HistoryPlan, TurnUsesTheDecodeInstanceInPlaceIfALoadWouldEvictOtherHistories) {
+  run_first_turn();
+  prefill_holder_->stop_agent();
+  ScriptedInstance& other = &pods_[0] == prefill_holder_ ? pods_[1] : pods_[0];
+  other.load.set_cache_pressure(0.2F);
+  other.send_message();
+  start_later_turn();
+  report_arrival(get_decode_call(), 4200);
+  EXPECT_EQ(describe_assignment(), "local after short_prefill");
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

@@ -424,5 +424,17 @@ TEST_F(Selector, SharedPrefixLeavesNoDecodeInstanceUnused) {
   EXPECT_EQ(select_instance().instance_id, 7);
 }
 
+TEST_F(Selector, HistoryDoesNotMoveIntoACacheUnderPressure) {
+  create_instances(InstanceRole::kPrefill, 2);
+  selector_.update_instance(1, {{"host/1", "pod/1"}, Availability::kAvailable, {}, 100'000, true});
+  prefixes_ = {{1}, {0.875}};
+  selector_.add_prefixes(0, prefixes_.keys, 0);
+  demand_.loadable_tokens = 896;
+  selector_.update_load(now_, 0, {kUnitTime, 300ms});
+  EXPECT_EQ(select_instance().instance_id, 1);
+  selector_.update_load(now_, 1, {.unit_time = kUnitTime, .cache_pressure = 0.1});
+  EXPECT_EQ(select_instance().instance_id, 0);
+}
+
 }  // namespace
 }  // namespace kvhandoff::policy

@@ -11,8 +11,9 @@ class HistoryLoad : public AgentFixture<PrefillAgent> {
 
   HistoryLoad() { start_prefill_agent(create_history_options()); }
 
-  void start_prefill_agent(AgentOptions options) {
-    start_agent(PrefillAgentOptions{std::move(options), create_endpoints("host"), "", true});
+  void start_prefill_agent(AgentOptions options, bool can_interleave = true) {
+    start_agent(
+        PrefillAgentOptions{std::move(options), create_endpoints("host"), "", can_interleave});
   }
   static proto::Dispatch create_planned_dispatch() {
     proto::Dispatch message = create_plain_dispatch();
@@ -153,6 +154,16 @@ TEST_F(HistoryLoad, SlightlyShorterHistoryKeepsThePosition) {
   agent_->finish_load(id, std::nullopt);
   take_commands();
   EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(id, later));
+}
+
+TEST_F(HistoryLoad, StartedPromptStaysFirstOnAnEngineThatCannotInterleave) {
+  start_prefill_agent(create_history_options(), /*can_interleave=*/false);
+  const RequestId id = start_load(add_turn());
+  const RequestId started = add_cold_prompt(300);
+  run_step({started, 0, 100}, 100ms);
+  agent_->finish_load(id, std::nullopt);
+  take_commands();
+  EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(started, id));
 }
 
 TEST_F(HistoryLoad, MissingPlanTimesOutAndALateOneIsIgnored) {

@@ -273,6 +273,7 @@ void draw_conversation(Random& random, Scenario& scenario) {
     ClientRequest& request = planned.request;
     request.prompt = history;
     request.is_chat = false;
+    if (topology.has_vllm_profile) request.first_token_index = 0;
     request.max_tokens += random.draw_integer(0, 60);
     if (request.timeout) *request.timeout += model::kDecodeStepInterval * request.max_tokens;
     if (random.draw_boolean(0.1)) planned.cancel_delay = random.draw_duration(0s, 60ms);
@@ -332,6 +333,11 @@ Scenario generate_history_scenario(std::uint64_t seed) {
                         {FaultExtent::kNone, FaultExtent::kTrackers, FaultExtent::kOneHost,
                          FaultExtent::kOneHost, FaultExtent::kAnyNode, FaultExtent::kAnyNode,
                          FaultExtent::kAnyNode, FaultExtent::kAnyNode})};
+  // The other extents promise each deadline, which needs engines that know their speed and the
+  // length of the output.
+  if (scenario.fault_extent == FaultExtent::kAnyNode && random.draw_boolean(0.3)) {
+    scenario.topology = add_vllm_profile(scenario.topology);
+  }
   for (int count = random.draw_choice({1, 3, 6, 12}); count > 0; --count) {
     draw_conversation(random, scenario);
   }

@@ -78,6 +78,24 @@ TEST(Simulation, SeedsReachTheFailurePaths) {
   EXPECT_EQ(missing_names, std::set<std::string>{});
 }
 
+TEST(Simulation, HistorySeedsReachTheFailurePaths) {
+  std::set<std::string> missing_names{"history_load_end cancelled",
+                                      "history_load_end connection_failed",
+                                      "history_load_end loaded",
+                                      "history_load_end not_transferable",
+                                      "history_load_end offer_unavailable",
+                                      "history_load_end silent",
+                                      "history_load_end slow",
+                                      "history_offer_end cancelled",
+                                      "history_offer_end declined"};
+  // The build runs this many seeds.
+  for (std::uint64_t seed = 1; seed <= 500 && !missing_names.empty(); ++seed) {
+    const SeedResult result = run_seed(seed, nullptr, generate_history_scenario);
+    for (const auto& [name, count] : result.event_counts) missing_names.erase(name);
+  }
+  EXPECT_EQ(missing_names, std::set<std::string>{});
+}
+
 // Each has broken a promise before. A change of the product keeps its topology and its faults.
 TEST(Simulation, RegressionSeedsPass) {
   for (const std::uint64_t seed :

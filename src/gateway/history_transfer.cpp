@@ -208,7 +208,10 @@ void HistoryTransfer::handle_load_end(const proto::Report::HistoryEnded& ended) 
     const Duration max_time = 2 * (expected_load_time_ + estimate_saved_time(history_.begin_token(),
                                                                              history_.end_token()));
     const double share = ended.has_cause() ? std::max(progress_.received_share(), 0.01F) : 1;
-    const Duration time = policy::estimate_time(1 / share, from_microseconds(ended.load_us()));
+    Duration time = policy::estimate_time(1 / share, from_microseconds(ended.load_us()));
+    // An engine may start and end a load only between the steps of other prompts. So a delay within
+    // the prompt's own wait for the device does not show that loads are slower than expected.
+    time = std::max(time - prefill_wait_, std::min(time, expected_load_time_));
     context_.history_load_time.add_sample(get_time(), token_count,
                                           std::min(time, max_time + timeouts::kPollInterval));
   }

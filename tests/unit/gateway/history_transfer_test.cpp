@@ -115,6 +115,24 @@ TEST_F(HistoryPlan, AfterAPodLossAnotherInstanceLoadsTheHistory) {
   EXPECT_TRUE(get_decode_call().history_cancellations.empty());
 }
 
+TEST_F(HistoryPlan, LoadThatWaitedForAnotherPromptDoesNotDeterLaterLoads) {
+  run_first_turn(1);
+  for (int turn = 0; turn < 3; ++turn) {
+    start_later_turn();
+    report_arrival(get_decode_call(), 4200);
+    get_prefill_call().send_report(fmt::format(
+        "arrived {{prompt_tokens: 4500 cached_tokens: 4096 wait_us: {} service_us: 308000}}",
+        turn < 2 ? 250'000 : 0));
+    ASSERT_EQ(describe_load(get_prefill_call(), get_decode_call()),
+              "loads 4096-4192, hands off from 4200");
+    get_prefill_call().send_report(kPlanned);
+    get_prefill_call().send_report("history_ended {service_us: 308000 load_us: 250000}");
+    get_prefill_call().send_report("computed {}");
+    get_decode_call().send_report("first_token {used_transfer: true attempt: 1}");
+    get_decode_call().send_response(200, R"({"choices":[{"index":0,"text":"a"}]})");
+  }
+}
+
 TEST_F(HistoryPlan, TurnLeavesABusyHolder) {
   run_first_turn();
   publish_wait(*prefill_holder_, 500ms);

@@ -27,7 +27,7 @@ MESSAGE = create_prompt(100, seed=1)
 PROMPT_TOKEN_COUNT = len(FIRST_PROMPT) + ANSWER_TOKEN_COUNT + len(MESSAGE)
 SUFFIX_TOKEN_COUNT = PROMPT_TOKEN_COUNT - HISTORY_TOKEN_COUNT
 SUFFIX_PAGE_COUNT = 5
-# Only the engines' own checks may end a load within this time.
+# Far below the time after which an agent cancels an offer.
 RELEASE_TIMEOUT = 5
 
 
@@ -315,14 +315,16 @@ def test_decode_instance_computes_the_prompt_after_the_eviction_of_its_hit(
     assert turn.decode.response.has_expected_tokens()
 
 
-@pytest.mark.parametrize("cause", ["eviction", "staging", "blocks"])
+@pytest.mark.parametrize("cause", ["eviction", "staging", "blocks", "earlier request"])
 def test_prefill_instance_declines_a_load_at_once(gateway, decode, cause):
     staging_page_count = 17 if cause == "staging" else 0
     prefill = gateway.start_engine("kv_producer", staging_page_count=staging_page_count)
     run_request(prefill, FIRST_PROMPT[: 2 * BLOCK_SIZE + 1])
+    if cause == "earlier request":
+        prefill.submit_request(create_prompt(1000, seed=2), 1)
     turn = start_turn(gateway, prefill, decode, run_first_turn(decode))
     pool = prefill.scheduler.kv_cache_manager.block_pool
-    held_blocks = pool.get_new_blocks(50 if cause == "blocks" else 0)
+    held_blocks = pool.get_new_blocks({"blocks": 50, "earlier request": 60}.get(cause, 0))
     if cause == "eviction":
         assert prefill.scheduler.reset_prefix_cache()
     for _ in range(2):
@@ -377,12 +379,46 @@ def test_history_is_loaded_only_with_an_equal_adapter(gateway, tmp_path, is_equa
     assert turn.count_computed_tokens() == (SUFFIX_TOKEN_COUNT if is_equal else PROMPT_TOKEN_COUNT)
 
 
-def test_request_that_skips_the_prefix_cache_loads_no_history(gateway, prefill, decode):
+@pytest.mark.parametrize("role", ["kv_producer", "kv_consumer"])
+def test_adapter_that_is_replaced_before_the_load_ends_voids_it(gateway, tmp_path, role):
+    cores = {
+        each: EngineCore(gateway.start_engine, each) for each in ("kv_producer", "kv_consumer")
+    }
+    for core in cores.values():
+        core.load_adapter(write_adapter(tmp_path / "adapter", 1.0))
+    prefill, decode = (core.engine for core in cores.values())
+    inputs = cores[role].inputs
+    turn = start_turn(
+        gateway, prefill, decode, run_first_turn(decode, inputs=inputs), inputs=inputs
+    )
+    cores[role].engine.run_step()
+    cores[role].load_adapter(write_adapter(tmp_path / "adapter", 2.0))
+    run_until(lambda: turn.prefill.response.is_finished, prefill, decode)
+    assert turn.count_computed_tokens() == PROMPT_TOKEN_COUNT
+
+
+@pytest.mark.parametrize("steps_before_plan", [0, 1])
+def test_request_that_skips_the_prefix_cache_loads_no_history(
+    gateway, prefill, decode, steps_before_plan
+):
     prompt = run_first_turn(decode)
-    turn = start_turn(gateway, prefill, decode, prompt, prefill_options={"prompt_logprobs": 1})
+    turn = dispatch_turn(gateway, prefill, decode, prompt, prefill_options={"prompt_logprobs": 1})
+    for _ in range(steps_before_plan):
+        prefill.run_step()
+    plan_turn(gateway, turn)
     run_until(lambda: turn.prefill.response.is_finished, prefill)
     assert not turn.has_loaded_history()
     assert turn.count_computed_tokens() == PROMPT_TOKEN_COUNT
+    run_until_empty(prefill)
+
+
+def test_prefill_instance_frees_no_block_that_a_step_in_flight_writes(gateway):
+    prefill = gateway.start_engine("kv_producer", is_asynchronous=True)
+    response = prefill.submit_request(FIRST_PROMPT, 1)
+    prefill.run_step()
+    prefill.abort_request(response)
+    assert prefill.count_used_blocks() == 4
+    run_until_empty(prefill)
 
 
 def test_rejected_proposals_are_no_part_of_a_history(model, resources):

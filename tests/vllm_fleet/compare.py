@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from chat.model import create_checkpoint
-from chat.setups import SETUPS
+from chat.setups import DEFAULT_INSTANCE_COUNTS, SETUPS
 from chat.summary import print_summary
 from chat.trial import Trial, run_trial
 from harness.faults import ALL_FAULTS
@@ -35,6 +35,13 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--faults", nargs="+", choices=["none", *ALL_FAULTS], default=["none"])
     parser.add_argument("--seconds", type=float, default=60, help="measured time of each trial")
     parser.add_argument("--layers", type=int, choices=range(1, 31), default=4, metavar="1..30")
+    parser.add_argument(
+        "--instances",
+        type=int,
+        nargs=2,
+        default=DEFAULT_INSTANCE_COUNTS,
+        metavar=("PREFILL", "DECODE"),
+    )
     return parser.parse_args()
 
 
@@ -43,7 +50,7 @@ def list_trials(options: argparse.Namespace) -> Iterator[Trial]:
     for seed, rate, fault in itertools.product(options.seeds, options.rates, options.faults):
         offset = seed % len(options.setups)
         for setup in options.setups[offset:] + options.setups[:offset]:
-            yield Trial(setup, seed, rate, fault, options.seconds)
+            yield Trial(setup, seed, rate, fault, options.seconds, tuple(options.instances))
 
 
 def main() -> None:

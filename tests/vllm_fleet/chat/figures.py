@@ -23,6 +23,8 @@ class TurnFigures:
     # What one cache of all earlier prompts would hold, and one that also has their answers.
     cached_prompt_tokens: int
     cached_tokens: int
+    # The last prefill instance that its conversation has used before.
+    previous_pod: str | None
 
     def is_wrong(self) -> bool:
         return not self.record["logprob_error"] <= LOGPROB_TOLERANCE
@@ -62,6 +64,14 @@ class TurnFigures:
         faults = self.list_concurrent_faults()
         return next((f for f in faults if is_unattributed or f["pod"] == self.record["pod"]), None)
 
+    def has_lost_its_pod(self) -> bool:
+        """Whether the turn was sent during a fault of `previous_pod`."""
+        return any(
+            fault["pod"] == self.previous_pod
+            and fault["start_ms"] <= self.record["sent_ms"] < fault["end_ms"]
+            for fault in self.trial["faults"]
+        )
+
     def list_concurrent_faults(self) -> list[Record]:
         end_ms = min(self.record["sent_ms"] + self.get_decode_ttft_ms(), self.record["end_ms"])
         return [
@@ -95,9 +105,11 @@ def list_all_turns(trial: Record) -> Iterator[TurnFigures]:
         if conversation["application_index"] in applications:
             prompt_tokens += APPLICATION_TOKENS
         applications.add(conversation["application_index"])
+        pod = None
         for index, record in enumerate(conversation["turns"]):
-            counts = prompt_tokens, prompt_tokens + output_tokens
-            yield TurnFigures(trial, record, index, *(n - n % BLOCK_TOKENS for n in counts))
+            counts = [n - n % BLOCK_TOKENS for n in (prompt_tokens, prompt_tokens + output_tokens)]
+            yield TurnFigures(trial, record, index, counts[0], counts[1], pod)
+            pod = record["pod"] or pod
             prompt_tokens, output_tokens = record["prompt_tokens"], record["output_tokens"]
 
 

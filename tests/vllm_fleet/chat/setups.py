@@ -8,8 +8,8 @@ from pathlib import Path
 from harness.fleet import Connector, Fleet, FleetOptions
 from harness.network import Network
 
-PREFILL_COUNT = 4
-DECODE_COUNT = 2
+# Of prefill and of decode instances.
+DEFAULT_INSTANCE_COUNTS = (4, 2)
 ROUTER_COUNT = 2
 BLOCK_TOKENS = 32
 ENGINE_FLAGS = (
@@ -44,6 +44,7 @@ class Setup:
     has_retries: bool = False
     # Whether each router has a gateway as its HTTP_PROXY.
     has_gateway_proxy: bool = False
+    has_history_transfer: bool = True
 
 
 def _create_tuned_setup(placement_flags: str, has_retries: bool = False) -> Setup:
@@ -63,13 +64,19 @@ SETUPS = {
         "--policy kv_aware --kv-aware-session-affinity-ttl-secs 600 --pd-bypass-policy short_suffix"
     ),
     "kvhandoff": Setup("kvhandoff", None),
+    "kvhandoff_no_histories": Setup("kvhandoff", None, has_history_transfer=False),
     "kvhandoff_router": Setup("kvhandoff", ""),
     "kvhandoff_proxy": Setup("kvhandoff", "", has_gateway_proxy=True),
 }
 
 
 def start_setup(
-    setup: Setup, directory: Path, model_directory: Path, binary: Path, stack: contextlib.ExitStack
+    setup: Setup,
+    instance_counts: tuple[int, int],
+    directory: Path,
+    model_directory: Path,
+    binary: Path,
+    stack: contextlib.ExitStack,
 ) -> tuple[Fleet, list[str]]:
     """Returns a fleet that is ready, and the URLs of its routers or gateways."""
     flags, environment = ENGINE_FLAGS.split(), dict(ENVIRONMENT)
@@ -83,8 +90,8 @@ def start_setup(
     options = FleetOptions(
         directory,
         setup.connector,
-        PREFILL_COUNT,
-        DECODE_COUNT,
+        *instance_counts,
+        connector_options={} if setup.has_history_transfer else {"history_transfer": False},
         dtype="float32",
         model=str(model_directory),
         prefill_flags=[*flags, f"--max-num-batched-tokens={PREFILL_STEP_TOKENS}"],

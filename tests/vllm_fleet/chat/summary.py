@@ -125,6 +125,16 @@ def describe_faults(trials: Sequence[Record]) -> Row:
     }
 
 
+def describe_next_turns(trials: Sequence[Record]) -> Row:
+    turns = [turn for turn in list_measured_turns(*trials) if turn.has_lost_its_pod()]
+    return {
+        "Next turns of a lost pod": len(turns),
+        "Their decode TTFT": format_times(turn.get_decode_ttft_ms() for turn in turns),
+        "Extra wait": format_times(turn.get_extra_wait_ms() for turn in turns),
+        "Within 1 s": format_share([turn.get_extra_wait_ms() <= TTFT_LIMIT_MS for turn in turns]),
+    }
+
+
 def print_table(
     trials: Iterable[Record], keys: Sequence[str], describe: Callable[[Sequence[Record]], Row]
 ) -> None:
@@ -148,4 +158,5 @@ def print_summary(paths: Sequence[Path]) -> None:
     print_table(load_trials, ("rate", "setup"), describe_load)
     print_table(gateway_trials, ("rate", "setup"), describe_timeline)
     print_table(fault_trials, ("fault", "rate", "setup"), describe_faults)
+    print_table(fault_trials, ("fault", "rate", "setup"), describe_next_turns)
     print_table(trials, ("setup",), describe_errors)

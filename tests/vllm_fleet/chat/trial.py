@@ -47,6 +47,7 @@ class Trial:
     # One of `ALL_FAULTS`, or "none".
     fault: str
     duration_s: float
+    instance_counts: tuple[int, int]
 
 
 def measure_prefill_cost(engines: Sequence[Engine]) -> list[float]:
@@ -162,7 +163,9 @@ def run_trial(trial: Trial, directory: Path, model_directory: Path, binary: Path
     result = asdict(trial)
     with contextlib.ExitStack() as stack:
         executor = stack.enter_context(ThreadPoolExecutor(len(conversations)))
-        fleet, urls = start_setup(setup, directory, model_directory, binary, stack)
+        fleet, urls = start_setup(
+            setup, trial.instance_counts, directory, model_directory, binary, stack
+        )
         result["prefill_cost"] = measure_prefill_cost(fleet.prefill_engines)
         initial_token_count = count_computed_tokens(fleet)
         # A full collection would pause the clients for longer than the token-gap limit.

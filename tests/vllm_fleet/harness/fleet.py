@@ -49,6 +49,8 @@ class FleetOptions:
     # Makes the engines of each role the data parallel ranks of one deployment.
     has_external_balancer: bool = False
     connector_class: str = "kvhandoff.vllm.KvHandoffConnector"
+    # Additions to the kv_connector_extra_config of kvhandoff.
+    connector_options: Mapping[str, object] = field(default_factory=dict)
     dtype: str = "bfloat16"
     model: str = MODEL
     # Additions to the flags and the environment of `vllm serve`.
@@ -214,6 +216,7 @@ class Fleet:
                     "listen_host": engine.host,
                     "api_address": f"{engine.host}:{engine.port}",
                     "event_file": str(self._get_path(engine.name, ".jsonl")),
+                    **self.options.connector_options,
                 },
             }, {}
         connector: dict[str, Any] = {"kv_connector": "NixlConnector", "kv_buffer_device": "cpu"}

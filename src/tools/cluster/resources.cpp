@@ -89,10 +89,13 @@ std::uint64_t estimate_rank_lead(const Settings& settings) {
 }
 
 /// The bytes that a busy node touches. A decode worker holds the state that its share of the ranks
-/// is computing, and that of a local prefill.
+/// is computing, and that of a local prefill. A rank holds all of a history that it loads.
 std::uint64_t estimate_working_set(const Settings& settings, PoolOwner owner) {
   const std::uint64_t prompt_bytes = get_allocation_size(settings, kLongPromptTokens);
-  if (owner == PoolOwner::kRank) return std::min(prompt_bytes, estimate_rank_lead(settings));
+  if (owner == PoolOwner::kRank) {
+    const bool loads_histories = settings.history_transfer && settings.prefix_cache_tokens > 0;
+    return loads_histories ? prompt_bytes : std::min(prompt_bytes, estimate_rank_lead(settings));
+  }
   return std::min(prompt_bytes + prompt_bytes * settings.get_rank_count() / settings.decode_workers,
                   kMaxWorkingSetPromptCount * prompt_bytes);
 }

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import itertools
 from collections import Counter
 from typing import TYPE_CHECKING, Any
@@ -109,7 +110,8 @@ def _assert_ends_once(cluster: Cluster, start_name: str, *end_names: str) -> Non
 
 
 def _assert_dead_pods_are_excluded(cluster: Cluster) -> None:
-    for verdict in cluster.events.find_written("verdict", verdict="dead"):
+    find_dead = functools.partial(cluster.events.find_written, verdict="dead")
+    for verdict in find_dead("verdict") + find_dead("decode_verdict"):
         late_ms = verdict["time_ms"] + PROMISE_MS
         for start in cluster.events.find_written("transfer_start", late_ms, pod=verdict["pod"]):
             assert start["incarnation"] > verdict["incarnation"], (start, verdict)
@@ -128,3 +130,6 @@ def _assert_abandoned_state_is_unused(cluster: Cluster) -> None:
     verified = {get_attempt_key(end) for end in cluster.events.find_written("transfer_end")}
     for first_token in first_tokens:
         assert get_attempt_key(first_token) in verified, first_token
+    abandoned = {get_attempt_key(end) for end in cluster.events.find_written("abandon")}
+    for end in cluster.events.find_written("history_load_end", reason="loaded"):
+        assert get_attempt_key(end) in verified - abandoned, end

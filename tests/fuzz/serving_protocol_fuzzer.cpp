@@ -1,5 +1,8 @@
 // Edits the frames between a gateway, a decode worker and two prefill ranks, on the agents' control
 // connections and the engines' multiplexed ones, during one request and its second attempt.
+// With an input of odd size, the request has a history, which the second attempt loads.
+#include <fmt/ranges.h>
+
 #include "backends/fake/roles.h"
 #include "fuzzer.h"
 #include "gateway/gateway.h"
@@ -30,6 +33,7 @@ struct Node {
 }  // namespace
 
 void fuzz_input(std::string_view input) {
+  const std::size_t history_tokens = input.size() % 2 * 16;
   BlockPool pool({.block_bytes = 4096, .capacity_bytes = 128 << 10});
   simulation::World world;
   EditScript script("");
@@ -40,6 +44,7 @@ void fuzz_input(std::string_view input) {
                                               .prefill_us_per_token = 25'000,
                                               .decode_step_us = model::kMaxDecodeStepUs},
                                     .trackers = {tracker.get_address()},
+                                    .prefix_cache_tokens = 10 * history_tokens,
                                     .on_event = [&](const Event& event) {
                                       if (event.name == "transfer_start")
                                         assigned_pods.push_back(event.domain.pod);
@@ -50,7 +55,7 @@ void fuzz_input(std::string_view input) {
     node.role = model::create_prefill_rank(node.runtime, std::move(node.devices), pool,
                                            {engine, {"host-of-" + name, name}});
   }
-  Node& worker = nodes.emplace_back(world, "decode", script);
+  Node& worker = nodes.emplace_back(world, "decode/0", script);
   worker.role = model::create_decode_worker(worker.runtime, std::move(worker.devices), pool,
                                             {engine, "decode/0"});
   simulation::Process& gateway_process = world.start_process("gateway");
@@ -59,25 +64,33 @@ void fuzz_input(std::string_view input) {
   const auto server = http::start_server(gateway_process, {});
   gateway->add_routes(*server);
   world.run_for(milliseconds(500));
+  const auto client = http::create_client(world.start_process("client"), server->get_address());
+  const auto start_request = [&](std::size_t token_count) {
+    return client->start_exchange({"POST",
+                                   "/v1/completions",
+                                   {},
+                                   fmt::format(R"({{"prompt":[{}],"max_tokens":3,"stream":true}})",
+                                               fmt::join(std::vector(token_count, 1), ","))},
+                                  [] {});
+  };
+  if (history_tokens > 0) {
+    const auto first_turn = start_request(history_tokens);
+    world.run_until([&] { return first_turn->is_complete(); }, milliseconds(3000));
+    assigned_pods.clear();
+  }
 
   // The library's fuzzer covers the start-up. The reset repeats the hello of one agent.
   script = EditScript(input);
   world.get_network().reset_connections(worker.process.get_node(), Traffic::kControl);
   world.run_for(milliseconds(300));
-  const auto exchange =
-      http::create_client(world.start_process("client"), server->get_address())
-          ->start_exchange({"POST",
-                            "/v1/completions",
-                            {},
-                            R"({"prompt":[1,2,3,4,5,6,7,8,9],"max_tokens":3,"stream":true})"},
-                           [] {});
+  const auto exchange = start_request(history_tokens + 9);
   world.run_for(milliseconds(80));
   for (const std::string& pod : assigned_pods) {
     world.get_network().reset_connections(world.get_network().get_node(pod), Traffic::kData);
   }
   world.run_until([&] { return exchange->is_complete(); }, milliseconds(3000));
   require_invariant(exchange->get_error().empty(), "the gateway keeps the client's connection");
-  require_invariant(input.size() > 1 || (assigned_pods.size() == 2 &&
+  require_invariant(input.size() > 1 || (assigned_pods.size() == (history_tokens > 0 ? 3 : 2) &&
                                          exchange->get_response().body.ends_with("[DONE]\n\n")),
                     "a run without edits succeeds");
 }

@@ -59,6 +59,16 @@ TEST(ResourcesTest, RankThatOutrunsItsTransfersAlsoPrefaultsATypicalPrompt) {
   EXPECT_EQ(get_prefault_bytes(0), (128 + 300) * kMebibyte);
 }
 
+TEST(ResourcesTest, RankThatLoadsHistoriesPrefaultsALongPrompt) {
+  const auto get_prefault_bytes = [](bool history_transfer) {
+    return get_pool_options({.prefix_cache_tokens = 100'000, .history_transfer = history_transfer},
+                            PoolOwner::kRank, {.cpu_count = 32, .memory_bytes = 128 * kGibibyte})
+        .prefault_bytes;
+  };
+  EXPECT_EQ(get_prefault_bytes(true), kGibibyte);
+  EXPECT_EQ(get_prefault_bytes(false), 128 * kMebibyte);
+}
+
 TEST(ResourcesTest, PoolFitsTheLongestPromptUpToTwoGibibytes) {
   const auto get_pool = [](std::uint64_t kv_bytes_per_token) {
     return get_pool_options(get_fleet_settings(kv_bytes_per_token), PoolOwner::kRank,

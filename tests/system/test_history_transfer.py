@@ -41,6 +41,13 @@ def kill_holder(cluster, target):
     cluster.events.wait_for(verdict, pod=target, verdict="dead")
 
 
+def wait_for_gauge(cluster, name, value):
+    wait_until(
+        lambda: cluster.get_metrics("gateway/0")[f"kvhandoff_{name}"] == value,
+        f"the gateway's {name} to be {value}",
+    )
+
+
 def get_pod(event):
     return event["node"].partition("/rank/")[0]
 
@@ -49,11 +56,13 @@ def count_computed_tokens(cluster, turn, pod):
     return cluster.events.wait_for("compute_end", request_id=turn.request_id, pod=pod)["tokens"]
 
 
-def assert_loaded(cluster, turn, source):
+def assert_loaded(cluster, turn, source, after_ms=0):
     """The pod that served `turn` loaded all of its history, and computed only its message."""
     cluster.assert_succeeded(turn)
     assert turn.path == "transfer", turn
-    end = cluster.events.wait_for("history_load_end", request_id=turn.request_id, reason="loaded")
+    end = cluster.events.wait_for(
+        "history_load_end", after_ms, request_id=turn.request_id, reason="loaded"
+    )
     assert (end["pod"], end["tokens"]) == (source, HISTORY_TOKENS), end
     message_tokens = len(turn.body["prompt"]) - HISTORY_TOKENS
     assert count_computed_tokens(cluster, turn, get_pod(end)) == message_tokens
@@ -92,14 +101,15 @@ def test_turn_after_the_loss_of_its_pod_loads_its_history(start_cluster, shardin
 
 @for_each_sharding
 def test_second_attempt_loads_the_history(start_cluster, sharding):
-    cluster = start_cluster(**SETTINGS | sharding)
+    cluster = start_cluster(**SETTINGS | sharding, pods=3, decode_workers=1)
     first_turn, worker = complete_first_turn(cluster)
-    message_tokens = 30_000 * cluster.settings["ranks_per_pod"]
-    turn = start_next_turn(cluster, first_turn, message_tokens)
-    cluster.events.wait_for("prefill_start", request_id=turn.request_id, pod=first_turn.pod)
-    cluster.inject_fault("kill", first_turn.pod)
+    # So the second attempt's pod lacks the history, wherever the gateway places the first.
+    kill_holder(cluster, first_turn.pod)
+    turn = start_next_turn(cluster, first_turn, 30_000 * cluster.settings["ranks_per_pod"])
+    start = cluster.events.wait_for("prefill_start", request_id=turn.request_id)
+    kill_ms = cluster.inject_fault("kill", start["pod"])
 
-    end = assert_loaded(cluster, turn, worker)
+    end = assert_loaded(cluster, turn, worker, after_ms=kill_ms)
     second_attempt = cluster.events.wait_for("second_attempt", request_id=turn.request_id)
     assert end["attempt"] == second_attempt["attempt"] + HISTORY_ATTEMPT_OFFSET
     cluster.assert_promises()
@@ -136,16 +146,20 @@ def test_failure_of_the_source_during_a_load_keeps_the_output(start_cluster, act
 def test_draining_pod_offers_its_history(start_cluster, sharding):
     cluster = start_cluster(**SETTINGS | sharding)
     first_turn, worker = complete_first_turn(cluster)
-    kill_holder(cluster, worker)
-    # This keeps the pod running during its drain.
-    long_turn = start_next_turn(cluster, first_turn, 150_000 * cluster.settings["ranks_per_pod"])
-    cluster.events.wait_for("prefill_start", request_id=long_turn.request_id, pod=first_turn.pod)
+    other_pod = "pod/1" if first_turn.pod == "pod/0" else "pod/0"
+    for target in (worker, other_pod):
+        kill_holder(cluster, target)
+    # This keeps the holder running during its drain.
+    long_turn = start_next_turn(cluster, first_turn, 250_000 * cluster.settings["ranks_per_pod"])
+    cluster.events.wait_for("prefill_start", request_id=long_turn.request_id)
+    cluster.inject_fault("restart", other_pod)
+    wait_for_gauge(cluster, "prefill_instances", 2)
     cluster.inject_fault("drain", first_turn.pod)
     cluster.events.wait_for("view", node="gateway/0", pod=first_turn.pod, verdict="draining")
 
     turn = start_next_turn(cluster, first_turn)
     assert_loaded(cluster, turn, first_turn.pod)
-    assert turn.pod != first_turn.pod
+    assert turn.pod == other_pod
     long_turn.cancel()
     cluster.assert_promises()
 
@@ -158,10 +172,7 @@ def test_draining_decode_worker_offers_its_history(start_cluster):
     cluster.events.wait_for("first_token", request_id=long_turn.request_id, node=worker)
     kill_holder(cluster, first_turn.pod)
     cluster.inject_fault("drain", worker)
-    wait_until(
-        lambda: cluster.get_metrics("gateway/0")["kvhandoff_connected_workers"] == 1,
-        "the gateway to see the drain",
-    )
+    wait_for_gauge(cluster, "connected_workers", 1)
 
     turn = start_next_turn(cluster, first_turn)
     assert_loaded(cluster, turn, worker)

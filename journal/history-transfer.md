@@ -50,8 +50,13 @@ of a running load. Some fleets mix instances with and without history transfer.
 |---|---|---|
 | 100,000 to 117,999, before the fixes | not counted | 5 failed: 2 by [a hidden hang](bugs/history-offer-hides-hang.md), 2 by a wrong check, 1 by an early failure of a request without a history |
 | 200,000 to 219,999 | 124,629, of which 112,906 were used | none failed |
+| 300,000 to 319,999, some with engines that act like vLLM | 124,035 | 5 failed, none in a history load: 2 by [a wrong first speed](bugs/first-speed-sample-of-a-pod.md), 1 by a check that counted a later scale-up, 1 by a late stream after a drain, and 1 as below |
+| 400,000 to 409,999, after the fix of the speed | 61,711 | none failed |
 
-The wrong check took the start of prefill for a load's first byte, although a decode instance skips what it caches.
+A decode instance declines the stripes of a handoff that it has cached. That message is not repeated, and in one seed it did not
+arrive, probably on a connection from before the rank's restart. The blocks then wait for the offer's claim timeout of 30 s. This is open.
+
+The first wrong check took the start of prefill for a load's first byte, although a decode instance skips what it caches.
 
 Deliberate defects show what the 500 seeds of the build find:
 

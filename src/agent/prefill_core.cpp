@@ -32,6 +32,7 @@ std::optional<AcceptedPrefill> PrefillCore::add_request(const PrefillArrival& ar
   const Origin origin{find_connection(dispatch), dispatch.dispatch_id()};
   const bool has_gateway = dispatch.connection_id() != 0;
   if (has_gateway && origin.connection == nullptr) return std::nullopt;
+  meter_.discard_outlier_sample(get_time(), policy::UnitTime(dispatch.unit_seconds()));
   meter_.suggest_unit_time(policy::UnitTime(dispatch.unit_seconds()));
 
   const bool follows_plans = has_gateway && options_.history.can_load;

@@ -63,6 +63,9 @@ Dispatch::~Dispatch() {
 std::string Dispatch::encode_message(proto::Dispatch message) const {
   message.set_connection_id(connection_id_);
   message.set_dispatch_id(id_);
+  if (instance_.get_hello().is_prefill()) {
+    message.set_unit_seconds(pool_.get_selector().get_typical_unit_time().count());
+  }
   return agent::encode_dispatch(message);
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "simulation/cluster/check.h"
 
@@ -19,7 +18,7 @@ class InternalErrorCheck final : public Check {
   void observe_event(const Member& member, const Event& event) override {
     if (event.name != "dispatch") return;
     ++dispatch_counts_[event.request_id];
-    known_workers_[&member].insert(event.peer);
+    known_workers_[&member].try_emplace(event.peer, context_.world.get_time());
   }
 
   void observe_stop(const Member& member) override { known_workers_.erase(&member); }
@@ -57,8 +56,10 @@ class InternalErrorCheck final : public Check {
       return;
     }
     for (const Member* worker : context_.fleet.find_members("decode")) {
-      if (worker->should_serve() && known_workers_[&gateway].contains(worker->advertised_name) &&
-          !has_own_fault(*worker)) {
+      // A client is checked only when all earlier ones have ended, which can be after a scale-up.
+      const auto known = known_workers_[&gateway].find(worker->advertised_name);
+      if (worker->should_serve() && known != known_workers_[&gateway].end() &&
+          known->second <= client.get_end_time() && !has_own_fault(*worker)) {
         context_.on_violation(fmt::format("error: request {} got a 500, although {} had no fault",
                                           client.get_request_id(), worker->name));
       }
@@ -68,8 +69,8 @@ class InternalErrorCheck final : public Check {
   const CheckContext context_;
   std::size_t checked_count_ = 0;
   std::map<std::string, int> dispatch_counts_;
-  /// For each gateway, the decode workers to which its process has dispatched a request.
-  std::map<const Member*, std::set<std::string>> known_workers_;
+  /// For each gateway, when its process first dispatched a request to each decode worker.
+  std::map<const Member*, std::map<std::string, TimePoint>> known_workers_;
 };
 
 }  // namespace

@@ -68,6 +68,20 @@ TEST_F(Prefill, OvertakenPromptGoesFirstIfAnotherLongStepWouldStallItsLoad) {
   }
 }
 
+TEST_F(Prefill, CompilationInItsOnlySpeedSampleIsForgotten) {
+  options_.agent = create_options();
+  options_.agent.initial_unit_time.reset();
+  start_agent(options_);
+  // The warm-up is no sample.
+  run_step({.end_token = 100}, 100ms);
+  run_step({.end_token = 100}, 3s);
+  world_.run_for(2s);
+  proto::Dispatch message;
+  message.set_unit_seconds(0.001);
+  ASSERT_TRUE(agent_->add_request({create_dispatch(message), "", 1000}));
+  EXPECT_LT(get_last_report().arrived().service_us(), to_microseconds(2s));
+}
+
 TEST_F(Prefill, RejectsInvalidOptionsAndDispatches) {
   proto::Dispatch long_name;
   long_name.set_request_id(std::string(kMaxRequestIdBytes + 1, 'x'));

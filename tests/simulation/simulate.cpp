@@ -6,7 +6,6 @@
 #include <csignal>
 #include <iostream>
 #include <mutex>
-#include <set>
 #include <thread>
 
 #include "simulation/cluster/scale_report.h"
@@ -14,8 +13,6 @@
 
 namespace kvhandoff::simulation {
 namespace {
-
-constexpr std::ptrdiff_t kExampleSeedCount = 5;
 
 const std::map<std::string, ScenarioGenerator> kGenerators{{"general", generate_scenario},
                                                            {"failover", generate_failover_scenario},
@@ -70,15 +67,8 @@ class SeedRunner {
   }
 
   void print_failover_summary() const {
-    std::size_t avoidable_count = 0;
-    for (const auto& [name, seeds] : seeds_by_cause_) {
-      fmt::print("{:>12} avoidable failures: {}, as in seeds {}\n", seeds.size(), name,
-                 fmt::join(seeds.begin(),
-                           std::ranges::next(seeds.begin(), kExampleSeedCount, seeds.end()), ", "));
-      avoidable_count += seeds.size();
-    }
     fmt::print("{} accepted requests met a decode fault; {} failed, {} avoidably\n",
-               failover_.affected_count, failover_.failed_count, avoidable_count);
+               failover_.affected_count, failover_.failed_count, avoidable_count_);
   }
 
   void record_result(std::uint64_t seed, const SeedResult& result) {
@@ -87,9 +77,7 @@ class SeedRunner {
     step_count_ += result.step_count;
     failover_.affected_count += result.failover.affected_count;
     failover_.failed_count += result.failover.failed_count;
-    for (const AvoidableFailure& failure : result.failover.avoidable_failures) {
-      seeds_by_cause_[failure.cause.name].insert(seed);
-    }
+    avoidable_count_ += result.failover.avoidable_failures.size();
     if (result.violation.empty()) return;
     ++failure_count_;
     std::cout << fmt::format("seed {}: {}\n", seed, result.violation);
@@ -100,8 +88,7 @@ class SeedRunner {
   std::mutex mutex_;
   EventCounts event_counts_;
   FailoverResult failover_;
-  /// A seed occurs once for each of its failed requests.
-  std::map<std::string_view, std::multiset<std::uint64_t>> seeds_by_cause_;
+  std::size_t avoidable_count_ = 0;
   std::uint64_t step_count_ = 0;
   std::uint64_t failure_count_ = 0;
 };

@@ -6,7 +6,6 @@
 #include <memory>
 
 #include "simulation/cluster/client.h"
-#include "simulation/cluster/known_failures.h"
 #include "simulation/cluster/scenario.h"
 
 namespace kvhandoff::simulation {
@@ -18,6 +17,15 @@ inline constexpr Duration kPromisedBound = std::chrono::seconds(2);
 [[nodiscard]] inline bool is_history_event(const Event& event) {
   return event.attempt > agent::kHistoryAttemptOffset;
 }
+
+struct FailoverResult {
+  /// The accepted requests whose decode worker had a fault, and whose client did not leave.
+  std::size_t affected_count = 0;
+  /// Of those, the ones that failed, avoidably or not.
+  std::size_t failed_count = 0;
+  /// Describes each accepted request that failed, although staying or restarting was in time.
+  std::vector<std::string> avoidable_failures;
+};
 
 /// The ground truth that a check compares events with.
 struct CheckContext {

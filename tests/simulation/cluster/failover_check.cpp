@@ -8,10 +8,7 @@
 namespace kvhandoff::simulation {
 namespace {
 
-using namespace std::chrono_literals;
-
-/// The README's known issues distinguish the pauses that are longer than this.
-constexpr Duration kMaxShortPause = 1350ms;
+/// The fallback reasons that the crash of a prefill instance gives.
 constexpr std::array<std::string_view, 3> kCrashReasons{"connection_failed", "pod_dead",
                                                         "offer_unavailable"};
 
@@ -53,11 +50,10 @@ class FailoverCheck final : public Check {
       const Recoveries recoveries = oracle_.find_recoveries(request);
       if (!recoveries.has_any()) continue;
       result.avoidable_failures.push_back(
-          {classify_failure(request, exposures, recoveries),
-           fmt::format("request {} failed, although it was in time by{}{}{}", request_id,
+          fmt::format("request {} failed, although it was in time by{}{}{}", request_id,
                        recoveries.can_stay ? " [staying]" : "",
                        recoveries.can_prefill_locally ? " [local prefill elsewhere]" : "",
-                       recoveries.can_use_handoff ? " [a handoff elsewhere]" : "")});
+                       recoveries.can_use_handoff ? " [a handoff elsewhere]" : ""));
     }
   }
 
@@ -100,73 +96,6 @@ class FailoverCheck final : public Check {
 
   void add_cached_prompt(const Member& member, const RequestRecord& request) {
     history_.cached_prompts.push_back({&member, request.client, context_.world.get_time()});
-  }
-
-  /// Each cause is as narrow as its known issue, so that any other bug stays unclassified.
-  [[nodiscard]] FailureCause classify_failure(const RequestRecord& request,
-                                              const std::vector<Exposure>& exposures,
-                                              const Recoveries& recoveries) const {
-    const Client& client = *request.client;
-    if (exposures.empty() || client.get_error_kind() != ErrorKind::kFailed) return kUnclassified;
-    if (client.has_output() || !client.get_request().timeout) return kUnclassified;
-    const bool has_vllm_profile = context_.fleet.get_topology().has_vllm_profile;
-    const AttemptRecord* first = request.find_first_admission();
-    const std::span later_attempts(first + 1, &request.attempts.back() + 1);
-    if (recoveries.can_stay && !later_attempts.empty()) {
-      return has_vllm_profile ? kLeftPauseWithoutSpeed
-                              : classify_early_move(client, *first, exposures);
-    }
-    if (!recoveries.can_restart()) return kUnclassified;
-    const auto was_refused = [&](std::string_view reason) {
-      return std::ranges::any_of(later_attempts, [&](const AttemptRecord& attempt) {
-        return attempt.refusal_reason == reason &&
-               std::ranges::count(recoveries.restart_workers, attempt.worker) > 0;
-      });
-    };
-    const bool lacked_room = was_refused("memory") || was_refused("streams");
-    const bool has_stayed = std::ranges::none_of(later_attempts, [&](const AttemptRecord& attempt) {
-      return attempt.dispatch_time <= recoveries.restart_time &&
-             attempt.dispatch_time >= exposures.back().start_time;
-    });
-    const bool met_hang = std::ranges::any_of(exposures, [](const Exposure& exposure) {
-      const FaultKind kind = exposure.record->fault.kind;
-      return kind != FaultKind::kKill && kind != FaultKind::kDrain;
-    });
-    const bool met_drain = std::ranges::any_of(exposures, [](const Exposure& exposure) {
-      return exposure.record->fault.kind == FaultKind::kDrain;
-    });
-    if (has_stayed && met_drain && has_vllm_profile) return kStayedOnDrainWithoutSpeed;
-    if (has_stayed && met_hang) {
-      if (recoveries.uses_decode_cache) return kStayedDespiteCache;
-      return recoveries.can_prefill_locally ? kStayedDespiteLocalPrefill : kStayedDespiteHandoff;
-    }
-    if (has_vllm_profile && !recoveries.can_prefill_locally && !later_attempts.empty() &&
-        later_attempts.back().local_prefill_time) {
-      return kDeclinedHandoff;
-    }
-    if (!lacked_room && !was_refused("deadline")) return kUnclassified;
-    if (met_drain) return kReturnedToDrain;
-    if (lacked_room)
-      return has_late_competitor(recoveries) ? kDisplacedByLateResponse : kRefusedForRoom;
-    return recoveries.can_prefill_locally ? kRefusedLocalPrefill : kUnclassified;
-  }
-
-  [[nodiscard]] FailureCause classify_early_move(const Client& client, const AttemptRecord& attempt,
-                                                 const std::vector<Exposure>& exposures) const {
-    if (exposures.front().record->fault.duration <= kMaxShortPause) return kLeftForSlowerWorker;
-    if (oracle_.count_cached_tokens(*attempt.worker, client, attempt.dispatch_time) > 0) {
-      return kLeftPrefixHit;
-    }
-    return attempt.first_token_time ? kLeftForSlowerWorker : kLeftLocalPrefill;
-  }
-
-  /// Whether a worker of the restart has admitted a response that could not be in time any more.
-  [[nodiscard]] bool has_late_competitor(const Recoveries& recoveries) const {
-    return std::ranges::any_of(history_.requests, [&](const auto& entry) {
-      const AttemptRecord& last = entry.second.attempts.back();
-      return oracle_.is_certainly_late(entry.second) && last.admit_time &&
-             std::ranges::count(recoveries.restart_workers, last.worker) > 0;
-    });
   }
 
   const CheckContext context_;

@@ -245,8 +245,7 @@ Recoveries FailoverOracle::find_restarts(const Goal& goal, TimePoint restart_tim
   const Duration available_time = goal.deadline - goal.remaining_time - start_time;
   const std::size_t fault_count = count_prefill_faults(goal);
   Recoveries recoveries{.can_prefill_locally = true,
-                        .can_use_handoff = fault_count == 0 && topology_.pod_count > 0,
-                        .restart_time = start_time};
+                        .can_use_handoff = fault_count == 0 && topology_.pod_count > 0};
   for (const auto& [time, worker] : workers_by_room_time) {
     if (time > start_time) break;
     const Duration lost_time =
@@ -258,10 +257,7 @@ Recoveries FailoverOracle::find_restarts(const Goal& goal, TimePoint restart_tim
     recoveries.can_use_handoff &= estimate_handoff(goal, *worker, time, /*uses_cache=*/true) +
                                       estimate_decode_delay(goal, *worker, time) <=
                                   available_time;
-    recoveries.uses_decode_cache |= count_cached_tokens(*worker, *goal.request.client, time) > 0;
-    recoveries.restart_workers.push_back(worker);
   }
-  recoveries.uses_decode_cache &= recoveries.can_prefill_locally;
   return recoveries;
 }
 

@@ -55,17 +55,11 @@ struct Exposure {
 
 /// The ways in which a request would have been in time.
 struct Recoveries {
-  [[nodiscard]] bool can_restart() const { return can_prefill_locally || can_use_handoff; }
-  [[nodiscard]] bool has_any() const { return can_stay || can_restart(); }
+  [[nodiscard]] bool has_any() const { return can_stay || can_prefill_locally || can_use_handoff; }
 
   bool can_stay = false;
   bool can_prefill_locally = false;
   bool can_use_handoff = false;
-  /// The local prefill of the restart has a prefix hit.
-  bool uses_decode_cache = false;
-  /// When the restart would have been dispatched, and the workers that had room for it then.
-  TimePoint restart_time{};
-  std::vector<const Member*> restart_workers{};
 };
 
 /// Uses only the model's true costs, the injected faults and the other requests of the run, and no
@@ -81,15 +75,6 @@ class FailoverOracle {
   /// In the order of their start.
   [[nodiscard]] std::vector<Exposure> find_exposures(const RequestRecord& request) const;
   [[nodiscard]] Recoveries find_recoveries(const RequestRecord& request) const;
-  /// How many tokens of the prompt of `client` were in the prefix cache of `member` at `time`. For
-  /// a rank, only those count whose prefill the client's gateway can have seen.
-  [[nodiscard]] std::size_t count_cached_tokens(const Member& member, const Client& client,
-                                                TimePoint time) const;
-  /// Whether `member` had a fault in the interval, or was still recovering from one.
-  [[nodiscard]] bool has_fault(const Member& member, TimePoint start_time,
-                               TimePoint end_time) const;
-  /// Whether its worker was killed, and even its decode steps no longer fit before its deadline.
-  [[nodiscard]] bool is_certainly_late(const RequestRecord& request) const;
 
  private:
   /// What the other requests can need of one worker and of the prefill instances.
@@ -110,6 +95,15 @@ class FailoverOracle {
     Duration remaining_time;
   };
 
+  /// How many tokens of the prompt of `client` were in the prefix cache of `member` at `time`. For
+  /// a rank, only those count whose prefill the client's gateway can have seen.
+  [[nodiscard]] std::size_t count_cached_tokens(const Member& member, const Client& client,
+                                                TimePoint time) const;
+  /// Whether `member` had a fault in the interval, or was still recovering from one.
+  [[nodiscard]] bool has_fault(const Member& member, TimePoint start_time,
+                               TimePoint end_time) const;
+  /// Whether its worker was killed, and even its decode steps no longer fit before its deadline.
+  [[nodiscard]] bool is_certainly_late(const RequestRecord& request) const;
   [[nodiscard]] Goal create_goal(const RequestRecord& request,
                                  const std::vector<Exposure>& exposures) const;
   [[nodiscard]] bool can_stay(const Goal& goal) const;

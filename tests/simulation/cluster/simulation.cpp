@@ -220,9 +220,8 @@ void Simulation::check_outcomes() {
   if (!violation_.empty()) return;
   failover_result_ = {};
   for (const auto& check : checks_) check->check_outcomes(failover_result_);
-  for (const auto& [cause, description] : failover_result_.avoidable_failures) {
-    const std::string message = fmt::format("failover: {}: {}", cause.name, description);
-    cause.is_expected ? write_trace("KNOWN ISSUE", message) : report_violation(message);
+  for (const std::string& description : failover_result_.avoidable_failures) {
+    report_violation("failover: " + description);
   }
 }
 

@@ -1,7 +1,4 @@
-// The README's known issues of engines like vLLM. Each test expects the one assertion that its bug
-// fails.
-#include <gtest/gtest-spi.h>
-
+// Faults and drains of decode instances whose engines act like vLLM.
 #include <set>
 
 #include "unit/serving/traffic_fixture.h"
@@ -70,8 +67,6 @@ class VllmFleet : public TrafficFixture {
     });
   }
 };
-
-using KnownIssueOfVllm = VllmFleet;
 
 TEST_F(VllmFleet, SampledStreamSurvivesItsKilledInstance) {
   const Client& client =

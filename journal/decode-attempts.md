@@ -1,5 +1,7 @@
 # The parts of a gateway's request
 
+[decode-hedging.md](decode-hedging.md) has replaced `MoveRules`.
+
 ## Problem
 `ClientRequest` had 402 conditions (`if`, `&&`, `||` and `?:`) in two files. It held the state of its one decode dispatch, read
 vLLM's errors, decided on moves and wrote to the client. So it could not own a second attempt, which hedging needs.

@@ -135,6 +135,8 @@ void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
   const auto step_count = static_cast<double>(std::max(arrival.min_output_tokens, 1UL) - 1);
   request.decode_time = std::max(step_interval_.estimate_mean(get_time(), step_count),
                                  policy::estimate_time(step_count, arrival.min_step_interval));
+  request.reserved_output_tokens =
+      std::max(arrival.required_memory.cache_tokens, arrival.prompt_tokens) - arrival.prompt_tokens;
   if (dispatch.max_wait_us() > 0) {
     // A refusal would make another instance compute the cached prefix.
     request.max_wait =
@@ -404,7 +406,10 @@ void DecodeCore::record_first_token(RequestId request_id, std::size_t stored_tok
   *add_report(request->origin).mutable_first_token() = report;
   emit_event("first_token", *request, used_transfer ? "transfer" : "local_prefill");
   end_pending(*request, State::kRunning);
-  ++running_count_;
+  request->expected_end =
+      get_time() + step_interval_.estimate_mean(
+                       get_time(), static_cast<double>(request->reserved_output_tokens));
+  expected_ends_.insert(request->expected_end);
 }
 
 void DecodeCore::cancel_request(RequestId request_id) {
@@ -482,7 +487,10 @@ void DecodeCore::erase_request(RequestId request_id, bool is_completed) {
 }
 
 void DecodeCore::end_request(Request& request) {
-  if (request.state == State::kRunning && --running_count_ == 0) last_step_time_.reset();
+  if (request.state == State::kRunning) {
+    expected_ends_.erase(expected_ends_.find(request.expected_end));
+    if (expected_ends_.empty()) last_step_time_.reset();
+  }
   capacity_.release_claim(request.claim);
   end_pending(request, State::kAborted);
 }
@@ -570,7 +578,7 @@ void DecodeCore::record_decode_step() {
     const Duration max_interval = step_interval_.estimate_mean(now, 1) + timeouts::kMaxCountedPause;
     step_interval_.add_sample(now, 1, std::min(now - *last_step_time_, max_interval));
   }
-  if (running_count_ > 0) last_step_time_ = now;
+  if (!expected_ends_.empty()) last_step_time_ = now;
   record_progress();
 }
 
@@ -630,7 +638,7 @@ void DecodeCore::check_requests(Duration idle_time) {
   }
   update_late_prefills();
   const bool has_reported_memory = std::exchange(has_new_memory_report_, false);
-  bool has_work = running_count_ > 0 || meter_.is_busy();
+  bool has_work = !expected_ends_.empty() || meter_.is_busy();
   for (const auto& [request_id, request] : pending_requests_) {
     if (request->state == State::kFailed &&
         now - request->failure_time >= timeouts::kAssignmentTimeout) {
@@ -671,6 +679,9 @@ void DecodeCore::write_load(proto::AgentMessage::Load& load) const {
   load.set_is_stalled(is_stalled_);
   load.set_stream_count(stream_count + queue_.size());
   load.set_pending_count(pending_requests_.size());
+  if (!expected_ends_.empty()) {
+    load.set_busy_us(net::to_microseconds(*expected_ends_.rbegin() - get_time()));
+  }
   load.set_is_full(stream_count >= capacity_.get_max_stream_count() || !queue_.empty());
   load.set_free_tokens(capacity_.get_unreserved_memory().cache_tokens);
   load.set_step_interval_us(net::to_microseconds(step_interval_.estimate_mean(get_time(), 1)));

@@ -72,6 +72,10 @@ class DecodeCore final : public AgentCore {
     std::optional<std::uint32_t> admitted_attempt{};
     TimePoint first_token_deadline = TimePoint::max();
     Duration decode_time{};
+    /// The output tokens for which its engine reserves memory.
+    std::size_t reserved_output_tokens = 0;
+    /// In kRunning, when it will have generated those.
+    TimePoint expected_end{};
     /// The limit on its wait for local prefill, until it is admitted.
     Duration max_wait = Duration::max();
     bool declines_handoff = false;
@@ -182,7 +186,8 @@ class DecodeCore final : public AgentCore {
   std::deque<EndedRequest> ended_requests_;
   /// Includes every request with a `deferred_assignment`.
   std::set<RequestId> deferred_ids_;
-  std::size_t running_count_ = 0;
+  /// The `expected_end` of each request in kRunning.
+  std::multiset<TimePoint> expected_ends_;
   /// Whether `set_free_memory` was called since the last `check_requests`.
   bool has_new_memory_report_ = false;
   policy::ReservationSchedule schedule_;

@@ -185,8 +185,13 @@ void ClientRequest::update_attempts() {
     }
   }
   RequestStatus status = get_status();
-  const std::optional<Route> route =
-      find_required_alternative(status) ? select_alternative() : std::nullopt;
+  const std::optional<Alternative> required = find_required_alternative(status);
+  std::optional<Route> route;
+  if (required && !retry_time_ &&
+      (required != last_search_.first || get_time() >= last_search_.second)) {
+    last_search_ = {required, get_time() + timeouts::kPollInterval};
+    route = select_alternative(*required);
+  }
   status.alternative = rate_route(route);
   const auto [kind, index] = select_action(status);
   if (index) end_attempt(*attempts_[*index], "cancelled");
@@ -230,8 +235,8 @@ Placement ClientRequest::create_placement() const {
   return placement;
 }
 
-std::optional<Route> ClientRequest::select_alternative() {
-  if (retry_time_ || has_attempt(&DecodeAttempt::has_tools) || !history_.can_continue()) {
+std::optional<Route> ClientRequest::select_alternative(Alternative required) {
+  if (has_attempt(&DecodeAttempt::has_tools) || !history_.can_continue()) {
     return std::nullopt;
   }
   Placement placement = create_placement();
@@ -239,16 +244,17 @@ std::optional<Route> ClientRequest::select_alternative() {
     placement.demand.token_count = point->token_ids.size();
   }
   std::optional<Route> route = placement.select_any_route(body_.is_transferable());
-  if ((rate_route(route) < Alternative::kBusy || refusal_count_ > 0) && may_be_admitted()) {
+  const bool has_room = rate_route(route) >= Alternative::kBusy && route->decode.has_room;
+  if ((!has_room || refusal_count_ > 0) && required < Alternative::kReady && may_be_admitted()) {
     route = placement.select_queue();
   }
-  if (rate_route(route) == Alternative::kBusy) context_.decode_pool.request_loads();
+  if (!has_room) context_.decode_pool.request_loads();
   if (rate_route(route) >= Alternative::kBusy) return route;
-  // The instances that have refused or failed it may have recovered by the next tick.
+  // The instances that have refused or failed it may have recovered by the next search.
   std::erase_if(placement_.excluded_decode_ids, [this](policy::InstanceId instance_id) {
-    return attempts_.empty()
-               ? is_accepted_
-               : !(failures_.has_failure(instance_id) || undersized_ids_.contains(instance_id));
+    return attempts_.empty() ? is_accepted_
+                             : !(failures_.has_lasting_failure(instance_id) ||
+                                 undersized_ids_.contains(instance_id));
   });
   return route;
 }
@@ -282,6 +288,7 @@ void ClientRequest::start_attempt(const Route& route) {
     placement_.demand.token_count = body_.get_estimated_token_count();
   }
   refusal_count_ = 0;
+  last_search_ = {};
   DecodeAttempt& attempt = *attempts_.emplace_back(std::make_unique<DecodeAttempt>(
       scope_, static_cast<DecodeAttempt::Listener&>(*this),
       Handoff::Options{.max_wait = max_wait_, .first_token_deadline = get_first_token_deadline({})},
@@ -465,6 +472,7 @@ void ClientRequest::handle_response(DecodeAttempt& attempt) {
   if (attempts_.size() > 1 && history_.has_output() && attempt.is_retiring() &&
       attempts_.back()->get_health() == AttemptHealth::kWorking &&
       !attempt.get_exchange().is_complete() && attempt.get_exchange().get_error().empty()) {
+    entry_->output_silence = {};
     return attempt.record_progress();
   }
   handle_verdict(attempt, attempt.inspect_response());
@@ -543,7 +551,7 @@ void ClientRequest::handle_client_error(DecodeAttempt& attempt, const ResponseVe
   }
   if (is_accepted_) return handle_loss(attempt, verdict.detail);
   if (verdict.kind != VerdictKind::kUnconfirmedError || !unconfirmed_errors_.empty() ||
-      rate_route(select_alternative()) < Alternative::kBusy) {
+      rate_route(select_alternative(Alternative::kBusy)) < Alternative::kBusy) {
     return relay_confirmed_error(attempt, "rejected");
   }
   unconfirmed_errors_.emplace_back(instance.get_id(), attempt.get_dispatch().get_start_time());

@@ -64,8 +64,8 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   }
   /// Returns `placement_` without the instances of the live attempts.
   [[nodiscard]] Placement create_placement() const;
-  /// Returns nothing if no instance can take another attempt, or none may start now.
-  [[nodiscard]] std::optional<Route> select_alternative();
+  /// Returns nothing if no instance can take another attempt, or none may start.
+  [[nodiscard]] std::optional<Route> select_alternative(Alternative required);
   [[nodiscard]] Alternative rate_route(const std::optional<Route>& route) const;
   void start_attempt(const Route& route);
   void send_to_decode(DecodeAttempt& attempt, const policy::Choice& choice);
@@ -177,6 +177,8 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   Duration max_failed_run_time_{};
   /// `failures_` is judged at this time, and no attempt starts before it.
   std::optional<TimePoint> retry_time_;
+  /// What the latest search for an alternative required, and when it may be repeated.
+  std::pair<std::optional<Alternative>, TimePoint> last_search_;
   /// No alternative is `kReady` before this time.
   TimePoint next_hedge_time_ = TimePoint::min();
   /// How many decode instances have refused the request since its latest attempt began.

@@ -62,7 +62,7 @@ void DecodeAttempt::send_request(const policy::Choice& choice, proto::Dispatch m
   record_progress();
   report_kind_ = proto::Report::KIND_NOT_SET;
   is_queued_ = false;
-  expects_room_ = choice.has_room;
+  choice_ = choice;
   message.set_request_id(request_.id);
   message.set_attempt(request_.attempts.get_last_number());
   dispatch.send_request(
@@ -249,7 +249,12 @@ AttemptState DecodeAttempt::get_state() const {
 
 AttemptStatus DecodeAttempt::get_status() const {
   AttemptStatus status{get_state(), get_health()};
-  if (!is_generating()) return status;
+  if (!is_generating()) {
+    status.prefill_time = status.state == AttemptState::kQueued
+                              ? choice_.service_time
+                              : get_handoff()->get_predicted_end() - get_time();
+    return status;
+  }
   // A hang begins before it is noticed. Its length counts twice, so that a lost instance does not
   // stay the more advanced one.
   status.min_run_time = get_run_time() - timeouts::kDecodeStallTimeout - 2 * hung_time_;

@@ -59,7 +59,7 @@ class DecodeAttempt {
   /// Records that output has arrived.
   void record_progress() {
     silence_ = absent_time_ = {};
-    is_detached_ = false;
+    is_detached_ = was_hung_ = false;
   }
   /// Uses the budget of `policy::RescuePolicy`, if the attempt is slow to arrive.
   void record_hedge();
@@ -106,7 +106,7 @@ class DecodeAttempt {
   }
   /// Whether another attempt should take over its stream, even while it has output.
   [[nodiscard]] bool is_retiring() const;
-  /// Whether the last call of `detect_new_hang` found it hung.
+  /// Whether the last call of `detect_new_hang` found it hung, and no output has followed.
   [[nodiscard]] bool was_hung() const { return was_hung_; }
   /// False if it is hung because of a stall that began before it was sent.
   [[nodiscard]] bool may_have_caused_hang() const;
@@ -118,7 +118,7 @@ class DecodeAttempt {
   [[nodiscard]] http::Response& get_response() const { return get_exchange().get_response(); }
   [[nodiscard]] StreamParser& get_parser() { return parser_; }
   /// Whether the instance seemed to have memory for the request when it was selected.
-  [[nodiscard]] bool expects_room() const { return expects_room_; }
+  [[nodiscard]] bool expects_room() const { return choice_.has_room; }
   /// Whether the agent's latest report says that the engine does not have the request.
   [[nodiscard]] bool is_absent() const { return report_kind_ == proto::Report::kAbsent; }
   /// The time since its first token, or 0 before it.
@@ -167,6 +167,7 @@ class DecodeAttempt {
   /// It refers to `dispatch_`, so it is destroyed first.
   std::unique_ptr<OwnedHandoff> handoff_;
   StreamParser parser_;
+  policy::Choice choice_;
   TimePoint first_token_time_ = TimePoint::max();
   /// These four are counted in ticks. The first is the time without output or a change of state.
   Duration silence_{};
@@ -186,7 +187,6 @@ class DecodeAttempt {
   bool is_late_ = false;
   bool was_hung_ = false;
   bool has_recorded_error_ = false;
-  bool expects_room_ = false;
   bool used_transfer_ = false;
   bool has_extended_output_ = false;
 };

@@ -21,9 +21,8 @@ bool needs_outage(FailureHistory::Kind kind) {
 }  // namespace
 
 bool FailureHistory::awaits_outages() const {
-  return has_repeated_point() ||
-         (failures_.size() + prefill_crash_count_ + 1 >= max_failure_count_ &&
-          failures_.back().kind == Kind::kConnectionLoss);
+  return has_repeated_point() || (count_possible_failures() + 1 >= max_failure_count_ &&
+                                  failures_.back().kind == Kind::kConnectionLoss);
 }
 
 bool FailureHistory::is_exhausted() const {
@@ -32,9 +31,14 @@ bool FailureHistory::is_exhausted() const {
 
 // It cannot wait for the outages that confirm a failure.
 bool FailureHistory::allows_remote_prefill() const {
-  const std::size_t decode_count =
-      failures_.size() - std::ranges::count(failures_, Kind::kSilence, &Failure::kind);
-  return prefill_crash_count_ == 0 || prefill_crash_count_ + decode_count + 1 < max_failure_count_;
+  return prefill_crash_count_ == 0 || count_possible_failures() + 1 < max_failure_count_;
+}
+
+bool FailureHistory::has_lasting_failure(policy::InstanceId instance_id) const {
+  return std::ranges::any_of(failures_, [&](const Failure& failure) {
+    return failure.instance_id == instance_id && failure.kind != Kind::kSilence &&
+           failure.kind != Kind::kConnectionLoss && !has_outage(failure);
+  });
 }
 
 bool FailureHistory::has_failure(policy::InstanceId instance_id) const {
@@ -93,6 +97,11 @@ std::size_t FailureHistory::count_confirmed_failures() const {
     }
   }
   return outages.size() + other_count;
+}
+
+std::size_t FailureHistory::count_possible_failures() const {
+  return prefill_crash_count_ + failures_.size() -
+         std::ranges::count(failures_, Kind::kSilence, &Failure::kind);
 }
 
 bool FailureHistory::has_repeated_point() const {

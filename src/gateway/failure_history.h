@@ -58,6 +58,9 @@ class FailureHistory {
   [[nodiscard]] bool allows_remote_prefill() const;
   [[nodiscard]] bool is_empty() const { return failures_.empty(); }
   [[nodiscard]] bool has_failure(policy::InstanceId instance_id) const;
+  /// Whether the instance has failed the request by an error or a stall, and has not restarted
+  /// since.
+  [[nodiscard]] bool has_lasting_failure(policy::InstanceId instance_id) const;
   /// Whether the answers below can still change, until the outages of the latest failures show.
   [[nodiscard]] bool awaits_outages() const;
   /// Whether the request must get no further attempt.
@@ -75,6 +78,8 @@ class FailureHistory {
   [[nodiscard]] bool has_outage(const Failure& failure) const;
   /// Omits silences, and the failures that need an outage and have none. An outage counts once.
   [[nodiscard]] std::size_t count_confirmed_failures() const;
+  /// Counts the failures of both roles that are confirmed, or that an outage may confirm.
+  [[nodiscard]] std::size_t count_possible_failures() const;
   [[nodiscard]] bool has_repeated_point() const;
 
   const InstancePool& pool_;

@@ -75,6 +75,7 @@ void Handoff::start_prefill(const policy::Choice& choice) {
   message.set_attempt(prefill.number);
   message.set_key(prefill.key);
   message.set_is_urgent(is_urgent);
+  message.set_unit_seconds(context_.prefill_pool.get_selector().get_typical_unit_time().count());
   message.set_keeps_order(request_.placement.keeps_order());
   message.set_max_wait_us(to_microseconds(is_urgent ? Duration::max() : options_.max_wait));
   message.set_max_delay_us(

@@ -145,6 +145,20 @@ std::optional<Route> Placement::select_any_route(bool is_transferable) const {
 // Its handoff selects a prefill instance once the request has left the queue.
 std::optional<Route> Placement::select_queue() const {
   std::optional<policy::Choice> decode = select_decode(nullptr, /*accepts_full=*/true);
+  // Its first queue is on a lightly loaded instance, where one long response can hold the room.
+  if (decode && min_decode_tokens > 0) {
+    const auto get_busy_time = [](const Instance* instance) {
+      return instance->get_load().busy_us();
+    };
+    const Instance* first = &context_.decode_pool.get_instance(decode->instance_id);
+    for (const Instance* other : context_.decode_pool.find_instances([&](const Instance& instance) {
+           return is_decode_available(instance.get_id()) &&
+                  std::ranges::count(excluded_decode_ids, instance.get_id()) == 0;
+         })) {
+      first = std::ranges::min(first, other, {}, get_busy_time);
+    }
+    decode = select_decode(nullptr, /*accepts_full=*/true, first->get_id()).value_or(*decode);
+  }
   if (!decode) return std::nullopt;
   decode->has_room = false;
   return Route{*decode};

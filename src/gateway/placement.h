@@ -61,6 +61,7 @@ class Placement {
   /// Selects both instances. A request that is not `is_transferable` gets local prefill.
   [[nodiscard]] std::optional<Route> select_any_route(bool is_transferable) const;
   /// As `select_any_route`, but the decode instance may be full. An accepted request queues there.
+  /// One that has been queued before gets the instance whose responses will all end first.
   [[nodiscard]] std::optional<Route> select_queue() const;
   /// Returns a decode instance with room and another fingerprint than `decode`, as in an upgrade.
   [[nodiscard]] std::optional<policy::Choice> select_other_fingerprint(

@@ -34,6 +34,9 @@ const HealthPolicy& get_policy(AttemptHealth health) {
 }
 
 bool is_ahead(const AttemptStatus& attempt, const AttemptStatus& other) {
+  // An instance that has the prompt cached can be first despite its queue.
+  if (other.state == AttemptState::kQueued && 2 * other.prefill_time < attempt.prefill_time)
+    return false;
   return std::pair(attempt.state, attempt.min_run_time) >
          std::pair(other.state, other.max_run_time);
 }

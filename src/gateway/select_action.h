@@ -40,6 +40,8 @@ struct AttemptStatus {
   /// Bounds on the time for which it has generated tokens. They are 0 before its first token.
   Duration min_run_time{};
   Duration max_run_time{};
+  /// The predicted time of its remaining prefill. For a queued attempt, that follows its wait.
+  Duration prefill_time{};
 };
 
 /// The best instance on which another attempt could start now, in ascending order.

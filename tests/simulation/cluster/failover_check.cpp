@@ -51,9 +51,9 @@ class FailoverCheck final : public Check {
       if (!recoveries.has_any()) continue;
       result.avoidable_failures.push_back(
           fmt::format("request {} failed, although it was in time by{}{}{}", request_id,
-                       recoveries.can_stay ? " [staying]" : "",
-                       recoveries.can_prefill_locally ? " [local prefill elsewhere]" : "",
-                       recoveries.can_use_handoff ? " [a handoff elsewhere]" : ""));
+                      recoveries.can_stay ? " [staying]" : "",
+                      recoveries.can_prefill_locally ? " [local prefill elsewhere]" : "",
+                      recoveries.can_use_handoff ? " [a handoff elsewhere]" : ""));
     }
   }
 

@@ -291,7 +291,7 @@ FailoverOracle::Competition FailoverOracle::sum_competition(const Goal& goal, co
     const Client& client = *other.client;
     const AttemptRecord* admission = other.find_first_admission();
     if (&other == &goal.request || admission == nullptr || client.get_end_time() <= time ||
-        client.get_start_time() > goal.deadline || is_certainly_late(other)) {
+        client.get_start_time() > goal.deadline || is_certainly_late(other, time)) {
       continue;
     }
     const bool may_move = std::ranges::any_of(other.attempts, [&](const AttemptRecord& attempt) {
@@ -315,7 +315,7 @@ FailoverOracle::Competition FailoverOracle::sum_competition(const Goal& goal, co
   return sum;
 }
 
-bool FailoverOracle::is_certainly_late(const RequestRecord& request) const {
+bool FailoverOracle::is_certainly_late(const RequestRecord& request, TimePoint time) const {
   const Client& client = *request.client;
   const std::optional<Duration>& timeout = client.get_request().timeout;
   if (!timeout || topology_.has_vllm_profile || client.get_request().is_streaming ||
@@ -323,7 +323,7 @@ bool FailoverOracle::is_certainly_late(const RequestRecord& request) const {
     return false;
   }
   return std::ranges::any_of(find_exposures(request), [&](const Exposure& exposure) {
-    return exposure.record->fault.kind == FaultKind::kKill &&
+    return exposure.record->fault.kind == FaultKind::kKill && exposure.start_time <= time &&
            exposure.attempt == request.find_first_admission() &&
            exposure.start_time + get_decode_time(client) > client.get_start_time() + *timeout;
   });

@@ -102,8 +102,8 @@ class FailoverOracle {
   /// Whether `member` had a fault in the interval, or was still recovering from one.
   [[nodiscard]] bool has_fault(const Member& member, TimePoint start_time,
                                TimePoint end_time) const;
-  /// Whether its worker was killed, and even its decode steps no longer fit before its deadline.
-  [[nodiscard]] bool is_certainly_late(const RequestRecord& request) const;
+  /// Whether its worker was killed by `time`, and even its decode steps then missed its deadline.
+  [[nodiscard]] bool is_certainly_late(const RequestRecord& request, TimePoint time) const;
   [[nodiscard]] Goal create_goal(const RequestRecord& request,
                                  const std::vector<Exposure>& exposures) const;
   [[nodiscard]] bool can_stay(const Goal& goal) const;

@@ -187,6 +187,9 @@ void ScriptedInstance::handle_message(const proto::GatewayMessage& message) {
   for (const std::uint64_t dispatch_id : message.cancelled_ids()) {
     if (calls_by_id_.contains(dispatch_id)) calls_by_id_[dispatch_id]->is_cancelled = true;
   }
+  for (const proto::OutlierNotice& notice : message.outlier_notices()) {
+    if (notice.kind() == proto::OutlierNotice::ERROR) ++outlier_error_count;
+  }
   prefix_message_count += message.cached_prefixes_size();
   if (!message.is_poll() || !answers_polls) return;
   ++poll_count;

@@ -69,6 +69,7 @@ class ScriptedInstance {
   bool answers_polls = true;
   int connection_count = 0;
   int prefix_message_count = 0;
+  int outlier_error_count = 0;
   int poll_count = 0;
   std::uint64_t first_open_id = 0;
   /// One of them lists it at the tracker.

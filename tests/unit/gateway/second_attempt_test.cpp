@@ -103,13 +103,15 @@ TEST_F(HedgedStream, LeavesADrainingInstanceAtOnceWhileItsTokensFlow) {
   start_drain();
   world_.run_for(25ms);
   ASSERT_EQ(decode_calls_.size(), 2);
-  for (int index = 0; index < 4; ++index) {
+  for (int index = 0; index < 90; ++index) {
     send_token(get_first_call(), 'b');
     world_.run_for(20ms);
+    if (index == 0) decode_calls_[1].set_poll_answer("running {}");
   }
   start_output(decode_calls_[1], "a", 'x');
   EXPECT_EQ(get_client_text(), "ax");
   EXPECT_FALSE(get_first_call().is_open());
+  EXPECT_EQ(get_first_call().instance.outlier_error_count, 0);
 }
 
 TEST_F(HedgedStream, GoesOnAtADrainingInstanceIfItsSuccessorHasToQueue) {

@@ -78,6 +78,15 @@ TEST(SelectAction, QueuedAttemptKeepsItsPositionUnlessAnInstanceIsReady) {
   EXPECT_EQ(select_action(status), (Action{kCancel, 1}));
 }
 
+TEST(SelectAction, QueuedAttemptOutlastsAMuchLongerPrefill) {
+  RequestStatus status{
+      .attempts = {{.state = State::kQueued, .health = kQueued, .prefill_time = 1s},
+                   {.state = State::kAssigned, .prefill_time = 4s}}};
+  EXPECT_EQ(select_action(status), Action{kWait});
+  status.attempts[1].prefill_time = 1500ms;
+  EXPECT_EQ(select_action(status), (Action{kCancel, 0}));
+}
+
 TEST(SelectAction, ExhaustedRequestKeepsItsLiveAttempt) {
   RequestStatus status{.attempts = {create_running_attempt(kStalled, 5s)},
                        .is_exhausted = true,

@@ -36,7 +36,7 @@ TEST_F(MovedStreamOnFullWorkers, GetsMemoryBeforeNewRequests) {
   check_move({.worker_count = 2, .decode_cache_tokens = 1500}, 20ms);
 }
 
-TEST_F(MovedStreamOnFullWorkers, KeepsItsReservationInALargeFleet) {
+TEST_F(MovedStreamOnFullWorkers, GetsMemoryInALargeFleet) {
   check_move({.worker_count = 16, .decode_cache_tokens = 1250}, 3ms);
 }
 
@@ -44,7 +44,7 @@ TEST_F(MovedStreamOnFullWorkers, GetsAStreamSlotBeforeNewRequests) {
   check_move({.worker_count = 2, .max_stream_count = 1}, 2ms);
 }
 
-TEST_F(MovedStreamOnFullWorkers, ReservesMemoryOnOneWorkerOnly) {
+TEST_F(MovedStreamOnFullWorkers, LeavesSomeWorkersToNewRequests) {
   start_cluster({.worker_count = 5, .decode_cache_tokens = 1000}, FaultExtent::kAnyNode);
   Clients streams;
   for (int index = 0; index < 5; ++index) {
@@ -58,7 +58,7 @@ TEST_F(MovedStreamOnFullWorkers, ReservesMemoryOnOneWorkerOnly) {
   EXPECT_EQ(wait_for_requests(streams).error_count, 0);
 }
 
-TEST_F(MovedStreamOnFullWorkers, ReservesOnFurtherWorkersIfTheFirstFreesNothing) {
+TEST_F(MovedStreamOnFullWorkers, GetsAnotherWorkerIfTheFirstFreesNothing) {
   start_cluster({.worker_count = 3,
                  .model = {.kv_bytes_per_token = 8, .block_bytes = 512, .prefill_us_per_token = 50},
                  .worker_pool_blocks = 256,
@@ -72,6 +72,7 @@ TEST_F(MovedStreamOnFullWorkers, ReservesOnFurtherWorkersIfTheFirstFreesNothing)
   start_fault({.kind = FaultKind::kKill, .target = worker, .duration = 30s});
   send_requests(20s, 50ms, 100, 40);
   expect_completion(moved);
+  EXPECT_LT(moved.get_max_token_gap(), 5s);
   expect_completion(lasting);
 }
 

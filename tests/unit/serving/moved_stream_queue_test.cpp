@@ -75,7 +75,7 @@ TEST_F(WaitingStream, IsSentOnlyForAsManySlotsAsBecomeFree) {
 }
 
 // Only one of the remaining workers can free enough, and short requests keep that one full.
-TEST_F(WaitingStream, KeepsItsReservationsOnManyWorkers) {
+TEST_F(WaitingStream, FindsTheOneOfManyWorkersThatFreesRoom) {
   constexpr std::size_t kWorkerCount = 24;
   start_cluster({.worker_count = kWorkerCount,
                  .model = {.kv_bytes_per_token = 8, .block_bytes = 512, .prefill_us_per_token = 50},
@@ -92,6 +92,7 @@ TEST_F(WaitingStream, KeepsItsReservationsOnManyWorkers) {
   start_fault({.kind = FaultKind::kKill, .target = worker, .duration = 30s});
   send_requests(17s, 20ms, 100, 80);
   expect_completion(moved);
+  EXPECT_LT(moved.get_max_token_gap(), 5s);
 }
 
 TEST_F(WaitingStream, LetsShortRequestsPassWhileOlderStreamsHoldItsRoom) {
@@ -139,6 +140,7 @@ TEST_F(WaitingStream, KeepsItsRoomFromLongNewStreams) {
   simulation_->run_for(4500ms);
   send_requests(1s, 200ms, 20, 700);
   expect_completion(moved);
+  EXPECT_LT(moved.get_max_token_gap(), 9s);
 }
 
 }  // namespace

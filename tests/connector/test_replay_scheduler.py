@@ -125,6 +125,12 @@ def test_request_of_no_gateway_replays_nothing(decode):
     assert response.has_expected_tokens()
 
 
+def test_replay_with_a_malformed_dispatch_fails(decode):
+    response = decode.submit_request(PROMPT, MAX_TOKENS, REPLAY | {"kvhandoff": "?"})
+    run_until(lambda: response.is_finished, decode)
+    assert (response.request.status, response.token_ids) == (RequestStatus.FINISHED_ERROR, [])
+
+
 @pytest.mark.parametrize("options", [{}, {"prompt_logprobs": 1}])
 def test_first_model_runner_gets_the_output_of_the_scheduler_once(gateway, monkeypatch, options):
     from vllm.v1.worker.gpu_input_batch import InputBatch

@@ -1,4 +1,4 @@
-"""A logits processor and a middleware for the instances of test_replay.py."""
+"""A logits processor and a middleware with which tests make an instance cut its streams."""
 
 import math
 import os
@@ -11,7 +11,7 @@ ANY_TOKEN = -1
 # Each of these has the text "w" and its id.
 ANY_WORD = -2
 WORD_TOKENS = slice(256, 900)
-MARKER_VARIABLE = "REPLAY_MARKER_DIRECTORY"
+MARKER_VARIABLE = "FAULT_DIRECTORY"
 EVENTS_BEFORE_TOKENS = (b"event: response.created", b"event: response.in_progress")
 SUFFIXES = {b'replay: "': ".recorded", b"replay: \n": ".replayed", b"replay: ,": ".replayed"}
 

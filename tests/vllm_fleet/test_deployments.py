@@ -12,6 +12,7 @@ from harness.faults import apply_fault
 from harness.oracle import fetch_response
 from harness.pair import create_body, create_prompt, create_random_body
 from harness.processes import fetch_metric, get_time_ms, wait_until
+from harness.streams import read_stream
 
 FEATURES = {
     "eagle": Features("eagle"),
@@ -47,7 +48,10 @@ FEATURES = {
 HYBRID_MODEL_TYPES = ("gemma3_text", "granitemoehybrid", "qwen3_next")
 TIMEOUT_S = 120
 
-pytestmark = pytest.mark.usefixtures("seed_prompts")
+pytestmark = [
+    pytest.mark.usefixtures("seed_prompts"),
+    pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning"),
+]
 
 
 @pytest.fixture(scope="module", params=FEATURES)
@@ -89,6 +93,17 @@ def test_handoffs_behind_the_gateway(fleet, gateway_url):
     for body, stream in zip(bodies, streams, strict=True):
         assert (stream.outcome, stream.headers["X-KV-Path"]) == ("completed", "transfer")
         fleet.assert_same_answer(body, stream.chunks)
+
+
+def test_replayed_streams(fleet, gateway_url):
+    for event_count in [3, 20, 45]:
+        body = create_random_body(500, max_tokens=200)
+        options = {"stream_options": {"include_usage": True}}
+        request_id = f"cut-{event_count}-{secrets.token_hex(8)}"
+        stream = read_stream(gateway_url, "completions", body | options, request_id)
+        fleet.assert_same_answer(body, stream.events)
+    assert list(fleet.directory.glob("cut-*.replayed"))
+    assert not list(fleet.directory.glob("cut-*.declined"))
 
 
 def test_prompt_of_one_token(fleet, gateway_url):

@@ -177,6 +177,7 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
             role.add_request(request, parameters)
         except ValueError as error:
             logger.warning("Ignoring kv_transfer_params of %r: %s", request.request_id, error)
+            self._replays.fail_replay(request, "its dispatch is malformed")
             role.add_request(request, TransferParameters())
 
     def get_num_new_matched_tokens(

@@ -60,7 +60,14 @@ class ReplayScheduler:
             return
         self._replays[request.request_id] = Replay(parameters.replayed_token_ids)
         if problem := self._find_problem(request, parameters.replayed_token_ids):
-            self._fail_request(request, problem)
+            self.fail_replay(request, problem)
+
+    def fail_replay(self, request: Request, problem: str) -> None:
+        """Ends `request` with an error if it has replayed tokens."""
+        if replay := self._replays.get(request.request_id):
+            logger.warning("Cannot replay %r: %s", request.request_id, problem)
+            replay.has_failed = True
+            self._scheduler.fail_request(request)
 
     def remove_request(self, request: Request) -> None:
         self._replays.pop(request.request_id, None)
@@ -82,7 +89,7 @@ class ReplayScheduler:
             # With these statistics, vLLM asserts that a prefix hit does not exceed the prompt.
             request.take_prefill_stats()
             if not self._scheduler.append_output(request, replay.token_ids):
-                self._fail_request(request, "the request's grammar rejects a token")
+                self.fail_replay(request, "the request's grammar rejects a token")
         return not replay.has_failed
 
     def list_chunks(self, output: SchedulerOutput) -> list[tuple[int, int, int]]:
@@ -116,11 +123,6 @@ class ReplayScheduler:
         if not can_restore_output(self._config, sampling):
             return "the sampling parameters or the engine's flags exclude a replay"
         return None
-
-    def _fail_request(self, request: Request, problem: str) -> None:
-        logger.warning("Cannot replay %r: %s", request.request_id, problem)
-        self._replays[request.request_id].has_failed = True
-        self._scheduler.fail_request(request)
 
 
 # The result of `ReplayScheduler.get_new_outputs` for the current step of this worker process.

@@ -81,6 +81,7 @@ def create_fleet_options(directory: Path, features: Features) -> FleetOptions:
         flags += ["--no-enable-prefix-caching"]
     decode_flags = f"--num-gpu-blocks-override {features.decode_block_count}"
     decode_flags += f" --max-model-len {features.decode_context_tokens}"
+    decode_flags += " --middleware replay_plugins.CuttingMiddleware"
     engine_count = size if features.has_external_balancer else 1
     python_path = [str(Path(__file__).parents[1]), os.environ.get("PYTHONPATH", "")]
     return FleetOptions(

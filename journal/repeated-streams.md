@@ -1,5 +1,7 @@
 # A moved vLLM stream had text that no instance generates
 
+**Superseded** for most streams by [stream-replay.md](stream-replay.md).
+
 **Found by** independent testers of the gateway and of HTTP clients, with real vLLM, on 0.2.0.
 
 **How it showed.** A moved chat lost the `<` that a tool parser had buffered. A stream continued with other

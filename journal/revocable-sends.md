@@ -143,3 +143,21 @@ A handoff of 2 MiB takes one request, two chunks and one acknowledgement. Cancel
 on a cancel. It was added in "Overlap a large publish with its send, and batch small pages" and removed
 again. In a profile of a scaled fleet, `epoll_ctl` and `timerfd_settime` were each below 2% of the I/O
 threads' time, and small `sendmsg` calls were 40%, so we left the event loop alone.
+
+## Other inputs of `compare_peers.py`
+
+The next table gives GB per CPU-second for other inputs, over 6 runs. The peers were not retuned for
+them, and their batches of 128 pages are small for 4 KiB pages. Small handoffs include the benchmark's
+barriers, and vary by a factor of 2 to 3.
+
+| `BENCH_FLAGS` | kvhandoff | 0.1.0 | NIXL | Mooncake |
+|---|---|---|---|---|
+| `--page-bytes 4096 --handoff-bytes 104857600` | 1.36 | 1.04 | 0.18 | 0.09 |
+| `--page-bytes 65536 --small-pages` | 2.17 | 1.56 | 1.22 | |
+| 100 tokens: `--page-bytes 65536 --handoff-bytes 13107200 --handoffs-per-round 1 --rounds 40` | 1.60 | 1.25 | 1.10 | 0.73 |
+| The same with `--handoff-bytes 2097152 --rounds 200` | 0.73 | 0.62 | 0.66 | 0.52 |
+| 100,000 tokens: the same with `--handoff-bytes 3276800000 --rounds 1 --pairs 1` | 2.19 | 1.67 | 1.15 | |
+
+These figures need private memory and one network namespace. Between two namespaces, where the kernel
+copies, this release's source spends 234 ms (202-289) of CPU time for each GB, against 245 ms (185-284) on 0.1.0.
+Each has 12 runs. Nothing was measured on a network card.

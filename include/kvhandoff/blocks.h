@@ -29,6 +29,10 @@ struct BlockLayout {
   bool operator==(const BlockLayout&) const = default;
 };
 
+/// Treats blocks as a row-major table, such as pages by layers, and lists its column indices in the
+/// order in which they become final. Empty means that the blocks become final in their own order.
+using ColumnOrder = std::vector<std::uint32_t>;
+
 class PoolStorage;
 namespace rdma {
 class Memory;

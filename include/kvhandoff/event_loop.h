@@ -48,6 +48,10 @@ struct EventLoopOptions {
   /// `task_failed` on the I/O thread.
   EventSink on_event = ignore_event;
   RdmaOptions rdma{};
+  /// Further threads that write large TCP payload, with the same `cpu_affinity`. One thread sends 5
+  /// to 10 GB/s. It is 0 by default because each write then costs two wake-ups. Set it if one
+  /// source sends faster than that on several connections. See journal/send-threads.md.
+  std::size_t send_thread_count = 0;
 };
 
 /// Starts one I/O thread and returns its runtime. Destroying the runtime, from another thread, runs

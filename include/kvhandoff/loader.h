@@ -62,7 +62,7 @@ struct LoaderOptions {
   /// If not empty, connections are spread over these runtimes, so that several cores receive.
   std::vector<Runtime*> receive_runtimes;
   /// The loads from one source are spread over this many of `receive_runtimes`, each with its own
-  /// connection. At least 1.
+  /// connection. A load takes the one with the fewest bytes in running loads. At least 1.
   std::size_t connections_per_source = 1;
   EventSink on_event = ignore_event;
 };
@@ -80,6 +80,12 @@ struct LoadOptions {
   /// Runs on the runtime's thread each time that a connection of the load has been silent for half
   /// of `silence_timeout`, and never after `on_done`. May be empty.
   Task on_silence{};
+  /// See `Source::create_offer`. It needs a ticket with one stripe, and a `first_block_index` at
+  /// the start of a row.
+  ColumnOrder column_order{};
+  /// The first `column_count` columns of `column_order` are verified, and others remain. It runs on
+  /// the runtime's thread, and never after `on_done`. A source that sends by row causes no call.
+  std::function<void(std::size_t column_count)> on_columns{};
 };
 
 /// The state of a running load, at most 25 ms old. The byte counts are those of its destination.

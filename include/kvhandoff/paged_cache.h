@@ -48,6 +48,13 @@ class PagedCache {
   [[nodiscard]] PagedCache select_ranges(std::span<const std::size_t> offsets,
                                          std::size_t range_bytes) const;
 
+  /// One block of `block_bytes` at each of `offsets`, which count from the start of the first page.
+  /// Throws std::invalid_argument unless the cache `is_contiguous` and contains the blocks.
+  [[nodiscard]] BlockList select_offsets(std::span<const std::size_t> offsets,
+                                         std::size_t block_bytes) const;
+
+  /// Whether each page is one block, which follows that of the previous page.
+  [[nodiscard]] bool is_contiguous() const;
   [[nodiscard]] std::size_t get_page_count() const { return page_count_; }
   [[nodiscard]] std::size_t get_block_bytes() const { return block_bytes_; }
   /// Over all layers.
@@ -63,6 +70,9 @@ class PagedCache {
   };
 
   PagedCache() = default;
+
+  [[nodiscard]] BlockList create_blocks(std::vector<std::byte*> addresses, std::size_t block_bytes,
+                                        std::shared_ptr<void> owner) const;
 
   std::size_t page_count_ = 0;
   std::size_t block_bytes_ = 0;

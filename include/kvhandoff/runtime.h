@@ -68,6 +68,14 @@ class Stream {
   /// Fills `buffers` in order. It never touches them after it returns.
   virtual IoResult read_some(std::span<const MutableBytes> buffers) = 0;
   virtual IoResult write_some(std::span<const ConstBytes> buffers, WriteMode mode) = 0;
+  /// Like `write_some` for payload, but on another thread. Returns false if the caller has to use
+  /// `write_some`. Otherwise the memory stays valid and no other write starts until `on_done` runs,
+  /// which is never inline. `revoke_payload` and the destructor end the write and drop `on_done`.
+  [[nodiscard]] virtual bool start_write(std::span<const ConstBytes> /*buffers*/,
+                                         WriteMode /*mode*/,
+                                         const std::function<void(IoResult)>& /*on_done*/) {
+    return false;
+  }
   /// Runs `task` once, never inline, when a read would not block. Spurious wake-ups are allowed.
   /// At most one read wait and one write wait are pending: a new one replaces the earlier one.
   virtual void wait_readable(Task task) = 0;

@@ -136,8 +136,14 @@ class Source {
   /// `Ticket::create` with this source's endpoint, and no open offer has its capability. If the
   /// endpoint is that of the same pod and rank before a restart, the offer is cancelled at once.
   /// `claim_timeout` replaces that of the options for this offer.
+  ///
+  /// With `column_order`, `Offer::publish` counts the bytes column by column, and the blocks are
+  /// not from a pool. A load with the same `LoadOptions::column_order` receives each whole column
+  /// at once, and waits for the next while the engine reports progress. Any other load waits for
+  /// all.
   [[nodiscard]] Offer create_offer(const Ticket& ticket, OfferCallbacks callbacks = {},
-                                   std::optional<Duration> claim_timeout = std::nullopt);
+                                   std::optional<Duration> claim_timeout = std::nullopt,
+                                   ColumnOrder column_order = {});
   /// Like `Offer::cancel`, for an offer whose handle may be gone. Ignores a released offer.
   void cancel_offer(const Ticket& ticket);
   /// Says that the engine's compute has advanced, on any request. Loads that wait for their first

@@ -14,10 +14,22 @@ using paged::Layout, paged::LoadCollector, paged::LoadStatus, paged::GroupOption
     paged::PartId, paged::Prompt, paged::RankCache, paged::Retention, paged::Segment,
     paged::Receiver, paged::ReceiverOptions, paged::Sender;
 
+using RangeTuple = std::tuple<std::size_t, std::size_t, std::size_t>;
+
+std::vector<RangeTuple> convert_ranges(const std::vector<paged::BlockRange>& ranges) {
+  std::vector<RangeTuple> tuples;
+  tuples.reserve(ranges.size());
+  for (const auto& [offset, block_bytes, block_count] : ranges) {
+    tuples.emplace_back(offset, block_bytes, block_count);
+  }
+  return tuples;
+}
+
 /// Carries the calls of `ReceiverOptions::on_staged` to the Python thread that copies tensors.
 class CopyQueue {
  public:
-  using Copy = std::tuple<agent::RequestId, std::size_t, std::size_t>;
+  using Layers = std::tuple<std::size_t, std::size_t, std::vector<RangeTuple>>;
+  using Copy = std::pair<agent::RequestId, std::vector<Layers>>;
 
   /// An empty `copy` tells the reader to stop.
   void push(const std::optional<Copy>& copy) {
@@ -29,7 +41,7 @@ class CopyQueue {
   std::optional<Copy> pop() {
     std::unique_lock lock(mutex_);
     has_copies_.wait(lock, [this] { return !copies_.empty(); });
-    const std::optional<Copy> copy = copies_.front();
+    std::optional<Copy> copy = std::move(copies_.front());
     copies_.pop_front();
     return copy;
   }
@@ -46,16 +58,25 @@ void bind_cache(py::module_& module) {
       .value("WINDOW", Retention::kWindow)
       .value("CHUNK", Retention::kChunk)
       .value("STATE", Retention::kState);
-  py::class_<Segment>(module, "Segment").def(py::init<std::size_t, std::size_t, std::size_t>());
+  module.attr("ALL_LAYERS") = paged::kAllLayers;
+  py::class_<Segment>(module, "Segment")
+      .def(py::init<std::size_t, std::size_t, std::size_t, std::size_t>(), py::arg("offset"),
+           py::arg("head_count"), py::arg("head_bytes"), py::arg("layer_index") = 0)
+      .def_readonly("layer_index", &Segment::layer_index);
   py::class_<GroupOptions>(module, "GroupOptions")
-      .def(py::init<std::size_t, Retention, std::size_t, std::vector<Segment>>());
+      .def(py::init<std::size_t, Retention, std::size_t, std::vector<Segment>>())
+      .def_readonly("segments", &GroupOptions::segments);
   const auto create_cache = [](const ExportedCache& pages, const std::vector<GroupOptions>& groups,
                                std::size_t rank_index, std::size_t rank_count,
-                               std::size_t max_decode_ranks) {
-    return RankCache(pages.cache, groups, rank_index, rank_count, max_decode_ranks);
+                               std::size_t max_decode_ranks, std::size_t max_run_pages) {
+    return RankCache(pages.cache, groups, rank_index, rank_count, max_decode_ranks, max_run_pages);
   };
   py::class_<RankCache>(module, "RankCache")
       .def(py::init(create_cache), py::keep_alive<1, 2>())
+      .def("list_runs",
+           [](const RankCache& self, const std::vector<std::int64_t>& page_indices) {
+             return self.list_runs(page_indices);
+           })
       .def_property_readonly("rank_index", &RankCache::get_rank_index)
       .def_property_readonly("layout", &RankCache::get_layout, py::return_value_policy::copy);
 }
@@ -101,19 +122,23 @@ void bind_layout(py::module_& module) {
 
 void bind_sender(py::module_& module) {
   const auto create_sender = [](Runtime& runtime, const SourceOptions& options,
-                                const RankCache& cache) {
-    return new Sender(runtime, options, cache);
+                                const RankCache& cache, std::size_t checksum_thread_count) {
+    return new Sender(runtime, options, cache, checksum_thread_count);
   };
-  const auto publish_part = [](Sender& self, PartId part_id,
-                               const std::vector<std::int64_t>& host_pages) {
-    self.publish_part(part_id, host_pages);
+  const auto list_ranges = [](const Sender& self, PartId part_id, std::size_t first_layer,
+                              std::size_t end_layer) {
+    return convert_ranges(self.list_ranges(part_id, first_layer, end_layer));
   };
+  const auto publish_layers =
+      [](Sender& self, PartId part_id, const std::vector<std::int64_t>& host_pages,
+         std::size_t layer_count) { self.publish_layers(part_id, host_pages, layer_count); };
   ThreadedClass<Sender>(module, "PagedSender")
       .def(py::init(create_sender), py::keep_alive<1, 2>(), py::keep_alive<1, 4>())
       .def("create_offers", &Sender::create_offers, ReleaseGil())
       .def("start_part", &Sender::start_part, ReleaseGil())
-      .def("is_cancelled", &Sender::is_cancelled, ReleaseGil())
-      .def("publish_part", publish_part, ReleaseGil())
+      .def("list_ranges", list_ranges, ReleaseGil())
+      .def("publish_layers", publish_layers, ReleaseGil())
+      .def("cancel_part", &Sender::cancel_part, ReleaseGil())
       .def("cancel_offers", &Sender::cancel_offers, ReleaseGil())
       .def("take_released_parts", &Sender::take_released_parts, ReleaseGil())
       .def("get_source", &Sender::get_source, py::return_value_policy::reference_internal);
@@ -138,7 +163,14 @@ void bind_receiver(py::module_& module) {
     ReceiverOptions options{loader_options, {Address::parse_host(relay_host)}, advertised_host};
     options.hold_timeout = hold_timeout;
     if (copies) {
-      options.on_staged = [copies](auto... values) { copies->push(CopyQueue::Copy(values...)); };
+      options.on_staged = [copies](agent::RequestId request_id,
+                                   const std::vector<paged::StagedLayers>& staged_layers) {
+        CopyQueue::Copy copy{request_id, {}};
+        for (const auto& [begin, end, ranges] : staged_layers) {
+          copy.second.emplace_back(begin, end, convert_ranges(ranges));
+        }
+        copies->push(copy);
+      };
     }
     return new Receiver(runtime, std::move(options), cache);
   };

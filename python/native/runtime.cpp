@@ -24,7 +24,8 @@ PartialRdmaOptions create_rdma_options(std::string device, std::string pci_addre
 }
 
 Runtime* start_runtime(const std::string& transport, std::vector<int> cpu_affinity,
-                       EventQueue& events, PartialRdmaOptions rdma, std::size_t default_rank) {
+                       EventQueue& events, PartialRdmaOptions rdma, std::size_t default_rank,
+                       std::size_t send_thread_count) {
   if (transport != "tcp" && transport != "rdma") {
     throw py::value_error(fmt::format("transport must be 'tcp' or 'rdma', got '{}'", transport));
   }
@@ -32,7 +33,8 @@ Runtime* start_runtime(const std::string& transport, std::vector<int> cpu_affini
   return start_event_loop({.transport = transport == "rdma" ? Transport::kRdma : Transport::kTcp,
                            .cpu_affinity = std::move(cpu_affinity),
                            .on_event = events.create_sink(),
-                           .rdma = std::move(rdma.options)})
+                           .rdma = std::move(rdma.options),
+                           .send_thread_count = send_thread_count})
       .release();
 }
 
@@ -64,7 +66,8 @@ void bind_runtime(py::module_& module) {
   bind_rdma(module);
   runtime_class
       .def(py::init(&start_runtime), py::arg("transport"), py::arg("cpus"), py::arg("events"),
-           py::arg("rdma") = PartialRdmaOptions{}, py::arg("default_rank") = 0)
+           py::arg("rdma") = PartialRdmaOptions{}, py::arg("default_rank") = 0,
+           py::arg("send_thread_count") = 0)
       .def(
           "register_cache",
           [](Runtime& self, const ExportedCache& cache) { register_memory(self, cache.cache); },

@@ -209,7 +209,7 @@ void Receiver::start_load(agent::RequestId request_id, std::size_t cached_tokens
       if (part.begin < part.end) {
         start_shard_load(request_id, index, host_pages.first(part.end).subspan(part.begin),
                          recompute_time);
-        ++part.missing_shard_count;
+        part.shard_indices.push_back(index);
         ++load.pending_count;
       } else if (!shard.is_relayed) {
         loader_->release_offer(shard.ticket);
@@ -223,17 +223,23 @@ void Receiver::start_shard_load(agent::RequestId request_id, std::size_t shard_i
                                 std::optional<Duration> recompute_time) {
   ShardLoad& shard = loads_.at(request_id).shards[shard_index];
   BlockList blocks = cache_.select_blocks(shard.shard, host_pages);
+  const ColumnOrder& column_order = cache_.get_column_order(shard.shard);
+  shard.verified_layer_count = cache_.count_layers(shard.shard, 0);
   // The ranks have the same prefix hit, so they offer each other only the pages that they lack.
   for (Ticket& ticket : shard.relay_tickets) {
     ticket.layout = blocks.get_layout();
     relay_->create_offer({request_id, shard_index}, ticket,
-                         cache_.select_blocks(shard.shard, host_pages));
+                         cache_.select_blocks(shard.shard, host_pages), column_order);
   }
   if (shard.is_relayed) shard.ticket.layout = blocks.get_layout();
-  const LoadOptions options{.timeout = kLoadTimeout,
-                            .recompute_time = recompute_time,
-                            .first_block_index = shard.ticket.layout.get_block_count() -
-                                                 blocks.get_layout().get_block_count()};
+  LoadOptions options{.timeout = kLoadTimeout,
+                      .recompute_time = recompute_time,
+                      .first_block_index = shard.ticket.layout.get_block_count() -
+                                           blocks.get_layout().get_block_count(),
+                      .column_order = column_order};
+  if (options_.on_staged || !shard.relay_tickets.empty()) {
+    options.on_columns = std::bind_front(&Receiver::handle_columns, this, request_id, shard_index);
+  }
   shard.load_id = get_loader(shard).start_load(
       shard.ticket, std::move(blocks), options,
       std::bind_front(&Receiver::handle_result, this, request_id, shard_index));
@@ -249,13 +255,43 @@ void Receiver::handle_result(agent::RequestId request_id, std::size_t shard_inde
   if (result.fallback_reason) fail_load(load, *result.fallback_reason);
   if (load.failure) return report_outcome(request_id);
   if (!shard.is_relayed) load.loaded_bytes += result.blocks.get_layout().total_bytes;
-  if (relay_) relay_->publish_offers({request_id, shard_index});
-  PartLoad& part = load.parts[shard.part_index];
-  if (--part.missing_shard_count == 0 && options_.on_staged) {
-    ++load.pending_count;
-    net::run_callback(runtime_, options_.on_staged, request_id, part.begin, part.end);
-  }
+  handle_columns(request_id, shard_index, cache_.get_column_order(shard.shard).size());
   report_outcome(request_id);
+}
+
+void Receiver::handle_columns(agent::RequestId request_id, std::size_t shard_index,
+                              std::size_t column_count) {
+  Load& load = loads_.at(request_id);
+  ShardLoad& shard = load.shards[shard_index];
+  if (relay_) relay_->publish_offers({request_id, shard_index}, column_count);
+  shard.verified_layer_count = cache_.count_layers(shard.shard, column_count);
+  PartLoad& part = load.parts[shard.part_index];
+  part.verified_layer_count = kAllLayers;
+  for (const std::size_t index : part.shard_indices) {
+    part.verified_layer_count =
+        std::min(part.verified_layer_count, load.shards[index].verified_layer_count);
+  }
+  if (part.staged_layer_count < part.verified_layer_count) start_copy(request_id);
+}
+
+void Receiver::start_copy(agent::RequestId request_id) {
+  Load& load = loads_.at(request_id);
+  if (!options_.on_staged || load.is_copying || load.failure) return;
+  std::vector<StagedLayers> copies;
+  for (PartLoad& part : load.parts) {
+    const std::size_t first_layer =
+        std::exchange(part.staged_layer_count, part.verified_layer_count);
+    if (first_layer == part.verified_layer_count) continue;
+    std::vector<Shard> shards;
+    shards.reserve(part.shard_indices.size());
+    for (const std::size_t index : part.shard_indices) shards.push_back(load.shards[index].shard);
+    StagedLayers copy{part.begin, part.end,
+                      cache_.list_ranges(shards, first_layer, part.verified_layer_count)};
+    if (!copy.ranges.empty()) copies.push_back(std::move(copy));
+  }
+  load.is_copying = !copies.empty();
+  if (load.is_copying)
+    net::run_callback(runtime_, options_.on_staged, request_id, std::move(copies));
 }
 
 void Receiver::fail_load(Load& load, FallbackReason reason) {
@@ -284,7 +320,8 @@ void Receiver::cancel_load(agent::RequestId request_id, FallbackReason reason) {
 
 void Receiver::finish_copy(agent::RequestId request_id) {
   runtime_.run_and_wait([&] {
-    --loads_.at(request_id).pending_count;
+    loads_.at(request_id).is_copying = false;
+    start_copy(request_id);
     report_outcome(request_id);
   });
 }
@@ -332,7 +369,7 @@ void Receiver::send_reports() {
 }
 
 bool Receiver::is_done(agent::RequestId request_id, const Load& load) const {
-  return load.pending_count == 0 && !(relay_ && relay_->has_offers(request_id));
+  return load.pending_count == 0 && !load.is_copying && !(relay_ && relay_->has_offers(request_id));
 }
 
 LoadStatus Receiver::get_status(agent::RequestId request_id, const Load& load) {

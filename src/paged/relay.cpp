@@ -37,35 +37,37 @@ Relay::Relay(Runtime& runtime, const ReceiverOptions& options, const RankCache& 
       loader_(runtime, create_loader_options(options)),
       publish_timer_(runtime.create_timer()) {}
 
-void Relay::create_offer(ShardId shard_id, const Ticket& ticket, BlockList blocks) {
+void Relay::create_offer(ShardId shard_id, const Ticket& ticket, BlockList blocks,
+                         const ColumnOrder& column_order) {
   const auto entry = unreleased_tickets_.emplace(shard_id.first, ticket);
   OfferCallbacks callbacks;
   callbacks.on_released = [this, entry](bool /*delivered*/) {
     on_released_(unreleased_tickets_.extract(entry).key());
   };
-  Offer offer = source_.create_offer(ticket, callbacks);
+  Offer offer = source_.create_offer(ticket, callbacks, std::nullopt, column_order);
   offer.attach(std::move(blocks));
-  unverified_offers_.emplace(shard_id, std::move(offer));
+  const std::size_t column_bytes = ticket.layout.total_bytes / column_order.size();
+  unverified_offers_.emplace(
+      shard_id, std::make_shared<ShardOffer>(ShardOffer{std::move(offer), column_bytes}));
 }
 
-void Relay::publish_offers(ShardId shard_id) {
+void Relay::publish_offers(ShardId shard_id, std::size_t column_count) {
   const bool is_idle = verified_offers_.empty();
-  while (auto node = unverified_offers_.extract(shard_id)) {
-    verified_offers_.push_back(std::move(node.mapped()));
+  for (auto [entry, end] = unverified_offers_.equal_range(shard_id); entry != end;) {
+    const std::size_t byte_count = column_count * entry->second->column_bytes;
+    verified_offers_.emplace_back(entry->second, byte_count);
+    const bool is_complete = byte_count == entry->second->offer.get_ticket().layout.total_bytes;
+    entry = is_complete ? unverified_offers_.erase(entry) : std::next(entry);
   }
   if (is_idle) publish_next_bytes();
 }
 
 void Relay::publish_next_bytes() {
   if (verified_offers_.empty()) return;
-  Offer& offer = verified_offers_.front();
-  const std::size_t total_bytes = offer.get_ticket().layout.total_bytes;
-  published_bytes_ = std::min(published_bytes_ + kPublishBytes, total_bytes);
-  offer.publish(published_bytes_);
-  if (published_bytes_ == total_bytes) {
-    verified_offers_.pop_front();
-    published_bytes_ = 0;
-  }
+  const auto& [shard_offer, byte_count] = verified_offers_.front();
+  shard_offer->published_bytes = std::min(shard_offer->published_bytes + kPublishBytes, byte_count);
+  shard_offer->offer.publish(shard_offer->published_bytes);
+  if (shard_offer->published_bytes == byte_count) verified_offers_.pop_front();
   publish_timer_->start({}, [this] { publish_next_bytes(); });
 }
 

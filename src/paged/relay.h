@@ -20,9 +20,10 @@ class Relay {
   Relay(Runtime& runtime, const ReceiverOptions& options, const RankCache& cache,
         std::function<void(agent::RequestId)> on_released);
 
-  void create_offer(ShardId shard_id, const Ticket& ticket, BlockList blocks);
-  /// The shard's blocks are verified.
-  void publish_offers(ShardId shard_id);
+  void create_offer(ShardId shard_id, const Ticket& ticket, BlockList blocks,
+                    const ColumnOrder& column_order);
+  /// The shard's first `column_count` columns are verified.
+  void publish_offers(ShardId shard_id, std::size_t column_count);
   void cancel_offers(agent::RequestId request_id);
   /// Whether another rank can still read the request's pages.
   [[nodiscard]] bool has_offers(agent::RequestId request_id) const {
@@ -34,6 +35,12 @@ class Relay {
   [[nodiscard]] Loader& get_loader() { return loader_; }
 
  private:
+  struct ShardOffer {
+    Offer offer;
+    std::size_t column_bytes = 0;
+    std::size_t published_bytes = 0;
+  };
+
   void publish_next_bytes();
 
   /// These precede `source_`, whose destructor runs the callbacks. The offers follow it.
@@ -41,10 +48,10 @@ class Relay {
   std::multimap<agent::RequestId, Ticket> unreleased_tickets_;
   Source source_;
   Loader loader_;
-  std::multimap<ShardId, Offer> unverified_offers_;
-  std::deque<Offer> verified_offers_;
-  /// Of the first of `verified_offers_`.
-  std::size_t published_bytes_ = 0;
+  /// Those with columns that are not verified yet.
+  std::multimap<ShardId, std::shared_ptr<ShardOffer>> unverified_offers_;
+  /// Each with the byte count up to which it is to be published.
+  std::deque<std::pair<std::shared_ptr<ShardOffer>, std::size_t>> verified_offers_;
   std::unique_ptr<Timer> publish_timer_;
 };
 

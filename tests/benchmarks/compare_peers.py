@@ -12,7 +12,6 @@ import mmap
 import multiprocessing
 import os
 import statistics
-import sys
 import time
 from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
@@ -21,13 +20,18 @@ from multiprocessing.synchronize import Barrier
 
 import numpy as np
 
-from transfer_drivers import Driver, KvhandoffDriver, MooncakeDriver, NixlDriver, PageIndices, Pages
+from private_network import connect_namespaces, restart_in_namespace
+from transfer_drivers import (
+    BareDriver,
+    Driver,
+    KvhandoffDriver,
+    MooncakeDriver,
+    NixlDriver,
+    PageIndices,
+    Pages,
+)
 
 BARRIER_TIMEOUT_S = 60
-ENTER_NAMESPACE = (
-    "PATH=$PATH:/usr/sbin; ip link set lo up && "
-    'echo reno > /proc/sys/net/ipv4/tcp_congestion_control && exec "$@" --in-namespace'
-)
 
 
 @dataclass
@@ -52,6 +56,20 @@ def create_systems(page_bytes: int) -> dict[str, System]:
         "mooncake-4-threads": System(MooncakeDriver, mooncake | {"MC_NUM_TCP_IO_THREADS": 4}),
         "nixl": System(NixlDriver, nixl | {"POLL_INTERVAL_US": 300 if is_large else 20}),
         "nixl-busy-polling": System(NixlDriver, nixl | {"POLL_INTERVAL_US": 0}),
+    }
+
+
+def create_parallel_systems(page_bytes: int) -> dict[str, System]:
+    """The settings that move one handoff fastest with several cores on each side."""
+    systems = create_systems(page_bytes)
+    mooncake, nixl = systems["mooncake"].environment, systems["nixl-busy-polling"].environment
+    return {
+        "mooncake-8-threads": System(
+            MooncakeDriver, mooncake | {"MC_NUM_TCP_IO_THREADS": 8, "BATCH_PAGE_COUNT": 500}
+        ),
+        "nixl-4-threads": System(NixlDriver, nixl | {"THREAD_COUNT": 4, "BATCH_PAGE_COUNT": 8192}),
+        "bare-copy": System(BareDriver),
+        "bare-splice": System(BareDriver, {"USES_SPLICE": 1}),
     }
 
 
@@ -90,7 +108,8 @@ def run_process(
     results: SimpleQueue,
 ) -> None:
     os.environ.update({name: str(value) for name, value in system.environment.items()})
-    driver = system.driver(*allocate_pages(settings), peer)
+    network = connect_namespaces(peer, is_source) if settings.veth else ("127.0.0.1", "lo")
+    driver = system.driver(*allocate_pages(settings), peer, *network)
     driver.connect(is_source)
     times = []
     for round_index in range(settings.rounds + 1):
@@ -146,7 +165,10 @@ def parse_settings() -> argparse.Namespace:
     parser.add_argument("--pairs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
     parser.add_argument("--rounds", type=int, default=4, help="in each run, after a warm-up round")
     parser.add_argument("--runs", type=int, default=5, help="of each system")
-    parser.add_argument("--systems", nargs="+", choices=create_systems(0))
+    parser.add_argument(
+        "--systems", nargs="+", choices=create_systems(0) | create_parallel_systems(0)
+    )
+    parser.add_argument("--veth", action="store_true", help="use a network namespace for each end")
     parser.add_argument("--contiguous", action="store_true", help="use the pages in address order")
     parser.add_argument("--small-pages", action="store_true", help="use no huge pages")
     parser.add_argument("--json", action="store_true", help="print the figures of every run")
@@ -160,10 +182,10 @@ def parse_settings() -> argparse.Namespace:
 def main() -> None:
     settings = parse_settings()
     if not settings.in_namespace:
-        command = ["unshare", "--net", "--map-root-user", "sh", "-c", ENTER_NAMESPACE, "sh"]
-        os.execvp("unshare", [*command, sys.executable, *sys.argv])
+        restart_in_namespace()
     systems = create_systems(settings.page_bytes)
     runs: dict[str, list[tuple[float, float]]] = {name: [] for name in settings.systems or systems}
+    systems |= create_parallel_systems(settings.page_bytes)
     for _ in range(settings.runs):
         for name, system_runs in runs.items():
             system_runs.append(measure_system(settings, systems[name]))

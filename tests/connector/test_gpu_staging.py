@@ -11,6 +11,7 @@ import pytest
 import torch
 
 from kvhandoff import _native
+from kvhandoff.vllm._layer_schedule import LayerPosition
 from kvhandoff.vllm._messages import (
     CancelLoad,
     OpenLoad,
@@ -35,30 +36,39 @@ STAGING_PAGE_COUNT = 512
 CYCLES_PER_SECOND = 2_000_000_000
 
 
-def create_layers(layout, device="cuda"):
+def create_layers(layout, device="cuda", page_count=PAGE_COUNT):
     """Returns layers with the logical shape [page, head, token, channel], as vLLM does."""
     heads, tokens, channels = PAGE_SHAPE
     options = {"dtype": torch.bfloat16, "device": device}
     if layout == "BLHNC":
-        return torch.zeros(PAGE_COUNT, LAYER_COUNT, *PAGE_SHAPE, **options).unbind(1)
+        return torch.zeros(page_count, LAYER_COUNT, *PAGE_SHAPE, **options).unbind(1)
     if layout == "LBHNC":
-        return torch.zeros(LAYER_COUNT, PAGE_COUNT, *PAGE_SHAPE, **options).unbind(0)
-    shape = PAGE_COUNT, tokens, heads, channels
+        return torch.zeros(LAYER_COUNT, page_count, *PAGE_SHAPE, **options).unbind(0)
+    shape = page_count, tokens, heads, channels
     return [torch.zeros(shape, **options).transpose(1, 2) for _ in range(LAYER_COUNT)]
 
 
 @contextlib.contextmanager
-def run_worker(layers, is_producer):
-    pages = StagedPages(
-        [view_pages(layer, PAGE_COUNT, LAYER_BYTES) for layer in layers], STAGING_PAGE_COUNT
-    )
+def run_worker(layers, is_producer, **options):
+    views = [view_pages(layer, len(layer), LAYER_BYTES) for layer in layers]
+    pages = StagedPages(views, min(STAGING_PAGE_COUNT, len(layers[0])))
     segments = [
-        _native.Segment(index * LAYER_BYTES, PAGE_SHAPE[0], LAYER_BYTES // PAGE_SHAPE[0])
-        for index in range(LAYER_COUNT)
+        _native.Segment(index * LAYER_BYTES, PAGE_SHAPE[0], LAYER_BYTES // PAGE_SHAPE[0], index)
+        for index in sorted(range(LAYER_COUNT), key=str)
     ]
     groups = [_native.GroupOptions(PAGE_SHAPE[1], _native.Retention.ALL, 0, segments)]
     roles = {"is_producer": is_producer, "is_consumer": not is_producer}
-    worker = Worker(Options("pod"), pages, "model", groups=groups, rank=0, rank_count=1, **roles)
+    early_layers = {str(index): LayerPosition(0, index) for index in range(LAYER_COUNT)}
+    worker = Worker(
+        Options("pod", **options),
+        pages,
+        "model",
+        groups=groups,
+        early_layers=early_layers,
+        rank=0,
+        rank_count=1,
+        **roles,
+    )
     with worker.nodes.resources:
         yield worker
 
@@ -82,7 +92,9 @@ def create_handoff(prefill):
     return prefill.nodes.start_node(create_agent).add_request("", "id", 1, 0).handoff
 
 
-def start_handoff(prefill, decode, source_pages, destination_pages, staging_pages, run_model):
+def start_handoff(
+    prefill, decode, source_pages, destination_pages, staging_pages, run_model, is_load_first=False
+):
     """Returns the number of parts."""
     token_count = len(source_pages) * PAGE_SHAPE[1]
     prompt = _native.PagedPrompt(create_handoff(prefill), token_count, b"digest")
@@ -94,8 +106,9 @@ def start_handoff(prefill, decode, source_pages, destination_pages, staging_page
         for index, span in enumerate(spans)
     ]
     prefill.start_step(Step(PrefillStep(offers=[(1, prompt, 10)], publications=publications)))
-    run_model()
-    prefill.finish_step()
+    if not is_load_first:
+        run_model()
+        prefill.finish_step()
     skipped_count = len(source_pages) - len(destination_pages)
     pages = PageMapping(destination_pages, staging_pages[skipped_count:])
     decode.start_step(
@@ -106,6 +119,9 @@ def start_handoff(prefill, decode, source_pages, destination_pages, staging_page
             ]
         )
     )
+    if is_load_first:
+        run_model()
+        prefill.finish_step()
     return len(publications)
 
 
@@ -151,6 +167,37 @@ def test_pages_arrive_after_the_queued_forward_pass(layout, page_count, skipped_
             ):
                 expected[destination_pages] = source[source_pages[skipped_count:]]
                 assert torch.equal(destination, expected)
+
+
+@pytest.mark.parametrize("layout", ["LBHNC", "LBNHC", "BLHNC"])
+@pytest.mark.parametrize("skipped_count", [0, 41])
+def test_layers_arrive_while_the_device_computes_the_next(layout, skipped_count):
+    source_layers, destination_layers = create_layers(layout), create_layers(layout)
+    generator, page_count = random.Random(1), 150
+    source_pages = generator.sample(range(PAGE_COUNT), page_count)
+    destination_pages = generator.sample(range(PAGE_COUNT), page_count - skipped_count)
+    staging_pages = [*range(50), *range(70, 170)]
+
+    def has_arrived(index):
+        expected = source_layers[index][source_pages[skipped_count:]]
+        return torch.equal(destination_layers[index][destination_pages], expected)
+
+    def run_model():
+        for index, layer in enumerate(source_layers):
+            if index == LAYER_COUNT - 1:
+                wait_until(lambda: has_arrived(LAYER_COUNT - 3))
+            torch.cuda._sleep(CYCLES_PER_SECOND // 200)
+            layer.normal_()
+            prefill.finish_layer(str(index))
+
+    with (
+        run_worker(source_layers, True) as prefill,
+        run_worker(destination_layers, False) as decode,
+    ):
+        for _ in range(2):
+            pages = source_pages, destination_pages, staging_pages
+            run_handoff(prefill, decode, *pages, run_model, True)
+            assert all(has_arrived(index) for index in range(LAYER_COUNT))
 
 
 @pytest.mark.parametrize("is_cancelled", [False, True])

@@ -2,6 +2,7 @@
 
 STAGING_PAGE_COUNT turns staging on. A file in FAULT_DIRECTORY turns on the fault of its name.
 With the file "record_state", an instance saves its cache and its last request's blocks there.
+It creates the file "early_layers" when it publishes layers before the end of a step.
 """
 
 import os
@@ -11,10 +12,12 @@ from pathlib import Path
 import torch
 from vllm.distributed import get_tensor_model_parallel_rank
 
-from kvhandoff.vllm import KvHandoffConnector
+from kvhandoff.vllm import KvHandoffConnector, _layer_schedule
 from kvhandoff.vllm._pages import StagedPages
 
 SLOW_LAYER_S = 0.6
+# The tests' models are so small that they would otherwise publish only after each step.
+_layer_schedule.MIN_BATCH_BYTES = 1
 
 
 def get_path(name):
@@ -47,6 +50,9 @@ class StagingConnector(KvHandoffConnector):
         if has_fault("slow_layers"):
             time.sleep(SLOW_LAYER_S)
         super().save_kv_layer(layer_name, cache, *arguments, **kwargs)
+        sender = self._get_worker()._prefill
+        if sender and sender._publications and sender._schedule.has_published_layers():
+            get_path("early_layers").touch()
 
     def wait_for_save(self):
         for publication in self._get_connector_metadata().step.prefill.publications:

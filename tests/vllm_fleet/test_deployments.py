@@ -93,6 +93,7 @@ def test_handoffs_behind_the_gateway(fleet, gateway_url):
     for body, stream in zip(bodies, streams, strict=True):
         assert (stream.outcome, stream.headers["X-KV-Path"]) == ("completed", "transfer")
         fleet.assert_same_answer(body, stream.chunks)
+    assert (fleet.options.directory / "early_layers").exists()
 
 
 def test_replayed_streams(fleet, gateway_url):

@@ -11,6 +11,14 @@
 
 namespace kvhandoff::paged {
 
+/// Verified layers of one part.
+struct StagedLayers {
+  /// The part's range of the load's `host_pages`.
+  std::size_t begin = 0;
+  std::size_t end = 0;
+  std::vector<BlockRange> ranges;
+};
+
 struct ReceiverOptions {
   LoaderOptions loader;
   /// State that several ranks hold is loaded by one of them, which relays it to the others. If the
@@ -18,10 +26,10 @@ struct ReceiverOptions {
   Address relay_address{};
   /// As `SourceOptions::advertised_host`.
   std::string relay_advertised_host{};
-  /// For a cache on a device: the elements [begin, end) of the load's `host_pages` are verified.
-  /// The engine copies them and then calls `finish_copy`. It runs on the runtime's thread, and must
-  /// not block.
-  std::function<void(agent::RequestId, std::size_t begin, std::size_t end)> on_staged{};
+  /// For a cache on a device. The engine copies the layers and then calls `finish_copy`. The load's
+  /// next call follows that, with all that was verified meanwhile. It runs on the runtime's thread,
+  /// and must not block.
+  std::function<void(agent::RequestId, std::vector<StagedLayers>)> on_staged{};
   /// The loads that have not started fail, and release their offers, when `report_progress` is not
   /// called for this long. Otherwise a hung engine would keep the prefill instances' pages.
   std::optional<Duration> hold_timeout{};
@@ -88,12 +96,17 @@ class Receiver {
     OfferHold hold{};
     /// Set while a loader has the shard.
     std::optional<LoadId> load_id{};
+    std::size_t verified_layer_count = 0;
   };
   struct PartLoad {
     /// Its range of `host_pages`.
     std::size_t begin = 0;
     std::size_t end = 0;
-    std::size_t missing_shard_count = 0;
+    /// Indices of `Load::shards`.
+    std::vector<std::size_t> shard_indices{};
+    /// Of all its shards, and as far as `on_staged` has received them.
+    std::size_t verified_layer_count = 0;
+    std::size_t staged_layer_count = 0;
   };
   struct Load {
     std::size_t token_count = 0;
@@ -101,8 +114,10 @@ class Receiver {
     std::vector<ShardLoad> shards{};
     std::vector<PartLoad> parts{};
     bool is_started = false;
-    /// The running shard loads and device copies.
+    /// The running shard loads.
     std::size_t pending_count = 0;
+    /// From `on_staged` until `finish_copy`.
+    bool is_copying = false;
     std::size_t loaded_bytes = 0;
     std::optional<FallbackReason> failure{};
     /// Set while the collector needs the status.
@@ -117,6 +132,9 @@ class Receiver {
                         std::optional<Duration> recompute_time);
   void handle_result(agent::RequestId request_id, std::size_t shard_index,
                      const LoadResult& result);
+  void handle_columns(agent::RequestId request_id, std::size_t shard_index,
+                      std::size_t column_count);
+  void start_copy(agent::RequestId request_id);
   /// `idle_time` is how long the engine had made no progress at the previous check.
   void schedule_hold_check(Duration idle_time);
   void check_holds(Duration idle_time);

@@ -1,15 +1,18 @@
 """Describes vLLM's cache groups in the terms of kvhandoff/paged/rank_cache.h."""
 
 import math
+from collections import Counter
 from typing import Any
 
 import torch
 from vllm.config import VllmConfig
+from vllm.model_executor.layers.attention import Attention, MLAAttention
 from vllm.model_executor.layers.mamba.mamba_utils import is_conv_state_dim_first
 from vllm.v1.kv_cache_interface import KVCacheConfig, KVCacheSpec, MambaSpec
 
 from kvhandoff._native import GroupOptions, Retention, Segment
-from kvhandoff.vllm._callers import find_models
+from kvhandoff.vllm._callers import find_model, find_models
+from kvhandoff.vllm._layer_schedule import LayerPosition
 from kvhandoff.vllm._pages import merge_pages, view_pages
 
 # The class that decides a group's retention is its spec, or in later releases its manager.
@@ -69,6 +72,23 @@ def find_replicated_heads(rank_count: int) -> dict[str, int]:
     return head_counts
 
 
+def find_early_layers(config: VllmConfig) -> set[str]:
+    """Returns the layers whose state is final when vLLM calls `save_kv_layer` for them.
+
+    A draft layer runs several times in a step, as does each layer with microbatches. A cache that
+    another layer shares, and that of an unknown kind of layer, may be written later.
+    """
+    model = find_model()
+    if model is None or config.parallel_config.use_ubatching:
+        return set()
+    layers, modules = config.compilation_config.static_forward_context, set(model.modules())
+    return {
+        name
+        for name, layer in layers.items()
+        if layer in modules and type(layer).forward in (Attention.forward, MLAAttention.forward)
+    } - {getattr(layer, "kv_sharing_target_layer_name", None) for layer in layers.values()}
+
+
 def list_attention_segments(
     spec: Any, cache: torch.Tensor, page_count: int, shard_count: int
 ) -> list[SegmentShape]:
@@ -106,8 +126,9 @@ def list_state_segments(spec: Any, layer: Any, rank_count: int) -> list[SegmentS
 
 def describe_cache(
     config: VllmConfig, cache_config: KVCacheConfig, caches: dict[str, torch.Tensor]
-) -> tuple[list[torch.Tensor], list[GroupOptions]]:
-    """Returns disjoint tensors with the shape [page, byte], and the groups that use their bytes."""
+) -> tuple[list[torch.Tensor], list[GroupOptions], dict[str, LayerPosition]]:
+    """Returns disjoint tensors with the shape [page, byte], the groups that use their bytes, and
+    the layers that can be published before the end of a step."""
     rank_count, page_count = config.parallel_config.tensor_parallel_size, cache_config.num_blocks
     views = {
         name: view_pages(caches[name], page_count, spec.page_size_bytes)
@@ -117,7 +138,7 @@ def describe_cache(
     tensors, offsets = merge_pages(views)
     replicated_heads = find_replicated_heads(rank_count)
 
-    def list_segments(name: str, spec: Any) -> list[Segment]:
+    def list_segments(name: str, spec: Any, layer_index: int) -> list[Segment]:
         if isinstance(spec, MambaSpec):
             layer = config.compilation_config.static_forward_context.get(name)
             shapes = list_state_segments(spec, layer, rank_count)
@@ -130,18 +151,28 @@ def describe_cache(
         for byte_count, head_count in shapes:
             head_bytes, remainder = divmod(byte_count, max(head_count // rank_count, 1))
             assert remainder == 0, f"{name} has {byte_count} bytes for {head_count} heads"
-            segments.append(Segment(offset, head_count, head_bytes))
+            segments.append(Segment(offset, head_count, head_bytes, layer_index))
             offset += byte_count
         return segments
 
-    groups = []
-    for group in cache_config.kv_cache_groups:
+    groups, early_layers = [], find_early_layers(config)
+    positions: dict[str, LayerPosition] = {}
+    for group_index, group in enumerate(cache_config.kv_cache_groups):
         specs = get_layer_specs(group)
         # A layer that reads an earlier layer's cache has the same offset.
         names = {offsets[name]: name for name in reversed(specs)}.values()
+        # `specs` is in the model's order. All other layers share the index after the early ones.
+        user_counts = Counter(offsets[name] for name in specs)
+        early_names = [
+            name for name in specs if name in early_layers and user_counts[offsets[name]] == 1
+        ]
+        indices = {name: index for index, name in enumerate(early_names)}
+        positions |= {name: LayerPosition(group_index, index) for name, index in indices.items()}
         segments = [
-            segment for name in sorted(names) for segment in list_segments(name, specs[name])
+            segment
+            for name in sorted(names)
+            for segment in list_segments(name, specs[name], indices.get(name, len(indices)))
         ]
         page_tokens = next(iter(specs.values())).block_size
         groups.append(GroupOptions(page_tokens, *get_retention(group), segments))
-    return tensors, groups
+    return tensors, groups, positions

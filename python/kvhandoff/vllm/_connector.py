@@ -242,13 +242,14 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
 
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
         config, parallel_config = self._vllm_config, self._vllm_config.parallel_config
-        tensors, groups = describe_cache(config, self._kv_cache_config, kv_caches)
+        tensors, groups, early_layers = describe_cache(config, self._kv_cache_config, kv_caches)
         layout = _native.PagedLayout(groups, self._rank_count, self._options.max_decode_ranks)
         self._worker = Worker(
             resolve_options(self._options, parallel_config),
             self._create_pages(tensors, layout),
             compute_fingerprint(config, self._kv_cache_config, kv_caches, layout.describe_state()),
             groups=groups,
+            early_layers=early_layers,
             rank=get_tensor_model_parallel_rank(),
             rank_count=self._rank_count,
             is_producer=self._kv_transfer_config.is_kv_producer,
@@ -280,8 +281,8 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
     def wait_for_layer_load(self, layer_name: str) -> None:
         """Does nothing: a request is scheduled only after its whole load was verified."""
 
-    def save_kv_layer(self, *arguments: object, **kwargs: object) -> None:
-        self._get_worker().finish_layer()
+    def save_kv_layer(self, layer_name: str, *arguments: object, **kwargs: object) -> None:
+        self._get_worker().finish_layer(layer_name)
 
     def wait_for_save(self) -> None:
         # In a dummy step, the draft model would overwrite its last slots. Their page may then be

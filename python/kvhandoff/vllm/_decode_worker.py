@@ -17,7 +17,7 @@ from kvhandoff.vllm._messages import (
 )
 from kvhandoff.vllm._nodes import NodeContext, Nodes
 from kvhandoff.vllm._options import DUMMY_STEP_TIMEOUT_FACTOR
-from kvhandoff.vllm._pages import Pages, prepare_copy_thread
+from kvhandoff.vllm._pages import BlockRange, LayerCopy, Pages, list_runs, prepare_copy_thread
 
 # From each prefill rank, each with a thread. A cache in host memory uses one connection and no
 # further thread, because there the model needs the cores.
@@ -51,7 +51,7 @@ class DecodeWorker:
 
         self._receiver = nodes.start_node(create_receiver)
         self.relay_endpoint = self._receiver.get_relay_endpoint()
-        self._rank = cache.rank_index
+        self._cache, self._rank = cache, cache.rank_index
         self._pages = pages
         self._loads: dict[int, StartLoad] = {}
         # Device work from before a load may still write its pages for their previous request. The
@@ -110,19 +110,25 @@ class DecodeWorker:
     def _run_copies(self, copies: _native.CopyQueue) -> None:
         try:
             prepare_copy_thread(self._pages)
-            for agent_id, begin, end in iter(copies.pop, None):
-                copy = functools.partial(self._copy_part, agent_id, slice(begin, end))
+            for agent_id, parts in iter(copies.pop, None):
+                copy = functools.partial(self._copy_layers, agent_id, parts)
                 self._device_waits[agent_id].add_done_callback(copy)
         except Exception as error:
             self._copy_error = error
 
-    def _copy_part(self, agent_id: int, span: slice, device_wait: Future[None]) -> None:
+    def _copy_layers(
+        self,
+        agent_id: int,
+        parts: list[tuple[int, int, list[BlockRange]]],
+        device_wait: Future[None],
+    ) -> None:
         try:
             device_wait.result()
-            pages = self._loads[agent_id].pages
-            self._pages.copy_to_device(
-                PageMapping(pages.cache_indices[span], pages.host_indices[span])
-            )
+            pages, copies = self._loads[agent_id].pages, []
+            for begin, end, ranges in parts:
+                part = PageMapping(pages.cache_indices[begin:end], pages.host_indices[begin:end])
+                copies.append(LayerCopy(list_runs(self._cache, part), ranges))
+            self._pages.copy_to_device(copies)
             self._receiver.finish_copy(agent_id)
         except Exception as error:
             self._copy_error = error

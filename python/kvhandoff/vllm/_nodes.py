@@ -34,11 +34,20 @@ class Nodes:
         self.resources = contextlib.ExitStack()
         self.resources.callback(self.telemetry.close)
 
-    def start_node(self, create_native: Callable[["NodeContext"], NativeT]) -> NativeT:
+    def start_node(
+        self, create_native: Callable[["NodeContext"], NativeT], send_thread_count: int = 0
+    ) -> NativeT:
         """Returns a weak proxy, so that closing `resources` destroys the object at once."""
         events = EventDispatcher(self.telemetry.handle_event)
         native = create_native(
-            NodeContext(self.options, self.fingerprint, self._is_producer, events.queue, self._rdma)
+            NodeContext(
+                self.options,
+                self.fingerprint,
+                self._is_producer,
+                events.queue,
+                self._rdma,
+                send_thread_count,
+            )
         )
         self.resources.enter_context(Node(native, events))
         return cast(NativeT, weakref.proxy(native))
@@ -54,22 +63,25 @@ class NodeContext:
         is_producer: bool,
         events: _native.EventQueue,
         rdma: _native.RdmaOptions | None,
+        send_thread_count: int,
     ) -> None:
         self._is_producer = is_producer
         self._rdma = rdma
         self._options = options
         self._events = events
-        self.runtime = self.create_runtime()
+        self.runtime = self.create_runtime(send_thread_count)
         self._common_values = {
             "secret": options.read_secret(),
             "fingerprint": fingerprint,
             "event_queue": events,
         }
 
-    def create_runtime(self) -> _native.Runtime:
+    def create_runtime(self, send_thread_count: int = 0) -> _native.Runtime:
         if self._rdma is None:
-            return _native.Runtime("tcp", [], self._events)
-        return _native.Runtime("rdma", [], self._events, self._rdma)
+            return _native.Runtime("tcp", [], self._events, send_thread_count=send_thread_count)
+        return _native.Runtime(
+            "rdma", [], self._events, self._rdma, send_thread_count=send_thread_count
+        )
 
     def create_source_options(self, rank: int, worker_count: int) -> _native.SourceOptions:
         """Rank `worker_count` is the engine core process."""

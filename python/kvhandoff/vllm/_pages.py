@@ -1,14 +1,16 @@
 """A worker's KV cache as the library's blocks: in place, or staged through pinned host memory."""
 
+import functools
 import itertools
+import math
 import os
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import torch
 
-from kvhandoff import PagedCache
+from kvhandoff import PagedCache, _native
 from kvhandoff.vllm._messages import PageMapping
 from kvhandoff.vllm._staging_memory import allocate_pinned_memory
 
@@ -17,6 +19,44 @@ STAGING_CHUNK_BYTES = 64 << 20
 
 # Blocks until the device has run the work that was queued before the function was created.
 DeviceWait = Callable[[], None]
+# The offset, block_bytes and block_count of `BlockRange` in kvhandoff/paged/rank_cache.h.
+BlockRange = tuple[int, int, int]
+# Indexing kernels move one element for each thread, so wide elements are faster.
+ELEMENT_TYPES = {1: torch.uint8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
+
+
+class Run(NamedTuple):
+    """Pages of one part that have consecutive staging pages. `RankCache` describes their order."""
+
+    cache_indices: tuple[int, ...]
+    staging_index: int
+
+
+class LayerCopy(NamedTuple):
+    """Some layers of one part."""
+
+    runs: list[Run]
+    ranges: list[BlockRange]
+
+    def count_bytes(self) -> int:
+        page_count = sum(len(run.cache_indices) for run in self.runs)
+        return page_count * sum(block_bytes * count for _, block_bytes, count in self.ranges)
+
+
+class RangeViews(NamedTuple):
+    # The start of the chunk buffer, with the bytes in the order of the staging memory.
+    chunk: torch.Tensor
+    # Views of the cache and of `chunk`, with the shape [page, layer, block, element].
+    pairs: list[tuple[torch.Tensor, torch.Tensor]]
+
+
+def list_runs(cache: _native.RankCache, pages: PageMapping) -> list[Run]:
+    """`pages` is one whole part."""
+    offsets = itertools.accumulate(cache.list_runs(pages.host_indices), initial=0)
+    return [
+        Run(tuple(pages.cache_indices[begin:end]), pages.host_indices[begin])
+        for begin, end in itertools.pairwise(offsets)
+    ]
 
 
 def view_pages(layer: torch.Tensor, page_count: int, page_bytes: int) -> torch.Tensor:
@@ -83,10 +123,47 @@ def stack_layers(layers: Sequence[torch.Tensor]) -> list[torch.Tensor]:
     return stacks
 
 
+def slice_stacks(stacks: Sequence[torch.Tensor], begin: int, end: int) -> Iterator[torch.Tensor]:
+    """Yields the views of `stacks` that have the elements [begin, end) of a page, in order."""
+    for stack in stacks:
+        _, layer_count, width = stack.shape
+        offset, stack_end = max(begin, 0), min(end, layer_count * width)
+        while offset < stack_end:
+            layer, start = divmod(offset, width)
+            whole_count = 0 if start else (stack_end - offset) // width
+            view = stack[:, layer : layer + max(whole_count, 1), start : start + stack_end - offset]
+            offset += view.shape[1] * view.shape[2]
+            yield view
+        begin, end = begin - layer_count * width, end - layer_count * width
+
+
+def create_range_views(
+    stacks: Sequence[torch.Tensor], chunk: torch.Tensor, block_range: BlockRange, page_count: int
+) -> RangeViews:
+    offset, block_bytes, block_count = block_range
+    pairs, chunk_offset = [], 0
+    for view in slice_stacks(stacks, offset, offset + block_bytes * block_count):
+        _, layer_count, width = view.shape
+        # Only the one block of a recurrent state spans layers. It has one page, and so no order.
+        width = min(block_bytes, width)
+        dtype = ELEMENT_TYPES[
+            math.gcd(8, width, chunk_offset, view.storage_offset(), *view.stride()[:2])
+        ]
+        cache_view = view.view(dtype).unflatten(2, (-1, width // dtype.itemsize))
+        chunk_end = chunk_offset + page_count * layer_count * view.shape[2]
+        shape = layer_count, -1, page_count, cache_view.shape[3]
+        chunk_view = chunk[chunk_offset:chunk_end].view(dtype).view(shape).permute(2, 0, 1, 3)
+        pairs.append((cache_view, chunk_view))
+        chunk_offset = chunk_end
+    return RangeViews(chunk[:chunk_offset], pairs)
+
+
 class Pages(Protocol):
     # The host memory that the library reads and writes.
     host_cache: PagedCache
     staging_page_count: int | None
+    # As for `RankCache`.
+    max_run_pages: int
 
     def prepare_thread(self) -> None:
         """Call it first on the thread that copies and waits."""
@@ -94,10 +171,10 @@ class Pages(Protocol):
     def record_device_work(self) -> DeviceWait:
         """Call it on the model's thread."""
 
-    def copy_to_host(self, pages: PageMapping) -> None:
+    def copy_to_host(self, copies: Sequence[LayerCopy]) -> None:
         """Returns when the copy has ended."""
 
-    def copy_to_device(self, pages: PageMapping) -> None:
+    def copy_to_device(self, copies: Sequence[LayerCopy]) -> None:
         """Returns when the copy has ended."""
 
 
@@ -112,6 +189,7 @@ class HostPages:
     """A cache in host memory, which the library accesses in place."""
 
     staging_page_count: int | None = None
+    max_run_pages = 1
 
     def __init__(self, layers: Sequence[torch.Tensor]) -> None:
         self.host_cache = PagedCache(layers, page_axis=0)
@@ -122,10 +200,10 @@ class HostPages:
     def record_device_work(self) -> DeviceWait:
         return lambda: None
 
-    def copy_to_host(self, pages: PageMapping) -> None:
+    def copy_to_host(self, copies: Sequence[LayerCopy]) -> None:
         pass
 
-    def copy_to_device(self, pages: PageMapping) -> None:
+    def copy_to_device(self, copies: Sequence[LayerCopy]) -> None:
         pass
 
 
@@ -137,16 +215,18 @@ class StagedPages:
         device = layers[0].device
         self._device = torch.get_device_module(device)
         self._stream = self._device.Stream()
-        # Indexing kernels move one element for each thread, so wide elements are faster.
-        self._stacks = stack_layers([layer.view(torch.int64) for layer in layers])
-        self._stack_widths = [stack[0].numel() for stack in self._stacks]
-        page_width = sum(self._stack_widths)
-        page_bytes = page_width * torch.int64.itemsize
-        self._pinned_memory = allocate_pinned_memory(staging_page_count * page_bytes, device)
-        self._staging = self._pinned_memory.view(torch.int64).view(staging_page_count, page_width)
-        self.host_cache = PagedCache([self._staging.numpy()], page_axis=0)
-        chunk_page_count = max(1, STAGING_CHUNK_BYTES // self.host_cache.page_bytes)
-        self._chunk = self._stacks[0].new_empty((chunk_page_count, page_width))
+        page_bytes = sum(layer.shape[1] for layer in layers)
+        self._staging = allocate_pinned_memory(staging_page_count * page_bytes, device)
+        self.host_cache = PagedCache([self._staging.view(-1, page_bytes).numpy()], page_axis=0)
+        self.max_run_pages = max(1, STAGING_CHUNK_BYTES // page_bytes)
+        self._chunk = chunk = layers[0].new_empty(self.max_run_pages * page_bytes)
+        # Each part is copied in several batches, and each PyTorch call releases the GIL.
+        self._get_indices = functools.lru_cache(1024)(
+            lambda indices: chunk.new_tensor(indices, dtype=torch.int64)
+        )
+        self._get_views = functools.lru_cache(4096)(
+            functools.partial(create_range_views, stack_layers(layers), chunk)
+        )
         self._chunk_lock = threading.Lock()
 
     def prepare_thread(self) -> None:
@@ -159,41 +239,30 @@ class StagedPages:
         event.record()
         return event.synchronize
 
-    def copy_to_host(self, pages: PageMapping) -> None:
+    def copy_to_host(self, copies: Sequence[LayerCopy]) -> None:
         with self._chunk_lock, self._device.stream(self._stream), torch.inference_mode():
-            for page_indices, staging_indices in self._split_into_chunks(pages):
-                indices = self._chunk.new_tensor(page_indices)
-                for stack, chunk_columns in self._pair_stacks(len(page_indices)):
-                    torch.index_select(stack, 0, indices, out=chunk_columns)
-                for chunk_run, staging_run in self._pair_runs(staging_indices):
-                    staging_run.copy_(chunk_run, non_blocking=True)
+            for indices, views, staging in self._list_ranges(copies):
+                for cache_view, chunk_view in views.pairs:
+                    torch.index_select(cache_view, 0, indices, out=chunk_view)
+                staging.copy_(views.chunk, non_blocking=True)
             self.record_device_work()()
 
-    def copy_to_device(self, pages: PageMapping) -> None:
+    def copy_to_device(self, copies: Sequence[LayerCopy]) -> None:
         with self._chunk_lock, self._device.stream(self._stream), torch.inference_mode():
-            for page_indices, staging_indices in self._split_into_chunks(pages):
-                indices = self._chunk.new_tensor(page_indices)
-                for chunk_run, staging_run in self._pair_runs(staging_indices):
-                    chunk_run.copy_(staging_run, non_blocking=True)
-                for stack, chunk_columns in self._pair_stacks(len(page_indices)):
-                    stack.index_copy_(0, indices, chunk_columns)
+            for indices, views, staging in self._list_ranges(copies):
+                views.chunk.copy_(staging, non_blocking=True)
+                for cache_view, chunk_view in views.pairs:
+                    cache_view.index_copy_(0, indices, chunk_view)
             self.record_device_work()()
 
-    def _split_into_chunks(self, pages: PageMapping) -> Iterator[tuple[list[int], list[int]]]:
-        for begin in range(0, len(pages.cache_indices), len(self._chunk)):
-            end = begin + len(self._chunk)
-            yield pages.cache_indices[begin:end], pages.host_indices[begin:end]
-
-    def _pair_stacks(self, page_count: int) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
-        """Yields each stack of layers, and its columns of the chunk's first `page_count` pages."""
-        all_columns = self._chunk[:page_count].split(self._stack_widths, 1)
-        for stack, columns in zip(self._stacks, all_columns, strict=True):
-            yield stack, columns.view(page_count, *stack.shape[1:])
-
-    def _pair_runs(self, staging_indices: list[int]) -> Iterator[tuple[torch.Tensor, torch.Tensor]]:
-        """Yields each run of consecutive staging pages, after its range of the chunk buffer."""
-        runs = itertools.groupby(enumerate(staging_indices), key=lambda pair: pair[1] - pair[0])
-        for offset, run in runs:
-            chunk_indices = [chunk_index for chunk_index, _ in run]
-            begin, end = chunk_indices[0], chunk_indices[-1] + 1
-            yield self._chunk[begin:end], self._staging[begin + offset : end + offset]
+    def _list_ranges(
+        self, copies: Sequence[LayerCopy]
+    ) -> Iterator[tuple[torch.Tensor, RangeViews, torch.Tensor]]:
+        """Yields each range of each run: its cache pages, its views, and its staging bytes."""
+        for runs, ranges in copies:
+            for cache_indices, staging_index in runs:
+                indices, page_count = self._get_indices(cache_indices), len(cache_indices)
+                for block_range in ranges:
+                    views = self._get_views(block_range, page_count)
+                    begin = staging_index * self.host_cache.page_bytes + page_count * block_range[0]
+                    yield indices, views, self._staging[begin : begin + len(views.chunk)]

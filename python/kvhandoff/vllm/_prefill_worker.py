@@ -1,34 +1,59 @@
 """The prefill instance's side of the connector, in each worker process."""
 
 import collections
+import logging
 from concurrent.futures import Future, ThreadPoolExecutor
+from typing import NamedTuple
 
 from kvhandoff import _native
 from kvhandoff._node import set_options
+from kvhandoff.vllm._layer_schedule import LayerBatch, LayerPosition, LayerSchedule
 from kvhandoff.vllm._messages import PartId, PrefillStep, Publication
 from kvhandoff.vllm._nodes import NodeContext, Nodes
 from kvhandoff.vllm._options import DUMMY_STEP_TIMEOUT_FACTOR
-from kvhandoff.vllm._pages import DeviceWait, Pages, prepare_copy_thread
+from kvhandoff.vllm._pages import DeviceWait, LayerCopy, Pages, list_runs, prepare_copy_thread
+
+logger = logging.getLogger("vllm.kvhandoff")
 
 # A gateway's load can precede its offers by the steps that the workers have queued.
 OFFER_TIMEOUT = 60.0
+# A cache in host memory uses no further threads, because there the model needs the cores.
+STAGED_SEND_THREAD_COUNT = 4
+STAGED_CHECKSUM_THREAD_COUNT = 4
+# Parts share a wait for their copies up to this size, so that sending overlaps the later copies.
+MAX_COPY_BYTES = 8 << 20
+
+
+class PartBatch(NamedTuple):
+    publication: Publication
+    layers: LayerBatch
 
 
 class PrefillWorker:
-    def __init__(self, nodes: Nodes, pages: Pages, cache: _native.RankCache) -> None:
+    def __init__(
+        self, nodes: Nodes, pages: Pages, cache: _native.RankCache, layer_counts: list[int]
+    ) -> None:
+        """`layer_counts` has that of each group."""
+        is_staged = pages.staging_page_count is not None
+
         def create_sender(context: NodeContext) -> _native.PagedSender:
             options = context.create_source_options(cache.rank_index, cache.layout.rank_count)
             set_options(options, offer_timeout=OFFER_TIMEOUT)
-            return _native.PagedSender(context.runtime, options, cache)
+            thread_count = STAGED_CHECKSUM_THREAD_COUNT if is_staged else 0
+            return _native.PagedSender(context.runtime, options, cache, thread_count)
 
-        self._sender = nodes.start_node(create_sender)
+        self._sender = nodes.start_node(create_sender, STAGED_SEND_THREAD_COUNT if is_staged else 0)
         self.endpoint = self._sender.get_source().get_endpoint()
-        self._pages = pages
+        self._pages, self._cache = pages, cache
         self._telemetry = nodes.telemetry
-        self._publications: list[Publication] = []
+        self._layer_counts = layer_counts
+        # The step's parts, each with its group.
+        self._publications: list[tuple[Publication, int]] = []
+        self._schedule = LayerSchedule(layer_counts)
+        self._publishes_layers = True
         self._progress_timeout = nodes.options.progress_timeout
         self._runs_dummy_steps = self._is_paused = False
-        # Device waits, copies and checksums run in order on one thread, beside the next step.
+        # Device waits and copies run in order on one thread, beside the next layers and steps.
         self._executor = ThreadPoolExecutor(1, "kvhandoff-send", prepare_copy_thread, (pages,))
         self._tasks: collections.deque[Future[None]] = collections.deque()
         nodes.resources.callback(self._stop)
@@ -50,8 +75,10 @@ class PrefillWorker:
             self._sender.cancel_offers(agent_id)
         for attempt_id in step.started_attempts:
             self._telemetry.record_event("prefill_start", attempt_id)
-        self._queue_publications(step.cached_publications)
-        self._publications, self._is_paused = step.publications, step.is_paused
+        self._is_paused = step.is_paused
+        self._start_publications(step.cached_publications)
+        self._finish_publications()
+        self._start_publications(step.publications)
 
     def finish_layer(self) -> None:
         """Reports progress when the device has computed the layer, not when it was queued."""
@@ -61,23 +88,55 @@ class PrefillWorker:
             wait = self._pages.record_device_work()
             self._tasks.append(self._executor.submit(self._report_device_progress, wait))
 
+    def publish_layer(self, position: LayerPosition) -> None:
+        """The work that makes the layer final is queued on the device."""
+        if not self._publications or not self._publishes_layers:
+            return
+        if self._schedule.is_reported(position):
+            logger.warning("A layer ran twice in a step, so state is now sent after each step")
+            self._publishes_layers = False
+            if self._schedule.has_published_layers():
+                for publication, _ in self._publications:
+                    self._sender.cancel_part(publication.part_id)
+        else:
+            self._queue_batches(self._schedule.finish_layer(position))
+
     def finish_step(self) -> None:
         while self._tasks and self._tasks[0].done():
             self._tasks.popleft().result()  # Raises a device error on the engine's thread.
         # Empty steps repeat every millisecond, also while the device hangs.
         if not self._tasks and not self._is_paused:
             self.finish_layer()
-        self._queue_publications(self._publications)
-        self._publications = []
+        self._finish_publications()
 
     def take_released_parts(self) -> list[PartId]:
         return self._sender.take_released_parts()
 
-    def _queue_publications(self, publications: list[Publication]) -> None:
+    def _start_publications(self, publications: list[Publication]) -> None:
+        byte_counts = collections.Counter[int]()
         for publication in publications:
-            self._sender.start_part(publication.part_id)
-            wait = self._pages.record_device_work()
-            self._tasks.append(self._executor.submit(self._publish_part, publication, wait))
+            group_index = self._sender.start_part(publication.part_id)
+            self._publications.append((publication, group_index))
+            page_count = len(publication.pages.host_indices)
+            byte_counts[group_index] += page_count * self._pages.host_cache.page_bytes
+        if publications:
+            self._schedule = LayerSchedule(self._layer_counts, byte_counts)
+
+    def _finish_publications(self) -> None:
+        if self._publications:
+            self._queue_batches(self._schedule.finish_step())
+            self._publications = []
+
+    def _queue_batches(self, group_batches: dict[int, LayerBatch]) -> None:
+        if not group_batches:
+            return
+        batches = [
+            PartBatch(publication, group_batches[group_index])
+            for publication, group_index in self._publications
+            if group_index in group_batches
+        ]
+        wait = self._pages.record_device_work()
+        self._tasks.append(self._executor.submit(self._publish_batches, batches, wait))
 
     def _report_device_progress(self, wait_for_device: DeviceWait) -> None:
         wait_for_device()
@@ -88,13 +147,31 @@ class PrefillWorker:
         self._report_device_progress(wait_for_device)
         self._sender.get_source().set_progress_timeout(factor * self._progress_timeout)
 
-    def _publish_part(self, publication: Publication, wait_for_device: DeviceWait) -> None:
+    def _publish_batches(self, batches: list[PartBatch], wait_for_device: DeviceWait) -> None:
         self._report_device_progress(wait_for_device)
-        if publication.ended_attempt:
-            self._telemetry.record_event("prefill_end", publication.ended_attempt)
-        if not self._sender.is_cancelled(publication.part_id):
-            self._pages.copy_to_host(publication.pages)
-        self._sender.publish_part(publication.part_id, publication.pages.host_indices)
+        for publication, layers in batches:
+            if publication.ended_attempt and layers.end_layer == _native.ALL_LAYERS:
+                self._telemetry.record_event("prefill_end", publication.ended_attempt)
+        while batches:
+            copied_count = self._copy_batches(batches)
+            for publication, layers in batches[:copied_count]:
+                host_indices = publication.pages.host_indices
+                self._sender.publish_layers(publication.part_id, host_indices, layers.end_layer)
+            batches = batches[copied_count:]
+
+    def _copy_batches(self, batches: list[PartBatch]) -> int:
+        """Copies the first ones of `batches` to the host, and returns their number."""
+        if self._pages.staging_page_count is None:
+            return len(batches)
+        copies, byte_count = [], 0
+        for publication, layers in batches:
+            ranges = self._sender.list_ranges(publication.part_id, *layers)
+            copies.append(LayerCopy(list_runs(self._cache, publication.pages), ranges))
+            if (byte_count := byte_count + copies[-1].count_bytes()) >= MAX_COPY_BYTES:
+                break
+        if byte_count:
+            self._pages.copy_to_host(copies)
+        return len(copies)
 
     def _stop(self) -> None:
         self._sender.get_source().start_drain()

@@ -1,9 +1,12 @@
 """Assembles the connector's objects in one worker process. It needs PyTorch, but not vLLM."""
 
+from collections.abc import Mapping
+
 import torch
 
 from kvhandoff import _native
 from kvhandoff.vllm._decode_worker import DecodeWorker
+from kvhandoff.vllm._layer_schedule import LayerPosition, count_layers
 from kvhandoff.vllm._messages import Step, StepReport, WorkerInfo
 from kvhandoff.vllm._nodes import Nodes
 from kvhandoff.vllm._options import Options
@@ -46,17 +49,25 @@ class Worker:
         is_producer: bool,
         is_consumer: bool,
         is_on_one_host: bool = True,
+        early_layers: Mapping[str, LayerPosition] | None = None,
     ) -> None:
+        """`early_layers` has the layers whose state is final when `finish_layer` names them."""
+        self._early_layers = early_layers or {}
         name = options.get_node_name(rank, rank_count, is_producer)
         self.nodes = Nodes(
             options, name, fingerprint, is_producer, create_rdma_options(options, rank, rank_count)
         )
         host_cache = pages.host_cache
-        cache = _native.RankCache(host_cache, groups, rank, rank_count, options.max_decode_ranks)
+        cache = _native.RankCache(
+            host_cache, groups, rank, rank_count, options.max_decode_ranks, pages.max_run_pages
+        )
+        layer_counts = [count_layers(group) for group in groups]
         # Histories move from an instance of either role to a prefill instance.
         has_sender = is_producer or options.history_transfer
         has_receiver = is_consumer or options.history_transfer
-        self._prefill = PrefillWorker(self.nodes, pages, cache) if has_sender else None
+        self._prefill = (
+            PrefillWorker(self.nodes, pages, cache, layer_counts) if has_sender else None
+        )
         self._decode = (
             DecodeWorker(self.nodes, pages, cache, is_on_one_host) if has_receiver else None
         )
@@ -87,9 +98,11 @@ class Worker:
         if self._decode:
             self._decode.start_step(step.decode)
 
-    def finish_layer(self) -> None:
+    def finish_layer(self, name: str = "") -> None:
         if self._prefill and self._is_sending:
             self._prefill.finish_layer()
+            if position := self._early_layers.get(name):
+                self._prefill.publish_layer(position)
         if self._decode and self._is_consumer:
             self._decode.finish_layer()
 

@@ -225,17 +225,11 @@ void Channel::send_with_payload(const google::protobuf::MessageLite& message,
 void Channel::flush() {
   // After a write error the read side closes the channel, once it has delivered the remaining
   // input.
-  if (!stream_ || is_write_blocked_ || write_error_) return;
+  if (!stream_ || is_write_blocked_ || is_write_running_ || write_error_) return;
   while (output_offset_ < output_.size() || has_pending_payload()) {
     if (write_next()) continue;
     if (write_error_) return;
-    is_write_blocked_ = true;
-    stream_->wait_writable([this] {
-      is_write_blocked_ = false;
-      const bool had_pending_payload = has_pending_payload();
-      flush();
-      if (had_pending_payload && !has_pending_payload()) handle_payload_written();
-    });
+    if (!is_write_running_) wait_for_space();
     break;
   }
   if (output_offset_ >= output_.size() / 2) {
@@ -243,6 +237,26 @@ void Channel::flush() {
     payload_position_ -= std::min(payload_position_, output_offset_);
     output_offset_ = 0;
     if (output_.empty() && output_.capacity() > kMaxRetainedOutputBytes) output_.shrink_to_fit();
+  }
+}
+
+void Channel::wait_for_space() {
+  is_write_blocked_ = true;
+  stream_->wait_writable([this] {
+    is_write_blocked_ = false;
+    const bool had_pending_payload = has_pending_payload();
+    flush();
+    if (had_pending_payload && !has_pending_payload()) handle_payload_written();
+  });
+}
+
+void Channel::finish_write(const IoResult& result) {
+  is_write_running_ = false;
+  if (record_payload_write(result)) {
+    flush();
+    handle_payload_written();
+  } else if (!write_error_) {
+    wait_for_space();
   }
 }
 
@@ -258,9 +272,17 @@ bool Channel::write_next() {
     output_offset_ += result.byte_count;
     return !result.error && result.byte_count == bytes.size();
   }
-  const IoResult result =
-      stream_->write_some(std::span(payload_).subspan(payload_index_), payload_mode_);
-  write_error_ = result.error;
+  const std::span<const ConstBytes> buffers = std::span(payload_).subspan(payload_index_);
+  // `handle_stream_release` can keep the stream for longer than the channel exists.
+  is_write_running_ = stream_->start_write(
+      buffers, payload_mode_, [this, observer = lifetime_.observe()](const IoResult& result) {
+        if (!observer.expired() && stream_) finish_write(result);
+      });
+  return !is_write_running_ && record_payload_write(stream_->write_some(buffers, payload_mode_));
+}
+
+bool Channel::record_payload_write(const IoResult& result) {
+  if (result.error) write_error_ = result.error;
   for (std::size_t byte_count = result.byte_count; byte_count > 0;) {
     ConstBytes& buffer = payload_[payload_index_];
     const std::size_t written_bytes = std::min(byte_count, buffer.size());

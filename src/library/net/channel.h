@@ -72,6 +72,8 @@ class Channel {
   void send_with_payload(const google::protobuf::MessageLite& message,
                          std::vector<ConstBytes> payload, WriteMode mode);
   [[nodiscard]] bool has_pending_payload() const { return payload_index_ < payload_.size(); }
+  /// Another thread writes the pending payload, so the peer may have received all of it.
+  [[nodiscard]] bool is_write_running() const { return is_write_running_; }
   [[nodiscard]] bool is_one_sided() const { return is_one_sided_; }
   /// Requires an open channel. The caller neither reads nor writes it.
   [[nodiscard]] Stream& get_stream() const { return *stream_; }
@@ -91,8 +93,11 @@ class Channel {
   bool parse_input(ConstBytes input);
   void copy_buffered_payload(ConstBytes input);
   void handle_handshake(ConstBytes message);
-  /// Returns false if the stream took less than it was given.
+  /// These two return false unless the stream has taken all that it was given.
   bool write_next();
+  bool record_payload_write(const IoResult& result);
+  void finish_write(const IoResult& result);
+  void wait_for_space();
 
   Runtime& runtime_;
   std::unique_ptr<Stream> stream_;
@@ -116,6 +121,7 @@ class Channel {
   std::size_t payload_position_ = 0;
   WriteMode payload_mode_ = WriteMode::kCopyPayload;
   bool is_write_blocked_ = false;
+  bool is_write_running_ = false;
   std::error_code write_error_;
   Lifetime lifetime_;
 };

@@ -44,7 +44,8 @@ void BlockChecksummer::advance_to(std::size_t end, std::vector<std::uint32_t>& c
   const BlockLayout& layout = stripe_.get_layout();
   const auto add_bytes = [&](ConstBytes bytes) {
     if (offset_ % layout.block_bytes == 0) {
-      block_checksum_ = extend_checksum(identity_checksum_, offset_ / layout.block_bytes);
+      block_checksum_ = extend_checksum(identity_checksum_,
+                                        stripe_.get_block_index(offset_ / layout.block_bytes));
     }
     block_checksum_ = extend_checksum(block_checksum_, bytes);
     offset_ += bytes.size();

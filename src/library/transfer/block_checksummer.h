@@ -38,6 +38,7 @@ class BlockChecksummer {
 
   /// Covers the bytes up to `end`, and appends the checksum of each block that this completes.
   void advance_to(std::size_t end, std::vector<std::uint32_t>& checksums);
+  [[nodiscard]] const BlockStripe& get_stripe() const { return stripe_; }
   [[nodiscard]] std::size_t get_offset() const { return offset_; }
 
  private:

@@ -49,6 +49,12 @@ void validate_load(const Ticket& ticket, const BlockLayout& destination,
         destination.total_bytes, destination.block_bytes, expected.total_bytes,
         expected.block_bytes, options.first_block_index));
   }
+  if (options.column_order.empty()) return;
+  if (ticket.stripes.size() != 1 || options.first_block_index % options.column_order.size() != 0) {
+    throw std::invalid_argument(
+        "column_order needs a ticket with one stripe, and a first_block_index that starts a row");
+  }
+  validate_column_order(options.column_order, ticket.layout);
 }
 
 }  // namespace
@@ -154,6 +160,8 @@ LoadId LoadTable::start_load(const Ticket& ticket, BlockList destination,
                                   .destination = std::move(destination),
                                   .on_done = std::move(on_done),
                                   .on_silence = options.on_silence,
+                                  .column_order = options.column_order,
+                                  .on_columns = options.on_columns,
                                   .incarnation = get_incarnation(ticket),
                                   .timer = runtime_.create_timer()};
   // The event's time precedes the lease check, so the lease was valid at that time.
@@ -212,6 +220,7 @@ void LoadTable::start_read(LoadId load_id, Load& load, std::size_t stripe_index,
       .may_precede_offer = load.ticket.stripes[stripe_index].incarnation == 0,
       .instance_id = load.ticket.stripes[stripe_index].instance_id,
       .progress = load.progress.emplace_back(std::make_shared<SharedProgress>()),
+      .column_order = load.column_order,
       .on_done =
           [this, load_id, stripe_index](const ReadOutcome& outcome) {
             runtime_.post(lifetime_.guard(std::bind_front(&LoadTable::handle_read_outcome, this,
@@ -221,6 +230,14 @@ void LoadTable::start_read(LoadId load_id, Load& load, std::size_t stripe_index,
           [this, load_id] {
             runtime_.post(lifetime_.guard([this, load_id] { handle_silence(load_id); }));
           }};
+  if (load.on_columns) {
+    request.on_columns = [this, load_id](std::size_t column_count) {
+      runtime_.post(lifetime_.guard(
+          [this, load_id, column_count] { handle_columns(load_id, column_count); }));
+    };
+  }
+  receivers_.add_read(load.ticket, stripe_index,
+                      destination.get_layout().total_bytes - destination.get_begin_offset());
   receivers_.post_task(load.ticket, stripe_index,
                        [read_id = load.first_read_id + stripe_index, request = std::move(request)](
                            Receiver& receiver, const Address& address) mutable {
@@ -274,6 +291,12 @@ void LoadTable::handle_silence(LoadId load_id) {
   if (entry->second.on_silence) entry->second.on_silence();
 }
 
+void LoadTable::handle_columns(LoadId load_id, std::size_t column_count) {
+  const auto entry = loads_.find(load_id);
+  if (entry == loads_.end() || entry->second.failure) return;
+  net::run_callback(runtime_, entry->second.on_columns, column_count);
+}
+
 void LoadTable::handle_read_outcome(LoadId load_id, std::size_t stripe_index,
                                     const ReadOutcome& outcome) {
   Load& load = loads_.at(load_id);
@@ -282,6 +305,7 @@ void LoadTable::handle_read_outcome(LoadId load_id, std::size_t stripe_index,
       std::max(load.longest_stall, outcome.stall_clock.get_longest_stall(runtime_.get_time()));
   KVHANDOFF_ASSERT(load.pending_read_count > 0);
   --load.pending_read_count;
+  receivers_.remove_read(load.ticket, stripe_index);
   if (outcome.failure) {
     // Evidence against an incarnation that is already dead would only harm its successor.
     const bool is_explained = outcome.is_evidence && load.verdict == FallbackReason::kPodDead;

@@ -40,6 +40,8 @@ class LoadTable {
     BlockList destination;
     LoadCallback on_done;
     Task on_silence;
+    ColumnOrder column_order;
+    std::function<void(std::size_t)> on_columns;
     /// The lowest one of the ticket, or else the pod's at the start. 0 if neither is known.
     Incarnation incarnation = 0;
     std::unique_ptr<Timer> timer;
@@ -64,6 +66,7 @@ class LoadTable {
   void check_load(Load& load, const LoadOptions& options);
   void start_read(LoadId load_id, Load& load, std::size_t stripe_index, const LoadOptions& options);
   void handle_silence(LoadId load_id);
+  void handle_columns(LoadId load_id, std::size_t column_count);
   void handle_read_outcome(LoadId load_id, std::size_t stripe_index, const ReadOutcome& outcome);
   void handle_pod_status(const PodStatus& status);
   /// This consumer has seen the failure too, so the loads under the verdict end now.

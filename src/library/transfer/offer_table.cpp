@@ -134,11 +134,13 @@ void OfferTable::claim_offer(SendConnection& connection, const proto::ConsumerMe
   entry->read_id = read.read_id();
   connection.start_send(
       read.read_id(), entry->state->blocks,
+      ReadOrder(*entry->state->blocks, read.first_block_index(),
+                {read.column_order().data(), static_cast<std::size_t>(read.column_order_size())}),
       [this, capability](const SendState& state) { handle_send_state(capability, state); },
       [this, blocks = entry->state->blocks](std::size_t acknowledged_bytes) {
         if (options_.recycle_delivered_blocks) blocks->recycle_blocks(acknowledged_bytes);
       },
-      read.first_block_index() * read.block_bytes(), read.accepts_rdma());
+      read.accepts_rdma());
 }
 
 void OfferTable::resume_offer(const Capability& capability) {

@@ -20,13 +20,14 @@ class OfferTable;
 /// What an `Offer` shares with the runtime's thread.
 struct OfferState {
   OfferState(Runtime& owner_runtime, std::weak_ptr<transfer::OfferTable> owner_table,
-             std::shared_ptr<transfer::ProgressCounter> counter, Ticket offer_ticket)
+             std::shared_ptr<transfer::ProgressCounter> counter, Ticket offer_ticket,
+             ColumnOrder column_order)
       : runtime(owner_runtime),
         table(std::move(owner_table)),
         progress_counter(std::move(counter)),
         ticket(std::move(offer_ticket)),
-        blocks(std::make_shared<transfer::PublishedBlocks>(transfer::get_identity(ticket, 0),
-                                                           ticket.layout)) {}
+        blocks(std::make_shared<transfer::PublishedBlocks>(
+            transfer::get_identity(ticket, 0), ticket.layout, std::move(column_order))) {}
 
   Runtime& runtime;
   /// Dereferenced on the runtime's thread only.

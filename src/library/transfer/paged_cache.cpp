@@ -172,6 +172,32 @@ BlockList PagedCache::select_pages(std::span<const std::int64_t> page_indices,
       addresses.push_back(block.address + page_index * block.page_stride);
     }
   }
+  return create_blocks(std::move(addresses), block_bytes_, std::move(owner));
+}
+
+bool PagedCache::is_contiguous() const {
+  return get_blocks_per_page() == 1 &&
+         (page_count_ == 1 || std::cmp_equal(first_page_blocks_[0].page_stride, block_bytes_));
+}
+
+BlockList PagedCache::select_offsets(std::span<const std::size_t> offsets,
+                                     std::size_t block_bytes) const {
+  const std::size_t cache_bytes = is_contiguous() ? page_count_ * block_bytes_ : 0;
+  std::vector<std::byte*> addresses;
+  addresses.reserve(offsets.size());
+  for (const std::size_t offset : offsets) {
+    if (offset >= cache_bytes || block_bytes > cache_bytes - offset) {
+      throw std::invalid_argument(
+          fmt::format("the cache has no {} contiguous bytes at offset {}", block_bytes, offset));
+    }
+    addresses.push_back(first_page_blocks_[0].address + offset);
+  }
+  return create_blocks(std::move(addresses), block_bytes, nullptr);
+}
+
+BlockList PagedCache::create_blocks(std::vector<std::byte*> addresses, std::size_t block_bytes,
+                                    std::shared_ptr<void> owner) const {
+  const BlockLayout layout{block_bytes, addresses.size() * block_bytes};
   BlockList blocks(layout, std::move(addresses), std::move(owner));
   blocks.is_process_private_ = is_process_private_;
   blocks.rdma_memory_ = rdma_memory_;

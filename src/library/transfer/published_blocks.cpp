@@ -17,10 +17,13 @@ void PublishedBlocks::attach(BlockList blocks) {
                     blocks.get_layout().total_bytes, blocks.get_layout().block_bytes,
                     layout_.total_bytes, layout_.block_bytes));
   }
+  if (!column_order_.empty() && blocks.is_pooled()) {
+    throw std::invalid_argument("an offer with a column_order cannot have blocks from a pool");
+  }
   blocks_ = std::move(blocks);
   is_process_private_ = blocks_.is_process_private();
   checksums_.resize(layout_.get_block_count());
-  checksummer_.emplace(identity_, BlockStripe(blocks_));
+  checksummer_.emplace(identity_, ReadOrder(*this, 0, column_order_).get_stripe());
 }
 
 void PublishedBlocks::check_byte_count(std::size_t byte_count) const {
@@ -34,10 +37,12 @@ void PublishedBlocks::check_byte_count(std::size_t byte_count) const {
 
 void PublishedBlocks::compute_checksums(std::size_t byte_count) {
   check_byte_count(byte_count);
-  const std::size_t previous_count = checksummer_->get_offset();
+  std::size_t position = checksummer_->get_offset() / layout_.block_bytes;
   new_checksums_.clear();
   checksummer_->advance_to(byte_count, new_checksums_);
-  std::ranges::copy(new_checksums_, checksums_.data() + previous_count / layout_.block_bytes);
+  for (const std::uint32_t checksum : new_checksums_) {
+    checksums_[checksummer_->get_stripe().get_block_index(position++)] = checksum;
+  }
 }
 
 void PublishedBlocks::publish(std::size_t byte_count, const Task& on_step) {
@@ -61,6 +66,39 @@ bool PublishedBlocks::poll_bytes_beyond(std::size_t offset) const {
 void PublishedBlocks::recycle_blocks(std::size_t byte_count) {
   if (!blocks_.is_pooled()) return;
   PooledBlocks(blocks_).retain_blocks(byte_count / layout_.block_bytes, layout_.get_block_count());
+}
+
+ReadOrder::ReadOrder(const PublishedBlocks& blocks, std::size_t first_block_index,
+                     std::span<const std::uint32_t> column_order)
+    : blocks_(&blocks),
+      first_block_index_(first_block_index),
+      is_by_column_(!column_order.empty() && first_block_index % column_order.size() == 0 &&
+                    std::ranges::equal(column_order, blocks.get_column_order())) {}
+
+BlockStripe ReadOrder::get_stripe() const {
+  BlockStripe stripe(blocks_->get_blocks());
+  if (is_by_column_) stripe.set_column_order(blocks_->get_column_order(), first_block_index_);
+  return stripe;
+}
+
+std::pair<std::size_t, std::size_t> ReadOrder::get_column_sizes() const {
+  // For a read by row, the whole offer is one column.
+  const std::size_t column_count = is_by_column_ ? blocks_->get_column_order().size() : 1;
+  const std::size_t total_bytes = blocks_->get_layout().total_bytes;
+  return {total_bytes / column_count, (total_bytes - get_begin_offset()) / column_count};
+}
+
+std::size_t ReadOrder::get_published_bytes() const {
+  if (blocks_->get_column_order().empty()) return blocks_->get_published_bytes();
+  const auto [offer_bytes, read_bytes] = get_column_sizes();
+  return get_begin_offset() + blocks_->get_published_bytes() / offer_bytes * read_bytes;
+}
+
+bool ReadOrder::poll_bytes_beyond(std::size_t offset) const {
+  if (blocks_->get_column_order().empty()) return blocks_->poll_bytes_beyond(offset);
+  const auto [offer_bytes, read_bytes] = get_column_sizes();
+  const std::size_t column_count = (offset - get_begin_offset()) / read_bytes + 1;
+  return blocks_->poll_bytes_beyond(column_count * offer_bytes - 1);
 }
 
 }  // namespace kvhandoff::transfer

@@ -13,8 +13,8 @@ namespace kvhandoff::transfer {
 /// the runtime's thread reads only what lies below `get_published_bytes()`.
 class PublishedBlocks {
  public:
-  PublishedBlocks(OfferIdentity identity, BlockLayout layout)
-      : identity_(std::move(identity)), layout_(layout) {}
+  PublishedBlocks(OfferIdentity identity, BlockLayout layout, ColumnOrder column_order = {})
+      : identity_(std::move(identity)), layout_(layout), column_order_(std::move(column_order)) {}
 
   /// These three throw std::invalid_argument as `Offer` describes.
   void attach(BlockList blocks);
@@ -31,6 +31,7 @@ class PublishedBlocks {
   void recycle_blocks(std::size_t byte_count);
 
   [[nodiscard]] const BlockLayout& get_layout() const { return layout_; }
+  [[nodiscard]] const ColumnOrder& get_column_order() const { return column_order_; }
   [[nodiscard]] std::size_t get_published_bytes() const { return published_bytes_; }
   [[nodiscard]] const BlockList& get_blocks() const { return blocks_; }
   /// `attach` looks it up, so that the lookup does not delay heartbeats.
@@ -46,6 +47,7 @@ class PublishedBlocks {
 
   OfferIdentity identity_;
   BlockLayout layout_;
+  ColumnOrder column_order_;
   BlockList blocks_;
   bool is_process_private_ = false;
   std::optional<BlockChecksummer> checksummer_;
@@ -54,6 +56,32 @@ class PublishedBlocks {
   std::vector<std::uint32_t> new_checksums_;
   std::atomic<std::size_t> published_bytes_ = 0;
   mutable std::atomic<bool> is_wakeup_requested_ = false;
+};
+
+/// The order in which one read receives published blocks. Its offsets count bytes in that order.
+class ReadOrder {
+ public:
+  /// `blocks` outlives this object. The read is by column if it names the offer's `column_order`
+  /// and skips whole rows.
+  explicit ReadOrder(const PublishedBlocks& blocks, std::size_t first_block_index = 0,
+                     std::span<const std::uint32_t> column_order = {});
+
+  [[nodiscard]] std::size_t get_begin_offset() const {
+    return first_block_index_ * blocks_->get_layout().block_bytes;
+  }
+  /// Requires that the offer has its blocks.
+  [[nodiscard]] BlockStripe get_stripe() const;
+  [[nodiscard]] std::size_t get_published_bytes() const;
+  /// As `PublishedBlocks::poll_bytes_beyond`.
+  [[nodiscard]] bool poll_bytes_beyond(std::size_t offset) const;
+
+ private:
+  /// The bytes of one column of the offer, and those of them that this read receives.
+  [[nodiscard]] std::pair<std::size_t, std::size_t> get_column_sizes() const;
+
+  const PublishedBlocks* blocks_;
+  std::size_t first_block_index_;
+  bool is_by_column_;
 };
 
 }  // namespace kvhandoff::transfer

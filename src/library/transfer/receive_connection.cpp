@@ -42,6 +42,7 @@ proto::ConsumerMessage create_read_message(ReadId read_id, const ReadRequest& re
   read.set_may_precede_offer(request.may_precede_offer);
   read.set_instance_id(request.instance_id);
   read.set_accepts_rdma(accepts_rdma);
+  read.mutable_column_order()->Add(request.column_order.begin(), request.column_order.end());
   return message;
 }
 
@@ -192,7 +193,9 @@ void ReceiveConnection::handle_pong(const proto::SourceMessage::Pong& pong) {
     auto& [read_id, read] = *entry++;
     if (read.has_backlog() || read.request.is_probe) continue;
     if (!pong.is_engine_stalled()) {
-      if (!read.requires_payload) read.stall_clock.record_progress(ping_time);
+      if (!read.requires_payload || read.request.destination.is_by_column()) {
+        read.stall_clock.record_progress(ping_time);
+      }
     } else if (options_.detects_stalls) {
       end_read(read_id, {.failure = FallbackReason::kStalled,
                          .is_evidence = true,
@@ -237,6 +240,10 @@ bool ReceiveConnection::accept_chunk(const proto::SourceMessage::Chunk& chunk,
         byte_count, chunk.offset(), chunk.published_bytes(), offset, total_bytes));
     return false;
   }
+  if (!accept_order(read, chunk)) {
+    reject(fmt::format("a chunk has is_by_column {}, unlike its read", chunk.is_by_column()));
+    return false;
+  }
   if (offset == read.request.destination.get_begin_offset() &&
       options_.receives_stripes_in_parallel && read.request.destination.get_stripe_count() > 1) {
     get_stream().reserve_receive_buffer(kParallelReceiveBufferBytes);
@@ -245,6 +252,24 @@ bool ReceiveConnection::accept_chunk(const proto::SourceMessage::Chunk& chunk,
   read.is_ready = false;
   read.requires_payload = true;
   return true;
+}
+
+bool ReceiveConnection::accept_order(Read& read, const proto::SourceMessage::Chunk& chunk) {
+  BlockStripe& destination = read.request.destination;
+  if (chunk.is_by_column() && !read.request.column_order.empty() &&
+      read.published_bytes == destination.get_begin_offset()) {
+    destination.set_column_order(read.request.column_order,
+                                 read.published_bytes / destination.get_layout().block_bytes);
+    read.checksummer = BlockChecksummer(read.request.identity, destination);
+  }
+  return chunk.is_by_column() == destination.is_by_column();
+}
+
+void ReceiveConnection::report_columns(Read& read) {
+  const BlockStripe& destination = read.request.destination;
+  if (!destination.is_by_column() || !read.request.on_columns) return;
+  const std::size_t count = destination.count_complete_columns(read.checksummer.get_offset());
+  if (std::exchange(read.verified_column_count, count) < count) read.request.on_columns(count);
 }
 
 void ReceiveConnection::create_rdma_receiver(rdma::Context& context) {
@@ -342,7 +367,9 @@ void ReceiveConnection::verify_payload(Read& read, std::size_t byte_count) {
   // After a pause of this process, the socket can be read before the overdue timer runs.
   if (is_stalled(read, now)) return abandon_read(chunk_read_id_, FallbackReason::kStalled);
   read.stall_clock.record_progress(now);
-  if (end == read.request.destination.get_layout().total_bytes) end_read(chunk_read_id_, {});
+  if (read.get_remaining_bytes() == 0) return end_read(chunk_read_id_, {});
+  // The checksums of a chunk are compared only at its end.
+  if (chunk_remaining_bytes_ == 0) report_columns(read);
 }
 
 void ReceiveConnection::send_acknowledge(bool requests_pong) {

@@ -56,10 +56,14 @@ struct ReadRequest {
   std::uint64_t instance_id = 0;
   /// May be null.
   std::shared_ptr<SharedProgress> progress{};
-  /// These two must not call the connection. `on_done` runs once; no I/O targets the destination
+  /// It is valid for as long as `destination`.
+  std::span<const std::uint32_t> column_order{};
+  /// These three must not call the connection. `on_done` runs once; no I/O targets the destination
   /// afterwards. `on_late` warns that the connection is halfway to its silence timeout.
   std::function<void(const ReadOutcome&)> on_done;
   Task on_late = [] {};
+  /// As in `LoadOptions`.
+  std::function<void(std::size_t column_count)> on_columns{};
 };
 
 struct ReceiveOptions {
@@ -107,8 +111,10 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
     std::size_t checked_offset = 0;
     /// A pong said that the read has published bytes, and no chunk has followed yet.
     bool is_ready = false;
-    /// Until then, a pong that reports a working engine counts as progress.
+    /// Until then, a pong that reports a working engine counts as progress. It always does for a
+    /// read by column without a backlog, because the engine computes between two columns.
     bool requires_payload = false;
+    std::size_t verified_column_count = 0;
     /// Set by `abandon_read_if_unresponsive`.
     std::optional<FallbackReason> verdict{};
     SlowReadDetector slow_detector{};
@@ -145,6 +151,9 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   /// Checks an announced chunk, and records it for its read. Returns false if it has closed the
   /// connection.
   [[nodiscard]] bool accept_chunk(const proto::SourceMessage::Chunk& chunk, std::size_t byte_count);
+  /// The first chunk of a read selects its order. Returns false if `chunk` has another one.
+  [[nodiscard]] static bool accept_order(Read& read, const proto::SourceMessage::Chunk& chunk);
+  static void report_columns(Read& read);
   void create_rdma_receiver(rdma::Context& context);
   void handle_rdma_chunk(const proto::SourceMessage::Chunk& chunk);
   void record_rdma_progress(ReadId read_id, std::size_t byte_count);

@@ -1,12 +1,15 @@
 #include "library/transfer/receiver_group.h"
 
+#include <algorithm>
+
 #include "library/timeouts.h"
 
 namespace kvhandoff::transfer {
 
 ReceiverGroup::ReceiverGroup(Runtime& runtime, const std::vector<Runtime*>& receive_runtimes,
                              std::size_t connections_per_source, const ReceiveOptions& options)
-    : connections_per_source_(connections_per_source),
+    : connections_per_source_(
+          std::min(connections_per_source, std::max<std::size_t>(receive_runtimes.size(), 1))),
       hold_timer_(runtime, timeouts::kHoldInterval, [this] { renew_holds(); }) {
   for (Runtime* shard_runtime :
        receive_runtimes.empty() ? std::vector{&runtime} : receive_runtimes) {
@@ -18,11 +21,42 @@ void ReceiverGroup::shut_down() {
   for (Shard& shard : shards_) shard.runtime->run_and_wait([&] { shard.receiver.reset(); });
 }
 
+void ReceiverGroup::add_read(const Ticket& ticket, std::size_t stripe_index,
+                             std::size_t byte_count) {
+  if (connections_per_source_ == 1) return;
+  const TicketStripe& stripe = ticket.stripes[stripe_index];
+  auto& [assignments, byte_counts] = sources_[stripe.address];
+  byte_counts.resize(connections_per_source_);
+  Assignment& assignment = assignments[stripe.capability];
+  if (assignment.read_count++ > 0) return;
+  assignment.connection_index = std::ranges::min_element(byte_counts) - byte_counts.begin();
+  assignment.byte_count = byte_count;
+  byte_counts[assignment.connection_index] += byte_count;
+}
+
+void ReceiverGroup::remove_read(const Ticket& ticket, std::size_t stripe_index) {
+  if (connections_per_source_ == 1) return;
+  const TicketStripe& stripe = ticket.stripes[stripe_index];
+  auto& [assignments, byte_counts] = sources_.at(stripe.address);
+  Assignment& assignment = assignments.at(stripe.capability);
+  if (--assignment.read_count > 0) return;
+  byte_counts[assignment.connection_index] -= assignment.byte_count;
+  assignments.erase(stripe.capability);
+  if (assignments.empty()) sources_.erase(stripe.address);
+}
+
+std::size_t ReceiverGroup::get_connection_index(const TicketStripe& stripe) const {
+  if (const auto source = sources_.find(stripe.address); source != sources_.end()) {
+    const auto entry = source->second.assignments.find(stripe.capability);
+    if (entry != source->second.assignments.end()) return entry->second.connection_index;
+  }
+  return static_cast<std::size_t>(stripe.capability.back()) % connections_per_source_;
+}
+
 void ReceiverGroup::post_task(const Ticket& ticket, std::size_t stripe_index, ReceiverTask task) {
   const TicketStripe& stripe = ticket.stripes[stripe_index];
   const std::size_t pod_hash = std::hash<std::string>{}(ticket.domain.pod);
-  const std::size_t connection_index =
-      static_cast<std::size_t>(stripe.capability.back()) % connections_per_source_;
+  const std::size_t connection_index = get_connection_index(stripe);
   const Shard& shard =
       shards_[(pod_hash % shards_.size() + stripe.rank + connection_index) % shards_.size()];
   shard.runtime->post(

@@ -20,6 +20,10 @@ class ReceiverGroup {
 
   /// Stops all I/O. Later tasks are dropped.
   void shut_down();
+  /// Assigns the stripe to the connection of its source that has the fewest assigned bytes. Until
+  /// each call has its `remove_read`, all tasks for the stripe use that connection.
+  void add_read(const Ticket& ticket, std::size_t stripe_index, std::size_t byte_count);
+  void remove_read(const Ticket& ticket, std::size_t stripe_index);
   /// Runs `task` on the receiver that serves the stripe.
   void post_task(const Ticket& ticket, std::size_t stripe_index, ReceiverTask task);
 
@@ -40,12 +44,29 @@ class ReceiverGroup {
     std::weak_ptr<void> handle;
   };
 
+  struct Assignment {
+    std::size_t connection_index = 0;
+    std::size_t byte_count = 0;
+    /// Above 1 if a ticket is loaded twice.
+    std::size_t read_count = 0;
+  };
+
+  /// The running reads from one address.
+  struct SourceReads {
+    std::map<Capability, Assignment> assignments;
+    /// For each connection.
+    std::vector<std::size_t> byte_counts;
+  };
+
+  [[nodiscard]] std::size_t get_connection_index(const TicketStripe& stripe) const;
   void send_notice(const Ticket& ticket, std::size_t stripe_index, proto::ConsumerMessage message);
   void send_holds(const Ticket& ticket);
   void renew_holds();
 
   std::vector<Shard> shards_;
   std::size_t connections_per_source_;
+  /// Empty with one connection for each source.
+  std::map<Address, SourceReads> sources_;
   /// By the capability of the first stripe.
   std::map<Capability, Hold> holds_;
   net::PeriodicTimer hold_timer_;

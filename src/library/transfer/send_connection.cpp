@@ -64,12 +64,17 @@ void SendConnection::handle_message(const proto::ConsumerMessage& message) {
   if (message.probe().requires_progress() && progress_.is_stalled()) {
     return send_unavailable(read_id, proto::SourceMessage::Unavailable::ENGINE_STALLED);
   }
-  start_send(read_id, message.probe().is_large() ? probe_blocks_.large : probe_blocks_.small,
-             [](const SendState& /*state*/) {});
+  const auto& blocks = message.probe().is_large() ? probe_blocks_.large : probe_blocks_.small;
+  start_send(read_id, blocks, ReadOrder(*blocks), [](const SendState& /*state*/) {});
 }
 
 void SendConnection::handle_acknowledge(const proto::ConsumerMessage::Acknowledge& acknowledge) {
-  const std::uint64_t payload_bytes = acknowledge.payload_bytes();
+  std::uint64_t payload_bytes = acknowledge.payload_bytes();
+  // The last byte counts only when the write has ended, because until then it can read the blocks.
+  if (is_write_running() && payload_bytes == sent_payload_bytes_) {
+    has_early_acknowledge_ = true;
+    --payload_bytes;
+  }
   const std::uint64_t max_payload_bytes = sent_payload_bytes_ - (has_pending_payload() ? 1 : 0);
   if (payload_bytes < acknowledged_payload_bytes_ || payload_bytes > max_payload_bytes) {
     return reject(fmt::format("the consumer acknowledged {} bytes, expected {} to {}",
@@ -144,11 +149,13 @@ void SendConnection::close_rdma_link() {
 }
 
 void SendConnection::start_send(std::uint64_t read_id,
-                                std::shared_ptr<const PublishedBlocks> blocks,
+                                std::shared_ptr<const PublishedBlocks> blocks, ReadOrder order,
                                 SendStateHandler on_state, ProgressHandler on_progress,
-                                std::size_t begin_offset, bool accepts_rdma) {
+                                bool accepts_rdma) {
+  const std::size_t begin_offset = order.get_begin_offset();
   sends_.emplace(read_id,
                  Send{.blocks = std::move(blocks),
+                      .order = order,
                       .on_state = std::move(on_state),
                       .on_progress = std::move(on_progress),
                       .state = {.sent_bytes = begin_offset, .acknowledged_bytes = begin_offset},
@@ -195,7 +202,7 @@ void SendConnection::send_pong(std::uint64_t ping_time_us) {
   pong.set_ping_time_us(ping_time_us);
   pong.set_last_read_id(last_read_id_);
   for (const auto& [read_id, send] : sends_) {
-    if (send.state.sent_bytes < send.blocks->get_published_bytes()) {
+    if (send.state.sent_bytes < send.order.get_published_bytes()) {
       pong.add_ready_read_ids(read_id);
     }
     if (send.state.acknowledged_bytes < send.state.sent_bytes) pong.add_started_read_ids(read_id);
@@ -210,7 +217,7 @@ void SendConnection::send_chunks() {
     const auto entry = sends_.find(read_id);
     if (entry == sends_.end()) continue;
     Send& send = entry->second;
-    send.is_queued = !send.is_stopped && send.blocks->poll_bytes_beyond(send.state.sent_bytes);
+    send.is_queued = !send.is_stopped && send.order.poll_bytes_beyond(send.state.sent_bytes);
     if (!send.is_queued) continue;
     const rdma::Registration* registration = find_registration(send);
     // Payload over TCP must not overtake that of the link. The acknowledgement resumes the loop.
@@ -258,8 +265,8 @@ std::uint64_t SendConnection::dequeue_next_read() {
 
 void SendConnection::send_chunk(std::uint64_t read_id, Send& send,
                                 const rdma::Registration* registration) {
-  const BlockStripe stripe(send.blocks->get_blocks());
-  const std::size_t published_bytes = send.blocks->get_published_bytes();
+  const BlockStripe stripe = send.order.get_stripe();
+  const std::size_t published_bytes = send.order.get_published_bytes();
   const std::size_t begin = send.state.sent_bytes;
   const std::size_t end =
       stripe.limit_range_end(begin, std::min(published_bytes, begin + max_chunk_bytes_));
@@ -269,9 +276,11 @@ void SendConnection::send_chunk(std::uint64_t read_id, Send& send,
   chunk.set_read_id(read_id);
   chunk.set_offset(begin);
   chunk.set_published_bytes(published_bytes);
-  for (std::size_t block_index = stripe.count_complete_blocks(begin);
-       block_index < stripe.count_complete_blocks(end); ++block_index) {
-    chunk.add_checksums(send.blocks->get_checksum(block_index));
+  chunk.set_is_by_column(stripe.is_by_column());
+  const std::size_t end_position = stripe.count_complete_blocks(end);
+  for (std::size_t position = stripe.count_complete_blocks(begin); position < end_position;
+       ++position) {
+    chunk.add_checksums(send.blocks->get_checksum(stripe.get_block_index(position)));
   }
   std::vector<ConstBytes> payload;
   stripe.visit_range(begin, end, [&](ConstBytes bytes) { payload.push_back(bytes); });
@@ -291,9 +300,11 @@ void SendConnection::send_chunk(std::uint64_t read_id, Send& send,
     return queue(message);
   }
   // Each acknowledgement wakes this thread, so it asks for two in a window.
-  chunk.set_defers_acknowledge(end < published_bytes &&
-                               sent_payload_bytes_ - acknowledge_request_bytes_ <
-                                   options_.window_bytes / 2);
+  // A read by column ends with a later chunk, or with a failure that the consumer acknowledges.
+  const bool has_later_chunk =
+      end < (stripe.is_by_column() ? stripe.get_layout().total_bytes : published_bytes);
+  chunk.set_defers_acknowledge(has_later_chunk && sent_payload_bytes_ - acknowledge_request_bytes_ <
+                                                      options_.window_bytes / 2);
   if (!chunk.defers_acknowledge()) acknowledge_request_bytes_ = sent_payload_bytes_;
   send_with_payload(message, std::move(payload), select_write_mode(send));
 }
@@ -325,6 +336,10 @@ WriteMode SendConnection::select_write_mode(Send& send) {
 }
 
 void SendConnection::handle_payload_written() {
+  if (std::exchange(has_early_acknowledge_, false)) {
+    acknowledged_payload_bytes_ = sent_payload_bytes_;
+    release_chunks();
+  }
   adapt_chunk_size();
   send_chunks();
 }

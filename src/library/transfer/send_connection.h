@@ -46,11 +46,11 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
                  const ProgressMonitor& progress, ProofWaiter& proof_waiter,
                  ProbeBlocks probe_blocks, Callbacks callbacks);
 
-  /// The bytes before `begin_offset` count as sent and acknowledged.
+  /// The bytes before the begin offset of `order` count as sent and acknowledged.
   void start_send(
-      std::uint64_t read_id, std::shared_ptr<const PublishedBlocks> blocks,
+      std::uint64_t read_id, std::shared_ptr<const PublishedBlocks> blocks, ReadOrder order,
       SendStateHandler on_state, ProgressHandler on_progress = [](std::size_t) {},
-      std::size_t begin_offset = 0, bool accepts_rdma = false);
+      bool accepts_rdma = false);
   void send_unavailable(std::uint64_t read_id, proto::SourceMessage::Unavailable::Cause cause =
                                                    proto::SourceMessage::Unavailable::NO_OFFER);
   /// More bytes were published.
@@ -63,6 +63,7 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
  private:
   struct Send {
     std::shared_ptr<const PublishedBlocks> blocks;
+    ReadOrder order;
     SendStateHandler on_state;
     ProgressHandler on_progress;
     SendState state;
@@ -124,6 +125,8 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   std::uint64_t last_read_id_ = 0;
   std::uint64_t sent_payload_bytes_ = 0;
   std::uint64_t acknowledged_payload_bytes_ = 0;
+  /// The consumer has acknowledged the pending payload while another thread was still writing it.
+  bool has_early_acknowledge_ = false;
   /// The payload count after the last chunk that the consumer has to acknowledge.
   std::uint64_t acknowledge_request_bytes_ = 0;
   std::size_t max_chunk_bytes_;

@@ -107,14 +107,16 @@ class Source::Impl {
   }
 
   std::shared_ptr<OfferState> create_offer(const Ticket& ticket, OfferCallbacks callbacks,
-                                           std::optional<Duration> claim_timeout) {
+                                           std::optional<Duration> claim_timeout,
+                                           ColumnOrder column_order) {
     if (!is_ticket_of_rank(ticket)) {
       throw std::invalid_argument(fmt::format(
           "ticket was not created from the endpoint of this source, rank {} of pod {:?} at {}",
           options_.rank, options_.domain.pod, address_.to_string()));
     }
     return add_offer(ticket, std::move(callbacks),
-                     transfer::clamp_duration(claim_timeout.value_or(options_.claim_timeout)));
+                     transfer::clamp_duration(claim_timeout.value_or(options_.claim_timeout)),
+                     std::move(column_order));
   }
 
   /// Thread-safe.
@@ -154,10 +156,11 @@ class Source::Impl {
   }
 
   std::shared_ptr<OfferState> add_offer(Ticket ticket, OfferCallbacks callbacks,
-                                        Duration claim_timeout) {
+                                        Duration claim_timeout, ColumnOrder column_order = {}) {
     ticket.validate();
-    auto state =
-        std::make_shared<OfferState>(runtime_, offers_, progress_.get_counter(), std::move(ticket));
+    transfer::validate_column_order(column_order, ticket.layout);
+    auto state = std::make_shared<OfferState>(runtime_, offers_, progress_.get_counter(),
+                                              std::move(ticket), std::move(column_order));
     offers_->add_offer(state, std::move(callbacks), heartbeater_.get_incarnation(), claim_timeout);
     return state;
   }
@@ -230,9 +233,11 @@ Offer Source::create_offer(std::string request_id, std::uint32_t attempt, BlockL
 }
 
 Offer Source::create_offer(const Ticket& ticket, OfferCallbacks callbacks,
-                           std::optional<Duration> claim_timeout) {
-  return Offer(net::call_on(
-      runtime_, [&] { return impl_->create_offer(ticket, std::move(callbacks), claim_timeout); }));
+                           std::optional<Duration> claim_timeout, ColumnOrder column_order) {
+  return Offer(net::call_on(runtime_, [&] {
+    return impl_->create_offer(ticket, std::move(callbacks), claim_timeout,
+                               std::move(column_order));
+  }));
 }
 
 void Source::cancel_offer(const Ticket& ticket) {

@@ -45,4 +45,23 @@ inline void validate_content_digest(std::string_view content_digest) {
   }
 }
 
+/// Throws std::invalid_argument unless `column_order` is empty, or is a permutation and `layout`
+/// consists of whole rows.
+inline void validate_column_order(const ColumnOrder& column_order, const BlockLayout& layout) {
+  if (column_order.empty()) return;
+  std::vector<bool> is_listed(column_order.size());
+  for (const std::uint32_t column : column_order) {
+    if (column >= is_listed.size() || is_listed[column]) {
+      throw std::invalid_argument(
+          fmt::format("column_order repeats {}, or has too few columns for it", column));
+    }
+    is_listed[column] = true;
+  }
+  if (layout.total_bytes % (layout.block_bytes * column_order.size()) != 0) {
+    throw std::invalid_argument(
+        fmt::format("column_order has {} columns, but {} bytes in blocks of {} are not whole rows",
+                    column_order.size(), layout.total_bytes, layout.block_bytes));
+  }
+}
+
 }  // namespace kvhandoff::transfer

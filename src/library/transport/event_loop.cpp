@@ -17,6 +17,7 @@
 #include "library/rdma/context.h"
 #include "library/rdma/verbs.h"
 #include "library/transport/cpu_affinity.h"
+#include "library/transport/send_threads.h"
 #include "library/transport/task_queue.h"
 #include "library/transport/task_slot.h"
 #include "library/transport/tcp_transport.h"
@@ -75,6 +76,7 @@ class EventLoop final : public Runtime {
     if (sodium_init() < 0) throw std::runtime_error("sodium_init failed");
     const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
     if (verbs != nullptr) rdma_context_.emplace(*this, io_context_, *verbs, options, on_event_);
+    data_context_.send_threads = &send_threads_.emplace(*this, zero_copy_sender_, options);
     thread_ = std::thread([this] { run_loop(); });
     try {
       set_cpu_affinity(thread_, options.cpu_affinity);
@@ -213,7 +215,8 @@ class EventLoop final : public Runtime {
   eventfd_t wakeup_count_ = 0;
   TaskQueue tasks_;
   bool are_tasks_scheduled_ = false;
-  /// Its setup thread posts to this loop, so it follows the members that `post` uses.
+  /// The threads of these two post to this loop, so they follow the members that `post` uses.
+  std::optional<SendThreads> send_threads_;
   std::optional<rdma::Context> rdma_context_;
   std::thread thread_;
 };

@@ -33,20 +33,16 @@ bool RevocableSender::is_available() const {
   return peer_socket_ ? peer_socket_->is_held() : uses_zero_copy_flag_;
 }
 
-IoResult RevocableSender::send(std::span<const ConstBytes> buffers) {
-  if (!is_available() || count_bytes(buffers) < kMinZeroCopyBytes) {
-    return send_bytes(socket_, buffers);
-  }
-  if (peer_socket_) return context_.zero_copy_sender.send(socket_, buffers);
-  const IoResult result = send_bytes(socket_, buffers, MSG_ZEROCOPY);
-  if (result.byte_count > 0) ++pending_send_count_;
-  if (result.error != std::errc::no_buffer_space && result.error != std::errc::bad_address) {
-    return result;
-  }
-  context_.zero_copy_sender.report_degradation(
-      "zero_copy_refused", "MSG_ZEROCOPY (see RLIMIT_MEMLOCK and net.core.optmem_max)",
-      result.error.message());
-  return send_bytes(socket_, buffers);
+SendMethod RevocableSender::start_send(std::size_t byte_count) {
+  if (!is_available() || byte_count < kMinZeroCopyBytes) return SendMethod::kCopy;
+  if (peer_socket_) return SendMethod::kSplice;
+  // The completion of a send on another thread can precede `finish_send`.
+  ++pending_send_count_;
+  return SendMethod::kZeroCopyFlag;
+}
+
+void RevocableSender::finish_send(SendMethod method, const SendResult& result) {
+  if (method == SendMethod::kZeroCopyFlag && !result.awaits_completion) --pending_send_count_;
 }
 
 void RevocableSender::read_completions() {

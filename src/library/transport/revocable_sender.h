@@ -18,10 +18,11 @@ class RevocableSender {
 
   /// Empty unless the receiver has to call `share_socket` with this name.
   [[nodiscard]] std::string get_peer_socket_name() const;
-  /// Whether `send` would avoid a copy now.
+  /// Whether a send would avoid a copy now.
   [[nodiscard]] bool is_available() const;
-  /// The result may have both bytes and an error.
-  [[nodiscard]] IoResult send(std::span<const ConstBytes> buffers);
+  /// Returns how to send `byte_count` bytes. `finish_send` follows before `revoke_payload`.
+  [[nodiscard]] SendMethod start_send(std::size_t byte_count);
+  void finish_send(SendMethod method, const SendResult& result);
   /// Call it at each wake-up: the socket signals an error while completions are unread.
   void read_completions();
   /// Implements `Stream::revoke_payload`.

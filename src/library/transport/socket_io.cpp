@@ -160,6 +160,21 @@ IoResult ZeroCopySender::send(int socket, std::span<const ConstBytes> buffers) {
   return {.byte_count = sent_bytes};
 }
 
+SendResult ZeroCopySender::send(int socket, std::span<const ConstBytes> buffers,
+                                SendMethod method) {
+  if (method == SendMethod::kSplice) return {send(socket, buffers)};
+  if (method == SendMethod::kZeroCopyFlag) {
+    const IoResult result = send_bytes(socket, buffers, MSG_ZEROCOPY);
+    if (result.error != std::errc::no_buffer_space && result.error != std::errc::bad_address) {
+      return {result, result.byte_count > 0};
+    }
+    report_degradation("zero_copy_refused",
+                       "MSG_ZEROCOPY (see RLIMIT_MEMLOCK and net.core.optmem_max)",
+                       result.error.message());
+  }
+  return {send_bytes(socket, buffers)};
+}
+
 bool ZeroCopySender::open_pipe() {
   if (pipe_.read_end.is_open()) return true;
   std::array<int, 2> ends{};
@@ -187,12 +202,16 @@ bool ZeroCopySender::open_pipe() {
 
 void ZeroCopySender::report_degradation(std::string_view reason, std::string_view operation,
                                         const std::string& cause) {
-  if (!reported_reasons_.insert(reason).second) return;
-  on_event_({.name = "fast_path_degraded",
-             .time = std::chrono::steady_clock::now(),
-             .reason = reason,
-             .detail = fmt::format("payload is copied, at a higher CPU cost, because {} failed: {}",
-                                   operation, cause)});
+  report_degradation(
+      {.name = "fast_path_degraded",
+       .time = std::chrono::steady_clock::now(),
+       .reason = reason,
+       .detail = fmt::format("payload is copied, at a higher CPU cost, because {} failed: {}",
+                             operation, cause)});
+}
+
+void ZeroCopySender::report_degradation(const Event& event) {
+  if (reported_reasons_.insert(event.reason).second) on_event_(event);
 }
 
 void ZeroCopySender::discard_residue(std::size_t byte_count) {

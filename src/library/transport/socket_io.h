@@ -38,6 +38,15 @@ bool reset_connection(int socket);
 
 [[nodiscard]] std::size_t count_bytes(std::span<const ConstBytes> buffers);
 
+enum class SendMethod { kCopy, kSplice, kZeroCopyFlag };
+
+struct SendResult {
+  /// It may have both bytes and an error.
+  IoResult io;
+  /// Whether the kernel will report a completion for MSG_ZEROCOPY.
+  bool awaits_completion = false;
+};
+
 /// Sends pages by reference with vmsplice and splice. Its pipe is empty between calls, so all the
 /// sockets of one thread share it. See journal/zero-copy-sends.md.
 class ZeroCopySender {
@@ -48,6 +57,10 @@ class ZeroCopySender {
   /// Copies instead if `buffers` are small or the pipe is unavailable. The result may have both
   /// bytes and an error.
   [[nodiscard]] IoResult send(int socket, std::span<const ConstBytes> buffers);
+  /// Copies if the kernel refuses `method`.
+  [[nodiscard]] SendResult send(int socket, std::span<const ConstBytes> buffers, SendMethod method);
+  /// Passes on the `fast_path_degraded` of another thread's sender.
+  void report_degradation(const Event& event);
   /// Reports that `operation` failed because of `cause`, and that payload is copied instead.
   void report_degradation(std::string_view reason, std::string_view operation,
                           const std::string& cause);

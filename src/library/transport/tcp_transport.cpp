@@ -13,6 +13,7 @@
 #include "library/transport/packet_counts.h"
 #include "library/transport/read_watermark.h"
 #include "library/transport/revocable_sender.h"
+#include "library/transport/send_threads.h"
 #include "library/transport/socket_buffers.h"
 #include "library/transport/task_slot.h"
 #include "library/transport/tcp_connector.h"
@@ -48,7 +49,10 @@ class TcpStream final : public Stream {
         connector_(std::make_unique<TcpConnector>(
             context, address, std::bind_front(&TcpStream::finish_connect, this))) {}
 
-  ~TcpStream() override { shut_down_socket(socket_); }
+  ~TcpStream() override {
+    finish_threaded_send();
+    shut_down_socket(socket_);
+  }
 
   IoResult read_some(std::span<const MutableBytes> buffers) override {
     if (!is_connected()) return {.error = error_};
@@ -60,9 +64,25 @@ class TcpStream final : public Stream {
 
   IoResult write_some(std::span<const ConstBytes> buffers, WriteMode mode) override {
     if (!is_connected()) return {.error = error_};
-    const IoResult result = record_error(send_buffers(buffers, mode));
-    // If bytes were written before the error, the next write fails too.
-    return result.byte_count > 0 ? IoResult{.byte_count = result.byte_count} : result;
+    const int socket = socket_.native_handle();
+    if (mode == WriteMode::kMessageBeforePayload) {
+      return record_error(send_bytes(socket, buffers, MSG_MORE));
+    }
+    const SendMethod method = start_send(buffers, mode);
+    return finish_send(method, context_.zero_copy_sender.send(socket, buffers, method));
+  }
+
+  bool start_write(std::span<const ConstBytes> buffers, WriteMode mode,
+                   const std::function<void(IoResult)>& on_done) override {
+    if (!is_connected() || context_.send_threads == nullptr ||
+        !context_.send_threads->accepts_send(count_bytes(buffers))) {
+      return false;
+    }
+    threaded_send_ =
+        std::make_shared<ThreadedSend>(socket_.native_handle(), buffers, start_send(buffers, mode),
+                                       [this, on_done] { on_done(finish_threaded_send()); });
+    context_.send_threads->start_send(threaded_send_);
+    return true;
   }
 
   void wait_readable(Task task) override {
@@ -114,15 +134,28 @@ class TcpStream final : public Stream {
   }
 
   [[nodiscard]] bool revoke_payload() override {
+    finish_threaded_send();
     return !revocable_sender_ || revocable_sender_->revoke_payload();
   }
 
  private:
-  IoResult send_buffers(std::span<const ConstBytes> buffers, WriteMode mode) {
-    const int socket = socket_.native_handle();
-    if (mode == WriteMode::kBorrowPayload) return context_.zero_copy_sender.send(socket, buffers);
-    if (mode == WriteMode::kRevocablePayload) return revocable_sender_->send(buffers);
-    return send_bytes(socket, buffers, mode == WriteMode::kMessageBeforePayload ? MSG_MORE : 0);
+  SendMethod start_send(std::span<const ConstBytes> buffers, WriteMode mode) {
+    if (mode == WriteMode::kRevocablePayload) {
+      return revocable_sender_->start_send(count_bytes(buffers));
+    }
+    return mode == WriteMode::kBorrowPayload ? SendMethod::kSplice : SendMethod::kCopy;
+  }
+
+  IoResult finish_send(SendMethod method, const SendResult& send_result) {
+    if (revocable_sender_) revocable_sender_->finish_send(method, send_result);
+    const IoResult result = record_error(send_result.io);
+    // If bytes were written before the error, the next write fails too.
+    return result.byte_count > 0 ? IoResult{.byte_count = result.byte_count} : result;
+  }
+
+  IoResult finish_threaded_send() {
+    const std::shared_ptr<ThreadedSend> send = std::exchange(threaded_send_, nullptr);
+    return send ? finish_send(send->get_method(), send->finish_send()) : IoResult{};
   }
 
   void update_congestion_control() {
@@ -171,6 +204,8 @@ class TcpStream final : public Stream {
   /// Only connections that receive payload have one.
   std::unique_ptr<ReadWatermark> read_watermark_;
   std::unique_ptr<RevocableSender> revocable_sender_;
+  /// Set from `start_write` until its `on_done`.
+  std::shared_ptr<ThreadedSend> threaded_send_;
   /// Open while the sender holds a copy of this socket.
   FileDescriptor sender_connection_;
   TaskSlot on_readable_;

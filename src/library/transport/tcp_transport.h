@@ -13,6 +13,8 @@ class io_context;
 
 namespace kvhandoff::transport {
 
+class SendThreads;
+
 /// What the TCP connections of one traffic class on one event loop share. It outlives them.
 struct TcpContext {
   /// Returns the algorithm for a connection, or an empty string for the host's default.
@@ -27,6 +29,8 @@ struct TcpContext {
   ZeroCopySender& zero_copy_sender;
   std::string congestion_control{};
   bool carries_payload = false;
+  /// May be null.
+  SendThreads* send_threads = nullptr;
 };
 
 /// Implements `Runtime::connect`.

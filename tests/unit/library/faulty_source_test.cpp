@@ -78,6 +78,13 @@ TEST_F(FaultySource, MissingBlock) {
   EXPECT_EQ(load_->fallback_reason, FallbackReason::kConnectionFailed);
 }
 
+TEST_F(FaultySource, ChunkByColumnForAReadByRow) {
+  proto::SourceMessage chunk = create_chunk(0, ticket_);
+  chunk.mutable_chunk()->set_is_by_column(true);
+  send_chunk(chunk, 0);
+  EXPECT_EQ(load_->fallback_reason, FallbackReason::kConnectionFailed);
+}
+
 TEST_F(FaultySource, RepeatedBlock) {
   send_blocks({0, 1, 1});
   EXPECT_EQ(load_->fallback_reason, FallbackReason::kConnectionFailed);

@@ -48,7 +48,9 @@ RankCache create_cache(std::vector<std::size_t>& memory, std::size_t rank_index,
   GroupOptions group{kPageTokens};
   std::size_t offset = 0;
   for (const std::size_t head_count : kHeadCounts) {
-    group.segments.push_back({offset, head_count, kHeadBytes});
+    // The last segment is computed first.
+    const std::size_t layer_index = kHeadCounts.size() - 1 - group.segments.size();
+    group.segments.push_back({offset, head_count, kHeadBytes, layer_index});
     offset += std::max<std::size_t>(head_count / rank_count, 1) * kHeadBytes;
   }
   const auto page_bytes = static_cast<std::int64_t>(offset);
@@ -170,6 +172,57 @@ TEST_P(RankCounts, EachRankGetsItsHeadsAndEachHeadIsSentOnce) {
 INSTANTIATE_TEST_SUITE_P(Paged, RankCounts,
                          testing::Combine(testing::Values(1, 2, 8), testing::Values(1, 4, 8),
                                           testing::Values(0, 5)));
+
+TEST_P(RankCounts, LayersReachEveryRankBeforeThePartIsComplete) {
+  const auto [sender_count, receiver_count, first_page] = GetParam();
+  std::size_t staged_bytes = 0;
+  std::size_t copy_count = 0;
+  receiver_options_.on_staged = [&](agent::RequestId, const std::vector<StagedLayers>& copies) {
+    ++copy_count;
+    for (const auto& [begin, end, ranges] : copies) {
+      for (const BlockRange& range : ranges) {
+        staged_bytes += (end - begin) * range.block_bytes * range.block_count;
+      }
+    }
+  };
+  start_senders(sender_count);
+  start_receivers(receiver_count, first_page);
+  const auto finish_copies = [&] {
+    for (int round = 0; round < 4; ++round) {
+      world_.run_for(20ms);
+      for (Rank& rank : receivers_) rank.receiver->finish_copy(kRequestId);
+    }
+  };
+  const std::vector<Part> parts = Layout::from_description(prompt_.handoff.layout_description)
+                                      .split_prompt(prompt_.token_count);
+  const auto publish_layers = [&](std::size_t layer_count) {
+    for (Rank& rank : senders_) {
+      for (std::size_t index = 0; index < kPartCount; ++index) {
+        if (layer_count == 1) rank.sender->start_part({kRequestId, index});
+        rank.sender->publish_layers({kRequestId, index},
+                                    list_pages(parts[index].begin, parts[index].end), layer_count);
+      }
+    }
+  };
+  std::size_t head_count = 0;
+  for (std::size_t layer_count = 1; layer_count < kHeadCounts.size(); ++layer_count) {
+    publish_layers(layer_count);
+    finish_copies();
+    head_count += std::max<std::size_t>(kHeadCounts.rbegin()[layer_count - 1], receiver_count);
+    EXPECT_EQ(staged_bytes, (kPageCount - first_page) * head_count * kHeadBytes);
+  }
+  copy_count = 0;
+  publish_layers(kAllLayers);
+  EXPECT_EQ(run_for(50ms), 0);
+  EXPECT_EQ(copy_count, receiver_count);
+  finish_copies();
+  ASSERT_EQ(run_for(50ms), receiver_count);
+  expect_released_parts(kPartCount);
+  for (std::size_t index = 0; index < receivers_.size(); ++index) {
+    EXPECT_FALSE(receivers_[index].status.failure);
+    EXPECT_EQ(receivers_[index].memory, compute_state(index, receiver_count, first_page));
+  }
+}
 
 TEST_F(PagedHandoff, MovesOnlyThePagesOfATokenRange) {
   prompt_.first_token = 3 * kPageTokens;

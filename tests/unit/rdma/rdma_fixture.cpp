@@ -88,12 +88,16 @@ void RdmaFixture::stop_nodes() {
   source_runtime_.reset();
 }
 
-RdmaFixture::Handoff RdmaFixture::create_offer(BlockList blocks) {
+RdmaFixture::Handoff RdmaFixture::create_offer(BlockList blocks, const ColumnOrder& column_order) {
   const auto release = std::make_shared<std::promise<bool>>();
+  const OfferCallbacks callbacks{
+      .on_released = [release](bool delivered) { release->set_value(delivered); }};
+  const BlockLayout layout = blocks.get_layout();
   Handoff handoff{
-      source_->create_offer(
-          "request", 1, blocks.get_layout(),
-          {.on_released = [release](bool delivered) { release->set_value(delivered); }}),
+      column_order.empty()
+          ? source_->create_offer("request", 1, layout, callbacks)
+          : source_->create_offer(Ticket::create(source_->get_endpoint(), "request", 1, layout),
+                                  callbacks, std::nullopt, column_order),
       release->get_future()};
   handoff.offer.attach(std::move(blocks));
   return handoff;

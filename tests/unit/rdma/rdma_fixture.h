@@ -54,7 +54,7 @@ class RdmaFixture : public testing::Test {
   void start_connected_nodes();
   void stop_nodes();
 
-  [[nodiscard]] Handoff create_offer(BlockList blocks);
+  [[nodiscard]] Handoff create_offer(BlockList blocks, const ColumnOrder& column_order = {});
   /// `on_done` runs on the loader's thread, before the result is set. A null `loader` is `loader_`.
   void start_load(Handoff& handoff, BlockList destination, const LoadOptions& options = {},
                   const std::function<void(const LoadResult&)>& on_done = nullptr,

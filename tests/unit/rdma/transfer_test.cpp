@@ -53,6 +53,29 @@ TEST_F(RdmaTransfer, NoPayloadByteUsesTcpOnceTheLinkIsReady) {
   EXPECT_EQ(events_.count_events("rdma_connect "), 1);
 }
 
+TEST_F(RdmaTransfer, ColumnsArriveOnTheLinkAndOverTcpAfterItsFailure) {
+  constexpr std::size_t kPageBytes = 8192;
+  loader_options_.silence_timeout = std::chrono::seconds(mock_ ? 6 : 15);
+  start_connected_nodes();
+  const PeerTransport before = get_peer();
+  const TestCache source_cache(kPageBytes);
+  const TestCache loader_cache(kPageBytes);
+  Handoff handoff = create_offer(source_cache.select_shuffled_pages(200, 1), {1, 0});
+  write_pattern(handoff.offer.get_blocks(), 7);
+  const Signal first_column;
+  start_load(handoff, loader_cache.select_shuffled_pages(195, 2),
+             {.first_block_index = 10,
+              .column_order = {1, 0},
+              .on_columns = [signal = first_column.make_task()](std::size_t) { signal(); }});
+  handoff.offer.publish(200 * kPageBytes);
+  ASSERT_TRUE(first_column.wait_for(kLongTimeout));
+  drop_packets(true);
+  publish_offer(handoff);
+  expect_delivery(handoff, 7, 10 * kPageBytes);
+  EXPECT_EQ(get_peer().rdma_bytes - before.rdma_bytes, 195 * kPageBytes);
+  EXPECT_EQ(get_peer().tcp_bytes - before.tcp_bytes, 195 * kPageBytes);
+}
+
 class RdmaPages : public RdmaFixture, public testing::WithParamInterface<std::int64_t> {};
 
 TEST_P(RdmaPages, ScatteredPagesArriveBehindAPrefixHit) {

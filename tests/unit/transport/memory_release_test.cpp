@@ -49,6 +49,19 @@ TEST_F(MemoryRelease, CallerMemoryIsRevokedFromAPausedLocalConsumer) {
   expect_safe_reuse(handoff);
 }
 
+TEST_F(MemoryRelease, PayloadOfSendThreadsIsRevokedFromAPausedConsumer) {
+  const auto run_handoffs = [this](const SourceOptions& options, int warm_up_count) {
+    SocketHandoff handoff(options, {.send_thread_count = 2});
+    while (warm_up_count-- > 0) ASSERT_TRUE(handoff.transfer_blocks(wrap_memory('A')));
+    handoff.send_to_paused_consumer(wrap_memory('B'));
+    ASSERT_TRUE(handoff.wait_for_release());
+    EXPECT_EQ(handoff.events.count_events("release revoked"), 1);
+    expect_safe_reuse(handoff);
+  };
+  run_handoffs({}, 1);
+  run_in_private_network([&] { run_handoffs(kRemoteSource, 0); });
+}
+
 TEST_F(MemoryRelease, CallerMemoryIsCopiedUntilTheConsumerPermitsRevocation) {
   SocketHandoff handoff;
   handoff.send_to_paused_consumer(wrap_memory('A'));

@@ -61,6 +61,19 @@ Each row has 208 to 353 streams. The last column is 78% → 84% in all, from few
 detect, so neither build reaches 99% there. A drain's median gap is worse, because a stream that could have ended in place
 now moves too. The gateways' CPU time for a turn was 3.57, 3.53 and 3.57 ms before, and 3.43, 3.47 and 3.53 ms after.
 
+Second attempts do not amplify an overload. Four ranks and four workers of 14 streams got twice their capacity for 26 s, on one
+core, and a worker paused for 700 ms every 2 s. No accepted turn failed with either build.
+
+| Three seeds | Completed turns | Computed prompt tokens, in thousands | Longest gap of a stream, p99 in ms |
+|---|---|---|---|
+| Before | 340, 338, 337 | 1,033, 1,028, 1,024 | 2,024, 1,957, 1,785 |
+| After | 396, 408, 402 | 986, 970, 1,000 | 750, 747, 750 |
+
+With vLLM on three cores, eight sampled streams of 1,000 tokens survived each fault of a decode instance, in one run each. The longest gap
+was 0.14 s for a drain, 0.44 s for a kill, 1.09 s for a pause and 0.66 s for a pause of the engine core.
+
+In a rolling upgrade from 0.3.0 on full fake workers, with two drains and three kills, a gateway of either version lost none of about 155 accepted requests.
+
 Conditions (`if`, `&&`, `||` and `?:`) fell less than planned:
 
 | | Before | After |

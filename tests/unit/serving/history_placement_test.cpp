@@ -167,5 +167,25 @@ TEST_F(HistoryPlacement, SessionHeaderKeepsPromptsWithoutACommonPrefixOnOneInsta
   EXPECT_EQ(pods.size(), 1);
 }
 
+TEST_F(HistoryPlacement, RestartedPodGetsNewConversationsWithASharedSystemPrompt) {
+  start_small_fleet();
+  const auto run_first_turn = [&] {
+    std::vector<model::Token> prompt(1000, 2000 + ++turn_count_);
+    std::fill_n(prompt.begin(), 384, 1000);
+    Client& client = simulation_->start_request(
+        {.request_id = "turn-" + std::to_string(turn_count_), .prompt = prompt}, 0);
+    expect_completion(client);
+    return client.get_pod();
+  };
+  for (int index = 0; index < 4; ++index) run_first_turn();
+  restart_nodes("pod/0");
+  simulation_->run_for(200ms);
+  run_first_turn();
+  simulation_->run_for(5s);
+  std::set<std::string> pods;
+  for (int index = 0; index < 4; ++index) pods.insert(run_first_turn());
+  EXPECT_TRUE(pods.contains("pod/0"));
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

@@ -274,6 +274,14 @@ std::optional<Placement::Source> Placement::select_source(const Instance* loader
   if (!loads_histories) return std::nullopt;
   std::optional<Source> best;
   Duration best_gain{};
+  // A load saves the time of a prefill instance, whatever the speed of its source.
+  const policy::UnitTime typical_time =
+      context_.prefill_pool.get_selector().get_typical_unit_time();
+  const policy::UnitTime unit_time =
+      typical_time > policy::UnitTime::zero() ? typical_time : policy::kAssumedUnitTime;
+  const auto estimate_prefill_time = [&](std::size_t token_count) {
+    return policy::estimate_time(static_cast<double>(token_count), unit_time);
+  };
   for (HistorySource history : find_histories(kSourceCount)) {
     const Instance& instance = *history.instance;
     history.token_count -=
@@ -286,9 +294,9 @@ std::optional<Placement::Source> Placement::select_source(const Instance* loader
     // A third instance must receive and tokenize the prompt, and takes it in after its step.
     const Duration dispatch_time =
         is_own ? Duration{}
-               : instance.estimate_base_time(demand.token_count) / kTokenizationDivisor +
+               : estimate_prefill_time(demand.token_count) / kTokenizationDivisor +
                      policy::LoadCost::kMaxDelay;
-    const Duration gain = instance.estimate_base_time(history.token_count) - dispatch_time;
+    const Duration gain = estimate_prefill_time(history.token_count) - dispatch_time;
     if (gain <= best_gain) continue;
     best = {history, dispatch_time};
     best_gain = gain;

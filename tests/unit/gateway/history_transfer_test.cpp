@@ -353,5 +353,18 @@ TEST_F(HistoryPlan, TurnUsesTheDecodeInstanceInPlaceIfALoadWouldEvictOtherHistor
   EXPECT_EQ(describe_assignment(), "local after short_prefill");
 }
 
+TEST_F(HistoryPlan, SlowDeviceOfAThirdInstanceDoesNotPreventItsLoad) {
+  run_first_turn(2, 2);
+  prefill_holder_->stop_agent();
+  decode_holder_->load.set_is_draining(true);
+  decode_holder_->load.set_base_unit_seconds(0.02);
+  decode_holder_->send_message();
+  start_later_turn();
+  EXPECT_EQ(
+      std::ranges::count_if(decode_calls_,
+                            [](const EngineCall& call) { return call.dispatch.is_offer_only(); }),
+      1);
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

@@ -1,5 +1,6 @@
 #include "agent/prefill_core.h"
 
+#include <cmath>
 #include <unordered_set>
 
 #include "kvhandoff/policy/instance_selector.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr int kMaxPublishedJobCount = 8;
 /// The prefill time that it assumes of a cached turn for that purpose.
 constexpr Duration kCachedTurnTime = std::chrono::milliseconds(250);
+/// The weight of a cached turn's time falls by a factor of e in this time.
+constexpr std::chrono::duration<double> kTurnShareHorizon{20};
 
 }  // namespace
 
@@ -91,6 +94,11 @@ void PrefillCore::finish_prefill_step() {
     job->next_chunk_deadline = get_time() + timeouts::kMaxChunkInterval;
     job->step_work += step.work;
     job->step_time += step.time;
+    if (job->is_cached_turn) {
+      turn_share_ = get_turn_share() + count_work(chunk.begin_token, chunk.end_token) *
+                                           meter_.get_base_unit_time() / kTurnShareHorizon;
+      turn_share_time_ = get_time();
+    }
     set_remaining_work(*job, count_work(chunk.end_token, job->prompt_tokens));
     if (chunk.end_token < job->prompt_tokens) continue;
     proto::Report::Computed& report = *add_report(job->origin).mutable_computed();
@@ -223,15 +231,21 @@ PrefillCore::Position PrefillCore::find_position(const Job& job, double work, Du
 PrefillCore::Slot PrefillCore::find_slot(const Job& job, std::size_t first_token) const {
   const double work = count_work(first_token, job.prompt_tokens);
   const Duration service_time = policy::estimate_time(work, get_unit_time(job));
-  const Position position = find_position(job, work, service_time,
-                                          /*is_cached_turn=*/2 * first_token >= job.prompt_tokens);
-  return {position.next_job, work, estimate_queue_time(position.work_ahead), service_time};
+  const bool is_cached_turn = 2 * first_token >= job.prompt_tokens;
+  const Position position = find_position(job, work, service_time, is_cached_turn);
+  return {position.next_job, work, estimate_queue_time(position.work_ahead), service_time,
+          is_cached_turn};
+}
+
+double PrefillCore::get_turn_share() const {
+  return turn_share_ * std::exp(-(get_time() - turn_share_time_) / kTurnShareHorizon);
 }
 
 void PrefillCore::enqueue_job(Job& job, const Slot& slot) {
   for (auto other = slot.next_job; other != queue_.end(); ++other) {
     (*other)->max_delay -= slot.service_time;
   }
+  job.is_cached_turn = slot.is_cached_turn;
   set_remaining_work(job, slot.work);
   job.position = queue_.insert(slot.next_job, &job);
   schedule_flush();
@@ -269,6 +283,7 @@ void PrefillCore::write_hello(proto::AgentMessage::Hello& hello) const {
 }
 
 void PrefillCore::write_load(proto::AgentMessage::Load& load) const {
+  load.set_cached_turn_share(static_cast<float>(get_turn_share()));
   load.set_step_delay_us(net::to_microseconds(meter_.get_step_delay(get_time())));
   const Duration mean_service_time = get_queue_time() / std::max(std::ssize(queue_), 1L);
   const Position position =

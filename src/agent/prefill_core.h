@@ -57,6 +57,8 @@ class PrefillCore final : public AgentCore {
     bool has_known_pace = false;
 
     bool is_urgent = false;
+    /// That of its `Slot`.
+    bool is_cached_turn = false;
     /// See `proto::Dispatch::keeps_order`.
     bool keeps_order = false;
     std::int64_t priority = 0;
@@ -87,6 +89,8 @@ class PrefillCore final : public AgentCore {
     double work = 0;
     Duration wait{};
     Duration service_time{};
+    /// Whether the job has or loads most of its prompt.
+    bool is_cached_turn = false;
   };
 
   [[nodiscard]] double count_work(std::size_t begin_token, std::size_t end_token) const;
@@ -96,6 +100,8 @@ class PrefillCore final : public AgentCore {
   [[nodiscard]] policy::UnitTime get_max_unit_time(double adapter_share) const;
   [[nodiscard]] Duration estimate_queue_time(double work) const;
   [[nodiscard]] double get_device_work() const;
+  /// See `policy::InstanceLoad::cached_turn_share`.
+  [[nodiscard]] double get_turn_share() const;
   [[nodiscard]] policy::UnitTime get_unit_time(const Job& job) const;
   Job create_job(const PrefillArrival& arrival, const proto::Dispatch& dispatch,
                  const Origin& origin);
@@ -161,6 +167,8 @@ class PrefillCore final : public AgentCore {
       {.prior_time_per_unit = options_.initial_unit_time.value_or(policy::kAssumedUnitTime),
        .horizon = timeouts::kSustainedSpeedHorizon}};
   bool has_computed_adapter_ = false;
+  double turn_share_ = 0;
+  TimePoint turn_share_time_ = get_time();
   std::vector<RequestId> cancellations_;
 };
 

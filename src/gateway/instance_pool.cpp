@@ -252,7 +252,8 @@ void InstancePool::update_load(const Instance& instance) {
                          .free_tokens = load.free_tokens(),
                          .pending_count = load.pending_count(),
                          .overtakable_times = std::move(overtakable_times),
-                         .cache_pressure = load.cache_pressure()});
+                         .cache_pressure = load.cache_pressure(),
+                         .cached_turn_share = load.cached_turn_share()});
 }
 
 std::vector<const Instance*> InstancePool::find_instances(

@@ -22,6 +22,7 @@ constexpr double kMinEvictionWeight = 1.0 / 128;
 /// A miss is work, which counts twice, and the prompt that it computes evicts further ones. See
 /// journal/history-plans.md.
 constexpr double kPressureWeight = 4;
+constexpr double kMaxTurnShare = 0.75;
 /// An instance that has been idle for this long gets a new conversation that it delays little.
 constexpr Duration kUnusedTime = std::chrono::seconds(1);
 /// Each affinity key prefers this many instances. A step down their order costs this many streams.
@@ -287,8 +288,13 @@ Duration InstanceSelector::compute_cost(TimePoint now, const Demand& demand,
     const bool is_unused = choice.history_share > 0 &&
                            2 * demand.loadable_tokens < demand.token_count &&
                            now - instance.last_work_time > kUnusedTime;
-    return choice.wait + 2 * choice.service_time + choice.load_time + overtaken_time / 8 +
-           choice.eviction_time - (is_unused ? LoadCost::kMaxDelay : Duration{});
+    // The instance's cached turns will overtake a cold prompt, or wait for it, or have to move.
+    const bool is_cold = std::max(choice.cached_share, choice.history_share) < 0.5;
+    const double turn_share =
+        is_cold ? std::clamp(instance.load.cached_turn_share, 0.0, kMaxTurnShare) : 0;
+    return estimate_time(turn_share / (1 - turn_share), choice.service_time) + choice.wait +
+           2 * choice.service_time + choice.load_time + overtaken_time / 8 + choice.eviction_time -
+           (is_unused ? LoadCost::kMaxDelay : Duration{});
   }
   const auto entry = instance.fallback_times.find(demand.prefill_host);
   const Duration fallback_time =

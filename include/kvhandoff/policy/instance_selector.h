@@ -69,6 +69,8 @@ struct InstanceLoad {
   std::vector<Duration> overtakable_times{};
   /// The chance that a token which its prefix cache evicts now would have been used again.
   double cache_pressure = 0;
+  /// For prefill instances: the share of their recent time that mostly cached prompts have taken.
+  double cached_turn_share = 0;
 };
 
 struct Demand {

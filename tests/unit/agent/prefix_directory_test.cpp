@@ -149,5 +149,25 @@ TEST_F(Directory, PublishesPressureIfRecordsLastLittleLongerThanATurn) {
   EXPECT_NEAR(poll_load().cache_pressure(), 0.0625, 0.01);
 }
 
+TEST_F(Directory, PublishesTheShareOfItsTimeThatCachedTurnsTake) {
+  start_directory(100'000);
+  const auto compute_suffix = [&](std::size_t cached_tokens) {
+    proto::Dispatch message;
+    message.set_key("key");
+    const RequestId request_id = agent_
+                                     ->add_request({.dispatch = create_dispatch(message),
+                                                    .prompt_tokens = cached_tokens + 1000,
+                                                    .cached_tokens = cached_tokens})
+                                     .value()
+                                     .request_id;
+    run_step({request_id, cached_tokens, cached_tokens + 1000}, 1s);
+    agent_->remove_request(request_id, /*is_completed=*/true);
+  };
+  compute_suffix(0);
+  EXPECT_EQ(poll_load().cached_turn_share(), 0);
+  compute_suffix(5000);
+  EXPECT_NEAR(poll_load().cached_turn_share(), 1.0 / 20, 0.005);
+}
+
 }  // namespace
 }  // namespace kvhandoff::agent

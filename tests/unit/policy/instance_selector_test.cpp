@@ -436,5 +436,19 @@ TEST_F(Selector, HistoryDoesNotMoveIntoACacheUnderPressure) {
   EXPECT_EQ(select_instance().instance_id, 0);
 }
 
+TEST_F(Selector, ColdPromptAvoidsAnInstanceWithManyCachedTurns) {
+  create_instances(InstanceRole::kPrefill, 2);
+  prefixes_ = {{1}, {0.125}};
+  selector_.add_prefixes(0, prefixes_.keys, 0);
+  EXPECT_EQ(select_instance().instance_id, 0);
+  selector_.update_load(now_, 0, {.unit_time = kUnitTime, .cached_turn_share = 0.5});
+  int other_count = 0;
+  for (int index = 0; index < 20; ++index)
+    other_count += select_instance().instance_id == 1 ? 1 : 0;
+  EXPECT_GT(other_count, 0);
+  prefixes_ = {{1}, {0.5}};
+  EXPECT_EQ(select_instance().instance_id, 0);
+}
+
 }  // namespace
 }  // namespace kvhandoff::policy

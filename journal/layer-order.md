@@ -55,3 +55,7 @@ alternating series, each the median of three handoffs. Each row below the second
 The third and last rows run the same code as the second when all is final at once, so that column's noise is about 10%.
 
 On this machine the link is no faster than prefill: 6.4 to 7.1 GB/s against 7.2. So a backlog remains after the last layer, and the target of 5 ms, which assumes a faster link, is not shown.
+
+A prompt of 9,600 tokens (1,200 MiB, two steps) ran on 4 CPUs of a busy Zen 5 guest, with one handoff in each of three alternating runs.
+The time after the last layer fell from 223 (199-272) to 50 (29-106) ms, and the time if all is final at once from 246 (231-262) to 186 (184-201) ms.
+The CPU time was unchanged: 0.54 (0.50-0.55) and 0.53 (0.46-0.66) s per GB. The single changes were not measured at this size.

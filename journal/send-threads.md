@@ -17,7 +17,7 @@ Two things were not obvious. The consumer's acknowledgement can arrive before th
 And a stream that is destroyed or revoked first cancels its write, or waits for it, because the next step releases the memory.
 
 Between two network namespaces, with two checksum threads, send threads took 300 MiB from 88 (78-92) to 69 (66-70) ms. Over loopback, where pages are spliced, they gain nothing if all is final at once.
-They cost 0.1 to 0.2 CPU-seconds per GB. In a virtual machine a wake-up takes about 20 us, and each chunk has two more.
+They cost 0.1 to 0.2 CPU-seconds per GB. Each chunk has two more wake-ups, and wake-ups led the profile of the loop's thread in this virtual machine.
 
 ## Checksums
 

@@ -43,6 +43,8 @@ if(KVHANDOFF_BUILD_CLUSTER)
   target_link_libraries(simulate_prefixes PRIVATE kvhandoff_simulation)
   add_executable(simulate_sessions EXCLUDE_FROM_ALL benchmarks/session_simulation.cpp)
   target_link_libraries(simulate_sessions PRIVATE kvhandoff_simulation)
+  add_executable(tracker_clients EXCLUDE_FROM_ALL benchmarks/tracker_clients.cpp)
+  target_link_libraries(tracker_clients PRIVATE kvhandoff_internal kvhandoff_os CLI11::CLI11)
 
   find_package(benchmark REQUIRED)
   add_executable(microbenchmarks EXCLUDE_FROM_ALL benchmarks/model_benchmark.cpp

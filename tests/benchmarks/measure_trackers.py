@@ -1,0 +1,207 @@
+"""Measures three real trackers under the ranks, decode workers and routers of a large fleet.
+
+It prints one line of JSON with a cold start, the idle load, the time to a verdict and the restart
+of one tracker. Each tracker has one CPU, and the clients share the others: 640 pods need about 16.
+Build the targets `tracker_clients` and `kvhandoff_cli` first. It runs in a network namespace of
+its own, so it needs root or user namespaces. docs/benchmarks.md has the figures.
+"""
+
+import argparse
+import collections
+import contextlib
+import json
+import os
+import secrets
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+
+TRACKER_PORTS = (1001, 1002, 1003)
+TRACKER_ADDRESSES = ",".join(f"127.0.0.1:{port}" for port in TRACKER_PORTS)
+ADMIN_PORT_OFFSET = 10
+FAULT_SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGSTOP, signal.SIGSTOP)
+# The clients of one tracker use about half of the ports, and a default range makes `connect` slow.
+NAMESPACE_SETUP = (
+    'ip link set lo up && echo 1024 65535 > /proc/sys/net/ipv4/ip_local_port_range && exec "$@"'
+)
+
+
+def read_cpu_seconds(process):
+    fields = Path(f"/proc/{process.pid}/stat").read_text().split()
+    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+
+def read_peak_mib(process):
+    lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) // 1024
+
+
+def read_loopback_bytes():
+    lines = Path("/proc/net/dev").read_text().splitlines()
+    return next(int(line.split(":")[1].split()[0]) for line in lines if "lo:" in line)
+
+
+def is_tracker_ready(port):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with contextlib.suppress(OSError):
+        opener.open(f"http://127.0.0.1:{port + ADMIN_PORT_OFFSET}/readyz", timeout=1).close()
+        return True
+    return False
+
+
+class Fleet:
+    def __init__(self, options, directory, exit_stack):
+        self.options, self.directory, self.exit_stack = options, directory, exit_stack
+        self.cpus = sorted(os.sched_getaffinity(0))
+        self.environment = os.environ | {"KVHANDOFF_SECRET": secrets.token_hex(16)}
+        self.trackers = [self.start_tracker(index) for index in range(len(TRACKER_PORTS))]
+        self.clients = []
+
+    def start_process(self, name, cpus, *command):
+        with (self.directory / name).open("w") as output:
+            process = subprocess.Popen(
+                ["taskset", "-c", ",".join(map(str, cpus)), *map(str, command)],
+                stdout=output,
+                stderr=output if name.startswith("tracker") else None,
+                env=self.environment,
+            )
+        self.exit_stack.callback(process.wait)
+        self.exit_stack.callback(process.kill)
+        return process
+
+    def start_tracker(self, index):
+        port = TRACKER_PORTS[index]
+        return self.start_process(
+            f"tracker-{index}", [self.cpus[index]], self.options.kvhandoff, "tracker",
+            "--trackers", TRACKER_ADDRESSES, "--port", port,
+            "--admin-port", port + ADMIN_PORT_OFFSET, "--log-level", "warning",
+        )  # fmt: skip
+
+    def start_clients(self):
+        """The first processes have one pod each, which the faults target."""
+        options = self.options
+        for role, first_index, end_index, step in [
+            ("pods", 0, len(FAULT_SIGNALS), 1),
+            ("pods", len(FAULT_SIGNALS), options.pods, 32),
+            ("workers", 0, options.decode_workers, 250),
+            ("routers", 0, options.routers, 4),
+        ]:
+            for index in range(first_index, end_index, step):
+                process = self.start_process(
+                    f"clients-{len(self.clients)}", self.cpus[len(TRACKER_PORTS) :],
+                    options.clients, "--trackers", TRACKER_ADDRESSES, "--pod-count", options.pods,
+                    "--worker-count", options.decode_workers,
+                    f"--{role}", index, min(index + step, end_index),
+                    *(["--history"] if options.history else []),
+                )  # fmt: skip
+                self.clients.append(process)
+
+    def read_events(self, start_time):
+        for path in self.directory.glob("clients-*"):
+            for line in path.read_text().split("\n")[:-1]:
+                event_time, *fields = line.split()
+                if float(event_time) >= start_time:
+                    yield float(event_time), *fields
+
+    def measure_phase(self, start_time, is_done, settle_seconds=0):
+        """Also counts the leases that end until `settle_seconds` after `is_done` returns true."""
+        processes = [*self.trackers, *(each for each in self.clients if each.poll() is None)]
+        first_cpu_seconds, first_bytes = (
+            list(map(read_cpu_seconds, processes)),
+            read_loopback_bytes(),
+        )
+        while not (has_ended := is_done()) and time.monotonic() < start_time + self.options.timeout:
+            time.sleep(0.1)
+        seconds = time.monotonic() - start_time
+        cores = [
+            (read_cpu_seconds(process) - first) / seconds
+            for process, first in zip(processes, first_cpu_seconds, strict=True)
+        ]
+        megabytes = (read_loopback_bytes() - first_bytes) // 10**6
+        time.sleep(settle_seconds)
+        fault_pods = tuple(f"prefill-{index}-" for index in range(len(FAULT_SIGNALS)))
+        losses = collections.defaultdict(set)
+        for event_time, name, *fields in self.read_events(start_time):
+            if name == "lapse":
+                losses["lapse"].add(event_time)
+            elif name == "view" and not fields[1].startswith(fault_pods):
+                losses[fields[2]].add(fields[1])
+        return {
+            "seconds": round(seconds, 1) if has_ended else None,
+            "tracker_cores": [round(each, 2) for each in cores[: len(self.trackers)]],
+            "client_cores": round(sum(cores[len(self.trackers) :]), 1),
+            "megabytes": megabytes,
+            "losses": {name: len(members) for name, members in losses.items()},
+        }
+
+    def measure_verdict(self, pod_index, signal_number):
+        """Returns the milliseconds until the last watcher of each kind has excluded the pod."""
+        start_time = time.monotonic()
+        self.clients[pod_index].send_signal(signal_number)
+        time.sleep(2)
+        self.clients[pod_index].kill()
+        delays = {}
+        for event_time, name, *fields in sorted(self.read_events(start_time)):
+            if name == "view" and fields[1].startswith(f"prefill-{pod_index}-"):
+                delays[fields[0]] = round(1000 * (event_time - start_time))
+        return delays
+
+
+def measure_fleet(fleet):
+    def are_trackers_ready():
+        return all(map(is_tracker_ready, TRACKER_PORTS))
+
+    def are_clients_ready():
+        return sum(event[1] == "ready" for event in fleet.read_events(0)) == len(fleet.clients)
+
+    fleet.measure_phase(time.monotonic(), are_trackers_ready)
+    start_time = time.monotonic()
+    fleet.start_clients()
+    result = {"cold_start": fleet.measure_phase(start_time, are_clients_ready, settle_seconds=2)}
+    if result["cold_start"]["seconds"] is None:
+        return result
+    start_time = time.monotonic()
+    result["idle"] = fleet.measure_phase(start_time, lambda: time.monotonic() > start_time + 3)
+    result["descriptors"] = len(list(Path(f"/proc/{fleet.trackers[1].pid}/fd").iterdir()))
+
+    fleet.trackers[0].kill()
+    fleet.trackers[0].wait()
+    start_time = time.monotonic()
+    fleet.trackers[0] = fleet.start_tracker(0)
+    result["restart"] = fleet.measure_phase(start_time, are_trackers_ready, settle_seconds=2)
+    for index, signal_number in enumerate(FAULT_SIGNALS):
+        name = "kill_ms" if signal_number == signal.SIGKILL else "pause_ms"
+        result.setdefault(name, []).append(fleet.measure_verdict(index, signal_number))
+    result["peak_mib"] = max(map(read_peak_mib, fleet.trackers))
+    return result
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--kvhandoff", default="build/bin/kvhandoff")
+    parser.add_argument("--clients", default="build/bin/tracker_clients")
+    parser.add_argument("--pods", type=int, default=640, help="of 8 ranks each")
+    parser.add_argument("--decode-workers", type=int, default=2000)
+    parser.add_argument("--routers", type=int, default=64)
+    parser.add_argument(
+        "--history", action="store_true", help="decode workers are sources, and ranks watch them"
+    )
+    parser.add_argument("--timeout", type=float, default=30, help="seconds for each phase")
+    parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if len(os.sched_getaffinity(0)) <= len(TRACKER_PORTS):
+        parser.error(f"it needs more than {len(TRACKER_PORTS)} CPUs")
+    if not options.in_namespace:
+        unshare = ["unshare", "--net", *(["--map-root-user"] if os.getuid() else [])]
+        setup = ["sh", "-c", NAMESPACE_SETUP, "sh"]
+        os.execvp("unshare", [*unshare, *setup, sys.executable, *sys.argv, "--in-namespace"])
+    with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as exit_stack:
+        print(json.dumps(measure_fleet(Fleet(options, Path(directory), exit_stack))))
+
+
+if __name__ == "__main__":
+    main()

@@ -81,7 +81,8 @@ struct FleetWatcherOptions {
   bool is_router = false;
   /// Also list decode pods, for a prefill instance that loads from them. Unless it has an
   /// `advertisement` or `is_router`, such a watcher is no consumer: trackers compare no node's
-  /// fingerprint with its own. It logs no `view` event.
+  /// fingerprint with its own, and it gets no `service_address` or `process_id`. No watcher with
+  /// this option logs `view` events.
   bool watches_decode_pods = false;
   EventSink on_event = ignore_event;
 };

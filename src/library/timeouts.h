@@ -126,11 +126,16 @@ static_assert(defaults::kSilenceTimeout / 3 + kReadCheckInterval < defaults::kSi
 /// How long a tracker's answer counts, from the time that the request was sent.
 inline constexpr Duration kLeaseDuration = milliseconds(1500);
 inline constexpr Duration kConsumerRenewInterval = milliseconds(450);
-/// A router's renewals also fetch the ranks' backlogs, which change faster than a lease expires.
+/// A router's renewals also confirm consumers, and can fetch the ranks' backlogs.
 inline constexpr Duration kRouterRenewInterval = milliseconds(100);
 inline constexpr Duration kPeerRenewInterval = milliseconds(100);
 /// A tracker stops listing a consumer that has sent nothing for this long.
 inline constexpr Duration kConsumerListingTimeout = seconds(1);
+/// A write to a watcher takes about 10 us. So these shares of the interval between two batches of
+/// reports that only grant leases, and between two sweeps over the watchers of decode pods, bound
+/// the tracker's time for each to 20% and 5%.
+inline constexpr Duration kBatchIntervalPerWatcher = std::chrono::microseconds(50);
+inline constexpr Duration kBackgroundSweepIntervalPerWatcher = std::chrono::microseconds(200);
 
 static_assert(kLeaseDuration < kPromisedBound);
 static_assert(3 * kConsumerRenewInterval < kLeaseDuration, "a lease outlasts two late renewals");

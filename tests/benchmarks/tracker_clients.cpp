@@ -86,6 +86,7 @@ class ViewlessWatcher {
   ViewlessWatcher(Runtime& runtime, const FleetWatcherOptions& options)
       : runtime_(runtime), timer_(runtime, timeouts::kConsumerRenewInterval, [this] { poll(); }) {
     proto::ClientMessage::Watch& watch = *watch_message_.mutable_watch();
+    watch.set_accepts_batches(true);
     watch.set_watches_decode_pods(options.watches_decode_pods);
     if (options.advertisement) {
       watch.set_fingerprint(options.fingerprint);

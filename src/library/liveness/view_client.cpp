@@ -9,6 +9,7 @@
 #include <stdexcept>
 
 #include "library/assertion.h"
+#include "library/liveness/message_batch.h"
 #include "library/liveness/tracker_client.h"
 #include "library/net/callback.h"
 #include "library/net/units.h"
@@ -31,6 +32,7 @@ proto::ClientMessage::Watch create_watch(const FleetWatcherOptions& options,
   watch.set_is_router(options.is_router);
   watch.set_is_tracker(owner == ViewClient::Owner::kTracker);
   watch.set_is_tracker_remote(true);
+  watch.set_accepts_batches(true);
   watch.set_watches_decode_pods(options.watches_decode_pods);
   // Trackers count a watcher with a fingerprint as a consumer or a router.
   if (!options.watches_decode_pods || options.advertisement || options.is_router) {
@@ -63,6 +65,7 @@ class ViewClient::Client final : public TrackerClient {
     proto::ClientMessage message;
     message.mutable_renew()->set_is_withdrawn(!owner_.is_advertised_);
     message.mutable_renew()->set_ping_time_us(ping_time_us);
+    message.mutable_renew()->set_omits_backlogs(owner_.options_.is_router && !owner_.needs_backlogs());
     owner_.confirm_consumers(pending_consumers_, *message.mutable_renew());
     send(message);
   }
@@ -86,9 +89,9 @@ class ViewClient::Client final : public TrackerClient {
   void handle_message(const proto::TrackerMessage& message) override {
     if (message.has_tracker_id()) {
       record_tracker_id(message.tracker_id(), owner_.clients_);
-    } else if (message.has_pod_report()) {
+    } else if (message.has_pod_report() || message.has_batch()) {
       try {
-        owner_.update_view(&FleetView::apply_report, tracker_index_, message.pod_report());
+        apply_reports(message);
       } catch (const std::invalid_argument& error) {
         return handle_close({net::CloseCause::kRejected, error.what()});
       }
@@ -109,6 +112,15 @@ class ViewClient::Client final : public TrackerClient {
       }
     }
     owner_.publish_changes();
+  }
+
+  void apply_reports(const proto::TrackerMessage& message) {
+    const auto apply_report = [&](const proto::TrackerMessage& entry) {
+      if (!entry.has_pod_report()) throw std::invalid_argument("a batch entry is no pod report");
+      owner_.update_view(&FleetView::apply_report, tracker_index_, entry.pod_report());
+    };
+    if (!message.has_batch()) return apply_report(message);
+    std::ranges::for_each(decompress_batch(message.batch()), apply_report);
   }
 
   void handle_lease(const proto::TrackerMessage::Lease& lease) {
@@ -300,6 +312,12 @@ void ViewClient::publish_changes() {
     if (status.ranks.empty()) last_verdicts_.erase(pod);
     notify_subscribers(&FleetCallbacks::on_pod, status);
   }
+}
+
+bool ViewClient::needs_backlogs() const {
+  return std::ranges::any_of(subscribers_, [](const auto& subscriber) {
+    return subscriber->is_active && subscriber->callbacks.on_backlogs;
+  });
 }
 
 void ViewClient::publish_backlogs(const proto::TrackerMessage::Lease& lease) {

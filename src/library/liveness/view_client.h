@@ -62,6 +62,7 @@ class ViewClient {
 
   void poll_trackers();
   void publish_changes();
+  [[nodiscard]] bool needs_backlogs() const;
   void publish_backlogs(const proto::TrackerMessage::Lease& lease);
   /// Moves the consumers that every subscriber can use from `consumers` to `renew`.
   void confirm_consumers(std::set<ConsumerInfo>& consumers, proto::ClientMessage::Renew& renew);

@@ -51,6 +51,12 @@ std::size_t sum_sizes(const std::vector<Buffer>& buffers) {
 
 }  // namespace
 
+void append_frame(std::string_view message, std::string& frames) {
+  FrameHeader header{};
+  header.message_bytes = message.size();
+  frames.append(reinterpret_cast<const char*>(&header), sizeof(header)).append(message);
+}
+
 Channel::Channel(Runtime& runtime, std::unique_ptr<Stream> stream, Side side, std::string secret)
     : runtime_(runtime),
       stream_(std::move(stream)),
@@ -195,16 +201,25 @@ void Channel::handle_handshake(ConstBytes message) {
   handle_open();
 }
 
-void Channel::queue(const google::protobuf::MessageLite& message) {
+template <typename Append>
+void Channel::append_output(const Append& append) {
   std::string& output = handshake_.allows_output() ? output_ : early_output_;
   if (output.size() > kMaxOutputBytes) return;
-  append_frame(message, 0, output);
+  append(output);
   if (output.size() > kMaxOutputBytes) {
     write_error_ = std::make_error_code(std::errc::no_buffer_space);
     runtime_.post(lifetime_.guard([this] {
       reject(fmt::format("the peer left more than {} bytes unread", kMaxOutputBytes));
     }));
   }
+}
+
+void Channel::queue(const google::protobuf::MessageLite& message) {
+  append_output([&](std::string& output) { append_frame(message, 0, output); });
+}
+
+void Channel::queue_encoded(std::string_view frames) {
+  append_output([&](std::string& output) { output += frames; });
 }
 
 void Channel::send(const google::protobuf::MessageLite& message) {

@@ -37,6 +37,9 @@ struct CloseReason {
   bool is_refused = false;
 };
 
+/// Appends the frame of a serialized message, for `Channel::queue_encoded`.
+void append_frame(std::string_view message, std::string& frames);
+
 /// The base class of a connection. A handler may destroy the channel. `send` never runs a handler.
 class Channel {
  public:
@@ -47,6 +50,8 @@ class Channel {
   void send(const google::protobuf::MessageLite& message);
   /// Queues `message` for the next `flush` or `send`, so that several share a system call.
   void queue(const google::protobuf::MessageLite& message);
+  /// Like `queue`, for messages that were encoded once for many channels.
+  void queue_encoded(std::string_view frames);
   void flush();
   [[nodiscard]] bool is_open() const { return stream_ != nullptr && handshake_.is_complete(); }
 
@@ -93,6 +98,9 @@ class Channel {
   bool parse_input(ConstBytes input);
   void copy_buffered_payload(ConstBytes input);
   void handle_handshake(ConstBytes message);
+  /// Calls `append` with the output buffer, unless that is full.
+  template <typename Append>
+  void append_output(const Append& append);
   /// These two return false unless the stream has taken all that it was given.
   bool write_next();
   bool record_payload_write(const IoResult& result);

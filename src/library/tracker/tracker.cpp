@@ -128,7 +128,7 @@ class Tracker::Impl {
       proto::TrackerMessage greeting;
       greeting.set_tracker_id(tracker_.tracker_id_);
       greeting.set_protocol_version(liveness::kProtocolVersion);
-      send(greeting);
+      queue(greeting);
       if (message.has_registration() || message.has_decode_registration()) {
         const proto::Registration& registration =
             message.has_registration() ? message.registration() : message.decode_registration();
@@ -152,6 +152,7 @@ class Tracker::Impl {
         throw std::invalid_argument("the first message is neither a registration nor a watch");
       }
       if (role_) tracker_.fingerprints_.add_node(*role_, fingerprint_);
+      flush();
     }
 
     void handle_rank_message(TimePoint now, const proto::ClientMessage& message) {
@@ -172,12 +173,12 @@ class Tracker::Impl {
         record_ping_answer(now, message.renew().ping_time_us());
         // The input may have caused a vote, which must precede the lease.
         tracker_.apply_actions();
-        tracker_.watchers_.record_renewal(now, connection_id_, message.renew(),
-                                          address_error_.has_value());
         proto::TrackerMessage reply;
         proto::TrackerMessage::Lease& lease = *reply.mutable_lease();
-        tracker_.watchers_.add_counts(now, connection_id_, lease);
-        if (client_ == Client::kRouter) tracker_.add_backlogs(now, lease);
+        lease = tracker_.watchers_.renew_lease(now, connection_id_, message.renew(), address_error_.has_value());
+        if (client_ == Client::kRouter && !message.renew().omits_backlogs()) {
+ tracker_.add_backlogs(now, lease);
+}
         if (const auto error = find_error()) *lease.mutable_error() = *error;
         send(reply);
       }
@@ -282,13 +283,8 @@ class Tracker::Impl {
   void apply_actions() {
     const tracker::TrackerActions actions = table_.take_actions();
     for (const proto::PodReport& vote : actions.votes) report_vote(vote);
-    for (const std::string& pod : actions.changed_pods) {
-      watchers_.publish_report(pod, /*is_for_routers_only=*/false);
-    }
-    for (const std::string& pod : actions.signalled_pods) {
-      if (actions.changed_pods.contains(pod)) continue;
-      watchers_.publish_report(pod, /*is_for_routers_only=*/true);
-    }
+    if (!actions.changed_pods.empty()) watchers_.publish_reports(actions.changed_pods);
+    if (!actions.signalled_pods.empty()) watchers_.publish_signals(actions.signalled_pods);
     const TimePoint ping_time = clock_.get_time(runtime_.get_time());
     if (actions.pings_watchers) watchers_.ping_watchers(ping_time);
     for (const auto& [session_id, instruction] : actions.instructions) {

@@ -1,7 +1,6 @@
 #include "library/tracker/watcher_table.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "library/net/units.h"
 #include "library/timeouts.h"
@@ -12,6 +11,20 @@ namespace {
 /// One answer is enough, but some watchers may have failed together with the ranks.
 constexpr std::size_t kMaxPingCount = 4;
 
+ReportFeed::Format get_format(const proto::ClientMessage::Watch& watch) {
+  return {.is_background = watch.watches_decode_pods() && !watch.is_router() &&
+                           !watch.is_tracker() && !watch.has_advertisement(),
+          .omits_signals = !watch.is_router(),
+          .has_decode_pods = watch.watches_decode_pods(),
+          .may_compress = watch.accepts_batches()};
+}
+
+proto::TrackerMessage create_listing(const proto::Consumer& consumer, bool is_listed) {
+  proto::TrackerMessage message;
+  *(is_listed ? message.mutable_consumer_added() : message.mutable_consumer_removed()) = consumer;
+  return message;
+}
+
 }  // namespace
 
 bool WatcherTable::Watcher::is_live(TimePoint now) const {
@@ -20,147 +33,166 @@ bool WatcherTable::Watcher::is_live(TimePoint now) const {
 
 void WatcherTable::add_watcher(net::ConnectionId connection_id, net::Channel& channel,
                                const proto::ClientMessage::Watch& watch) {
-  Watcher& watcher = watchers_[connection_id] = {&channel, watch.is_router(), watch.is_tracker(),
-                                                 watch.watches_decode_pods(), watch.fingerprint()};
+  const ReportFeed::Format format = get_format(watch);
+  ReportFeed& feed = feeds_.try_emplace(format, runtime_, pods_, format).first->second;
+  feed.add_subscriber(connection_id, channel);
+  Watchers& list = get_list(watch.is_tracker());
+  list.push_front(
+      {connection_id, &channel, &feed, watch.is_router(), watch.is_tracker(), watch.fingerprint()});
+  watchers_by_id_[connection_id] = list.begin();
   if (watch.has_advertisement()) {
-    watcher.advertisement.emplace(watch.advertisement()).set_fingerprint(watch.fingerprint());
+    list.front().advertisement.emplace(watch.advertisement()).set_fingerprint(watch.fingerprint());
+    consumers_.emplace(watch.advertisement().name(), &list.front());
   }
-  for (const auto& [name, pod] : pods_) {
-    if (pod.is_decode_pod && !watcher.watches_decode_pods) continue;
-    channel.queue(create_report(name, watcher.is_router));
+  if (!watch.is_router()) return;
+  for (const auto& [name, consumer] : consumers_) {
+    if (!consumer->advertisement || !consumer->is_listed) continue;
+    channel.queue(create_listing(*consumer->advertisement, /*is_listed=*/true));
   }
-  proto::TrackerMessage message;
-  for (const auto& [other_id, other] : watchers_) {
-    if (!watcher.is_router || !other.advertisement || !other.is_listed) continue;
-    *message.mutable_consumer_added() = *other.advertisement;
-    channel.queue(message);
-  }
-  schedule_flush();
 }
 
 void WatcherTable::remove_watcher(net::ConnectionId connection_id) {
-  if (const auto entry = watchers_.extract(connection_id)) set_listed(entry.mapped(), false);
-  if (confirming_router_ids_.erase(connection_id) == 0) return;
-  for (auto& [other_id, other] : watchers_) other.confirmed_router_ids.erase(connection_id);
+  const auto entry = watchers_by_id_.extract(connection_id);
+  if (!entry) return;
+  Watcher& watcher = *entry.mapped();
+  watcher.feed->remove_subscriber(connection_id);
+  set_listed(watcher, false);
+  if (watcher.advertisement) {
+    auto consumer = consumers_.lower_bound(watcher.advertisement->name());
+    while (consumer->second != &watcher) ++consumer;
+    consumers_.erase(consumer);
+  }
+  if (watcher.is_router) {
+    confirming_routers_.erase(connection_id);
+    for (const auto& [name, consumer] : consumers_) {
+      consumer->confirmed_router_ids.erase(connection_id);
+    }
+  }
+  get_list(watcher.is_tracker).erase(entry.mapped());
 }
 
-void WatcherTable::record_renewal(TimePoint now, net::ConnectionId connection_id,
-                                  const proto::ClientMessage::Renew& renew, bool is_refused) {
-  Watcher& watcher = watchers_.at(connection_id);
-  watcher.last_renewal_time = now;
-  set_listed(watcher, !renew.is_withdrawn() && !is_refused);
-  if (!watcher.is_router || !renew.confirms_consumers()) {
-    confirming_router_ids_.erase(connection_id);
-    return;
+proto::TrackerMessage::Lease WatcherTable::renew_lease(TimePoint now,
+                                                       net::ConnectionId connection_id,
+                                                       const proto::ClientMessage::Renew& renew,
+                                                       bool is_refused) {
+  const Watchers::iterator watcher = watchers_by_id_.at(connection_id);
+  watcher->last_renewal_time = now;
+  Watchers& list = get_list(watcher->is_tracker);
+  list.splice(list.end(), list, watcher);
+  set_listed(*watcher, !renew.is_withdrawn() && !is_refused);
+  if (watcher->is_router && renew.confirms_consumers()) {
+    confirming_routers_[connection_id] = &*watcher;
+    for (const proto::Consumer& consumer : renew.confirmed_consumers()) {
+      record_confirmation(now, connection_id, consumer);
+    }
+  } else if (watcher->is_router) {
+    confirming_routers_.erase(connection_id);
   }
-  confirming_router_ids_.insert(connection_id);
-  for (const proto::Consumer& consumer : renew.confirmed_consumers()) {
-    record_confirmation(connection_id, consumer);
-  }
+  watcher->feed->queue_changes(connection_id);
+  proto::TrackerMessage::Lease lease;
+  if (watcher->advertisement) lease = count_routers(now, *watcher);
+  if (watcher->is_tracker) lease.set_watcher_count(count_live_watchers(now));
+  return lease;
 }
 
-void WatcherTable::record_confirmation(net::ConnectionId router_id,
+void WatcherTable::record_confirmation(TimePoint now, net::ConnectionId router_id,
                                        const proto::Consumer& consumer) {
-  for (auto& [connection_id, watcher] : watchers_) {
-    if (!watcher.advertisement || watcher.advertisement->name() != consumer.name() ||
+  for (auto [entry, end] = consumers_.equal_range(consumer.name()); entry != end; ++entry) {
+    Watcher& watcher = *entry->second;
+    if (!watcher.advertisement ||
         watcher.advertisement->service_address() != consumer.service_address() ||
-        !watcher.confirmed_router_ids.insert(router_id).second) {
+        !watcher.confirmed_router_ids.insert(router_id).second ||
+        count_routers(now, watcher).pending_router_count() > 0) {
       continue;
     }
-    // The answer to the consumer's next renewal has the new counts.
+    // The consumer is ready once it has the answer to its next renewal.
     proto::TrackerMessage message;
     message.mutable_ping();
     watcher.channel->send(message);
   }
 }
 
-void WatcherTable::add_counts(TimePoint now, net::ConnectionId connection_id,
-                              proto::TrackerMessage::Lease& lease) const {
-  const Watcher& watcher = watchers_.at(connection_id);
-  if (watcher.is_tracker) lease.set_watcher_count(count_live_watchers(now));
-  if (!watcher.advertisement) return;
-  for (const net::ConnectionId router_id : confirming_router_ids_) {
-    const Watcher& router = watchers_.at(router_id);
+proto::TrackerMessage::Lease WatcherTable::count_routers(TimePoint now,
+                                                         const Watcher& consumer) const {
+  proto::TrackerMessage::Lease lease;
+  for (const auto& [router_id, router] : confirming_routers_) {
     const bool is_compatible =
-        router.fingerprint.empty() || router.fingerprint == watcher.fingerprint;
-    if (!is_compatible || !router.is_live(now)) continue;
-    if (watcher.confirmed_router_ids.contains(router_id)) {
+        router->fingerprint.empty() || router->fingerprint == consumer.fingerprint;
+    if (!is_compatible || !router->is_live(now)) continue;
+    if (consumer.confirmed_router_ids.contains(router_id)) {
       lease.set_confirmed_router_count(lease.confirmed_router_count() + 1);
     } else {
       lease.set_pending_router_count(lease.pending_router_count() + 1);
     }
   }
+  return lease;
 }
 
 std::size_t WatcherTable::count_live_watchers(TimePoint now) const {
-  return std::ranges::count_if(watchers_, [&](const auto& entry) {
-    return !entry.second.is_tracker && entry.second.is_live(now);
-  });
+  const auto first_live =
+      std::ranges::find_if(watchers_, [&](const Watcher& watcher) { return watcher.is_live(now); });
+  return watchers_.size() - std::distance(watchers_.begin(), first_live);
 }
 
 void WatcherTable::remove_silent_listings(TimePoint now) {
-  for (auto& [connection_id, watcher] : watchers_) {
-    if (!watcher.is_live(now)) set_listed(watcher, false);
+  for (Watcher& watcher : watchers_) {
+    if (watcher.is_live(now)) return;
+    set_listed(watcher, false);
   }
 }
 
 void WatcherTable::set_listed(Watcher& consumer, bool is_listed) {
   if (!consumer.advertisement || std::exchange(consumer.is_listed, is_listed) == is_listed) return;
-  proto::TrackerMessage message;
-  *(is_listed ? message.mutable_consumer_added() : message.mutable_consumer_removed()) =
-      *consumer.advertisement;
-  for (const auto& [connection_id, watcher] : watchers_) {
-    if (watcher.is_router) watcher.channel->queue(message);
+  for (auto& [format, feed] : feeds_) {
+    if (!format.omits_signals) feed.add_message(create_listing(*consumer.advertisement, is_listed));
   }
-  schedule_flush();
 }
 
-void WatcherTable::publish_report(const std::string& pod, bool is_for_routers_only) {
-  const proto::TrackerMessage router_message = create_report(pod, /*is_for_router=*/true);
-  const proto::TrackerMessage message = create_report(pod, /*is_for_router=*/false);
-  for (const auto& [connection_id, watcher] : watchers_) {
-    if (message.pod_report().is_decode_pod() && !watcher.watches_decode_pods) continue;
-    if (watcher.is_router) {
-      watcher.channel->queue(router_message);
-    } else if (!is_for_routers_only) {
-      watcher.channel->queue(message);
-    }
+bool WatcherTable::can_defer_report(const std::string& pod_name) const {
+  const auto pod = pods_.find(pod_name);
+  if (pod == pods_.end()) return false;
+  if (pod->second.state == proto::PodReport::HEALTHY) return true;
+  return pod->second.state == proto::PodReport::JOINING &&
+         std::ranges::none_of(
+             feeds_, [&](const auto& entry) { return entry.second.has_granted_lease(pod_name); });
+}
+
+void WatcherTable::publish_reports(const std::set<std::string>& pod_names) {
+  const bool is_batch_scheduled = !deferred_pods_.empty();
+  std::set<std::string> urgent_pods;
+  for (const std::string& name : pod_names) {
+    (can_defer_report(name) ? deferred_pods_ : urgent_pods).insert(name);
   }
-  schedule_flush();
+  for (auto& [format, feed] : feeds_) feed.update_reports(urgent_pods);
+  if (is_batch_scheduled || deferred_pods_.empty()) return;
+  batch_timer_->start(std::max(next_batch_time_ - runtime_.get_time(), Duration::zero()),
+                      [this] { publish_deferred_reports(); });
+}
+
+void WatcherTable::publish_deferred_reports() {
+  next_batch_time_ = runtime_.get_time();
+  for (auto& [format, feed] : feeds_) {
+    feed.update_reports(deferred_pods_);
+    if (format.is_background) continue;
+    next_batch_time_ +=
+        static_cast<Duration::rep>(feed.get_subscriber_count()) * timeouts::kBatchIntervalPerWatcher;
+  }
+  deferred_pods_.clear();
+}
+
+void WatcherTable::publish_signals(const std::set<std::string>& pod_names) {
+  for (auto& [format, feed] : feeds_) {
+    if (!format.omits_signals) feed.update_reports(pod_names);
+  }
 }
 
 void WatcherTable::ping_watchers(TimePoint now) {
-  std::vector<const Watcher*> candidates;
-  for (const auto& [connection_id, watcher] : watchers_) {
-    if (!watcher.is_tracker) candidates.push_back(&watcher);
-  }
-  std::ranges::stable_sort(candidates, std::greater<>(), &Watcher::last_renewal_time);
-  candidates.resize(std::min(candidates.size(), kMaxPingCount));
   proto::TrackerMessage message;
   message.mutable_ping()->set_send_time_us(net::to_microseconds(now.time_since_epoch()));
-  for (const Watcher* watcher : candidates) watcher->channel->send(message);
-}
-
-proto::TrackerMessage WatcherTable::create_report(const std::string& pod,
-                                                  bool is_for_router) const {
-  proto::TrackerMessage message;
-  if (const auto entry = pods_.find(pod); entry != pods_.end()) {
-    *message.mutable_pod_report() = entry->second.create_report(is_for_router);
-  } else {
-    message.mutable_pod_report()->set_pod(pod);
-    message.mutable_pod_report()->set_state(proto::PodReport::REMOVED);
+  auto watcher = watchers_.rbegin();
+  for (std::size_t count = std::min(watchers_.size(), kMaxPingCount); count > 0; --count) {
+    (watcher++)->channel->send(message);
   }
-  return message;
-}
-
-// A flush costs one system call for each watcher, so the changes of one turn of the event loop
-// share it. See journal/liveness-topology.md.
-void WatcherTable::schedule_flush() {
-  if (std::exchange(is_flush_pending_, true)) return;
-  runtime_.post(lifetime_.guard([this] {
-    is_flush_pending_ = false;
-    for (const auto& [connection_id, watcher] : watchers_) watcher.channel->flush();
-  }));
 }
 
 }  // namespace kvhandoff::tracker

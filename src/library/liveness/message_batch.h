@@ -1,0 +1,22 @@
+// Compresses the pod reports that a tracker sends to thousands of watchers.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "kvhandoff/liveness.pb.h"
+
+namespace kvhandoff::liveness {
+
+/// Appends frames for `messages`, which are serialized `TrackerMessage`s, to `frames`. If
+/// `may_compress`, consecutive messages share a `CompressedBatch` where that saves bytes.
+void append_frames(std::span<const std::string_view> messages, bool may_compress,
+                   std::string& frames);
+
+/// Throws std::invalid_argument if `batch` is malformed or too large.
+[[nodiscard]] std::vector<proto::TrackerMessage> decompress_batch(
+    const proto::TrackerMessage::CompressedBatch& batch);
+
+}  // namespace kvhandoff::liveness

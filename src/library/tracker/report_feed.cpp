@@ -1,0 +1,119 @@
+#include "library/tracker/report_feed.h"
+
+#include <deque>
+
+#include "library/liveness/message_batch.h"
+#include "library/timeouts.h"
+
+namespace kvhandoff::tracker {
+namespace {
+
+/// They take about a millisecond.
+constexpr std::size_t kMaxWritesPerTurn = 128;
+
+}  // namespace
+
+ReportFeed::ReportFeed(Runtime& runtime, const Pods& pods, Format format)
+    : runtime_(runtime), pods_(pods), format_(format) {
+  std::set<std::string> pod_names;
+  for (const auto& [name, pod] : pods) pod_names.insert(name);
+  update_reports(pod_names);
+}
+
+void ReportFeed::add_subscriber(net::ConnectionId connection_id, net::Channel& channel) {
+  if (!snapshot_) {
+    std::vector<std::string_view> messages;
+    messages.reserve(reports_.size());
+    for (const auto& [name, report] : reports_) messages.emplace_back(report.message);
+    liveness::append_frames(messages, format_.may_compress, snapshot_.emplace());
+  }
+  channel.queue_encoded(*snapshot_);
+  subscribers_[connection_id] = {&channel, get_log_end()};
+}
+
+bool ReportFeed::queue_changes(net::ConnectionId connection_id) {
+  return !log_.empty() && queue_changes(subscribers_.at(connection_id));
+}
+
+bool ReportFeed::queue_changes(Subscriber& subscriber) {
+  const std::size_t offset = std::exchange(subscriber.log_offset, get_log_end());
+  if (offset == get_log_end()) return false;
+  subscriber.channel->queue_encoded(std::string_view(log_).substr(offset - log_begin_));
+  return true;
+}
+
+void ReportFeed::update_reports(const std::set<std::string>& pod_names) {
+  std::vector<std::string_view> messages;
+  std::deque<std::string> removals;
+  for (const std::string& name : pod_names) {
+    const auto pod = pods_.find(name);
+    if (pod != pods_.end() && (format_.has_decode_pods || !pod->second.is_decode_pod)) {
+      std::string message = encode_report(pod->second);
+      Report& report = reports_[name];
+      if (report.message == message) continue;
+      report = {std::move(message), pod->second.is_leased()};
+      messages.emplace_back(report.message);
+    } else if (reports_.erase(name) > 0) {
+      proto::TrackerMessage message;
+      message.mutable_pod_report()->set_pod(name);
+      message.mutable_pod_report()->set_state(proto::PodReport::REMOVED);
+      messages.emplace_back(removals.emplace_back(message.SerializeAsString()));
+    }
+  }
+  if (messages.empty()) return;
+  snapshot_.reset();
+  if (subscribers_.empty()) return;
+  liveness::append_frames(messages, format_.may_compress, log_);
+  schedule_sweep();
+}
+
+void ReportFeed::add_message(const proto::TrackerMessage& message) {
+  net::append_frame(message.SerializeAsString(), log_);
+  schedule_sweep();
+}
+
+bool ReportFeed::has_granted_lease(const std::string& pod_name) const {
+  const auto entry = reports_.find(pod_name);
+  return entry != reports_.end() && entry->second.grants_lease;
+}
+
+std::string ReportFeed::encode_report(const PodRecord& pod) const {
+  proto::TrackerMessage message;
+  *message.mutable_pod_report() = pod.create_report(!format_.omits_signals);
+  if (format_.is_background) {
+    for (proto::PodReport::Rank& rank : *message.mutable_pod_report()->mutable_ranks()) {
+      rank.clear_service_address();
+      rank.clear_process_id();
+    }
+  }
+  return message.SerializeAsString();
+}
+
+void ReportFeed::schedule_sweep() {
+  if (std::exchange(is_sweep_scheduled_, true)) return;
+  sweep_timer_->start(std::max(next_sweep_time_ - runtime_.get_time(), Duration::zero()), [this] {
+    if (format_.is_background) {
+      next_sweep_time_ = runtime_.get_time() +
+                         std::ssize(subscribers_) * timeouts::kBackgroundSweepIntervalPerWatcher;
+    }
+    continue_sweep(0, get_log_end());
+  });
+}
+
+void ReportFeed::continue_sweep(net::ConnectionId first_id, std::size_t sweep_offset) {
+  std::size_t write_count = 0;
+  for (auto entry = subscribers_.lower_bound(first_id); entry != subscribers_.end(); ++entry) {
+    if (write_count == kMaxWritesPerTurn) {
+      return sweep_timer_->start(
+          {}, std::bind_front(&ReportFeed::continue_sweep, this, entry->first, sweep_offset));
+    }
+    if (!queue_changes(entry->second)) continue;
+    entry->second.channel->flush();
+    ++write_count;
+  }
+  log_.erase(0, sweep_offset - std::exchange(log_begin_, sweep_offset));
+  is_sweep_scheduled_ = false;
+  if (!log_.empty()) schedule_sweep();
+}
+
+}  // namespace kvhandoff::tracker

@@ -65,7 +65,8 @@ class ViewClient::Client final : public TrackerClient {
     proto::ClientMessage message;
     message.mutable_renew()->set_is_withdrawn(!owner_.is_advertised_);
     message.mutable_renew()->set_ping_time_us(ping_time_us);
-    message.mutable_renew()->set_omits_backlogs(owner_.options_.is_router && !owner_.needs_backlogs());
+    message.mutable_renew()->set_omits_backlogs(owner_.options_.is_router &&
+                                                !owner_.needs_backlogs());
     owner_.confirm_consumers(pending_consumers_, *message.mutable_renew());
     send(message);
   }

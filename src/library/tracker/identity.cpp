@@ -68,11 +68,13 @@ bool has_same_layout(const PodRecord& pod, const proto::Registration& registrati
          pod.is_decode_pod == registration.is_decode_pod();
 }
 
-std::optional<RegistrationError> find_identity_conflict(
-    const std::map<std::string, PodRecord>& pods, const proto::Registration& registration,
-    bool is_duplicate) {
+std::optional<RegistrationError> find_identity_conflict(std::span<PodRecord* const> pods,
+                                                        const proto::Registration& registration,
+                                                        bool is_duplicate) {
   const Address data_address = Address::parse(registration.data_address());
-  for (const auto& [name, pod] : pods) {
+  for (const PodRecord* candidate : pods) {
+    const PodRecord& pod = *candidate;
+    const std::string& name = pod.domain.pod;
     const bool is_same_pod = name == registration.pod();
     if (pod.is_decode_pod && !registration.is_decode_pod()) continue;
     // Even a dead prefill pod keeps its name, because most watchers would never learn of its

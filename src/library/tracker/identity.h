@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "kvhandoff/liveness.pb.h"
@@ -25,8 +26,7 @@ namespace kvhandoff::tracker {
 /// Returns an error if a live process in `pods` has the rank or the data address of `registration`,
 /// or has its pod's name with another layout. `is_duplicate` is from the claimant's heartbeat.
 [[nodiscard]] std::optional<proto::RegistrationError> find_identity_conflict(
-    const std::map<std::string, PodRecord>& pods, const proto::Registration& registration,
-    bool is_duplicate);
+    std::span<PodRecord* const> pods, const proto::Registration& registration, bool is_duplicate);
 
 /// Counts the connected nodes of each role by fingerprint.
 ///

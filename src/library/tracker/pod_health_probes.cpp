@@ -38,17 +38,16 @@ void PodHealthTable::record_failure_report(TimePoint now, const std::string& pod
   if (reported == pods_.end()) return;
   const bool is_decode_pod = reported->second.is_decode_pod;
   if (!is_decode_pod) report_times_[reported->second.domain.host] = now;
-  for (auto& [name, pod] : pods_) {
-    const bool is_suspect = name == pod_name || (!is_decode_pod && !pod.is_decode_pod &&
-                                                 pod.domain.host == reported->second.domain.host);
-    if (!is_suspect || pod.state != PodReport::HEALTHY) continue;
-    for (RankRecord& rank : pod.ranks) {
+  for (PodRecord* pod : pods_by_host_.find_pods(reported->second.domain.host)) {
+    const bool is_suspect = pod == &reported->second || (!is_decode_pod && !pod->is_decode_pod);
+    if (!is_suspect || pod->state != PodReport::HEALTHY) continue;
+    for (RankRecord& rank : pod->ranks) {
       rank.is_under_suspicion = true;
       rank.next_probe_time = std::min(
           rank.next_probe_time,
           std::max(rank.last_probe_time + timeouts::kMinProbeInterval, rank.min_report_probe_time));
     }
-    start_due_probes(now, pod);
+    start_due_probes(now, *pod);
   }
 }
 

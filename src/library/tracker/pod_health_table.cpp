@@ -60,7 +60,12 @@ bool PodHealthTable::claim_rank(TimePoint now, SessionId session_id, Session& se
   auto error = check_address(registration.data_address());
   if (!error) error = check_address(registration.service_address());
   if (!error) {
-    error = find_identity_conflict(pods_, registration, heartbeat.is_duplicate());
+    std::vector<PodRecord*> pods =
+        pods_by_address_.find_pods(Address::parse(registration.data_address()));
+    if (const auto entry = pods_.find(registration.pod()); entry != pods_.end()) {
+      pods.insert(pods.begin(), &entry->second);
+    }
+    error = find_identity_conflict(pods, registration, heartbeat.is_duplicate());
     // The holder may be a predecessor that lost power, which only its heartbeat timeout shows.
     Duration min_wait = error ? options_.heartbeat_timeout : Duration::min();
     // Other trackers knew a holder, which may have yet to reach this one after its restart.
@@ -98,7 +103,9 @@ void PodHealthTable::bind_session(TimePoint now, SessionId session_id, Session& 
       unbind_session(now, pod.ranks[rank_index]);
       mark_rank_failed(now, pod, rank_index, "was replaced by a pod with another layout");
     }
+    remove_from_indices(pod);
     pod.domain = {registration.host(), registration.pod()};
+    pods_by_host_.add_pod(pod.domain.host, pod);
     pod.fingerprint = registration.fingerprint();
     if (pod.is_decode_pod && !registration.is_decode_pod()) {
       // The failure of the decode pod is no verdict on the prefill pod that takes its name.
@@ -123,12 +130,16 @@ void PodHealthTable::bind_session(TimePoint now, SessionId session_id, Session& 
     // While other ranks still drain, the pod has a lease that must not cover the new process.
     if (pod.state == PodReport::DRAINING) set_state(pod, PodReport::JOINING, PodRecord{}.evidence);
     const Duration interval = net::from_microseconds(registration.heartbeat_interval_us());
+    if (std::ranges::count(pod.ranks, rank.data_address, &RankRecord::data_address) == 1) {
+      pods_by_address_.remove_pod(rank.data_address, pod);
+    }
     rank = {.process_id = registration.process_id(),
             .data_address = Address::parse(registration.data_address()),
             .service_address = registration.service_address(),
             .overdue_margin =
                 std::min(options_.heartbeat_timeout / 2,
                          options_.heartbeat_timeout - interval - timeouts::kMinOverdueDelay)};
+    pods_by_address_.add_pod(rank.data_address, pod);
     // The flaps of the earlier process say nothing about this one.
     pod.start_time = now;
     pod.back_off = {};
@@ -329,8 +340,10 @@ void PodHealthTable::request_ping(TimePoint now) {
   for (const auto& [session_id, session] : sessions_) {
     senders.emplace_back(session.last_heartbeat_time, session_id);
   }
-  std::ranges::sort(senders, std::greater<>());
-  senders.resize(std::min(senders.size(), kMaxPingedRankCount));
+  const auto end = std::next(senders.begin(),
+                             std::min<std::ptrdiff_t>(std::ssize(senders), kMaxPingedRankCount));
+  std::ranges::partial_sort(senders, end, std::greater<>());
+  senders.erase(end, senders.end());
   for (const auto& [time, session_id] : senders) actions_.pinged_sessions.push_back(session_id);
 }
 
@@ -356,10 +369,16 @@ void PodHealthTable::check_heartbeats(TimePoint now, PodRecord& pod) {
   }
 }
 
+void PodHealthTable::remove_from_indices(const PodRecord& pod) {
+  pods_by_host_.remove_pod(pod.domain.host, pod);
+  for (const RankRecord& rank : pod.ranks) pods_by_address_.remove_pod(rank.data_address, pod);
+}
+
 void PodHealthTable::remove_if_obsolete(TimePoint now, PodRecord& pod) {
   if (!pod.is_obsolete(now)) return;
   for (RankRecord& rank : pod.ranks) unbind_session(now, rank);
   max_removed_incarnation_ = std::max(max_removed_incarnation_, pod.min_leased_incarnation - 1);
+  remove_from_indices(pod);
   pods_.erase(*actions_.changed_pods.insert(pod.domain.pod).first);
 }
 

@@ -8,6 +8,7 @@
 
 #include "kvhandoff/tracker.h"
 #include "library/tracker/isolation_monitor.h"
+#include "library/tracker/pod_index.h"
 #include "library/tracker/pod_record.h"
 
 namespace kvhandoff::tracker {
@@ -129,6 +130,7 @@ class PodHealthTable {
   void unbind_session(TimePoint now, RankRecord& rank);
   /// Null unless `process` is the present process of its rank.
   [[nodiscard]] RankRecord* find_rank(const RankProcess& process);
+  void remove_from_indices(const PodRecord& pod);
   void remove_if_obsolete(TimePoint now, PodRecord& pod);
   void extend_grace_period(TimePoint now, Duration duration);
   void check_heartbeats(TimePoint now, PodRecord& pod);
@@ -167,6 +169,9 @@ class PodHealthTable {
   const TrackerOptions& options_;
   std::minstd_rand random_;
   std::map<std::string, PodRecord> pods_;
+  PodIndex<std::string> pods_by_host_;
+  /// A pod stays under the address of a lost rank until another process takes that rank.
+  PodIndex<Address> pods_by_address_;
   std::unordered_map<SessionId, Session> sessions_;
   /// Refusals that count as soon as later input shows that this tracker's network works.
   std::vector<ClosedPort> closed_ports_;

@@ -78,10 +78,8 @@ void PodHealthTable::vote_against(TimePoint now, PodRecord& pod, PodReport::Stat
 
 std::vector<PodRecord*> PodHealthTable::get_verdict_unit(PodRecord& pod) {
   if (options_.failure_scope != FailureScope::kHost || !pod.shares_host_verdict()) return {&pod};
-  std::vector<PodRecord*> unit;
-  for (auto& [name, other] : pods_) {
-    if (other.domain.host == pod.domain.host && other.shares_host_verdict()) unit.push_back(&other);
-  }
+  std::vector<PodRecord*> unit = pods_by_host_.find_pods(pod.domain.host);
+  std::erase_if(unit, [](const PodRecord* member) { return !member->shares_host_verdict(); });
   return unit;
 }
 

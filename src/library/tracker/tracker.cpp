@@ -175,10 +175,11 @@ class Tracker::Impl {
         tracker_.apply_actions();
         proto::TrackerMessage reply;
         proto::TrackerMessage::Lease& lease = *reply.mutable_lease();
-        lease = tracker_.watchers_.renew_lease(now, connection_id_, message.renew(), address_error_.has_value());
+        lease = tracker_.watchers_.renew_lease(now, connection_id_, message.renew(),
+                                               address_error_.has_value());
         if (client_ == Client::kRouter && !message.renew().omits_backlogs()) {
- tracker_.add_backlogs(now, lease);
-}
+          tracker_.add_backlogs(now, lease);
+        }
         if (const auto error = find_error()) *lease.mutable_error() = *error;
         send(reply);
       }

@@ -174,8 +174,8 @@ void WatcherTable::publish_deferred_reports() {
   for (auto& [format, feed] : feeds_) {
     feed.update_reports(deferred_pods_);
     if (format.is_background) continue;
-    next_batch_time_ +=
-        static_cast<Duration::rep>(feed.get_subscriber_count()) * timeouts::kBatchIntervalPerWatcher;
+    next_batch_time_ += static_cast<Duration::rep>(feed.get_subscriber_count()) *
+                        timeouts::kBatchIntervalPerWatcher;
   }
   deferred_pods_.clear();
 }

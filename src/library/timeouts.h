@@ -200,6 +200,9 @@ inline constexpr Duration kRankLossTimeout = milliseconds(1500);
 inline constexpr Duration kLivenessProbeInterval = milliseconds(150);
 /// Between the probes of an overdue rank, or of a pod that is out of service.
 inline constexpr Duration kProbeRetryDelay = milliseconds(200);
+/// A probe counts towards an admission only once the pod is complete, so a rank's first probe waits
+/// for that this long.
+inline constexpr Duration kSiblingWaitTime = milliseconds(200);
 /// A failure this soon after a readmission is a flap.
 inline constexpr Duration kFlapWindow = seconds(5);
 /// The delay of the readmission after the first flap. It doubles with each further one.

@@ -67,8 +67,11 @@ void PodHealthTable::start_due_probes(TimePoint now, PodRecord& pod) {
   for (std::size_t rank_index = 0; rank_index < pod.ranks.size(); ++rank_index) {
     RankRecord& rank = pod.ranks[rank_index];
     if (rank.probe_id != 0 || now < rank.next_probe_time || !rank.is_alive()) continue;
-    // A new process learns whether its address works without waiting for the rest of its pod.
-    if (rank.is_reachable && !pod.is_complete()) continue;
+    // A new process learns whether its address works even if the rest of its pod is late.
+    if (!pod.is_complete() &&
+        (rank.is_reachable || now - rank.connect_time < timeouts::kSiblingWaitTime)) {
+      continue;
+    }
     rank.probe_id = ++last_probe_id_;
     rank.last_probe_time = now;
     rank.could_send_probe = false;

@@ -149,7 +149,7 @@ void PodHealthTable::bind_session(TimePoint now, SessionId session_id, Session& 
   rank.connect_time = now;
   session.pod = &pod;
   pod.incarnation = std::max(pod.incarnation, incarnation);
-  if (!is_new_process) return instruct_rank(pod, rank);
+  if (!is_new_process || !pod.has_seen_all_ranks()) return instruct_rank(pod, rank);
   for (const RankRecord& sibling : pod.ranks) instruct_rank(pod, sibling);
 }
 

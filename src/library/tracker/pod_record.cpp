@@ -19,6 +19,11 @@ bool PodRecord::has_passed_probes() const {
   return is_complete() && std::ranges::all_of(ranks, &RankRecord::has_passed_probe);
 }
 
+bool PodRecord::has_seen_all_ranks() const {
+  return std::ranges::all_of(ranks,
+                             [](const RankRecord& rank) { return rank.process_id.has_value(); });
+}
+
 bool PodRecord::is_obsolete(TimePoint now) const {
   if (std::ranges::any_of(ranks, &RankRecord::is_alive)) return false;
   if (state == proto::PodReport::JOINING || std::ranges::all_of(ranks, &RankRecord::has_left)) {
@@ -69,7 +74,9 @@ proto::PodReport PodRecord::create_report(bool includes_signals) const {
 
 proto::TrackerMessage::Instruction PodRecord::create_instruction(const RankRecord& rank) const {
   proto::TrackerMessage::Instruction instruction;
-  instruction.set_min_incarnation(std::max(incarnation, min_leased_incarnation));
+  // Each further rank raises `min_leased_incarnation`, and no lease is possible before the last.
+  if (has_seen_all_ranks())
+    instruction.set_min_incarnation(std::max(incarnation, min_leased_incarnation));
   instruction.set_voted_through(voted_through);
   instruction.set_is_reachable(rank.is_reachable);
   if (!rank.is_reachable && !rank.probe_failure.empty()) {

@@ -130,6 +130,8 @@ struct PodRecord {
   /// Whether every rank serves an incarnation on which this tracker could grant a lease.
   [[nodiscard]] bool is_complete() const;
   [[nodiscard]] bool has_passed_probes() const;
+  /// Whether some process has registered for each rank.
+  [[nodiscard]] bool has_seen_all_ranks() const;
   [[nodiscard]] RankProcess get_process(std::size_t rank_index) const {
     const RankRecord& rank = ranks[rank_index];
     return {domain.pod, rank_index, rank.process_id.value_or(0), rank.data_address};

@@ -16,6 +16,14 @@ using proto::PodReport;
 /// Reports about fewer hosts can be a coincidence.
 constexpr std::size_t kMinCongestedHostCount = 4;
 
+/// For each limited `ProbeClass`. So many probes take about 40 ms of the tracker's time.
+constexpr std::size_t kMaxOpenProbeCount = 256;
+
+ProbeClass classify_probe(const PodRecord& pod, const RankRecord& rank) {
+  if (rank.is_under_suspicion && pod.state == PodReport::HEALTHY) return ProbeClass::kUrgent;
+  return rank.is_under_suspicion || rank.is_overdue ? ProbeClass::kDoubtful : ProbeClass::kRoutine;
+}
+
 /// Whether the failure of `member` keeps the other pods of `unit` out of service.
 bool excludes_unit(TimePoint now, const PodRecord& member, const std::vector<PodRecord*>& unit) {
   if (!member.has_failed() || member.has_passed_probes()) return false;
@@ -72,6 +80,8 @@ void PodHealthTable::start_due_probes(TimePoint now, PodRecord& pod) {
         (rank.is_reachable || now - rank.connect_time < timeouts::kSiblingWaitTime)) {
       continue;
     }
+    const ProbeClass probe_class = classify_probe(pod, rank);
+    if (!reserve_probe(probe_class, pod)) continue;
     rank.probe_id = ++last_probe_id_;
     rank.last_probe_time = now;
     rank.could_send_probe = false;
@@ -81,8 +91,31 @@ void PodHealthTable::start_due_probes(TimePoint now, PodRecord& pod) {
     const bool is_large =
         rank_index == 0 &&
         (!pod.is_leased() || (rank.is_under_suspicion && !is_network_congested(now)));
-    actions_.probes.push_back(
-        {rank.probe_id, pod.get_process(rank_index), pod.state == PodReport::HEALTHY, is_large});
+    actions_.probes.push_back({rank.probe_id, pod.get_process(rank_index),
+                               pod.state == PodReport::HEALTHY, is_large, probe_class});
+  }
+}
+
+bool PodHealthTable::reserve_probe(ProbeClass probe_class, const PodRecord& pod) {
+  ProbeQueue& queue = probe_queues_.at(static_cast<std::size_t>(probe_class));
+  if (probe_class == ProbeClass::kUrgent || queue.open_count < kMaxOpenProbeCount) {
+    ++queue.open_count;
+    return true;
+  }
+  if (queue.waiting_pods.insert(pod.domain.pod).second) queue.pod_order.push_back(pod.domain.pod);
+  return false;
+}
+
+void PodHealthTable::release_probe(TimePoint now, ProbeClass probe_class) {
+  ProbeQueue& queue = probe_queues_.at(static_cast<std::size_t>(probe_class));
+  --queue.open_count;
+  while (queue.open_count < kMaxOpenProbeCount && !queue.pod_order.empty()) {
+    const std::string name = std::move(queue.pod_order.front());
+    queue.pod_order.pop_front();
+    queue.waiting_pods.erase(name);
+    if (const auto entry = pods_.find(name); entry != pods_.end()) {
+      start_due_probes(now, entry->second);
+    }
   }
 }
 
@@ -101,6 +134,12 @@ void PodHealthTable::check_open_probes(TimePoint now, PodRecord& pod) {
 
 void PodHealthTable::record_probe(TimePoint now, const TrackerActions::Probe& probe,
                                   const ProbeResult& result) {
+  apply_probe_result(now, probe, result);
+  release_probe(now, probe.probe_class);
+}
+
+void PodHealthTable::apply_probe_result(TimePoint now, const TrackerActions::Probe& probe,
+                                        const ProbeResult& result) {
   RankRecord* const rank = find_rank(probe.target);
   if (rank == nullptr) return;
   PodRecord& pod = pods_.at(probe.target.pod);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <deque>
 #include <map>
 #include <random>
 #include <set>
@@ -13,6 +15,11 @@
 
 namespace kvhandoff::tracker {
 
+/// A probe that tests a suspicion against a healthy pod never waits. Only so many others are open
+/// at once, because probes that wait behind each other would time out and be repeated without end.
+/// Those that may well time out have a limit of their own, and so do not delay an admission.
+enum class ProbeClass : std::uint8_t { kUrgent, kRoutine, kDoubtful };
+
 /// What the owner of a `PodHealthTable` has to do.
 struct TrackerActions {
   struct Probe {
@@ -24,6 +31,7 @@ struct TrackerActions {
     /// The ranks of a pod share their link, so only the first one gets large probes, and only for
     /// its admission or under suspicion.
     bool is_large;
+    ProbeClass probe_class;
   };
 
   std::vector<std::pair<SessionId, proto::TrackerMessage::Instruction>> instructions;
@@ -116,6 +124,12 @@ class PodHealthTable {
     TimePoint claim_time;
     TimePoint last_heartbeat_time{};
   };
+  struct ProbeQueue {
+    std::size_t open_count = 0;
+    /// The pods with a due probe, in their order of arrival, and the same as a set.
+    std::deque<std::string> pod_order;
+    std::set<std::string> waiting_pods;
+  };
   struct ClosedPort {
     RankProcess process;
     TimePoint refusal_time;
@@ -153,6 +167,11 @@ class PodHealthTable {
   /// Pings some watchers, and some ranks if the tracker needs a round trip.
   void request_ping(TimePoint now);
   void start_due_probes(TimePoint now, PodRecord& pod);
+  /// Counts one more open probe of `probe_class`, or else returns false and queues `pod`.
+  [[nodiscard]] bool reserve_probe(ProbeClass probe_class, const PodRecord& pod);
+  void release_probe(TimePoint now, ProbeClass probe_class);
+  void apply_probe_result(TimePoint now, const TrackerActions::Probe& probe,
+                          const ProbeResult& result);
   /// For a dead pod that has returned with a new incarnation, and cannot be admitted yet.
   void quarantine_revived_pod(PodRecord& pod, std::string evidence);
   void admit_if_ready(TimePoint now, PodRecord& pod);
@@ -177,6 +196,8 @@ class PodHealthTable {
   std::vector<ClosedPort> closed_ports_;
   /// The latest failure report about each host.
   std::map<std::string, TimePoint> report_times_;
+  /// By `ProbeClass`.
+  std::array<ProbeQueue, 3> probe_queues_;
   TrackerActions actions_;
   IsolationMonitor isolation_;
   ProbeId last_probe_id_ = 0;

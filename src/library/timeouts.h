@@ -133,8 +133,8 @@ inline constexpr Duration kPeerRenewInterval = milliseconds(100);
 inline constexpr Duration kConsumerListingTimeout = seconds(1);
 /// A write to a watcher takes about 10 us. So these shares of the interval between two batches of
 /// reports that only grant leases, and between two sweeps over the watchers of decode pods, bound
-/// the tracker's time for each to 20% and 5%.
-inline constexpr Duration kBatchIntervalPerWatcher = std::chrono::microseconds(50);
+/// the tracker's time for each to 10% and 5%.
+inline constexpr Duration kBatchIntervalPerWatcher = std::chrono::microseconds(100);
 inline constexpr Duration kBackgroundSweepIntervalPerWatcher = std::chrono::microseconds(200);
 
 static_assert(kLeaseDuration < kPromisedBound);

@@ -96,6 +96,14 @@ void FleetView::apply_report(std::size_t tracker_index, const PodReport& report)
   TrackerState& tracker = trackers_[tracker_index];
   if (report.state() == PodReport::REMOVED) {
     tracker.reports.erase(report.pod());
+  } else if (report.has_same_ranks()) {
+    const auto entry = tracker.reports.find(report.pod());
+    if (entry == tracker.reports.end() || tracker.unconfirmed_pods.contains(report.pod())) {
+      throw std::invalid_argument(
+          fmt::format("the first report of pod {:?} has has_same_ranks", report.pod()));
+    }
+    PodReport previous = std::exchange(entry->second, report);
+    entry->second.mutable_ranks()->Swap(previous.mutable_ranks());
   } else {
     tracker.reports[report.pod()] = report;
   }

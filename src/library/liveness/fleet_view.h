@@ -18,7 +18,8 @@ class FleetView {
   explicit FleetView(std::size_t tracker_count, std::string fingerprint = "")
       : trackers_(tracker_count), fingerprint_(std::move(fingerprint)) {}
 
-  /// Throws std::invalid_argument, and changes nothing, if `report` has a malformed address.
+  /// Throws std::invalid_argument, and changes nothing, if `report` has a malformed address, or
+  /// refers to ranks that the present connection has not reported.
   void apply_report(std::size_t tracker_index, const proto::PodReport& report);
   /// The tracker answered a request that was sent at `request_time`.
   void renew_lease(std::size_t tracker_index, TimePoint request_time);

@@ -1,7 +1,5 @@
 #include "library/tracker/report_feed.h"
 
-#include <deque>
-
 #include "library/liveness/message_batch.h"
 #include "library/timeouts.h"
 
@@ -43,33 +41,29 @@ bool ReportFeed::queue_changes(Subscriber& subscriber) {
 }
 
 void ReportFeed::update_reports(const std::set<std::string>& pod_names) {
-  std::vector<std::string_view> messages;
-  std::deque<std::string> removals;
+  std::vector<std::string> messages;
   for (const std::string& name : pod_names) {
     const auto pod = pods_.find(name);
     if (pod != pods_.end() && (format_.has_decode_pods || !pod->second.is_decode_pod)) {
-      std::string message = encode_report(pod->second);
-      Report& report = reports_[name];
-      if (report.message == message) continue;
-      report = {std::move(message), pod->second.is_leased()};
-      messages.emplace_back(report.message);
+      std::string message = update_report(pod->second, reports_[name]);
+      if (!message.empty()) messages.push_back(std::move(message));
     } else if (reports_.erase(name) > 0) {
       proto::TrackerMessage message;
       message.mutable_pod_report()->set_pod(name);
       message.mutable_pod_report()->set_state(proto::PodReport::REMOVED);
-      messages.emplace_back(removals.emplace_back(message.SerializeAsString()));
+      messages.push_back(message.SerializeAsString());
     }
   }
   if (messages.empty()) return;
   snapshot_.reset();
   if (subscribers_.empty()) return;
-  liveness::append_frames(messages, format_.may_compress, log_);
+  liveness::append_frames(std::vector<std::string_view>(messages.begin(), messages.end()),
+                          format_.may_compress, log_);
   schedule_sweep();
 }
 
 void ReportFeed::add_message(const proto::TrackerMessage& message) {
   net::append_frame(message.SerializeAsString(), log_);
-  schedule_sweep();
 }
 
 bool ReportFeed::has_granted_lease(const std::string& pod_name) const {
@@ -77,20 +71,29 @@ bool ReportFeed::has_granted_lease(const std::string& pod_name) const {
   return entry != reports_.end() && entry->second.grants_lease;
 }
 
-std::string ReportFeed::encode_report(const PodRecord& pod) const {
+std::string ReportFeed::update_report(const PodRecord& pod, Report& report) const {
   proto::TrackerMessage message;
-  *message.mutable_pod_report() = pod.create_report(!format_.omits_signals);
+  proto::PodReport& pod_report = *message.mutable_pod_report();
+  pod_report = pod.create_report(!format_.omits_signals);
   if (format_.is_background) {
-    for (proto::PodReport::Rank& rank : *message.mutable_pod_report()->mutable_ranks()) {
+    for (proto::PodReport::Rank& rank : *pod_report.mutable_ranks()) {
       rank.clear_service_address();
       rank.clear_process_id();
     }
   }
+  std::string bytes = message.SerializeAsString();
+  if (bytes == report.message) return {};
+  proto::PodReport ranks;
+  ranks.mutable_ranks()->Swap(pod_report.mutable_ranks());
+  const Report previous =
+      std::exchange(report, {std::move(bytes), ranks.SerializeAsString(), pod.is_leased()});
+  if (!format_.may_compress || report.ranks != previous.ranks) return report.message;
+  pod_report.set_has_same_ranks(true);
   return message.SerializeAsString();
 }
 
 void ReportFeed::schedule_sweep() {
-  if (std::exchange(is_sweep_scheduled_, true)) return;
+  if (log_.empty() || std::exchange(is_sweep_scheduled_, true)) return;
   sweep_timer_->start(std::max(next_sweep_time_ - runtime_.get_time(), Duration::zero()), [this] {
     if (format_.is_background) {
       next_sweep_time_ = runtime_.get_time() +
@@ -113,7 +116,7 @@ void ReportFeed::continue_sweep(net::ConnectionId first_id, std::size_t sweep_of
   }
   log_.erase(0, sweep_offset - std::exchange(log_begin_, sweep_offset));
   is_sweep_scheduled_ = false;
-  if (!log_.empty()) schedule_sweep();
+  schedule_sweep();
 }
 
 }  // namespace kvhandoff::tracker

@@ -42,8 +42,10 @@ class ReportFeed {
 
   /// Adds the reports of `pod_names` that have changed to the log.
   void update_reports(const std::set<std::string>& pod_names);
-  /// Adds `message` to the log, but not to later snapshots.
+  /// Adds `message` to the log, but not to later snapshots. It starts no sweep.
   void add_message(const proto::TrackerMessage& message);
+  /// Does nothing if the log is empty.
+  void schedule_sweep();
 
   [[nodiscard]] std::size_t get_subscriber_count() const { return subscribers_.size(); }
   /// Whether the last report of `pod_name` in the log grants a lease.
@@ -58,13 +60,15 @@ class ReportFeed {
   struct Report {
     /// A serialized `TrackerMessage`.
     std::string message;
+    /// A serialized `PodReport` with only the ranks.
+    std::string ranks;
     bool grants_lease = false;
   };
 
-  [[nodiscard]] std::string encode_report(const PodRecord& pod) const;
+  /// Returns the message for the log. It is empty if `report` is current.
+  [[nodiscard]] std::string update_report(const PodRecord& pod, Report& report) const;
   [[nodiscard]] std::size_t get_log_end() const { return log_begin_ + log_.size(); }
   bool queue_changes(Subscriber& subscriber);
-  void schedule_sweep();
   /// Every subscriber below `first_id` has the log up to `sweep_offset`.
   void continue_sweep(net::ConnectionId first_id, std::size_t sweep_offset);
 

@@ -144,7 +144,9 @@ void WatcherTable::remove_silent_listings(TimePoint now) {
 void WatcherTable::set_listed(Watcher& consumer, bool is_listed) {
   if (!consumer.advertisement || std::exchange(consumer.is_listed, is_listed) == is_listed) return;
   for (auto& [format, feed] : feeds_) {
-    if (!format.omits_signals) feed.add_message(create_listing(*consumer.advertisement, is_listed));
+    if (format.omits_signals) continue;
+    feed.add_message(create_listing(*consumer.advertisement, is_listed));
+    is_listed ? schedule_batch() : feed.schedule_sweep();
   }
 }
 
@@ -158,21 +160,26 @@ bool WatcherTable::can_defer_report(const std::string& pod_name) const {
 }
 
 void WatcherTable::publish_reports(const std::set<std::string>& pod_names) {
-  const bool is_batch_scheduled = !deferred_pods_.empty();
   std::set<std::string> urgent_pods;
   for (const std::string& name : pod_names) {
     (can_defer_report(name) ? deferred_pods_ : urgent_pods).insert(name);
   }
   for (auto& [format, feed] : feeds_) feed.update_reports(urgent_pods);
-  if (is_batch_scheduled || deferred_pods_.empty()) return;
-  batch_timer_->start(std::max(next_batch_time_ - runtime_.get_time(), Duration::zero()),
-                      [this] { publish_deferred_reports(); });
+  if (!deferred_pods_.empty()) schedule_batch();
 }
 
-void WatcherTable::publish_deferred_reports() {
+void WatcherTable::schedule_batch() {
+  if (std::exchange(is_batch_scheduled_, true)) return;
+  batch_timer_->start(std::max(next_batch_time_ - runtime_.get_time(), Duration::zero()),
+                      [this] { publish_batch(); });
+}
+
+void WatcherTable::publish_batch() {
+  is_batch_scheduled_ = false;
   next_batch_time_ = runtime_.get_time();
   for (auto& [format, feed] : feeds_) {
     feed.update_reports(deferred_pods_);
+    feed.schedule_sweep();
     if (format.is_background) continue;
     next_batch_time_ += static_cast<Duration::rep>(feed.get_subscriber_count()) *
                         timeouts::kBatchIntervalPerWatcher;

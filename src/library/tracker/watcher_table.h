@@ -65,7 +65,8 @@ class WatcherTable {
 
   [[nodiscard]] Watchers& get_list(bool is_tracker) { return is_tracker ? trackers_ : watchers_; }
   [[nodiscard]] bool can_defer_report(const std::string& pod_name) const;
-  void publish_deferred_reports();
+  void schedule_batch();
+  void publish_batch();
   void set_listed(Watcher& consumer, bool is_listed);
   void record_confirmation(TimePoint now, net::ConnectionId router_id,
                            const proto::Consumer& consumer);
@@ -84,6 +85,7 @@ class WatcherTable {
   std::map<net::ConnectionId, const Watcher*> confirming_routers_;
   /// All feeds get these at the same time, so no router learns of a grant long before a consumer.
   std::set<std::string> deferred_pods_;
+  bool is_batch_scheduled_ = false;
   TimePoint next_batch_time_;
   std::unique_ptr<Timer> batch_timer_ = runtime_.create_timer();
 };

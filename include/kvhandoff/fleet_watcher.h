@@ -67,7 +67,8 @@ struct ConsumerInfo {
 };
 
 struct FleetWatcherOptions {
-  /// Every tracker of the fleet, each once. Majorities are counted over this list.
+  /// Every tracker of the fleet, each once. Majorities are counted over this list, or within
+  /// each `Address::tracker_group`.
   std::vector<Address> trackers;
   /// As `TrackerOptions::secret`.
   std::string secret;
@@ -127,7 +128,7 @@ class FleetWatcher {
   /// sent within the last 1.5 s. Without `incarnation`, it checks the latest one.
   [[nodiscard]] bool has_lease(const std::string& pod,
                                std::optional<Incarnation> incarnation = std::nullopt) const;
-  /// Whether a majority of the trackers answered recently.
+  /// Whether a majority of the trackers, or of one of their groups, answered recently.
   [[nodiscard]] bool has_quorum() const;
   /// Whether a majority of the trackers has accepted this process and reports no registration
   /// error, and every router with `is_consumer_usable` has confirmed its advertisement, if any. A

@@ -25,8 +25,12 @@ using Incarnation = std::uint64_t;
 struct Address {
   std::string host = "127.0.0.1";
   std::uint16_t port = 0;
+  /// Only in a list of trackers, where 0 is none. Each group watches a share of the pods, and
+  /// majorities are counted within it.
+  std::uint16_t tracker_group = 0;
 
-  /// Parses "host:port" or "[ipv6]:port". Throws std::invalid_argument on any other text.
+  /// Parses "host:port" or "[ipv6]:port", and after it an optional "/tracker_group". Throws
+  /// std::invalid_argument on any other text.
   static Address parse(std::string_view text);
   /// Parses a host without a port. An IPv6 address may have brackets, which the result and the
   /// member `host` lack. Throws std::invalid_argument on any other text.

@@ -1,4 +1,4 @@
-"""Measures three real trackers under the ranks, decode workers and routers of a large fleet.
+"""Measures real trackers under the ranks, decode workers and routers of a large fleet.
 
 It prints one line of JSON with a cold start, the idle load, the time to a verdict and the restart
 of one tracker. Each tracker has one CPU, and the clients share the others: 640 pods need about 16.
@@ -20,9 +20,9 @@ import time
 import urllib.request
 from pathlib import Path
 
-TRACKER_PORTS = (1001, 1002, 1003)
-TRACKER_ADDRESSES = ",".join(f"127.0.0.1:{port}" for port in TRACKER_PORTS)
-ADMIN_PORT_OFFSET = 10
+GROUP_SIZE = 3
+FIRST_PORT = 800
+ADMIN_PORT_OFFSET = 100
 FAULT_SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGSTOP, signal.SIGSTOP)
 # The clients of one tracker use about half of the ports, and a default range makes `connect` slow.
 NAMESPACE_SETUP = (
@@ -58,7 +58,12 @@ class Fleet:
         self.options, self.directory, self.exit_stack = options, directory, exit_stack
         self.cpus = sorted(os.sched_getaffinity(0))
         self.environment = os.environ | {"KVHANDOFF_SECRET": secrets.token_hex(16)}
-        self.trackers = [self.start_tracker(index) for index in range(len(TRACKER_PORTS))]
+        self.ports = range(FIRST_PORT, FIRST_PORT + GROUP_SIZE * options.groups)
+        self.addresses = ",".join(
+            f"127.0.0.1:{port}" + (f"/{index // GROUP_SIZE + 1}" if options.groups > 1 else "")
+            for index, port in enumerate(self.ports)
+        )
+        self.trackers = [self.start_tracker(index) for index in range(len(self.ports))]
         self.clients = []
 
     def start_process(self, name, cpus, *command):
@@ -74,10 +79,10 @@ class Fleet:
         return process
 
     def start_tracker(self, index):
-        port = TRACKER_PORTS[index]
+        port = self.ports[index]
         return self.start_process(
             f"tracker-{index}", [self.cpus[index]], self.options.kvhandoff, "tracker",
-            "--trackers", TRACKER_ADDRESSES, "--port", port,
+            "--trackers", self.addresses, "--port", port,
             "--admin-port", port + ADMIN_PORT_OFFSET, "--log-level", "warning",
         )  # fmt: skip
 
@@ -92,8 +97,8 @@ class Fleet:
         ]:
             for index in range(first_index, end_index, step):
                 process = self.start_process(
-                    f"clients-{len(self.clients)}", self.cpus[len(TRACKER_PORTS) :],
-                    options.clients, "--trackers", TRACKER_ADDRESSES, "--pod-count", options.pods,
+                    f"clients-{len(self.clients)}", self.cpus[len(self.ports) :],
+                    options.clients, "--trackers", self.addresses, "--pod-count", options.pods,
                     "--worker-count", options.decode_workers,
                     f"--{role}", index, min(index + step, end_index),
                     *(["--history"] if options.history else []),
@@ -132,7 +137,7 @@ class Fleet:
                 losses[fields[2]].add(fields[1])
         return {
             "seconds": round(seconds, 1) if has_ended else None,
-            "tracker_cores": [round(each, 2) for each in cores[: len(self.trackers)]],
+            "tracker_cores": round(max(cores[: len(self.trackers)]), 2),
             "client_cores": round(sum(cores[len(self.trackers) :]), 1),
             "megabytes": megabytes,
             "losses": {name: len(members) for name, members in losses.items()},
@@ -153,7 +158,7 @@ class Fleet:
 
 def measure_fleet(fleet):
     def are_trackers_ready():
-        return all(map(is_tracker_ready, TRACKER_PORTS))
+        return all(map(is_tracker_ready, fleet.ports))
 
     def are_clients_ready():
         return sum(event[1] == "ready" for event in fleet.read_events(0)) == len(fleet.clients)
@@ -186,6 +191,7 @@ def main():
     parser.add_argument("--clients", default="build/bin/tracker_clients")
     parser.add_argument("--pods", type=int, default=640, help="of 8 ranks each")
     parser.add_argument("--decode-workers", type=int, default=2000)
+    parser.add_argument("--groups", type=int, default=1, help="of three trackers each")
     parser.add_argument("--routers", type=int, default=64)
     parser.add_argument(
         "--history", action="store_true", help="decode workers are sources, and ranks watch them"
@@ -193,8 +199,8 @@ def main():
     parser.add_argument("--timeout", type=float, default=30, help="seconds for each phase")
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    if len(os.sched_getaffinity(0)) <= len(TRACKER_PORTS):
-        parser.error(f"it needs more than {len(TRACKER_PORTS)} CPUs")
+    if len(os.sched_getaffinity(0)) <= GROUP_SIZE * options.groups:
+        parser.error(f"it needs more than {GROUP_SIZE * options.groups} CPUs")
     if not options.in_namespace:
         unshare = ["unshare", "--net", *(["--map-root-user"] if os.getuid() else [])]
         setup = ["sh", "-c", NAMESPACE_SETUP, "sh"]

@@ -18,6 +18,7 @@
 #include "kvhandoff/liveness.pb.h"
 #include "kvhandoff/source.h"
 #include "library/liveness/quorum.h"
+#include "library/liveness/tracker_groups.h"
 #include "library/net/forwarding_runtime.h"
 #include "library/net/periodic_timer.h"
 #include "library/net/persistent_client.h"
@@ -80,7 +81,7 @@ struct MessageKind {
   int field_number = 0;
 };
 
-/// Loads the trackers as a `FleetWatcher` does, and discards the pod reports.
+/// Loads one group of trackers as a `FleetWatcher` does, and discards the pod reports.
 class ViewlessWatcher {
  public:
   ViewlessWatcher(Runtime& runtime, const FleetWatcherOptions& options)
@@ -88,8 +89,8 @@ class ViewlessWatcher {
     proto::ClientMessage::Watch& watch = *watch_message_.mutable_watch();
     watch.set_accepts_batches(true);
     watch.set_watches_decode_pods(options.watches_decode_pods);
+    if (!options.watches_decode_pods) watch.set_fingerprint(options.fingerprint);
     if (options.advertisement) {
-      watch.set_fingerprint(options.fingerprint);
       watch.mutable_advertisement()->set_name(options.advertisement->name);
       watch.mutable_advertisement()->set_service_address(options.advertisement->service_address);
     }
@@ -270,7 +271,16 @@ class ClientGroup {
     if (has_view) {
       observers_.emplace_back(host, options_, options);
     } else {
-      viewless_watchers_.emplace_back(host, options);
+      const auto groups = liveness::split_trackers(trackers_);
+      for (std::size_t index = 0; index < groups.size(); ++index) {
+        FleetWatcherOptions group_options = options;
+        group_options.trackers = groups[index];
+        if (options.advertisement &&
+            liveness::select_group(options.advertisement->name, groups.size()) != index) {
+          group_options.advertisement.reset();
+        }
+        viewless_watchers_.emplace_back(host, group_options);
+      }
     }
   }
 

@@ -4,11 +4,10 @@
 
 #include <array>
 
-#include "library/liveness/view_client.h"
+#include "library/liveness/grouped_view_client.h"
 #include "library/net/call.h"
 #include "library/net/callback.h"
 #include "library/net/lifetime.h"
-#include "library/timeouts.h"
 
 namespace kvhandoff {
 
@@ -18,9 +17,9 @@ std::string_view to_string(Verdict verdict) {
   return kNames.at(static_cast<std::size_t>(verdict));
 }
 
-class FleetWatcher::Impl : public liveness::ViewClient {
+class FleetWatcher::Impl : public liveness::GroupedViewClient {
  public:
-  using ViewClient::ViewClient;
+  using GroupedViewClient::GroupedViewClient;
 
   net::Lifetime lifetime;
 };
@@ -33,7 +32,8 @@ FleetWatcher::FleetWatcher(Runtime& runtime, FleetWatcherOptions options) : runt
     on_event(liveness::create_status_event("view", runtime.get_time(), status));
   };
   runtime_.run_and_wait([&] {
-    impl_ = std::make_unique<Impl>(runtime, std::move(options), Impl::Owner::kWatcher, on_verdict);
+    impl_ =
+        std::make_unique<Impl>(runtime, options, liveness::ViewClient::Owner::kWatcher, on_verdict);
   });
 }
 
@@ -50,45 +50,44 @@ std::vector<PodStatus> FleetWatcher::get_pods() const {
 }
 
 std::optional<PodStatus> FleetWatcher::find_pod(const std::string& pod) const {
-  return impl_->read_view([&](const liveness::FleetView& view) {
+  return impl_->get_group(pod).read_view([&](const liveness::FleetView& view) {
     const PodStatus* status = view.find_status(pod);
     return status == nullptr ? std::nullopt : std::optional(*status);
   });
 }
 
 Verdict FleetWatcher::get_verdict(const std::string& pod) const {
-  return impl_->read_view([&](const liveness::FleetView& view) {
+  return impl_->get_group(pod).read_view([&](const liveness::FleetView& view) {
     const PodStatus* status = view.find_status(pod);
     return status == nullptr ? Verdict::kUnknown : status->verdict;
   });
 }
 
 bool FleetWatcher::has_lease(const std::string& pod, std::optional<Incarnation> incarnation) const {
-  return impl_->read_view([&](const liveness::FleetView& view) {
+  return impl_->get_group(pod).read_view([&](const liveness::FleetView& view) {
     return view.has_lease(runtime_.get_time(), pod, incarnation);
   });
 }
 
 bool FleetWatcher::has_quorum() const {
-  return impl_->read_view([&](const liveness::FleetView& view) {
-    return view.has_quorum(runtime_.get_time(), timeouts::kLeaseDuration);
-  });
+  return impl_->has_quorum(runtime_.get_time());
 }
 
 bool FleetWatcher::is_registered() const {
-  return net::call_on(runtime_, [&] { return impl_->is_registered(); });
+  return net::call_on(runtime_, [&] { return impl_->get_home_group().is_registered(); });
 }
 
 std::string FleetWatcher::get_registration_error() const {
-  return net::call_on(runtime_, [&] { return impl_->get_registration_error(); });
+  return net::call_on(runtime_, [&] { return impl_->get_home_group().get_registration_error(); });
 }
 
 void FleetWatcher::set_advertised(bool is_advertised) {
-  runtime_.run_and_wait([&] { impl_->set_advertised(is_advertised); });
+  runtime_.run_and_wait([&] { impl_->get_home_group().set_advertised(is_advertised); });
 }
 
 void FleetWatcher::report_pod(const std::string& pod) {
-  runtime_.run_or_post(impl_->lifetime.guard([impl = impl_.get(), pod] { impl->report_pod(pod); }));
+  runtime_.run_or_post(
+      impl_->lifetime.guard([impl = impl_.get(), pod] { impl->get_group(pod).report_pod(pod); }));
 }
 
 }  // namespace kvhandoff

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "library/liveness/tracker_client.h"
+#include "library/liveness/tracker_groups.h"
 #include "library/net/units.h"
 #include "library/timeouts.h"
 
@@ -77,10 +78,11 @@ Heartbeater::Heartbeater(Runtime& runtime, const SourceOptions& options,
       on_event_(options.on_event),
       // If the wall clock went backwards across a restart, the trackers ask for a higher value.
       incarnation_(net::to_microseconds(runtime.get_wall_time()) + 1),
-      voted_through_(options.trackers.size()),
-      errors_(options.trackers.size()),
       timer_(runtime, options.heartbeat_interval, [this] { poll_trackers(); }) {
-  validate_trackers(options.trackers);
+  const std::vector<std::vector<Address>> groups = split_trackers(options.trackers);
+  const std::vector<Address>& trackers = groups[select_group(options.domain.pod, groups.size())];
+  voted_through_.resize(trackers.size());
+  errors_ = RegistrationErrors(trackers.size());
   registration_.set_host(options.domain.host);
   registration_.set_pod(options.domain.pod);
   registration_.set_rank(options.rank);
@@ -93,7 +95,7 @@ Heartbeater::Heartbeater(Runtime& runtime, const SourceOptions& options,
   registration_.set_is_tracker_remote(true);
   registration_.set_is_decode_pod(options.is_decode_pod);
   validate_registration_size(registration_);
-  for (const Address& address : options.trackers) {
+  for (const Address& address : trackers) {
     clients_.push_back(std::make_unique<Client>(
         *this, clients_.size(),
         net::PersistentClientOptions{address, options.secret, options.heartbeat_interval,

@@ -11,8 +11,8 @@
 
 namespace kvhandoff::liveness {
 
-/// A rank's side of liveness: it registers with every tracker, sends heartbeats, and takes a new
-/// incarnation when a tracker asks for one.
+/// A rank's side of liveness: it registers with every tracker of its pod's group, sends heartbeats,
+/// and takes a new incarnation when a tracker asks for one.
 class Heartbeater {
  public:
   /// `on_dead` runs when a majority has voted against every incarnation up to its argument.
@@ -52,7 +52,7 @@ class Heartbeater {
   std::vector<std::unique_ptr<Client>> clients_;
   /// For each tracker, the highest incarnation that it has voted against.
   std::vector<Incarnation> voted_through_;
-  RegistrationErrors errors_;
+  RegistrationErrors errors_{0};
   TimePoint backlog_end_;
   TimePoint next_reply_request_time_;
   bool was_registered_ = false;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 #include <stdexcept>
 
 #include "kvhandoff/ticket.h"
@@ -31,19 +30,6 @@ std::string_view get_cause_name(RegistrationError::Cause cause) {
 
 Incarnation get_dead_through(std::vector<Incarnation> voted_through) {
   return get_majority_value(std::move(voted_through));
-}
-
-void validate_trackers(const std::vector<Address>& trackers) {
-  std::set<Address> distinct_addresses;
-  for (const Address& address : trackers) {
-    if (Address::parse_host(address.host) != address.host) {
-      throw std::invalid_argument(
-          fmt::format("trackers has the host {:?}, expected it without brackets", address.host));
-    }
-    if (!distinct_addresses.insert(address).second) {
-      throw std::invalid_argument("trackers lists " + address.to_string() + " twice");
-    }
-  }
 }
 
 void validate_registration_size(const google::protobuf::MessageLite& message) {

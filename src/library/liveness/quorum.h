@@ -29,9 +29,6 @@ template <typename Value>
 /// The highest incarnation that a majority voted against, given each tracker's highest.
 [[nodiscard]] Incarnation get_dead_through(std::vector<Incarnation> voted_through);
 
-/// Throws std::invalid_argument if an address repeats, because that tracker would vote twice.
-void validate_trackers(const std::vector<Address>& trackers);
-
 /// Throws std::invalid_argument if a client's first message is so large that the report of a pod
 /// with `kMaxRankCount` such ranks would not fit into one message.
 void validate_registration_size(const google::protobuf::MessageLite& message);

@@ -18,6 +18,10 @@ class TrackerClient : public net::PersistentClient<proto::TrackerMessage> {
  public:
   using PersistentClient::PersistentClient;
 
+  [[nodiscard]] bool has_tracker_id(std::uint64_t tracker_id) const {
+    return tracker_id_ == tracker_id;
+  }
+
  protected:
   /// `clients` are the connections to all entries, this one included.
   template <typename Client>

@@ -27,7 +27,7 @@ Duration get_renew_interval(const proto::ClientMessage::Watch& watch) {
 }
 
 proto::ClientMessage::Watch create_watch(const FleetWatcherOptions& options,
-                                         ViewClient::Owner owner) {
+                                         ViewClient::Owner owner, ViewClient::Group group) {
   proto::ClientMessage::Watch watch;
   watch.set_is_router(options.is_router);
   watch.set_is_tracker(owner == ViewClient::Owner::kTracker);
@@ -43,6 +43,7 @@ proto::ClientMessage::Watch create_watch(const FleetWatcherOptions& options,
     watch.mutable_advertisement()->set_service_address(options.advertisement->service_address);
   }
   validate_registration_size(watch);
+  if (!group.has_member(watch.advertisement().name())) watch.clear_advertisement();
   return watch;
 }
 
@@ -118,6 +119,8 @@ class ViewClient::Client final : public TrackerClient {
   void apply_reports(const proto::TrackerMessage& message) {
     const auto apply_report = [&](const proto::TrackerMessage& entry) {
       if (!entry.has_pod_report()) throw std::invalid_argument("a batch entry is no pod report");
+      // A pod with another list of trackers can register with the wrong group.
+      if (!owner_.group_.has_member(entry.pod_report().pod())) return;
       owner_.update_view(&FleetView::apply_report, tracker_index_, entry.pod_report());
     };
     if (!message.has_batch()) return apply_report(message);
@@ -169,18 +172,18 @@ class ViewClient::Client final : public TrackerClient {
   std::size_t watcher_count_ = 0;
 };
 
-ViewClient::ViewClient(Runtime& runtime, FleetWatcherOptions options, Owner owner,
+ViewClient::ViewClient(Runtime& runtime, FleetWatcherOptions options, Owner owner, Group group,
                        VerdictHandler on_verdict)
     : runtime_(runtime),
       options_(std::move(options)),
-      watch_(create_watch(options_, owner)),
+      group_(group),
+      watch_(create_watch(options_, owner, group)),
       on_verdict_(std::move(on_verdict)),
       view_(options_.trackers.size(), options_.fingerprint),
       errors_(options_.trackers.size()),
       confirmation_(options_.trackers.size()),
       renew_timer_(runtime, get_renew_interval(watch_), [this] { poll_trackers(); }) {
   if (options_.trackers.empty()) throw std::invalid_argument("trackers is empty");
-  validate_trackers(options_.trackers);
   net::validate_secret(options_.secret);
   for (const Address& address : options_.trackers) {
     clients_.push_back(std::make_unique<Client>(
@@ -193,18 +196,18 @@ ViewClient::ViewClient(Runtime& runtime, FleetWatcherOptions options, Owner owne
 
 ViewClient::~ViewClient() = default;
 
-FleetWatcher::Subscription ViewClient::subscribe(FleetCallbacks callbacks) {
+FleetWatcher::Subscription ViewClient::subscribe(std::shared_ptr<const FleetCallbacks> callbacks) {
   const auto subscriber = std::make_shared<Subscriber>(Subscriber{std::move(callbacks)});
   FleetWatcher::Subscription subscription(
       subscriber.get(), [&runtime = runtime_, subscriber](void* /*pointer*/) {
         runtime.run_and_wait([&] { subscriber->is_active = false; });
       });
   subscribers_.push_back(subscriber);
-  if (const auto& on_pod = subscriber->callbacks.on_pod) {
+  if (const auto& on_pod = subscriber->callbacks->on_pod) {
     for (const auto& [pod, status] : view_.get_statuses())
       net::run_callback(runtime_, on_pod, status);
   }
-  if (const auto& on_consumer = subscriber->callbacks.on_consumer) {
+  if (const auto& on_consumer = subscriber->callbacks->on_consumer) {
     for (const auto& [consumer, listing_count] : listing_counts_) {
       net::run_callback(runtime_, on_consumer, consumer, true);
     }
@@ -223,10 +226,9 @@ void ViewClient::set_advertised(bool is_advertised) {
   for (const auto& client : clients_) client->request_lease();
 }
 
-std::vector<PodStatus> ViewClient::get_pods() const {
-  std::vector<PodStatus> pods;
-  for (const auto& [name, status] : view_.get_statuses()) pods.push_back(status);
-  return pods;
+bool ViewClient::has_tracker(std::uint64_t tracker_id) const {
+  return std::ranges::any_of(
+      clients_, [&](const auto& client) { return client->has_tracker_id(tracker_id); });
 }
 
 std::size_t ViewClient::get_watcher_count() const {
@@ -240,7 +242,7 @@ void ViewClient::confirm_consumers(std::set<ConsumerInfo>& consumers,
   // A callback may subscribe, or end its subscription.
   std::vector<std::shared_ptr<Subscriber>> subscribers;
   std::ranges::copy_if(subscribers_, std::back_inserter(subscribers), [](const auto& subscriber) {
-    return subscriber->is_active && subscriber->callbacks.is_consumer_usable;
+    return subscriber->is_active && subscriber->callbacks->is_consumer_usable;
   });
   if (subscribers.empty()) return;
   renew.set_confirms_consumers(true);
@@ -250,7 +252,7 @@ void ViewClient::confirm_consumers(std::set<ConsumerInfo>& consumers,
       if (!is_usable || !subscriber->is_active) continue;
       is_usable = false;
       const Task ask_router = [&] {
-        is_usable = subscriber->callbacks.is_consumer_usable(consumer);
+        is_usable = subscriber->callbacks->is_consumer_usable(consumer);
       };
       net::run_callback(runtime_, ask_router);
     }
@@ -301,7 +303,7 @@ void ViewClient::notify_subscribers(Callback FleetCallbacks::*callback,
   for (std::size_t index = 0; index < subscriber_count; ++index) {
     const Subscriber& subscriber = *subscribers_[index];
     if (subscriber.is_active) {
-      net::run_callback(runtime_, subscriber.callbacks.*callback, arguments...);
+      net::run_callback(runtime_, (*subscriber.callbacks).*callback, arguments...);
     }
   }
 }
@@ -317,7 +319,7 @@ void ViewClient::publish_changes() {
 
 bool ViewClient::needs_backlogs() const {
   return std::ranges::any_of(subscribers_, [](const auto& subscriber) {
-    return subscriber->is_active && subscriber->callbacks.on_backlogs;
+    return subscriber->is_active && subscriber->callbacks->on_backlogs;
   });
 }
 
@@ -332,6 +334,7 @@ void ViewClient::publish_backlogs(const proto::TrackerMessage::Lease& lease) {
 
 void ViewClient::update_listing(const ConsumerInfo& consumer, bool is_listed) {
   if (!options_.fingerprint.empty() && consumer.fingerprint != options_.fingerprint) return;
+  if (!group_.has_member(consumer.name)) return;
   std::size_t& listing_count = listing_counts_[consumer];
   KVHANDOFF_ASSERT(is_listed || listing_count > 0);
   const bool is_change = is_listed ? listing_count++ == 0 : --listing_count == 0;

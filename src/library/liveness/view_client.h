@@ -10,22 +10,36 @@
 #include "library/liveness/confirmation_state.h"
 #include "library/liveness/fleet_view.h"
 #include "library/liveness/quorum.h"
+#include "library/liveness/tracker_groups.h"
 #include "library/net/periodic_timer.h"
 
 namespace kvhandoff::liveness {
 
-/// Keeps a `FleetView` current through a connection to each tracker, and notifies subscribers.
+/// Keeps a `FleetView` current through a connection to each tracker of one group, and notifies
+/// subscribers.
 class ViewClient {
  public:
   /// Receives each status whose verdict differs from the one before.
   using VerdictHandler = std::function<void(const PodStatus&)>;
   enum class Owner { kWatcher, kTracker };
 
-  ViewClient(Runtime& runtime, FleetWatcherOptions options, Owner owner, VerdictHandler on_verdict);
+  struct Group {
+    std::size_t index;
+    std::size_t count;
+
+    [[nodiscard]] bool has_member(std::string_view name) const {
+      return select_group(name, count) == index;
+    }
+  };
+
+  /// `options.trackers` are those of `group`.
+  ViewClient(Runtime& runtime, FleetWatcherOptions options, Owner owner, Group group,
+             VerdictHandler on_verdict);
   ~ViewClient();
 
   /// These five implement the functions of `FleetWatcher` with the same names.
-  [[nodiscard]] FleetWatcher::Subscription subscribe(FleetCallbacks callbacks);
+  [[nodiscard]] FleetWatcher::Subscription subscribe(
+      std::shared_ptr<const FleetCallbacks> callbacks);
   void report_pod(const std::string& pod);
   void set_advertised(bool is_advertised);
   [[nodiscard]] bool is_registered() const {
@@ -42,14 +56,16 @@ class ViewClient {
     const std::lock_guard lock(view_mutex_);
     return read(view_);
   }
-  [[nodiscard]] std::vector<PodStatus> get_pods() const;
+  [[nodiscard]] std::size_t get_tracker_count() const { return clients_.size(); }
+  /// Whether the tracker process `tracker_id` has answered for an entry of this group.
+  [[nodiscard]] bool has_tracker(std::uint64_t tracker_id) const;
   /// For a tracker: the highest number of live watchers that a majority of the trackers has.
   [[nodiscard]] std::size_t get_watcher_count() const;
 
  private:
   class Client;
   struct Subscriber {
-    FleetCallbacks callbacks;
+    std::shared_ptr<const FleetCallbacks> callbacks;
     /// Changes only on the runtime's thread, so no callback runs once it is false.
     bool is_active = true;
   };
@@ -74,6 +90,7 @@ class ViewClient {
 
   Runtime& runtime_;
   FleetWatcherOptions options_;
+  Group group_;
   proto::ClientMessage::Watch watch_;
   VerdictHandler on_verdict_;
   /// Only the runtime's thread changes `view_`, so it reads without this mutex.

@@ -6,7 +6,7 @@
 #include <list>
 #include <stdexcept>
 
-#include "library/liveness/view_client.h"
+#include "library/liveness/grouped_view_client.h"
 #include "library/net/call.h"
 #include "library/net/callback.h"
 #include "library/net/observed_clock.h"
@@ -34,6 +34,12 @@ TrackerOptions validate_options(TrackerOptions options) {
         "heartbeat_timeout is {} ms and probe_timeout is {} ms, expected at least {} ms",
         net::to_milliseconds(options.heartbeat_timeout),
         net::to_milliseconds(options.probe_timeout), net::to_milliseconds(kMinTimeout)));
+  }
+  if (options.failure_scope == FailureScope::kHost &&
+      liveness::split_trackers(options.trackers).size() > 1) {
+    throw std::invalid_argument(
+        "the failure domain `host` needs trackers without groups, because groups divide the pods "
+        "of a host");
   }
   for (Duration* duration :
        {&options.heartbeat_timeout, &options.probe_timeout, &options.idle_probe_interval}) {
@@ -229,37 +235,39 @@ class Tracker::Impl {
   }
 
   /// Whether the fleet would keep its majority without one of the other trackers.
-  [[nodiscard]] bool can_replace_peer(TimePoint now) const {
+  [[nodiscard]] bool can_replace_peer(TimePoint now, const liveness::ViewClient& group) const {
     const auto is_decided = [&](const auto& entry) {
       const auto pod = table_.get_pods().find(entry.first);
       return entry.second.verdict != Verdict::kHealthy ||
              (pod != table_.get_pods().end() && pod->second.state != proto::PodReport::JOINING);
     };
-    const liveness::FleetView& view = peers_.get_view();
+    const liveness::FleetView& view = group.get_view();
     return runtime_.get_time() - start_time_ >= timeouts::kMinCatchUpTime &&
            view.has_quorum(runtime_.get_time(), timeouts::kLeaseDuration) &&
            std::ranges::all_of(view.get_statuses(), is_decided) &&
-           watchers_.count_live_watchers(now) >= peers_.get_watcher_count();
+           watchers_.count_live_watchers(now) >= group.get_watcher_count();
   }
 
   void run_tick() {
     const TimePoint now = get_observed_time();
     const Duration pause_time = clock_.get_unobserved_time(runtime_.get_time());
     clock_.advance(runtime_.get_time());
+    const liveness::ViewClient* const group = peers_.find_tracker_group(tracker_id_);
+    const auto has_quorum = [&](Duration max_age) {
+      return group != nullptr && group->get_view().has_quorum(runtime_.get_time(), max_age);
+    };
     // An only tracker is its own majority.
     constexpr Duration kMaxAnswerAge =
         timeouts::kPeerRenewInterval + timeouts::kTrackerTickInterval;
-    if (options_.trackers.size() > 1 &&
-        peers_.get_view().has_quorum(runtime_.get_time(), kMaxAnswerAge)) {
+    if (has_quorum(kMaxAnswerAge) && group->get_tracker_count() > 1) {
       table_.record_round_trip(now, now - kMaxAnswerAge);
     }
-    table_.check_timeouts(
-        now, peers_.get_view().has_quorum(runtime_.get_time(), options_.heartbeat_timeout / 2));
+    table_.check_timeouts(now, has_quorum(options_.heartbeat_timeout / 2));
     // It counts from the next tick, when the input that arrived during the pause has been read.
     if (pause_time > Duration::zero()) table_.record_short_pause(now, pause_time);
     apply_actions();
     prober_.start_due_hedges(now);
-    has_caught_up_ = has_caught_up_ || can_replace_peer(now);
+    has_caught_up_ = has_caught_up_ || (group != nullptr && can_replace_peer(now, *group));
     port_checks_.remove_if([&](const PendingPortCheck& entry) {
       return !table_.is_awaiting_reconnect(entry.process);
     });
@@ -344,6 +352,7 @@ class Tracker::Impl {
     const bool has_failed =
         status.verdict == Verdict::kDead || status.verdict == Verdict::kQuarantined;
     if (!has_failed && status.verdict != Verdict::kHealthy) return;
+    if (&peers_.get_group(status.domain.pod) != peers_.find_tracker_group(tracker_id_)) return;
     std::string_view name = has_failed ? "verdict" : "readmit";
     if (status.is_decode_pod) name = has_failed ? "decode_verdict" : "decode_readmit";
     options_.on_event(liveness::create_status_event(name, runtime_.get_time(), status));
@@ -363,7 +372,7 @@ class Tracker::Impl {
   tracker::WatcherTable watchers_;
   /// Trackers watch each other only to log the majority's verdicts, to notice their own
   /// isolation and to know when they have caught up. No vote depends on another tracker's reports.
-  liveness::ViewClient peers_;
+  liveness::GroupedViewClient peers_;
   TimePoint next_sweep_time_;
   bool has_caught_up_ = false;
   net::PeriodicTimer timer_;

@@ -36,7 +36,10 @@ CLI::App& add_role_command(CLI::App& app, const std::string& name, const std::st
                            RoleFlags& flags) {
   CLI::App& command = *app.add_subcommand(name, description);
   cluster::NodeOptions& node = flags.node;
-  command.add_option("--trackers", flags.trackers, "Every tracker, the same list on all nodes")
+  command
+      .add_option(
+          "--trackers", flags.trackers,
+          "Every tracker, the same list on all nodes; HOST:PORT/GROUP divides a large fleet")
       ->type_name("HOST:PORT,")
       ->delimiter(',')
       ->envname("KVHANDOFF_TRACKERS")

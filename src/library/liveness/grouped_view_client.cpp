@@ -1,0 +1,61 @@
+#include "library/liveness/grouped_view_client.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "library/liveness/tracker_groups.h"
+#include "library/timeouts.h"
+
+namespace kvhandoff::liveness {
+
+GroupedViewClient::GroupedViewClient(Runtime& runtime, const FleetWatcherOptions& options,
+                                     ViewClient::Owner owner,
+                                     const ViewClient::VerdictHandler& on_verdict)
+    : name_(options.advertisement ? options.advertisement->name : "") {
+  const std::vector<std::vector<Address>> groups = split_trackers(options.trackers);
+  for (const std::vector<Address>& trackers : groups) {
+    FleetWatcherOptions group_options = options;
+    group_options.trackers = trackers;
+    groups_.push_back(std::make_unique<ViewClient>(runtime, std::move(group_options), owner,
+                                                   ViewClient::Group{groups_.size(), groups.size()},
+                                                   on_verdict));
+  }
+}
+
+FleetWatcher::Subscription GroupedViewClient::subscribe(FleetCallbacks callbacks) {
+  // A callback may have state, so the groups share one copy.
+  const auto shared_callbacks = std::make_shared<const FleetCallbacks>(std::move(callbacks));
+  const auto subscriptions = std::make_shared<std::vector<FleetWatcher::Subscription>>();
+  for (const auto& group : groups_) subscriptions->push_back(group->subscribe(shared_callbacks));
+  return subscriptions;
+}
+
+std::vector<PodStatus> GroupedViewClient::get_pods() const {
+  std::vector<PodStatus> pods;
+  for (const auto& group : groups_) {
+    for (const auto& [name, status] : group->get_view().get_statuses()) pods.push_back(status);
+  }
+  std::ranges::sort(pods, {},
+                    [](const PodStatus& pod) -> const std::string& { return pod.domain.pod; });
+  return pods;
+}
+
+bool GroupedViewClient::has_quorum(TimePoint now) const {
+  return std::ranges::any_of(groups_, [&](const auto& group) {
+    return group->read_view(
+        [&](const FleetView& view) { return view.has_quorum(now, timeouts::kLeaseDuration); });
+  });
+}
+
+ViewClient& GroupedViewClient::get_group(std::string_view name) const {
+  return *groups_[select_group(name, groups_.size())];
+}
+
+const ViewClient* GroupedViewClient::find_tracker_group(std::uint64_t tracker_id) const {
+  const auto entry = std::ranges::find_if(groups_, [&](const auto& group) {
+    return groups_.size() == 1 || group->has_tracker(tracker_id);
+  });
+  return entry == groups_.end() ? nullptr : entry->get();
+}
+
+}  // namespace kvhandoff::liveness

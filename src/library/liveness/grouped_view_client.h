@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "library/liveness/view_client.h"
+
+namespace kvhandoff::liveness {
+
+/// Has one `ViewClient` for each group of trackers.
+class GroupedViewClient {
+ public:
+  GroupedViewClient(Runtime& runtime, const FleetWatcherOptions& options, ViewClient::Owner owner,
+                    const ViewClient::VerdictHandler& on_verdict);
+
+  /// These three implement the functions of `FleetWatcher` with the same names. `has_quorum` is
+  /// thread-safe.
+  [[nodiscard]] FleetWatcher::Subscription subscribe(FleetCallbacks callbacks);
+  [[nodiscard]] std::vector<PodStatus> get_pods() const;
+  [[nodiscard]] bool has_quorum(TimePoint now) const;
+
+  /// The client of the group that has the pod or consumer called `name`. Thread-safe.
+  [[nodiscard]] ViewClient& get_group(std::string_view name) const;
+  /// The client that has this watcher's advertisement and registration.
+  [[nodiscard]] ViewClient& get_home_group() const { return get_group(name_); }
+  /// The client of the group with the tracker process `tracker_id`. Null until that has answered,
+  /// unless there is only one group.
+  [[nodiscard]] const ViewClient* find_tracker_group(std::uint64_t tracker_id) const;
+
+ private:
+  /// That of the advertisement, if any.
+  std::string name_;
+  std::vector<std::unique_ptr<ViewClient>> groups_;
+};
+
+}  // namespace kvhandoff::liveness

@@ -11,11 +11,13 @@ import collections
 import contextlib
 import json
 import os
+import random
 import secrets
 import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.request
 from pathlib import Path
@@ -43,6 +45,14 @@ def read_peak_mib(process):
 def read_loopback_bytes():
     lines = Path("/proc/net/dev").read_text().splitlines()
     return next(int(line.split(":")[1].split()[0]) for line in lines if "lo:" in line)
+
+
+def withhold_cpu_time(process, share, stop_event):
+    """Stops `process` for `share` of the time, in bursts of up to 200 ms, as a hypervisor can."""
+    while not stop_event.wait(random.uniform(0, 0.2) * (1 - share) / share):
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(random.uniform(0, 0.2))
+        process.send_signal(signal.SIGCONT)
 
 
 def is_tracker_ready(port):
@@ -105,6 +115,15 @@ class Fleet:
                 )  # fmt: skip
                 self.clients.append(process)
 
+    def starve_trackers(self):
+        stop_event = threading.Event()
+        for tracker in self.trackers:
+            arguments = (tracker, self.options.withheld_share, stop_event)
+            thread = threading.Thread(target=withhold_cpu_time, args=arguments)
+            thread.start()
+            self.exit_stack.callback(thread.join)
+        self.exit_stack.callback(stop_event.set)
+
     def read_events(self, start_time):
         for path in self.directory.glob("clients-*"):
             for line in path.read_text().split("\n")[:-1]:
@@ -144,15 +163,20 @@ class Fleet:
         }
 
     def measure_verdict(self, pod_index, signal_number):
-        """Returns the milliseconds until the last watcher of each kind has excluded the pod."""
+        """Returns the milliseconds until the last watcher of each kind has excluded the pod,
+        and until the first has seen it dead."""
         start_time = time.monotonic()
         self.clients[pod_index].send_signal(signal_number)
-        time.sleep(2)
+        time.sleep(4 if self.options.withheld_share else 2)
+        events = sorted(self.read_events(start_time))
         self.clients[pod_index].kill()
         delays = {}
-        for event_time, name, *fields in sorted(self.read_events(start_time)):
+        for event_time, name, *fields in events:
+            delay_ms = round(1000 * (event_time - start_time))
             if name == "view" and fields[1].startswith(f"prefill-{pod_index}-"):
-                delays[fields[0]] = round(1000 * (event_time - start_time))
+                delays[fields[0]] = delay_ms
+            elif name == "dead" and fields[0].startswith(f"prefill-{pod_index}-"):
+                delays.setdefault("dead", delay_ms)
         return delays
 
 
@@ -178,9 +202,13 @@ def measure_fleet(fleet):
     start_time = time.monotonic()
     fleet.trackers[0] = fleet.start_tracker(0)
     result["restart"] = fleet.measure_phase(start_time, are_trackers_ready, settle_seconds=2)
+    if fleet.options.withheld_share:
+        fleet.starve_trackers()
+    start_time = time.monotonic()
     for index, signal_number in enumerate(FAULT_SIGNALS):
         name = "kill_ms" if signal_number == signal.SIGKILL else "pause_ms"
         result.setdefault(name, []).append(fleet.measure_verdict(index, signal_number))
+    result["other_losses"] = fleet.measure_phase(start_time, lambda: True)["losses"]
     result["peak_mib"] = max(map(read_peak_mib, fleet.trackers))
     return result
 
@@ -195,6 +223,9 @@ def main():
     parser.add_argument("--routers", type=int, default=64)
     parser.add_argument(
         "--history", action="store_true", help="decode workers are sources, and ranks watch them"
+    )
+    parser.add_argument(
+        "--withheld-share", type=float, default=0, help="of the trackers' time during the faults"
     )
     parser.add_argument("--timeout", type=float, default=30, help="seconds for each phase")
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)

@@ -4,6 +4,7 @@
 // Each line of output is the monotonic time in seconds, an event, and that event's fields:
 //   ready                   every watcher of this process has leases, and every view is complete
 //   view WATCHER POD STATE  a pod that was healthy in a watcher's view has another verdict
+//   dead POD                a watcher's view has the pod as dead
 //   lapse                   the lease of a watcher without a view has expired
 #include <fmt/format.h>
 #include <unistd.h>
@@ -181,6 +182,7 @@ class ViewObserver {
 
  private:
   void record_status(const PodStatus& status) {
+    if (status.verdict == Verdict::kDead) print_event("dead " + status.domain.pod);
     if (status.verdict == Verdict::kHealthy) {
       usable_names_.insert(status.domain.pod);
     } else if (usable_names_.erase(status.domain.pod) > 0) {

@@ -16,7 +16,8 @@ namespace {
 
 const std::map<std::string, ScenarioGenerator> kGenerators{{"general", generate_scenario},
                                                            {"failover", generate_failover_scenario},
-                                                           {"history", generate_history_scenario}};
+                                                           {"history", generate_history_scenario},
+                                                           {"groups", generate_grouped_scenario}};
 
 struct Options {
   std::uint64_t first_seed = 1;

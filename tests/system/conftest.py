@@ -139,8 +139,10 @@ def secret_file(tmp_path):
 def start_role_cluster(binary, tmp_path, exit_stack):
     """A function that starts every role except the pods with its own command."""
 
-    def start(host=None, **settings):
-        cluster = RoleCluster(binary, tmp_path / "run", host or get_loopback_host(0), settings)
+    def start(host=None, tracker_group_count=1, **settings):
+        cluster = RoleCluster(
+            binary, tmp_path / "run", host or get_loopback_host(0), settings, tracker_group_count
+        )
         exit_stack.callback(cluster.stop)
         exit_stack.callback(cluster.events.check_paused_nodes)
         cluster.start_serving_roles()

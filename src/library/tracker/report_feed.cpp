@@ -8,13 +8,16 @@ namespace {
 
 /// They take about a millisecond.
 constexpr std::size_t kMaxWritesPerTurn = 128;
+/// So few that a verdict reaches the consumers almost as soon as without a background sweep.
+constexpr std::size_t kMaxBackgroundWritesPerTurn = 16;
 
 }  // namespace
 
 ReportFeed::ReportFeed(Runtime& runtime, const Pods& pods, Format format)
     : runtime_(runtime), pods_(pods), format_(format) {
-  std::set<std::string> pod_names;
-  for (const auto& [name, pod] : pods) pod_names.insert(name);
+  std::vector<std::string> pod_names;
+  pod_names.reserve(pods.size());
+  for (const auto& [name, pod] : pods) pod_names.push_back(name);
   update_reports(pod_names);
 }
 
@@ -40,7 +43,7 @@ bool ReportFeed::queue_changes(Subscriber& subscriber) {
   return true;
 }
 
-void ReportFeed::update_reports(const std::set<std::string>& pod_names) {
+void ReportFeed::update_reports(std::span<const std::string> pod_names) {
   std::vector<std::string> messages;
   for (const std::string& name : pod_names) {
     const auto pod = pods_.find(name);
@@ -106,7 +109,7 @@ void ReportFeed::schedule_sweep() {
 void ReportFeed::continue_sweep(net::ConnectionId first_id, std::size_t sweep_offset) {
   std::size_t write_count = 0;
   for (auto entry = subscribers_.lower_bound(first_id); entry != subscribers_.end(); ++entry) {
-    if (write_count == kMaxWritesPerTurn) {
+    if (write_count == (format_.is_background ? kMaxBackgroundWritesPerTurn : kMaxWritesPerTurn)) {
       return sweep_timer_->start(
           {}, std::bind_front(&ReportFeed::continue_sweep, this, entry->first, sweep_offset));
     }

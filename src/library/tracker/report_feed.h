@@ -2,7 +2,7 @@
 
 #include <map>
 #include <optional>
-#include <set>
+#include <span>
 #include <string>
 
 #include "kvhandoff/liveness.pb.h"
@@ -23,6 +23,7 @@ class ReportFeed {
     /// For prefill ranks, which are many and have no first token at stake: the reports omit what a
     /// `Loader` does not read, and sweeps take a bounded share of the tracker's time.
     bool is_background = false;
+    /// False for routers, which also get the listings of consumers.
     bool omits_signals = false;
     bool has_decode_pods = false;
     bool may_compress = false;
@@ -41,7 +42,7 @@ class ReportFeed {
   bool queue_changes(net::ConnectionId connection_id);
 
   /// Adds the reports of `pod_names` that have changed to the log.
-  void update_reports(const std::set<std::string>& pod_names);
+  void update_reports(std::span<const std::string> pod_names);
   /// Adds `message` to the log, but not to later snapshots. It starts no sweep.
   void add_message(const proto::TrackerMessage& message);
   /// Does nothing if the log is empty.

@@ -160,9 +160,13 @@ bool WatcherTable::can_defer_report(const std::string& pod_name) const {
 }
 
 void WatcherTable::publish_reports(const std::set<std::string>& pod_names) {
-  std::set<std::string> urgent_pods;
+  std::vector<std::string> urgent_pods;
   for (const std::string& name : pod_names) {
-    (can_defer_report(name) ? deferred_pods_ : urgent_pods).insert(name);
+    if (!can_defer_report(name)) {
+      urgent_pods.push_back(name);
+    } else if (deferred_names_.insert(name).second) {
+      deferred_pods_.push_back(name);
+    }
   }
   for (auto& [format, feed] : feeds_) feed.update_reports(urgent_pods);
   if (!deferred_pods_.empty()) schedule_batch();
@@ -185,11 +189,12 @@ void WatcherTable::publish_batch() {
                         timeouts::kBatchIntervalPerWatcher;
   }
   deferred_pods_.clear();
+  deferred_names_.clear();
 }
 
 void WatcherTable::publish_signals(const std::set<std::string>& pod_names) {
   for (auto& [format, feed] : feeds_) {
-    if (!format.omits_signals) feed.update_reports(pod_names);
+    if (!format.omits_signals) feed.update_reports(std::vector(pod_names.begin(), pod_names.end()));
   }
 }
 

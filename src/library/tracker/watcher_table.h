@@ -84,7 +84,9 @@ class WatcherTable {
   std::multimap<std::string, Watcher*> consumers_;
   std::map<net::ConnectionId, const Watcher*> confirming_routers_;
   /// All feeds get these at the same time, so no router learns of a grant long before a consumer.
-  std::set<std::string> deferred_pods_;
+  /// They are in the order of their first changes, and the set has the same names.
+  std::vector<std::string> deferred_pods_;
+  std::set<std::string> deferred_names_;
   bool is_batch_scheduled_ = false;
   TimePoint next_batch_time_;
   std::unique_ptr<Timer> batch_timer_ = runtime_.create_timer();

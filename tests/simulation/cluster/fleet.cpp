@@ -37,10 +37,13 @@ Topology add_vllm_profile(Topology topology) {
 
 Fleet::Fleet(World& world, Topology topology, FleetObserver observer)
     : world_(world), topology_(std::move(topology)), observer_(std::move(observer)) {
-  for (std::size_t index = 0; index < topology_.tracker_count; ++index) {
+  for (std::size_t index = 0; index < topology_.tracker_count * topology_.tracker_group_count;
+       ++index) {
     const Member& tracker = add_member(fmt::format("tracker/{}", index), RoleKind::kTracker);
     tracker_addresses_.push_back(
         {topology_.uses_dns ? get_dns_name(tracker) : tracker.address.host, tracker.address.port});
+    if (topology_.tracker_group_count == 1) continue;
+    tracker_addresses_.back().tracker_group = 1 + index / topology_.tracker_count;
   }
   while (pod_count_ < topology_.pod_count) add_pod();
   while (worker_count_ < topology_.worker_count) add_worker();

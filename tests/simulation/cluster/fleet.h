@@ -21,7 +21,9 @@ struct Topology {
   std::size_t pods_per_host = 1;
   std::size_t worker_count = 1;
   std::size_t gateway_count = 1;
+  /// In each group.
   std::size_t tracker_count = 3;
+  std::size_t tracker_group_count = 1;
   /// Small states with a slow prefill keep transfers in flight for long at little real cost.
   model::ModelOptions model{
       .kv_bytes_per_token = 8, .block_bytes = 512, .prefill_us_per_token = 1000};

@@ -305,6 +305,13 @@ double to_milliseconds(Duration duration) {
 
 }  // namespace
 
+Scenario generate_grouped_scenario(std::uint64_t seed) {
+  Scenario scenario = seed % 4 == 0 ? generate_history_scenario(seed) : generate_scenario(seed);
+  scenario.topology.tracker_group_count = 2 + seed % 3 / 2;
+  scenario.topology.failure_scope = FailureScope::kPod;
+  return scenario;
+}
+
 Scenario generate_scenario(std::uint64_t seed) {
   // The complement keeps these draws independent of the world's.
   Random random(~seed);

@@ -62,6 +62,9 @@ struct Scenario {
 [[nodiscard]] Scenario generate_failover_scenario(std::uint64_t seed);
 /// Conversations whose turns load their histories, with any fault, also in the middle of a load.
 [[nodiscard]] Scenario generate_history_scenario(std::uint64_t seed);
+/// That of `generate_scenario` or `generate_history_scenario`, with two or three groups of
+/// trackers.
+[[nodiscard]] Scenario generate_grouped_scenario(std::uint64_t seed);
 using ScenarioGenerator = Scenario (*)(std::uint64_t seed);
 /// A few lines for the start of a trace.
 [[nodiscard]] std::string describe_scenario(const Scenario& scenario);

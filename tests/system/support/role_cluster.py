@@ -29,13 +29,19 @@ class RoleCluster(Cluster):
     """`settings` are flags for every role. Nodes listen on `host` unless a call overrides it."""
 
     def __init__(
-        self, binary: Binary, run_directory: Path, host: str, settings: Mapping[str, Any]
+        self,
+        binary: Binary,
+        run_directory: Path,
+        host: str,
+        settings: Mapping[str, Any],
+        tracker_group_count: int = 1,
     ) -> None:
         super().__init__(binary, run_directory, {**MODEL_SETTINGS, **settings})
         (run_directory / "events").mkdir(parents=True)
         self.host = host
-        self.tracker_addresses = [(host, FIRST_PORT + index) for index in range(TRACKER_COUNT)]
-        self._next_port = FIRST_PORT + TRACKER_COUNT
+        self._next_port = FIRST_PORT + TRACKER_COUNT * tracker_group_count
+        self.tracker_addresses = [(host, port) for port in range(FIRST_PORT, self._next_port)]
+        self._has_tracker_groups = tracker_group_count > 1
         self._children: dict[str, subprocess.Popen[bytes]] = {}
         self._admin_urls: dict[str, str] = {}
 
@@ -125,7 +131,11 @@ class RoleCluster(Cluster):
         flags = {
             **self.settings,
             "listen_host": self.host,
-            "trackers": ",".join(f"{host}:{port}" for host, port in self.tracker_addresses),
+            "trackers": ",".join(
+                f"{host}:{port}"
+                + (f"/{index // TRACKER_COUNT + 1}" if self._has_tracker_groups else "")
+                for index, (host, port) in enumerate(self.tracker_addresses)
+            ),
             "event_file": self._get_path(target, ".jsonl"),
             **options,
         }

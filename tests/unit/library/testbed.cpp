@@ -76,13 +76,16 @@ void Testbed::TearDown() {
   EXPECT_THAT(world_.get_network().get_reuse_violations(), ::testing::IsEmpty());
 }
 
-void Testbed::start_trackers(std::size_t tracker_count, FailureScope scope) {
+void Testbed::start_trackers(std::size_t tracker_count, FailureScope scope,
+                             std::size_t group_count) {
   tracker_options_.failure_scope = scope;
-  for (std::size_t port = 1; port <= tracker_count; ++port) {
-    tracker_options_.trackers.push_back({.port = static_cast<std::uint16_t>(port)});
+  trackers_.resize(tracker_count * group_count);
+  for (std::size_t index = 0; index < trackers_.size(); ++index) {
+    const std::size_t group = group_count == 1 ? 0 : 1 + index / tracker_count;
+    tracker_options_.trackers.push_back({.port = static_cast<std::uint16_t>(index + 1),
+                                         .tracker_group = static_cast<std::uint16_t>(group)});
   }
-  trackers_.resize(tracker_count);
-  for (std::size_t index = 0; index < tracker_count; ++index) restart_tracker(index);
+  for (std::size_t index = 0; index < trackers_.size(); ++index) restart_tracker(index);
 }
 
 void Testbed::restart_tracker(std::size_t tracker_index) {
@@ -90,7 +93,7 @@ void Testbed::restart_tracker(std::size_t tracker_index) {
   if (node) node->process.kill();
   Process& process = world_.start_process(fmt::format("tracker/{}", tracker_index));
   TrackerOptions options = tracker_options_;
-  options.listen_address = options.trackers.at(tracker_index);
+  options.listen_address = {.port = options.trackers.at(tracker_index).port};
   options.on_event = events_.create_sink(process);
   node.emplace(TrackerNode{process, std::make_unique<Tracker>(process, std::move(options))});
 }

@@ -99,8 +99,9 @@ class Testbed : public ::testing::Test {
   explicit Testbed(const NetworkOptions& options = {}) : world_(1, options) {}
   void TearDown() override;
 
-  /// Nodes that start afterwards use these trackers.
-  void start_trackers(std::size_t tracker_count = 3, FailureScope scope = FailureScope::kPod);
+  /// Nodes that start afterwards use these trackers. Each group has `tracker_count` of them.
+  void start_trackers(std::size_t tracker_count = 3, FailureScope scope = FailureScope::kPod,
+                      std::size_t group_count = 1);
   /// Kills the tracker, and starts an empty one at its address.
   void restart_tracker(std::size_t tracker_index);
   /// The node is called like "pod/0/rank/1". Pass `options` of a dead rank to restart it.

@@ -1,0 +1,84 @@
+// A tracker's limits on open probes, on a manual clock.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "library/timeouts.h"
+#include "library/tracker/pod_health_table.h"
+
+namespace kvhandoff::tracker {
+namespace {
+
+using namespace std::chrono_literals;
+using Probes = std::vector<TrackerActions::Probe>;
+
+constexpr std::size_t kProbeLimit = 256;
+
+class ProbeLimit : public ::testing::Test {
+ protected:
+  /// Each new pod has one rank and a host of its own, and is called like its session.
+  void start_pods(std::size_t pod_count) {
+    for (; pod_count > 0; --pod_count) {
+      const std::string name = std::to_string(++last_session_id_);
+      proto::Registration registration;
+      registration.set_host(name);
+      registration.set_pod(name);
+      registration.set_rank_count(1);
+      registration.set_process_id(last_session_id_);
+      registration.set_data_address("host:" + name);
+      table_.register_rank(now_, last_session_id_, registration);
+      for (const Incarnation incarnation : {1, 2}) {
+        proto::ClientMessage::Heartbeat heartbeat;
+        heartbeat.set_incarnation(incarnation);
+        table_.record_heartbeat(now_, last_session_id_, heartbeat);
+      }
+    }
+  }
+  Probes take_probes() { return table_.take_actions().probes; }
+  /// Returns how many probes there were, including those that start meanwhile.
+  std::size_t finish_probes(const ProbeResult& result) {
+    std::size_t probe_count = 0;
+    for (Probes probes = take_probes(); !probes.empty(); probes = take_probes()) {
+      EXPECT_LE(probes.size(), kProbeLimit);
+      probe_count += probes.size();
+      for (const auto& probe : probes) table_.record_probe(now_, probe, result);
+    }
+    return probe_count;
+  }
+
+  const TrackerOptions options_;
+  PodHealthTable table_{options_, 1};
+  TimePoint now_{1h};
+  SessionId last_session_id_ = 0;
+};
+
+TEST_F(ProbeLimit, AdmitsAllPodsWithOneProbeEachAndWithoutATick) {
+  start_pods(1000);
+  EXPECT_EQ(finish_probes({}), 1000);
+  for (const auto& [name, pod] : table_.get_pods()) ASSERT_TRUE(pod.is_leased()) << name;
+}
+
+TEST_F(ProbeLimit, ReportedPodIsProbedAtOnceDuringAMassAdmission) {
+  start_pods(1);
+  finish_probes({});
+  now_ += timeouts::kMinProbeInterval;
+  start_pods(1000);
+  ASSERT_EQ(take_probes().size(), kProbeLimit);
+  table_.record_failure_report(now_, "1");
+  const Probes probes = take_probes();
+  ASSERT_EQ(probes.size(), 1);
+  EXPECT_EQ(probes[0].target.pod, "1");
+}
+
+TEST_F(ProbeLimit, RepeatedFailuresDelayNoAdmission) {
+  start_pods(1000);
+  finish_probes({.failure = "silent", .is_silent = true});
+  now_ += timeouts::kProbeRetryDelay;
+  table_.check_timeouts(now_, /*has_tracker_quorum=*/true);
+  ASSERT_EQ(take_probes().size(), kProbeLimit);
+  start_pods(1);
+  EXPECT_EQ(finish_probes({}), 1);
+  EXPECT_TRUE(table_.get_pods().at("1001").is_leased());
+}
+
+}  // namespace
+}  // namespace kvhandoff::tracker

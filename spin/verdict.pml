@@ -12,6 +12,8 @@
  * consumer's grants as they are. The ranks of the pod share one incarnation here; in the code, a
  * tracker votes against the highest one and grants a lease only when every rank is above it.
  *
+ * With several groups of trackers, a pod belongs to one, and this is the model of that group.
+ *
  * Each macro removes one safeguard:
  *   NO_LEASE_EXPIRY     a tracker's answer counts for ever
  *   LEASE_FROM_RECEIPT  the lease starts when the answer is read, not when the request was sent
@@ -44,7 +46,8 @@ typedef Tracker {
 /*
  * The consumer's connection to one tracker. A request is answered at once, since any delay would
  * only shorten its lease. A report that is pushed between two answers either removes a grant or
- * is equivalent to a later answer.
+ * is equivalent to a later answer. A tracker may delay a report that adds a grant, which is like an
+ * answer that it never gave, but none that removes one (WatcherTable::can_defer_report).
  */
 typedef Link {
   /* An answer that grants a lease on the ticket is on its way, or waits in a socket buffer. */

@@ -292,6 +292,20 @@ void PodHealthTable::record_short_pause(TimePoint now, Duration pause_time) {
   }
 }
 
+void PodHealthTable::record_busy_time(TimePoint start_time, Duration busy_time) {
+  if (is_in_grace_period(start_time)) return;
+  for (auto& [name, pod] : pods_) {
+    for (RankRecord& rank : pod.ranks) {
+      // A new connection can wait for many ticks before an overloaded tracker accepts it.
+      if (!rank.heartbeat_deadline || rank.session_id == 0 || rank.last_answer_time >= start_time) {
+        continue;
+      }
+      *rank.heartbeat_deadline -= busy_time;
+      rank.last_answer_time -= busy_time;
+    }
+  }
+}
+
 void PodHealthTable::extend_grace_period(TimePoint now, Duration duration) {
   const TimePoint end_time = now + duration;
   for (auto& [name, pod] : pods_) {

@@ -104,6 +104,10 @@ class PodHealthTable {
   /// A pause that needs no grace period has just ended, and observed time omits `pause_time` of it.
   /// Such pauses make up at most half of the silence after which a rank is lost.
   void record_short_pause(TimePoint now, Duration pause_time);
+  /// The tracker has handled input without a break since its tick at `start_time`, and observed
+  /// time omits `busy_time` of that. It was running, so all of it is silence of the connected ranks
+  /// that have not answered since that tick.
+  void record_busy_time(TimePoint start_time, Duration busy_time);
   /// Applies the timeouts and starts the probes that are due. `has_tracker_quorum` says whether a
   /// majority of the trackers answered within half of `heartbeat_timeout`.
   void check_timeouts(TimePoint now, bool has_tracker_quorum);

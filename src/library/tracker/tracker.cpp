@@ -231,6 +231,7 @@ class Tracker::Impl {
     if (clock_.get_gap(now) >= timeouts::kMinTrackerPause) {
       table_.record_own_pause(clock_.advance(now));
     }
+    busy_clock_.advance(now);
     return clock_.get_time(now);
   }
 
@@ -250,8 +251,13 @@ class Tracker::Impl {
 
   void run_tick() {
     const TimePoint now = get_observed_time();
-    const Duration pause_time = clock_.get_unobserved_time(runtime_.get_time());
+    const Duration unobserved_time = clock_.get_unobserved_time(runtime_.get_time());
     clock_.advance(runtime_.get_time());
+    const TimePoint busy_now = busy_clock_.advance(runtime_.get_time());
+    const TimePoint tick_start = std::exchange(last_tick_time_, now);
+    const Duration running_time = busy_now - std::exchange(last_tick_busy_time_, busy_now);
+    const Duration busy_time =
+        std::clamp(running_time - (now - tick_start), Duration::zero(), unobserved_time);
     const liveness::ViewClient* const group = peers_.find_tracker_group(tracker_id_);
     const auto has_quorum = [&](Duration max_age) {
       return group != nullptr && group->get_view().has_quorum(runtime_.get_time(), max_age);
@@ -263,8 +269,9 @@ class Tracker::Impl {
       table_.record_round_trip(now, now - kMaxAnswerAge);
     }
     table_.check_timeouts(now, has_quorum(options_.heartbeat_timeout / 2));
-    // It counts from the next tick, when the input that arrived during the pause has been read.
-    if (pause_time > Duration::zero()) table_.record_short_pause(now, pause_time);
+    // These count from the next tick, when the input that arrived meanwhile has been read.
+    if (busy_time > Duration::zero()) table_.record_busy_time(tick_start, busy_time);
+    if (unobserved_time > busy_time) table_.record_short_pause(now, unobserved_time - busy_time);
     apply_actions();
     prober_.start_due_hedges(now);
     has_caught_up_ = has_caught_up_ || (group != nullptr && can_replace_peer(now, *group));
@@ -363,6 +370,11 @@ class Tracker::Impl {
   TimePoint start_time_ = runtime_.get_time();
   std::uint64_t tracker_id_ = net::generate_random<std::uint64_t>(runtime_);
   net::ObservedClock clock_{timeouts::kTrackerTickInterval};
+  /// Messages advance this one too, so it omits only the pauses of the process.
+  net::ObservedClock busy_clock_{timeouts::kTrackerTickInterval};
+  /// The last tick on each of these two clocks.
+  TimePoint last_tick_time_;
+  TimePoint last_tick_busy_time_;
   tracker::PodHealthTable table_;
   tracker::FingerprintRegistry fingerprints_;
   tracker::Prober prober_;

@@ -1,4 +1,6 @@
 // Short pauses of a tracker neither delay its vote against a silent pod nor cause an early one.
+#include <fmt/format.h>
+
 #include "unit/library/testbed.h"
 
 namespace kvhandoff::simulation {
@@ -53,6 +55,40 @@ TEST_F(StarvedTracker, PausesAloneDeclareNoPodDead) {
   starve_trackers(6, 600ms, 50ms);
   ranks_[0].process.resume();
   EXPECT_FALSE(world_.run_until([&] { return is_dead("pod/0"); }, 2s));
+}
+
+/// The tracker is never idle.
+class BusyTracker : public Testbed {
+ protected:
+  /// About the time between two of its ticks.
+  static constexpr Duration kRoundTime = 160ms;
+
+  BusyTracker() : Testbed({.cpu_costs = {.read_time = 2ms}}) {
+    start_trackers(1);
+    for (int index = 0; index < 120; ++index) {
+      start_rank({.domain = {"host/0", fmt::format("pod/{}", index)}});
+      world_.run_for(200ms);
+    }
+    start_consumer();
+    world_.run_for(10s);
+  }
+};
+
+TEST_F(BusyTracker, VotesAtMostFourRoundsLateAndOnlyAgainstSilentPods) {
+  for (std::size_t index = 0; index < 8; ++index) {
+    ranks_[index].process.pause();
+    const TimePoint pause_time = world_.get_time();
+    const auto wait_for_vote = [&](std::string_view verdict) {
+      world_.run_until([&] { return events_.count_events("vote", verdict) > index; }, 10s);
+      return world_.get_time() - pause_time;
+    };
+    EXPECT_LT(wait_for_vote("quarantined"), 550ms + 4 * kRoundTime);
+    const Duration death_delay = wait_for_vote("dead");
+    EXPECT_GT(death_delay, 1500ms - defaults::kHeartbeatInterval);
+    EXPECT_LT(death_delay, 1500ms + 4 * kRoundTime);
+    world_.run_for(1s);
+    EXPECT_EQ(events_.count_events("vote"), 2 * (index + 1));
+  }
 }
 
 }  // namespace

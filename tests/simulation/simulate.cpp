@@ -108,7 +108,7 @@ int main(int argc, char** argv) {
   app.add_option("--scenario", options.scenario_kind,
                  "general: any fault of any node; failover: tight deadlines and decode faults; "
                  "history: conversations, and faults during the loads of their histories; "
-"groups: general and history, with several groups of trackers")
+                 "groups: general and history, with several groups of trackers")
       ->check(CLI::IsMember(simulation::kGenerators));
   auto* jobs = app.add_option("--jobs", options.job_count, "Threads")->check(CLI::Range(1, 1024));
   app.add_flag("--trace", options.prints_trace, "Print the scenario and every event")

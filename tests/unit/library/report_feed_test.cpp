@@ -73,6 +73,7 @@ TEST_F(ReportFeedTest, OldWatcherGetsWholeReportsAndANewOneAFractionOfTheBytes) 
 
   ASSERT_GE(old_watcher.messages.size(), 1 + 2 * kPodCount);
   for (const TrackerMessage& message : std::span(old_watcher.messages).subspan(1)) {
+    if (message.has_ping()) continue;
     EXPECT_EQ(message.pod_report().ranks_size(), 8);
   }
   EXPECT_LT(2 * new_watcher.count_bytes(), old_watcher.count_bytes());

@@ -104,14 +104,14 @@ TEST_F(TrackerGroups, RouterListsAndConfirmsEachConsumerOnce) {
                                   bool /*is_listed*/) { listed_names.push_back(consumer.name); },
                .is_consumer_usable = [&](const ConsumerInfo& /*consumer*/) { return is_usable; }});
   world_.run_for(1s);
-  ASSERT_NE(select_group("decode/0", 2), select_group("decode/1", 2));
+  ASSERT_NE(select_group("decode/0", 2), select_group("decode/3", 2));
   const Consumer& other =
-      start_consumer({}, {.advertisement = ConsumerInfo{"decode/1", "other service"}});
+      start_consumer({}, {.advertisement = ConsumerInfo{"decode/3", "other service"}});
   world_.run_for(1s);
   EXPECT_FALSE(other.watcher->is_registered());
   is_usable = true;
   EXPECT_TRUE(world_.run_until([&] { return other.watcher->is_registered(); }, 150ms));
-  EXPECT_THAT(listed_names, ElementsAre("decode/0", "decode/1"));
+  EXPECT_THAT(listed_names, ElementsAre("decode/0", "decode/3"));
 }
 
 TEST_F(TrackerGroups, PodThatRegistersWithAnotherGroupGetsNoLease) {

@@ -70,6 +70,10 @@ An option for the number of groups would have had to pass through every engine, 
 trackers announce would make each rank connect to all groups first. `HOST:PORT/GROUP` passes through all of them unchanged, and
 8f1c180 refuses it with an error. A node with a different list gets no lease, and never a wrong one.
 
+**Wrong guess:** we first let trackers not know their own group. The simulator failed 13 of 4,000 seeds: after a move, a stale name led to
+a tracker of another group, and its clients stayed there. Now a tracker has `--group`, and both ends compare it in their first messages.
+The measurements precede that check.
+
 We hash the pod's name and not its host. A pod that moved to another host would otherwise change its group, and the new group would know
 neither its votes nor a duplicate of its name. The price is that groups exclude `--failure-domain host`.
 

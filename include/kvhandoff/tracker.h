@@ -29,6 +29,8 @@ struct TrackerOptions {
   Duration probe_timeout = defaults::kProbeTimeout;
   /// How often each rank of a healthy pod is probed without a report.
   Duration idle_probe_interval = defaults::kIdleProbeInterval;
+  /// The `Address::tracker_group` of this tracker's own entry in `trackers`.
+  std::uint16_t group = 0;
   EventSink on_event = ignore_event;
 };
 

@@ -71,6 +71,7 @@ class Tracker(Node[_native.Tracker]):
         secret: str | bytes | None = None,
         failure_scope: _native.FailureScope | None = None,
         heartbeat_timeout: float | None = None,
+        group: int | None = None,
         transport: Transport = "tcp",
         on_event: EventHandler | None = None,
     ) -> None:
@@ -82,6 +83,7 @@ class Tracker(Node[_native.Tracker]):
             secret=secret,
             failure_scope=failure_scope,
             heartbeat_timeout=heartbeat_timeout,
+            group=group,
             event_queue=events.queue,
         )
         runtime = _native.Runtime("tcp" if transport == "rdma" else transport, (), events.queue)

@@ -74,6 +74,7 @@ void bind_liveness(py::module_& module) {
       .def_readwrite("listen_address", &TrackerOptions::listen_address)
       .def_readwrite("trackers", &TrackerOptions::trackers)
       .def_readwrite("failure_scope", &TrackerOptions::failure_scope)
+      .def_readwrite("group", &TrackerOptions::group)
       .def_readwrite("heartbeat_timeout", &TrackerOptions::heartbeat_timeout);
   ThreadedClass<Tracker>(module, "Tracker")
       .def(py::init<Runtime&, TrackerOptions>(), py::keep_alive<1, 2>())

@@ -94,6 +94,7 @@ class Fleet:
             f"tracker-{index}", [self.cpus[index]], self.options.kvhandoff, "tracker",
             "--trackers", self.addresses, "--port", port,
             "--admin-port", port + ADMIN_PORT_OFFSET, "--log-level", "warning",
+            *(["--group", index // GROUP_SIZE + 1] if self.options.groups > 1 else []),
         )  # fmt: skip
 
     def start_clients(self):

@@ -95,8 +95,10 @@ class ViewlessWatcher {
       watch.mutable_advertisement()->set_name(options.advertisement->name);
       watch.mutable_advertisement()->set_service_address(options.advertisement->service_address);
     }
+    watch_message_.set_tracker_group(options.trackers.front().tracker_group);
     for (const Address& address : options.trackers) {
-      clients_.emplace_back(*this, net::PersistentClientOptions{address, options.secret,
+      clients_.emplace_back(*this, net::PersistentClientOptions{{address.host, address.port},
+                                                                options.secret,
                                                                 timeouts::kConsumerRenewInterval});
     }
     timer_.start();

@@ -1,7 +1,9 @@
 #include "library/liveness/grouped_view_client.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <iterator>
+#include <stdexcept>
 
 #include "library/liveness/tracker_groups.h"
 #include "library/timeouts.h"
@@ -51,11 +53,12 @@ ViewClient& GroupedViewClient::get_group(std::string_view name) const {
   return *groups_[select_group(name, groups_.size())];
 }
 
-const ViewClient* GroupedViewClient::find_tracker_group(std::uint64_t tracker_id) const {
-  const auto entry = std::ranges::find_if(groups_, [&](const auto& group) {
-    return groups_.size() == 1 || group->has_tracker(tracker_id);
-  });
-  return entry == groups_.end() ? nullptr : entry->get();
+const ViewClient& GroupedViewClient::get_tracker_group(std::uint16_t tracker_group) const {
+  for (const auto& group : groups_) {
+    if (group->get_trackers().front().tracker_group == tracker_group) return *group;
+  }
+  throw std::invalid_argument(fmt::format(
+      "this tracker has group {}, expected the group of its own entry in trackers", tracker_group));
 }
 
 }  // namespace kvhandoff::liveness

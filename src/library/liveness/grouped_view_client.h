@@ -23,9 +23,8 @@ class GroupedViewClient {
   [[nodiscard]] ViewClient& get_group(std::string_view name) const;
   /// The client that has this watcher's advertisement and registration.
   [[nodiscard]] ViewClient& get_home_group() const { return get_group(name_); }
-  /// The client of the group with the tracker process `tracker_id`. Null until that has answered,
-  /// unless there is only one group.
-  [[nodiscard]] const ViewClient* find_tracker_group(std::uint64_t tracker_id) const;
+  /// Throws std::invalid_argument if no tracker has `tracker_group`.
+  [[nodiscard]] const ViewClient& get_tracker_group(std::uint16_t tracker_group) const;
 
  private:
   /// That of the advertisement, if any.

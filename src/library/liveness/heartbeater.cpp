@@ -30,16 +30,16 @@ class Heartbeater::Client final : public TrackerClient {
                                             : *message.mutable_registration();
     registration = owner_.registration_;
     registration.set_is_tracker_remote(is_tracker_remote_);
-    send(message);
+    send_first_message(message);
     send(owner_.create_heartbeat(false));
   }
 
   void handle_message(const proto::TrackerMessage& message) override {
     if (message.has_tracker_id()) {
-      record_tracker_id(message.tracker_id(), owner_.clients_);
       if (message.protocol_version() == 0 && owner_.registration_.is_decode_pod()) {
         delay_reconnect(timeouts::kOldTrackerRetryDelay);
       }
+      return handle_greeting(message, owner_.clients_);
     }
     if (message.has_ping()) {
       proto::ClientMessage answer = owner_.create_heartbeat(false);

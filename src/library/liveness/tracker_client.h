@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
@@ -13,20 +15,31 @@ namespace kvhandoff::liveness {
 ///
 /// Two entries can lead to one tracker, for example when a name still resolves to an old address
 /// that another tracker has taken. That tracker must not count twice towards a majority. So the
-/// older connection is closed, which also makes its entry look the name up again.
+/// older connection is closed, which also makes its entry look the name up again. The same goes for
+/// a connection to a tracker of another group.
 class TrackerClient : public net::PersistentClient<proto::TrackerMessage> {
  public:
-  using PersistentClient::PersistentClient;
-
-  [[nodiscard]] bool has_tracker_id(std::uint64_t tracker_id) const {
-    return tracker_id_ == tracker_id;
-  }
+  TrackerClient(Runtime& runtime, const net::PersistentClientOptions& options)
+      : PersistentClient(runtime, remove_group(options)), group_(options.address.tracker_group) {}
 
  protected:
-  /// `clients` are the connections to all entries, this one included.
+  void send_first_message(proto::ClientMessage& message) {
+    message.set_tracker_group(group_);
+    send(message);
+  }
+
+  /// `clients` are the connections to all entries of the group, this one included. It may close
+  /// this connection.
   template <typename Client>
-  void record_tracker_id(std::uint64_t tracker_id,
-                         const std::vector<std::unique_ptr<Client>>& clients) {
+  void handle_greeting(const proto::TrackerMessage& greeting,
+                       const std::vector<std::unique_ptr<Client>>& clients) {
+    if (greeting.tracker_group() != group_) {
+      return handle_close(
+          {net::CloseCause::kRejected,
+           fmt::format("the tracker has group {}, but the list of trackers gives it group {}",
+                       greeting.tracker_group(), group_)});
+    }
+    const std::uint64_t tracker_id = greeting.tracker_id();
     for (const std::unique_ptr<Client>& client : clients) {
       TrackerClient& other = *client;
       if (&other == this || other.tracker_id_ != tracker_id) continue;
@@ -44,6 +57,12 @@ class TrackerClient : public net::PersistentClient<proto::TrackerMessage> {
   virtual void discard_answers() = 0;
 
  private:
+  static net::PersistentClientOptions remove_group(net::PersistentClientOptions options) {
+    options.address.tracker_group = 0;
+    return options;
+  }
+
+  std::uint16_t group_;
   /// The tracker process that answered last. Its answers can outlast the connection.
   std::optional<std::uint64_t> tracker_id_;
 };

@@ -23,7 +23,7 @@ std::vector<std::vector<Address>> split_trackers(const std::vector<Address>& tra
     if (!distinct_addresses.insert(address).second) {
       throw std::invalid_argument("trackers lists " + address.to_string() + " twice");
     }
-    addresses_by_group[tracker.tracker_group].push_back(address);
+    addresses_by_group[tracker.tracker_group].push_back(tracker);
   }
   if (addresses_by_group.size() > 1 && addresses_by_group.contains(0)) {
     throw std::invalid_argument(

@@ -9,7 +9,7 @@
 
 namespace kvhandoff::liveness {
 
-/// Returns the addresses of each group, without `Address::tracker_group`. An empty list is one
+/// Returns the addresses of each group. An empty list is one
 /// empty group. Throws std::invalid_argument if only some addresses have a group, or if an address
 /// repeats, because that tracker would vote twice.
 [[nodiscard]] std::vector<std::vector<Address>> split_trackers(

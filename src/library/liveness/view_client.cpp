@@ -55,10 +55,8 @@ ConsumerInfo decode_consumer(const proto::Consumer& consumer) {
 
 class ViewClient::Client final : public TrackerClient {
  public:
-  Client(ViewClient& owner, std::size_t tracker_index, net::PersistentClientOptions options)
-      : TrackerClient(owner.runtime_, std::move(options)),
-        owner_(owner),
-        tracker_index_(tracker_index) {}
+  Client(ViewClient& owner, std::size_t tracker_index, const net::PersistentClientOptions& options)
+      : TrackerClient(owner.runtime_, options), owner_(owner), tracker_index_(tracker_index) {}
 
   void request_lease(std::uint64_t ping_time_us = 0) {
     if (!is_connected()) return;
@@ -84,13 +82,13 @@ class ViewClient::Client final : public TrackerClient {
     *message.mutable_watch() = owner_.watch_;
     message.mutable_watch()->set_is_tracker_remote(
         !owner_.options_.trackers[tracker_index_].is_loopback());
-    send(message);
+    send_first_message(message);
     request_lease();
   }
 
   void handle_message(const proto::TrackerMessage& message) override {
     if (message.has_tracker_id()) {
-      record_tracker_id(message.tracker_id(), owner_.clients_);
+      handle_greeting(message, owner_.clients_);
     } else if (message.has_pod_report() || message.has_batch()) {
       try {
         apply_reports(message);
@@ -224,11 +222,6 @@ void ViewClient::report_pod(const std::string& pod) {
 void ViewClient::set_advertised(bool is_advertised) {
   if (std::exchange(is_advertised_, is_advertised) == is_advertised) return;
   for (const auto& client : clients_) client->request_lease();
-}
-
-bool ViewClient::has_tracker(std::uint64_t tracker_id) const {
-  return std::ranges::any_of(
-      clients_, [&](const auto& client) { return client->has_tracker_id(tracker_id); });
 }
 
 std::size_t ViewClient::get_watcher_count() const {

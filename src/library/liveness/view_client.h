@@ -56,9 +56,7 @@ class ViewClient {
     const std::lock_guard lock(view_mutex_);
     return read(view_);
   }
-  [[nodiscard]] std::size_t get_tracker_count() const { return clients_.size(); }
-  /// Whether the tracker process `tracker_id` has answered for an entry of this group.
-  [[nodiscard]] bool has_tracker(std::uint64_t tracker_id) const;
+  [[nodiscard]] const std::vector<Address>& get_trackers() const { return options_.trackers; }
   /// For a tracker: the highest number of live watchers that a majority of the trackers has.
   [[nodiscard]] std::size_t get_watcher_count() const;
 

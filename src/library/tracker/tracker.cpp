@@ -134,7 +134,14 @@ class Tracker::Impl {
       proto::TrackerMessage greeting;
       greeting.set_tracker_id(tracker_.tracker_id_);
       greeting.set_protocol_version(liveness::kProtocolVersion);
+      greeting.set_tracker_group(tracker_.options_.group);
       queue(greeting);
+      if (message.tracker_group() != greeting.tracker_group()) {
+        flush();
+        throw std::invalid_argument(
+            fmt::format("the client expects group {}, but this tracker has group {}",
+                        message.tracker_group(), greeting.tracker_group()));
+      }
       if (message.has_registration() || message.has_decode_registration()) {
         const proto::Registration& registration =
             message.has_registration() ? message.registration() : message.decode_registration();
@@ -236,17 +243,17 @@ class Tracker::Impl {
   }
 
   /// Whether the fleet would keep its majority without one of the other trackers.
-  [[nodiscard]] bool can_replace_peer(TimePoint now, const liveness::ViewClient& group) const {
+  [[nodiscard]] bool can_replace_peer(TimePoint now) const {
     const auto is_decided = [&](const auto& entry) {
       const auto pod = table_.get_pods().find(entry.first);
       return entry.second.verdict != Verdict::kHealthy ||
              (pod != table_.get_pods().end() && pod->second.state != proto::PodReport::JOINING);
     };
-    const liveness::FleetView& view = group.get_view();
+    const liveness::FleetView& view = group_.get_view();
     return runtime_.get_time() - start_time_ >= timeouts::kMinCatchUpTime &&
            view.has_quorum(runtime_.get_time(), timeouts::kLeaseDuration) &&
            std::ranges::all_of(view.get_statuses(), is_decided) &&
-           watchers_.count_live_watchers(now) >= group.get_watcher_count();
+           watchers_.count_live_watchers(now) >= group_.get_watcher_count();
   }
 
   void run_tick() {
@@ -258,14 +265,13 @@ class Tracker::Impl {
     const Duration running_time = busy_now - std::exchange(last_tick_busy_time_, busy_now);
     const Duration busy_time =
         std::clamp(running_time - (now - tick_start), Duration::zero(), unobserved_time);
-    const liveness::ViewClient* const group = peers_.find_tracker_group(tracker_id_);
     const auto has_quorum = [&](Duration max_age) {
-      return group != nullptr && group->get_view().has_quorum(runtime_.get_time(), max_age);
+      return group_.get_view().has_quorum(runtime_.get_time(), max_age);
     };
     // An only tracker is its own majority.
     constexpr Duration kMaxAnswerAge =
         timeouts::kPeerRenewInterval + timeouts::kTrackerTickInterval;
-    if (has_quorum(kMaxAnswerAge) && group->get_tracker_count() > 1) {
+    if (has_quorum(kMaxAnswerAge) && group_.get_trackers().size() > 1) {
       table_.record_round_trip(now, now - kMaxAnswerAge);
     }
     table_.check_timeouts(now, has_quorum(options_.heartbeat_timeout / 2));
@@ -274,7 +280,7 @@ class Tracker::Impl {
     if (unobserved_time > busy_time) table_.record_short_pause(now, unobserved_time - busy_time);
     apply_actions();
     prober_.start_due_hedges(now);
-    has_caught_up_ = has_caught_up_ || (group != nullptr && can_replace_peer(now, *group));
+    has_caught_up_ = has_caught_up_ || can_replace_peer(now);
     port_checks_.remove_if([&](const PendingPortCheck& entry) {
       return !table_.is_awaiting_reconnect(entry.process);
     });
@@ -359,7 +365,7 @@ class Tracker::Impl {
     const bool has_failed =
         status.verdict == Verdict::kDead || status.verdict == Verdict::kQuarantined;
     if (!has_failed && status.verdict != Verdict::kHealthy) return;
-    if (&peers_.get_group(status.domain.pod) != peers_.find_tracker_group(tracker_id_)) return;
+    if (&peers_.get_group(status.domain.pod) != &group_) return;
     std::string_view name = has_failed ? "verdict" : "readmit";
     if (status.is_decode_pod) name = has_failed ? "decode_verdict" : "decode_readmit";
     options_.on_event(liveness::create_status_event(name, runtime_.get_time(), status));
@@ -385,6 +391,7 @@ class Tracker::Impl {
   /// Trackers watch each other only to log the majority's verdicts, to notice their own
   /// isolation and to know when they have caught up. No vote depends on another tracker's reports.
   liveness::GroupedViewClient peers_;
+  const liveness::ViewClient& group_ = peers_.get_tracker_group(options_.group);
   TimePoint next_sweep_time_;
   bool has_caught_up_ = false;
   net::PeriodicTimer timer_;

@@ -44,6 +44,10 @@ CLI::App& add_role_command(CLI::App& app, const std::string& name, const std::st
       ->delimiter(',')
       ->envname("KVHANDOFF_TRACKERS")
       ->required(name != "tracker");
+  if (name == "tracker") {
+    command.add_option("--group", node.tracker_group, "The GROUP of its own entry in --trackers")
+        ->type_name("N");
+  }
   command
       .add_option("--advertised-host", node.advertised_host,
                   "The address that peers connect to; default: --listen-host")

@@ -21,6 +21,8 @@ struct NodeOptions {
   /// Appears in events, logs and metrics.
   std::string name;
   std::vector<Address> trackers;
+  /// A tracker's own group in `trackers`.
+  std::uint16_t tracker_group = 0;
   /// The address that peers connect to. Empty means `settings.listen_host`.
   std::string advertised_host;
   /// Empty means `settings.listen_host`, or loopback if `admin_port` is 0.

@@ -228,6 +228,7 @@ void run_tracker(NodeOptions options) {
                          .trackers = node.get_options().trackers,
                          .secret = read_secret(settings),
                          .failure_scope = settings.get_failure_scope(),
+                         .group = node.get_options().tracker_group,
                          .on_event = node.get_event_sink()};
   override_duration(tracker.heartbeat_timeout, settings.heartbeat_timeout_ms);
   node.run_service(

@@ -225,12 +225,14 @@ void Fleet::create_role(Member& member) {
     if (process.is_alive()) observer_.on_event(member, event);
   };
   if (member.kind == RoleKind::kTracker) {
-    member.tracker =
-        std::make_unique<Tracker>(process, TrackerOptions{.listen_address = member.address,
-                                                          .trackers = tracker_addresses_,
-                                                          .secret = topology_.secret,
-                                                          .failure_scope = topology_.failure_scope,
-                                                          .on_event = on_event});
+    const std::size_t tracker_index = std::stoul(member.name.substr(member.name.find('/') + 1));
+    member.tracker = std::make_unique<Tracker>(
+        process, TrackerOptions{.listen_address = member.address,
+                                .trackers = tracker_addresses_,
+                                .secret = topology_.secret,
+                                .failure_scope = topology_.failure_scope,
+                                .group = tracker_addresses_.at(tracker_index).tracker_group,
+                                .on_event = on_event});
   } else if (member.kind == RoleKind::kGateway) {
     member.role = gateway::create_gateway(
         process,

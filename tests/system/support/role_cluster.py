@@ -48,7 +48,8 @@ class RoleCluster(Cluster):
     def start_serving_roles(self) -> None:
         """Starts the trackers, one decode worker and one gateway."""
         for index, (_, port) in enumerate(self.tracker_addresses):
-            self._start_node("tracker", f"tracker/{index}", self.host, port)
+            flags = {"group": index // TRACKER_COUNT + 1} if self._has_tracker_groups else {}
+            self._start_node("tracker", f"tracker/{index}", self.host, port, **flags)
         self.start_decode_worker(0)
         self.start_gateway(0)
 

@@ -94,6 +94,7 @@ void Testbed::restart_tracker(std::size_t tracker_index) {
   Process& process = world_.start_process(fmt::format("tracker/{}", tracker_index));
   TrackerOptions options = tracker_options_;
   options.listen_address = {.port = options.trackers.at(tracker_index).port};
+  options.group = options.trackers.at(tracker_index).tracker_group;
   options.on_event = events_.create_sink(process);
   node.emplace(TrackerNode{process, std::make_unique<Tracker>(process, std::move(options))});
 }

@@ -114,7 +114,7 @@ TEST_F(TrackerGroups, RouterListsAndConfirmsEachConsumerOnce) {
   EXPECT_THAT(listed_names, ElementsAre("decode/0", "decode/3"));
 }
 
-TEST_F(TrackerGroups, PodThatRegistersWithAnotherGroupGetsNoLease) {
+TEST_F(TrackerGroups, PodWhoseListLacksItsGroupGetsNoLease) {
   const std::string name = "pod/new";
   const std::size_t other_group = 1 - select_group(name, 2);
   const Source source(
@@ -127,6 +127,29 @@ TEST_F(TrackerGroups, PodThatRegistersWithAnotherGroupGetsNoLease) {
   EXPECT_EQ(consumer_->watcher->get_pods().size(), kPodCount);
 }
 
+// As when a name still leads to an address that a tracker of another group has taken.
+TEST_F(TrackerGroups, TrackerOfAnotherGroupRefusesARank) {
+  std::vector<Address> trackers = tracker_options_.trackers;
+  for (Address& tracker : trackers) tracker.tracker_group = 3 - tracker.tracker_group;
+  Process& process = world_.start_process("pod/new/rank/0");
+  const Source source(process, {.domain = {"host/0", "pod/new"},
+                                .trackers = trackers,
+                                .on_event = events_.create_sink(process)});
+  world_.run_for(2s);
+  EXPECT_FALSE(source.is_registered());
+  std::set<std::string> nodes;
+  for (const LoggedEvent& logged : events_.find_events("connection_rejected")) {
+    EXPECT_THAT(logged.event.detail, HasSubstr("tracker has group"));
+    nodes.insert(logged.node);
+  }
+  EXPECT_TRUE(nodes.contains("pod/new/rank/0"));
+}
+
+TEST_F(TrackerGroups, TrackerNeedsAGroupOfTheList) {
+  EXPECT_THAT([&] { const Tracker tracker(world_.start_process("tracker/6"), tracker_options_); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("this tracker has group 0")));
+}
+
 TEST_F(Testbed, TrackerRefusesGroupsWithHostScope) {
   EXPECT_THAT([&] { start_trackers(3, FailureScope::kHost, /*group_count=*/2); },
               ThrowsMessage<std::invalid_argument>(HasSubstr("needs trackers without groups")));
@@ -134,7 +157,7 @@ TEST_F(Testbed, TrackerRefusesGroupsWithHostScope) {
 
 TEST(TrackerList, IsSplitByGroupWhateverItsOrder) {
   EXPECT_THAT(liveness::split_trackers(parse_addresses({"a:1/7", "[::1]:2/3", "c:3/7"})),
-              ElementsAre(parse_addresses({"[::1]:2"}), parse_addresses({"a:1", "c:3"})));
+              ElementsAre(parse_addresses({"[::1]:2/3"}), parse_addresses({"a:1/7", "c:3/7"})));
   EXPECT_EQ(Address::parse("[::1]:2/3").to_string(), "[::1]:2/3");
 }
 

@@ -107,6 +107,10 @@ A verdict can still be three rounds late. A round of 700 ms counts as a pause an
 | I/O threads in a tracker | A tick would no longer wait behind the unread input, on which the rule against false votes rests. |
 | Fewer idle probes | It would find a frozen idle rank later. |
 
+## Upgrade
+A cluster of 8f1c180 served 706 requests while its trackers were replaced, before or after new pods and workers joined. All were transfers,
+and there was no vote (one run of each order, with an old gateway).
+
 ## Open
 Every watcher renews with every tracker, so groups do not divide that load. With history loads it is over half of a tracker's time at 10x,
 and beyond about 15x (estimated) only separate fleets help. A sweep over 2,000 decode workers takes about 50 ms on loopback.

@@ -45,7 +45,7 @@ class ProbeLimit : public ::testing::Test {
     return probe_count;
   }
 
-  const TrackerOptions options_;
+  const TrackerOptions options_{};
   PodHealthTable table_{options_, 1};
   TimePoint now_{1h};
   SessionId last_session_id_ = 0;

@@ -61,10 +61,23 @@ ONE_RANK_PAUSED = [
 # After POD_RESTART, the rank loads the first turn from the decode worker, which does not load it
 # back. Local prefill gets a fifth of the device, so the second turn is a handoff.
 TWO_TURNS = [
-    {"timestamp": 0, "session_id": "a", "input_length": 2000, "output_length": 2},
-    {"delay": 6000, "session_id": "a", "input_length": 3000, "output_length": 4},
+    {"session_id": "a", "timeout_ms": 60_000, **fields}
+    for fields in (
+        {"timestamp": 0, "input_length": 2000, "output_length": 2},
+        {"delay": 6000, "input_length": 3000, "output_length": 4},
+    )
 ]
-HISTORY_SETTINGS = {"prefix_cache_tokens": 100_000, "decode_step_us": 40_000}
+# Busy CPUs do not slow it down, so they change no placement and no order of first tokens.
+TIMED_DEVICE = {"device": "timed"}
+HISTORY_SETTINGS = {
+    "prefix_cache_tokens": 100_000,
+    "decode_step_us": 40_000,
+    # Writing the state takes CPU time on a timed device too.
+    "kv_bytes_per_token": 64,
+    "block_bytes": 4096,
+    **TIMED_DEVICE,
+    **LATE_RESCUE,
+}
 POD_RESTART = {"at_ms": 1500, "action": "restart", "target": "pod/0"}
 
 MUTATIONS = [
@@ -227,8 +240,8 @@ MUTATIONS = [
         ],
         "exactly_once: token_sequence",
         create_trace(range(0, 400, 50), input_length=100, output_length=100),
-        [{"at_ms": 1000, "action": "pause", "target": "decode/0", "duration_ms": 1200}],
-        {"decode_workers": 2},
+        [{"at_ms": 1500, "action": "pause", "target": "decode/0", "duration_ms": 2000}],
+        {"decode_workers": 2} | TIMED_DEVICE,
     ),
     # Every request is admitted, and then waits for as long as it takes.
     Mutation(

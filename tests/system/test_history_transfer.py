@@ -167,9 +167,17 @@ def test_draining_pod_offers_its_history(start_cluster, sharding):
 def test_draining_decode_worker_offers_its_history(start_cluster):
     cluster = start_cluster(**SETTINGS)
     first_turn, worker = complete_first_turn(cluster)
-    # This keeps the worker running during its drain.
-    long_turn = start_next_turn(cluster, first_turn, 1, max_tokens=1000, stream=False)
-    cluster.events.wait_for("first_token", request_id=long_turn.request_id, node=worker)
+    long_requests = []
+
+    # A long response keeps the worker running during its drain. It shares no prefix with the
+    # conversation, because its second attempt would otherwise load the history before the turn.
+    def has_started_on_worker():
+        request = cluster.start_completion(max_tokens=1000, stream=False, timeout_ms=TIMEOUT_MS)
+        long_requests.append(request)
+        first_token = cluster.events.wait_for("first_token", request_id=request.request_id)
+        return first_token["node"] == worker
+
+    wait_until(has_started_on_worker, f"a long response on {worker}")
     kill_holder(cluster, first_turn.pod)
     cluster.inject_fault("drain", worker)
     wait_for_gauge(cluster, "connected_workers", 1)
@@ -177,7 +185,8 @@ def test_draining_decode_worker_offers_its_history(start_cluster):
     turn = start_next_turn(cluster, first_turn)
     assert_loaded(cluster, turn, worker)
     assert cluster.get_decode_worker(turn) != worker
-    long_turn.cancel()
+    for request in long_requests:
+        request.cancel()
     cluster.assert_promises()
 
 

@@ -1,5 +1,7 @@
 """Failures of decode workers, gateways and trackers, and planned restarts."""
 
+from collections import Counter
+
 import pytest
 
 from support.client import fetch_text
@@ -204,12 +206,13 @@ def test_rolling_restart_of_every_decode_worker_interrupts_no_stream(start_clust
 
     cluster.assert_all_succeeded()
     # Every further admission is a handover from a draining worker, and none follows a loss.
-    handovers = [
-        hedge
+    admission_counts = Counter(admit["request_id"] for admit in cluster.events.find("admit"))
+    admission_counts.subtract(
+        hedge["request_id"]
         for hedge in cluster.events.find("hedge")
         if hedge["reason"] in ("draining", "retiring")
-    ]
-    assert len(cluster.events.find("admit")) <= len(cluster.completions) + len(handovers)
+    )
+    assert max(admission_counts.values()) == 1, admission_counts
     assert max(stream.get_max_token_gap_ms() for stream in cluster.completions) <= PROMISE_MS
     cluster.assert_promises()
 

@@ -115,9 +115,12 @@ Recoveries FailoverOracle::find_recoveries(const RequestRecord& request) const {
   const std::vector<Exposure> exposures = find_exposures(request);
   const Goal goal = create_goal(request, exposures);
   const Client& client = *request.client;
+  // A fallback reason alone proves no crash, so each one needs an injected fault.
+  const std::size_t prefill_crash_count =
+      std::min(request.prefill_crash_count, count_prefill_faults(goal));
   // Devices that share CPUs have no minimum speed.
   if (topology_.shared_cpu_count > 0 ||
-      exposures.size() + request.prefill_crash_count >= kMaxExposureCount ||
+      exposures.size() + prefill_crash_count >= kMaxExposureCount ||
       (request.is_blamed_for_crashes && exposures.size() == 2) ||
       has_fault(client.get_gateway(), client.get_start_time(), goal.deadline)) {
     return {};

@@ -104,13 +104,22 @@ def test_each_use_of_an_id_has_a_timeline_and_control_characters_are_escaped(bin
     assert r'detail="\x1b[2J\nline"' in text
 
 
+def test_remainder_of_a_truncated_line_is_left_out_with_a_warning(binary, tmp_path):
+    text = create_event_text("gateway", [(100, create_event("request"))])
+    (tmp_path / "gateway.jsonl").write_text('ay","event":"view"}\n' + text)
+
+    result = binary.run("explain", tmp_path, "r")
+    assert [row[2] for row in parse_rows(result.stdout)] == ["request"]
+    assert "gateway.jsonl: line 1 is not valid JSON" in result.stderr
+
+
 @pytest.mark.parametrize(
     ("text", "request_id", "message"),
     [
         (None, "r", "has no event file"),
         (create_event_text("gateway", []), "r", 'has the request id "r"'),
         (create_event_text("gateway", []), "", 'has the request id ""'),
-        ("text\n", "r", "gateway.jsonl: line 1: not valid JSON"),
+        ('{"line": 1}\n', "r", "gateway.jsonl: line 1: field time_ms is missing"),
     ],
 )
 def test_bad_input_gets_an_error(binary, tmp_path, text, request_id, message):

@@ -67,7 +67,7 @@ void read_json_file(const std::filesystem::path& path, const ObjectCallback& on_
 }
 
 void read_json_lines(const std::filesystem::path& path, Record& record,
-                     const ObjectCallback& on_object) {
+                     const ObjectCallback& on_object, bool skips_invalid_json) {
   InputFileBuffer buffer(path);
   std::istream file(&buffer);
   file.exceptions(std::ios::badbit);
@@ -80,10 +80,10 @@ void read_json_lines(const std::filesystem::path& path, Record& record,
       const bool has_restart = line.find("\"node_start\"", restart_offset) != std::string::npos;
       const bool is_cut = (file.eof() && line.starts_with('{')) ||
                           (has_restart && parse_object(line.substr(restart_offset), on_object));
-      if (!is_cut) throw std::invalid_argument("not valid JSON");
+      if (!is_cut && !skips_invalid_json) throw std::invalid_argument("not valid JSON");
       record.warnings.push_back(
-          fmt::format("{}: line {} is cut short, as by a full disk, and was left out",
-                      path.string(), line_number));
+          fmt::format("{}: line {} is {} and was left out", path.string(), line_number,
+                      is_cut ? "cut short, as by a full disk," : "not valid JSON,"));
     } catch (const std::invalid_argument& error) {
       throw std::runtime_error(
           fmt::format("{}: line {}: {}", path.string(), line_number, error.what()));

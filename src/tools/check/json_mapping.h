@@ -21,9 +21,10 @@ using ObjectCallback = std::function<void(const boost::json::object&)>;
 
 // Both throw std::runtime_error with the path and line, also for an exception from `on_object`.
 void read_json_file(const std::filesystem::path& path, const ObjectCallback& on_object);
-/// Skips a line that its writer did not finish, and adds a warning to `record`.
+/// Skips a line that its writer did not finish, and adds a warning to `record`. With
+/// `skips_invalid_json`, it does so for every line that is not JSON.
 void read_json_lines(const std::filesystem::path& path, Record& record,
-                     const ObjectCallback& on_object);
+                     const ObjectCallback& on_object, bool skips_invalid_json = false);
 
 /// Throws std::invalid_argument if one of `keys` is absent or null.
 void require_fields(const boost::json::object& object,

@@ -95,12 +95,13 @@ void sort_events(std::vector<EventRecord>& events) {
 }
 
 /// Appends one node's events with their own clock's times, and notes the clock of each.
+/// Without `filter`, the result is a complete record, so an invalid line is an error.
 void read_event_file(const fs::path& path, const EventFilter& filter, Record& record,
                      ClockAssignment& clocks, std::map<std::string, std::size_t>& clock_indices) {
   constexpr const char* kMissingStart = "the first event must be node_start";
   const std::size_t first_index = record.events.size();
   std::optional<std::size_t> clock_index;
-  read_json_lines(path, record, [&](const object& fields) {
+  const auto add_event = [&](const object& fields) {
     require_fields(fields, {"time_ms", "node", "event"});
     const auto event = read_struct<EventRecord>(fields, record);
     if (event.event == "node_start") {
@@ -118,12 +119,13 @@ void read_event_file(const fs::path& path, const EventFilter& filter, Record& re
         throw std::invalid_argument(kMissingStart);
       }
       clock_index = entry->second;
-    } else if (!filter(event)) {
+    } else if (filter && !filter(event)) {
       return;
     }
     record.events.push_back(event);
     if (clock_index) clocks.clock_indices.resize(record.events.size(), *clock_index);
-  });
+  };
+  read_json_lines(path, record, add_event, /*skips_invalid_json=*/filter != nullptr);
   if (clocks.clock_indices.size() < record.events.size()) {
     throw std::runtime_error(fmt::format("{}: line 1: {}", path.string(), kMissingStart));
   }
@@ -298,7 +300,7 @@ Record merge_event_files(const fs::path& directory, const std::vector<fs::path>&
                          const fs::path& output_file) {
   Record record = read_record_without_events(directory);
   const ClockAssignment clocks =
-      append_event_files(event_files, [](const EventRecord&) { return true; }, record,
+      append_event_files(event_files, /*filter=*/nullptr, record,
                          {.estimated_offsets_ms = {-record.run.zero_monotonic_ms}},
                          {{record.run.clock_id, kReferenceClockIndex}});
   require_recorded_events(directory / "events.jsonl", record);

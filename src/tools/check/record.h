@@ -193,7 +193,8 @@ using EventFilter = std::function<bool(const EventRecord&)>;
 
 /// Reads the events that pass `filter` from the nodes' event files, without the rest of a record.
 /// The result has only `events`, in Unix time by each machine's wall clock, and `warnings`. Copies
-/// of one file count once. Throws as `read_record` does.
+/// of one file count once, and a line that is not JSON only causes a warning. Otherwise it throws
+/// as `read_record` does.
 [[nodiscard]] Record read_event_files(const std::vector<std::filesystem::path>& event_files,
                                       const EventFilter& filter);
 

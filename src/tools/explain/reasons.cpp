@@ -26,6 +26,7 @@ const Descriptions& get_fallback_descriptions() {
       {"prefill_refused", "the prefill instance did not take the request"},
       {"no_pod", "no prefill instance was available"},
       {"not_transferable", "the engine cannot load this request's state"},
+      {"no_history", "the history did not arrive, and computing the suffix here ends sooner"},
       {"short_prefill", "computing the uncached tokens here ends sooner than a handoff"}};
   return kDescriptions;
 }
@@ -39,15 +40,30 @@ const Descriptions& get_refusal_descriptions() {
   return kDescriptions;
 }
 
+const Descriptions& get_hedge_descriptions() {
+  static const Descriptions kDescriptions = {
+      {"silent", "the instance does not answer"},
+      {"stalled", "the instance answers, but its engine makes no progress"},
+      {"slow", "the attempt is late, and another instance may end sooner"},
+      {"queued", "the attempt waits for room"},
+      {"draining", "the instance may exit before the response ends"},
+      {"retiring", "the instance drains or hangs repeatedly, so the stream leaves it"}};
+  return kDescriptions;
+}
+
+const Descriptions* find_descriptions(std::string_view event) {
+  if (event == "refuse" || event == "enqueue") return &get_refusal_descriptions();
+  if (event == "fallback" || event == "history_load_end") return &get_fallback_descriptions();
+  return event == "hedge" ? &get_hedge_descriptions() : nullptr;
+}
+
 }  // namespace
 
 std::string_view describe_reason(std::string_view event, std::string_view reason) {
-  const bool is_refusal = event == "refuse";
-  if (!is_refusal && event != "fallback" && event != "history_load_end") return {};
-  const Descriptions& descriptions =
-      is_refusal ? get_refusal_descriptions() : get_fallback_descriptions();
-  const auto entry = descriptions.find(reason);
-  return entry == descriptions.end() ? std::string_view() : entry->second;
+  const Descriptions* descriptions = find_descriptions(event);
+  if (descriptions == nullptr) return {};
+  const auto entry = descriptions->find(reason);
+  return entry == descriptions->end() ? std::string_view() : entry->second;
 }
 
 }  // namespace kvhandoff::explain

@@ -69,8 +69,9 @@ std::string format_summary(const Events& events) {
   const auto name_event = [](auto event) {
     return fmt::format("{} on {}", format_value(event->event), format_value(event->node));
   };
-  return text + fmt::format("Its longest wait was {:.1f} ms, from {} to {}.\n", get_gap_ms(gap_end),
-                            name_event(std::prev(gap_end)), name_event(gap_end));
+  return text + fmt::format("The longest wait before it was {:.1f} ms, from {} to {}.\n",
+                            get_gap_ms(gap_end), name_event(std::prev(gap_end)),
+                            name_event(gap_end));
 }
 
 }  // namespace

@@ -25,6 +25,9 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [Using the decode instance's history in place](history-in-place.md)
 - [The collapse of a fleet with long histories](cache-collapse.md). Its rule for staying is **superseded** by [history-failover.md](history-failover.md).
 - [Failover of long conversations at full size](history-failover.md)
+- [How a history moves between instances](history-transfer.md)
+- [Planning history loads](history-plans.md)
+- [A wrong history must change the fake model's text](fake-history-state.md)
 
 ## Liveness
 
@@ -38,6 +41,8 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [The stall bound without help from the caller](engine-progress.md)
 - [A rank whose compute hangs](hung-compute.md)
 - [Name lookups](name-lookups.md)
+- [Leases on the sources of decode instances](decode-pod-leases.md)
+- [Trackers for 640 pods](tracker-scaling.md)
 
 ## Data path
 
@@ -53,6 +58,9 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [The UCX transport](ucx-transport.md). **Superseded:** the transport is removed.
 - [How completions reach Python](python-completions.md)
 - [An RDMA transport](rdma-transport.md)
+- [Sending state layer by layer](layer-order.md)
+- [Sending and checksumming on several threads](send-threads.md)
+- [The order of the staging memory](staging-order.md)
 
 ## Placement, admission and rescues
 
@@ -85,10 +93,12 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [vLLM's other routes, headers and adapters](vllm-routes.md)
 - [Proof that a moved stream is that of one instance](stream-resume.md). **Superseded** by [repeated-streams.md](repeated-streams.md).
 - [A moved vLLM stream had text that no instance generates](repeated-streams.md)
-- [The parts of a gateway's request](decode-attempts.md)
+- [The parts of a gateway's request](decode-attempts.md). Its move rules are **superseded** by [decode-hedging.md](decode-hedging.md).
 - [Keep-alive comments](keep-alive-comments.md)
 - [Names that select what runs](request-identity.md)
 - [A request whose tools vLLM runs is not repeated](requests-with-side-effects.md)
+- [Second decode attempts](decode-hedging.md)
+- [Replaying a stream's tokens inside vLLM](stream-replay.md)
 
 ## vLLM connector
 

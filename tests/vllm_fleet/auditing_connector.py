@@ -16,7 +16,7 @@ class AuditingConnector(KvHandoffConnector):
     def register_kv_caches(self, kv_caches):
         super().register_kv_caches(kv_caches)
         self.caches = [kv_caches[name] for name in sorted(kv_caches)]
-        # The router's request id and the digests so far, by the agent's request id.
+        # The router's request id and the digests so far, by the id of the offer or the load.
         self.transfers = {}
         self.loads = {}
 
@@ -35,8 +35,8 @@ class AuditingConnector(KvHandoffConnector):
     def wait_for_save(self):
         step = self._get_connector_metadata().step
         opened_loads = [command for command in step.decode if isinstance(command, OpenLoad)]
-        for agent_id, prompt, *_ in [*step.prefill.offers, *opened_loads]:
-            self.transfers[agent_id] = prompt.handoff.request_id, []
+        for transfer_id, prompt, *_ in [*step.prefill.offers, *opened_loads]:
+            self.transfers[transfer_id] = prompt.handoff.request_id, []
         for publication in step.prefill.publications:
             self.record_pages("offered", publication.part_id[0], publication.pages)
         self.loads |= {load.request_id: load for load in step.decode if isinstance(load, StartLoad)}
@@ -48,9 +48,9 @@ class AuditingConnector(KvHandoffConnector):
             del self.loads[request_id]
         return results
 
-    def record_pages(self, action, agent_id, pages):
+    def record_pages(self, action, transfer_id, pages):
         """Each record of a request also has the digests of its earlier ones."""
-        request_id, digests = self.transfers[agent_id]
+        request_id, digests = self.transfers[transfer_id]
         for index in pages.cache_indices:
             page = torch.stack([cache[index] for cache in self.caches])
             digests.append(hashlib.sha256(page.view(torch.uint8).numpy()).hexdigest())

@@ -1,4 +1,4 @@
-"""The decode instance's side of the connector, in each worker process."""
+"""Loads state in each worker process: a handoff, or on a prefill instance a history."""
 
 import functools
 import threading
@@ -75,20 +75,20 @@ class DecodeWorker:
             match command:
                 case SetCollector(address):
                     self._receiver.set_collector(address)
-                case OpenLoad(agent_id, prompt, relay_endpoints):
-                    self._receiver.open_load(agent_id, prompt, relay_endpoints)
-                case StartLoad(agent_id, _, cached_tokens, pages, recompute_time):
-                    self._loads[agent_id] = command
+                case OpenLoad(load_id, prompt, relay_endpoints):
+                    self._receiver.open_load(load_id, prompt, relay_endpoints)
+                case StartLoad(load_id, _, cached_tokens, pages, recompute_time):
+                    self._loads[load_id] = command
                     if self._pages.staging_page_count is not None:
                         wait = self._pages.record_device_work()
-                        self._device_waits[agent_id] = self._executor.submit(wait)
+                        self._device_waits[load_id] = self._executor.submit(wait)
                     self._receiver.start_load(
-                        agent_id, cached_tokens, pages.host_indices, recompute_time
+                        load_id, cached_tokens, pages.host_indices, recompute_time
                     )
-                case ReportLoad(agent_id, collector_address, report_id):
-                    self._receiver.report_load(agent_id, collector_address, report_id)
-                case CancelLoad(agent_id, reason):
-                    self._receiver.cancel_load(agent_id, reason)
+                case ReportLoad(load_id, collector_address, report_id):
+                    self._receiver.report_load(load_id, collector_address, report_id)
+                case CancelLoad(load_id, reason):
+                    self._receiver.cancel_load(load_id, reason)
 
     def poll_loads(self) -> list[LoadReport]:
         """Reports each load as done once, when nothing accesses its pages any more."""
@@ -110,25 +110,25 @@ class DecodeWorker:
     def _run_copies(self, copies: _native.CopyQueue) -> None:
         try:
             prepare_copy_thread(self._pages)
-            for agent_id, parts in iter(copies.pop, None):
-                copy = functools.partial(self._copy_layers, agent_id, parts)
-                self._device_waits[agent_id].add_done_callback(copy)
+            for load_id, parts in iter(copies.pop, None):
+                copy = functools.partial(self._copy_layers, load_id, parts)
+                self._device_waits[load_id].add_done_callback(copy)
         except Exception as error:
             self._copy_error = error
 
     def _copy_layers(
         self,
-        agent_id: int,
+        load_id: int,
         parts: list[tuple[int, int, list[BlockRange]]],
         device_wait: Future[None],
     ) -> None:
         try:
             device_wait.result()
-            pages, copies = self._loads[agent_id].pages, []
+            pages, copies = self._loads[load_id].pages, []
             for begin, end, ranges in parts:
                 part = PageMapping(pages.cache_indices[begin:end], pages.host_indices[begin:end])
                 copies.append(LayerCopy(list_runs(self._cache, part), ranges))
             self._pages.copy_to_device(copies)
-            self._receiver.finish_copy(agent_id)
+            self._receiver.finish_copy(load_id)
         except Exception as error:
             self._copy_error = error

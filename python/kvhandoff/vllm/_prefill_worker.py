@@ -1,4 +1,4 @@
-"""The prefill instance's side of the connector, in each worker process."""
+"""Sends state from each worker process: a prefill instance's handoffs, and histories."""
 
 import collections
 import logging
@@ -71,8 +71,8 @@ class PrefillWorker:
             self._tasks.append(self._executor.submit(self._scale_progress_timeout, factor, wait))
         for offer in step.offers:
             self._sender.create_offers(*offer)
-        for agent_id in step.cancelled_ids:
-            self._sender.cancel_offers(agent_id)
+        for offer_id in step.cancelled_ids:
+            self._sender.cancel_offers(offer_id)
         for attempt_id in step.started_attempts:
             self._telemetry.record_event("prefill_start", attempt_id)
         self._is_paused = step.is_paused

@@ -113,8 +113,12 @@ void ReceiveConnection::set_recompute_time(ReadId read_id, std::optional<Duratio
 }
 
 void ReceiveConnection::send_notice(const proto::ConsumerMessage& message) {
+  const bool needs_confirmation = message.has_decline() && is_open();
+  if (needs_confirmation) unconfirmed_declines_.push_back(message);
   send(message);
-  if (reads_.empty()) start_idle_timer();
+  if (!reads_.empty()) return;
+  if (needs_confirmation) send_acknowledge(/*requests_pong=*/true);
+  start_idle_timer();
 }
 
 void ReceiveConnection::end_read(ReadId read_id, ReadOutcome outcome) {
@@ -146,6 +150,7 @@ void ReceiveConnection::handle_open() {
 }
 
 void ReceiveConnection::handle_input() {
+  unconfirmed_declines_.clear();
   silence_timer_.record_input();
   // The input may end every read before the overdue timer runs.
   if (!reads_.empty()) record_activity(get_runtime().get_time());

@@ -99,6 +99,10 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   void set_recompute_time(ReadId read_id, std::optional<Duration> recompute_time);
   /// Sends a `Hold` or `Decline`.
   void send_notice(const proto::ConsumerMessage& message);
+  /// Returns the `Decline`s that were sent after the handshake, and that no input has followed.
+  [[nodiscard]] std::vector<proto::ConsumerMessage> take_unconfirmed_declines() {
+    return std::exchange(unconfirmed_declines_, {});
+  }
 
  private:
   struct Read {
@@ -181,6 +185,7 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   TimePoint unanswered_ping_time_ = TimePoint::max();
   std::map<ReadId, Read> reads_;
   ReadId last_read_id_ = 0;
+  std::vector<proto::ConsumerMessage> unconfirmed_declines_;
 
   /// The chunk whose payload is arriving. If its read has ended, the payload is discarded.
   ReadId chunk_read_id_ = 0;

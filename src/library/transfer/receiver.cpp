@@ -6,9 +6,18 @@ ReceiveConnection& Receiver::get_connection(const Address& address) {
   std::unique_ptr<ReceiveConnection>& connection = connections_[address];
   if (!connection) {
     connection = std::make_unique<ReceiveConnection>(
-        runtime_, address, options_, [this, address] { connections_.erase(address); });
+        runtime_, address, options_, std::bind_front(&Receiver::handle_close, this, address));
   }
   return *connection;
+}
+
+// An idle connection can be to a process that has since been replaced. The new connection is not
+// open yet, so it repeats no `Decline` a second time.
+void Receiver::handle_close(const Address& address) {
+  const auto declines = connections_.at(address)->take_unconfirmed_declines();
+  connections_.erase(address);
+  for (const proto::ConsumerMessage& decline : declines)
+    get_connection(address).send_notice(decline);
 }
 
 ReceiveConnection* Receiver::find_connection(const Address& address) {

@@ -25,6 +25,8 @@ class Receiver {
                    std::function<void(const ReadOutcome&)> on_done, std::uint64_t instance_id = 0);
 
  private:
+  void handle_close(const Address& address);
+
   Runtime& runtime_;
   ReceiveOptions options_;
   std::map<Address, std::unique_ptr<ReceiveConnection>> connections_;

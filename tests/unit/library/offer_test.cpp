@@ -146,6 +146,21 @@ TEST_F(Offers, ReleaseFreesAnOfferAtOnceEvenIfItComesFirst) {
   EXPECT_THAT(later_offer.releases, ElementsAre(false));
 }
 
+TEST_F(Offers, ReleaseOutlastsTheLossOfAnIdleConnection) {
+  wait_for_load(consumer_.start_load(rank_.publish_offer().ticket));
+  const TestOffer& offer = rank_.publish_offer();
+  world_.run_for(100ms);
+  auto& network = world_.get_network();
+  network.block_link(&consumer_.process.get_node(), &rank_.process.get_node());
+  consumer_.loader->release_offer(offer.ticket);
+  world_.run_for(5ms);
+  ASSERT_TRUE(offer.releases.empty());
+  network.reset_connections(consumer_.process.get_node(), Traffic::kData);
+  network.unblock_link(&consumer_.process.get_node(), &rank_.process.get_node());
+  world_.run_for(1s);
+  EXPECT_THAT(offer.releases, ElementsAre(false));
+}
+
 TEST_F(Offers, ReleaseDoesNotDisturbARunningLoad) {
   TestOffer& offer = rank_.create_offer();
   const TestLoad& load = consumer_.start_load(offer.ticket);

@@ -23,6 +23,7 @@ restarting was in time. That leaves out 778 sampled streams, which replay fixes.
 - **A drain holds the old output back.** Every token of the draining instance would outdate its successor. So its events stay
   unread until the successor has output, and are relayed if that becomes suspect or the response ends. The handover starts
   only where the prefill waits at most 500 ms, which paces the streams of one instance.
+  [A long handover](bugs/drain-froze-streams.md) waits for the last third of the drain.
 - **The agent queues an accepted request,** without blocks and before all new ones. If its deadline cannot be guaranteed,
   it gets the earliest later one that can, so it makes no admitted request late.
 - **Each handoff has its own `Placement`.** A prefill instance answers 503 when its consumer dies. That host was excluded for

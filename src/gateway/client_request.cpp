@@ -194,12 +194,19 @@ void ClientRequest::update_attempts() {
   }
   status.alternative = rate_route(route);
   const auto [kind, index] = select_action(status);
-  if (index) end_attempt(*attempts_[*index], "cancelled");
+  if (index) {
+    cancelled_delay_ = status.attempts[*index].first_token_delay;
+    end_attempt(*attempts_[*index], "cancelled");
+  }
   switch (kind) {
     case Action::Kind::kWait:
     case Action::Kind::kCancel:
       return;
     case Action::Kind::kStart:
+      // An instance can seem ready and lack room, so the starts that rely on that are limited.
+      if (required >= Alternative::kReady) {
+        next_hedge_time_ = get_time() + timeouts::kMinHedgeInterval;
+      }
       return start_attempt(route.value());
     case Action::Kind::kTimeOut:
       if (!may_be_admitted()) return refuse_request({});
@@ -262,10 +269,13 @@ std::optional<Route> ClientRequest::select_alternative(Alternative required) {
 Alternative ClientRequest::rate_route(const std::optional<Route>& route) const {
   if (!route) return Alternative::kNone;
   if (!placement_.is_decode_available(route->decode.instance_id)) return Alternative::kLastResort;
-  return route->decode.has_room && get_time() >= next_hedge_time_ &&
-                 route->prefill.value_or(route->decode).wait <= timeouts::kMaxHedgeWait
-             ? Alternative::kReady
-             : Alternative::kBusy;
+  if (!route->decode.has_room || get_time() < next_hedge_time_ ||
+      route->prefill.value_or(route->decode).wait > timeouts::kMaxHedgeWait) {
+    return Alternative::kBusy;
+  }
+  return std::max(placement_.estimate_time(*route), cancelled_delay_) <= timeouts::kMaxHedgeWait
+             ? Alternative::kFast
+             : Alternative::kReady;
 }
 
 void ClientRequest::start_attempt(const Route& route) {
@@ -280,8 +290,6 @@ void ClientRequest::start_attempt(const Route& route) {
                                .peer = suspect->get_instance().get_listing().domain.pod});
     suspect->record_hedge();
     record_prefix_hit(*suspect);
-    // An instance can seem ready and lack room.
-    if (route.decode.has_room) next_hedge_time_ = get_time() + timeouts::kMinHedgeInterval;
   }
   if (const std::optional<ResumePoint> point = history_.get_resume_point()) {
     body_.set_resume_point(*point);

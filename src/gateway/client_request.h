@@ -181,6 +181,9 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   std::pair<std::optional<Alternative>, TimePoint> last_search_;
   /// No alternative is `kReady` before this time.
   TimePoint next_hedge_time_ = TimePoint::min();
+  /// The `AttemptStatus::first_token_delay` of the last attempt that `select_action` cancelled. It
+  /// is a lower bound for the estimate of the next one.
+  Duration cancelled_delay_{};
   /// How many decode instances have refused the request since its latest attempt began.
   std::size_t refusal_count_ = 0;
   /// Instances that answered with an error which another one may not give, such as 404 or 500. It

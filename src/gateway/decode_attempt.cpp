@@ -10,6 +10,8 @@ using VerdictKind = ResponseVerdict::Kind;
 
 /// An instance that pauses repeatedly would otherwise cancel each second attempt as it resumes.
 constexpr std::size_t kRetiringHangCount = 2;
+/// In the last third of a drain, streams move whatever that takes, and so not all at its exit.
+constexpr double kStayingDrainShare = 2.0 / 3;
 
 }  // namespace
 
@@ -134,6 +136,7 @@ void DecodeAttempt::handle_tick(std::uint64_t tick_index, Duration min_silence) 
   silence_ = std::max(silence_ + timeouts::kGatewayTickInterval, min_silence);
   hung_time_ += static_cast<int>(was_hung_) * timeouts::kGatewayTickInterval;
   count_time(absent_time_, is_absent());
+  count_time(time_since_arrival_, has_arrived() && !is_generating());
   Duration poll_interval = timeouts::kOutputPollInterval;
   if (handoff_) {
     poll_interval = timeouts::kPollInterval;
@@ -253,6 +256,9 @@ AttemptStatus DecodeAttempt::get_status() const {
     status.prefill_time = status.state == AttemptState::kQueued
                               ? choice_.service_time
                               : get_handoff()->get_predicted_end() - get_time();
+    if (has_arrived()) {
+      status.first_token_delay = time_since_arrival_ + std::max(status.prefill_time, Duration{});
+    }
     return status;
   }
   // A hang begins before it is noticed. Its length counts twice, so that a lost instance does not
@@ -271,7 +277,7 @@ AttemptHealth DecodeAttempt::get_health() const {
   if (get_instance().get_load().is_draining() && !parser_.get_history().has_output()) {
     return kDraining;
   }
-  if (is_retiring()) return kRetiring;
+  if (is_retiring()) return can_stay() ? kStreamingInDrain : kRetiring;
   const Duration delay = has_arrived() ? Duration{} : get_intake_delay();
   return is_late_ || request_.context.rescue_policy.may_rescue({delay, delay}) ? kSlow : kWorking;
 }
@@ -281,6 +287,12 @@ bool DecodeAttempt::is_retiring() const {
   const StreamHistory& history = parser_.get_history();
   return (get_instance().get_load().is_draining() || hang_count_ >= kRetiringHangCount) &&
          (!history.has_output() || history.is_resumable());
+}
+
+bool DecodeAttempt::can_stay() const {
+  return is_generating() && hang_count_ < kRetiringHangCount &&
+         get_time() - get_instance().get_drain_report_time() <
+             kStayingDrainShare * request_.context.options.decode_drain_timeout;
 }
 
 // Before the first token, the end of the connection usually is that of the engine's process. A new

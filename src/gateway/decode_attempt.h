@@ -154,6 +154,8 @@ class DecodeAttempt {
   [[nodiscard]] FailureHistory::Kind get_failure_kind() const;
   [[nodiscard]] bool is_silent() const;
   [[nodiscard]] bool is_stalled() const;
+  /// Whether it streams, and neither its hangs nor the end of a drain force it to move yet.
+  [[nodiscard]] bool can_stay() const;
   /// How long the engine has lacked the request, beyond the time that its intake can need.
   [[nodiscard]] Duration get_intake_delay() const;
   [[nodiscard]] TimePoint get_time() const { return request_.context.runtime.get_time(); }
@@ -169,12 +171,14 @@ class DecodeAttempt {
   StreamParser parser_;
   policy::Choice choice_;
   TimePoint first_token_time_ = TimePoint::max();
-  /// These four are counted in ticks. The first is the time without output or a change of state.
+  /// These five are counted in ticks. The first is the time without output or a change of state.
   Duration silence_{};
   /// How long the agent has been reporting `absent`, without any output.
   Duration absent_time_{};
   /// How long it has lacked its first token, although no prefill, load or queue precedes that.
   Duration unexplained_time_{};
+  /// How long it has lacked its first token since its arrival.
+  Duration time_since_arrival_{};
   /// The total time for which it has been hung since its first token.
   Duration hung_time_{};
   std::size_t hang_count_ = 0;

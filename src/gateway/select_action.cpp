@@ -17,12 +17,15 @@ struct HealthPolicy {
   std::optional<Alternative> to_hedge{};
   /// For an attempt in place of this one.
   std::optional<Alternative> to_replace{};
+  /// The longest `AttemptStatus::first_token_delay` of an attempt beside this one.
+  Duration max_hedge_delay = Duration::max();
 };
 
 /// By `AttemptHealth`. An attempt that still makes progress is hedged only where nothing waits, or
 /// within the budget for slow ones. So hedges cannot lengthen the queues that cause them.
-constexpr std::array<HealthPolicy, 7> kPolicies{{{"working"},
+constexpr std::array<HealthPolicy, 8> kPolicies{{{"working"},
                                                  {"slow", kBusy},
+                                                 {"retiring", kFast, kFast, kMaxHandoverTime},
                                                  {"retiring", kReady, kReady},
                                                  {"draining", kBusy, kBusy},
                                                  {"queued", kBusy, kReady},
@@ -46,6 +49,7 @@ std::optional<std::size_t> find_loser(const RequestStatus& status) {
     const AttemptStatus& attempt = status.attempts[index];
     const AttemptStatus& other = status.attempts[status.attempts.size() - 1 - index];
     if (other.health == AttemptHealth::kWorking && is_ahead(other, attempt)) return index;
+    if (attempt.first_token_delay > get_policy(other.health).max_hedge_delay) return index;
     // It would only take the room of a request that can be in time.
     if (attempt.state == AttemptState::kQueued && status.is_start_too_late) return index;
   }

@@ -12,13 +12,17 @@ namespace kvhandoff::gateway {
 
 /// How many attempts of one request can be live. They are on different instances.
 inline constexpr std::size_t kMaxLiveAttemptCount = 2;
+/// How long a stream that could stay on its draining instance waits for its successor's prefill.
+inline constexpr Duration kMaxHandoverTime = std::chrono::milliseconds(750);
 
 /// Every value but `kWorking` makes an attempt *suspect*, and the last two make it *hung*.
 enum class AttemptHealth {
   kWorking,
   /// The engine is slow to take the request in, or its local prefill will miss the deadline.
   kSlow,
-  /// It makes progress, but its instance drains during a stream, or has hung it repeatedly.
+  /// It streams from a draining instance, on which it may still end.
+  kStreamingInDrain,
+  /// It makes progress, but its instance will soon exit during a stream, or has hung it repeatedly.
   kRetiring,
   /// Its instance drains, and the client has no output, so the exit would discard all its work.
   kDraining,
@@ -42,6 +46,8 @@ struct AttemptStatus {
   Duration max_run_time{};
   /// The predicted time of its remaining prefill. For a queued attempt, that follows its wait.
   Duration prefill_time{};
+  /// The predicted time from its arrival to its first token. It is 0 outside that interval.
+  Duration first_token_delay{};
 };
 
 /// The best instance on which another attempt could start now, in ascending order.
@@ -53,6 +59,8 @@ enum class Alternative {
   kBusy,
   /// It has room, and the prefill would start soon.
   kReady,
+  /// It is ready, and the first token would come soon.
+  kFast,
 };
 
 struct RequestStatus {
@@ -99,7 +107,8 @@ struct Action {
 [[nodiscard]] std::optional<Alternative> find_required_alternative(const RequestStatus& status);
 
 /// Suspicion starts a second attempt and cancels nothing. It cancels an attempt only if the other
-/// one is certainly ahead of it, or if both are suspect and it is the less advanced.
+/// one is certainly ahead of it, if both are suspect and it is the less advanced, or if it delays
+/// the other one's stream by more than `kMaxHandoverTime`.
 [[nodiscard]] Action select_action(const RequestStatus& status);
 
 }  // namespace kvhandoff::gateway

@@ -78,14 +78,15 @@ json::value inspect_output(std::string_view text, json::storage_ptr storage, Out
   if (find_field(*fields, "error") != nullptr || find_string_field(fields, "type") == "error") {
     const json::value* code = document.find_pointer("/error/code", error);
     const json::object* details = find_object(*fields, "error");
-    status = (code != nullptr ? *code == 400
-                              : find_string_field(details, "type") == "invalid_request_error")
+    const auto has_status = [&](int status_code, std::string_view type) {
+      return code != nullptr ? *code == status_code : find_string_field(details, "type") == type;
+    };
+    status = has_status(400, "invalid_request_error")
                  ? OutputStatus{State::kRejected, std::string(text)}
                  : OutputStatus{State::kEngineFailed,
                                 std::string(find_string_field(details, "message"))};
-    if (code != nullptr ? *code == 500 : find_string_field(details, "type") == "api_error") {
-      status.internal_error = text;
-    }
+    if (has_status(500, "api_error")) status.internal_error = text;
+    status.is_unavailable = has_status(503, "overloaded_error");
   } else if (is_aborted(*fields)) {
     status = {State::kEngineFailed, "it aborted"};
   }

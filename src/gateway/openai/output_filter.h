@@ -27,6 +27,8 @@ struct OutputStatus {
   std::string detail{};
   /// With `kEngineFailed`, the engine's error object if it stands for status 500.
   std::string internal_error{};
+  /// With `kEngineFailed`, whether the error stands for status 503, as that of a paused engine.
+  bool is_unavailable = false;
 };
 
 /// How many of a prompt's tokens were in a prefix cache.

@@ -24,14 +24,17 @@ class HedgedStream : public FailoverFixture {
     call.send_event(fmt::format(R"({{"choices":[{{"index":0,"text":"{}","token_ids":[{}]{}}}]}})",
                                 text, int{text}, members));
   }
-  /// Lets `call` continue after `resumed_text` with `text`.
-  static void start_output(EngineCall& call, const std::string& resumed_text, char text) {
-    const std::size_t count = resumed_text.size();
+  /// Reports the arrival of `call`, which continues after `count` tokens.
+  static void report_arrival(EngineCall& call, std::size_t count, Duration service_time = {}) {
     call.send_report(
         fmt::format(R"(arrived {{generation_report: '{{"prompt_token_count":{},"max_tokens":{},)"
                     R"("model_digest":"model","is_repeatable":false,"is_resumable":true,)"
-                    R"("resumed_token_count":{}}}'}})",
-                    1 + count, 100 - count, count));
+                    R"("resumed_token_count":{}}}' service_us: {}}})",
+                    1 + count, 100 - count, count, service_time / 1us));
+  }
+  /// Lets `call` continue after `resumed_text` with `text`.
+  static void start_output(EngineCall& call, const std::string& resumed_text, char text) {
+    report_arrival(call, resumed_text.size());
     call.send_report("first_token {}");
     std::vector<int> prompt{1};
     prompt.insert(prompt.end(), resumed_text.begin(), resumed_text.end());
@@ -53,6 +56,13 @@ class HedgedStream : public FailoverFixture {
     EXPECT_TRUE(world_.run_until([&] { return decode_calls_.size() > call_count; }, 600ms));
     world_.run_for({});
     return get_decode_call();
+  }
+  /// Lets the first attempt send the token 'b' `count` times, each followed by `interval`.
+  void stream_tokens(int count, Duration interval) {
+    for (int index = 0; index < count; ++index) {
+      send_token(get_first_call(), 'b');
+      world_.run_for(interval);
+    }
   }
   void start_drain() {
     get_first_call().instance.load.set_is_draining(true);
@@ -138,6 +148,61 @@ TEST_F(HedgedStream, StaysOnADrainingInstanceWhileTheOtherHasAQueue) {
   EXPECT_EQ(get_client_text(), "ax");
 }
 
+TEST_F(HedgedStream, StaysOnADrainingInstanceIfItsSuccessorPredictsALongPrefill) {
+  start_drain();
+  EngineCall& second = wait_for_second_attempt();
+  report_arrival(second, 1, 2100ms);
+  EXPECT_FALSE(second.is_open());
+  stream_tokens(1, 50ms);
+  EXPECT_EQ(get_client_text(), "ab");
+}
+
+TEST_F(HedgedStream, WaitsOnceAndBrieflyForASuccessorThatIsSlowerThanPredicted) {
+  start_drain();
+  EngineCall& second = wait_for_second_attempt();
+  report_arrival(second, 1, 2ms);
+  second.set_poll_answer("running {}");
+  stream_tokens(10, 50ms);
+  ASSERT_EQ(get_client_text(), "a");
+  stream_tokens(8, 50ms);
+  EXPECT_EQ(get_client_text(), "a" + std::string(18, 'b'));
+  EXPECT_FALSE(second.is_open());
+  stream_tokens(20, 500ms);
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+TEST_F(HedgedStream, MakesALongHandoverOnlyNearTheEndOfTheDrain) {
+  get_other_instance().load.set_unit_seconds(1);
+  publish_wait(get_other_instance(), 100ms);
+  get_first_call().instance.load.set_unit_seconds(1);
+  get_first_call().instance.send_message();
+  stream_tokens(4, 500ms);
+  start_drain();
+  stream_tokens(39, 500ms);
+  EXPECT_EQ(decode_calls_.size(), 1);
+  stream_tokens(1, 700ms);
+  ASSERT_EQ(decode_calls_.size(), 2);
+  report_arrival(decode_calls_[1], 45, 45s);
+  EXPECT_TRUE(decode_calls_[1].is_open());
+}
+
+TEST_F(HedgedStream, OutlastsMoreErrorEventsOfPausedEnginesThanItsBudgetOfFailures) {
+  for (const char* field : {R"("code":503)", R"("type":"overloaded_error")"}) {
+    for (std::size_t index = 0; index < options_.max_failed_attempts; ++index) {
+      const std::size_t call_count = decode_calls_.size();
+      EngineCall& call = get_decode_call();
+      if (call_count > 1) {
+        report_arrival(call, 1);
+        call.send_report("first_token {}");
+      }
+      call.send_event(fmt::format(R"({{"error":{{"message":"paused",{}}}}})", field));
+      ASSERT_TRUE(world_.run_until([&] { return decode_calls_.size() > call_count; }, 1s));
+    }
+  }
+  start_output(get_decode_call(), "a", 'x');
+  EXPECT_EQ(get_client_text(), "ax");
+}
+
 using SecondAttempt = FailoverFixture;
 
 TEST_F(SecondAttempt, NeverRunsBesideOneThatRunsTools) {
@@ -174,6 +239,34 @@ TEST_F(SecondAttempt, ThatHasToQueueHoldsNoPrefill) {
   get_decode_call().set_poll_answer("running {}");
   get_decode_call().send_report("arrived {prompt_tokens: 100 service_us: 3000000}");
   EXPECT_EQ(prefill_calls_.size(), 3);
+  EXPECT_TRUE(finish_attempt(&get_decode_call()));
+}
+
+TEST_F(SecondAttempt, LeavesItsQueueAtOnceForAnInstanceWithRoom) {
+  start_fleet(1, 3);
+  start_generation();
+  get_decode_call().instance.answers_polls = false;
+  ASSERT_TRUE(world_.run_until([this] { return get_live_attempts().size() == 2; }, 1s));
+  for (const bool is_replaced : {true, false}) {
+    EngineCall& queued = get_decode_call();
+    queued.send_report("queued {}");
+    queued.set_poll_answer("queued {}");
+    world_.run_for(100ms);
+    // Both instances seem to have room, and the request must not alternate between them.
+    EXPECT_EQ(queued.is_open(), !is_replaced);
+    EXPECT_EQ(decode_calls_.size(), 3);
+  }
+}
+
+TEST_F(SecondAttempt, ReturnsToAnInstanceThatHasLostItWhileTheFirstIsSilent) {
+  start_fleet(1, 2);
+  start_generation();
+  get_decode_call().instance.answers_polls = false;
+  ASSERT_TRUE(world_.run_until([this] { return get_live_attempts().size() == 2; }, 1s));
+  EngineCall& second = get_decode_call();
+  second.instance.close_control_connection();
+  ASSERT_TRUE(world_.run_until([this] { return decode_calls_.size() == 3; }, 2s));
+  EXPECT_EQ(&get_decode_call().instance, &second.instance);
   EXPECT_TRUE(finish_attempt(&get_decode_call()));
 }
 

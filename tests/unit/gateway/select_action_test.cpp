@@ -68,6 +68,22 @@ TEST(SelectAction, StreamWithOutputLeavesOnlyForAReadyInstance) {
             Action{kWait});
 }
 
+TEST(SelectAction, StreamThatCanStayAcceptsOnlyAShortHandover) {
+  RequestStatus status{.attempts = {create_running_attempt(kStreamingInDrain, 5s)},
+                       .has_begun = true,
+                       .alternative = kReady};
+  EXPECT_EQ(select_action(status), Action{kWait});
+  status.alternative = kFast;
+  EXPECT_EQ(select_action(status), Action{kStart});
+  status.attempts[0].max_run_time = Duration::max();
+  status.attempts.push_back({.state = State::kAssigned, .first_token_delay = kMaxHandoverTime});
+  EXPECT_EQ(select_action(status), Action{kWait});
+  status.attempts[1].first_token_delay += 1ms;
+  EXPECT_EQ(select_action(status), (Action{kCancel, 1}));
+  status.attempts[0].health = kRetiring;
+  EXPECT_EQ(select_action(status), Action{kWait});
+}
+
 TEST(SelectAction, QueuedAttemptKeepsItsPositionUnlessAnInstanceIsReady) {
   RequestStatus status{.attempts = {create_running_attempt(kSilent, 5s), {State::kQueued, kQueued}},
                        .alternative = kBusy};

@@ -51,7 +51,7 @@ Each cell is one run. No output was wrong.
 
 ## Results
 
-Full size, on 8 of 32 otherwise idle cores, with seeds that nothing was tuned to. No output was wrong, no request failed, and `check` found no violation.
+Full size, four runs at once on 32 cores, with seeds that nothing was tuned to. No output was wrong, no request failed, and `check` found no violation.
 Seed 401 precedes the rule for cold prompts. The runs without a fault served every turn, 100% and 99.8% in time.
 
 | Loss | Seed | Affected turns within 1 s | Their median paired wait | Other turns | Refused | Misses that lost a running prefill |
@@ -70,6 +70,22 @@ These runs scale the bytes down, so a load takes about 3 ms. For *real links*, `
 | `agents_cold_start`: timely turns | 97.7% | 99.8% |
 | `agents_small_caches`: timely turns; served | 7,272; 87% | **6,926; 83%** |
 
+
+### A variant that was not adopted
+
+With seed 404, 15 of the first turns missed because they queued. I suspect the rule for cold prompts, which can prefer a queue to an idle rank.
+So I halved its weight, and raised that of cache pressure to 16, which by itself had given 7,886 timely turns in `agents_small_caches`.
+Six runs then shared the 32 cores, and the hypervisor withheld 263 CPU-seconds, so they decide nothing:
+
+| Run | Result |
+|---|---|
+| A pod, seed 404 | 98.2% of 439; 17 ms; 4 first turns queued |
+| Real links, seed 403 | 96.2% of 235; 146 ms |
+| `agents_small_caches`, seed 403, on 3 cores | 7,732 timely turns. **`check` reported `overload_refusal`;** the slowest refusal took 347 ms. I did not keep the record. |
+| `agents_roll`, seed 404, on 7 cores | **83.8% of 2,511, and 94.2% of all turns;** 7 refused. The slowest 1% of the turns spent 1.8 s before a gateway had them. |
+
+`chat_conversations` then ran alone at full size with the same variant, and seed 405: 1.054 computed tokens for each new one, with all 95,112 turns in time,
+and 65,247 loads without a failure. The rest is probably the rounding to pages of 16 tokens.
 
 ## What is left
 

@@ -406,7 +406,10 @@ void StreamParser::filter_named_event(std::string_view data, std::string& output
   held_events_.append(has_edits ? json::serialize(document) : data).append(kEventEnd);
   if (precedes_token || type == "message_start") return;
   // vLLM also ends the open item of a request that it aborts. Only the next event shows the abort.
-  if (type.ends_with(".done") || type == "content_block_stop") return;
+  if (type.ends_with(".done") || type == "content_block_stop" ||
+      find_string_field(find_object(document.get_object(), "delta"), "type") == "signature_delta") {
+    return;
+  }
   history_.require_replay();
   cursor_.record_output();
   output += held_events_;

@@ -172,6 +172,30 @@ TEST_F(Replay, HasOnlyTheRecordsOfDeliveredEvents) {
   EXPECT_EQ(first.parser.get_replay_records(), R"("digest",1,2,3)");
 }
 
+// vLLM signs and closes the thinking block of a request that it aborts.
+TEST_F(Replay, MessageThatIsAbortedInsideAThinkingBlockContinues) {
+  const auto create_thinking = [](std::string records) {
+    return create_named_event("content_block_delta", R"(,"delta":{"thinking":"a"})",
+                              std::move(records));
+  };
+  const Events events = {
+      create_message().front(),
+      create_thinking(""),
+      create_thinking(",2"),
+      create_named_event("content_block_delta",
+                         R"(,"delta":{"type":"signature_delta","signature":"s"})"),
+      create_named_event("content_block_stop", ""),
+      create_named_event("message_stop", "")};
+  const Event error = create_named_event("error", R"(,"error":{"type":"overloaded_error"})");
+  ASSERT_EQ(start_attempt({events[0], events[1], events[3], events[4], error}).send_events(),
+            State::kEngineFailed);
+  ASSERT_EQ(start_attempt(events).send_events(), State::kComplete);
+
+  std::string expected_output;
+  for (const Event& event : events) expected_output += format_text(event, 1);
+  EXPECT_EQ(output_, expected_output);
+}
+
 TEST_F(Replay, DifferenceInAnyEventDeliversNothingAndKeepsTheFirstAttemptValid) {
   const std::vector<std::tuple<int, const char*, const char*>> edits = {
       {0, "assistant", "user"}, {1, "reasoning", "content"}, {2, "-0.10", "-0.11"},

@@ -5,8 +5,11 @@
 **Cause.** Status 503 does not count in `max_failed_attempts`. But a stream already has status 200, so vLLM sends that error as an
 event, which counted. After two aborts, one dispatch to an instance that was still paused ended the request.
 
-**Fix.** An error event with code 503, or of type `overloaded_error`, is classified like that status.
+**Fix.** An error event with code 503, or of type `overloaded_error`, counts like a lost connection: as a crash only if an
+outage follows, and always towards the limit of ten attempts. The first fix did not count it at all, so a stream that every engine
+aborts could have moved without end.
 
-**Test.** `HedgedStream.OutlastsMoreErrorEventsOfPausedEnginesThanItsBudgetOfFailures`. The fix has not run on vLLM.
+**Tests.** `HedgedStream.OutlastsMoreErrorEventsOfPausedEnginesThanItsBudgetOfFailures` and `HedgedStream.FailsIfTenAttemptsAreAborted`.
+The fix has not run on vLLM.
 
-**Cost.** None. Three aborts of one stream, without 1 s of output between them, still end it.
+**Cost.** A stream that every engine aborts gets ten attempts instead of three.

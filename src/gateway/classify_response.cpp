@@ -69,7 +69,7 @@ ResponseVerdict classify_output(const OutputStatus& output, const ResponseState&
           state.error.empty()) {
         return {state.is_complete ? kInternalErrorEvent : kPending, output.internal_error};
       }
-      return {kLost, output.detail, /*may_be_cause=*/!output.is_unavailable};
+      return {kLost, output.detail};
     case OutputStatus::State::kOpen:
       break;
   }

@@ -11,7 +11,8 @@ namespace kvhandoff::gateway {
 class FailureHistory {
  public:
   enum class Kind {
-    /// A connection ended. That is a crash only if an outage of the instance follows.
+    /// A connection ended, or a stream did with the error for status 503. That is a crash only if
+    /// an outage of the instance follows.
     kConnectionLoss,
     /// The instance paused or was cut off. Only the number of attempts is bounded.
     kSilence,

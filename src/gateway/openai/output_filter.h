@@ -27,7 +27,7 @@ struct OutputStatus {
   std::string detail{};
   /// With `kEngineFailed`, the engine's error object if it stands for status 500.
   std::string internal_error{};
-  /// With `kEngineFailed`, whether the error stands for status 503, as that of a paused engine.
+  /// With `kEngineFailed`, whether the error stands for status 503, as that of an abort or a pause.
   bool is_unavailable = false;
 };
 
@@ -83,6 +83,7 @@ class StreamParser {
   [[nodiscard]] bool has_unrepeated_text() const { return cursor_.has_unrepeated_text(); }
   /// How many events have had data, unlike keep-alive comments.
   [[nodiscard]] std::size_t get_event_count() const { return event_count_; }
+  [[nodiscard]] const OutputStatus& get_status() const { return status_; }
 
  private:
   [[nodiscard]] bool is_repetition() const { return !tracks_tokens_ && cursor_.is_repetition(); }

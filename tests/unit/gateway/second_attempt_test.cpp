@@ -64,6 +64,17 @@ class HedgedStream : public FailoverFixture {
       world_.run_for(interval);
     }
   }
+  /// Ends the latest attempt with an error that has `field`. Returns whether another one follows.
+  bool abort_attempt(const char* field) {
+    const std::size_t call_count = decode_calls_.size();
+    EngineCall& call = get_decode_call();
+    if (call_count > 1) {
+      report_arrival(call, 1);
+      call.send_report("first_token {}");
+    }
+    call.send_event(fmt::format(R"({{"error":{{"message":"aborted",{}}}}})", field));
+    return world_.run_until([&] { return decode_calls_.size() > call_count; }, 1s);
+  }
   void start_drain() {
     get_first_call().instance.load.set_is_draining(true);
     get_first_call().instance.send_message();
@@ -189,18 +200,17 @@ TEST_F(HedgedStream, MakesALongHandoverOnlyNearTheEndOfTheDrain) {
 TEST_F(HedgedStream, OutlastsMoreErrorEventsOfPausedEnginesThanItsBudgetOfFailures) {
   for (const char* field : {R"("code":503)", R"("type":"overloaded_error")"}) {
     for (std::size_t index = 0; index < options_.max_failed_attempts; ++index) {
-      const std::size_t call_count = decode_calls_.size();
-      EngineCall& call = get_decode_call();
-      if (call_count > 1) {
-        report_arrival(call, 1);
-        call.send_report("first_token {}");
-      }
-      call.send_event(fmt::format(R"({{"error":{{"message":"paused",{}}}}})", field));
-      ASSERT_TRUE(world_.run_until([&] { return decode_calls_.size() > call_count; }, 1s));
+      ASSERT_TRUE(abort_attempt(field));
     }
   }
   start_output(get_decode_call(), "a", 'x');
   EXPECT_EQ(get_client_text(), "ax");
+}
+
+TEST_F(HedgedStream, FailsIfTenAttemptsAreAborted) {
+  for (int index = 0; index < 9; ++index) ASSERT_TRUE(abort_attempt(R"("code":503)"));
+  EXPECT_FALSE(abort_attempt(R"("code":503)"));
+  EXPECT_THAT(exchanges_[0]->get_response().body, testing::HasSubstr("generation_failed"));
 }
 
 using SecondAttempt = FailoverFixture;

@@ -75,6 +75,8 @@ def test_paired_run_counts_the_turns_that_lose_their_history(binary, tmp_path):
     conversations = {"preload_ms": 1000, "mean_turn_count": 8, "mean_think_ms": 300}
     scenario = {
         **SETTINGS,
+        # A history that can be loaded is not computed again.
+        "history_transfer": "off",
         "traffic": {
             "requests_per_second": 6,
             "duration_ms": 2500,
@@ -82,9 +84,16 @@ def test_paired_run_counts_the_turns_that_lose_their_history(binary, tmp_path):
             "mean_output_length": 3,
             "conversations": conversations,
         },
+        # Every node is lost, so some histories are too, wherever the gateway places them.
         "faults": [
-            {"at_ms": 1800, "action": "kill", "target": "pod/0", "duration_ms": 300},
-            {"at_ms": 2600, "action": "kill", "target": "decode/0", "duration_ms": 300},
+            {"at_ms": at_ms, "action": "kill", "target": target, "duration_ms": 300}
+            for at_ms, target in [
+                (1400, "decode/1"),
+                (1800, "pod/0"),
+                (2600, "decode/0"),
+                (2600, "pod/1"),
+                (2600, "pod/0"),
+            ]
         ],
     }
     (tmp_path / "scenario.json").write_text(json.dumps(scenario))

@@ -110,7 +110,7 @@ def test_gateway_finds_an_instance_and_drains(binary, engine, exit_stack, monkey
     response = connection.getresponse()
     assert response.read(len(EVENT)) == EVENT
     assert response.headers["X-KV-Path"] == "local_prefill"
-    added_fields = {"kv_transfer_params": {"kvhandoff": ANY}}
+    added_fields = {"kv_transfer_params": {"kvhandoff": ANY, "replay": ""}}
     assert engine.bodies == [body | added_fields]
     metrics = fetch_text(url + "/metrics")[1].splitlines()
     assert {"kvhandoff_open_requests 1", "kvhandoff_connected_workers 1"} <= set(metrics)

@@ -300,7 +300,8 @@ void ClientRequest::start_attempt(const Route& route) {
   DecodeAttempt& attempt = *attempts_.emplace_back(std::make_unique<DecodeAttempt>(
       scope_, static_cast<DecodeAttempt::Listener&>(*this),
       Handoff::Options{.max_wait = max_wait_, .first_token_deadline = get_first_token_deadline({})},
-      StreamParser(history_, tracks_tokens_, body_.returns_token_ids())));
+      StreamParser(history_, tracks_tokens_, body_.returns_token_ids()),
+      timeout_ ? deadline_ : TimePoint::max()));
   attempt.start_prefill(route, suspect);
   send_to_decode(attempt, route.decode);
 }

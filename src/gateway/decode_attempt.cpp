@@ -28,10 +28,12 @@ DecodeAttempt::OwnedHandoff::OwnedHandoff(DecodeAttempt& attempt, Handoff::Optio
       }()) {}
 
 DecodeAttempt::DecodeAttempt(const RequestScope& request, Listener& listener,
-                             const Handoff::Options& options, StreamParser parser)
+                             const Handoff::Options& options, StreamParser parser,
+                             TimePoint response_deadline)
     : listener_(listener),
       request_(request),
       handoff_options_(options),
+      response_deadline_(response_deadline),
       handoff_(std::make_unique<OwnedHandoff>(*this, options)),
       parser_(std::move(parser)) {}
 
@@ -282,10 +284,16 @@ AttemptHealth DecodeAttempt::get_health() const {
   return is_late_ || request_.context.rescue_policy.may_rescue({delay, delay}) ? kSlow : kWorking;
 }
 
-// A stream that would have to be generated again gains nothing by leaving early.
+// A stream that would have to be generated again gains nothing by leaving early. Nor does one that
+// is due before its instance exits, and a handover could make that one late.
 bool DecodeAttempt::is_retiring() const {
   const StreamHistory& history = parser_.get_history();
-  return (get_instance().get_load().is_draining() || hang_count_ >= kRetiringHangCount) &&
+  const Instance& instance = get_instance();
+  const bool may_outlast_drain =
+      instance.get_load().is_draining() &&
+      response_deadline_ >
+          instance.get_drain_report_time() + request_.context.options.decode_drain_timeout;
+  return (may_outlast_drain || hang_count_ >= kRetiringHangCount) &&
          (!history.has_output() || history.is_resumable());
 }
 

@@ -39,9 +39,10 @@ class DecodeAttempt {
   };
   enum class ApiHealth { kUnknown, kHealthy, kFailed };
 
-  /// Its handoff has no prefill yet. `send_request` must follow.
+  /// Its handoff has no prefill yet. `send_request` must follow. `response_deadline` is the end of
+  /// the client's timeout, or `TimePoint::max()`.
   DecodeAttempt(const RequestScope& request, Listener& listener, const Handoff::Options& options,
-                StreamParser parser);
+                StreamParser parser, TimePoint response_deadline);
 
   /// Starts the prefill of `route`, if any. It takes over that of `suspect` instead, if that has a
   /// prefill which no decode agent knows of. `suspect` may be null.
@@ -163,6 +164,7 @@ class DecodeAttempt {
   Listener& listener_;
   const RequestScope& request_;
   const Handoff::Options handoff_options_;
+  const TimePoint response_deadline_;
   /// Set from `send_request` on.
   std::optional<Dispatch> dispatch_;
   std::unique_ptr<http::Exchange> api_probe_;

@@ -7,13 +7,13 @@ namespace {
 /// A stream whose engines resume from tokens. Each token has one letter as its text.
 class HedgedStream : public FailoverFixture {
  protected:
-  HedgedStream() {
+  explicit HedgedStream(std::vector<http::Header> headers = {}) {
     start_fleet(0, 2);
     for (ScriptedInstance& instance : decoders_) {
       instance.hello.set_supports_event_ids(true);
       reconnect_instance(instance);
     }
-    start_request({.token_count = 1, .is_streaming = true});
+    start_request({.token_count = 1, .is_streaming = true, .headers = std::move(headers)});
     start_output(get_first_call(), "", 'a');
   }
   EngineCall& get_first_call() { return decode_calls_.at(0); }
@@ -211,6 +211,25 @@ TEST_F(HedgedStream, FailsIfTenAttemptsAreAborted) {
   for (int index = 0; index < 9; ++index) ASSERT_TRUE(abort_attempt(R"("code":503)"));
   EXPECT_FALSE(abort_attempt(R"("code":503)"));
   EXPECT_THAT(exchanges_[0]->get_response().body, testing::HasSubstr("generation_failed"));
+}
+
+class HedgedStreamWithTimeout : public HedgedStream {
+ protected:
+  HedgedStreamWithTimeout() : HedgedStream({{"X-Request-Timeout-Ms", "29000"}}) {}
+};
+
+TEST_F(HedgedStreamWithTimeout, StaysOnADrainingInstanceThatExitsAfterItsDeadline) {
+  start_drain();
+  stream_tokens(50, 500ms);
+  EXPECT_EQ(decode_calls_.size(), 1);
+  EXPECT_EQ(get_client_text(), "a" + std::string(50, 'b'));
+}
+
+TEST_F(HedgedStreamWithTimeout, LeavesAnInstanceThatHangsDuringItsDrain) {
+  start_drain();
+  get_first_call().instance.answers_polls = false;
+  start_output(wait_for_second_attempt(), "a", 'x');
+  EXPECT_EQ(get_client_text(), "ax");
 }
 
 using SecondAttempt = FailoverFixture;

@@ -28,6 +28,7 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [How a history moves between instances](history-transfer.md)
 - [Planning history loads](history-plans.md)
 - [A wrong history must change the fake model's text](fake-history-state.md)
+- [History loads inside vLLM](vllm-history-loads.md)
 
 ## Liveness
 

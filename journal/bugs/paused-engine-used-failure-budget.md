@@ -7,9 +7,11 @@ event, which counted. After two aborts, one dispatch to an instance that was sti
 
 **Fix.** An error event with code 503, or of type `overloaded_error`, counts like a lost connection: as a crash only if an
 outage follows, and always towards the limit of ten attempts. The first fix did not count it at all, so a stream that every engine
-aborts could have moved without end.
+aborts could have moved without end. The second let the request return to the paused instance, whose agent admits it, and so
+cancel its queued attempt elsewhere. That instance now stays excluded while another attempt is not hung.
 
 **Tests.** `HedgedStream.OutlastsMoreErrorEventsOfPausedEnginesThanItsBudgetOfFailures` and `HedgedStream.FailsIfTenAttemptsAreAborted`.
-The fix has not run on vLLM.
+For the exclusion, `StaysInAQueueInsteadOfReturningToAPausedEngine` and `ReturnsToAnEngineThatHasAbortedItIfTheOtherIsSilent`.
 
-**Cost.** A stream that every engine aborts gets ten attempts instead of three.
+**Cost.** A stream that every engine aborts gets ten attempts instead of three. They last about 3 s, so a longer
+pause of all instances still ends it.

@@ -257,10 +257,12 @@ std::optional<Route> ClientRequest::select_alternative(Alternative required) {
   }
   if (!has_room) context_.decode_pool.request_loads();
   if (rate_route(route) >= Alternative::kBusy) return route;
-  // The instances that have refused or failed it may have recovered by the next search.
-  std::erase_if(placement_.excluded_decode_ids, [this](policy::InstanceId instance_id) {
+  // The instances that have refused or failed it may have recovered by the next search. Only an
+  // attempt shows the end of an engine's pause, and it would displace a queued one.
+  const bool are_all_hung = std::ranges::all_of(attempts_, &DecodeAttempt::was_hung);
+  std::erase_if(placement_.excluded_decode_ids, [&](policy::InstanceId instance_id) {
     return attempts_.empty() ? is_accepted_
-                             : !(failures_.has_lasting_failure(instance_id) ||
+                             : !(failures_.has_lasting_failure(instance_id, !are_all_hung) ||
                                  undersized_ids_.contains(instance_id));
   });
   return route;

@@ -346,7 +346,7 @@ FailureHistory::Kind DecodeAttempt::get_failure_kind() const {
   const http::Exchange& exchange = get_exchange();
   // An engine that has exited is silent too.
   if (get_instance().is_silent() && !get_instance().is_refused()) return kSilence;
-  if (parser_.get_status().is_unavailable) return kConnectionLoss;
+  if (parser_.get_status().is_unavailable) return kUnavailable;
   if (!exchange.is_complete()) {
     return exchange.get_error().empty() && dispatch_->is_attached() ? kOther : kConnectionLoss;
   }

@@ -15,14 +15,16 @@ constexpr Duration kMinRunTimeTolerance = std::chrono::milliseconds(50);
 
 /// Whether a failure of `kind` counts only if an outage of its instance follows.
 bool needs_outage(FailureHistory::Kind kind) {
-  return kind == FailureHistory::Kind::kConnectionLoss || kind == FailureHistory::Kind::kApiError;
+  using enum FailureHistory::Kind;
+  return kind == kConnectionLoss || kind == kUnavailable || kind == kApiError;
 }
 
 }  // namespace
 
 bool FailureHistory::awaits_outages() const {
   return has_repeated_point() || (count_possible_failures() + 1 >= max_failure_count_ &&
-                                  failures_.back().kind == Kind::kConnectionLoss);
+                                  (failures_.back().kind == Kind::kConnectionLoss ||
+                                   failures_.back().kind == Kind::kUnavailable));
 }
 
 bool FailureHistory::is_exhausted() const {
@@ -34,10 +36,12 @@ bool FailureHistory::allows_remote_prefill() const {
   return prefill_crash_count_ == 0 || count_possible_failures() + 1 < max_failure_count_;
 }
 
-bool FailureHistory::has_lasting_failure(policy::InstanceId instance_id) const {
+bool FailureHistory::has_lasting_failure(policy::InstanceId instance_id,
+                                         bool counts_unavailable) const {
   return std::ranges::any_of(failures_, [&](const Failure& failure) {
     return failure.instance_id == instance_id && failure.kind != Kind::kSilence &&
-           failure.kind != Kind::kConnectionLoss && !has_outage(failure);
+           failure.kind != Kind::kConnectionLoss &&
+           (counts_unavailable || failure.kind != Kind::kUnavailable) && !has_outage(failure);
   });
 }
 

@@ -11,9 +11,11 @@ namespace kvhandoff::gateway {
 class FailureHistory {
  public:
   enum class Kind {
-    /// A connection ended, or a stream did with the error for status 503. That is a crash only if
-    /// an outage of the instance follows.
+    /// A connection ended. That is a crash only if an outage of the instance follows.
     kConnectionLoss,
+    /// A stream ended with the error for status 503. That too is a crash only if an outage follows.
+    /// The engine may be paused, which its agent does not report.
+    kUnavailable,
     /// The instance paused or was cut off. Only the number of attempts is bounded.
     kSilence,
     /// Its API server answered with status 500 before the engine had the request, as one that shuts
@@ -60,8 +62,9 @@ class FailureHistory {
   [[nodiscard]] bool is_empty() const { return failures_.empty(); }
   [[nodiscard]] bool has_failure(policy::InstanceId instance_id) const;
   /// Whether the instance has failed the request by an error or a stall, and has not restarted
-  /// since.
-  [[nodiscard]] bool has_lasting_failure(policy::InstanceId instance_id) const;
+  /// since. `Kind::kUnavailable` counts only if `counts_unavailable`.
+  [[nodiscard]] bool has_lasting_failure(policy::InstanceId instance_id,
+                                         bool counts_unavailable) const;
   /// Whether the answers below can still change, until the outages of the latest failures show.
   [[nodiscard]] bool awaits_outages() const;
   /// Whether the request must get no further attempt.

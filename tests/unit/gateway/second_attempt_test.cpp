@@ -213,6 +213,27 @@ TEST_F(HedgedStream, FailsIfTenAttemptsAreAborted) {
   EXPECT_THAT(exchanges_[0]->get_response().body, testing::HasSubstr("generation_failed"));
 }
 
+TEST_F(HedgedStream, StaysInAQueueInsteadOfReturningToAPausedEngine) {
+  ASSERT_TRUE(abort_attempt(R"("code":503)"));
+  EngineCall& queued = get_decode_call();
+  queued.send_report("queued {}");
+  queued.set_poll_answer("queued {}");
+  world_.run_for(4s);
+  EXPECT_EQ(decode_calls_.size(), 2);
+  start_output(queued, "a", 'x');
+  EXPECT_EQ(get_client_text(), "ax");
+}
+
+TEST_F(HedgedStream, ReturnsToAnEngineThatHasAbortedItIfTheOtherIsSilent) {
+  ASSERT_TRUE(abort_attempt(R"("code":503)"));
+  start_output(get_decode_call(), "a", 'x');
+  get_other_instance().answers_polls = false;
+  EngineCall& third = wait_for_second_attempt();
+  EXPECT_EQ(&third.instance, &get_first_call().instance);
+  start_output(third, "ax", 'y');
+  EXPECT_EQ(get_client_text(), "axy");
+}
+
 class HedgedStreamWithTimeout : public HedgedStream {
  protected:
   HedgedStreamWithTimeout() : HedgedStream({{"X-Request-Timeout-Ms", "29000"}}) {}

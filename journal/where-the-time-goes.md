@@ -1,5 +1,97 @@
 # Where the time goes
 
+## Agents with history loads: 274a0e1
+
+This is one run and its baseline without faults, at the same time, each on 16 of a virtual machine's 32 cores, with a seed that nothing was tuned to.
+It has 128 ranks, an eighth of the target for agents, at 63% load, and seven pods are killed. Both runs completed all 27,275 requests,
+with no wrong output, violation or false verdict. The hypervisor withheld 57 CPU-seconds from the machine.
+
+    kvhandoff bench --scenario scenarios/agents_pod_loss.json --seed 502 --output-dir agents
+    kvhandoff bench --scenario scenarios/agents_pod_loss.json --seed 502 --no-faults --output-dir baseline
+    kvhandoff report agents --baseline-report baseline/report.json
+
+**The limit** of a turn is the prefill of its uncached tokens on an idle rank, at 110 us a token. Devices are timed and bytes are scaled, so
+**the run says nothing about a real network**: at 128 KiB a token it would have moved 42 TB, of which 34 are history loads.
+[history-plans.md](history-plans.md) has runs on throttled links.
+
+Times are in milliseconds. *Slowest* is the mean of the 1% of turns that are furthest above their limit. Medians do not add up.
+
+| Median; mean; slowest | All 24,280 turns after the warm-up | The 485 affected turns |
+|---|---|---|
+| **TTFT** | 184; 314; 2,686 | 195; 375; 6,978 |
+| **Its limit** | 141; 266; 1,938 | 149; 261; 3,528 |
+| Upload, placement, transfer tail and delivery: mean | 5 | 5 |
+| Attempts that failed, with their detection | 0; 1; 87 | 0; 49; 2,763 |
+| History load | 2; 3; 4 | 5; 6; 0 |
+| Queue for a device | 2; 26; 432 | 0; 25; 191 |
+| Prefill, with the steps that interrupt it | 150; 279; 2,156 | 163; 288; 4,021 |
+| Within 1 s of the same turn in the baseline | 99.9% of the unaffected ones | 477, or 98.4% |
+
+| After a kill | When half, 90% and all had finished |
+|---|---|
+| Gateways and decode workers know the verdict | 7, 10, 14 |
+| The 41 requests in flight have left the pod | 7, 12, 16 |
+| They have their first token; 35 had at most 500 ms added | 397, 4,135, 4,430 |
+| From the fault's end, the seven pods serve a transfer again | 192, 1,187, 1,187 |
+
+| Devices, over the whole run | |
+|---|---|
+| Ranks computing: mean; 10th and 90th percentile | 65%; 56%, 76% |
+| Decode devices in decode steps; in prefill | 39%; 0.6% |
+| Host CPUs of ranks, decode workers, gateways, trackers | 1.2, 1.2, 0.8, 0.1 cores |
+
+A device that does not compute waits for a request. Sending takes no device time, and nothing waits for a disk.
+
+### Why the last ones were last
+
+The mean TTFT is 1.18 times its limit, against 2.1 in the earlier table, which has another seed and larger blocks. For the slowest affected turns it is 2.0 times.
+28 turns took over 1 s longer than in the baseline. **All were first turns**, whose prompts are long and uncached. By their largest delay:
+
+| Cause | Turns |
+|---|---|
+| It waited in a rank's queue, without a failed attempt | 10 |
+| Other work overtook it, without a failed attempt on a rank | 9 |
+| A kill discarded its first attempt | 8 |
+| Other work overtook its local prefill, after a fallback for its deadline | 1 |
+
+What stands in the way is the lost progress of a long prefill, which would have to be handed off in complete parts.
+Load is also still uneven at the extremes: one decode worker was busy for only 2% of the run, and one spent 18% on prefill.
+
+## The brief's fleet: 99e9b17 against 274a0e1
+
+History loads, hedging and the trackers' changes lie between these commits. The runs alternated, old first, on 32 otherwise idle cores, with seed 501.
+**The scenario is `timed_fleet.json` shortened from 165 to 108 s**, equally for both: the same fleet, load and ten fault kinds, with half the
+repeats or targets of each. The faults start at 12, 21, 30, 39, 48, 58, 67, 77, 88 and 98 s.
+
+Every run completed all 167,425 requests: none was refused or failed, and there was no wrong output, violation or false verdict.
+Cells list runs 1, 2 and 3. Fault goodput is the percentage within 500 ms, with the count of affected requests in parentheses.
+
+| | 99e9b17 | 274a0e1 |
+|---|---|---|
+| Paused pod | 98.8 (255), 97.4 (270), 97.3 (262) | **96.5 (259), 96.9 (260), 96.8 (250)** |
+| Partitioned host | 97.4 (231), 97.0 (235), 95.6 (206) | 96.1 (255), 96.9 (255), 97.8 (269) |
+| Frozen data path | 99.6 (283), 100 (280), 100 (288) | 99.3 (278), 99.6 (272), 100 (267) |
+| MTU black hole | 86.4 (302), 91.3 (312), 92.6 (340) | 91.5 (316), 92.9 (310), 93.1 (364) |
+| A quarter of the hosts paused | 78.0 (232), 73.8 (267), 74.6 (260) | 81.4 (221), 75.8 (244), 78.4 (236) |
+| Kill | 93.9 (196), 95.5 (199), 96.7 (184) | 95.5 (177), 92.0 (188), 94.6 (186) |
+| Silent kill | 97.2 (143), 96.8 (155), 96.5 (144) | 96.5 (141), 95.2 (146), 98.7 (155) |
+| Slow link | 78.1 (187), 82.8 (198), 83.2 (185) | 82.2 (180), 82.3 (181), 87.6 (201) |
+| Slow compute | 91.0 (255), 91.6 (227), 91.3 (300) | 92.9 (324), 89.0 (228), 94.2 (240) |
+| Repeated pauses | 95.3 (321), 95.3 (320), 92.5 (253) | 93.3 (315), 96.4 (308), 98.1 (313) |
+| TTFT p50 in ms; its limit is 164 | 178, 175, 174 | 176, 174, 174 |
+| TTFT p99 in ms; its limit is 1,677 | 1,750, 1,747, 1,743 | 1,760, 1,758, 1,746 |
+| CPU seconds of ranks | 521, 482, 462 | 507, 458, 443 |
+| Of decode workers | 584, 547, 520 | 569, 513, 494 |
+| Of gateways | 459, 435, 420 | 453, 418, 410 |
+| Of trackers | 52, 48, 45 | 46, 41, 40 |
+| CPU seconds that the hypervisor withheld | 270, 65, 4 | 156, 5, 3 |
+
+The ranges of fault goodput overlap for nine kinds. For a paused pod every new run is below every old one, by 0.6 points between the medians.
+That is under two requests a run, and three runs cannot tell it from noise. CPU time fell with the withheld time, which favours the later run of each pair.
+In the last pair, where almost none was withheld, the new code used 4% less.
+
+## Before history loads: ff2c5b5
+
 These runs use the code of ff2c5b5 on one virtual machine with 32 cores, with timed devices and scaled bytes. Each column is one run, on a seed that
 nothing was tuned to. No output was wrong, no request was refused or failed, and there was no false verdict.
 
@@ -13,7 +105,7 @@ The second has 128 ranks, an eighth of the target for agents, at 55% load on 16 
 At 128 KiB a token the two runs would have moved 75 and 158 TB, so **they say nothing about a real network**: the second would need 14 GB/s from each rank,
 because every handoff sends the whole history.
 
-## The table
+### The table
 
 Times are in milliseconds. *Slowest* is the mean of the 1% of turns that are furthest above their limit. Medians do not add up.
 
@@ -44,7 +136,7 @@ Times are in milliseconds. *Slowest* is the mean of the 1% of turns that are fur
 A device that does not compute waits for a request. Sending takes no device time, and nothing waits for a disk. The phase rows count the
 requests that left within 600 ms of the fault: 528 of 534, and 53 of 53.
 
-## Why the last ones were last
+### Why the last ones were last
 
 **The brief's fleet waits.** Without a fault it is within 7% of the limit. 423 rescued requests missed the 500 ms. By their largest delay:
 
@@ -66,4 +158,4 @@ So the next steps are an earlier rescue from slowness, and second attempts that 
 - Three handoffs fell back as `stalled` without a frozen path. In an earlier run, such a handoff had sent its cached prefix,
   and then waited 1.7 s behind a second attempt.
 
-What stands in the way is that a history cannot move. [history-failover.md](history-failover.md) counts the misses by cause.
+What stood in the way was that a history could not move. [history-failover.md](history-failover.md) counts the misses by cause.

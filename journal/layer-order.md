@@ -59,3 +59,21 @@ On this machine the link is no faster than prefill: 6.4 to 7.1 GB/s against 7.2.
 A prompt of 9,600 tokens (1,200 MiB, two steps) ran on 4 CPUs of a busy Zen 5 guest, with one handoff in each of three alternating runs.
 The time after the last layer fell from 223 (199-272) to 50 (29-106) ms, and the time if all is final at once from 246 (231-262) to 186 (184-201) ms.
 The CPU time was unchanged: 0.54 (0.50-0.55) and 0.53 (0.46-0.66) s per GB. The single changes were not measured at this size.
+
+## On a GPU
+
+One run on an H200 with 16 CPUs, over loopback, on c40371c: the 19 tests of `test_gpu_staging.py` passed. Each cell is the median and range of one
+series of three to five handoffs. The series did not alternate, because no machine was available for a second run.
+
+| Caches | Build | ms after the last layer | Prefill, ms | GB/s if final at once | CPU-seconds per GB, by layer |
+|---|---|---|---|---|---|
+| 300 MiB, both on the GPU | Before | 58.3 (53.6-60.9) | 44.5 | 5.6 (5.1-5.6) | 0.69 |
+| | All changes | 7.9 (7.8-9.6) | 51.9 | 8.2 (7.6-9.1) | 0.83 |
+| Only the source's | All changes | 5.1 (4.9-5.3) | 45.3 | 8.5 (7.6-8.9) | 0.79 |
+| Only the destination's | All changes | 3.9 (3.4-5.3) | 43.7 | 8.6 (8.0-9.3) | 0.80 |
+| Both simulated | All changes | 3.5 (3.2-3.8) | 43.7 | 9.3 (8.8-10.3) | 0.72 |
+| 14 MiB, both on the GPU | Before | 5.0 (4.5-6.2) | 9.7 | 3.0 (2.7-3.1) | 1.24 |
+| | All changes | 1.5 (1.2-1.9) | 14.0 | 3.6 (3.2-4.0) | 1.69 |
+
+Prefill itself took 7 ms longer with 300 MiB, and 4 ms longer with 14 MiB, which cancels the small handoff's gain. With only the source on the GPU, the large one
+lost 1 ms. So the likely cause is that two processes shared the device, which separate instances do not. That is not confirmed.

@@ -15,3 +15,5 @@ For the exclusion, `StaysInAQueueInsteadOfReturningToAPausedEngine` and `Returns
 
 **Cost.** A stream that every engine aborts gets ten attempts instead of three. They last about 3 s, so a longer
 pause of all instances still ends it.
+
+**On vLLM,** the second fix failed 1 of 24 streams under rolling pauses of 4 s, and the last one none of 48.

@@ -7,6 +7,8 @@ import json
 import threading
 import urllib.request
 
+import pytest
+
 SETTINGS = {
     "pods": 2,
     "ranks_per_pod": 1,
@@ -71,12 +73,20 @@ def test_turns_follow_their_answers_and_outlast_a_refusal(binary, start_cluster,
         assert next_request["sent_ms"] >= request["end_ms"] + 149.999
 
 
-def test_paired_run_counts_the_turns_that_lose_their_history(binary, tmp_path):
+ONE_NODE_OF_EACH_ROLE = [(1800, "pod/0"), (2600, "decode/0")]
+EVERY_NODE = [(1400, "decode/1"), *ONE_NODE_OF_EACH_ROLE, (2600, "pod/1"), (2600, "pod/0")]
+
+
+@pytest.mark.parametrize(
+    ("history_transfer", "kills"), [("on", ONE_NODE_OF_EACH_ROLE), ("off", EVERY_NODE)]
+)
+def test_paired_run_counts_the_turns_that_lose_their_history(
+    binary, tmp_path, history_transfer, kills
+):
     conversations = {"preload_ms": 1000, "mean_turn_count": 8, "mean_think_ms": 300}
     scenario = {
         **SETTINGS,
-        # A history that can be loaded is not computed again.
-        "history_transfer": "off",
+        "history_transfer": history_transfer,
         "traffic": {
             "requests_per_second": 6,
             "duration_ms": 2500,
@@ -84,16 +94,9 @@ def test_paired_run_counts_the_turns_that_lose_their_history(binary, tmp_path):
             "mean_output_length": 3,
             "conversations": conversations,
         },
-        # Every node is lost, so some histories are too, wherever the gateway places them.
         "faults": [
             {"at_ms": at_ms, "action": "kill", "target": target, "duration_ms": 300}
-            for at_ms, target in [
-                (1400, "decode/1"),
-                (1800, "pod/0"),
-                (2600, "decode/0"),
-                (2600, "pod/1"),
-                (2600, "pod/0"),
-            ]
+            for at_ms, target in kills
         ],
     }
     (tmp_path / "scenario.json").write_text(json.dumps(scenario))
@@ -113,7 +116,10 @@ def test_paired_run_counts_the_turns_that_lose_their_history(binary, tmp_path):
         affected = report["sessions"]["roles"][role]["affected"]
         assert affected["paired_wait_ms"]["count"] == affected["count"] > 0
     baseline = json.loads((output / "no-faults" / "report.json").read_text())
-    assert 1 <= baseline["work"]["computed_over_new"] < report["work"]["computed_over_new"]
+    assert baseline["work"]["computed_over_new"] >= 1
+    # Only the loss of every copy is sure to make an instance compute a history again.
+    if kills == EVERY_NODE:
+        assert baseline["work"]["computed_over_new"] < report["work"]["computed_over_new"]
     phases = baseline["ttft_phases"]["all"]
     assert phases["count"] == baseline["sessions"]["all"]["count"]
     assert phases["phases_ms"]["prefill_compute"]["p50"] > 0

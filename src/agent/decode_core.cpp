@@ -20,6 +20,12 @@ std::string get_reservation_host(const Handoff& handoff) {
   return host.empty() ? "unnamed" : host;
 }
 
+/// A wait up to the handoff's own prefill time is usual even without overload.
+TimePoint estimate_queue_end(TimePoint assignment_time, const proto::Assignment::Handoff& handoff) {
+  const Duration wait = net::from_microseconds(handoff.wait_us());
+  return assignment_time + wait - (net::from_microseconds(handoff.remaining_us()) - wait);
+}
+
 }  // namespace
 
 DecodeCore::DecodeCore(Runtime& runtime, DecodeAgentOptions options)
@@ -257,6 +263,7 @@ void DecodeCore::apply_assignment(Request& request, const proto::Assignment& mes
             : schedule_.has_time_for_handoff(unqueued);
     if (is_unusable || !uses_handoff) handoff.reset();
     if (handoff) reservation = remote;
+    request.queue_end_time = estimate_queue_end(request.assignment_time, message.handoff());
   }
   if (is_first && !handoff && estimate_local_wait(request) > request.max_wait) {
     return refuse_request(request, "queue");
@@ -328,9 +335,9 @@ bool DecodeCore::try_admit(Request& request, policy::Reservation reservation) {
 }
 
 void DecodeCore::refuse_request(Request& request, std::string_view reason) {
-  add_report(request.origin)
-      .mutable_refused()
-      ->set_retry_us(net::to_microseconds(get_queue_time()));
+  proto::Report::Refused& report = *add_report(request.origin).mutable_refused();
+  report.set_retry_us(net::to_microseconds(get_queue_time()));
+  report.set_reason(std::string(reason));
   emit_event("refuse", request, reason);
   cancel_request(request.id);
 }
@@ -679,6 +686,9 @@ void DecodeCore::write_load(proto::AgentMessage::Load& load) const {
   load.set_is_stalled(is_stalled_);
   load.set_stream_count(stream_count + queue_.size());
   load.set_pending_count(pending_requests_.size());
+  load.set_prefill_wait_count(std::ranges::count_if(
+      pending_requests_,
+      [now = get_time()](const auto& entry) { return entry.second->is_in_prefill_queue(now); }));
   if (!expected_ends_.empty()) {
     load.set_busy_us(net::to_microseconds(*expected_ends_.rbegin() - get_time()));
   }

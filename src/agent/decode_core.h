@@ -51,6 +51,10 @@ class DecodeCore final : public AgentCore {
   enum class State { kQueued, kArrived, kLoading, kFailed, kLocal, kLoaded, kRunning, kAborted };
 
   struct Request {
+    [[nodiscard]] bool is_in_prefill_queue(TimePoint now) const {
+      return state == State::kLoading && now < queue_end_time;
+    }
+
     RequestId id = 0;
     Origin origin;
     /// Empty for a further sequence of a dispatch, which has no events.
@@ -87,6 +91,8 @@ class DecodeCore final : public AgentCore {
     /// Since when `find_late_prefills` has included it at every check.
     std::optional<TimePoint> late_forecast_time{};
     TimePoint load_start_time{};
+    /// Until this time, only a long queue on its prefill instance makes it hold its claim.
+    TimePoint queue_end_time{};
     FallbackReason failure = FallbackReason::kCancelled;
     TimePoint failure_time{};
     /// Why the request is in kLocal.

@@ -12,6 +12,7 @@ namespace {
 
 using net::from_microseconds;
 using VerdictKind = ResponseVerdict::Kind;
+namespace causes = serving::causes;
 
 /// How many decode instances may refuse a request before the gateway does.
 constexpr std::size_t kMaxRefusalCount = 4;
@@ -42,8 +43,10 @@ bool update_count(std::size_t& count, bool& was_counted, bool is_counted) {
 
 }  // namespace
 
-http::RequestError create_overload_error(Duration retry_delay) {
-  return {429, "overloaded", "", "the fleet is too busy to serve the request in time",
+http::RequestError create_overload_error(const serving::Cause& cause, Duration retry_delay) {
+  return {429, "overloaded", "",
+          fmt::format("the fleet is too busy to serve the request in time: {} ({})",
+                      cause.description, cause.name),
           std::chrono::ceil<std::chrono::milliseconds>(retry_delay)};
 }
 
@@ -97,7 +100,7 @@ ClientRequest::~ClientRequest() {
     finish_request("cancelled");
     return;
   }
-  send_error(create_shutdown_error(), "failed");
+  send_error(create_shutdown_error(), "failed", causes::kShuttingDown);
 }
 
 void ClientRequest::check_admission(std::optional<Route> route) {
@@ -117,7 +120,11 @@ void ClientRequest::check_admission(std::optional<Route> route) {
     net_wait = hold_time + placement_.estimate_net_wait(*route);
   }
   const Duration wait = hold_time + route->prefill.value_or(route->decode).published_wait;
-  if (net_wait > max_wait_ || arrival_time_ + wait > deadline_) return refuse_request(wait);
+  if (net_wait > max_wait_ || arrival_time_ + wait > deadline_) {
+    const serving::Cause& queue =
+        route->prefill ? causes::kPrefillQueue : causes::kLocalPrefillQueue;
+    return refuse_request(2 * hold_time > wait ? causes::kGatewayHold : queue, wait);
+  }
   if (is_next && context_.try_start_request(*this)) return start_attempt(*route);
   held_position_ = context_.held_requests.insert(context_.held_requests.end(), this);
 }
@@ -125,7 +132,7 @@ void ClientRequest::check_admission(std::optional<Route> route) {
 void ClientRequest::release_hold() {
   // Agents admit by the speed of their own devices, which shows a shared bottleneck too late.
   const Duration delay = get_time() - arrival_time_ + context_.admission.get_median_lateness();
-  if (delay > get_max_hold_time()) return refuse_request(delay);
+  if (delay > get_max_hold_time()) return refuse_request(causes::kGatewayHold, delay);
   context_.held_requests.erase(std::exchange(held_position_, std::nullopt).value());
   overdue_prefill_expiry_ = get_time() + timeouts::kFallbackReactionTime;
   set_overdue(true, /*has_overdue_prefill=*/true);
@@ -152,7 +159,9 @@ void ClientRequest::update_overdue(TimePoint now) {
 
 void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
   if (held_position_) {
-    if (now - arrival_time_ > get_max_hold_time()) refuse_request(get_max_hold_time());
+    if (now - arrival_time_ > get_max_hold_time()) {
+      refuse_request(causes::kGatewayHold, get_max_hold_time());
+    }
     return;
   }
   idle_time_ += timeouts::kGatewayTickInterval;
@@ -180,8 +189,8 @@ void ClientRequest::update_attempts() {
     retry_time_.reset();
     if (has_caused_crashes()) {
       return fail_request(
-          failure_message_ + "; two instances crashed at the same point of the request",
-          "repeated_crash");
+          causes::kRepeatedCrash,
+          failure_message_ + "; two instances crashed at the same point of the request");
     }
   }
   RequestStatus status = get_status();
@@ -209,10 +218,11 @@ void ClientRequest::update_attempts() {
       }
       return start_attempt(route.value());
     case Action::Kind::kTimeOut:
-      if (!may_be_admitted()) return refuse_request({});
-      return fail_request(has_begun() ? failure_message_ : "no output arrived by the deadline");
+      if (!may_be_admitted()) return refuse_request(causes::kAdmissionTimeout, {});
+      return fail_request(status.is_deadline_due ? causes::kDeadline : causes::kDecodeLost,
+                          has_begun() ? failure_message_ : "no output arrived by the deadline");
     case Action::Kind::kFail:
-      return fail_request(failure_message_);
+      return fail_request(causes::kDecodeLost, failure_message_);
     case Action::Kind::kRefuse:
       return refuse_without_route();
   }
@@ -409,18 +419,19 @@ bool ClientRequest::check_response_time(DecodeAttempt& attempt,
     placement_.excluded_decode_ids.push_back(instance.get_id());
     if (++refusal_count_ >= kMaxRefusalCount ||
         !placement_.select_decode(nullptr, /*accepts_full=*/true)) {
-      refuse_request({}, *min_response_time_);
+      refuse_request(causes::kDecodeCapacity, {}, *min_response_time_);
     } else if (!try_redirect(attempt)) {
-      refuse_request({});
+      refuse_request(causes::kDecodeCapacity, {});
     }
   } else if (min_time > context_.exit_time.value_or(TimePoint::max()) - get_time()) {
-    send_error(create_shutdown_error(), "refused");
+    send_error(create_shutdown_error(), "refused", causes::kShuttingDown);
   } else if (!outlasts_instance) {
     return true;
   } else if (placement_.has_available_decode()) {
     handle_refusal(attempt, {});
   } else {
-    send_error(context_.decode_pool.create_unavailable_error(), "refused");
+    send_error(context_.decode_pool.create_unavailable_error(), "refused",
+               causes::kNoDecodeInstance);
   }
   return false;
 }
@@ -443,7 +454,9 @@ void ClientRequest::handle_refusal(DecodeAttempt& attempt, Duration retry_delay)
 void ClientRequest::handle_overload(DecodeAttempt& attempt, Duration retry_delay) {
   record_prefix_hit(attempt);
   end_attempt(attempt, "refused");
-  if (attempts_.empty() && !is_accepted_) return refuse_request(retry_delay);
+  if (attempts_.empty() && !is_accepted_) {
+    return refuse_request(recorder_.get_refusal_cause(), retry_delay);
+  }
   retry_time_ = retry_time_.value_or(get_time() + timeouts::kPollInterval);
 }
 
@@ -457,6 +470,9 @@ void ClientRequest::handle_first_token(DecodeAttempt& attempt,
   max_cached_tokens_ = std::min(hit_count, max_cached_tokens_.value_or(hit_count));
   const CacheUsage usage{*max_cached_tokens_, report.stored_tokens()};
   is_accepted_ = has_had_first_token_ = true;
+  if (!body_.is_streaming()) {
+    recorder_.record_first_token(attempt.get_dispatch().get_record(), usage.hit_count);
+  }
   context_.admission.record_first_token(get_time(), get_time() - handoff.get_predicted_end());
   placement_.excluded_decode_ids.clear();
   refusal_count_ = 0;
@@ -506,18 +522,19 @@ void ClientRequest::handle_verdict(DecodeAttempt& attempt, const ResponseVerdict
     case VerdictKind::kUnconfirmedError:
       return handle_client_error(attempt, verdict);
     case VerdictKind::kInvalidOutput:
-      return relay_confirmed_error(attempt, "rejected");
+      return relay_confirmed_error(attempt, "rejected", causes::kInvalidRequest);
     case VerdictKind::kInvalidEvent:
       response_.send_error({.status = 400, .body = verdict.detail});
-      return finish_request("rejected");
+      return finish_request("rejected", causes::kInvalidRequest);
     case VerdictKind::kInternalError:
     case VerdictKind::kInternalErrorEvent:
       return handle_internal_error(attempt, verdict.detail);
     case VerdictKind::kDiverged:
       if (attempts_.size() == 1) {
-        return fail_request(fmt::format("the stream moved to the decode instance {}, but {}",
-                                        attempt.get_instance().get_listing().domain.pod,
-                                        verdict.detail));
+        return fail_request(
+            causes::kDiverged,
+            fmt::format("the stream moved to the decode instance {}, but {}",
+                        attempt.get_instance().get_listing().domain.pod, verdict.detail));
       }
       [[fallthrough]];
     case VerdictKind::kLost:
@@ -533,6 +550,11 @@ ResponseVerdict ClientRequest::relay_stream(DecodeAttempt& attempt) {
   entry_->client_silence = {};
   response_.write_events(context_.events, verdict.kind == VerdictKind::kCompleted,
                          attempt.has_used_transfer());
+  if (!gap_meter_.has_output()) {
+    recorder_.record_first_token(attempt.get_dispatch().get_record(),
+                                 max_cached_tokens_.value_or(0));
+  }
+  gap_meter_.record_output(get_time());
   if (!placement_.fingerprint) {
     placement_.fingerprint = attempt.get_instance().get_hello().fingerprint();
   }
@@ -549,6 +571,7 @@ ResponseVerdict ClientRequest::relay_stream(DecodeAttempt& attempt) {
 ResponseVerdict ClientRequest::relay_response(DecodeAttempt& attempt) {
   ResponseVerdict verdict = attempt.read_response();
   if (verdict.kind == VerdictKind::kCompleted) {
+    recorder_.record_response(attempt.get_response().body);
     response_.send_response(attempt.get_response(), attempt.has_used_transfer());
   }
   return verdict;
@@ -563,7 +586,7 @@ void ClientRequest::handle_client_error(DecodeAttempt& attempt, const ResponseVe
   if (is_accepted_) return handle_loss(attempt, verdict.detail);
   if (verdict.kind != VerdictKind::kUnconfirmedError || !unconfirmed_errors_.empty() ||
       rate_route(select_alternative(Alternative::kBusy)) < Alternative::kBusy) {
-    return relay_confirmed_error(attempt, "rejected");
+    return relay_confirmed_error(attempt, "rejected", causes::kInvalidRequest);
   }
   unconfirmed_errors_.emplace_back(instance.get_id(), attempt.get_dispatch().get_start_time());
   placement_.excluded_decode_ids.push_back(instance.get_id());
@@ -589,7 +612,7 @@ void ClientRequest::handle_internal_error(DecodeAttempt& attempt, const std::str
   // server, but not in the engine's. The next request with that media gets status 500, which
   // repairs the cache. The other instances may have had the same cache miss, which is no fault.
   if (!body_.has_media() || attempt.has_arrived() || std::exchange(has_resent_request_, true)) {
-    return relay_confirmed_error(attempt, "failed");
+    return relay_confirmed_error(attempt, "failed", causes::kEngineError);
   }
   unconfirmed_errors_.clear();
   retry_attempt(attempt);
@@ -607,7 +630,9 @@ void ClientRequest::handle_size_rejection(DecodeAttempt& attempt) {
   }
   const std::vector<const Instance*> candidates = context_.decode_pool.find_instances(
       [&](const Instance& other) { return !undersized_ids_.contains(other.get_id()); });
-  if (candidates.empty() && !is_accepted_) return relay_confirmed_error(attempt, "rejected");
+  if (candidates.empty() && !is_accepted_) {
+    return relay_confirmed_error(attempt, "rejected", causes::kTooLarge);
+  }
   placement_.excluded_decode_ids.push_back(instance.get_id());
   if (try_redirect(attempt)) return;
   const auto has_refused = [&](const Instance* other) {
@@ -620,7 +645,8 @@ void ClientRequest::handle_size_rejection(DecodeAttempt& attempt) {
 
 // Unless the agent still answers, the error may be that of a dying engine, or of a new process at
 // the same address.
-void ClientRequest::relay_confirmed_error(DecodeAttempt& attempt, std::string_view outcome) {
+void ClientRequest::relay_confirmed_error(DecodeAttempt& attempt, std::string_view outcome,
+                                          const serving::Cause& cause) {
   if (!attempt.is_absent()) return attempt.get_dispatch().send_poll();
   // An API server fails every request from its engine's exception on, before the agent stops.
   if (attempt.get_response().status == 500) {
@@ -631,7 +657,7 @@ void ClientRequest::relay_confirmed_error(DecodeAttempt& attempt, std::string_vi
     }
   }
   response_.send_error(std::move(attempt.get_response()));
-  finish_request(outcome);
+  finish_request(outcome, cause);
 }
 
 void ClientRequest::handle_loss(DecodeAttempt& attempt, const std::string& detail,
@@ -639,7 +665,9 @@ void ClientRequest::handle_loss(DecodeAttempt& attempt, const std::string& detai
   record_failure(attempt, detail, may_be_cause && !attempt.was_hung());
   is_accepted_ |= attempt.is_assigned();
   placement_.exclude_decode(attempt.get_instance());
-  if (attempts_.size() == 1 && !attempt.is_replaceable()) return fail_request(failure_message_);
+  if (attempts_.size() == 1 && !attempt.is_replaceable()) {
+    return fail_request(causes::kDecodeLost, failure_message_);
+  }
   record_prefix_hit(attempt);
   end_attempt(attempt, "lost");
   update_attempts();
@@ -700,8 +728,11 @@ void ClientRequest::send_keep_alive(TimePoint now) {
 }
 
 void ClientRequest::refuse_without_route() {
-  if (placement_.select_decode(nullptr, /*accepts_full=*/true)) return refuse_request({});
-  send_error(context_.decode_pool.create_unavailable_error(), "refused");
+  if (const auto full = placement_.select_decode(nullptr, /*accepts_full=*/true)) {
+    const Instance& instance = context_.decode_pool.get_instance(full->instance_id);
+    return refuse_request(find_decode_shortage("streams", instance.get_load()), {});
+  }
+  send_error(context_.decode_pool.create_unavailable_error(), "refused", causes::kNoDecodeInstance);
 }
 
 bool ClientRequest::is_timeout_too_short(Duration min_response_time) const {
@@ -713,31 +744,35 @@ void ClientRequest::reject_timeout(Duration min_response_time) {
               fmt::format("{} is {}, but this request needs at least {} ms", http::kTimeoutHeader,
                           net::to_milliseconds(timeout_.value()),
                           net::to_milliseconds(get_min_timeout(min_response_time)) + 1)},
-             "rejected");
+             "rejected", causes::kTimeoutTooShort);
 }
 
-void ClientRequest::refuse_request(Duration retry_delay, Duration min_response_time) {
+void ClientRequest::refuse_request(const serving::Cause& cause, Duration retry_delay,
+                                   Duration min_response_time) {
   KVHANDOFF_ASSERT(!is_accepted_);
   // No retry would succeed. The shortest timeouts can expire before an engine has reported.
   if (is_timeout_too_short(min_response_time)) return reject_timeout(min_response_time);
-  send_error(create_overload_error(retry_delay), "refused");
+  send_error(create_overload_error(cause, retry_delay), "refused", cause);
 }
 
-void ClientRequest::fail_request(const std::string& message, std::string_view detail) {
-  send_error({503, "generation_failed", "", message}, "failed", detail);
+void ClientRequest::fail_request(const serving::Cause& cause, const std::string& message) {
+  send_error({503, "generation_failed", "", message}, "failed", cause);
 }
 
 void ClientRequest::send_error(const http::RequestError& error, std::string_view outcome,
-                               std::string_view detail) {
+                               const serving::Cause& cause) {
   response_.send_error(has_attempt(&DecodeAttempt::may_have_side_effects)
                            ? create_response_without_retry(error)
                            : error.to_response());
-  finish_request(outcome, detail);
+  finish_request(outcome, cause);
 }
 
-void ClientRequest::finish_request(std::string_view outcome, std::string_view detail) {
+void ClientRequest::finish_request(std::string_view outcome, const serving::Cause& cause) {
   KVHANDOFF_ASSERT(!is_finished_);
   is_finished_ = true;
+  if (DecodeAttempt* attempt = get_newest_attempt(); attempt != nullptr && body_.is_streaming()) {
+    recorder_.record_output(attempt->get_parser().count_output_tokens());
+  }
   attempts_.clear();
   update_entry();
   if (held_position_) context_.held_requests.erase(*std::exchange(held_position_, std::nullopt));
@@ -746,7 +781,7 @@ void ClientRequest::finish_request(std::string_view outcome, std::string_view de
               .time = get_time(),
               .request_id = request_id_,
               .reason = outcome,
-              .detail = std::string(detail)};
+              .detail = std::string(cause.name)};
   if (attempt_sequence_.get_last_number() > 0) event.attempt = attempt_sequence_.get_last_number();
   context_.options.on_event(event);
 }

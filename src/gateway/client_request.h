@@ -5,10 +5,12 @@
 #include "gateway/body_reservation.h"
 #include "gateway/client_response.h"
 #include "gateway/decode_attempt.h"
+#include "tools/telemetry/request_metrics.h"
 
 namespace kvhandoff::gateway {
 
-[[nodiscard]] http::RequestError create_overload_error(Duration retry_delay);
+[[nodiscard]] http::RequestError create_overload_error(const serving::Cause& cause,
+                                                       Duration retry_delay);
 
 /// One client's request. It owns admission and exactly-once delivery, for every engine. It may be
 /// held before its first attempt. From then on it executes the actions of `select_action`.
@@ -95,7 +97,8 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   /// Handles status 413, which another instance with a larger pool may not give.
   void handle_size_rejection(DecodeAttempt& attempt);
   /// Passes the engine's error on, once its agent has answered a poll.
-  void relay_confirmed_error(DecodeAttempt& attempt, std::string_view outcome);
+  void relay_confirmed_error(DecodeAttempt& attempt, std::string_view outcome,
+                             const serving::Cause& cause);
 
   // Failures, the deadline and the end.
   /// `may_be_cause` is false if the request cannot have made the instance fail.
@@ -118,14 +121,15 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   /// Answers with status 400.
   void reject_timeout(Duration min_response_time);
   /// Answers with status 429, or with 400 if the timeout is too short for `min_response_time`.
-  void refuse_request(Duration retry_delay, Duration min_response_time = {});
+  void refuse_request(const serving::Cause& cause, Duration retry_delay,
+                      Duration min_response_time = {});
   /// Answers with status 503.
-  void fail_request(const std::string& message, std::string_view detail = {});
-  /// Status 503 becomes 424 if a retry could repeat a side effect. `outcome` and `detail` are for
+  void fail_request(const serving::Cause& cause, const std::string& message);
+  /// Status 503 becomes 424 if a retry could repeat a side effect. `outcome` and `cause` are for
   /// the `finish` event.
   void send_error(const http::RequestError& error, std::string_view outcome,
-                  std::string_view detail = {});
-  void finish_request(std::string_view outcome, std::string_view detail = {});
+                  const serving::Cause& cause);
+  void finish_request(std::string_view outcome, const serving::Cause& cause = {});
   [[nodiscard]] TimePoint get_time() const { return context_.runtime.get_time(); }
 
   std::pmr::list<RequestEntry>::iterator entry_;
@@ -140,8 +144,10 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   /// Each attempt starts with a copy. It has a fingerprint once the client has output.
   Placement placement_;
   AttemptSequence attempt_sequence_;
-  const RequestScope scope_{context_, request_id_, body_, placement_, attempt_sequence_};
+  RequestRecorder recorder_{context_.runtime, context_.options, request_id_};
+  const RequestScope scope_{context_, request_id_, body_, placement_, attempt_sequence_, recorder_};
   ClientResponse response_;
+  telemetry::TokenGapMeter gap_meter_{context_.options.metrics};
   /// The output that the client has received.
   StreamHistory history_;
   /// The live ones, oldest first.

@@ -18,8 +18,8 @@ constexpr double kStayingDrainShare = 2.0 / 3;
 DecodeAttempt::OwnedHandoff::OwnedHandoff(DecodeAttempt& attempt, Handoff::Options options)
     : owner(&attempt),
       placement(attempt.request_.placement),
-      scope{attempt.request_.context, attempt.request_.id, attempt.request_.body, placement,
-            attempt.request_.attempts},
+      scope{attempt.request_.context,  attempt.request_.id,      attempt.request_.body, placement,
+            attempt.request_.attempts, attempt.request_.recorder},
       handoff(scope, [&] {
         options.on_overload = [this](Duration wait) {
           owner->listener_.handle_overload(*owner, wait);
@@ -69,6 +69,7 @@ void DecodeAttempt::send_request(const policy::Choice& choice, proto::Dispatch m
   choice_ = choice;
   message.set_request_id(request_.id);
   message.set_attempt(request_.attempts.get_last_number());
+  dispatch.start_record(request_.recorder, message);
   dispatch.send_request(
       request_.body.create_decode_request(dispatch.encode_message(std::move(message)),
                                           parser_.tracks_tokens(), parser_.get_replay_records()),

@@ -26,6 +26,7 @@ Dispatch::Dispatch(Runtime& runtime, InstancePool& pool, policy::InstanceId inst
           })) {}
 
 void Dispatch::record_report(const proto::Report& report) {
+  record_->record_report(runtime_.get_time(), report, instance_.get_load());
   if (report.has_arrived() || report.has_refused()) {
     pool_.get_selector().confirm_booking(booking_id_);
     pool_.update_load(instance_);
@@ -47,6 +48,7 @@ void Dispatch::set_retraction_end(std::uint64_t wait_us, std::uint64_t service_u
 }
 
 Dispatch::~Dispatch() {
+  if (record_ != nullptr) record_->end_time = runtime_.get_time();
   if (exchange_ && !exchange_->get_error().empty()) instance_.request_api_probe();
   if (needs_cancellation_) {
     instance_.get_output().add_cancelled_ids(id_);

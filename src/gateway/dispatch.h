@@ -2,6 +2,7 @@
 
 #include "gateway/instance_pool.h"
 #include "gateway/openai/prefix_hasher.h"
+#include "gateway/request_recorder.h"
 
 namespace kvhandoff::gateway {
 
@@ -18,6 +19,10 @@ class Dispatch {
   Dispatch& operator=(const Dispatch&) = delete;
   ~Dispatch();
 
+  /// Call it once, before `send_request`. `recorder` must outlive the dispatch.
+  void start_record(RequestRecorder& recorder, const proto::Dispatch& message) {
+    record_ = &recorder.add_dispatch(instance_, message);
+  }
   /// Adds this dispatch's identity to `message`, and encodes it for the request's body.
   [[nodiscard]] std::string encode_message(proto::Dispatch message) const;
   /// Call it once. `on_progress` is as for `http::Client::start_exchange`.
@@ -38,6 +43,7 @@ class Dispatch {
   [[nodiscard]] std::uint64_t get_id() const { return id_; }
   [[nodiscard]] Instance& get_instance() const { return instance_; }
   [[nodiscard]] http::Exchange& get_exchange() const { return *exchange_; }
+  [[nodiscard]] const DispatchRecord& get_record() const { return *record_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   /// Those of the instance and of its pool at the start time.
   [[nodiscard]] std::uint64_t get_outage_count() const { return outage_count_; }
@@ -59,6 +65,7 @@ class Dispatch {
   const std::uint64_t connection_id_;
   const std::uint64_t id_;
   policy::BookingId booking_id_ = 0;
+  DispatchRecord* record_ = nullptr;
   /// False after `end_prefill`.
   bool needs_cancellation_ = true;
   std::unique_ptr<http::Exchange> exchange_;

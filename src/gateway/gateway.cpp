@@ -106,9 +106,12 @@ class FleetGateway final : public Gateway {
     if (wait > context_.admission.get_wait_limit(now) &&
         wait > context_.admission.update_wait_limit(now, wait)) {
       context_.options.on_event({.name = "request", .time = now, .request_id = request_id});
-      context_.options.on_event(
-          {.name = "finish", .time = now, .request_id = request_id, .reason = "refused"});
-      return send_error(create_overload_error(wait));
+      context_.options.on_event({.name = "finish",
+                                 .time = now,
+                                 .request_id = request_id,
+                                 .reason = "refused",
+                                 .detail = std::string(serving::causes::kGatewayHold.name)});
+      return send_error(create_overload_error(serving::causes::kGatewayHold, wait));
     }
     try {
       if (context_.options.forwards_beam_search && requests_beam_search(request)) {

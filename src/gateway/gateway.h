@@ -8,6 +8,10 @@
 #include "kvhandoff/fleet_watcher.h"
 #include "serving/role.h"
 
+namespace kvhandoff::telemetry {
+class RequestMetrics;
+}
+
 namespace kvhandoff::gateway {
 
 struct GatewayOptions {
@@ -34,6 +38,8 @@ struct GatewayOptions {
   /// Set it for vLLM, whose beam search drops the dispatch, so that no agent can report on it.
   bool forwards_beam_search = false;
   EventSink on_event = ignore_event;
+  /// May be null. It must outlive the gateway.
+  telemetry::RequestMetrics* metrics = nullptr;
 };
 
 class Gateway : public serving::Role {

@@ -83,6 +83,7 @@ void Handoff::start_prefill(const policy::Choice& choice) {
   if (decode_ != nullptr) prefill.history.set_decode(*decode_);
   if (local_choice_) prefill.history.record_decode_arrival(decode_arrival_);
   prefill.history.prepare_dispatch(message);
+  prefill.dispatch.start_record(request_.recorder, message);
   prefill.dispatch.send_request(
       request_.body.create_prefill_request(prefill.dispatch.encode_message(std::move(message))),
       [this] { handle_prefill_response(); });
@@ -477,6 +478,9 @@ void Handoff::start_second_attempt(const FallbackCause& cause,
 }
 
 void Handoff::drop_prefill(const FallbackCause& cause) {
+  if (prefill_ && cause != FallbackCause(SkipReason::kShortPrefill)) {
+    request_.recorder.record_rescue(prefill_->number, prefill_->domain, agent::to_string(cause));
+  }
   if (!fallback_ || is_assigned_) {
     proto::Assignment::Fallback& fallback = fallback_.emplace();
     fallback.set_attempt(prefill_ ? prefill_->number : number_);

@@ -114,6 +114,7 @@ void HistoryTransfer::request_third_source() {
   message.set_request_id(request_.id);
   message.set_attempt(history_.attempt());
   message.set_is_offer_only(true);
+  third_->start_record(request_.recorder, message);
   const std::string text = third_->encode_message(std::move(message));
   third_->send_request(is_prefill ? request_.body.create_prefill_request(text)
                                   : request_.body.create_decode_request(

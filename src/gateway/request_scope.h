@@ -2,6 +2,7 @@
 
 #include "gateway/openai/engine_request.h"
 #include "gateway/placement.h"
+#include "gateway/request_recorder.h"
 
 namespace kvhandoff::gateway {
 
@@ -34,6 +35,7 @@ struct RequestScope {
   const EngineRequest& body;
   Placement& placement;
   AttemptSequence& attempts;
+  RequestRecorder& recorder;
 };
 
 }  // namespace kvhandoff::gateway

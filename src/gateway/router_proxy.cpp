@@ -82,7 +82,8 @@ class ProxiedPrefill final : public http::PendingResponse {
         failures_(context.decode_pool, context.options.max_failed_attempts),
         placement_(context, body_.get_model(), body_.get_prefixes(),
                    body_.get_estimated_token_count()),
-        scope_{context, request_id_, body_, placement_, attempts_},
+        recorder_(context.runtime, context.options, request_id_),
+        scope_{context, request_id_, body_, placement_, attempts_, recorder_},
         handoff_(scope_, {.max_wait = Duration::max(),
                           .first_token_deadline =
                               context.runtime.get_time() + context.options.default_timeout,
@@ -109,6 +110,7 @@ class ProxiedPrefill final : public http::PendingResponse {
   FailureHistory failures_;
   Placement placement_;
   AttemptSequence attempts_;
+  RequestRecorder recorder_;
   const RequestScope scope_;
   Handoff handoff_;
   net::PeriodicTimer timer_;

@@ -128,3 +128,17 @@ def test_bad_input_gets_an_error(binary, tmp_path, text, request_id, message):
     result = binary.run("explain", tmp_path, request_id, check=False)
     assert result.returncode == 2
     assert message in result.stderr
+
+
+def test_events_of_a_gateway_alone_explain_a_slow_start_and_a_failure(binary, tmp_path):
+    events = [
+        (100, create_event("request")),
+        (900, create_event("first_output", reason="prefill_queue", detail="prefill_queue 800 ms")),
+        (950, create_event("finish", reason="failed", detail="decode_lost")),
+    ]
+    (tmp_path / "gateway.jsonl").write_text(create_event_text("gateway", events))
+
+    text = binary.run("explain", tmp_path, "r").stdout
+    assert "r: failed after 850.0 ms. First token after 800.0 ms." in text
+    assert "(the prefill instance computed other prompts)" in text
+    assert "detail=decode_lost (its decode instance failed" in text

@@ -92,6 +92,8 @@ def test_prometheus_scrapes_every_role_and_alerts_on_a_dead_pod(
         'sum(kvhandoff_time_to_first_token_seconds_count{path="transfer"})': 3,
         "sum(kvhandoff_transfer_seconds_count)": 3,
         'sum(kvhandoff_request_seconds_count{outcome="completed"})': 3,
+        'sum(kvhandoff_first_token_seconds_count{path="transfer"})': 3,
+        "sum(kvhandoff_request_errors_total)": 0,
     }
     for query, value in expected_values.items():
         wait_until(lambda query=query, value=value: evaluate_query(query) == [value], query)
@@ -102,6 +104,26 @@ def test_prometheus_scrapes_every_role_and_alerts_on_a_dead_pod(
     cluster.inject_fault("kill", "pod/0")
     alert = 'ALERTS{alertname="KvhandoffPodExcluded", alertstate="firing", verdict="dead"}'
     wait_until(lambda: evaluate_query(alert), alert)
+
+
+def test_gateway_counts_tokens_and_their_gaps(start_cluster):
+    cluster = start_cluster(prefix_cache_tokens=10_000)
+    for is_streaming in (True, False):
+        body = {"prompt": list(range(1, 301)), "max_tokens": 20, "stream": is_streaming}
+        url = cluster.gateways[0] + "/v1/completions"
+        with urllib.request.urlopen(url, json.dumps(body).encode(), timeout=60) as response:
+            response.read()
+    cluster.wait_until_idle()
+    _, text = fetch_text(cluster.gateways[0] + "/metrics")
+    values = {
+        name: float(value) for name, value in re.findall(r"^kvhandoff_(\S+) (\S+)$", text, re.M)
+    }
+
+    assert values['tokens_total{kind="prompt"}'] == 600
+    assert 0 < values['tokens_total{kind="cached"}'] < 300
+    assert values['tokens_total{kind="output"}'] == 40
+    # One write can have several tokens.
+    assert 0 < values["token_gap_seconds_count"] <= 21
 
 
 def test_default_logs_have_a_requests_story_and_a_verdicts_evidence_but_no_api_key(

@@ -83,6 +83,10 @@ class StreamParser {
   [[nodiscard]] bool has_unrepeated_text() const { return cursor_.has_unrepeated_text(); }
   /// How many events have had data, unlike keep-alive comments.
   [[nodiscard]] std::size_t get_event_count() const { return event_count_; }
+  /// Without token ids, each event counts as one token.
+  [[nodiscard]] std::size_t count_output_tokens() const {
+    return tracks_tokens_ ? history_.count_output_tokens() : event_count_;
+  }
   [[nodiscard]] const OutputStatus& get_status() const { return status_; }
 
  private:

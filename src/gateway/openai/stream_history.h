@@ -44,6 +44,10 @@ class StreamHistory {
   void require_replay() { requires_replay_ = true; }
 
   [[nodiscard]] bool has_output() const { return output_count_ > 0; }
+  /// 0 unless the stream tracks tokens.
+  [[nodiscard]] std::size_t count_output_tokens() const {
+    return token_ids_.size() - prompt_token_count_;
+  }
   [[nodiscard]] const boost::json::value& get_creation_time() const { return creation_time_; }
   /// Whether another attempt could produce the rest of the stream.
   [[nodiscard]] bool can_continue() const;
@@ -57,9 +61,6 @@ class StreamHistory {
   /// The index of a choice, and the key of one of its fields.
   using FieldId = std::pair<std::int64_t, std::string>;
 
-  [[nodiscard]] std::size_t count_output_tokens() const {
-    return token_ids_.size() - prompt_token_count_;
-  }
   [[nodiscard]] bool can_resume() const;
   [[nodiscard]] bool can_repeat() const;
 

@@ -75,6 +75,7 @@ class Node {
 
   [[nodiscard]] const NodeOptions& get_options() const { return options_; }
   [[nodiscard]] EventSink get_event_sink() { return telemetry_.get_event_sink(); }
+  [[nodiscard]] telemetry::Telemetry& get_telemetry() { return telemetry_; }
   /// Starts another event loop, which lives as long as the node and obeys the fault table.
   [[nodiscard]] Runtime& start_runtime();
   /// Starts the compute threads of a role on `runtime`. They obey the fault table.

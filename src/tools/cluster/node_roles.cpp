@@ -271,6 +271,7 @@ void run_gateway(NodeOptions options, Backend backend) {
                                   .secret = read_secret(settings),
                                   .failure_scope = settings.get_failure_scope(),
                                   .on_event = node.get_event_sink()};
+  gateway.metrics = &node.get_telemetry().add_request_metrics();
   gateway.max_failed_attempts = settings.max_failed_attempts;
   gateway.decode_drain_timeout = settings.get_drain_timeout();
   http::ServerOptions server{.address = {settings.listen_host, settings.port},

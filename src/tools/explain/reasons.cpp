@@ -2,6 +2,9 @@
 
 #include <map>
 
+#include "serving/causes.h"
+#include "serving/phases.h"
+
 namespace kvhandoff::explain {
 namespace {
 
@@ -35,6 +38,7 @@ const Descriptions& get_refusal_descriptions() {
   static const Descriptions kDescriptions = {
       {"memory", "its KV cache or staging memory is full"},
       {"streams", "it runs as many streams as it can"},
+      {"accepted_requests", "moved requests wait for room, and go first"},
       {"deadline", "local prefill would miss a deadline if a prefill host were lost"},
       {"queue", "local prefill would wait longer than max_queue_wait_ms"}};
   return kDescriptions;
@@ -51,9 +55,26 @@ const Descriptions& get_hedge_descriptions() {
   return kDescriptions;
 }
 
+/// Each element of `tables` has a `name` and a `description`.
+Descriptions collect_descriptions(const auto&... tables) {
+  Descriptions descriptions;
+  const auto add_table = [&](const auto& table) {
+    for (const auto& [name, description] : table) descriptions.emplace(name, description);
+  };
+  (add_table(tables), ...);
+  return descriptions;
+}
+
 const Descriptions* find_descriptions(std::string_view event) {
+  static const Descriptions kCauses = collect_descriptions(
+      serving::causes::kRefusals, serving::causes::kRejections, serving::causes::kFailures);
+  static const Descriptions kPhases = collect_descriptions(serving::kPhases);
+  if (event == "finish") return &kCauses;
+  if (event == "first_output") return &kPhases;
   if (event == "refuse" || event == "enqueue") return &get_refusal_descriptions();
-  if (event == "fallback" || event == "history_load_end") return &get_fallback_descriptions();
+  if (event == "fallback" || event == "rescue" || event == "history_load_end") {
+    return &get_fallback_descriptions();
+  }
   return event == "hedge" ? &get_hedge_descriptions() : nullptr;
 }
 

@@ -4,7 +4,7 @@
 
 namespace kvhandoff::explain {
 
-/// What the `reason` of a decision means. Empty if the event is no decision, or the name says it.
+/// What the `reason` of an event means, or the `detail` of `finish`. Empty if the name says it.
 [[nodiscard]] std::string_view describe_reason(std::string_view event, std::string_view reason);
 
 }  // namespace kvhandoff::explain

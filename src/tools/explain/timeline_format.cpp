@@ -42,7 +42,8 @@ std::string format_fields(const EventRecord& event, double origin_ms) {
   add_string("verdict", event.verdict);
   add_string("reason", event.reason);
   add_string("detail", event.detail);
-  if (const std::string_view cause = describe_reason(event.event, event.reason); !cause.empty()) {
+  const std::string_view reason = event.event == "finish" ? event.detail : event.reason;
+  if (const std::string_view cause = describe_reason(event.event, reason); !cause.empty()) {
     text += fmt::format(" ({})", cause);
   }
   return text;
@@ -56,6 +57,10 @@ std::string format_summary(const Events& events) {
   text += finish == events.end() ? "no gateway has recorded its end"
                                  : fmt::format("{} after {:.1f} ms", format_value(finish->reason),
                                                finish->time_ms - origin_ms);
+  if (const auto output = std::ranges::find(events, "first_output", &EventRecord::event);
+      first_token == events.end() && output != events.end()) {
+    return text + fmt::format(". First token after {:.1f} ms.\n", output->time_ms - origin_ms);
+  }
   if (first_token == events.end()) return text + ", without a first token.\n";
   text += fmt::format(". First token after {:.1f} ms, by {}.\n", first_token->time_ms - origin_ms,
                       format_value(first_token->reason));

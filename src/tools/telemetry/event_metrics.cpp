@@ -2,17 +2,10 @@
 
 #include <prometheus/metric_family.h>
 
+#include "serving/causes.h"
+
 namespace kvhandoff::telemetry {
 namespace {
-
-prometheus::Histogram::BucketBoundaries get_bucket_seconds() {
-  return {0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30, 60, 300};
-}
-
-prometheus::Family<prometheus::Histogram>& add_histogram(prometheus::Registry& registry,
-                                                         const char* name, const char* help) {
-  return prometheus::BuildHistogram().Name(name).Help(help).Register(registry);
-}
 
 prometheus::Labels create_labels(const Event& event) {
   prometheus::Labels labels{{"event", std::string(event.name)}};
@@ -26,19 +19,29 @@ prometheus::Labels create_labels(const Event& event) {
 
 }  // namespace
 
+prometheus::Histogram::BucketBoundaries get_bucket_seconds() {
+  return {0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30, 60, 300};
+}
+
+prometheus::Family<prometheus::Histogram>& add_histogram(prometheus::Registry& registry,
+                                                         const char* name, const char* help) {
+  return prometheus::BuildHistogram().Name(name).Help(help).Register(registry);
+}
+
+prometheus::Family<prometheus::Counter>& add_counter(prometheus::Registry& registry,
+                                                     const char* name, const char* help) {
+  return prometheus::BuildCounter().Name(name).Help(help).Register(registry);
+}
+
 EventMetrics::EventMetrics()
-    : event_counters_(prometheus::BuildCounter()
-                          .Name("kvhandoff_events_total")
-                          .Help("Events, by name and by verdict or reason.")
-                          .Register(registry_)),
-      byte_counters_(prometheus::BuildCounter()
-                         .Name("kvhandoff_event_bytes_total")
-                         .Help("The sum of the bytes field of events, by name.")
-                         .Register(registry_)),
-      token_counters_(prometheus::BuildCounter()
-                          .Name("kvhandoff_event_tokens_total")
-                          .Help("The sum of the tokens field of events, by name and by reason.")
-                          .Register(registry_)),
+    : event_counters_(add_counter(registry_, "kvhandoff_events_total",
+                                  "Events, by name and by verdict or reason.")),
+      byte_counters_(add_counter(registry_, "kvhandoff_event_bytes_total",
+                                 "The sum of the bytes field of events, by name.")),
+      token_counters_(add_counter(registry_, "kvhandoff_event_tokens_total",
+                                  "The sum of the tokens field of events, by name and by reason.")),
+      error_counters_(add_counter(registry_, "kvhandoff_request_errors_total",
+                                  "Requests that a gateway ended with an error, by cause.")),
       intervals_{{"admit", "first_token", "decode_end", "path",
                   add_histogram(registry_, "kvhandoff_time_to_first_token_seconds",
                                 "From admission on a decode worker to its first token.")},
@@ -79,7 +82,21 @@ void EventMetrics::record_event(const Event& event) {
       series.token_counter = &token_counters_.Add(create_labels(event));
     series.token_counter->Increment(static_cast<double>(*event.token_count));
   }
+  if (event.name == "finish" && !event.detail.empty()) {
+    get_error_counter(event.reason, event.detail).Increment();
+  }
   for (Interval& interval : intervals_) interval.record_event(event, series);
+}
+
+void EventMetrics::add_error_series() {
+  for (const auto& cause : serving::causes::kRefusals) get_error_counter("refused", cause.name);
+  for (const auto& cause : serving::causes::kRejections) get_error_counter("rejected", cause.name);
+  for (const auto& cause : serving::causes::kFailures) get_error_counter("failed", cause.name);
+}
+
+prometheus::Counter& EventMetrics::get_error_counter(std::string_view outcome,
+                                                     std::string_view cause) {
+  return error_counters_.Add({{"outcome", std::string(outcome)}, {"cause", std::string(cause)}});
 }
 
 std::vector<prometheus::MetricFamily> EventMetrics::collect_families() const {

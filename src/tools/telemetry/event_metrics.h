@@ -14,12 +14,21 @@
 
 namespace kvhandoff::telemetry {
 
+[[nodiscard]] prometheus::Histogram::BucketBoundaries get_bucket_seconds();
+[[nodiscard]] prometheus::Family<prometheus::Histogram>& add_histogram(
+    prometheus::Registry& registry, const char* name, const char* help);
+[[nodiscard]] prometheus::Family<prometheus::Counter>& add_counter(prometheus::Registry& registry,
+                                                                   const char* name,
+                                                                   const char* help);
+
 /// The counters and histograms that follow from a node's events. Thread-safe.
 class EventMetrics {
  public:
   EventMetrics();
 
   void record_event(const Event& event);
+  /// Starts the counter of each cause of an error at 0.
+  void add_error_series();
   [[nodiscard]] std::vector<prometheus::MetricFamily> collect_families() const;
 
  private:
@@ -52,11 +61,13 @@ class EventMetrics {
   };
 
   Series& get_series(const Event& event);
+  prometheus::Counter& get_error_counter(std::string_view outcome, std::string_view cause);
 
   prometheus::Registry registry_;
   prometheus::Family<prometheus::Counter>& event_counters_;
   prometheus::Family<prometheus::Counter>& byte_counters_;
   prometheus::Family<prometheus::Counter>& token_counters_;
+  prometheus::Family<prometheus::Counter>& error_counters_;
   /// Guards the members below.
   std::mutex mutex_;
   /// A node has a few dozen at most.

@@ -12,6 +12,7 @@
 #include "tools/telemetry/event_metrics.h"
 #include "tools/telemetry/line_writer.h"
 #include "tools/telemetry/log.h"
+#include "tools/telemetry/request_metrics.h"
 
 namespace kvhandoff::telemetry {
 namespace {
@@ -97,6 +98,9 @@ struct Telemetry::Outputs {
   [[nodiscard]] std::string format_metrics(const http::Server& server, const serving::Role& role,
                                            const std::vector<PeerTransport>& peers) const {
     Families families = metrics.collect_families();
+    if (request_metrics) {
+      std::ranges::move(request_metrics->collect_families(), std::back_inserter(families));
+    }
     add_gauge(families, {"ready", "1 if /readyz succeeds.", role.is_ready() ? 1.0 : 0.0});
     add_gauge(families, {"configured_trackers", "The length of the tracker list.",
                          static_cast<double>(tracker_count)});
@@ -117,6 +121,7 @@ struct Telemetry::Outputs {
   std::optional<LineWriter> event_file;
   std::atomic<bool> has_logged_event_loss = false;
   EventMetrics metrics;
+  std::optional<RequestMetrics> request_metrics;
 };
 
 Telemetry::Telemetry(const TelemetryOptions& options)
@@ -126,6 +131,11 @@ Telemetry::~Telemetry() = default;
 
 EventSink Telemetry::get_event_sink() {
   return [this](const Event& event) { outputs_->record_event(event); };
+}
+
+RequestMetrics& Telemetry::add_request_metrics() {
+  outputs_->metrics.add_error_series();
+  return outputs_->request_metrics.emplace();
 }
 
 void Telemetry::add_admin_routes(http::Server& server, const serving::Role& role,

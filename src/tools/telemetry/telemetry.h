@@ -11,6 +11,8 @@
 
 namespace kvhandoff::telemetry {
 
+class RequestMetrics;
+
 struct TelemetryOptions {
   /// Such as "decode/3" or "pod/0/rank/5".
   std::string node_name;
@@ -36,6 +38,8 @@ class Telemetry {
 
   /// The result is thread-safe.
   [[nodiscard]] EventSink get_event_sink();
+  /// Adds a gateway's metrics to /metrics. Call it once, before `add_admin_routes`.
+  [[nodiscard]] RequestMetrics& add_request_metrics();
 
   /// Adds GET /metrics, /healthz and /readyz. `role` is on the server's runtime and outlives
   /// `server`. For a further route, call `server.add_get_route`.

@@ -13,7 +13,11 @@ cancel its queued attempt elsewhere. That instance now stays excluded while anot
 **Tests.** `HedgedStream.OutlastsMoreErrorEventsOfPausedEnginesThanItsBudgetOfFailures` and `HedgedStream.FailsIfTenAttemptsAreAborted`.
 For the exclusion, `StaysInAQueueInsteadOfReturningToAPausedEngine` and `ReturnsToAnEngineThatHasAbortedItIfTheOtherIsSilent`.
 
-**Cost.** A stream that every engine aborts gets ten attempts instead of three. They last about 3 s, so a longer
-pause of all instances still ends it.
+**Cost.** A stream that every engine aborts gets ten attempts instead of three. They lasted about 3 s, so a longer
+pause of all instances still ended it.
 
 **On vLLM,** the second fix failed 1 of 24 streams under rolling pauses of 4 s, and the last one none of 48.
+
+**The root cause** was that only an attempt showed the pause. The agent now publishes it, and the instance is unavailable until it resumes.
+A stream then waits without attempts, under the idle timeout of 60 s. The other option bounded the attempts by time instead of by count.
+It needed no new field, but would have started a prefill every 300 ms for each stream. The rules above remain for older agents.

@@ -99,6 +99,7 @@ void bind_base_agent(py::module_& module) {
       .def("finish_load", &Agent::finish_load, ReleaseGil())
       .def("finish_offer", &Agent::finish_offer, ReleaseGil())
       .def("set_adapters", &Agent::set_adapters, ReleaseGil())
+      .def("set_paused", &Agent::set_paused, ReleaseGil())
       .def("start_drain", &Agent::start_drain, ReleaseGil());
 }
 

@@ -111,6 +111,11 @@ void AgentCore::start_drain() {
   schedule_flush();
 }
 
+void AgentCore::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  schedule_flush();
+}
+
 void AgentCore::set_sources(std::span<const SourceEndpoint> endpoints,
                             const std::string& layout_description) {
   sources_ = encode_sources(endpoints, layout_description);
@@ -357,6 +362,7 @@ void AgentCore::flush_output() {
   load.set_wait_us(net::to_microseconds(queue_time));
   load.set_step_age_us(net::to_microseconds(meter_.get_intake_delay(now)));
   load.set_is_draining(is_draining_);
+  load.set_is_paused(is_paused_);
   load.set_cache_pressure(static_cast<float>(prefix_directory_.estimate_cache_pressure(now)));
   if (loss_meter_) {
     measure_packet_loss(now);
@@ -367,6 +373,7 @@ void AgentCore::flush_output() {
   const Duration drift = std::chrono::abs(now + queue_time - std::max(published_queue_end_, now));
   const bool is_broadcast = drift > timeouts::kMaxQueueDrift + queue_time / 8 ||
                             load.is_draining() != published_load_.is_draining() ||
+                            load.is_paused() != published_load_.is_paused() ||
                             load.is_stalled() != published_load_.is_stalled() ||
                             load.is_lossy() != published_load_.is_lossy() ||
                             load.is_full() != published_load_.is_full();
@@ -542,6 +549,10 @@ void Agent::set_adapters(const std::vector<std::string>& names) {
 
 void Agent::start_drain() {
   runtime_.run_and_wait([&] { core_->start_drain(); });
+}
+
+void Agent::set_paused(bool is_paused) {
+  runtime_.run_and_wait([&] { core_->set_paused(is_paused); });
 }
 
 std::size_t Agent::get_request_count() const {

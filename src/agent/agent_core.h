@@ -24,6 +24,7 @@ class AgentCore : private HistoryOffers::Owner {
   [[nodiscard]] const DeviceMeter& get_meter() const { return meter_; }
   void set_adapters(const std::vector<std::string>& names);
   void start_drain();
+  void set_paused(bool is_paused);
 
   /// Any thread may call these two.
   void run_or_post(Task task) const { runtime_.run_or_post(lifetime_.guard(std::move(task))); }
@@ -204,6 +205,7 @@ class AgentCore : private HistoryOffers::Owner {
   PrefixDirectory prefix_directory_{options_.prefix_cache_tokens};
   RequestId last_id_ = 0;
   bool is_draining_ = false;
+  bool is_paused_ = false;
   bool is_flush_scheduled_ = false;
   bool has_update_ = false;
   /// What all gateways were last told.

@@ -252,7 +252,8 @@ bool Instance::has_failed() const {
 }
 
 Availability Instance::assess_availability() const {
-  if (!has_hello_ || get_api_state() == ApiState::kUnreachable || is_silent()) {
+  if (!has_hello_ || get_api_state() == ApiState::kUnreachable || is_silent() ||
+      load_.is_paused()) {
     return Availability::kUnavailable;
   }
   const bool is_impaired =

@@ -208,7 +208,8 @@ void InstancePool::update_selector(Instance& instance) {
                              hello.can_load_history()});
   summary_.reset();
   if (role_ == InstanceRole::kDecode && previous == policy::Availability::kAvailable &&
-      instance.availability_ != previous && !instance.load_.is_draining()) {
+      instance.availability_ != previous && !instance.load_.is_draining() &&
+      !instance.load_.is_paused()) {
     std::string detail = instance.describe_api_failure();
     if (detail.empty()) detail = "an instance of its step group has failed";
     options_.on_event({.name = "worker_lost",

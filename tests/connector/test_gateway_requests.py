@@ -343,6 +343,16 @@ def test_engine_that_shuts_down_reports_its_drain(gateway, role):
 
 
 @pytest.mark.parametrize("role", ["kv_producer", "kv_consumer"])
+def test_engine_reports_a_pause_while_it_takes_no_new_requests(gateway, role):
+    engine = gateway.start_engine(role)
+    for end_state in (PauseState.UNPAUSED, PauseState.PAUSED_ALL):
+        engine.scheduler.set_pause_state(PauseState.PAUSED_NEW)
+        run_until(lambda: engine.control.load.is_paused)
+        engine.scheduler.set_pause_state(end_state)
+        run_until(lambda: not engine.control.load.is_paused)
+
+
+@pytest.mark.parametrize("role", ["kv_producer", "kv_consumer"])
 def test_idle_engine_reports_its_drain_without_a_step(gateway, role):
     engine = gateway.start_engine(role)
     run_until(engine.is_idle, engine)

@@ -9,6 +9,7 @@ import re
 import secrets
 import signal
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,7 +23,7 @@ from harness.engine import CACHE_BYTES, ENVIRONMENT, FLAGS, MODEL, START_TIMEOUT
 from harness.faults import apply_fault
 from harness.fleet import Fleet, FleetOptions
 from harness.oracle import LOGPROB_TOLERANCE
-from harness.processes import ProcessGroup, fetch_metric, find_free_port, wait_until
+from harness.processes import ProcessGroup, fetch_metric, fetch_text, find_free_port, wait_until
 from harness.streams import read_stream
 from replay_plugins import ANY_TOKEN, ANY_WORD, MARKER_VARIABLE, SCRIPT_ARGUMENT
 
@@ -171,6 +172,7 @@ def tokenizer(model):
 def engines(model):
     """Yields a fleet, and the URL of an instance without the connector."""
     environment = {
+        "VLLM_SERVER_DEV_MODE": "1",
         "PYTHONPATH": os.pathsep.join([str(Path(__file__).parent), os.environ["PYTHONPATH"]]),
         MARKER_VARIABLE: str(model.parent / "markers"),
     }
@@ -349,7 +351,23 @@ def drain_engine(engine):
         engine.restart()
 
 
-@pytest.mark.parametrize("fault", ["pause", "pause_core", "kill", "drain"])
+@contextlib.contextmanager
+def pause_all_engines(fleet):
+    for engine in fleet.decode_engines:
+        fetch_text(f"{engine.url}/pause?mode=abort&clear_cache=false", {}, timeout_s=120)
+    time.sleep(10)  # Longer than ten attempts take.
+    for engine in fleet.decode_engines:
+        fetch_text(f"{engine.url}/resume", {}, timeout_s=120)
+    yield
+
+
+def inject_fault(fleet, engine, fault):
+    if fault == "pause_all":
+        return pause_all_engines(fleet)
+    return drain_engine(engine) if fault == "drain" else apply_fault(fleet, engine, fault)
+
+
+@pytest.mark.parametrize("fault", ["pause", "pause_core", "pause_all", "kill", "drain"])
 def test_no_sampled_stream_fails_with_its_instance(
     fleet, gateway_url, plain_url, model, fault, record_property
 ):
@@ -374,7 +392,7 @@ def test_no_sampled_stream_fails_with_its_instance(
         results = executor.map(read_counted_stream, routes, bodies, request_ids)
         wait_until(lambda: min(event_counts.values()) >= 100, "the streams' first events")
         engine = max(fleet.decode_engines, key=Engine.count_open_requests)
-        with drain_engine(engine) if fault == "drain" else apply_fault(fleet, engine, fault):
+        with inject_fault(fleet, engine, fault):
             streams = list(results)
     fleet.wait_until_ready()
 

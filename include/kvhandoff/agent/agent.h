@@ -216,6 +216,9 @@ class Agent {
   void set_adapters(const std::vector<std::string>& names);
   /// Asks the gateways for no more requests. Those that are on their way are still served.
   void start_drain();
+  /// While `is_paused`, gateways send no requests, and accepted ones that have no other instance
+  /// wait. Requests that the engine already has are not affected.
+  void set_paused(bool is_paused);
   [[nodiscard]] std::size_t get_request_count() const;
   /// The expected time until the queued prefill is done.
   [[nodiscard]] Duration get_queue_time() const;

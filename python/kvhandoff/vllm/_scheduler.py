@@ -187,6 +187,7 @@ class PrefillOrder(Generic[EntryT]):
         # For each step whose output is still to come, whether it computes a part of a prompt.
         self._steps_in_flight: collections.deque[bool] = collections.deque()
         self._is_blocked = False
+        scheduler.add_pause_listener(agent.set_paused)
 
     def add_entry(self, entry: EntryT) -> None:
         self.entries[entry.request.request_id] = self.entries_by_agent_id[entry.agent_id] = entry

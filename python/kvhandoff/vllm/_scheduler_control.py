@@ -1,8 +1,10 @@
 """The operations on vLLM's scheduler for which the connector interface has no hook."""
 
 import sys
+from collections.abc import Callable
 from typing import Any
 
+from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.request import Request
 
 from kvhandoff.vllm._configuration import list_connector_classes
@@ -15,6 +17,7 @@ REQUIRED_MEMBERS = (
     "has_unfinished_requests",
     "max_num_scheduled_tokens",
     "recompute_kv_load_failures",
+    "set_pause_state",
     "structured_output_manager",
 )
 
@@ -67,6 +70,16 @@ class SchedulerControl:
     def set_paused(self, request: Request, is_paused: bool) -> None:
         """A paused request keeps its blocks. It has no effect until the request is running."""
         request.next_decode_eligible_step = sys.maxsize if is_paused else 0
+
+    def add_pause_listener(self, set_paused: Callable[[bool], None]) -> None:
+        """Reports whether the engine takes no new requests. With `/pause?mode=keep` it queues them."""
+        set_pause_state = self._scheduler.set_pause_state
+
+        def set_and_report_pause_state(pause_state: PauseState) -> None:
+            set_pause_state(pause_state)
+            set_paused(pause_state == PauseState.PAUSED_NEW)
+
+        self._scheduler.set_pause_state = set_and_report_pause_state
 
     def enable_loads(self) -> None:
         """Sets what vLLM sets for a `kv_consumer` that recomputes after a failed load. Call it

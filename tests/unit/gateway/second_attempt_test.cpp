@@ -75,6 +75,14 @@ class HedgedStream : public FailoverFixture {
     call.send_event(fmt::format(R"({{"error":{{"message":"aborted",{}}}}})", field));
     return world_.run_until([&] { return decode_calls_.size() > call_count; }, 1s);
   }
+  static void set_paused(ScriptedInstance& instance, bool is_paused) {
+    instance.load.set_is_paused(is_paused);
+    instance.send_message();
+  }
+  void pause_all_engines() {
+    for (ScriptedInstance& instance : decoders_) set_paused(instance, true);
+    EXPECT_FALSE(abort_attempt(R"("code":503)"));
+  }
   void start_drain() {
     get_first_call().instance.load.set_is_draining(true);
     get_first_call().instance.send_message();
@@ -205,6 +213,28 @@ TEST_F(HedgedStream, OutlastsMoreErrorEventsOfPausedEnginesThanItsBudgetOfFailur
   }
   start_output(get_decode_call(), "a", 'x');
   EXPECT_EQ(get_client_text(), "ax");
+}
+
+TEST_F(HedgedStream, WaitsWithoutAnAttemptUntilOneOfThePausedEnginesResumes) {
+  pause_all_engines();
+  world_.run_for(50s);
+  EXPECT_EQ(decode_calls_.size(), 1);
+  set_paused(get_other_instance(), false);
+  start_output(wait_for_second_attempt(), "a", 'x');
+  EXPECT_EQ(get_client_text(), "ax");
+}
+
+TEST_F(HedgedStream, FailsIfAllEnginesStayPausedForAMinute) {
+  pause_all_engines();
+  world_.run_for(61s);
+  EXPECT_THAT(exchanges_[0]->get_response().body, testing::HasSubstr("generation_failed"));
+}
+
+TEST_F(HedgedStream, GoesOnAtAPausedEngineThatFinishesItsRequests) {
+  set_paused(get_first_call().instance, true);
+  stream_tokens(3, 500ms);
+  EXPECT_EQ(decode_calls_.size(), 1);
+  EXPECT_EQ(get_client_text(), "abbb");
 }
 
 TEST_F(HedgedStream, FailsIfTenAttemptsAreAborted) {

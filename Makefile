@@ -18,6 +18,7 @@ CORES_PER_SYSTEM_TEST := 2
 SYSTEM_TEST_JOBS ?= $(shell expr $(CORE_COUNT) / $(CORES_PER_SYSTEM_TEST))
 
 PYTHON_TOOLS := .cache/python-tools
+KUBERNETES_TOOLS := .cache/kubernetes-tools
 INSTALL_PACKAGES := scripts/install-packages.sh
 CPP_FILES = $(shell git ls-files --cached --others --exclude-standard '*.cpp' '*.h')
 export CMAKE_BUILD_PARALLEL_LEVEL := $(JOBS)
@@ -35,7 +36,7 @@ RUN_WITH_VLLM = PYTHONPATH=$(CURDIR)/build/vllm-packages $(VLLM_ENV)/bin/python
   test-package test-connector test-rdma test-wheels bench-peers \
   build-asan build-tsan build-fuzz asan-unit tsan-unit asan-system tsan-system asan-python \
   vllm-scheduler asan tsan mutation-test fuzz lint lint-cpp lint-python format python-tools clean \
-  demo-vllm test-vllm vllm-packages help
+  demo-vllm test-vllm vllm-packages test-chart manifests kubernetes-tools help
 
 build: ## Build the program at build/bin/kvhandoff
 	@$(INSTALL_PACKAGES) build
@@ -82,6 +83,19 @@ test-connector: build-tests vllm-scheduler ## Tests of the vLLM connector agains
 test-rdma: build-tests ## Tests of the RDMA transport, on a software device in an emulated machine
 	@$(INSTALL_PACKAGES) rdma
 	tests/rdma/run-tests.sh $(PYTEST_FLAGS)
+
+test-chart: kubernetes-tools ## Tests of the Helm chart, with a Kubernetes API server
+	@$(INSTALL_PACKAGES) test
+	PATH="$(CURDIR)/$(KUBERNETES_TOOLS)/bin:$$PATH" $(PYTHON) -m pytest tests/chart $(PYTEST_FLAGS)
+
+manifests: kubernetes-tools ## Render deploy/kubernetes from the Helm chart
+	PATH="$(CURDIR)/$(KUBERNETES_TOOLS)/bin:$$PATH" scripts/render-manifests.sh
+
+# Debian has neither Helm nor the API server, so this needs micromamba.
+kubernetes-tools:
+	@test -x $(KUBERNETES_TOOLS)/bin/helm || micromamba create --quiet --yes --channel conda-forge \
+	  --prefix $(CURDIR)/$(KUBERNETES_TOOLS) etcd kubernetes-client=1.34 kubernetes-helm=4.2 \
+	  kubernetes-server=1.34
 
 vllm-scheduler:
 	@$(INSTALL_PACKAGES) python

@@ -1,3 +1,5 @@
+---
+# Source: kvhandoff/templates/network-policy.yaml
 # The instances accept the API key of the gateways' clients, and some of vLLM's routes need no key.
 # A client that reached an instance could set kv_transfer_params, and make it connect to any address.
 apiVersion: networking.k8s.io/v1
@@ -7,14 +9,16 @@ spec:
   podSelector:
     matchLabels: {app.kubernetes.io/name: kvhandoff}
     matchExpressions:
-      - {key: app.kubernetes.io/component, operator: In, values: [prefill, decode]}
+      - key: app.kubernetes.io/component
+        operator: In
+        values: ["prefill","decode"]
   policyTypes: [Ingress]
   ingress:
     - from:
         - podSelector: {matchLabels: {app.kubernetes.io/name: kvhandoff}}
     # vLLM serves /metrics on its API port.
     - from:
-        - namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: monitoring}}
-          podSelector: {matchLabels: {app.kubernetes.io/name: prometheus}}
+        - namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: "monitoring"}}
+          podSelector: {matchLabels: {"app.kubernetes.io/name":"prometheus"}}
       ports:
         - {port: http}

@@ -72,7 +72,7 @@ class SchedulerControl:
         request.next_decode_eligible_step = sys.maxsize if is_paused else 0
 
     def add_pause_listener(self, set_paused: Callable[[bool], None]) -> None:
-        """Reports whether the engine takes no new requests. With `/pause?mode=keep` it queues them."""
+        """Reports whether the engine takes no new requests. In the mode `keep` it queues them."""
         set_pause_state = self._scheduler.set_pause_state
 
         def set_and_report_pause_state(pause_state: PauseState) -> None:

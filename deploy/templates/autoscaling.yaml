@@ -1,0 +1,29 @@
+{{- $isFake := eq .Values.backend "fake" }}
+{{- range include "kvhandoff.engines" . | fromJsonArray }}
+{{- if .autoscaling.enabled }}
+---
+apiVersion: keda.sh/v1alpha1
+kind: ScaledObject
+metadata: {name: kvhandoff-{{ .component }}}
+spec:
+  scaleTargetRef: {name: kvhandoff-{{ .component }}}
+  minReplicaCount: {{ .autoscaling.minReplicas }}
+  maxReplicaCount: {{ .autoscaling.maxReplicas }}
+  advanced:
+    horizontalPodAutoscalerConfig:
+      behavior:
+        scaleDown:
+          stabilizationWindowSeconds: {{ .autoscaling.scaleDownDelaySeconds }}
+          policies: [{type: Percent, value: 10, periodSeconds: 60}]
+  triggers:
+    # The replica count becomes the query's result divided by the threshold.
+    - type: prometheus
+      metricType: AverageValue
+      metadata:
+        serverAddress: {{ toJson $.Values.monitoring.prometheus.url }}
+        query: {{ printf "max(kvhandoff_required_instances{namespace=%q,role=%q,model=%q})" $.Release.Namespace .role ($isFake | ternary "fake-model" .model.servedName) | toJson }}
+        threshold: "{{ and $isFake (eq .role "prefill") | ternary $.Values.settings.ranks_per_pod .autoscaling.instancesPerPod }}"
+        # Without a result, the count stays instead of falling to the minimum.
+        ignoreNullValues: "false"
+{{- end }}
+{{- end }}

@@ -1,0 +1,4 @@
+{{- range include "kvhandoff.engines" . | fromJsonArray }}
+---
+{{ include "kvhandoff.disruptionBudget" . }}
+{{- end }}

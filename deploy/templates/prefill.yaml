@@ -1,0 +1,1 @@
+{{- include "kvhandoff.engineDeployments" (dict "root" . "role" "prefill") }}

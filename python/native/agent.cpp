@@ -40,6 +40,7 @@ void bind_base_agent(py::module_& module) {
       .def_readwrite("listen_address", &AgentOptions::listen_address)
       .def_readwrite("advertised_host", &AgentOptions::advertised_host)
       .def_readwrite("fingerprint", &AgentOptions::fingerprint)
+      .def_readwrite("model_names", &AgentOptions::model_names)
       .def_readwrite("api_address", &AgentOptions::api_address)
       .def_readwrite("data_parallel_rank", &AgentOptions::data_parallel_rank)
       .def_readwrite("step_group", &AgentOptions::step_group)

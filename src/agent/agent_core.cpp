@@ -39,6 +39,7 @@ void AgentCore::Connection::handle_open() {
   proto::AgentMessage::Hello& hello = *core_.get_output(*this).mutable_hello();
   hello.set_connection_id(id);
   hello.set_fingerprint(options.fingerprint);
+  hello.mutable_model_names()->Assign(options.model_names.begin(), options.model_names.end());
   hello.set_api_address(options.api_address.to_string());
   hello.set_is_data_parallel(options.data_parallel_rank.has_value());
   hello.set_data_parallel_rank(options.data_parallel_rank.value_or(0));

@@ -80,6 +80,8 @@ inline constexpr Duration kRoomPollInterval = milliseconds(100);
 inline constexpr Duration kReconnectDelay = seconds(1);
 /// A gateway forgets a disconnected instance that the trackers have not listed for this long.
 inline constexpr Duration kUnlistedInstanceRetention = seconds(10);
+/// A gateway expects the hello of a new decode instance, which names its model, within this time.
+inline constexpr Duration kIdentificationTimeout = seconds(1);
 /// A request moves if its decode instance answers polls, but its API passes nothing for this long.
 inline constexpr Duration kApiStallTimeout = milliseconds(1500);
 /// A stream that has run for this long is not the cause of the failures that it has met before.

@@ -10,21 +10,21 @@ namespace kvhandoff::gateway {
 class BodyReservation {
  public:
   /// Throws `http::RequestError` if the body does not fit.
-  BodyReservation(Context& context, const http::Request& request)
-      : context_(context), byte_count_(request.body.size()) {
-    if (context.body_bytes + byte_count_ > context.options.max_total_body_bytes) {
+  BodyReservation(SharedState& shared, const http::Request& request)
+      : shared_(shared), byte_count_(request.body.size()) {
+    if (shared.body_bytes + byte_count_ > shared.options.max_total_body_bytes) {
       throw http::RequestError(503, "too_many_uploads", "",
                                fmt::format("the bodies of the open requests may have {} bytes",
-                                           context.options.max_total_body_bytes));
+                                           shared.options.max_total_body_bytes));
     }
-    context.body_bytes += byte_count_;
+    shared.body_bytes += byte_count_;
   }
   BodyReservation(const BodyReservation&) = delete;
   BodyReservation& operator=(const BodyReservation&) = delete;
-  ~BodyReservation() { context_.body_bytes -= byte_count_; }
+  ~BodyReservation() { shared_.body_bytes -= byte_count_; }
 
  private:
-  Context& context_;
+  SharedState& shared_;
   const std::size_t byte_count_;
 };
 

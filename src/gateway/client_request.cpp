@@ -50,16 +50,15 @@ http::RequestError create_overload_error(const serving::Cause& cause, Duration r
           std::chrono::ceil<std::chrono::milliseconds>(retry_delay)};
 }
 
-ClientRequest::ClientRequest(Context& context, const http::Request& request, std::string request_id,
-                             http::Responder& responder)
-    : context_(context),
-      request_id_(std::move(request_id)),
-      body_reservation_(context, request),
-      body_(request, request_id_,
-            context.prefill_pool.has_prefix_caches() || context.decode_pool.has_prefix_caches()),
+ClientRequest::ClientRequest(ModelTable& models, const http::Request& request,
+                             std::string request_id, http::Responder& responder)
+    : request_id_(std::move(request_id)),
+      body_reservation_(models.get_shared_state(), request),
+      body_(request, request_id_, models.has_prefix_caches()),
+      context_(models.select_context(body_.get_model(), body_.get_prefixes())),
       tracks_tokens_(body_.is_streaming() && body_.is_transferable() &&
-                     context.decode_pool.supports_event_ids()),
-      placement_(context, body_.get_model(), body_.get_prefixes(),
+                     context_.decode_pool.supports_event_ids()),
+      placement_(context_, body_.get_model(), body_.get_prefixes(),
                  body_.get_estimated_token_count()),
       response_(scope_, responder),
       arrival_time_(get_time()),
@@ -423,7 +422,7 @@ bool ClientRequest::check_response_time(DecodeAttempt& attempt,
     } else if (!try_redirect(attempt)) {
       refuse_request(causes::kDecodeCapacity, {});
     }
-  } else if (min_time > context_.exit_time.value_or(TimePoint::max()) - get_time()) {
+  } else if (min_time > context_.shared.exit_time.value_or(TimePoint::max()) - get_time()) {
     send_error(create_shutdown_error(), "refused", causes::kShuttingDown);
   } else if (!outlasts_instance) {
     return true;

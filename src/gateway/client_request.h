@@ -5,6 +5,7 @@
 #include "gateway/body_reservation.h"
 #include "gateway/client_response.h"
 #include "gateway/decode_attempt.h"
+#include "gateway/model_table.h"
 #include "tools/telemetry/request_metrics.h"
 
 namespace kvhandoff::gateway {
@@ -21,7 +22,7 @@ namespace kvhandoff::gateway {
 class ClientRequest final : public http::PendingResponse, private DecodeAttempt::Listener {
  public:
   /// Throws `http::RequestError` if the request is malformed.
-  ClientRequest(Context& context, const http::Request& request, std::string request_id,
+  ClientRequest(ModelTable& models, const http::Request& request, std::string request_id,
                 http::Responder& responder);
   ~ClientRequest() override;
 
@@ -133,10 +134,10 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   [[nodiscard]] TimePoint get_time() const { return context_.runtime.get_time(); }
 
   std::pmr::list<RequestEntry>::iterator entry_;
-  Context& context_;
   const std::string request_id_;
   const BodyReservation body_reservation_;
   EngineRequest body_;
+  Context& context_;
   /// See `StreamParser`. It is the same for all attempts.
   const bool tracks_tokens_;
   /// The failures since an attempt last got further than its predecessors.

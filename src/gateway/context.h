@@ -44,8 +44,22 @@ struct RequestEntry {
   const Instance* only_instance = nullptr;
 };
 
-/// What the requests of one gateway share.
+/// What the requests of one gateway share, whatever their model.
+struct SharedState {
+  Runtime& runtime;
+  const GatewayOptions options;
+  /// `ModelTable` starts it once there is a context for its listings.
+  std::unique_ptr<FleetWatcher> watcher{};
+  /// See `Gateway::set_exit_time`.
+  std::optional<TimePoint> exit_time{};
+  std::size_t body_bytes = 0;
+};
+
+/// What a gateway's requests for one model share.
 struct Context {
+  Context(SharedState& shared_state, std::string name)
+      : shared(shared_state), model_name(std::move(name)) {}
+
   /// Returns whether `request` may start now, and counts it if so.
   [[nodiscard]] bool try_start_request(const ClientRequest& request);
   [[nodiscard]] bool is_at_device_limit(const ClientRequest& request) const;
@@ -64,8 +78,11 @@ struct Context {
   /// Starts held requests, as far as they may, once the event loop has served its ready sockets.
   void schedule_release();
 
-  Runtime& runtime;
-  const GatewayOptions options;
+  SharedState& shared;
+  /// The first served name of its instances. Empty until an agent has stated one.
+  std::string model_name;
+  Runtime& runtime = shared.runtime;
+  const GatewayOptions& options = shared.options;
   const bool is_baseline = options.failure_scope == FailureScope::kConnection;
   /// How long a handoff may be silent, or how much time it may lose. A poll interval has passed
   /// before either is noticed.
@@ -80,12 +97,6 @@ struct Context {
   InstancePool decode_pool{
       runtime, options, policy::InstanceRole::kDecode,
       std::max(options.silence_timeout, defaults::kSilenceTimeout) + timeouts::kPollInterval};
-  FleetWatcher watcher{runtime,
-                       {.trackers = options.trackers,
-                        .secret = options.secret,
-                        .fingerprint = options.fingerprint,
-                        .is_router = true,
-                        .on_event = options.on_event}};
   policy::AdmissionController admission{{options.max_queue_wait, options.silence_timeout / 4}};
   policy::RescuePolicy rescue_policy{handoff_tolerance};
   LinkJitter link_jitter{};
@@ -108,9 +119,6 @@ struct Context {
   std::unique_ptr<Timer> release_timer = runtime.create_timer();
   bool is_release_scheduled = false;
   bool has_started_in_pass = false;
-  /// See `Gateway::set_exit_time`.
-  std::optional<TimePoint> exit_time{};
-  std::size_t body_bytes = 0;
   /// The events that a request is about to write. One buffer for all stays in the CPU's cache.
   std::string events{};
 };

@@ -7,6 +7,7 @@
 #include "gateway/openai/engine_request.h"
 #include "gateway/openai/python_json.h"
 #include "gateway/openai/request_headers.h"
+#include "gateway/placement.h"
 #include "gateway/query.h"
 #include "http/request_fields.h"
 
@@ -33,7 +34,7 @@ class ForwardedRequest final : public http::PendingResponse {
  public:
   ForwardedRequest(Context& context, const Instance& instance, http::Request request,
                    http::Responder& responder, const ForwardingOptions& options)
-      : body_reservation_(context, request),
+      : body_reservation_(context.shared, request),
         responder_(responder),
         pool_(instance.get_hello().is_prefill() ? context.prefill_pool : context.decode_pool),
         instance_id_(instance.get_id()),
@@ -148,23 +149,41 @@ class ForwardedRequest final : public http::PendingResponse {
 /// It asks the API servers, because an agent is not told when an adapter is unloaded.
 class ModelListRequest final : public http::PendingResponse {
  public:
-  ModelListRequest(Context& context, const Instance& first, const http::Request& request,
-                   http::Responder& responder)
-      : responder_(responder), timer_(context.runtime.create_timer()) {
-    const auto is_needed = [&](const Instance& instance) {
-      return &instance == &first || (instance.is_usable() && !instance.get_adapters().empty());
-    };
-    for (const Instance* instance : context.decode_pool.find_instances(is_needed)) {
-      queries_.try_emplace(
-          instance->get_id(), context, *instance, request, "",
-          std::bind_front(&ModelListRequest::merge_response, this, instance->get_id()));
+  ModelListRequest(ModelTable& models, const http::Request& request, http::Responder& responder)
+      : responder_(responder), timer_(models.get_shared_state().runtime.create_timer()) {
+    for (Context& context : models.get_contexts()) {
+      for (const Instance* instance : select_instances(context)) {
+        queries_.try_emplace(instance, context, *instance, request, "",
+                             std::bind_front(&ModelListRequest::merge_response, this, instance));
+      }
     }
-    timer_->start(context.options.default_timeout, [this] { send_response(); });
+    if (queries_.empty()) throw models.get_default_context().decode_pool.create_unavailable_error();
+    timer_->start(models.get_shared_state().options.default_timeout, [this] { send_response(); });
   }
 
  private:
-  void merge_response(policy::InstanceId instance_id) {
-    http::Exchange& exchange = queries_.at(instance_id).get_exchange();
+  /// One decode instance, and each other one that has adapters or a further name.
+  static std::vector<const Instance*> select_instances(Context& context) {
+    const std::string model;
+    const policy::PromptPrefixes prefixes;
+    const auto choice =
+        Placement(context, model, prefixes, 0).select_decode(nullptr, /*accepts_full=*/true);
+    if (!choice) return {};
+    const Instance& first = context.decode_pool.get_instance(choice->instance_id);
+    const auto& first_names = first.get_hello().model_names();
+    std::set<std::string> names(first_names.begin(), first_names.end());
+    return context.decode_pool.find_instances([&](const Instance& instance) {
+      if (!instance.is_usable()) return false;
+      const std::size_t name_count = names.size();
+      names.insert(instance.get_hello().model_names().begin(),
+                   instance.get_hello().model_names().end());
+      return &instance == &first || names.size() > name_count || !instance.get_adapters().empty();
+    });
+  }
+
+  /// `instance` is only a key: its pool may have removed it.
+  void merge_response(const Instance* instance) {
+    http::Exchange& exchange = queries_.at(instance).get_exchange();
     if (!exchange.is_complete() && exchange.get_error().empty()) return;
     json::error_code error;
     const json::value document = json::parse(exchange.get_response().body, error);
@@ -177,7 +196,7 @@ class ModelListRequest final : public http::PendingResponse {
     } else if (exchange.is_complete()) {
       error_ = exchange.get_response();
     }
-    queries_.erase(instance_id);
+    queries_.erase(instance);
     if (queries_.empty()) send_response();
   }
 
@@ -190,7 +209,7 @@ class ModelListRequest final : public http::PendingResponse {
   }
 
   http::Responder& responder_;
-  std::map<policy::InstanceId, Query> queries_;
+  std::map<const Instance*, Query> queries_;
   std::unique_ptr<Timer> timer_;
   json::array models_;
   std::set<std::string> model_names_;
@@ -200,6 +219,9 @@ class ModelListRequest final : public http::PendingResponse {
 }  // namespace
 
 ForwardedBody validate_forwarded_body(const http::Request& request) {
+  if (constexpr std::string_view kPrefix = "/v1/models/"; request.path.starts_with(kPrefix)) {
+    return {request.path.substr(kPrefix.size())};
+  }
   if (request.method != "POST") return {};
   const json::object fields = parse_python_json(request.body).fields;
   reject_transfer_parameters(fields);
@@ -221,10 +243,9 @@ std::unique_ptr<http::PendingResponse> forward_request(Context& context, const I
                                             options);
 }
 
-std::unique_ptr<http::PendingResponse> list_models(Context& context, const Instance& first,
-                                                   const http::Request& request,
+std::unique_ptr<http::PendingResponse> list_models(ModelTable& models, const http::Request& request,
                                                    http::Responder& responder) {
-  return std::make_unique<ModelListRequest>(context, first, request, responder);
+  return std::make_unique<ModelListRequest>(models, request, responder);
 }
 
 }  // namespace kvhandoff::gateway

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "gateway/context.h"
+#include "gateway/model_table.h"
 #include "gateway/openai/engine_request.h"
 
 namespace kvhandoff::gateway {
@@ -53,10 +53,9 @@ struct ForwardingOptions {
     Context& context, const Instance& instance, http::Request request, http::Responder& responder,
     const ForwardingOptions& options);
 
-/// Answers with the union of the models of `first` and of the decode instances that have adapters.
-/// If `first` is lost, another instance replaces it.
-[[nodiscard]] std::unique_ptr<http::PendingResponse> list_models(Context& context,
-                                                                 const Instance& first,
+/// Answers with the union of the decode instances' models and adapters. Another instance of its
+/// model replaces one that is lost. Throws `http::RequestError` if no instance is usable.
+[[nodiscard]] std::unique_ptr<http::PendingResponse> list_models(ModelTable& models,
                                                                  const http::Request& request,
                                                                  http::Responder& responder);
 

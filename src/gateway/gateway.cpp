@@ -15,12 +15,7 @@ namespace {
 class FleetGateway final : public Gateway {
  public:
   FleetGateway(Runtime& runtime, GatewayOptions options)
-      : context_{runtime, std::move(options)},
-        subscription_(context_.watcher.subscribe(
-            {.on_pod = std::bind_front(&InstancePool::update_pod, &context_.prefill_pool),
-             .on_consumer = std::bind_front(&InstancePool::update_consumer, &context_.decode_pool),
-             .is_consumer_usable =
-                 std::bind_front(&InstancePool::is_consumer_available, &context_.decode_pool)})),
+      : models_(runtime, std::move(options)),
         tick_timer_(runtime, timeouts::kGatewayTickInterval, [this] { handle_tick(); }) {
     tick_timer_.start();
   }
@@ -47,53 +42,86 @@ class FleetGateway final : public Gateway {
     });
   }
 
-  void add_proxy_routes(http::Server& server) override {
-    add_router_proxy_routes(context_, server);
-  }
+  void add_proxy_routes(http::Server& server) override { add_router_proxy_routes(models_, server); }
 
   [[nodiscard]] bool is_ready() const override {
-    return !is_draining_ && has_reached_quorum_ && context_.decode_pool.has_usable_instances();
+    return !is_draining_ && has_found_fleet_ && models_.sum_contexts([](const Context& context) {
+      return context.decode_pool.has_usable_instances();
+    }) > 0;
   }
 
   [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
     using serving::create_gauge;
+    policy::UnitTime unit_time{};
+    for (const Context& context : models_.get_contexts()) {
+      unit_time = std::max(unit_time, context.prefill_pool.get_selector().get_typical_unit_time());
+    }
     return {
-        serving::create_open_requests_gauge(context_.requests.size()),
+        serving::create_open_requests_gauge(count_requests()),
         serving::get_healthy_pods_gauge(get_pods()),
         create_gauge("degraded_pods", "Healthy pods that get only trial handoffs.",
                      get_degraded_domains().size()),
         create_gauge("held_requests", "Requests that wait in this gateway for admission.",
-                     context_.held_requests.size()),
+                     models_.sum_contexts(
+                         [](const Context& context) { return context.held_requests.size(); })),
         create_gauge("overdue_requests", "Requests whose first token is later than predicted.",
-                     context_.overdue_count),
+                     models_.sum_contexts(&Context::overdue_count)),
         create_gauge("prefill_instances", "Prefill instances that take this gateway's requests.",
                      get_prefill_instance_count()),
         create_gauge("connected_workers", "Decode workers that take this gateway's requests.",
                      get_decode_instance_count()),
         {"estimated_prefill_seconds", "The measured prefill time of 1,000 tokens.",
-         1000 * context_.prefill_pool.get_selector().get_typical_unit_time().count()}};
+         1000 * unit_time.count()}};
   }
 
-  void set_exit_time(TimePoint time) override { context_.exit_time = time; }
+  void set_exit_time(TimePoint time) override { shared_.exit_time = time; }
   void start_drain() override { is_draining_ = true; }
-  [[nodiscard]] bool is_drained() const override { return context_.requests.empty(); }
+  [[nodiscard]] bool is_drained() const override { return count_requests() == 0; }
   [[nodiscard]] std::vector<PodStatus> get_pods() const override {
-    return context_.watcher.get_pods();
+    return shared_.watcher->get_pods();
   }
   [[nodiscard]] std::vector<FailureDomain> get_degraded_domains() const override {
-    return context_.prefill_pool.get_selector().get_degraded_domains();
+    std::vector<FailureDomain> domains;
+    for (const Context& context : models_.get_contexts()) {
+      std::ranges::copy(context.prefill_pool.get_selector().get_degraded_domains(),
+                        std::back_inserter(domains));
+    }
+    return domains;
   }
   [[nodiscard]] std::size_t get_prefill_instance_count() const override {
-    return context_.prefill_pool.get_selector().count_available_instances();
+    return models_.sum_contexts([](const Context& context) {
+      return context.prefill_pool.get_selector().count_available_instances();
+    });
   }
   [[nodiscard]] std::size_t get_decode_instance_count() const override {
-    return context_.decode_pool.get_selector().count_available_instances();
+    return models_.sum_contexts([](const Context& context) {
+      return context.decode_pool.get_selector().count_available_instances();
+    });
   }
 
  private:
+  [[nodiscard]] std::size_t count_requests() const {
+    return models_.sum_contexts([](const Context& context) { return context.requests.size(); });
+  }
+
+  /// How long a new request would be held, if that is too long whatever its model.
+  [[nodiscard]] std::optional<Duration> find_excessive_hold_time(TimePoint now) {
+    std::optional<Duration> min_wait;
+    for (Context& context : models_.get_contexts()) {
+      if (!context.decode_pool.has_usable_instances() && context.held_requests.empty()) continue;
+      const Duration wait = context.estimate_hold_time(now);
+      if (wait <= context.admission.get_wait_limit(now) ||
+          wait <= context.admission.update_wait_limit(now, wait)) {
+        return std::nullopt;
+      }
+      min_wait = std::min(wait, min_wait.value_or(wait));
+    }
+    return min_wait;
+  }
+
   std::unique_ptr<http::PendingResponse> start_completion(const http::Request& request,
                                                           http::Responder& responder) {
-    const std::string request_id = http::read_request_id(request, context_.runtime);
+    const std::string request_id = http::read_request_id(request, shared_.runtime);
     const auto send_error = [&](const http::RequestError& error) {
       http::Response response = error.to_response();
       response.headers.push_back({http::kRequestIdHeader, request_id});
@@ -101,23 +129,21 @@ class FleetGateway final : public Gateway {
       return nullptr;
     };
     // Under overload this is the common case, so it parses nothing and throws no exception.
-    const TimePoint now = context_.runtime.get_time();
-    const Duration wait = context_.estimate_hold_time(now);
-    if (wait > context_.admission.get_wait_limit(now) &&
-        wait > context_.admission.update_wait_limit(now, wait)) {
-      context_.options.on_event({.name = "request", .time = now, .request_id = request_id});
-      context_.options.on_event({.name = "finish",
-                                 .time = now,
-                                 .request_id = request_id,
-                                 .reason = "refused",
-                                 .detail = std::string(serving::causes::kGatewayHold.name)});
-      return send_error(create_overload_error(serving::causes::kGatewayHold, wait));
+    const TimePoint now = shared_.runtime.get_time();
+    if (const std::optional<Duration> wait = find_excessive_hold_time(now)) {
+      shared_.options.on_event({.name = "request", .time = now, .request_id = request_id});
+      shared_.options.on_event({.name = "finish",
+                                .time = now,
+                                .request_id = request_id,
+                                .reason = "refused",
+                                .detail = std::string(serving::causes::kGatewayHold.name)});
+      return send_error(create_overload_error(serving::causes::kGatewayHold, *wait));
     }
     try {
-      if (context_.options.forwards_beam_search && requests_beam_search(request)) {
+      if (shared_.options.forwards_beam_search && requests_beam_search(request)) {
         return forward_to_decode(/*runs_model=*/true, request, responder);
       }
-      return std::make_unique<ClientRequest>(context_, request, request_id, responder);
+      return std::make_unique<ClientRequest>(models_, request, request_id, responder);
     } catch (const http::RequestError& error) {
       return send_error(error);
     }
@@ -126,49 +152,54 @@ class FleetGateway final : public Gateway {
   std::unique_ptr<http::PendingResponse> forward_to_decode(bool runs_model,
                                                            const http::Request& request,
                                                            http::Responder& responder) {
+    if (request.path == "/v1/models") {
+      return list_models(models_, create_forwarded_request(request), responder);
+    }
     const policy::PromptPrefixes prefixes;
     const ForwardedBody body = validate_forwarded_body(request);
-    Placement placement(context_, body.model, prefixes, 0);
+    Context& context = request.method != "POST" && body.model.empty()
+                           ? models_.get_default_context()
+                           : models_.select_context(body.model);
+    Placement placement(context, body.model, prefixes, 0);
     if (runs_model && body.needs_abort_check) placement.require_abort_check();
     const auto choice = placement.select_decode(nullptr, /*accepts_full=*/true);
-    if (!choice) throw context_.decode_pool.create_unavailable_error();
-    const Instance& instance = context_.decode_pool.get_instance(choice->instance_id);
-    http::Request forwarded = create_forwarded_request(request);
-    return request.path == "/v1/models"
-               ? list_models(context_, instance, forwarded, responder)
-               : forward_request(
-                     context_, instance, std::move(forwarded), responder,
-                     {.query_model = runs_model ? std::nullopt : std::optional(body.model),
-                      .client_timeout = http::read_timeout(request)});
+    if (!choice) throw context.decode_pool.create_unavailable_error();
+    return forward_request(context, context.decode_pool.get_instance(choice->instance_id),
+                           create_forwarded_request(request), responder,
+                           {.query_model = runs_model ? std::nullopt : std::optional(body.model),
+                            .client_timeout = http::read_timeout(request)});
   }
 
   void handle_tick() {
-    const bool has_quorum = context_.watcher.has_quorum();
-    has_reached_quorum_ |= has_quorum;
-    context_.prefill_pool.check_instances(has_quorum);
-    context_.decode_pool.check_instances(has_quorum);
-    context_.rescue_policy.set_instances_per_host(
-        context_.prefill_pool.get_max_instances_per_host());
-
-    const TimePoint now = context_.runtime.get_time();
+    const bool has_quorum = shared_.watcher->has_quorum();
+    has_found_fleet_ = has_found_fleet_ || (has_quorum && !models_.has_pending_instances());
     ++tick_index_;
-    for (auto next = context_.requests.begin(); next != context_.requests.end();) {
+    for (Context& context : models_.get_contexts()) check_context(context, has_quorum);
+  }
+
+  void check_context(Context& context, bool has_quorum) {
+    context.prefill_pool.check_instances(has_quorum);
+    context.decode_pool.check_instances(has_quorum);
+    context.rescue_policy.set_instances_per_host(context.prefill_pool.get_max_instances_per_host());
+
+    const TimePoint now = shared_.runtime.get_time();
+    for (auto next = context.requests.begin(); next != context.requests.end();) {
       RequestEntry& entry = *next++;
       entry.output_silence += timeouts::kGatewayTickInterval;
       entry.client_silence += timeouts::kGatewayTickInterval;
       if (entry.client_silence >= timeouts::kKeepAliveInterval) entry.request.send_keep_alive(now);
       if (!entry.is_flowing()) entry.request.check_progress(now, tick_index_);
     }
-    if (!context_.held_requests.empty()) context_.schedule_release();
+    if (!context.held_requests.empty()) context.schedule_release();
   }
 
-  Context context_;
-  FleetWatcher::Subscription subscription_;
+  ModelTable models_;
+  SharedState& shared_ = models_.get_shared_state();
   net::PeriodicTimer tick_timer_;
   std::uint64_t tick_index_ = 0;
-  /// Without a majority of the trackers no pod is healthy. A later loss of it affects every
-  /// gateway, so it does not reset this.
-  bool has_reached_quorum_ = false;
+  /// Without a majority of the trackers no pod is healthy, and without the instances' hellos a
+  /// model is unknown. A later loss of either affects every gateway, so it does not reset this.
+  bool has_found_fleet_ = false;
   bool is_draining_ = false;
 };
 

@@ -460,7 +460,7 @@ void Handoff::switch_source(const FallbackCause& cause,
   // pauses as silence, so this switch can end the load before that report.
   if (!prefill_->progress.has_arrived() ||
       prefill_->progress.get_link_silence() > 2 * timeouts::kPingInterval) {
-    context_.watcher.report_pod(prefill_->domain.pod);
+    context_.shared.watcher->report_pod(prefill_->domain.pod);
   }
   request_.placement.excluded_hosts.push_back(prefill_->domain.host);
   start_second_attempt(cause, choice);

@@ -31,6 +31,7 @@ Instance::Instance(InstancePool& pool, policy::InstanceId id, const std::string&
                                        timeouts::kGatewayTickInterval, pool.options_.on_event}),
       pool_(pool),
       id_(id),
+      address_(address),
       address_hash_(std::hash<std::string>{}(address)),
       last_dispatch_id_(net::generate_random<std::uint64_t>(pool.runtime_) >> 16U) {}
 
@@ -149,6 +150,8 @@ void Instance::handle_hello(const proto::AgentMessage::Hello& hello) {
       (!options.fingerprint.empty() && hello.fingerprint() != options.fingerprint)) {
     return;
   }
+  has_other_model_ = !pool_.claim_instance(address_, hello);
+  if (has_other_model_) return;
   try {
     if (hello.is_prefill() || hello.can_offer_history()) agent::validate_sources(hello.sources());
     const Address address = Address::parse(hello.api_address());

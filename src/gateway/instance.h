@@ -50,6 +50,10 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   [[nodiscard]] bool is_usable() const {
     return availability_ != policy::Availability::kUnavailable;
   }
+  /// Includes this gateway's requests that are on their way.
+  [[nodiscard]] std::size_t count_streams() const {
+    return std::max<std::size_t>(load_.stream_count(), dispatches_.size());
+  }
   [[nodiscard]] const std::set<std::string>& get_adapters() const { return adapters_; }
   /// Removes the adapter `name` if `response` says that it is unloaded, and returns whether it did.
   bool remove_unloaded_adapter(const std::string& name, const http::Response& response);
@@ -100,10 +104,13 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
 
   InstancePool& pool_;
   const policy::InstanceId id_;
+  const std::string address_;
   const std::uint64_t address_hash_;
   Listing listing_;
   /// Whether the open connection has had a hello from the expected kind of instance.
   bool has_hello_ = false;
+  /// Whether the latest hello has named another model than that of the pool.
+  bool has_other_model_ = false;
   /// The latest `AgentMessage::has_more_prefixes`.
   bool has_more_prefixes_ = false;
   /// Whether an instance of its `Hello::step_group` has failed.

@@ -119,8 +119,10 @@ void InstancePool::check_instances(bool has_quorum) {
     }
     // Trackers also unlist an instance that has only paused, and may fail before they list it
     // again.
-    if (instance.listing_.is_listed || !has_quorum || !instance.dispatches_.empty() ||
-        instance.get_silence() < timeouts::kUnlistedInstanceRetention) {
+    const bool may_return =
+        !instance.has_other_model_ &&
+        (!has_quorum || instance.get_silence() < timeouts::kUnlistedInstanceRetention);
+    if (instance.listing_.is_listed || may_return || !instance.dispatches_.empty()) {
       ++entry;
       continue;
     }
@@ -279,6 +281,9 @@ const InstancePool::Summary& InstancePool::get_summary() const {
     summary.pods.insert(key.first);
     if (instance->listing_.is_lost) summary.lost_pods.insert(key.first);
     summary.adapters.insert(instance->adapters_.begin(), instance->adapters_.end());
+    const auto& model_names = instance->hello_.model_names();
+    if (!instance->has_other_model_)
+      summary.model_names.insert(model_names.begin(), model_names.end());
     summary.has_step_groups |=
         !instance->hello_.step_group().empty() || instance->has_group_failed_;
     if (!instance->is_usable()) continue;

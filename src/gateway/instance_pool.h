@@ -53,10 +53,16 @@ class InstancePool {
   [[nodiscard]] bool has_adapter(const std::string& name) const {
     return get_summary().adapters.contains(name);
   }
-  /// These five consider the instances that can get a request.
+  [[nodiscard]] bool has_model_name(const std::string& name) const {
+    return get_summary().model_names.contains(name);
+  }
+  /// These six consider the instances that can get a request.
   [[nodiscard]] bool has_usable_instances() const { return !get_summary().fingerprints.empty(); }
   [[nodiscard]] bool has_fingerprint(const std::string& fingerprint) const {
     return get_summary().fingerprints.contains(fingerprint);
+  }
+  [[nodiscard]] const std::set<std::string>& get_fingerprints() const {
+    return get_summary().fingerprints;
   }
   [[nodiscard]] bool has_several_fingerprints() const {
     return get_summary().fingerprints.size() > 1;
@@ -73,6 +79,10 @@ class InstancePool {
     return get_summary().max_instances_per_host;
   }
 
+  /// Gets each valid hello with the address of its agent, and returns whether the instance has this
+  /// pool's model. It must not change the pool.
+  std::function<bool(const std::string&, const proto::AgentMessage::Hello&)> claim_instance;
+
  private:
   friend class Instance;
   using Change = policy::OutlierDetector::Change;
@@ -81,6 +91,7 @@ class InstancePool {
   struct Summary {
     std::set<std::string> fingerprints;
     std::set<std::string> adapters;
+    std::set<std::string> model_names;
     bool has_prefix_caches = false;
     bool has_step_groups = false;
     bool supports_event_ids = true;

@@ -127,14 +127,16 @@ bool Placement::is_decode_available(policy::InstanceId instance_id) const {
 }
 
 std::optional<Route> Placement::select_any_route(bool is_transferable) const {
+  return !fingerprint && context_.decode_pool.has_several_fingerprints()
+             ? select_version(is_transferable)
+             : select_version_route(is_transferable);
+}
+
+std::optional<Route> Placement::select_version_route(bool is_transferable) const {
   const std::optional<policy::Choice> prefill = is_transferable ? select_prefill() : std::nullopt;
   if (prefill) {
     if (const auto decode =
             select_decode(&context_.prefill_pool.get_instance(prefill->instance_id))) {
-      const Instance& instance = context_.decode_pool.get_instance(decode->instance_id);
-      if (const auto other = decode->has_room ? std::nullopt : select_other_fingerprint(instance)) {
-        return Route{*other};
-      }
       return select_route({*decode, prefill});
     }
   }
@@ -198,9 +200,12 @@ bool Placement::has_available_decode() const {
   return !context_.decode_pool.find_instances(is_available).empty();
 }
 
-// Any other name is a base model, or one that the engine resolves or rejects.
+// The engine resolves or rejects a name that no decode instance has.
 bool Placement::has_model(const Instance& instance) const {
-  return !context_.decode_pool.has_adapter(model_) || instance.get_adapters().contains(model_);
+  if (context_.decode_pool.has_adapter(model_)) return instance.get_adapters().contains(model_);
+  const auto& names = instance.get_hello().model_names();
+  return names.empty() || std::ranges::count(names, model_) > 0 ||
+         !context_.decode_pool.has_model_name(model_);
 }
 
 void Placement::require_abort_check() {

@@ -130,6 +130,9 @@ class Placement {
     Duration dispatch_time{};
   };
 
+  /// The two cases of `select_any_route`: several fingerprints are possible, or one.
+  [[nodiscard]] std::optional<Route> select_version(bool is_transferable) const;
+  [[nodiscard]] std::optional<Route> select_version_route(bool is_transferable) const;
   /// The source with which a load saves most time. `loader` may be null, and is no source.
   [[nodiscard]] std::optional<Source> select_source(const Instance* loader) const;
   [[nodiscard]] bool may_be_own_decode(const Instance& instance) const;

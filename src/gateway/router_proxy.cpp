@@ -22,30 +22,28 @@ class AddressRoles {
  public:
   enum class RequestKind { kHealth, kPrefill, kDecode };
 
-  explicit AddressRoles(const Context& context) : context_(context) {}
-
   /// Records the role of the address in the Host header of `request`, and returns whether it is
   /// only prefill. An address that has had a decode instance needs a usable prefill instance to
   /// change its role, because one API server can have both.
-  bool update_role(const http::Request& request, RequestKind kind) {
+  bool update_role(const Context& context, const http::Request& request, RequestKind kind) {
     const std::string host(request.find_header("Host").value_or(""));
     const auto has_address = [&](const Instance& instance) {
       return instance.get_hello().api_address() == host;
     };
-    const bool has_decode = !context_.decode_pool.find_instances(has_address).empty();
-    const auto prefill_instances = context_.prefill_pool.find_instances(has_address);
+    const bool has_decode = !context.decode_pool.find_instances(has_address).empty();
+    const auto prefill_instances = context.prefill_pool.find_instances(has_address);
     if (!entries_.contains(host)) {
       if (!has_decode && prefill_instances.empty() && kind == RequestKind::kHealth) {
         // The instance may have been lost before this gateway started. The router needs one healthy
         // prefill address. If it is a decode instance's, the first request for it corrects that.
-        return !context_.prefill_pool.has_usable_instances() &&
-               context_.decode_pool.has_usable_instances();
+        return !context.prefill_pool.has_usable_instances() &&
+               context.decode_pool.has_usable_instances();
       }
       if (entries_.size() == kMaxAddressCount) remove_oldest_entry();
       entries_[host].is_prefill = kind != RequestKind::kDecode || !prefill_instances.empty();
     }
     Entry& entry = entries_[host];
-    entry.last_use_time = context_.runtime.get_time();
+    entry.last_use_time = context.runtime.get_time();
     if (has_decode || std::ranges::any_of(prefill_instances, &Instance::is_usable)) {
       entry.is_prefill = !has_decode;
     }
@@ -65,7 +63,6 @@ class AddressRoles {
         entries_, {}, [](const auto& entry) { return entry.second.last_use_time; }));
   }
 
-  const Context& context_;
   std::map<std::string, Entry> entries_;
 };
 
@@ -75,7 +72,7 @@ class ProxiedPrefill final : public http::PendingResponse {
  public:
   ProxiedPrefill(Context& context, const http::Request& request, const json::object& parameters,
                  http::Responder& responder)
-      : body_reservation_(context, request),
+      : body_reservation_(context.shared, request),
         responder_(responder),
         request_id_(http::read_request_id(request, context.runtime)),
         body_(request, request_id_, context.prefill_pool.has_prefix_caches(), parameters),
@@ -157,7 +154,7 @@ std::unique_ptr<http::PendingResponse> forward_execution(Context& context,
 std::unique_ptr<http::PendingResponse> check_health(const std::shared_ptr<AddressRoles>& roles,
                                                     Context& context, const http::Request& request,
                                                     http::Responder& responder) {
-  if (!roles->update_role(request, AddressRoles::RequestKind::kHealth)) {
+  if (!roles->update_role(context, request, AddressRoles::RequestKind::kHealth)) {
     return forward_to_host(nullptr, context, request, responder);
   }
   responder.send_response({.body = "{}"});
@@ -165,7 +162,7 @@ std::unique_ptr<http::PendingResponse> check_health(const std::shared_ptr<Addres
 }
 
 std::unique_ptr<http::PendingResponse> start_completion(const std::shared_ptr<AddressRoles>& roles,
-                                                        Context& context,
+                                                        ModelTable& models, Context& context,
                                                         const http::Request& request,
                                                         http::Responder& responder) {
   const json::object fields = parse_python_json(request.body).fields;
@@ -174,30 +171,49 @@ std::unique_ptr<http::PendingResponse> start_completion(const std::shared_ptr<Ad
   const json::value* is_prefill =
       parameters != nullptr ? parameters->if_contains("do_remote_decode") : nullptr;
   if (is_prefill == nullptr || *is_prefill != true) {
-    roles->update_role(request, AddressRoles::RequestKind::kDecode);
+    roles->update_role(context, request, AddressRoles::RequestKind::kDecode);
     return forward_to_host(&fields, context, request, responder);
   }
-  roles->update_role(request, AddressRoles::RequestKind::kPrefill);
-  return std::make_unique<ProxiedPrefill>(context, request, *parameters, responder);
+  roles->update_role(context, request, AddressRoles::RequestKind::kPrefill);
+  // The router's prefill instance may be lost, and its context unknown.
+  const std::string model(http::find_string_field(&fields, "model"));
+  return std::make_unique<ProxiedPrefill>(model.empty() ? context : models.select_context(model),
+                                          request, *parameters, responder);
+}
+
+/// The context of the instance that the Host header names, or else the default one.
+Context& select_host_context(ModelTable& models, const http::Request& request) {
+  if (models.get_contexts().size() == 1) return models.get_contexts().front();
+  const auto is_target = [&](const Instance& instance) { return instance.is_target(request); };
+  for (Context& context : models.get_contexts()) {
+    if (!context.decode_pool.find_instances(is_target).empty() ||
+        !context.prefill_pool.find_instances(is_target).empty()) {
+      return context;
+    }
+  }
+  return models.get_default_context();
 }
 
 }  // namespace
 
-void add_router_proxy_routes(Context& context, http::Server& server) {
+void add_router_proxy_routes(ModelTable& models, http::Server& server) {
   const auto add_routes = [&](const char* method, const auto& paths, const auto& handler) {
     for (const char* path : paths) {
-      server.add_route(method, path, http::Access::kPublic,
-                       std::bind_front(handler, std::ref(context)));
+      server.add_route(
+          method, path, http::Access::kPublic,
+          [&models, handler](const http::Request& request, http::Responder& responder) {
+            return handler(select_host_context(models, request), request, responder);
+          });
     }
   };
   const auto forward_unchanged = std::bind_front(forward_to_host, nullptr);
-  const auto roles = std::make_shared<AddressRoles>(context);
+  const auto roles = std::make_shared<AddressRoles>();
   add_routes("GET", std::array{"/health"}, std::bind_front(check_health, roles));
   add_routes("GET", std::array{"/load", "/metrics", "/version", "/v1/models", "/kv_event_sources"},
              forward_unchanged);
   add_routes("POST", kRenderingPaths, forward_unchanged);
   add_routes("POST", kExecutionPaths, forward_execution);
-  add_routes("POST", kHandoffPaths, std::bind_front(start_completion, roles));
+  add_routes("POST", kHandoffPaths, std::bind_front(start_completion, roles, std::ref(models)));
 }
 
 }  // namespace kvhandoff::gateway

@@ -85,6 +85,9 @@ struct AgentOptions {
   Task on_update{};
   EventSink on_event = ignore_event;
   HistoryOptions history{};
+  /// The names under which the API serves the base model. Gateways keep the instances of each first
+  /// name apart, and route a request by its `model`. Leave it empty only in a fleet with one model.
+  std::vector<std::string> model_names{};
 };
 
 /// One attempt to move a request's state. Both instances derive equal tickets from it, so a load

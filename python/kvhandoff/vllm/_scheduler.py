@@ -20,6 +20,7 @@ from vllm.v1.request import Request, RequestStatus
 from kvhandoff import _native
 from kvhandoff.vllm._generation import create_generation_report
 from kvhandoff.vllm._identity import RequestIdentifier
+from kvhandoff.vllm._model_names import list_model_names
 from kvhandoff.vllm._nodes import NodeContext, Nodes
 from kvhandoff.vllm._replay_scheduler import ReplayScheduler
 from kvhandoff.vllm._scheduler_control import SchedulerControl
@@ -122,6 +123,7 @@ class Instance:
         return context.create_agent_options(
             port_offset,
             self.layout.rank_count,
+            model_names=list_model_names(self.config),
             group_step_tokens=self.scheduler.step_token_budget if step_group else 0,
             # The Rust frontend loads no plugin, so it lacks the check of _api_server.py.
             # None stands for "auto" in vLLM 0.36, which may select that frontend.

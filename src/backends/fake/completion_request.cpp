@@ -159,11 +159,13 @@ std::vector<Tokens> read_prompts(const json::object& body, Tokens prompt_token_i
   return prompts;
 }
 
-void check_model(const json::object& body) {
-  if (find_field(body, "model") != nullptr && read_string(body, "", "model") != kModelName) {
-    throw RequestError(404, "model_not_found", "model",
-                       fmt::format("model does not exist; the only model is {:?}", kModelName));
-  }
+std::string_view read_model(const json::object& body, std::span<const std::string_view> names) {
+  if (find_field(body, "model") == nullptr) return names.front();
+  const auto entry = std::ranges::find(names, read_string(body, "", "model"));
+  if (entry != names.end()) return *entry;
+  throw RequestError(
+      404, "model_not_found", "model",
+      fmt::format("model does not exist; this instance serves {:?}", fmt::join(names, ", ")));
 }
 
 /// Refuses the options that would change the shape of the response.
@@ -227,17 +229,19 @@ void read_transfer_parameters(const json::object& parameters, CompletionRequest&
 }  // namespace
 
 CompletionRequest parse_completion_request(std::string_view body,
-                                           std::optional<CompletionKind> kind) {
+                                           std::optional<CompletionKind> kind,
+                                           std::span<const std::string_view> model_names) {
   json::monotonic_resource memory;
   http::JsonBody parsed = http::parse_json_body(body, &memory);
   const json::object& fields = parsed.fields;
-  check_model(fields);
+  const std::string_view model = read_model(fields, model_names);
   check_unsupported_options(fields);
   const bool is_chat =
       kind ? kind == CompletionKind::kChat : find_field(fields, "messages") != nullptr;
   const bool is_prompt_tokenized = !is_chat && !parsed.prompt_token_ids.empty();
   CompletionRequest request{
       .kind = is_chat ? CompletionKind::kChat : CompletionKind::kText,
+      .model = model,
       .prompts = read_prompts(fields, std::move(parsed.prompt_token_ids), is_chat),
       .max_tokens = read_max_tokens(fields),
       .is_streaming = read_boolean(fields, "", "stream").value_or(false),

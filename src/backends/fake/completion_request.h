@@ -23,6 +23,8 @@ enum class CompletionKind {
 
 struct CompletionRequest {
   CompletionKind kind = CompletionKind::kText;
+  /// One of the `model_names` of `parse_completion_request`.
+  std::string_view model = kModelName;
   /// One for each choice. Each has between 1 and kMaxPromptTokens tokens.
   std::vector<std::vector<Token>> prompts;
   /// It counts `skipped_token_count`, and not `resumed_tokens`.
@@ -55,9 +57,11 @@ struct CompletionRequest {
   }
 };
 
-/// Without `kind`, a body that has `messages` is a chat request. Throws `http::RequestError`, a
-/// std::runtime_error whose message names the offending field.
+/// Without `kind`, a body that has `messages` is a chat request. A body without `model` is for the
+/// first of `model_names`. Throws `http::RequestError`, a std::runtime_error whose message names
+/// the offending field.
 [[nodiscard]] CompletionRequest parse_completion_request(
-    std::string_view body, std::optional<CompletionKind> kind = std::nullopt);
+    std::string_view body, std::optional<CompletionKind> kind = std::nullopt,
+    std::span<const std::string_view> model_names = {&kModelName, 1});
 
 }  // namespace kvhandoff::model

@@ -29,7 +29,7 @@ std::string format_object_prefix(const CompletionRequest& request, Duration wall
       json::object{{"id", fmt::format("{}-{}", is_chat ? "chatcmpl" : "cmpl", request.request_id)},
                    {"object", is_chat ? chat_type : "text_completion"},
                    {"created", std::chrono::floor<std::chrono::seconds>(wall_time).count()},
-                   {"model", kModelName}});
+                   {"model", request.model}});
   prefix.back() = ',';
   return prefix;
 }

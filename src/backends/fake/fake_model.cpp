@@ -103,7 +103,7 @@ void visit_block(const KvGenerator& generator, std::size_t block_index, std::siz
 }  // namespace
 
 std::string ModelOptions::get_fingerprint() const {
-  return fmt::format("fake-model kv_bytes_per_token={} block_bytes={}", kv_bytes_per_token,
+  return fmt::format("{} kv_bytes_per_token={} block_bytes={}", name, kv_bytes_per_token,
                      block_bytes);
 }
 
@@ -135,7 +135,9 @@ double ModelOptions::get_prefill_share() const {
 
 KvGenerator::KvGenerator(const ModelOptions& options, std::span<const Token> prompt) {
   const std::array<std::uint64_t, 2> shape{options.kv_bytes_per_token, options.block_bytes};
-  std::uint64_t prefix_hash = hash_integers<std::uint64_t>(shape, 0);
+  const std::uint64_t name_hash =
+      options.name == kModelName ? 0 : XXH3_64bits(options.name.data(), options.name.size());
+  std::uint64_t prefix_hash = hash_integers<std::uint64_t>(shape, name_hash);
   const std::size_t total_bytes = options.get_layout(prompt.size()).total_bytes;
   std::size_t begin_token = 0;
   for (std::size_t offset = 0; offset < total_bytes; offset += options.block_bytes) {

@@ -37,6 +37,8 @@ struct ModelOptions {
   double decode_step_us = 0;
   /// The most tokens that one prefill step computes. With 0, a step takes a few milliseconds.
   std::size_t prefill_step_tokens = 0;
+  /// Each name has its own state and output. The text must outlive these options.
+  std::string_view name = kModelName;
 
   /// Equal on two nodes only if they compute the same state and the same output.
   [[nodiscard]] std::string get_fingerprint() const;

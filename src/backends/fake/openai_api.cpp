@@ -21,7 +21,7 @@ constexpr Duration kStepOverhead = std::chrono::microseconds(100);
 
 CompletionRequest read_request(const http::Request& request, CompletionKind kind,
                                const ModelOptions& model, Runtime& runtime) {
-  CompletionRequest result = parse_completion_request(request.body, kind);
+  CompletionRequest result = parse_completion_request(request.body, kind, {&model.name, 1});
   result.request_id = http::read_request_id(request, runtime);
   const std::string_view last_event_id = request.find_header(http::kLastEventIdHeader).value_or("");
   if (result.includes_event_ids || !last_event_id.empty()) {
@@ -65,14 +65,14 @@ void add_openai_routes(http::RequestServer& server, Runtime& runtime, const Mode
   server.add_route("POST", "/v1/completions", Access::kRequiresApiKey,
                    create_route_handler(runtime, CompletionKind::kText, model, handler));
   const json::object entry{
-      {"id", kModelName},
+      {"id", model.name},
       {"object", "model"},
       {"created", std::chrono::floor<std::chrono::seconds>(runtime.get_wall_time()).count()},
       {"owned_by", "kvhandoff"},
-      {"root", kModelName},
+      {"root", model.name},
       {"max_model_len", kMaxPromptTokens}};
   add_json_route(server, "/v1/models", {{"object", "list"}, {"data", json::array(1, entry)}});
-  add_json_route(server, fmt::format("/v1/models/{}", kModelName), entry);
+  add_json_route(server, fmt::format("/v1/models/{}", model.name), entry);
 }
 
 std::unique_ptr<http::RequestServer> start_api_server(Runtime& runtime,
@@ -111,7 +111,8 @@ agent::AgentOptions create_agent_options(const EngineOptions& options,
       .on_event = options.on_event,
       .history = {.can_offer = options.transfers_history(),
                   .can_load = options.transfers_history(),
-                  .page_tokens = get_history_page_tokens(options.model)}};
+                  .page_tokens = get_history_page_tokens(options.model)},
+      .model_names = {std::string(options.model.name)}};
   if (options.edit_agent_options) options.edit_agent_options(result);
   return result;
 }

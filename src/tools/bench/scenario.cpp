@@ -208,6 +208,10 @@ cluster::Settings read_settings(JsonFields& root, const ScenarioInputs& inputs) 
   }
   if (inputs.override_settings) settings = inputs.override_settings(settings);
   settings.validate();
+  if (!settings.models.empty()) {
+    throw std::invalid_argument(
+        "a scenario cannot set models: its requests are for the default model");
+  }
   return settings;
 }
 

@@ -98,13 +98,15 @@ void add_reference_command(CLI::App& app) {
         cluster::Settings settings;
         apply_settings_file(settings, *run_directory / cluster::kSettingsFileName);
         const model::CompletionRequest request = model::parse_completion_request(
-            std::string(std::istreambuf_iterator<char>(std::cin), {}));
+            std::string(std::istreambuf_iterator<char>(std::cin), {}), std::nullopt,
+            settings.list_model_names());
+        model::ModelOptions options = settings.get_model_options();
+        options.name = request.model;
         // The texts of a batch are separated by line breaks.
         for (const char* separator = ""; const auto& prompt : request.prompts) {
           std::cout << std::exchange(separator, "\n")
-                    << model::generate_text(
-                           model::compute_reference(settings.get_model_options(), prompt), 0,
-                           request.max_tokens);
+                    << model::generate_text(model::compute_reference(options, prompt), 0,
+                                            request.max_tokens);
         }
       });
 }

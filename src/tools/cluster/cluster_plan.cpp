@@ -35,6 +35,11 @@ Settings with_absolute_paths(Settings settings) {
 ClusterPlan::ClusterPlan(LauncherOptions options)
     : options_(std::move(options)),
       fault_table_(FaultTable::create_file(options_.run_directory / kFaultTableFileName)) {
+  if (const std::size_t count = options_.settings.list_model_names().size();
+      count > options_.settings.decode_workers) {
+    throw std::invalid_argument(fmt::format("decode_workers ({}) must be at least the {} models",
+                                            options_.settings.decode_workers, count));
+  }
   const std::vector<Target> targets = list_nodes(options_.settings);
   os::raise_descriptor_limit(kDescriptorsPerNode * targets.size() + kSpareDescriptorCount);
   reserved_sockets_.resize(targets.size());
@@ -151,6 +156,11 @@ std::vector<std::string> ClusterPlan::get_arguments(std::uint32_t node_index) co
   if (node.data_address)
     arguments.push_back(fmt::format("--data-port={}", node.data_address->port));
   if (node.api_address) arguments.push_back(fmt::format("--api-port={}", node.api_address->port));
+  if (auto models = options_.settings.list_model_names();
+      models.size() > 1 && (node.api_address || node.target.kind == Kind::kSupervisor)) {
+    std::swap(models.front(), models[node.target.index % models.size()]);
+    arguments.push_back(fmt::format("--models={}", fmt::join(models, ",")));
+  }
   std::vector<std::string> trackers;
   trackers.reserve(tracker_names_.size());
   for (const Address& name : tracker_names_) trackers.push_back(name.to_string());

@@ -51,9 +51,11 @@ Address get_admin_address(const NodeOptions& options) {
 
 /// Whether the first request would use a transfer, as far as this node is concerned.
 bool has_complete_fleet_view(const Service& service, const Settings& settings) {
+  // A decode worker counts only the pods of its model.
+  const std::size_t min_pod_count = settings.pods / settings.list_model_names().size();
   return service.has_all_instances() &&
          std::ranges::none_of(service.get_gauges(), [&](const serving::Gauge& gauge) {
-           return gauge.name == "healthy_pods" && gauge.value < settings.pods;
+           return gauge.name == "healthy_pods" && gauge.value < static_cast<double>(min_pod_count);
          });
 }
 

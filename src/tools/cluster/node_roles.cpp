@@ -278,7 +278,9 @@ void run_gateway(NodeOptions options, Backend backend) {
                              .api_keys = read_gateway_api_keys(settings),
                              .max_body_bytes = model::kMaxBodyBytes};
   if (backend == Backend::kFake) {
-    gateway.fingerprint = settings.get_model_options().get_fingerprint();
+    if (settings.list_model_names().size() == 1) {
+      gateway.fingerprint = settings.get_model_options().get_fingerprint();
+    }
   } else {
     // A real model's steps are far longer.
     gateway.max_queue_wait = std::chrono::seconds(10);

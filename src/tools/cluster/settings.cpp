@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <boost/json.hpp>
 #include <stdexcept>
 #include <utility>
@@ -125,6 +127,8 @@ std::vector<SettingDefinition> create_definitions() {
       define_number("decode_workers", &S::decode_workers, 1, 4096, "Decode workers"),
       define_number("gateways", &S::gateways, 1, 256, "Gateways"),
       define_number("trackers", &S::trackers, 1, 15, "Trackers; a majority must be alive"),
+      define_text("models", &S::models, "NAME,...",
+                  "Fake models, which `up` assigns to its pods and decode workers in turn"),
       define_number("kv_bytes_per_token", &S::kv_bytes_per_token, 1, std::uint64_t{16} << 20,
                     "Bytes of KV state for each prompt token"),
       define_number("block_bytes", &S::block_bytes, 1, kMaxBlockBytes, "Size of a KV block"),
@@ -248,6 +252,16 @@ std::uint32_t Settings::get_host_count() const {
   return (pods + pods_per_host - 1) / pods_per_host;
 }
 
+std::vector<std::string_view> Settings::list_model_names() const {
+  if (models.empty()) return {model::kModelName};
+  std::vector<boost::iterator_range<std::string::const_iterator>> ranges;
+  boost::split(ranges, models, [](char character) { return character == ','; });
+  std::vector<std::string_view> names;
+  names.reserve(ranges.size());
+  for (const auto& range : ranges) names.emplace_back(range.begin(), range.end());
+  return names;
+}
+
 model::ModelOptions Settings::get_model_options() const {
   const model::ModelOptions full_size;
   const double scale =
@@ -257,7 +271,8 @@ model::ModelOptions Settings::get_model_options() const {
       .block_bytes = block_bytes,
       .prefill_us_per_token = prefill_us_per_token.value_or(full_size.prefill_us_per_token * scale),
       .decode_step_us = decode_step_us.value_or(
-          std::min<double>(model::kFullSizeDecodeStepUs * scale, model::kMaxDecodeStepUs))};
+          std::min<double>(model::kFullSizeDecodeStepUs * scale, model::kMaxDecodeStepUs)),
+      .name = list_model_names().front()};
   model.prefill_step_tokens = prefill_step_tokens.value_or(get_default_step_tokens(device, model));
   return model;
 }
@@ -288,6 +303,15 @@ void Settings::validate() const {
         "shorter than the stall timeout of {} ms",
         *prefill_step_tokens, get_model_options().prefill_us_per_token,
         net::to_milliseconds(defaults::kStallTimeout)));
+  }
+  for (const std::string_view name : list_model_names()) {
+    constexpr std::size_t kMaxNameBytes = 64;
+    if (name.empty() || name.size() > kMaxNameBytes ||
+        !std::ranges::all_of(name, boost::is_alnum() || boost::is_any_of("-_./"))) {
+      throw std::invalid_argument(fmt::format(
+          "each name in models ({:?}) must have 1 to {} letters, digits or characters of -_./",
+          models, kMaxNameBytes));
+    }
   }
   validate_pool_size("pool_bytes", pool_bytes, block_bytes);
   validate_pool_size("decode_pool_bytes", decode_pool_bytes, block_bytes);

@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "backends/fake/fake_model.h"
 #include "kvhandoff/agent/agent.h"
@@ -29,6 +30,7 @@ struct Settings {
   std::uint32_t decode_workers = 2;
   std::uint32_t gateways = 1;
   std::uint32_t trackers = 3;
+  std::string models;
   std::uint64_t kv_bytes_per_token = 131'072;
   std::uint64_t block_bytes = std::uint64_t{2} << 20;
   std::optional<double> prefill_us_per_token;
@@ -72,6 +74,9 @@ struct Settings {
   }
   [[nodiscard]] std::uint32_t get_host_count() const;
   [[nodiscard]] std::uint64_t get_rank_count() const;
+  /// The elements of `models`, or the default name. They refer to these settings.
+  [[nodiscard]] std::vector<std::string_view> list_model_names() const;
+  /// For the first of those names.
   [[nodiscard]] model::ModelOptions get_model_options() const;
   /// `kConnection` under `--liveness connection`, and otherwise `failure_domain`.
   [[nodiscard]] FailureScope get_failure_scope() const;

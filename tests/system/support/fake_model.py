@@ -60,10 +60,12 @@ def decode_text(blocks: Iterable[bytes], token_indices: Iterable[int]) -> str:
 class FakeModel:
     kv_bytes_per_token: int = 131_072
     block_bytes: int = 2_097_152
+    name: str = "fake-model"
 
     def compute_blocks(self, prompt: Sequence[int]) -> Iterator[bytes]:
         total_bytes = len(prompt) * self.kv_bytes_per_token
-        prefix_hash = compute_hash(_pack_u64(self.kv_bytes_per_token, self.block_bytes))
+        name_hash = 0 if self.name == "fake-model" else compute_hash(self.name.encode())
+        prefix_hash = compute_hash(_pack_u64(self.kv_bytes_per_token, self.block_bytes), name_hash)
         begin_token = 0
         for block_index, begin_byte in enumerate(range(0, total_bytes, self.block_bytes)):
             end_byte = min(begin_byte + self.block_bytes, total_bytes)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import itertools
 from collections import Counter
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
 from support.events import DUE_TIMEOUT_S, Event, get_attempt_key
@@ -24,7 +25,8 @@ def assert_correct_output(cluster: Cluster, completion: Completion) -> None:
     """Whatever arrived is a prefix of the reference, and a complete response is all of it."""
     if not completion.text and not completion.is_complete:
         return
-    expected_text = cluster.model.compute_text(completion.body, completion.first_token_index)
+    model = replace(cluster.model, name=completion.body.get("model", cluster.model.name))
+    expected_text = model.compute_text(completion.body, completion.first_token_index)
     assert completion.event_ids == sorted(set(completion.event_ids)), completion
     assert expected_text.startswith(completion.text), completion
     if completion.is_complete:

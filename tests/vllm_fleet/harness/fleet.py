@@ -56,6 +56,8 @@ class FleetOptions:
     # Additions to the flags and the environment of `vllm serve`.
     prefill_flags: Sequence[str] = ()
     decode_flags: Sequence[str] = ()
+    # Further flags by engine name.
+    engine_flags: Mapping[str, Sequence[str]] = field(default_factory=dict)
     environment: Mapping[str, str] = field(default_factory=dict)
     binary: Path = DEFAULT_BINARY
     # Without one, everything listens on loopback.
@@ -105,7 +107,8 @@ class Fleet:
         """Also sends a first request to each new engine, which takes several times as long."""
         for engine in [engine for engine in self.engines if engine.is_starting()]:
             engine.wait_until_ready()
-            fetch_text(engine.url + "/v1/completions", create_body(create_prompt(300)), 120)
+            body = create_body(create_prompt(300)) | {"model": None}
+            fetch_text(engine.url + "/v1/completions", body, 120)
 
     @contextlib.contextmanager
     def run_gateway(self, index: int = 0, flags: Sequence[object] = ()) -> Iterator[str]:
@@ -190,6 +193,7 @@ class Fleet:
         options = self.options
         connector, environment = self._get_connector(engine)
         flags = options.prefill_flags if name.startswith("pod/") else options.decode_flags
+        flags = [*flags, *options.engine_flags.get(name, ())]
         if options.has_external_balancer:
             role, index = name.split("/")
             flags = [*flags, "--data-parallel-rank", index]

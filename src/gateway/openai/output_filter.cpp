@@ -26,6 +26,7 @@ constexpr std::string_view kEventEnd = "\n\n";
 constexpr std::string_view kChunkEnd = "}]}";
 /// Holds the parsed form of a usual chunk, so that parsing allocates nothing.
 constexpr std::size_t kChunkBufferBytes = 4096;
+constexpr std::int64_t kNoChoiceIndex = -1;
 constexpr const char* kDivergedDetail = "it did not repeat the text that the client has";
 
 json::object* find_object(json::object& fields, std::string_view key) {
@@ -222,6 +223,12 @@ bool has_only_text(json::object& chunk) {
          (delta == nullptr || std::ranges::all_of(*delta, is_text));
 }
 
+/// Whether `chunk` is the one that follows all choices with `stream_options.include_usage`.
+bool has_only_usage(json::object& chunk) {
+  const json::value* choices = chunk.if_contains("choices");
+  return choices != nullptr && is_empty(*choices) && find_object(chunk, "usage") != nullptr;
+}
+
 }  // namespace
 
 OutputStatus filter_response(std::string& body, std::optional<CacheUsage> cache_usage) {
@@ -335,6 +342,12 @@ void StreamParser::filter_chunk(std::string_view data, std::string& output) {
 }
 
 StreamParser::TextChanges StreamParser::record_chunk_text(json::object& chunk) {
+  if (has_only_usage(chunk)) {
+    // Its counts describe an instance's cache and tokens, so only its presence is compared.
+    const bool is_new = cursor_.record_text(kNoChoiceIndex, "usage", "\n") != "";
+    if (has_unrepeated_text()) status_ = {State::kDiverged, kDivergedDetail};
+    return {.is_new = is_new};
+  }
   const bool is_text = has_only_text(chunk);
   // A chunk with none or several must follow all repeated text.
   json::object* choice = find_only_choice(chunk);

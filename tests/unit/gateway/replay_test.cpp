@@ -262,6 +262,36 @@ TEST_F(Replay, GreedyStreamIsRepeatedWithoutAConfirmationAndThenHasNoRecords) {
   EXPECT_EQ(output_, expected_output);
 }
 
+Events create_chat_with_usage(std::string_view delta) {
+  return {create_chunk(delta, "", R"(,"finish_reason":"stop")"),
+          {R"(data: {"id":"chat@","created":10@,"choices":[],"usage":{"completion_tokens":@}})"},
+          {"data: [DONE]"}};
+}
+
+TEST_F(Replay, RepetitionAfterTheUsageChunkAddsOnlyTheLastEvent) {
+  is_repeatable_ = true;
+  const Events events = create_chat_with_usage(R"("content":"a")");
+  start_attempt(events).send_events(2);
+  const std::string delivered_output = output_;
+
+  ASSERT_TRUE(history_.can_continue());
+  EXPECT_EQ(start_attempt(events).send_events(), State::kComplete);
+  EXPECT_EQ(output_, delivered_output + "data: [DONE]\n\n");
+}
+
+TEST_F(Replay, RepetitionAfterTheUsageChunkMustHaveTheSameTextAndThatChunk) {
+  is_repeatable_ = true;
+  const Events events = create_chat_with_usage(R"("content":"a")");
+  start_attempt(events).send_events(2);
+  const std::string delivered_output = output_;
+
+  for (const Events& other_events : {create_chat_with_usage(R"("content":"ab")"),
+                                     Events{events[0], events[2]}, Events{events[1], events[2]}}) {
+    EXPECT_EQ(start_attempt(other_events).send_events(), State::kDiverged);
+    EXPECT_EQ(output_, delivered_output);
+  }
+}
+
 TEST_F(Replay, DivergedRepetitionKeepsTheHistory) {
   is_repeatable_ = true;
   const auto repeat_stream = [this](std::string_view delta) {

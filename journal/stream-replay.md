@@ -34,7 +34,7 @@ A choice that has already ended still goes to the engine, for one token that is 
 reports stay those of any request. Tokens without an event, such as hidden reasoning, are sampled again: the client has seen nothing that depends on them.
 
 **Not replayed.** The first model runner restarts a seed's generator, and on the CPU it crashes on a seed with a chunked prefill.
-The second runner should be exact, but it cannot run here. Prompt log probabilities fail an assertion in vLLM's scheduler. A thinking budget
+The second runner [is exact](vllm-0.36.md). Prompt log probabilities fail an assertion in vLLM's scheduler. A thinking budget
 restarts its forced end text. A prefix hit beyond the prompt fails another assertion, so a replayed request has no prefill statistics.
 
 ## Measurements

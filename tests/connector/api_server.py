@@ -64,16 +64,16 @@ class ScriptedCore:
         token_ids = self._tokenizer.encode(text, add_special_tokens=False)
         if reason == FinishReason.STOP:
             token_ids.append(self._tokenizer.eos_token_id)
-        self._outputs.put_nowait(EngineCoreOutput(request.request_id, token_ids))
+        self._put_output(EngineCoreOutput(request.request_id, token_ids))
         if reason is None:
             self.open_ids.add(request.request_id)
         else:
-            self._outputs.put_nowait(EngineCoreOutput(request.request_id, [], finish_reason=reason))
+            self._put_output(EngineCoreOutput(request.request_id, [], finish_reason=reason))
 
     async def get_output_async(self):
-        output = await self._outputs.get()
+        outputs = await self._outputs.get()
         await asyncio.sleep(self.output_interval_s)
-        return EngineCoreOutputs(outputs=[output])
+        return outputs
 
     async def abort_requests_async(self, request_ids):
         self.open_ids.difference_update(request_ids)
@@ -83,6 +83,14 @@ class ScriptedCore:
 
     def shutdown(self, timeout=None):
         pass
+
+    def _put_output(self, output, logprobs=None):
+        outputs = EngineCoreOutputs(outputs=[output])
+        if hasattr(output, "new_logprobs"):
+            output.new_logprobs = logprobs
+        elif logprobs is not None:  # vLLM 0.36 has one array for all outputs.
+            outputs.packed_logprobs = logprobs._replace(cu_num_generated_tokens=[0])
+        self._outputs.put_nowait(outputs)
 
 
 @contextlib.contextmanager

@@ -19,8 +19,8 @@ from synthetic_layers import AttentionLayer
 PROMPT = create_prompt(200)
 # It has Llama's configuration and kind of cache.
 UNKNOWN_ARCHITECTURE = "SolarForCausalLM"
-# It loads Llama's weights, and applies another rotary embedding.
-OTHER_CLASS = "vllm.model_executor.models.ernie45:Ernie4_5ForCausalLM"
+# It loads Llama's weights, and scales their results differently.
+OTHER_CLASS = "vllm.model_executor.models.granite:GraniteForCausalLM"
 CLASS_OVERRIDE = {"model_class_overrides": {"LlamaForCausalLM": OTHER_CLASS}}
 EVIDENCE = {"vllm_version": vllm.__version__, "error": 0.01, "tolerance": 0.02, "sensitivity": 0.5}
 
@@ -86,9 +86,10 @@ def test_class_that_a_plugin_registers_for_a_wrapped_model_is_refused(
 
 
 def test_unused_or_equal_class_changes_nothing(prefill, start_engine, model_registry):
+    default_entry = model_registry.models["LlamaForCausalLM"]
     overrides = {
         "MistralForCausalLM": OTHER_CLASS,
-        "LlamaForCausalLM": "vllm.model_executor.models.llama:LlamaForCausalLM",
+        "LlamaForCausalLM": f"{default_entry.module_name}:{default_entry.class_name}",
     }
     decode = start_engine("kv_consumer", arguments={"model_class_overrides": overrides})
     assert_transferred(run_decode(decode, PROMPT, run_prefill(prefill, PROMPT)))

@@ -2,6 +2,7 @@
 
 import pytest
 import torch
+from vllm.model_executor.layers.attention import Attention
 
 from handoffs import (
     OUTPUT_TOKEN_COUNT,
@@ -14,7 +15,7 @@ from handoffs import (
     run_until_empty,
 )
 from kvhandoff.vllm._prefill_worker import PrefillWorker
-from synthetic_engine import Engine, copy_by_pickle
+from synthetic_engine import LAYER_NAMES, Engine, copy_by_pickle, create_config
 
 # Each needs 19 pages, so a cache of `BLOCK_COUNT` pages holds one.
 PROMPTS = [create_prompt(600, seed) for seed in range(2)]
@@ -130,3 +131,29 @@ def test_decode_step_of_unforeseen_length_that_finishes_layers_is_no_stall(decod
     decode.layer_seconds = 0
     run_until_empty(decode)
     assert decode.sum_samples("events", "engine_stall", "") == 0
+
+
+@pytest.mark.parametrize(
+    ("attention_class", "is_compiled", "expected_count"),
+    [(torch.nn.Identity, False, 3), (torch.nn.Identity, True, 0), (Attention, False, 0)],
+)
+def test_each_layer_that_vllm_does_not_report_is_progress(
+    model, monkeypatch, resources, attention_class, is_compiled, expected_count
+):
+    config, module = create_config(model, "kv_producer"), torch.nn.Module()
+    module.do_not_compile = not is_compiled
+    module.layers = torch.nn.ModuleList(torch.nn.Identity() for _ in LAYER_NAMES)
+    for name, layer in zip(LAYER_NAMES, module.layers, strict=True):
+        attention = attention_class.__new__(attention_class)
+        torch.nn.Module.__init__(attention)
+        layer.attention = config.compilation_config.static_forward_context[f"{name}.other"] = (
+            attention
+        )
+        layer.experts = torch.nn.ModuleList([torch.nn.Identity()])
+    monkeypatch.setattr(Engine, "get_model", lambda _: module, raising=False)
+    resources.callback(Engine(config).close)
+    reports = []
+    monkeypatch.setattr(PrefillWorker, "finish_layer", lambda worker: reports.append(worker))
+    for layer in module.layers:
+        layer.experts[0](layer(torch.zeros(1)))
+    assert len(reports) == expected_count

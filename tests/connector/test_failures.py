@@ -2,6 +2,7 @@
 
 import random
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -16,9 +17,8 @@ from handoffs import (
     run_until,
     run_until_empty,
 )
-from synthetic_engine import PAGE_BYTES
+from synthetic_engine import PAGE_BYTES, Engine
 from synthetic_layers import HEAD_COUNT
-from test_fingerprint import KnownIssueError
 
 PROMPT = create_prompt(500)
 
@@ -146,26 +146,26 @@ def test_hung_engine_core_shows_within_2_seconds(watched_prefill):
     run_until(lambda: not has_stalled(statuses[-1:]), timeout=1)
 
 
-def test_worker_that_hangs_while_it_prepares_a_step_shows_a_stall(watched_prefill):
-    engine, statuses = watched_prefill
-    engine.submit_request(PROMPT, 1, {"do_remote_decode": True})
-    [(hooks, _)] = engine.ranks
-    hooks.kv_connector.handle_preemptions(engine.scheduler.schedule().kv_connector_metadata)
-    run_until(lambda: has_stalled(statuses), timeout=5)
+@pytest.fixture
+def hanging_model_runner(monkeypatch):
+    """Gives each new engine a model runner that never gets as far as calling the connector."""
+    monkeypatch.setattr(Engine, "execute_model", lambda _engine, _output: None, raising=False)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownIssueError,
-    reason="vLLM's second model runner prepares a step before it calls the connector",
-)
+@pytest.mark.usefixtures("hanging_model_runner")
 def test_worker_that_hangs_before_it_calls_the_connector_shows_a_stall(watched_prefill):
     engine, statuses = watched_prefill
     engine.submit_request(PROMPT, 1, {"do_remote_decode": True})
-    assert engine.scheduler.schedule().num_scheduled_tokens
-    time.sleep(3)
-    if not has_stalled(statuses):
-        raise KnownIssueError
+    engine.execute_model(engine.scheduler.schedule())
+    run_until(lambda: has_stalled(statuses), timeout=3)
+
+
+@pytest.mark.usefixtures("hanging_model_runner")
+def test_dummy_step_is_no_pending_work(watched_prefill):
+    engine, statuses = watched_prefill
+    engine.execute_model(SimpleNamespace(num_scheduled_tokens={"": 1}, kv_connector_metadata=None))
+    time.sleep(2)
+    assert not has_stalled(statuses)
 
 
 def test_long_step_and_idle_time_are_no_stall(watched_prefill):

@@ -5,6 +5,7 @@ import json
 
 import pytest
 import torch
+from vllm import envs
 from vllm.model_executor.model_loader.weight_utils import get_quant_config
 
 from synthetic_engine import write_model
@@ -156,6 +157,8 @@ def test_order_of_the_fields_of_a_quark_rule_does_not_count(model):
     ("name", "value"), [("VLLM_MARLIN_INPUT_DTYPE", "int8"), ("VLLM_CPU_INT4_W4A8", "0")]
 )
 def test_variable_that_quantizes_activations_counts(model, monkeypatch, name, value):
+    if name not in envs.environment_variables:
+        pytest.skip(f"this release of vLLM has no {name}")
     original = ModelRunner(model).compute_fingerprint()
     monkeypatch.setenv(name, value)
     assert ModelRunner(model).compute_fingerprint() != original

@@ -19,6 +19,7 @@ OUTPUT = compute_sequence(tuple(PROMPT), None, len(PROMPT) + MAX_TOKENS)[0][len(
 REPLAY = {"replayed_token_ids": OUTPUT[:REPLAYED_COUNT]}
 # The last token is never computed.
 COMPUTED_OUTPUT_COUNT = MAX_TOKENS - 1
+NGRAM_SPECULATION = {"method": "ngram", "num_speculative_tokens": 2}
 
 
 def start_local_replay(gateway, engine, parameters=REPLAY, max_tokens=MAX_TOKENS, **options):
@@ -91,7 +92,6 @@ def test_preemption_keeps_the_replayed_tokens(gateway):
         ([1] * MAX_TOKENS, {}),
         ([1] * 824, {"max_tokens": 1000}),
         ([1], {"prompt_logprobs": 1}),
-        ([1], {"seed": 1}),
     ],
 )
 def test_invalid_replay_fails_only_its_request(gateway, token_ids, options):
@@ -102,6 +102,22 @@ def test_invalid_replay_fails_only_its_request(gateway, token_ids, options):
     assert request.response.request.status == RequestStatus.FINISHED_ERROR
     assert request.response.request.num_output_tokens == 0
     finish_replay(start_local_replay(gateway, engine))
+
+
+@pytest.mark.parametrize("speculation", [None, NGRAM_SPECULATION], ids=["plain", "speculation"])
+@pytest.mark.parametrize("is_first_runner", [False, True])
+def test_seeded_replay_needs_a_stateless_sampler(
+    gateway, monkeypatch, speculation, is_first_runner
+):
+    engine = gateway.start_engine("kv_consumer", arguments={"speculative_config": speculation})
+    config_class = type(engine.config)
+    monkeypatch.setattr(config_class, "use_v2_model_runner", not is_first_runner, raising=False)
+    request = start_local_replay(gateway, engine, seed=1)
+    if not is_first_runner and speculation is None:
+        return finish_replay(request)
+    run_until(lambda: request.response.is_finished, engine)
+    assert request.response.request.status == RequestStatus.FINISHED_ERROR
+    assert request.response.request.num_output_tokens == 0
 
 
 def test_grammar_gets_each_token_and_may_reject_one(gateway):
@@ -133,9 +149,8 @@ def test_replay_with_a_malformed_dispatch_fails(decode):
 
 @pytest.mark.parametrize("options", [{}, {"prompt_logprobs": 1}])
 def test_first_model_runner_gets_the_output_of_the_scheduler_once(gateway, monkeypatch, options):
-    from vllm.v1.worker.gpu_input_batch import InputBatch
-
-    monkeypatch.setattr(InputBatch, "add_request", lambda _batch, _request: None)
+    batch_class = pytest.importorskip("vllm.v1.worker.gpu_input_batch").InputBatch
+    monkeypatch.setattr(batch_class, "add_request", lambda _batch, _request: None)
     _replay_scheduler.install_model_runner_hook.__wrapped__()
     engine = gateway.start_engine("kv_consumer")
     response = start_local_replay(gateway, engine, **options).response
@@ -143,5 +158,5 @@ def test_first_model_runner_gets_the_output_of_the_scheduler_once(gateway, monke
     state = SimpleNamespace(req_id=response.request.request_id, output_token_ids=[])
 
     for _ in range(2):
-        InputBatch.add_request(None, state)
+        batch_class.add_request(None, state)
         assert state.output_token_ids == ([] if options else OUTPUT[:REPLAYED_COUNT])

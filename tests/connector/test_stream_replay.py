@@ -61,13 +61,12 @@ class ContinuingCore(ScriptedCore):
             offset += len(chunk)
             output = EngineCoreOutput(request.request_id, chunk)
             output.finish_reason = reason if offset == len(token_ids) else None
-            if sampling.logprobs is not None:
-                output.new_logprobs = LogprobsLists(
-                    numpy.array([[token_id, 0] for token_id in chunk]),
-                    numpy.array([[-token_id / 7, -math.inf] for token_id in chunk]),
-                    numpy.full(len(chunk), 2),
-                )
-            self._outputs.put_nowait(output)
+            logprobs = LogprobsLists(
+                numpy.array([[token_id, 0] for token_id in chunk]),
+                numpy.array([[-token_id / 7, -math.inf] for token_id in chunk]),
+                numpy.full(len(chunk), 2),
+            )
+            self._put_output(output, None if sampling.logprobs is None else logprobs)
 
 
 @pytest.fixture(scope="module")
@@ -178,8 +177,25 @@ def test_stop_string_that_was_not_recorded_is_an_error(server):
     assert not server.engine.output_processor.has_unfinished_requests()
 
 
-def test_seeded_stream_is_not_recorded(server):
+def select_model_runner(server, monkeypatch, is_second):
+    monkeypatch.setattr(type(server.config), "use_v2_model_runner", is_second, raising=False)
+
+
+def test_seeded_stream_is_not_recorded_with_the_first_model_runner(server, monkeypatch):
+    select_model_runner(server, monkeypatch, is_second=False)
     assert_not_replayed(server, fetch_events(server, CHAT_PATH, SHORT_CHAT | {"seed": 1}))
+
+
+def test_seeded_stream_is_replayed_only_with_the_same_random_numbers(server, monkeypatch):
+    select_model_runner(server, monkeypatch, is_second=True)
+    body = SHORT_CHAT | {"seed": 1}
+    records = join_records(fetch_events(server, CHAT_PATH, body)[:3])
+    fetch_events(server, CHAT_PATH, body, records)
+    parameters = get_parameters(server.core.requests[0])
+    assert parameters["replayed_token_ids"] == list_token_ids(records)[0]
+
+    monkeypatch.setattr(server.config.model_config, "use_fp64_gumbel", True)
+    assert_not_replayed(server, fetch_events(server, CHAT_PATH, body, records))
 
 
 @pytest.mark.parametrize(

@@ -38,6 +38,9 @@ class Worker:
     def synchronize_device(self):
         return "done"
 
+    def has_incomplete_weight_update(self):
+        return False
+
 
 class EngineCore:
     def __init__(self, start_engine, role):
@@ -94,6 +97,13 @@ def test_weights_that_cannot_be_read_match_nothing_after_an_unknown_call(cores):
     for core in cores:
         core.collective_rpc(lambda worker: None)
     assert_computed_locally(run_handoff(*cores, seed=1))
+
+
+def test_status_query_of_the_rust_frontend_after_a_pause_changes_nothing(cores):
+    for core in cores:
+        core.worker.model.layer = create_layer_without_weights()
+        assert core.collective_rpc("has_incomplete_weight_update") == [False]
+    assert_transferred(run_handoff(*cores))
 
 
 def test_cached_blocks_of_other_weights_are_not_offered(cores):

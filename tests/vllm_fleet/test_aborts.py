@@ -95,7 +95,8 @@ def test_stop_string_completes_a_response(gateway_url):
 
 
 def test_failed_stream_of_responses_gets_status_500(gateway_url):
-    body = LONG_RESPONSE | {"stream": True, "top_k": 2**70}  # The engine cannot encode it.
+    # The engine cannot encode this number.
+    body = LONG_RESPONSE | {"stream": True, "vllm_xargs": {"count": 2**70}}
     with pytest.raises(urllib.error.HTTPError, match="500") as error:
         fetch_text(gateway_url + "/v1/responses", body, TIMEOUT_S)
     error.value.close()

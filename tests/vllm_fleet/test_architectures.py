@@ -7,6 +7,7 @@ import sys
 
 import pytest
 from vllm.distributed import get_tensor_model_parallel_world_size
+from vllm.model_executor.models.registry import _VLLM_MODELS
 
 from harness.architecture_models import MODELS
 from harness.architectures import RandomModel, compare_random_model, write_checkpoint
@@ -27,6 +28,8 @@ def test_each_random_model_is_listed():
 
 @pytest.mark.parametrize(("name", "rank_counts"), COMPARED_ARCHITECTURES.items())
 def test_handoff_gives_the_answers_of_a_plain_instance(tmp_path, name, rank_counts):
+    if "/" not in name and _VLLM_MODELS[name][0] == "transformers":
+        pytest.skip(f"this release of vLLM runs it as {name}/transformers")
     result = compare_random_model(tmp_path, MODELS[name], RANK_COUNTS[rank_counts])
     assert (result.architecture, result.rank_counts) == (name, rank_counts)
     assert result.error <= (MIN_TOLERANCE if result.dtype == "torch.float32" else result.tolerance)

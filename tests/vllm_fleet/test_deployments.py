@@ -1,6 +1,7 @@
 """Speculation, parallelism and cache groups, on real engines with random models."""
 
 import contextlib
+import re
 import secrets
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,8 +12,9 @@ from harness.deployments import Deployment, Features, call_first_rank
 from harness.faults import apply_fault
 from harness.oracle import fetch_response
 from harness.pair import create_body, create_prompt, create_random_body
-from harness.processes import fetch_metric, get_time_ms, wait_until
+from harness.processes import fetch_metric, fetch_text, get_time_ms, wait_until
 from harness.streams import read_stream
+from replay_plugins import HAS_FIRST_MODEL_RUNNER
 
 FEATURES = {
     "eagle": Features("eagle"),
@@ -38,7 +40,7 @@ FEATURES = {
     # vLLM's CPU kernel for linear attention needs bfloat16.
     "linear_staged": Features(
         model_type="qwen3_next",
-        decode_block_count=26,
+        decode_block_count=26 if HAS_FIRST_MODEL_RUNNER else 20,  # vLLM 0.36 has larger blocks.
         dtype="bfloat16",
         rank_counts=(2, 1),
         is_staged=True,
@@ -145,7 +147,10 @@ def test_prefix_hits_on_both_sides(fleet):
     response = call_first_rank(fleet.decode_url, fleet.run_prefill(body))
     assert response["kv_transfer_params"] == {"kv_path": "transfer"}
     for url, hit_count in zip(urls, hit_counts, strict=True):
-        assert fetch_metric(url, "vllm:prefix_cache_hits_total") >= hit_count + 288
+        # With recurrent layers, vLLM chooses the block size.
+        block_size = int(re.search(r'[{,]block_size="(\d+)"', fetch_text(url + "/metrics"))[1])
+        expected_count = hit_count + (320 - 1) // block_size * block_size
+        assert fetch_metric(url, "vllm:prefix_cache_hits_total") >= expected_count
     fleet.assert_same_answer(body, [response])
 
 

@@ -25,7 +25,14 @@ from harness.fleet import Fleet, FleetOptions
 from harness.oracle import LOGPROB_TOLERANCE
 from harness.processes import ProcessGroup, fetch_metric, fetch_text, find_free_port, wait_until
 from harness.streams import read_stream
-from replay_plugins import ANY_TOKEN, ANY_WORD, MARKER_VARIABLE, SCRIPT_ARGUMENT
+from replay_plugins import (
+    ANY_TOKEN,
+    ANY_WORD,
+    HAS_FIRST_MODEL_RUNNER,
+    MARKER_VARIABLE,
+    SCRIPT_ARGUMENT,
+    SCRIPT_FLAG,
+)
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
 
@@ -42,7 +49,7 @@ CHAT_TEMPLATE = (
 ENGINE_FLAGS = [
     *("--block-size=32", "--max-model-len=2048", "--shutdown-timeout=1"),
     *("--enable-auto-tool-choice", "--tool-call-parser=hermes", "--reasoning-parser=qwen3"),
-    "--logits-processors=replay_plugins:ScriptProcessor",
+    SCRIPT_FLAG,
     '--limit-mm-per-prompt={"image": 1, "video": 0}',
     '--compilation-config={"custom_ops": ["none"]}',
 ]
@@ -148,6 +155,16 @@ CASES = {
         tools=[{"name": each["name"], "input_schema": each["parameters"]} for each in FUNCTIONS],
         **AGENT,
     ),
+}
+SEEDED = {"temperature": 1, "seed": 5}
+SEEDED_CASES = {
+    "text": create_case("chat", max_tokens=30, **SAMPLING | SEEDED),
+    "truncated": create_case("chat", top_k=50, top_p=0.9, min_p=0.01, **SEEDED),
+    "penalty": create_case("completions", frequency_penalty=1, **BIAS | SEEDED),
+    "choices": create_case("chat", n=3, **SEEDED),
+    "tools": create_case("chat", tools=CHAT_TOOLS, **AGENT | SEEDED),
+    "regex": create_case("chat", structured_outputs={"regex": r"\d{3}-[a-f]{4}"}, **SEEDED),
+    "response": create_case("responses", **SEEDED),
 }
 
 
@@ -323,13 +340,30 @@ def count_generated_tokens(engine):
     return fetch_metric(engine.url, "vllm:generation_tokens_total")
 
 
-def test_seeded_stream_is_repeated(gateway_url, plain_url, model):
+@pytest.mark.skipif(not HAS_FIRST_MODEL_RUNNER, reason="the second model runner replays it")
+@pytest.mark.parametrize("is_cut_after_usage", [False, True])
+def test_seeded_stream_is_repeated(gateway_url, plain_url, model, is_cut_after_usage):
     _, body = create_case("chat", "Hello", max_tokens=40, temperature=1, seed=5, ignore_eos=True)
-    stream = read_stream(gateway_url, "chat", body, request_id := create_request_id(8))
+    # With `stream_interval`, both streams have the same number of events.
+    body |= {"stream_interval": 40} if is_cut_after_usage else {}
+    expected = read_stream(plain_url, "chat", body)
+    request_id = create_request_id(len(expected.events) if is_cut_after_usage else 8)
+    stream = read_stream(gateway_url, "chat", body, request_id)
 
-    assert stream.answer == read_stream(plain_url, "chat", body).answer
+    assert stream.answer == expected.answer
     assert count_markers(model, [request_id], "cut") == 1
     assert count_markers(model, [request_id], "replayed") == 0
+
+
+@pytest.mark.skipif(HAS_FIRST_MODEL_RUNNER, reason="the first model runner restarts a generator")
+@pytest.mark.parametrize("name", SEEDED_CASES)
+def test_seeded_stream_is_that_of_a_plain_instance(read_cut_streams, plain_url, tokenizer, name):
+    route, body = SEEDED_CASES[name][0], encode_script(tokenizer, SEEDED_CASES[name][1])
+    expected = read_stream(plain_url, route, body)
+    assert read_stream(plain_url, route, body | {"seed": 6}).answer != expected.answer
+
+    for stream in read_cut_streams(route, body, range(1, len(expected.events) + 1)):
+        assert stream.answer == approximate_floats(expected.answer)
 
 
 def test_replay_parameters_of_a_client_have_no_effect(fleet, gateway_url, plain_url):

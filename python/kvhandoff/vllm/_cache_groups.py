@@ -6,7 +6,6 @@ from typing import Any
 
 import torch
 from vllm.config import VllmConfig
-from vllm.model_executor.layers.attention import Attention, MLAAttention
 from vllm.model_executor.layers.mamba.mamba_utils import is_conv_state_dim_first
 from vllm.v1.kv_cache_interface import KVCacheConfig, KVCacheSpec, MambaSpec
 
@@ -14,6 +13,7 @@ from kvhandoff._native import GroupOptions, Retention, Segment
 from kvhandoff.vllm._callers import find_model, find_models
 from kvhandoff.vllm._layer_schedule import LayerPosition
 from kvhandoff.vllm._pages import merge_pages, view_pages
+from kvhandoff.vllm._step_progress import calls_connector
 
 # The class that decides a group's retention is its spec, or in later releases its manager.
 RETENTION_BY_KIND = {
@@ -83,9 +83,7 @@ def find_early_layers(config: VllmConfig) -> set[str]:
         return set()
     layers, modules = config.compilation_config.static_forward_context, set(model.modules())
     return {
-        name
-        for name, layer in layers.items()
-        if layer in modules and type(layer).forward in (Attention.forward, MLAAttention.forward)
+        name for name, layer in layers.items() if layer in modules and calls_connector(layer)
     } - {getattr(layer, "kv_sharing_target_layer_name", None) for layer in layers.values()}
 
 

@@ -49,11 +49,13 @@ from kvhandoff.vllm._replay_scheduler import (
     ReplayScheduler,
     install_model_runner_hook,
     set_new_outputs,
+    uses_first_model_runner,
 )
 from kvhandoff.vllm._scheduler import Instance
 from kvhandoff.vllm._scheduler_control import SchedulerControl
 from kvhandoff.vllm._staging_allocator import StagingAllocator
 from kvhandoff.vllm._staging_memory import compute_staging_page_count
+from kvhandoff.vllm._step_progress import watch_step_start, watch_unreported_layers
 from kvhandoff.vllm._worker import Worker
 
 logger = logging.getLogger("vllm.kvhandoff")
@@ -257,8 +259,10 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
             is_on_one_host=is_on_one_host(parallel_config),
         )
         self._nodes = self._worker.nodes
-        if not config.use_v2_model_runner:
+        if uses_first_model_runner(config):
             install_model_runner_hook()
+        watch_step_start(find_caller("execute_model"), self._worker.prepare_step)
+        watch_unreported_layers(config, find_model(), self._worker.finish_layer)
         watch_encoder_layers(find_model(), self._worker.finish_layer)
         if parallel_config.data_parallel_size > 1:
             self._draft_slot_mapping = find_draft_slot_mapping()
@@ -267,9 +271,8 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
         return HandshakeMetadata(self._get_worker().info)
 
     def handle_preemptions(self, kv_connector_metadata: StepMetadata) -> None:
-        """vLLM's first call in a step. Its first model runner then prepares the inputs."""
+        """vLLM's first model runner calls it before it adds the step's new requests."""
         set_new_outputs(kv_connector_metadata.replayed_outputs)
-        self._get_worker().prepare_step(kv_connector_metadata.step)
 
     def bind_connector_metadata(self, connector_metadata: StepMetadata) -> None:
         super().bind_connector_metadata(connector_metadata)

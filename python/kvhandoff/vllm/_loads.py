@@ -84,12 +84,13 @@ class LoadTable(Generic[EntryT]):
 
     def count_loadable_tokens(self, entry: EntryT, cached_token_count: int) -> int | None:
         """Returns 0 if the opened load is impossible or unnecessary after that prefix hit, and None
-        while the staging memory has no room for it."""
+        while the staging memory or vLLM's limit on loads has no room for it."""
         tokens, staging = self._opened_loads[entry].tokens, self._instance.staging
         page_count = self._instance.layout.count_pages(tokens.stop, cached_token_count)
         if cached_token_count not in tokens or page_count > staging.capacity:
             return 0
-        return tokens.stop - cached_token_count if staging.can_allocate(page_count) else None
+        has_room = staging.can_allocate(page_count) and self._instance.scheduler.can_start_load()
+        return tokens.stop - cached_token_count if has_room else None
 
     def start_load(self, entry: EntryT, blocks: KVCacheBlocks, token_count: int) -> None:
         """Loads the last `token_count` tokens of the opened load."""

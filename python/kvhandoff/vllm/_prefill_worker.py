@@ -58,12 +58,12 @@ class PrefillWorker:
         self._tasks: collections.deque[Future[None]] = collections.deque()
         nodes.resources.callback(self._stop)
 
-    def prepare_step(self, step: PrefillStep) -> None:
+    def set_pending_work(self, has_pending_work: bool) -> None:
         # It stays set between steps, so that an engine core that hangs counts as a stall too.
-        self._sender.get_source().set_pending_work(step.has_pending_work)
+        self._sender.get_source().set_pending_work(has_pending_work)
 
     def start_step(self, step: PrefillStep) -> None:
-        self.prepare_step(step)
+        self.set_pending_work(step.has_pending_work)
         if step.precedes_dummy_step != self._runs_dummy_steps:
             self._runs_dummy_steps = step.precedes_dummy_step
             factor = DUMMY_STEP_TIMEOUT_FACTOR if step.precedes_dummy_step else 1

@@ -15,6 +15,7 @@ from vllm.config import VllmConfig
 from vllm.logprobs import Logprob
 from vllm.multimodal.inputs import MultiModalFeatureSpec
 from vllm.outputs import CompletionOutput
+from vllm.sampling_params import SamplingType
 from vllm.v1.engine import EngineCoreRequest
 
 from kvhandoff.vllm._hashing import hash_value
@@ -62,6 +63,9 @@ def compute_request_digest(config: VllmConfig, request: EngineCoreRequest) -> st
     """Covers what two servers can derive differently from one request body."""
     media = [hash_media(config, feature) for feature in request.mm_features or ()]
     defaults = [getattr(request.sampling_params, name) for name in SAMPLING_DEFAULTS]
+    if request.sampling_params.sampling_type == SamplingType.RANDOM_SEED:
+        # These select the random numbers that a seed gives.
+        defaults += [config.device_config.device_type, config.model_config.use_fp64_gumbel]
     content = msgspec.msgpack.encode((FORMAT_VERSION, request.prompt_token_ids, media, defaults))
     return blake3(content).hexdigest(DIGEST_BYTES)
 

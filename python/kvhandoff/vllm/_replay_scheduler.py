@@ -24,11 +24,23 @@ logger = logging.getLogger("vllm.kvhandoff")
 NO_AGENT_ID = 0
 
 
+def uses_first_model_runner(config: VllmConfig) -> bool:
+    return not getattr(config, "use_v2_model_runner", True)  # vLLM 0.36 has only the second one.
+
+
+def has_stateless_sampler(config: VllmConfig) -> bool:
+    """Whether a seeded token depends only on its logits, the seed and its position.
+
+    The first model runner would restart the request's random generator. With speculation, a token
+    also depends on whether it was proposed, and the first one after a replay is not.
+    """
+    return not uses_first_model_runner(config) and config.speculative_config is None
+
+
 def can_restore_output(config: VllmConfig, sampling: SamplingParams) -> bool:
     """Whether output tokens are all of a request's state in the engine core and the workers."""
     return (
-        # The first model runner would restart the random generator.
-        sampling.sampling_type != SamplingType.RANDOM_SEED
+        (sampling.sampling_type != SamplingType.RANDOM_SEED or has_stateless_sampler(config))
         # vLLM's scheduler fails an assertion if a step that samples nothing returns these.
         and sampling.prompt_logprobs is None
         and sampling.prompt_logprob_token_ids is None

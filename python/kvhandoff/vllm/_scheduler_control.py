@@ -113,6 +113,11 @@ class SchedulerControl:
                 return False
         return True
 
+    def can_start_load(self) -> bool:
+        """Beyond --max-num-inflight-kv-loads of vLLM 0.36, a load would block its whole queue."""
+        has_limit = hasattr(self._scheduler, "_admits_inflight_kv_load")
+        return not has_limit or bool(self._scheduler._admits_inflight_kv_load())
+
     def discard_load(self, request: Request) -> None:
         """Makes vLLM free the blocks of a load that has just ended, and ask the connector again."""
         self._scheduler._handle_failed_recving({request.request_id})

@@ -16,10 +16,12 @@ logger = logging.getLogger("vllm.kvhandoff")
 READ_ONLY_METHODS = (
     "check_health",
     "compute_weight_checksums",
+    "flush_aux_output",
     "get_compilation_match_table",
     "get_encoder_timing_stats",
     "get_model_inspection",
     "get_supported_tasks",
+    "has_incomplete_weight_update",
     "list_loras",
     "profile",
     "release_late_interaction_query_cache",

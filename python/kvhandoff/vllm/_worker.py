@@ -85,10 +85,10 @@ class Worker:
             pages.staging_page_count,
         )
 
-    def prepare_step(self, step: Step) -> None:
-        """Call it as early in a step as possible, so that a hang before `start_step` shows."""
+    def prepare_step(self) -> None:
+        """Call it first in a step that has tokens, so that a hang before `start_step` shows."""
         if self._prefill and self._is_producer:
-            self._prefill.prepare_step(step.prefill)
+            self._prefill.set_pending_work(True)
 
     def start_step(self, step: Step) -> None:
         """Call it before the forward pass, so that the step's loads overlap with that pass."""

@@ -17,7 +17,8 @@ TIMEOUT_S = 300
 VOLATILE_KEYS = {"id", "created", "created_at", "call_id", "signature", "system_fingerprint"}
 # The Responses API and the Messages API state the prefix hit, which depends on earlier requests.
 CACHE_KEYS = {"input_tokens_details", "cache_read_input_tokens", "cache_creation_input_tokens"}
-IGNORED_KEYS = VOLATILE_KEYS | CACHE_KEYS | {"kv_transfer_params", "cache_salt"}
+# The openai client adds a null `parsed_arguments` unless a whole call comes in one chunk.
+IGNORED_KEYS = VOLATILE_KEYS | CACHE_KEYS | {"kv_transfer_params", "cache_salt", "parsed_arguments"}
 
 Document = dict[str, Any]
 

@@ -6,7 +6,9 @@ PYTHON ?= /usr/bin/python3
 FUZZ_SECONDS ?= 30
 # With 0, each fuzzer draws a new seed. With any other seed, it also stops after a fixed run count.
 FUZZ_SEED ?= 0
-VLLM_VERSION ?= 0.33.0
+# The releases that test-connector covers, and the directory in which it installs them.
+VLLM_VERSION ?= 0.33.0 0.36.0
+VLLM_INSTALL_DIRECTORY ?= .cache
 # The environment that has a CPU build of vLLM; by default that of the `vllm` on PATH.
 VLLM_ENV ?= $(patsubst %/bin/vllm,%,$(shell command -v vllm))
 CORE_COUNT := $(shell nproc)
@@ -77,8 +79,7 @@ test-package: build-tests ## Tests of the installed library, the Debian package 
 	$(PYTHON) -m pytest tests/package $(PYTEST_FLAGS)
 
 test-connector: build-tests vllm-scheduler ## Tests of the vLLM connector against vLLM's scheduler
-	PYTHONPATH=$(CURDIR)/build/python .cache/vllm-$(VLLM_VERSION)/bin/python -m pytest \
-	  tests/connector $(PYTEST_FLAGS)
+	tests/connector/run-tests.sh $(VLLM_INSTALL_DIRECTORY) "$(VLLM_VERSION)" $(PYTEST_FLAGS)
 
 test-rdma: build-tests ## Tests of the RDMA transport, on a software device in an emulated machine
 	@$(INSTALL_PACKAGES) rdma
@@ -99,7 +100,7 @@ kubernetes-tools:
 
 vllm-scheduler:
 	@$(INSTALL_PACKAGES) python
-	scripts/install-vllm-scheduler.sh .cache/vllm-$(VLLM_VERSION) $(VLLM_VERSION)
+	scripts/install-vllm-scheduler.sh $(VLLM_INSTALL_DIRECTORY) $(VLLM_VERSION)
 
 test-vllm: vllm-packages ## Tests of the gateway and the connector with real vLLM instances
 	@$(RUN_WITH_VLLM) -c 'import pytest' 2>/dev/null || \

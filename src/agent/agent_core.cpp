@@ -272,6 +272,7 @@ void AgentCore::handle_history_messages(Connection& connection,
 }
 
 void AgentCore::handle_message(Connection& connection, const proto::GatewayMessage& message) {
+  refused_count_ += message.refused_count();
   handle_history_messages(connection, message);
   for (const proto::Assignment& assignment : message.assignments()) {
     if (const auto id = connection.find_request(assignment.dispatch_id())) {
@@ -364,6 +365,7 @@ void AgentCore::flush_output() {
   load.set_step_age_us(net::to_microseconds(meter_.get_intake_delay(now)));
   load.set_is_draining(is_draining_);
   load.set_is_paused(is_paused_);
+  load.set_refused_count(refused_count_);
   load.set_cache_pressure(static_cast<float>(prefix_directory_.estimate_cache_pressure(now)));
   if (loss_meter_) {
     measure_packet_loss(now);

@@ -204,6 +204,8 @@ class AgentCore : private HistoryOffers::Owner {
   proto::AgentMessage::Adapters adapters_;
   PrefixDirectory prefix_directory_{options_.prefix_cache_tokens};
   RequestId last_id_ = 0;
+  /// See `Load::refused_count`.
+  std::uint64_t refused_count_ = 0;
   bool is_draining_ = false;
   bool is_paused_ = false;
   bool is_flush_scheduled_ = false;

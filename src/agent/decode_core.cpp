@@ -1,6 +1,7 @@
 #include "agent/decode_core.h"
 
 #include "agent/timeouts.h"
+#include "agent/usage_sample.h"
 #include "library/net/units.h"
 
 namespace kvhandoff::agent {
@@ -330,6 +331,7 @@ bool DecodeCore::try_admit(Request& request, policy::Reservation reservation) {
     return false;
   }
   request.admitted_attempt = request.attempt;
+  if (!request.is_accepted && !request.name.empty()) ++admitted_count_;
   emit_event("admit", request);
   return true;
 }
@@ -355,6 +357,9 @@ void DecodeCore::start_load(Request& request, Handoff handoff, const FallbackCau
 void DecodeCore::start_local_prefill(Request& request, const FallbackCause& cause) {
   request.state = State::kLocal;
   request.local_cause = cause;
+  if (is_cold_prefill(request)) {
+    cold_prefill_time_ += policy::estimate_time(request.work, meter_.get_base_unit_time());
+  }
   schedule_.start_local_prefill(get_time(), request.id);
   emit_event("fallback", request, to_string(cause));
   send_command(request.id, {.kind = Command::Kind::kPrefill}, cause);
@@ -633,8 +638,36 @@ bool DecodeCore::try_extend_load(Request& request) {
   return now < *request.completion_deadline;
 }
 
+bool DecodeCore::is_cold_prefill(const Request& request) {
+  return request.state == State::kLocal && !request.name.empty() &&
+         2 * request.cached_tokens < request.prompt_tokens &&
+         request.local_cause != FallbackCause(SkipReason::kNotTransferable);
+}
+
+void DecodeCore::measure_usage() {
+  const TimePoint now = get_time();
+  UsageSample sample;
+  for (const auto& [request_id, request] : pending_requests_) {
+    if (request->state == State::kQueued) continue;
+    if (request->is_in_prefill_queue(now) || is_cold_prefill(*request)) {
+      sample.add_queued_prefill();
+      continue;
+    }
+    const Duration time_limit =
+        std::max(request->first_token_deadline - request->arrival_time, Duration(1));
+    sample.add_pending_request(
+        request->state == State::kLocal ? std::string_view() : request->domain.host,
+        request->work * meter_.get_max_unit_time(now) / time_limit);
+  }
+  // No check runs while the instance is idle.
+  const Duration interval =
+      std::min(now - std::exchange(usage_time_, now), 2 * timeouts::kAgentCheckInterval);
+  used_time_ += policy::estimate_time(sample.get_share(capacity_), interval);
+}
+
 void DecodeCore::check_requests(Duration idle_time) {
   const TimePoint now = get_time();
+  measure_usage();
   update_slowdown();
   release_queued_requests();
   retry_deferred_assignments();
@@ -684,6 +717,9 @@ void DecodeCore::write_hello(proto::AgentMessage::Hello& hello) const {
 void DecodeCore::write_load(proto::AgentMessage::Load& load) const {
   const std::size_t stream_count = capacity_.get_stream_count();
   load.set_is_stalled(is_stalled_);
+  load.set_used_us(net::to_microseconds(used_time_));
+  load.set_cold_prefill_us(net::to_microseconds(cold_prefill_time_));
+  load.set_admitted_count(admitted_count_);
   load.set_stream_count(stream_count + queue_.size());
   load.set_pending_count(pending_requests_.size());
   load.set_prefill_wait_count(std::ranges::count_if(

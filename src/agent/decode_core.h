@@ -164,6 +164,9 @@ class DecodeCore final : public AgentCore {
   void end_pending(Request& request, State state);
 
   void check_requests(Duration idle_time);
+  void measure_usage();
+  /// Whether only a lack of prefill instances, or a failure, makes the request's prefill local.
+  [[nodiscard]] static bool is_cold_prefill(const Request& request);
   void update_late_prefills();
   /// Whether the forecast of a miss has lasted. On a shared CPU, the speed of the last steps varies
   /// severalfold within 300 ms, and a move for such a spike discards work that was in time.
@@ -206,6 +209,12 @@ class DecodeCore final : public AgentCore {
   /// Measures how long the engine has had work without finishing any.
   net::SilenceTimer progress_timer_;
   bool is_stalled_ = false;
+
+  /// The cumulative fields of `proto::AgentMessage::Load`, and when the first was updated.
+  Duration used_time_{};
+  Duration cold_prefill_time_{};
+  std::uint64_t admitted_count_ = 0;
+  TimePoint usage_time_;
 };
 
 }  // namespace kvhandoff::agent

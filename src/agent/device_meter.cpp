@@ -63,6 +63,7 @@ DeviceMeter::Step DeviceMeter::finish_step(TimePoint now) {
   const bool is_first_step = std::exchange(is_first_step_, false);
   const bool is_warm_up = finished_work_ == 0 && !is_calibrated();
   finished_work_ += step.work;
+  finished_time_ += step.time;
   if (is_warm_up || step.work == 0) return step;
 
   const Duration base_time = policy::estimate_time(step.work, base_unit_time_);

@@ -45,6 +45,10 @@ class DeviceMeter {
   /// The work of the open steps, and the part of it that is presumably done.
   [[nodiscard]] double count_open_work() const;
   [[nodiscard]] double estimate_partial_work(TimePoint now) const;
+  /// The time of all steps so far.
+  [[nodiscard]] Duration get_busy_time(TimePoint now) const {
+    return finished_time_ + get_step_age(now);
+  }
   /// The work of all finished steps.
   [[nodiscard]] double get_finished_work() const { return finished_work_; }
 
@@ -90,6 +94,7 @@ class DeviceMeter {
   Duration finished_step_time_{};
   TimePoint intake_deadline_;
   double finished_work_ = 0;
+  Duration finished_time_{};
   /// The steps that are in neither the base nor the sustained speed yet.
   Step batch_;
   /// A cumulative sum (CUSUM) of the time that steps have lost.

@@ -283,6 +283,7 @@ void PrefillCore::write_hello(proto::AgentMessage::Hello& hello) const {
 }
 
 void PrefillCore::write_load(proto::AgentMessage::Load& load) const {
+  load.set_used_us(net::to_microseconds(meter_.get_busy_time(get_time())));
   load.set_cached_turn_share(static_cast<float>(get_turn_share()));
   load.set_step_delay_us(net::to_microseconds(meter_.get_step_delay(get_time())));
   const Duration mean_service_time = get_queue_time() / std::max(std::ssize(queue_), 1L);

@@ -62,7 +62,8 @@ ClientRequest::ClientRequest(ModelTable& models, const http::Request& request,
                  body_.get_estimated_token_count()),
       response_(scope_, responder),
       arrival_time_(get_time()),
-      timeout_(http::read_timeout(request)) {
+      timeout_(http::read_timeout(request)),
+ is_retry_(is_retry(request)) {
   placement_.failures = &failures_;
   if (body_.needs_abort_check()) placement_.require_abort_check();
   const std::optional<Route> route = placement_.select_any_route(body_.is_transferable());
@@ -751,6 +752,7 @@ void ClientRequest::refuse_request(const serving::Cause& cause, Duration retry_d
   KVHANDOFF_ASSERT(!is_accepted_);
   // No retry would succeed. The shortest timeouts can expire before an engine has reported.
   if (is_timeout_too_short(min_response_time)) return reject_timeout(min_response_time);
+  if (!is_retry_) context_.scaling.record_refusal();
   send_error(create_overload_error(cause, retry_delay), "refused", cause);
 }
 

@@ -157,6 +157,7 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   const TimePoint arrival_time_;
   /// The client's timeout, for the whole response.
   const std::optional<Duration> timeout_;
+  const bool is_retry_;
   /// The end of `timeout_`, or else of the default timeout for the first token. It never changes.
   TimePoint deadline_;
   /// See `RequestStatus::idle_time`. It is counted in ticks.

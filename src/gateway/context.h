@@ -8,6 +8,7 @@
 #include "gateway/instance_pool.h"
 #include "gateway/link_jitter.h"
 #include "gateway/load_time_estimator.h"
+#include "gateway/scaling_monitor.h"
 #include "kvhandoff/policy/admission_controller.h"
 #include "kvhandoff/policy/cost_estimator.h"
 #include "kvhandoff/policy/rescue_policy.h"
@@ -99,6 +100,7 @@ struct Context {
       std::max(options.silence_timeout, defaults::kSilenceTimeout) + timeouts::kPollInterval};
   policy::AdmissionController admission{{options.max_queue_wait, options.silence_timeout / 4}};
   policy::RescuePolicy rescue_policy{handoff_tolerance};
+  ScalingMonitor scaling{prefill_pool, decode_pool};
   LinkJitter link_jitter{};
   FailedLinks failed_links{};
   LoadTimeEstimator history_load_time{};

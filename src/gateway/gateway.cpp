@@ -4,6 +4,7 @@
 
 #include "gateway/client_request.h"
 #include "gateway/forwarding.h"
+#include "gateway/instance_list.h"
 #include "gateway/router_proxy.h"
 #include "http/request_fields.h"
 #include "library/net/periodic_timer.h"
@@ -56,7 +57,7 @@ class FleetGateway final : public Gateway {
     for (const Context& context : models_.get_contexts()) {
       unit_time = std::max(unit_time, context.prefill_pool.get_selector().get_typical_unit_time());
     }
-    return {
+    std::vector<serving::Gauge> gauges{
         serving::create_open_requests_gauge(count_requests()),
         serving::get_healthy_pods_gauge(get_pods()),
         create_gauge("degraded_pods", "Healthy pods that get only trial handoffs.",
@@ -72,6 +73,10 @@ class FleetGateway final : public Gateway {
                      get_decode_instance_count()),
         {"estimated_prefill_seconds", "The measured prefill time of 1,000 tokens.",
          1000 * unit_time.count()}};
+    for (const Context& context : models_.get_contexts()) {
+      context.scaling.add_gauges(context.model_name, gauges);
+    }
+    return gauges;
   }
 
   void set_exit_time(TimePoint time) override { shared_.exit_time = time; }
@@ -87,6 +92,14 @@ class FleetGateway final : public Gateway {
                         std::back_inserter(domains));
     }
     return domains;
+  }
+  [[nodiscard]] std::vector<serving::InstanceStatus> get_instances() const override {
+    std::vector<serving::InstanceStatus> statuses;
+    for (const Context& context : models_.get_contexts()) {
+      list_instances(context.prefill_pool, "prefill", context.model_name, statuses);
+      list_instances(context.decode_pool, "decode", context.model_name, statuses);
+    }
+    return statuses;
   }
   [[nodiscard]] std::size_t get_prefill_instance_count() const override {
     return models_.sum_contexts([](const Context& context) {
@@ -137,6 +150,11 @@ class FleetGateway final : public Gateway {
                                 .request_id = request_id,
                                 .reason = "refused",
                                 .detail = std::string(serving::causes::kGatewayHold.name)});
+      // Its model is unknown, and most probably the one with the longest backlog.
+      const auto context =
+          std::ranges::max_element(models_.get_contexts(), {},
+                                   [](const Context& each) { return each.held_requests.size(); });
+      if (!is_retry(request)) context->scaling.record_refusal();
       return send_error(create_overload_error(serving::causes::kGatewayHold, *wait));
     }
     try {
@@ -183,6 +201,7 @@ class FleetGateway final : public Gateway {
     context.rescue_policy.set_instances_per_host(context.prefill_pool.get_max_instances_per_host());
 
     const TimePoint now = shared_.runtime.get_time();
+    context.scaling.handle_tick(now);
     for (auto next = context.requests.begin(); next != context.requests.end();) {
       RequestEntry& entry = *next++;
       entry.output_silence += timeouts::kGatewayTickInterval;

@@ -6,6 +6,7 @@
 #include "http/server.h"
 #include "kvhandoff/default_timeouts.h"
 #include "kvhandoff/fleet_watcher.h"
+#include "serving/instance_status.h"
 #include "serving/role.h"
 
 namespace kvhandoff::telemetry {
@@ -53,6 +54,7 @@ class Gateway : public serving::Role {
   /// The fleet as this gateway sees it.
   [[nodiscard]] virtual std::vector<PodStatus> get_pods() const = 0;
   [[nodiscard]] virtual std::vector<FailureDomain> get_degraded_domains() const = 0;
+  [[nodiscard]] virtual std::vector<serving::InstanceStatus> get_instances() const = 0;
   [[nodiscard]] virtual std::size_t get_prefill_instance_count() const = 0;
   [[nodiscard]] virtual std::size_t get_decode_instance_count() const = 0;
 };

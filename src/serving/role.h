@@ -1,15 +1,20 @@
 #pragma once
 
+#include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 namespace kvhandoff::serving {
+
+using Labels = std::vector<std::pair<std::string, std::string>>;
 
 struct Gauge {
   /// Without the "kvhandoff_" prefix.
   std::string_view name;
   std::string_view help;
   double value = 0;
+  Labels labels{};
 };
 
 /// What a node's main function and its admin endpoints need from the role that it runs. Construct,

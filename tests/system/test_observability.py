@@ -126,6 +126,18 @@ def test_gateway_counts_tokens_and_their_gaps(start_cluster):
     assert 0 < values["token_gap_seconds_count"] <= 21
 
 
+def test_status_of_a_gateway_lists_the_instances_of_both_roles(shared_cluster, binary):
+    shared_cluster.complete()
+    address = shared_cluster.gateways[0]
+    instances = json.loads(binary.run("status", address=address, json=True).stdout)["instances"]
+    text = binary.run("status", address=address).stdout
+
+    workers = [target for target in shared_cluster.get_targets() if target.startswith("decode/")]
+    assert sorted(each["name"] for each in instances if each["role"] == "decode") == sorted(workers)
+    assert re.search(r"Prefill instances.*\n  pod/\d .* ms for 1,000 tokens", text)
+    assert re.search(r"Decode instances.*\n  decode/\d .* is available: \d+ running", text)
+
+
 def test_default_logs_have_a_requests_story_and_a_verdicts_evidence_but_no_api_key(
     start_cluster, secret_file
 ):

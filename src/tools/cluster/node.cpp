@@ -62,8 +62,15 @@ bool has_complete_fleet_view(const Service& service, const Settings& settings) {
 NodeStatus get_status(const std::string& node_name, const Service& service) {
   NodeStatus status{.node = node_name, .is_ready = service.is_ready()};
   for (const serving::Gauge& gauge : service.get_gauges()) {
-    status.gauges.emplace(gauge.name, gauge.value);
+    std::vector<std::string> labels;
+    for (const auto& [key, value] : gauge.labels) {
+      if (!value.empty()) labels.push_back(fmt::format("{}={}", key, value));
+    }
+    status.gauges.emplace(labels.empty() ? std::string(gauge.name)
+                                         : fmt::format("{}{{{}}}", gauge.name, fmt::join(labels, ",")),
+                          gauge.value);
   }
+  status.instances = service.get_instances();
   for (const PodStatus& pod : service.get_pods()) status.pods.push_back(summarize_pod(pod));
   for (const FailureDomain& domain : service.get_degraded_domains()) {
     status.degraded_pods.push_back(domain.pod);

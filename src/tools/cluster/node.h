@@ -9,6 +9,7 @@
 
 #include "backends/fake/roles.h"
 #include "kvhandoff/fleet_watcher.h"
+#include "serving/instance_status.h"
 #include "serving/role.h"
 #include "tools/cluster/fault_table.h"
 #include "tools/cluster/settings.h"
@@ -58,6 +59,8 @@ class Service : public serving::Role {
   [[nodiscard]] virtual std::vector<PodStatus> get_pods() const { return {}; }
   /// The pods that a gateway gives less work because they are slow.
   [[nodiscard]] virtual std::vector<FailureDomain> get_degraded_domains() const { return {}; }
+  /// The engine instances that a gateway knows.
+  [[nodiscard]] virtual std::vector<serving::InstanceStatus> get_instances() const { return {}; }
   /// False for a gateway that is not connected to every engine instance of the topology.
   [[nodiscard]] virtual bool has_all_instances() const { return true; }
   [[nodiscard]] virtual Duration get_drain_timeout(const Settings& settings) const {

@@ -200,6 +200,9 @@ class GatewayService final : public Service {
   [[nodiscard]] std::vector<FailureDomain> get_degraded_domains() const override {
     return gateway_->get_degraded_domains();
   }
+  [[nodiscard]] std::vector<serving::InstanceStatus> get_instances() const override {
+    return gateway_->get_instances();
+  }
   [[nodiscard]] bool has_all_instances() const override {
     const std::uint64_t prefill_count =
         settings_.sharding == Sharding::kStriped ? settings_.pods : settings_.get_rank_count();

@@ -104,6 +104,9 @@ NodeStatus NodeStatus::from_json(const json::object& object) {
   if (const json::value* names = object.if_contains("degraded_pods")) {
     status.degraded_pods = json::value_to<std::vector<std::string>>(*names);
   }
+  if (const json::value* instances = object.if_contains("instances")) {
+    status.instances = json::value_to<std::vector<serving::InstanceStatus>>(*instances);
+  }
   if (const json::value* peers = object.if_contains("peers")) {
     for (const json::value& peer : peers->as_array()) status.peers.push_back(parse_peer(peer));
   }
@@ -133,6 +136,7 @@ json::object NodeStatus::to_json() const {
           {"gauges", std::move(gauge_object)},
           {"pods", std::move(pod_array)},
           {"degraded_pods", json::value_from(degraded_pods)},
+          {"instances", json::value_from(instances)},
           {"peers", std::move(peer_array)}};
 }
 

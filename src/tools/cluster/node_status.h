@@ -10,6 +10,7 @@
 
 #include "kvhandoff/event_loop.h"
 #include "kvhandoff/fleet_watcher.h"
+#include "serving/instance_status.h"
 
 namespace kvhandoff::cluster {
 
@@ -32,6 +33,8 @@ struct NodeStatus {
   std::vector<PodSummary> pods;
   /// Gateways only: the pods that get less work because they are slow.
   std::vector<std::string> degraded_pods;
+  /// Gateways only.
+  std::vector<serving::InstanceStatus> instances;
   /// Decode workers with the RDMA transport only: their sources.
   std::vector<PeerTransport> peers;
 

@@ -4,6 +4,7 @@
 #include <prometheus/text_serializer.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <atomic>
 #include <fstream>
 #include <optional>
@@ -20,10 +21,15 @@ namespace {
 using Families = std::vector<prometheus::MetricFamily>;
 
 void add_gauge(Families& families, const serving::Gauge& gauge) {
-  families.push_back({.name = "kvhandoff_" + std::string(gauge.name),
-                      .help = std::string(gauge.help),
-                      .type = prometheus::MetricType::Gauge,
-                      .metric = {{.gauge = {gauge.value}}}});
+  const std::string name = "kvhandoff_" + std::string(gauge.name);
+  auto family = std::ranges::find(families, name, &prometheus::MetricFamily::name);
+  if (family == families.end()) {
+    family = families.insert(
+        family, {.name = name, .help = std::string(gauge.help), .type = prometheus::MetricType::Gauge});
+  }
+  prometheus::ClientMetric& metric = family->metric.emplace_back();
+  metric.gauge = {gauge.value};
+  for (const auto& [key, value] : gauge.labels) metric.label.push_back({key, value});
 }
 
 prometheus::MetricFamily& add_counter_family(Families& families, const char* name,

@@ -121,6 +121,18 @@ TEST_F(RequestRecorderTest, FailureHasItsCause) {
   EXPECT_EQ(get_event("finish").detail, "deadline");
 }
 
+TEST_F(RequestRecorderTest, AgentWithoutUsageWithholdsTheRequiredCounts) {
+  const auto count_gauges = [this] {
+    world_.run_for(15s);
+    return std::ranges::count(gateway_->get_gauges(), "required_instances", &serving::Gauge::name);
+  };
+  start_fleet(1, 1);
+  decoders_[0].load.set_used_us(0);
+  EXPECT_EQ(count_gauges(), 0);
+  pods_[0].load.set_used_us(0);
+  EXPECT_EQ(count_gauges(), 2);
+}
+
 TEST(TokenGapMeterTest, TokenGapsAreCountedInBatchesAndAtTheEnd) {
   telemetry::RequestMetrics metrics;
   {

@@ -1,0 +1,40 @@
+#include "gateway/instance_list.h"
+
+#include <cmath>
+
+namespace kvhandoff::gateway {
+namespace {
+
+const char* describe_state(const InstancePool& pool, const Instance& instance) {
+  if (instance.get_load().is_draining()) return "draining";
+  if (instance.get_load().is_stalled() || instance.get_listing().is_stalled) return "stalled";
+  if (instance.get_availability() != policy::Availability::kAvailable) return "unavailable";
+  if (pool.get_selector().is_limited(instance.get_listing().domain)) return "degraded";
+  return instance.get_load().is_full() ? "full" : "available";
+}
+
+}  // namespace
+
+void list_instances(const InstancePool& pool, const char* role, const std::string& model_name,
+                    std::vector<serving::InstanceStatus>& statuses) {
+  for (const Instance* instance : pool.find_instances(
+           [](const Instance& each) { return each.get_listing().is_listed || each.is_usable(); })) {
+    const proto::AgentMessage::Load& load = instance->get_load();
+    const std::uint64_t cache_tokens = instance->get_hello().max_cache_tokens();
+    const std::uint64_t used_tokens = cache_tokens - std::min(cache_tokens, load.free_tokens());
+    statuses.push_back(
+        {.role = role,
+         .model = model_name,
+         .name = instance->get_listing().domain.pod,
+         .api_address = instance->get_hello().api_address(),
+         .state = describe_state(pool, *instance),
+         .queue_ms = load.wait_us() / 1000,
+         .prefill_ms = static_cast<std::uint64_t>(std::llround(load.unit_seconds() * 1e6)),
+         .running_count = load.stream_count() - std::min(load.stream_count(), load.pending_count()),
+         .pending_count = load.pending_count(),
+         .step_ms = load.step_interval_us() / 1000,
+         .cache_percent = 100 * used_tokens / std::max(cache_tokens, 1UL)});
+  }
+}
+
+}  // namespace kvhandoff::gateway

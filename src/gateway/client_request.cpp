@@ -63,7 +63,8 @@ ClientRequest::ClientRequest(ModelTable& models, const http::Request& request,
       response_(scope_, responder),
       arrival_time_(get_time()),
       timeout_(http::read_timeout(request)),
- is_retry_(is_retry(request)) {
+      is_retry_(is_retry(request)) {
+  recorder_.start_trace(request);
   placement_.failures = &failures_;
   if (body_.needs_abort_check()) placement_.require_abort_check();
   const std::optional<Route> route = placement_.select_any_route(body_.is_transferable());
@@ -89,6 +90,7 @@ ClientRequest::ClientRequest(ModelTable& models, const http::Request& request,
       {.name = "request",
        .time = arrival_time_,
        .request_id = request_id_,
+       .detail = recorder_.describe_trace(),
        .deadline = arrival_time_ + timeout_.value_or(get_default_timeout() + decode_time)});
   entry_ = context_.requests.insert(context_.requests.end(), {*this});
   check_admission(route);
@@ -778,6 +780,7 @@ void ClientRequest::finish_request(std::string_view outcome, const serving::Caus
   update_entry();
   if (held_position_) context_.held_requests.erase(*std::exchange(held_position_, std::nullopt));
   context_.requests.erase(entry_);
+  recorder_.finish_request(outcome, cause.name);
   Event event{.name = "finish",
               .time = get_time(),
               .request_id = request_id_,

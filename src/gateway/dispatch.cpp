@@ -72,6 +72,7 @@ std::string Dispatch::encode_message(proto::Dispatch message) const {
 }
 
 void Dispatch::send_request(http::Request request, Task on_progress) {
+  recorder_->propagate_trace(*record_, request);
   exchange_ = instance_.start_exchange(std::move(request), std::move(on_progress));
 }
 

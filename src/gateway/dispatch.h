@@ -21,6 +21,7 @@ class Dispatch {
 
   /// Call it once, before `send_request`. `recorder` must outlive the dispatch.
   void start_record(RequestRecorder& recorder, const proto::Dispatch& message) {
+    recorder_ = &recorder;
     record_ = &recorder.add_dispatch(instance_, message);
   }
   /// Adds this dispatch's identity to `message`, and encodes it for the request's body.
@@ -65,6 +66,7 @@ class Dispatch {
   const std::uint64_t connection_id_;
   const std::uint64_t id_;
   policy::BookingId booking_id_ = 0;
+  RequestRecorder* recorder_ = nullptr;
   DispatchRecord* record_ = nullptr;
   /// False after `end_prefill`.
   bool needs_cancellation_ = true;

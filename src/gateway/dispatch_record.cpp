@@ -94,12 +94,13 @@ const serving::Cause& find_decode_shortage(std::string_view reason,
   if (reason == "queue") return causes::kLocalPrefillQueue;
   if (reason == "accepted_requests") return causes::kDecodeCapacity;
   // A request holds a stream, memory and a reservation while it waits in a prefill queue. If such
-  // requests hold a quarter of the resource, the others fit, and further decode instances would only lengthen that queue.
+  // requests hold a quarter of the resource, the others fit, and further decode instances would
+  // only lengthen that queue.
   const std::uint64_t holder_count =
       reason == "deadline" ? load.pending_count() : load.stream_count();
   if (load.prefill_wait_count() > 0 && load.prefill_wait_count() >= (holder_count + 3) / 4) {
-return causes::kPrefillQueue;
-}
+    return causes::kPrefillQueue;
+  }
   if (reason == "memory") return causes::kDecodeMemory;
   if (reason == "streams") return causes::kDecodeStreams;
   return reason == "deadline" ? causes::kDecodeReserve : causes::kDecodeCapacity;

@@ -37,6 +37,10 @@ struct DispatchRecord {
   /// The attempt whose handoff gave the first token.
   std::optional<std::uint32_t> delivering_attempt{};
   const serving::Cause* refusal = nullptr;
+  /// That of the `rescue` event which has ended it, if any.
+  std::string_view rescue_reason{};
+  /// 0 unless the request is traced.
+  std::uint64_t span_id = 0;
 };
 
 /// In the order of their start.

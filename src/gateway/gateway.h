@@ -11,7 +11,8 @@
 
 namespace kvhandoff::telemetry {
 class RequestMetrics;
-}
+class SpanSink;
+}  // namespace kvhandoff::telemetry
 
 namespace kvhandoff::gateway {
 
@@ -39,8 +40,9 @@ struct GatewayOptions {
   /// Set it for vLLM, whose beam search drops the dispatch, so that no agent can report on it.
   bool forwards_beam_search = false;
   EventSink on_event = ignore_event;
-  /// May be null. It must outlive the gateway.
+  /// These two may be null. They must outlive the gateway.
   telemetry::RequestMetrics* metrics = nullptr;
+  telemetry::SpanSink* spans = nullptr;
 };
 
 class Gateway : public serving::Role {

@@ -15,6 +15,24 @@ constexpr std::size_t kMaxDispatchCount = 32;
 
 }  // namespace
 
+void RequestRecorder::start_trace(const http::Request& request) {
+  if (options_.spans == nullptr) return;
+  trace_ = std::make_unique<RequestTrace>(runtime_, *options_.spans, request);
+}
+
+std::string RequestRecorder::describe_trace() const {
+  return trace_ && trace_->is_sampled() ? "trace " + trace_->format_trace_id() : "";
+}
+
+void RequestRecorder::finish_request(std::string_view outcome, std::string_view cause) {
+  if (!trace_) return;
+  trace_->add_attribute({"kvhandoff.request_id", request_id_});
+  trace_->add_attribute({"kvhandoff.outcome", std::string(outcome)});
+  if (!cause.empty()) trace_->add_attribute({"error.type", std::string(cause)});
+  // By OpenTelemetry's conventions, a client's own error is none of the server.
+  trace_->export_spans(dispatches_, phases_, outcome == "rejected" ? "" : cause);
+}
+
 DispatchRecord& RequestRecorder::add_dispatch(const Instance& instance,
                                               const proto::Dispatch& message) {
   using enum DispatchRecord::Kind;
@@ -33,6 +51,11 @@ DispatchRecord& RequestRecorder::add_dispatch(const Instance& instance,
 
 void RequestRecorder::record_rescue(std::uint32_t attempt, const FailureDomain& domain,
                                     std::string_view reason) {
+  for (DispatchRecord& record : dispatches_) {
+    if (record.kind == DispatchRecord::Kind::kPrefill && record.attempt == attempt) {
+      record.rescue_reason = reason;
+    }
+  }
   options_.on_event({.name = "rescue",
                      .time = runtime_.get_time(),
                      .request_id = request_id_,
@@ -50,6 +73,10 @@ void RequestRecorder::record_first_token(const DispatchRecord& decode,
     options_.metrics->record_first_token(decode.delivering_attempt.has_value(), phases_);
     options_.metrics->record_prompt(decode.prompt_token_count,
                                     std::min(cached_token_count, decode.prompt_token_count));
+  }
+  if (trace_) {
+    trace_->add_attribute({"gen_ai.usage.input_tokens", decode.prompt_token_count});
+    trace_->add_attribute({"gen_ai.usage.cache_read.input_tokens", cached_token_count});
   }
   const auto durations = serving::sum_phases(phases_);
   Event event{
@@ -71,12 +98,13 @@ void RequestRecorder::record_first_token(const DispatchRecord& decode,
   options_.on_event(event);
 }
 
-void RequestRecorder::record_output(std::size_t token_count) const {
+void RequestRecorder::record_output(std::size_t token_count) {
+  if (trace_) trace_->add_attribute({"gen_ai.usage.output_tokens", token_count});
   if (options_.metrics != nullptr) options_.metrics->record_output(token_count);
 }
 
 // `usage` follows the output, and no JSON string contains these keys with their unescaped quotes.
-void RequestRecorder::record_response(std::string_view body) const {
+void RequestRecorder::record_response(std::string_view body) {
   for (const std::string_view key : {R"("completion_tokens":)", R"("output_tokens":)"}) {
     const std::size_t offset = body.rfind(key);
     if (offset == std::string_view::npos) continue;

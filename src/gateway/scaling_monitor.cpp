@@ -23,7 +23,8 @@ bool is_retry(const http::Request& request) {
 }
 
 DemandEstimator::Sample ScalingMonitor::RoleState::read_pool(const InstancePool& pool,
-Duration duration, Counters& increase) {
+                                                             Duration duration,
+                                                             Counters& increase) {
   DemandEstimator::Sample sample{.duration = duration};
   std::unordered_map<std::string_view, std::size_t> counts_by_host;
   std::erase_if(last_counters,
@@ -89,15 +90,17 @@ void ScalingMonitor::add_gauges(const std::string& model_name,
   const auto add_role = [&](const char* role, const InstancePool& pool, const RoleState& state) {
     const serving::Labels labels{{"model", model_name}, {"role", role}};
     gauges.push_back({"available_instances", "Instances that take this gateway's requests.",
-                      static_cast<double>(pool.get_selector().count_available_instances()), labels});
+                      static_cast<double>(pool.get_selector().count_available_instances()),
+                      labels});
     const std::optional<DemandEstimator::Estimate>& estimate = state.estimator.get_estimate();
     if (!estimate) return;
     gauges.push_back({"demanded_instances",
                       "Instances that the fleet's admitted and refused requests would keep busy.",
                       estimate->demand, labels});
-    gauges.push_back({"required_instances",
-                      "Instances that the fleet needs, with headroom and a reserve for a lost host.",
-                      static_cast<double>(estimate->required_count), labels});
+    gauges.push_back(
+        {"required_instances",
+         "Instances that the fleet needs, with headroom and a reserve for a lost host.",
+         static_cast<double>(estimate->required_count), labels});
   };
   add_role("prefill", prefill_pool_, prefill_);
   add_role("decode", decode_pool_, decode_);

@@ -34,7 +34,8 @@ class ScalingMonitor {
 
   struct RoleState {
     /// Returns the role's own usage, and adds the increase of the other counters to `increase`.
-    DemandEstimator::Sample read_pool(const InstancePool& pool, Duration duration, Counters& increase);
+    DemandEstimator::Sample read_pool(const InstancePool& pool, Duration duration,
+                                      Counters& increase);
 
     std::unordered_map<policy::InstanceId, Counters> last_counters;
     DemandEstimator estimator;

@@ -26,6 +26,8 @@ struct InstanceStatus {
   std::uint64_t step_ms = 0;
   std::uint64_t cache_percent = 0;
 };
-BOOST_DESCRIBE_STRUCT(InstanceStatus, (), (role, model, name, api_address, state, queue_ms, prefill_ms, running_count, pending_count, step_ms, cache_percent))
+BOOST_DESCRIBE_STRUCT(InstanceStatus, (),
+                      (role, model, name, api_address, state, queue_ms, prefill_ms, running_count,
+                       pending_count, step_ms, cache_percent))
 
 }  // namespace kvhandoff::serving

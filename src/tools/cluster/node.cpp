@@ -66,8 +66,9 @@ NodeStatus get_status(const std::string& node_name, const Service& service) {
     for (const auto& [key, value] : gauge.labels) {
       if (!value.empty()) labels.push_back(fmt::format("{}={}", key, value));
     }
-    status.gauges.emplace(labels.empty() ? std::string(gauge.name)
-                                         : fmt::format("{}{{{}}}", gauge.name, fmt::join(labels, ",")),
+    status.gauges.emplace(labels.empty()
+                              ? std::string(gauge.name)
+                              : fmt::format("{}{{{}}}", gauge.name, fmt::join(labels, ",")),
                           gauge.value);
   }
   status.instances = service.get_instances();

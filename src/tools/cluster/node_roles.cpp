@@ -275,6 +275,7 @@ void run_gateway(NodeOptions options, Backend backend) {
                                   .failure_scope = settings.get_failure_scope(),
                                   .on_event = node.get_event_sink()};
   gateway.metrics = &node.get_telemetry().add_request_metrics();
+  gateway.spans = node.get_telemetry().start_span_export();
   gateway.max_failed_attempts = settings.max_failed_attempts;
   gateway.decode_drain_timeout = settings.get_drain_timeout();
   http::ServerOptions server{.address = {settings.listen_host, settings.port},

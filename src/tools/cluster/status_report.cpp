@@ -194,21 +194,25 @@ std::string format_instances(const NodeStatus& status, std::string_view role) {
   if (instances.empty()) return {};
   const bool is_decode = role == "decode";
   std::ranges::stable_sort(instances, std::greater{}, [&](const auto& instance) {
-    return std::pair(instance.state != "available", is_decode ? instance.step_ms : instance.prefill_ms);
+    return std::pair(instance.state != "available",
+                     is_decode ? instance.step_ms : instance.prefill_ms);
   });
   std::vector<std::string> lines;
   for (const serving::InstanceStatus& instance : instances) {
-    std::string& line = lines.emplace_back(fmt::format("{} ({}{}{}) is {}: ", instance.name,
-        instance.model, instance.model.empty() ? "" : " at ", instance.api_address, instance.state));
+    std::string& line = lines.emplace_back(
+        fmt::format("{} ({}{}{}) is {}: ", instance.name, instance.model,
+                    instance.model.empty() ? "" : " at ", instance.api_address, instance.state));
     if (is_decode) {
       line += fmt::format("{} running, {} without a token, {} ms a step, {}% of its cache used",
                           instance.running_count, instance.pending_count, instance.step_ms,
                           instance.cache_percent);
     } else {
-      line += fmt::format("{} ms queued, {} ms for 1,000 tokens", instance.queue_ms, instance.prefill_ms);
+      line += fmt::format("{} ms queued, {} ms for 1,000 tokens", instance.queue_ms,
+                          instance.prefill_ms);
     }
   }
-  return format_section(is_decode ? "Decode instances, slowest first" : "Prefill instances, slowest first", lines);
+  return format_section(
+      is_decode ? "Decode instances, slowest first" : "Prefill instances, slowest first", lines);
 }
 
 /// Empty unless the transport is RDMA.
@@ -306,10 +310,12 @@ std::string format_status(const StatusReport& report) {
 std::string format_status(const NodeStatus& status) {
   std::string text =
       fmt::format("{} is {}\n", status.node, status.is_ready ? "ready" : "not ready");
-  for (const auto& [name, value] : status.gauges) text += fmt::format("  {:<27} {:.6g}\n", name, value);
+  for (const auto& [name, value] : status.gauges)
+    text += fmt::format("  {:<27} {:.6g}\n", name, value);
   const std::vector<std::optional<NodeStatus>> statuses{status};
   text += format_transports(statuses);
-  if (status.pods.empty()) return text + "\nIt lists no pod.\n" + format_instances(status, "decode");
+  if (status.pods.empty())
+    return text + "\nIt lists no pod.\n" + format_instances(status, "decode");
 
   std::map<std::string, std::vector<std::string>> cells_by_host;
   for (const PodSummary& pod : status.pods) {
@@ -321,7 +327,8 @@ std::string format_status(const NodeStatus& status) {
   for (const auto& [host, cells] : cells_by_host) {
     text += fmt::format("  {}: {}\n", host, fmt::join(cells, ", "));
   }
-  return text + format_section("Excluded pods", excluded_pods) + format_degraded_pods(statuses) + format_instances(status, "prefill") + format_instances(status, "decode");
+  return text + format_section("Excluded pods", excluded_pods) + format_degraded_pods(statuses) +
+         format_instances(status, "prefill") + format_instances(status, "decode");
 }
 
 }  // namespace kvhandoff::cluster

@@ -8,11 +8,13 @@
 #include <atomic>
 #include <fstream>
 #include <optional>
+#include <thread>
 
 #include "tools/telemetry/event_format.h"
 #include "tools/telemetry/event_metrics.h"
 #include "tools/telemetry/line_writer.h"
 #include "tools/telemetry/log.h"
+#include "tools/telemetry/otlp_exporter.h"
 #include "tools/telemetry/request_metrics.h"
 
 namespace kvhandoff::telemetry {
@@ -25,7 +27,8 @@ void add_gauge(Families& families, const serving::Gauge& gauge) {
   auto family = std::ranges::find(families, name, &prometheus::MetricFamily::name);
   if (family == families.end()) {
     family = families.insert(
-        family, {.name = name, .help = std::string(gauge.help), .type = prometheus::MetricType::Gauge});
+        family,
+        {.name = name, .help = std::string(gauge.help), .type = prometheus::MetricType::Gauge});
   }
   prometheus::ClientMetric& metric = family->metric.emplace_back();
   metric.gauge = {gauge.value};
@@ -73,6 +76,29 @@ http::Response create_text_response(unsigned status, std::string text) {
   return {.status = status, .content_type = "text/plain; charset=utf-8", .body = std::move(text)};
 }
 
+/// An exporter on a thread of its own.
+struct SpanExport {
+  explicit SpanExport(OtlpOptions options) {
+    runtime->run_and_wait([&] { exporter.emplace(*runtime, std::move(options)); });
+  }
+  ~SpanExport() {
+    const TimePoint deadline = runtime->get_time() + std::chrono::milliseconds(500);
+    while (exporter->get_open_span_count() > 0 && runtime->get_time() < deadline) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    runtime->run_and_wait([this] { exporter.reset(); });
+  }
+
+  std::unique_ptr<Runtime> runtime = start_event_loop();
+  std::optional<OtlpExporter> exporter;
+};
+
+std::string read_variable(const std::string& name) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread changes the environment.
+  const char* value = std::getenv(name.c_str());
+  return value != nullptr ? value : "";
+}
+
 }  // namespace
 
 std::string get_clock_id() {
@@ -118,6 +144,11 @@ struct Telemetry::Outputs {
     add_counter(families, "kvhandoff_lost_events_total",
                 "Events that could not be written to the event file.",
                 event_file ? event_file->get_lost_line_count() : 0);
+    if (span_export) {
+      add_counter(families, "kvhandoff_dropped_spans_total",
+                  "Spans that the collector did not get.",
+                  span_export->exporter->get_dropped_span_count());
+    }
     return prometheus::TextSerializer().Serialize(families);
   }
 
@@ -128,6 +159,7 @@ struct Telemetry::Outputs {
   std::atomic<bool> has_logged_event_loss = false;
   EventMetrics metrics;
   std::optional<RequestMetrics> request_metrics;
+  std::optional<SpanExport> span_export;
 };
 
 Telemetry::Telemetry(const TelemetryOptions& options)
@@ -142,6 +174,17 @@ EventSink Telemetry::get_event_sink() {
 RequestMetrics& Telemetry::add_request_metrics() {
   outputs_->metrics.add_error_series();
   return outputs_->request_metrics.emplace();
+}
+
+// A platform may set these variables for every process, so they must not stop a gateway.
+SpanSink* Telemetry::start_span_export() {
+  try {
+    std::optional<OtlpOptions> options = read_otlp_options(read_variable, outputs_->node_name);
+    return options ? &outputs_->span_export.emplace(std::move(*options)).exporter.value() : nullptr;
+  } catch (const std::invalid_argument& error) {
+    spdlog::error("span_export_disabled detail={:?}", error.what());
+    return nullptr;
+  }
 }
 
 void Telemetry::add_admin_routes(http::Server& server, const serving::Role& role,

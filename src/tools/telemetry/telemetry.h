@@ -12,6 +12,7 @@
 namespace kvhandoff::telemetry {
 
 class RequestMetrics;
+class SpanSink;
 
 struct TelemetryOptions {
   /// Such as "decode/3" or "pod/0/rank/5".
@@ -40,6 +41,9 @@ class Telemetry {
   [[nodiscard]] EventSink get_event_sink();
   /// Adds a gateway's metrics to /metrics. Call it once, before `add_admin_routes`.
   [[nodiscard]] RequestMetrics& add_request_metrics();
+  /// Starts a thread that exports spans, as the OTEL_* environment variables say. Returns null if
+  /// they ask for none, or are invalid, which it logs. Call it once, before `add_admin_routes`.
+  [[nodiscard]] SpanSink* start_span_export();
 
   /// Adds GET /metrics, /healthz and /readyz. `role` is on the server's runtime and outlives
   /// `server`. For a further route, call `server.add_get_route`.

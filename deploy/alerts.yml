@@ -16,7 +16,16 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: More than 5% of requests are refused.
+          summary: More than 5% of requests are refused. kvhandoff_request_errors_total has the cause.
+
+      - alert: KvhandoffTooFewInstances
+        expr: >-
+          max by (model, role) (kvhandoff_required_instances)
+          > max by (model, role) (kvhandoff_available_instances)
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.model }} needs {{ $value }} {{ $labels.role }} instances."
 
       - alert: KvhandoffNoDecodeWorker
         expr: kvhandoff_connected_workers == 0
@@ -57,6 +66,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs, but takes no work. Its log has the cause."
 
+      - alert: KvhandoffInstanceUnused
+        # vLLM has no kvhandoff_ready. It has this series for each of its instances.
+        expr: >-
+          count by (role) (label_replace(
+            vllm:num_requests_running{job=~"kvhandoff-.*"}, "role", "$1", "job", "kvhandoff-(.*)"))
+          > max by (role) (sum without (model) (kvhandoff_available_instances))
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A vLLM {{ $labels.role }} instance runs, but no gateway uses it."
+
       - alert: KvhandoffFastPathDegraded
         # The kernel always copies behind a veth pair or a tunnel, which no operator can change.
         expr: kvhandoff_events_total{event="fast_path_degraded", reason!="kernel_copied"} > 0
@@ -76,13 +96,19 @@ groups:
           summary: More than 10% of requests are prefilled on decode workers, although a handoff is faster.
 
       - alert: KvhandoffChecksumMismatch
-        expr: increase(kvhandoff_events_total{event="abandon", reason="checksum_mismatch"}[5m]) > 0
+        # On a vLLM instance, the series appears with its first event.
+        expr: >-
+          increase(kvhandoff_events_total{event="abandon", reason="checksum_mismatch"}[5m]) > 0
+          or (kvhandoff_events_total{event="abandon", reason="checksum_mismatch"} > 0
+              unless kvhandoff_events_total{event="abandon", reason="checksum_mismatch"} offset 5m)
         labels: {severity: ticket}
         annotations:
           summary: "Decode worker {{ $labels.instance }} received and discarded corrupt blocks."
 
       - alert: KvhandoffPoolNearlyFull
-        expr: kvhandoff_pool_blocks_used / kvhandoff_pool_blocks > 0.9
+        expr: >-
+          (kvhandoff_pool_blocks_used / kvhandoff_pool_blocks
+           or vllm:kv_cache_usage_perc{job=~"kvhandoff-.*"}) > 0.9
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -117,3 +117,27 @@ tests:
       - {series: 'kvhandoff_events_total{event="fallback", reason="short_prefill"}', values: 0+49x12}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 12m, exp_samples: []}
+
+  - name: the series of a vLLM fleet fire the alerts on its instances
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kvhandoff-tracker"}', values: 1+0x40}
+      - {series: 'vllm:kv_cache_usage_perc{job="kvhandoff-decode"}', values: 0.95+0x40}
+      - {series: 'vllm:kv_cache_usage_perc{job="other"}', values: 0.95+0x40}
+      - {series: 'vllm:num_requests_running{job="kvhandoff-decode", engine="0"}', values: 0+0x40}
+      - {series: 'vllm:num_requests_running{job="kvhandoff-decode", engine="1"}', values: 0+0x40}
+      - {series: 'vllm:num_requests_running{job="kvhandoff-prefill"}', values: 0+0x40}
+      - {series: 'kvhandoff_available_instances{model="m", role="decode"}', values: 1+0x40}
+      - {series: 'kvhandoff_available_instances{model="m", role="prefill"}', values: 1+0x40}
+      - {series: 'kvhandoff_required_instances{model="m", role="decode"}', values: 1+0x40}
+      - {series: 'kvhandoff_required_instances{model="m", role="prefill"}', values: 3+0x40}
+      - series: 'kvhandoff_events_total{event="abandon", reason="checksum_mismatch"}'
+        values: _x33 1+0x7
+    promql_expr_test:
+      - expr: count by (alertname, role) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="KvhandoffPoolNearlyFull"}', value: 1}
+          - {labels: '{alertname="KvhandoffInstanceUnused", role="decode"}', value: 1}
+          - {labels: '{alertname="KvhandoffTooFewInstances", role="prefill"}', value: 1}
+          - {labels: '{alertname="KvhandoffChecksumMismatch"}', value: 1}

@@ -38,4 +38,13 @@ kind: PrometheusRule
 metadata: {name: kvhandoff, labels: {{ $labels }}}
 spec:
   {{- .Files.Get "alerts.yml" | nindent 2 }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: kvhandoff-dashboard
+  # Grafana's sidecar loads the ConfigMaps with this label.
+  labels: {grafana_dashboard: "1"}
+data:
+  kvhandoff.json: {{ .Files.Get "dashboard.json" | toJson }}
 {{- end }}

@@ -143,3 +143,8 @@ def test_one_monitor_scrapes_each_pod_at_ports_that_it_has(values):
 def test_invalid_value_is_named(values, message):
     with pytest.raises(RuntimeError, match=f"(?s)failed: .*{message}"):
         render_chart(values)
+
+
+def test_monitoring_ships_the_dashboard():
+    config_map = render_chart({"monitoring": {"enabled": True}})["ConfigMap", "kvhandoff-dashboard"]
+    assert config_map["data"]["kvhandoff.json"] == (CHART / "dashboard.json").read_text()

@@ -9,6 +9,7 @@ from collections import defaultdict
 from pathlib import Path
 
 from support.client import fetch_text
+from support.prometheus import Prometheus
 from support.waiting import wait_until
 
 REPOSITORY = Path(__file__).parents[2]
@@ -25,39 +26,10 @@ def get_admin_urls(cluster):
 
 
 def start_prometheus(cluster, directory, exit_stack):
-    """Returns a function that evaluates a query, and returns its values."""
     addresses = defaultdict(list)
     for target, url in get_admin_urls(cluster).items():
         addresses[ROLES[target.split("/")[0]]].append(urllib.parse.urlsplit(url).netloc)
-    config = {
-        "global": {"scrape_interval": "500ms", "evaluation_interval": "500ms"},
-        "rule_files": [str(REPOSITORY / "deploy" / "alerts.yml")],
-        "scrape_configs": [
-            {"job_name": f"kvhandoff-{role}", "static_configs": [{"targets": targets}]}
-            for role, targets in addresses.items()
-        ],
-    }
-    config_path, log_path = directory / "prometheus.yml", directory / "prometheus.log"
-    config_path.write_text(json.dumps(config))
-    command = ["prometheus", f"--config.file={config_path}", "--web.listen-address=127.0.0.1:0"]
-    command.append(f"--storage.tsdb.path={directory / 'prometheus'}")
-    with log_path.open("w") as log_file:
-        process = exit_stack.enter_context(subprocess.Popen(command, stderr=log_file))
-    exit_stack.callback(process.kill)
-    # Two threads log these messages, in either order.
-    address = wait_until(
-        lambda: re.search(
-            r'\A(?=.*is ready).*"Listening on" address=(\S+)', log_path.read_text(), re.S
-        ),
-        "Prometheus to be ready",
-    )[1]
-
-    def evaluate_query(query):
-        url = f"http://{address}/api/v1/query?query={urllib.parse.quote(query)}"
-        with urllib.request.urlopen(url, timeout=30) as response:
-            return [float(sample["value"][1]) for sample in json.load(response)["data"]["result"]]
-
-    return evaluate_query
+    return Prometheus(addresses, directory, exit_stack)
 
 
 def test_alert_rules_pass_their_unit_tests():
@@ -74,16 +46,14 @@ def test_every_role_is_healthy_and_its_metrics_are_valid_and_documented(shared_c
         exported_names.update(re.findall(r"^# TYPE kvhandoff_(\w+)", text, re.M))
 
     documented_names = re.findall(r"`(\w+)`", (REPOSITORY / "docs" / "metrics.md").read_text())
-    alert_names = re.findall(r"kvhandoff_(\w+)", (REPOSITORY / "deploy" / "alerts.yml").read_text())
     assert exported_names - set(documented_names) == set()
-    assert set(alert_names) - exported_names == set()
 
 
 def test_prometheus_scrapes_every_role_and_alerts_on_a_dead_pod(
     start_cluster, tmp_path, exit_stack
 ):
     cluster = start_cluster()
-    evaluate_query = start_prometheus(cluster, tmp_path, exit_stack)
+    evaluate_query = start_prometheus(cluster, tmp_path, exit_stack).evaluate_query
     for _ in range(3):
         cluster.complete()
     expected_values = {
@@ -104,6 +74,20 @@ def test_prometheus_scrapes_every_role_and_alerts_on_a_dead_pod(
     cluster.inject_fault("kill", "pod/0")
     alert = 'ALERTS{alertname="KvhandoffPodExcluded", alertstate="firing", verdict="dead"}'
     wait_until(lambda: evaluate_query(alert), alert)
+
+
+def test_every_alert_and_dashboard_query_has_data(start_cluster, tmp_path, exit_stack):
+    cluster = start_cluster()
+    prometheus = start_prometheus(cluster, tmp_path, exit_stack)
+    cluster.complete()
+    wait_until(lambda: prometheus.evaluate_query("kvhandoff_required_instances"), "the signal", 90)
+    alerts = (REPOSITORY / "deploy" / "alerts.yml").read_text()
+    for name in set(re.findall(r"kvhandoff_\w+", alerts)):
+        wait_until(lambda name=name: prometheus.evaluate_query(name), name)
+    # That alert compares the gateways' view with vLLM's own metrics.
+    wait_until(
+        lambda: prometheus.list_queries_without_data() == {"KvhandoffInstanceUnused"}, "all data"
+    )
 
 
 def test_gateway_counts_tokens_and_their_gaps(start_cluster):

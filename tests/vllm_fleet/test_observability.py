@@ -92,7 +92,9 @@ def test_one_trace_has_the_client_the_gateway_and_both_instances(fleet, collecto
         return names.count("llm_request") == 2 and "decode_dispatch" in names and spans
 
     with fleet.run_gateway() as url:
-        prompt = send_request(url, {"traceparent": f"00-{trace_id.hex()}-{client_span_id.hex()}-01"})
+        prompt = send_request(
+            url, {"traceparent": f"00-{trace_id.hex()}-{client_span_id.hex()}-01"}
+        )
         spans = wait_until(find_spans, "the spans of both instances and of the gateway")
 
     (root,) = (span for span in spans.values() if span.parent_span_id == client_span_id)

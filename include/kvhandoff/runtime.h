@@ -86,6 +86,12 @@ class Stream {
   /// A hint that the peer should be able to send `byte_count` bytes ahead of the reads. It has no
   /// effect before the connection is established.
   virtual void reserve_receive_buffer(std::size_t /*byte_count*/) {}
+  /// A hint that this is one of many streams with many small reads, whose waits should be cheap.
+  /// It has an effect only on an established connection without a pending wait.
+  virtual void expect_frequent_reads() {}
+  /// Gives up the socket of an accepted stream that has not been used, for `Runtime::adopt_socket`.
+  /// Returns -1 if the stream has no socket, and so belongs to no thread.
+  [[nodiscard]] virtual int release_socket() { return -1; }
   /// A hint before its destruction: discard unsent bytes, and free the local port at once. The peer
   /// may not learn of that if a packet is lost.
   virtual void abort_connection() {}
@@ -131,7 +137,7 @@ enum class Traffic {
 using AcceptHandler = std::function<void(std::unique_ptr<Stream>)>;
 
 /// A single-threaded event loop with a clock and a network. It outlives every object that uses it.
-/// `create_timer`, `connect` and `listen` are for the runtime's thread; the rest is thread-safe.
+/// What creates a timer, stream or listener is for the runtime's thread; the rest is thread-safe.
 class Runtime {
  public:
   virtual ~Runtime() = default;
@@ -158,6 +164,9 @@ class Runtime {
   /// Throws std::system_error if `address` cannot be bound.
   [[nodiscard]] virtual std::unique_ptr<Listener> listen(const Address& address, Traffic traffic,
                                                          AcceptHandler on_accept) = 0;
+  /// Takes over the result of `Stream::release_socket` from another runtime, as a stream of
+  /// `Traffic::kControl`. A runtime without sockets returns null.
+  [[nodiscard]] virtual std::unique_ptr<Stream> adopt_socket(int /*socket*/) { return nullptr; }
   /// Null unless the runtime has `Transport::kRdma`. A decorator returns that of its inner runtime.
   [[nodiscard]] virtual rdma::Context* get_rdma_context() { return nullptr; }
 };

@@ -18,6 +18,8 @@ namespace {
 namespace beast_http = boost::beast::http;
 
 constexpr std::size_t kReadBytes = std::size_t{32} << 10;
+/// A response that is open after so many reads is probably a long stream.
+constexpr std::size_t kMinStreamReadCount = 4;
 /// vLLM closes an idle connection after 5 s, and a request must not race with that.
 constexpr Duration kMaxIdleTime = std::chrono::seconds(2);
 /// After an error from an exception, vLLM's server closes the connection without announcing it.
@@ -111,6 +113,7 @@ class HttpExchange final : public Exchange {
     if (is_complete_ || !error_.empty()) {
       release_stream();
     } else {
+      if (++read_count_ == kMinStreamReadCount) stream_->expect_frequent_reads();
       wait_for_input();
       if (result.byte_count == 0) return;
     }
@@ -170,6 +173,7 @@ class HttpExchange final : public Exchange {
   /// Empty once it is written.
   std::string output_;
   std::size_t written_bytes_ = 0;
+  std::size_t read_count_ = 0;
   std::string input_;
 };
 

@@ -17,6 +17,7 @@ class ForwardingRuntime : public Runtime {
   void run_and_wait(const Task& task) override { inner_.run_and_wait(task); }
   void run_or_post(const Task& task) override { inner_.run_or_post(task); }
   std::unique_ptr<Timer> create_timer() override { return inner_.create_timer(); }
+  std::unique_ptr<Stream> adopt_socket(int socket) override { return inner_.adopt_socket(socket); }
   rdma::Context* get_rdma_context() override { return inner_.get_rdma_context(); }
 
  protected:

@@ -17,6 +17,7 @@
 #include "library/rdma/context.h"
 #include "library/rdma/verbs.h"
 #include "library/transport/cpu_affinity.h"
+#include "library/transport/read_poller.h"
 #include "library/transport/send_threads.h"
 #include "library/transport/task_queue.h"
 #include "library/transport/task_slot.h"
@@ -71,7 +72,11 @@ class EventLoop final : public Runtime {
           } catch (...) {  // NOLINT(bugprone-empty-catch): there is no other sink to report it to.
           }
         }),
-        data_context_{io_context_, *resolver_, zero_copy_sender_, options.congestion_control,
+        data_context_{io_context_,
+                      *resolver_,
+                      zero_copy_sender_,
+                      read_poller_,
+                      options.congestion_control,
                       /*carries_payload=*/true} {
     if (sodium_init() < 0) throw std::runtime_error("sodium_init failed");
     const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
@@ -143,6 +148,10 @@ class EventLoop final : public Runtime {
     return listen_tcp(get_tcp_context(traffic), address, std::move(on_accept));
   }
 
+  [[nodiscard]] std::unique_ptr<Stream> adopt_socket(int socket) override {
+    return adopt_tcp(control_context_, FileDescriptor(socket));
+  }
+
   [[nodiscard]] rdma::Context* get_rdma_context() override {
     return rdma_context_ ? &*rdma_context_ : nullptr;
   }
@@ -208,7 +217,8 @@ class EventLoop final : public Runtime {
   const EventSink on_event_;
   std::optional<HostResolver> resolver_{std::in_place, *this, on_event_};
   ZeroCopySender zero_copy_sender_{on_event_};
-  TcpContext control_context_{io_context_, *resolver_, zero_copy_sender_};
+  ReadPoller read_poller_{io_context_};
+  TcpContext control_context_{io_context_, *resolver_, zero_copy_sender_, read_poller_};
   TcpContext data_context_;
   const int wakeup_descriptor_ = open_eventfd();
   asio::posix::stream_descriptor wakeup_{io_context_, wakeup_descriptor_};

@@ -11,6 +11,7 @@
 #include "library/assertion.h"
 #include "library/transport/deferred_pacing.h"
 #include "library/transport/packet_counts.h"
+#include "library/transport/read_poller.h"
 #include "library/transport/read_watermark.h"
 #include "library/transport/revocable_sender.h"
 #include "library/transport/send_threads.h"
@@ -31,8 +32,8 @@ constexpr int kMaxAcceptsPerTurn = 64;
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(20);
 
 /// Closing a descriptor has no effect on its socket while a forked child has a copy of it.
-void shut_down_socket(Descriptor& socket) {
-  if (socket.is_open()) ::shutdown(socket.native_handle(), SHUT_RDWR);
+void shut_down_socket(int socket) {
+  if (socket >= 0) ::shutdown(socket, SHUT_RDWR);
 }
 
 class TcpStream final : public Stream {
@@ -51,20 +52,20 @@ class TcpStream final : public Stream {
 
   ~TcpStream() override {
     finish_threaded_send();
-    shut_down_socket(socket_);
+    shut_down_socket(get_socket());
   }
 
   IoResult read_some(std::span<const MutableBytes> buffers) override {
     if (!is_connected()) return {.error = error_};
     update_congestion_control();
     if (revocable_sender_) revocable_sender_->read_completions();
-    const IoResult result = record_error(receive_bytes(socket_.native_handle(), buffers));
+    const IoResult result = record_error(receive_bytes(get_socket(), buffers));
     return result.error ? IoResult{.error = first_io_error_} : result;
   }
 
   IoResult write_some(std::span<const ConstBytes> buffers, WriteMode mode) override {
     if (!is_connected()) return {.error = error_};
-    const int socket = socket_.native_handle();
+    const int socket = get_socket();
     if (mode == WriteMode::kMessageBeforePayload) {
       return record_error(send_bytes(socket, buffers, MSG_MORE));
     }
@@ -79,54 +80,67 @@ class TcpStream final : public Stream {
       return false;
     }
     threaded_send_ =
-        std::make_shared<ThreadedSend>(socket_.native_handle(), buffers, start_send(buffers, mode),
+        std::make_shared<ThreadedSend>(get_socket(), buffers, start_send(buffers, mode),
                                        [this, on_done] { on_done(finish_threaded_send()); });
     context_.send_threads->start_send(threaded_send_);
     return true;
   }
 
   void wait_readable(Task task) override {
+    if (poller_entry_.is_polling()) return poller_entry_.wait_readable(std::move(task));
     on_readable_.set(std::move(task));
     start_wait(on_readable_, Descriptor::wait_read);
   }
 
   void wait_writable(Task task) override {
     update_congestion_control();
+    if (poller_entry_.is_polling()) leave_poller();
     on_writable_.set(std::move(task));
     start_wait(on_writable_, Descriptor::wait_write);
   }
 
   void set_read_watermark(std::size_t byte_count) override {
     if (!read_watermark_ && byte_count > 1 && is_connected()) {
-      read_watermark_ =
-          std::make_unique<ReadWatermark>(context_.io_context, socket_.native_handle());
+      read_watermark_ = std::make_unique<ReadWatermark>(context_.io_context, get_socket());
     }
     if (read_watermark_) read_watermark_->set_byte_count(byte_count);
   }
 
   void reserve_receive_buffer(std::size_t byte_count) override {
-    if (is_connected()) grow_receive_buffer(socket_.native_handle(), byte_count);
+    if (is_connected()) grow_receive_buffer(get_socket(), byte_count);
+  }
+
+  void expect_frequent_reads() override {
+    if (is_connected() && !poller_entry_.is_polling() && !on_readable_.is_pending() &&
+        !on_writable_.is_pending() && poller_entry_.start_polling(get_socket())) {
+      polled_socket_ = FileDescriptor(socket_.release());
+    }
+  }
+
+  [[nodiscard]] int release_socket() override {
+    // The constructor has closed a socket that it could not register.
+    if (error_) throw std::system_error(error_, "cannot register an accepted socket");
+    return socket_.release();
   }
 
   void abort_connection() override {
-    if (is_connected()) reset_connection(socket_.native_handle());
+    if (is_connected()) reset_connection(get_socket());
   }
 
   [[nodiscard]] std::optional<PacketCounts> get_packet_counts() override {
-    return read_packet_counts(socket_.native_handle());
+    return read_packet_counts(get_socket());
   }
 
   [[nodiscard]] bool is_one_sided() const override { return false; }
 
   [[nodiscard]] std::string prepare_revocation() override {
     KVHANDOFF_ASSERT(is_connected() && !revocable_sender_);
-    revocable_sender_ = std::make_unique<RevocableSender>(context_, socket_.native_handle());
+    revocable_sender_ = std::make_unique<RevocableSender>(context_, get_socket());
     return revocable_sender_->get_peer_socket_name();
   }
 
   void permit_revocation(std::string_view token) override {
-    if (!sender_connection_.is_open())
-      sender_connection_ = share_socket(socket_.native_handle(), token);
+    if (!sender_connection_.is_open()) sender_connection_ = share_socket(get_socket(), token);
   }
 
   [[nodiscard]] bool can_revoke_payload() const override {
@@ -139,6 +153,17 @@ class TcpStream final : public Stream {
   }
 
  private:
+  [[nodiscard]] int get_socket() {
+    return polled_socket_.is_open() ? polled_socket_.get() : socket_.native_handle();
+  }
+
+  /// Only Asio waits for a socket to become writable.
+  void leave_poller() {
+    Task on_readable = poller_entry_.stop_polling();
+    error_ = register_socket(socket_, std::move(polled_socket_));
+    wait_readable(std::move(on_readable));
+  }
+
   SendMethod start_send(std::span<const ConstBytes> buffers, WriteMode mode) {
     if (mode == WriteMode::kRevocablePayload) {
       return revocable_sender_->start_send(count_bytes(buffers));
@@ -159,8 +184,8 @@ class TcpStream final : public Stream {
   }
 
   void update_congestion_control() {
-    if (deferred_algorithm_.empty() || !has_loss_or_queueing(socket_.native_handle())) return;
-    set_congestion_control(socket_.native_handle(), std::exchange(deferred_algorithm_, {}));
+    if (deferred_algorithm_.empty() || !has_loss_or_queueing(get_socket())) return;
+    set_congestion_control(get_socket(), std::exchange(deferred_algorithm_, {}));
   }
 
   [[nodiscard]] bool is_connected() const { return !connector_ && !error_; }
@@ -194,6 +219,9 @@ class TcpStream final : public Stream {
 
   TcpContext& context_;
   Descriptor socket_;
+  /// Holds the socket instead of `socket_` while `poller_entry_` polls it.
+  FileDescriptor polled_socket_;
+  ReadPoller::Entry poller_entry_{context_.read_poller};
   /// Exists until the connection is established or has failed.
   std::unique_ptr<TcpConnector> connector_;
   /// Why the connection was never established.
@@ -226,7 +254,7 @@ class TcpListener final : public Listener {
     wait_for_connections();
   }
 
-  ~TcpListener() override { shut_down_socket(socket_); }
+  ~TcpListener() override { shut_down_socket(socket_.native_handle()); }
 
   [[nodiscard]] Address get_address() const override { return address_; }
 
@@ -302,6 +330,10 @@ class TcpListener final : public Listener {
 
 std::unique_ptr<Stream> connect_tcp(TcpContext& context, const Address& address) {
   return std::make_unique<TcpStream>(context, address);
+}
+
+std::unique_ptr<Stream> adopt_tcp(TcpContext& context, FileDescriptor socket) {
+  return std::make_unique<TcpStream>(context, std::move(socket), std::string());
 }
 
 std::unique_ptr<Listener> listen_tcp(TcpContext& context, const Address& address,

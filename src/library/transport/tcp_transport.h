@@ -13,6 +13,7 @@ class io_context;
 
 namespace kvhandoff::transport {
 
+class ReadPoller;
 class SendThreads;
 
 /// What the TCP connections of one traffic class on one event loop share. It outlives them.
@@ -27,6 +28,7 @@ struct TcpContext {
   boost::asio::io_context& io_context;
   HostResolver& resolver;
   ZeroCopySender& zero_copy_sender;
+  ReadPoller& read_poller;
   std::string congestion_control{};
   bool carries_payload = false;
   /// May be null.
@@ -35,6 +37,9 @@ struct TcpContext {
 
 /// Implements `Runtime::connect`.
 [[nodiscard]] std::unique_ptr<Stream> connect_tcp(TcpContext& context, const Address& address);
+
+/// Implements `Runtime::adopt_socket`.
+[[nodiscard]] std::unique_ptr<Stream> adopt_tcp(TcpContext& context, FileDescriptor socket);
 
 /// Implements `Runtime::listen`.
 [[nodiscard]] std::unique_ptr<Listener> listen_tcp(TcpContext& context, const Address& address,

@@ -75,6 +75,10 @@ class FaultLink : public std::enable_shared_from_this<FaultLink> {
   void reserve_receive_buffer(std::size_t byte_count) {
     if (inner_) inner_->reserve_receive_buffer(byte_count);
   }
+  void expect_frequent_reads() {
+    if (inner_) inner_->expect_frequent_reads();
+  }
+  [[nodiscard]] int release_socket() { return inner_->release_socket(); }
   [[nodiscard]] std::optional<PacketCounts> get_packet_counts() const {
     return inner_ ? inner_->get_packet_counts() : std::nullopt;
   }

@@ -26,6 +26,8 @@ class FaultStream final : public Stream {
   void reserve_receive_buffer(std::size_t byte_count) override {
     link_->reserve_receive_buffer(byte_count);
   }
+  void expect_frequent_reads() override { link_->expect_frequent_reads(); }
+  [[nodiscard]] int release_socket() override { return link_->release_socket(); }
   [[nodiscard]] std::optional<PacketCounts> get_packet_counts() override {
     return link_->get_packet_counts();
   }
@@ -58,6 +60,11 @@ class FaultRuntime final : public net::ForwardingRuntime {
           handler(std::make_unique<FaultStream>(
               std::make_shared<FaultLink>(*scheduler_, traffic, std::move(stream))));
         });
+  }
+
+  std::unique_ptr<Stream> adopt_socket(int socket) override {
+    return std::make_unique<FaultStream>(std::make_shared<FaultLink>(
+        *scheduler_, Traffic::kControl, get_inner().adopt_socket(socket)));
   }
 
  private:

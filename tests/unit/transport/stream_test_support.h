@@ -63,6 +63,9 @@ class BlockingStream {
     runtime_.run_and_wait([this] { stream_.reset(); });
   }
 
+  /// For the runtime's thread.
+  [[nodiscard]] std::unique_ptr<Stream>& get_stream() { return stream_; }
+
   /// Returns early on an error, or when the stream stays unready for `timeout`.
   IoResult read(MutableBytes bytes, Duration timeout = kTestTimeout) {
     return transfer_bytes(bytes.size(), &Stream::wait_readable, timeout, [&](std::size_t offset) {

@@ -1,5 +1,6 @@
 # The kvhandoff program. Each component depends only on those above it.
 find_package(Boost 1.81 REQUIRED COMPONENTS json)
+find_package(simdjson REQUIRED)
 find_package(spdlog REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
@@ -7,7 +8,7 @@ pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 pkg_check_modules(zlib REQUIRED IMPORTED_TARGET zlib)
 
 kvhandoff_add_component(os os)
-kvhandoff_add_component(http http Boost::json spdlog::spdlog PkgConfig::sodium)
+kvhandoff_add_component(http http Boost::json simdjson::simdjson spdlog::spdlog PkgConfig::sodium)
 kvhandoff_add_protos(kvhandoff_http multiplex)
 kvhandoff_add_component(model backends/fake kvhandoff_http kvhandoff_os PkgConfig::xxhash)
 kvhandoff_add_protos(kvhandoff_model rank_group)

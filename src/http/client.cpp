@@ -70,7 +70,8 @@ class ConnectionPool {
 /// Destroying it early closes the connection, which is how a server learns of a cancellation.
 class HttpExchange final : public Exchange {
  public:
-  HttpExchange(const std::shared_ptr<ConnectionPool>& pool, std::string output, Task on_progress)
+  HttpExchange(const std::shared_ptr<ConnectionPool>& pool, std::vector<SharedText> output,
+               Task on_progress)
       : pool_(pool),
         stream_(pool->take_stream()),
         on_progress_(std::move(on_progress)),
@@ -80,7 +81,7 @@ class HttpExchange final : public Exchange {
     wait_for_input();
   }
 
-  [[nodiscard]] bool has_connected() const override { return written_bytes_ > 0; }
+  [[nodiscard]] bool has_connected() const override { return has_written_; }
   void abort_connection() override {
     if (stream_) stream_->abort_connection();
   }
@@ -88,14 +89,19 @@ class HttpExchange final : public Exchange {
  private:
   // After a write error the read side ends the exchange, because a response may precede the error.
   void write_request() {
-    const ConstBytes buffer = std::as_bytes(std::span(output_)).subspan(written_bytes_);
-    const IoResult result = stream_->write_some({&buffer, 1}, WriteMode::kMessage);
-    written_bytes_ += result.byte_count;
-    if (written_bytes_ == output_.size()) {
-      std::string().swap(output_);
-    } else if (!result.error) {
-      stream_->wait_writable([this] { write_request(); });
+    std::vector<ConstBytes> buffers;
+    buffers.reserve(output_.size());
+    for (const SharedText& part : output_) buffers.push_back(std::as_bytes(std::span(part.text)));
+    const IoResult result = stream_->write_some(buffers, WriteMode::kMessage);
+    has_written_ |= result.byte_count > 0;
+    std::size_t remaining_bytes = result.byte_count;
+    for (SharedText& part : output_) {
+      const std::size_t byte_count = std::min(remaining_bytes, part.text.size());
+      part.text.remove_prefix(byte_count);
+      remaining_bytes -= byte_count;
     }
+    std::erase_if(output_, [](const SharedText& part) { return part.text.empty(); });
+    if (!output_.empty() && !result.error) stream_->wait_writable([this] { write_request(); });
   }
 
   void wait_for_input() {
@@ -171,8 +177,8 @@ class HttpExchange final : public Exchange {
   beast_http::response_parser<beast_http::string_body> parser_;
   Task on_progress_;
   /// Empty once it is written.
-  std::string output_;
-  std::size_t written_bytes_ = 0;
+  std::vector<SharedText> output_;
+  bool has_written_ = false;
   std::size_t read_count_ = 0;
   std::string input_;
 };
@@ -185,23 +191,26 @@ class HttpClient final : public Client {
         pool_(std::make_shared<ConnectionPool>(runtime, std::move(address))) {}
 
   std::unique_ptr<Exchange> start_exchange(Request request, Task on_progress) override {
-    return std::make_unique<HttpExchange>(pool_, format_request(request), std::move(on_progress));
+    std::vector<SharedText> output{share_text(format_header(request))};
+    output.insert(output.end(), request.body_prefix.begin(), request.body_prefix.end());
+    output.push_back(share_text(std::move(request.body)));
+    return std::make_unique<HttpExchange>(pool_, std::move(output), std::move(on_progress));
   }
 
  private:
-  [[nodiscard]] std::string format_request(const Request& request) const {
+  [[nodiscard]] std::string format_header(const Request& request) const {
     beast_http::request<beast_http::empty_body> message;
     message.method_string(request.method);
     message.target(request.path);
     message.set(beast_http::field::host, authority_);
     if (request.method != "GET") {
       message.set(beast_http::field::content_type, "application/json");
-      message.content_length(request.body.size());
+      message.content_length(request.count_body_bytes());
     }
     for (const Header& header : request.headers) message.set(header.name, header.value);
     if (!cluster_keys_.empty()) message.set(kClusterKeysHeader, cluster_keys_);
     const beast_http::fields::writer writer(message, message.version(), message.method());
-    return boost::beast::buffers_to_string(writer.get()) + request.body;
+    return boost::beast::buffers_to_string(writer.get());
   }
 
   std::string authority_;

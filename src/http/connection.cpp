@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kLingerSilence = std::chrono::milliseconds(500);
 /// Of pipelined requests that wait for a handler to finish.
 constexpr std::size_t kMaxPipelinedBytes = std::size_t{256} << 10;
+/// A body with so many received bytes continues in the `UploadQueue`, with larger reads.
+constexpr std::size_t kMinUploadBytes = std::size_t{16} << 10;
+constexpr std::size_t kSmallReadBytes = 2 * kMinUploadBytes;
 /// Bounds the partial writes to a blocked socket, each of which moves the rest of the backlog.
 constexpr int kWriteAttemptsPerTimeout = 8;
 
@@ -26,6 +29,7 @@ Connection::Connection(ServerContext& context, std::unique_ptr<Stream> stream)
 Connection::~Connection() {
   pending_response_.reset();
   release_reader();
+  context_.upload_queue.remove_step(upload_id_);
   --context_.statistics.connection_count;
   if (is_request_open_) --context_.statistics.open_request_count;
 }
@@ -39,7 +43,7 @@ void Connection::wait_for_request() {
   handler_ = nullptr;
   is_request_complete_ = keeps_alive_ = is_head_request_ = false;
   close_after(context_.is_draining ? Duration::zero() : context_.options.idle_timeout);
-  parse_input();
+  parse_input({});
   wait_for_input();
 }
 
@@ -49,53 +53,68 @@ void Connection::wait_for_input() {
       state_ == State::kFlushing && input_.size() > context_.options.max_header_bytes;
   if (is_waiting_for_input_ || is_full) return;
   is_waiting_for_input_ = true;
-  stream_->wait_readable([this] { read_input(); });
+  stream_->wait_readable([this] {
+    if (!reader_ || reader_->get_received_body_bytes() < kMinUploadBytes) {
+      upload_id_ = 0;
+      read_input(kSmallReadBytes);
+      return;
+    }
+    if (upload_id_ == 0) upload_id_ = context_.upload_queue.allocate_id();
+    context_.upload_queue.add_step(upload_id_,
+                                   [this] { return read_input(context_.read_buffer.size()); });
+  });
 }
 
-void Connection::read_input() {
+std::size_t Connection::read_input(std::size_t max_byte_count) {
   is_waiting_for_input_ = false;
-  const MutableBytes buffer = std::as_writable_bytes(std::span(context_.read_buffer));
+  const MutableBytes buffer =
+      std::as_writable_bytes(std::span(context_.read_buffer)).first(max_byte_count);
   const IoResult result = stream_->read_some({&buffer, 1});
   if (result.error) {
     context_.destroy_connection(*this);
-    return;
+    return 0;
   }
   if (state_ == State::kLingering) {
     continue_lingering();
-    return;
+    return result.byte_count;
   }
-  input_.append(context_.read_buffer.data(), result.byte_count);
+  const std::string_view input(context_.read_buffer.data(), result.byte_count);
+  const std::size_t earlier_body_bytes = counted_body_bytes_;
   if (state_ == State::kReading) {
-    parse_input();
-  } else if (input_.size() > kMaxPipelinedBytes && state_ != State::kFlushing) {
+    parse_input(input);
+  } else if (input_.append(input).size() > kMaxPipelinedBytes && state_ != State::kFlushing) {
     // The connection closes after this response, and HTTP makes the client repeat the others.
     input_.clear();
     keeps_alive_ = is_request_complete_ = false;
   }
   wait_for_input();
+  return result.byte_count + (state_ == State::kReading ? 0 : earlier_body_bytes);
 }
 
-void Connection::parse_input() {
+void Connection::parse_input(std::string_view input) {
+  const bool is_buffered = !input_.empty();
+  if (is_buffered) input = input_ += input;
   try {
-    if (!input_.empty()) parse_request();
+    if (!input.empty()) parse_request(input);
   } catch (const std::exception& error) {
     send_response(to_error_response(error));
   }
+  is_buffered ? input_.erase(0, input_.size() - input.size()) : input_.assign(input);
   if (state_ != State::kReading) release_reader();
 }
 
-void Connection::parse_request() {
+void Connection::parse_request(std::string_view& input) {
   if (!reader_) {
     reader_.emplace(context_.options.max_header_bytes, context_.options.max_body_bytes);
     start_request_timeout(context_.options.header_timeout, "header");
   }
   if (!reader_->is_header_done()) {
-    reader_->consume(input_);
+    reader_->consume(input);
     if (!reader_->is_header_done()) return;
     route_request();
     if (state_ != State::kReading) return;
   }
-  reader_->consume(input_);
+  reader_->consume(input);
   if (reader_->is_done()) {
     run_handler();
   } else {
@@ -106,8 +125,8 @@ void Connection::parse_request() {
 void Connection::route_request() {
   is_request_complete_ = reader_->is_done();
   keeps_alive_ = reader_->allows_keep_alive();
-  is_head_request_ = reader_->get_request().method == "HEAD";
-  const auto route = context_.router.find_handler(reader_->get_request());
+  is_head_request_ = reader_->get_request()->method == "HEAD";
+  const auto route = context_.router.find_handler(*reader_->get_request());
   if (const auto* refusal = std::get_if<Response>(&route)) {
     send_response(*refusal);
     return;
@@ -127,7 +146,7 @@ void Connection::run_handler() {
   is_request_complete_ = is_request_open_ = true;
   ++context_.statistics.open_request_count;
   context_.retry_delay.record_request(context_.runtime.get_time());
-  pending_response_ = (*handler_)(reader_->get_request(), *this);
+  pending_response_ = (*handler_)(*reader_->get_request(), *this);
 }
 
 void Connection::limit_total_body_bytes() {

@@ -11,6 +11,7 @@
 #include "http/retry_delay.h"
 #include "http/router.h"
 #include "http/server.h"
+#include "http/upload_queue.h"
 #include "library/net/random.h"
 
 namespace kvhandoff::http {
@@ -24,6 +25,7 @@ struct ServerContext {
   Router router;
   std::function<void(Connection&)> destroy_connection;
   FlushQueue flush_queue{runtime};
+  UploadQueue upload_queue{runtime};
   RetryDelay retry_delay{net::generate_random<std::uint64_t>(runtime)};
   ServerStatistics statistics{};
   bool allows_keep_alive = true;
@@ -31,7 +33,7 @@ struct ServerContext {
   bool is_stopping = false;
   std::size_t total_body_bytes = 0;
   /// One buffer for all reads, so that a connection holds none while it streams or is idle.
-  std::vector<char> read_buffer = std::vector<char>(std::size_t{32} << 10);
+  std::vector<char> read_buffer = std::vector<char>(std::size_t{256} << 10);
 };
 
 /// Serves the requests of one client, one at a time.
@@ -67,9 +69,11 @@ class Connection final : public Responder, public FlushQueue::Entry {
 
   void wait_for_request();
   void wait_for_input();
-  void read_input();
-  void parse_input();
-  void parse_request();
+  /// Returns the bytes that it has read, and those of a body that it has completed.
+  std::size_t read_input(std::size_t max_byte_count);
+  /// `input` follows `input_`, in which the unparsed rest of both remains.
+  void parse_input(std::string_view input);
+  void parse_request(std::string_view& input);
   void route_request();
   void run_handler();
   void limit_total_body_bytes();
@@ -104,6 +108,8 @@ class Connection final : public Responder, public FlushQueue::Entry {
   std::string input_;
   std::optional<RequestReader> reader_;
   std::size_t counted_body_bytes_ = 0;
+  /// 0 unless the latest input went through the `UploadQueue`.
+  std::uint64_t upload_id_ = 0;
   const Handler* handler_ = nullptr;
   bool is_head_request_ = false;
   std::unique_ptr<PendingResponse> pending_response_;

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "http/request_fields.h"
+#include "http/simd_json.h"
 
 namespace kvhandoff::http {
 namespace {
@@ -18,6 +19,7 @@ namespace json = boost::json;
 constexpr std::size_t kTokenIdBytes = 5;
 constexpr std::size_t kMaxReservedTokenCount = std::size_t{1} << 17;
 constexpr std::string_view kWhitespace = " \t\r\n";
+constexpr std::size_t kMinSimdBodyBytes = 2048;
 constexpr std::size_t kWordBytes = 8;
 constexpr std::size_t kBlockBytes = 64;
 /// Multiplying a byte by this repeats it in each byte of a word.
@@ -95,10 +97,21 @@ bool parse_members(std::string_view text, JsonBody& body) {
   return text.find_first_not_of(kWhitespace) == std::string_view::npos;
 }
 
+/// A guess that spares a long array of token ids the first pass of simdjson.
+bool has_numbers_in_middle(std::string_view text) {
+  return text.substr(text.size() / 2, kBlockBytes).find_first_not_of("0123456789, ") ==
+         std::string_view::npos;
+}
+
 }  // namespace
 
 JsonBody parse_json_body(std::string_view body, json::storage_ptr storage) {
   JsonBody result{json::object(std::move(storage))};
+  if (body.size() >= kMinSimdBodyBytes && !has_numbers_in_middle(body)) {
+    if (try_parse_with_simd(body, result)) return result;
+    result.fields.clear();
+    result.members.clear();
+  }
   if (parse_members(body, result)) return result;
   // It throws the error that names the cause and its offset.
   std::ignore = parse_json_object(body);

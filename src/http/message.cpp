@@ -15,6 +15,22 @@ const char* get_error_type(unsigned status) {
 
 }  // namespace
 
+SharedText share_text(std::string text) {
+  const auto owner = std::make_shared<const std::string>(std::move(text));
+  return {owner, *owner};
+}
+
+SharedText Request::share_body() const {
+  std::shared_ptr<const Request> owner = self.lock();
+  return owner.get() == this ? SharedText{std::move(owner), body} : share_text(body);
+}
+
+std::size_t Request::count_body_bytes() const {
+  std::size_t byte_count = body.size();
+  for (const SharedText& part : body_prefix) byte_count += part.text.size();
+  return byte_count;
+}
+
 std::optional<std::string_view> Request::find_header(std::string_view name) const {
   for (const Header& header : headers) {
     if (boost::beast::iequals(header.name, name)) return header.value;

@@ -2,11 +2,16 @@
 #pragma once
 
 #include <chrono>
+#include <memory>
 #include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
+
+namespace kvhandoff {
+class Runtime;
+}  // namespace kvhandoff
 
 namespace kvhandoff::http {
 
@@ -15,13 +20,32 @@ struct Header {
   std::string value;
 };
 
+/// Immutable text, which any thread may read.
+struct SharedText {
+  /// Keeps `text` valid.
+  std::shared_ptr<const void> owner;
+  std::string_view text;
+};
+
+[[nodiscard]] SharedText share_text(std::string text);
+
 struct Request {
   std::string method;
   /// The target without its scheme, authority and query string.
   std::string path;
   std::vector<Header> headers;
   std::string body;
+  /// For a `Client`: the parts of the body that precede `body`.
+  std::vector<SharedText> body_prefix{};
+  /// A `Server` sets it, so that `share_body` copies nothing.
+  std::weak_ptr<const Request> self{};
+  /// A `Server` sets it to the one of `ServerOptions::relay_threads` that has the connection. A
+  /// client from `create_relayed_client` runs the exchange there. Null means the caller's thread.
+  Runtime* relay_thread = nullptr;
 
+  [[nodiscard]] SharedText share_body() const;
+  /// Includes `body_prefix`.
+  [[nodiscard]] std::size_t count_body_bytes() const;
   /// The value of the first header called `name`, in any letter case.
   [[nodiscard]] std::optional<std::string_view> find_header(std::string_view name) const;
 };

@@ -42,9 +42,12 @@ class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
     frame.set_method(request.method);
     frame.set_path(request.path);
     encode_headers(request.headers, frame);
+    for (const SharedText& part : request.body_prefix) {
+      queue_frames(*this, frame, part.text, /*is_end=*/false);
+    }
     queue_frames(*this, frame, request.body, /*is_end=*/true);
     flush();
-    sent_bytes_ += request.body.size();
+    sent_bytes_ += request.count_body_bytes();
     if (!unanswered_time_) unanswered_time_ = get_runtime().get_time();
     exchanges_.emplace(last_exchange_id_, &exchange);
     return last_exchange_id_;

@@ -29,19 +29,20 @@ RequestReader::RequestReader(std::size_t max_header_bytes, std::size_t max_body_
     : parser_(std::make_unique<Parser>()),
       max_header_bytes_(max_header_bytes),
       max_body_bytes_(max_body_bytes) {
+  request_->self = request_;
   parser_->header_limit(static_cast<std::uint32_t>(max_header_bytes));
   parser_->body_limit(max_body_bytes);
 }
 
 RequestReader::~RequestReader() = default;
 
-void RequestReader::consume(std::string& input) {
+void RequestReader::consume(std::string_view& input) {
   if (input.empty() || is_done()) return;
   const bool was_header_done = is_header_done();
   parser_->eager(was_header_done);
   boost::beast::error_code error;
   const std::size_t parsed_bytes = parser_->put(boost::asio::buffer(input), error);
-  input.erase(0, parsed_bytes);
+  input.remove_prefix(parsed_bytes);
   if (!was_header_done) header_bytes_ += parsed_bytes;
 
   // Beast's own limit applies to each call, and not to chunk extensions or trailers.
@@ -59,7 +60,7 @@ void RequestReader::consume(std::string& input) {
     throw RequestError(400, "malformed_request", "", "malformed HTTP request: " + error.message());
   }
   if (!was_header_done && is_header_done()) copy_header();
-  if (is_done()) request_.body = std::move(parser_->get().body());
+  if (is_done()) request_->body = std::move(parser_->get().body());
 }
 
 void RequestReader::copy_header() {
@@ -69,10 +70,10 @@ void RequestReader::copy_header() {
     throw RequestError(400, "malformed_request", "Transfer-Encoding",
                        "Transfer-Encoding must be \"chunked\"");
   }
-  request_.method = message.method_string();
-  request_.path = get_target_path(message.target());
+  request_->method = message.method_string();
+  request_->path = get_target_path(message.target());
   for (const auto& field : message) {
-    request_.headers.push_back({field.name_string(), field.value()});
+    request_->headers.push_back({field.name_string(), field.value()});
   }
 }
 
@@ -85,7 +86,7 @@ bool RequestReader::is_done() const {
 }
 
 std::size_t RequestReader::get_received_body_bytes() const {
-  return parser_->get().body().size() + request_.body.size();
+  return parser_->get().body().size() + request_->body.size();
 }
 
 bool RequestReader::allows_keep_alive() const {

@@ -15,12 +15,12 @@ class RequestReader {
 
   /// Removes the bytes that it parsed from the front of `input`. It stops at the end of the header,
   /// so that the caller can refuse the body, and at the end of the request. Throws `RequestError`.
-  void consume(std::string& input);
+  void consume(std::string_view& input);
 
   [[nodiscard]] bool is_header_done() const;
   [[nodiscard]] bool is_done() const;
   /// Has its body once `is_done`, and everything else once `is_header_done`.
-  [[nodiscard]] const Request& get_request() const { return request_; }
+  [[nodiscard]] const std::shared_ptr<Request>& get_request() const { return request_; }
   [[nodiscard]] std::size_t get_received_body_bytes() const;
 
   // These require `is_header_done`.
@@ -37,7 +37,7 @@ class RequestReader {
   std::size_t max_header_bytes_;
   std::size_t max_body_bytes_;
   std::size_t header_bytes_ = 0;
-  Request request_;
+  std::shared_ptr<Request> request_ = std::make_shared<Request>();
 };
 
 }  // namespace kvhandoff::http

@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/beast/core/string.hpp>
 #include <boost/json/monotonic_resource.hpp>
+#include <cstring>
 
 #include "gateway/openai/python_json.h"
 #include "gateway/openai/request_headers.h"
@@ -98,10 +99,11 @@ bool is_batch(const json::object& fields) {
 }  // namespace
 
 bool requests_beam_search(const http::Request& request) {
+  constexpr std::string_view kKey = "use_beam_search";
   // The search for the name spares other requests a second parse.
   return (request.path == kCompletionsPath || request.path == kChatPath) &&
-         request.body.find("use_beam_search") != std::string::npos &&
-         is_true(parse_python_json(request.body).fields, "use_beam_search");
+         ::memmem(request.body.data(), request.body.size(), kKey.data(), kKey.size()) != nullptr &&
+         is_true(parse_python_json(request.body).fields, kKey);
 }
 
 bool has_hosted_tool(std::string_view path, const json::object& fields) {
@@ -126,10 +128,10 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
                              bool hashes_prefixes, json::object router_parameters)
     : path_(request.path),
       headers_(select_forwarded_headers(request)),
-      body_(request.body),
+      body_(request.share_body()),
       router_parameters_(std::move(router_parameters)) {
-  json::monotonic_resource memory;
-  const http::JsonBody parsed = parse_python_json(body_, &memory);
+  json::monotonic_resource memory(body_.text.size() + body_.text.size() / 4);
+  const http::JsonBody parsed = parse_python_json(body_.text, &memory);
   inspect_fields(parsed.fields);
   model_ = select_model(request, parsed.fields);
   estimated_token_count_ += parsed.prompt_token_ids.size();
@@ -241,7 +243,9 @@ http::Request EngineRequest::create_request(JsonMembers members, json::object pa
   if (generated_token_count_) parameters["generated_token_count"] = *generated_token_count_;
   parameters.insert(router_parameters_.begin(), router_parameters_.end());
   members.set_member(kTransferParameters, parameters);
-  return {.method = "POST", .path = path_, .headers = headers_, .body = members.serialize()};
+  http::Request request{.method = "POST", .path = path_, .headers = headers_};
+  members.write_body(body_.owner, request);
+  return request;
 }
 
 }  // namespace kvhandoff::gateway

@@ -85,7 +85,7 @@ class EngineRequest {
 
   std::string path_;
   std::vector<http::Header> headers_;
-  std::string body_;
+  http::SharedText body_;
   boost::json::object router_parameters_;
   /// Refers to `body_`.
   std::optional<JsonMembers> members_;

@@ -1,10 +1,13 @@
 #include "gateway/openai/json_members.h"
 
 #include <boost/json/serialize.hpp>
+#include <utility>
 
 namespace kvhandoff::gateway {
 
 namespace json = boost::json;
+
+constexpr std::size_t kMinSharedBytes = std::size_t{16} << 10;
 
 JsonMembers::JsonMembers(const http::JsonBody& body) {
   members_.reserve(body.members.size());
@@ -22,17 +25,34 @@ void JsonMembers::set_member(std::string_view key, const json::value& value) {
 }
 
 std::string JsonMembers::serialize() const {
+  http::Request request;
+  write_body(nullptr, request);
+  return std::move(request.body);
+}
+
+void JsonMembers::write_body(const std::shared_ptr<const void>& owner,
+                             http::Request& request) const {
+  const auto is_shared = [&](const Member& member) {
+    return owner && member.original_text.size() >= kMinSharedBytes;
+  };
   std::size_t byte_count = 2;
   for (const Member& member : members_) {
-    byte_count += member.original_text.size() + member.new_text.size() + 1;
+    byte_count +=
+        (is_shared(member) ? 0 : member.original_text.size()) + member.new_text.size() + 1;
   }
-  std::string text = "{";
+  std::string& text = request.body;
   text.reserve(byte_count);
+  text += '{';
   for (const Member& member : members_) {
-    if (text.size() > 1) text += ',';
-    text.append(member.original_text).append(member.new_text);
+    if (&member != &members_.front()) text += ',';
+    if (is_shared(member)) {
+      request.body_prefix.push_back(http::share_text(std::exchange(text, {})));
+      request.body_prefix.push_back({owner, member.original_text});
+    } else {
+      text.append(member.original_text).append(member.new_text);
+    }
   }
-  return text += '}';
+  text += '}';
 }
 
 }  // namespace kvhandoff::gateway

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "http/json_body.h"
+#include "http/message.h"
 
 namespace kvhandoff::gateway {
 
@@ -22,6 +23,9 @@ class JsonMembers {
   void remove_member(std::string_view key);
   void set_member(std::string_view key, const boost::json::value& value);
   [[nodiscard]] std::string serialize() const;
+  /// Serializes into the empty body of `request`, which refers to the long original members
+  /// instead of copying them. `owner` keeps the parsed text valid.
+  void write_body(const std::shared_ptr<const void>& owner, http::Request& request) const;
 
  private:
   struct Member {

@@ -114,11 +114,11 @@ struct Content {
     if (key != "prompt" && key != "input") system_end = bytes.size();
   }
 
-  std::string bytes;
+  std::string& bytes;
   /// The end of the instructions and tools, which conversations share.
   std::size_t system_end = 0;
   /// Those after `system_end`.
-  std::vector<Message> messages;
+  std::vector<Message> messages{};
 };
 
 /// A prefix that gets a key.
@@ -193,7 +193,10 @@ bool is_media_member(std::string_view key, const json::value& value) {
 
 PromptKeys hash_prefixes(const json::object& fields, std::span<const std::uint32_t> token_ids,
                          std::string_view session_id) {
-  Content content;
+  // Growing a new buffer for each long prompt would copy it repeatedly, and fault its pages in.
+  thread_local std::string buffer;
+  buffer.clear();
+  Content content{buffer};
   for (const char* key : kPromptFields) {
     if (const json::value* value = http::find_field(fields, key)) content.append_field(key, *value);
   }

@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "http/request_fields.h"
+#include "http/simd_json.h"
 
 namespace kvhandoff::http {
 namespace {
@@ -20,7 +21,23 @@ std::string describe_result(const std::function<json::object()>& parse_body) {
   }
 }
 
+void expect_same_simd_result(const std::string& text) {
+  JsonBody actual;
+  if (!try_parse_with_simd(text, actual)) return;
+  ASSERT_EQ(json::serialize(actual.fields),
+            describe_result([&] { return parse_json_object(text); }))
+      << text;
+  // It gives a short text to the general parser.
+  const JsonBody expected = parse_json_body(text);
+  ASSERT_EQ(actual.members.size(), expected.members.size()) << text;
+  for (std::size_t index = 0; index < actual.members.size(); ++index) {
+    EXPECT_EQ(actual.members[index].key, expected.members[index].key) << text;
+    EXPECT_EQ(actual.members[index].text, expected.members[index].text) << text;
+  }
+}
+
 void expect_same_result(const std::string& text) {
+  expect_same_simd_result(text);
   EXPECT_EQ(describe_result([&] {
               JsonBody body = parse_json_body(text);
               for (const std::uint32_t id : body.prompt_token_ids) {
@@ -68,6 +85,30 @@ TEST(JsonBody, AgreesWithTheGeneralParserOnOtherPromptsAndOnDepth) {
   }
   for (const std::size_t depth : {kMaxJsonDepth - 1, kMaxJsonDepth}) {
     expect_same_result(R"({"a":)" + std::string(depth, '[') + std::string(depth, ']') + '}');
+  }
+}
+
+TEST(JsonBody, SimdParserAgreesWithTheGeneralOneAfterAnyEditOfOneCharacter) {
+  for (
+      const std::string text :
+      {R"( {"a" : [{"b":"x\n\u00e9\ud83d\ude00é{,","c":null},[],{}] , "\u0064,":-1.5e3,"a":false} )",
+       R"({"n":[0,-0,18446744073709551615,1e400,true],"prompt":"\"\\","o":{"p":1,"p0":2}})"}) {
+    JsonBody body;
+    EXPECT_TRUE(try_parse_with_simd(text, body)) << text;
+    expect_same_result_after_each_edit(text);
+  }
+  for (const char* text : {R"({"a":"\udc00"})", R"({"a":"\ud800\u0041"})", R"({"a":"\u0000"})",
+                           "\xEF\xBB\xBF{}", "{\"a\":\"\xED\xA0\x80\"}", "{}{}", R"({"a":1}})",
+                           R"({"a":1"b":2})", R"({"a":1 "b":2})", R"({"a":"b":2})"}) {
+    expect_same_result(text);
+  }
+}
+
+TEST(JsonBody, LongBodyHasTheSameResultAndErrors) {
+  const std::string prefix = R"({"messages":[{"content":")" + std::string(100'000, 'a');
+  for (const char* suffix : {R"("}]})", R"("}],"prompt":[1,2]})", R"(","content":1}]})", R"("}])",
+                             R"("}],"n":01})", "\xFF\"}]}"}) {
+    expect_same_result(prefix + suffix);
   }
 }
 

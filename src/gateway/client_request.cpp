@@ -50,28 +50,29 @@ http::RequestError create_overload_error(const serving::Cause& cause, Duration r
           std::chrono::ceil<std::chrono::milliseconds>(retry_delay)};
 }
 
-ClientRequest::ClientRequest(ModelTable& models, const http::Request& request,
-                             std::string request_id, http::Responder& responder)
-    : request_id_(std::move(request_id)),
-      body_reservation_(models.get_shared_state(), request),
-      body_(request, request_id_, models.has_prefix_caches()),
+ClientRequest::ClientRequest(ModelTable& models, CompletionInput& input, http::Responder& responder)
+    : request_id_(input.get_request_id()),
+      body_reservation_(models.get_shared_state(), input.get_request()),
+      body_(input.take_body(models.has_prefix_caches())),
       context_(models.select_context(body_.get_model(), body_.get_prefixes())),
       tracks_tokens_(body_.is_streaming() && body_.is_transferable() &&
                      context_.decode_pool.supports_event_ids()),
       placement_(context_, body_.get_model(), body_.get_prefixes(),
                  body_.get_estimated_token_count()),
       response_(scope_, responder),
+      relay_(input.get_request().relay_thread),
       arrival_time_(get_time()),
-      timeout_(http::read_timeout(request)),
-      is_retry_(is_retry(request)) {
-  recorder_.start_trace(request);
+      timeout_(http::read_timeout(input.get_request())),
+      is_retry_(is_retry(input.get_request())) {
+  recorder_.start_trace(input.get_request());
   placement_.failures = &failures_;
   if (body_.needs_abort_check()) placement_.require_abort_check();
   const std::optional<Route> route = placement_.select_any_route(body_.is_transferable());
   Duration decode_time{};
   if (route) {
     const Instance& decode = context_.decode_pool.get_instance(route->decode.instance_id);
-    if (request.find_header(http::kLastEventIdHeader) && !decode.get_hello().supports_event_ids()) {
+    if (input.get_request().find_header(http::kLastEventIdHeader) &&
+        !decode.get_hello().supports_event_ids()) {
       throw http::RequestError(400, "invalid_header", http::kLastEventIdHeader,
                                "the engine does not support Last-Event-ID");
     }
@@ -93,10 +94,12 @@ ClientRequest::ClientRequest(ModelTable& models, const http::Request& request,
        .detail = recorder_.describe_trace(),
        .deadline = arrival_time_ + timeout_.value_or(get_default_timeout() + decode_time)});
   entry_ = context_.requests.insert(context_.requests.end(), {*this});
+  if (relay_.get_thread() != nullptr) entry_->relay = &relay_;
   check_admission(route);
 }
 
 ClientRequest::~ClientRequest() {
+  handle_relayed_end();
   if (is_finished_) return;
   if (!response_.get_responder().is_server_stopping()) {
     finish_request("cancelled");
@@ -176,9 +179,11 @@ void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
   update_entry();
   update_overdue(now);
   update_attempts();
+  lend_stream();
 }
 
 void ClientRequest::update_attempts() {
+  if (handle_relayed_end()) return;
   for (const auto& attempt : attempts_) {
     const ResponseVerdict verdict = attempt->inspect_instance();
     if (verdict.kind == VerdictKind::kLost) return handle_verdict(*attempt, verdict);
@@ -255,11 +260,11 @@ Placement ClientRequest::create_placement() const {
 }
 
 std::optional<Route> ClientRequest::select_alternative(Alternative required) {
-  if (has_attempt(&DecodeAttempt::has_tools) || !history_.can_continue()) {
+  if (has_attempt(&DecodeAttempt::has_tools) || !history_->can_continue()) {
     return std::nullopt;
   }
   Placement placement = create_placement();
-  if (const std::optional<ResumePoint> point = history_.get_resume_point()) {
+  if (const std::optional<ResumePoint> point = history_->get_resume_point()) {
     placement.demand.token_count = point->token_ids.size();
   }
   std::optional<Route> route = placement.select_any_route(body_.is_transferable());
@@ -305,7 +310,7 @@ void ClientRequest::start_attempt(const Route& route) {
     suspect->record_hedge();
     record_prefix_hit(*suspect);
   }
-  if (const std::optional<ResumePoint> point = history_.get_resume_point()) {
+  if (const std::optional<ResumePoint> point = history_->get_resume_point()) {
     body_.set_resume_point(*point);
     placement_.demand.token_count = body_.get_estimated_token_count();
   }
@@ -314,7 +319,7 @@ void ClientRequest::start_attempt(const Route& route) {
   DecodeAttempt& attempt = *attempts_.emplace_back(std::make_unique<DecodeAttempt>(
       scope_, static_cast<DecodeAttempt::Listener&>(*this),
       Handoff::Options{.max_wait = max_wait_, .first_token_deadline = get_first_token_deadline({})},
-      StreamParser(history_, tracks_tokens_, body_.returns_token_ids()),
+      relay_, StreamParser(*history_, tracks_tokens_, body_.returns_token_ids()),
       timeout_ ? deadline_ : TimePoint::max()));
   attempt.start_prefill(route, suspect);
   send_to_decode(attempt, route.decode);
@@ -496,15 +501,34 @@ void ClientRequest::handle_response(DecodeAttempt& attempt) {
   http::prefetch_memory(this, sizeof(*this));
   http::prefetch_memory(&attempt, sizeof(attempt));
   http::prefetch_memory(&response_.get_responder());
+  relay_.clear_parsed_end();
   // Each event of a retiring attempt would outdate its successor. The events stay in the response,
   // and reach the client if the successor becomes suspect, or the response ends first.
-  if (attempts_.size() > 1 && history_.has_output() && attempt.is_retiring() &&
+  if (attempts_.size() > 1 && history_->has_output() && attempt.is_retiring() &&
       attempts_.back()->get_health() == AttemptHealth::kWorking &&
       !attempt.get_exchange().is_complete() && attempt.get_exchange().get_error().empty()) {
     entry_->output_silence = {};
     return attempt.record_progress();
   }
   handle_verdict(attempt, attempt.inspect_response());
+  lend_stream();
+}
+
+bool ClientRequest::handle_relayed_end() {
+  if (!relay_.has_parsed_end() || attempts_.empty()) return false;
+  handle_response(*attempts_.front());
+  return true;
+}
+
+// Under these conditions, `relay_stream` does nothing with an event that `StreamRelay` does not.
+void ClientRequest::lend_stream() {
+  if (relay_.get_thread() == nullptr || attempts_.size() != 1 || !failures_.is_empty()) return;
+  DecodeAttempt& attempt = *attempts_.front();
+  if (attempt.is_generating() && !attempt.has_extended_output() && history_->has_output() &&
+      attempt.get_response().status == 200) {
+    relay_.start_loan(attempt.get_exchange(), response_.get_responder(), attempt.get_parser(),
+                      *gap_meter_);
+  }
 }
 
 void ClientRequest::handle_verdict(DecodeAttempt& attempt, const ResponseVerdict& verdict) {
@@ -544,6 +568,7 @@ void ClientRequest::handle_verdict(DecodeAttempt& attempt, const ResponseVerdict
   }
 }
 
+// The events of a lent stream do not come here. See `lend_stream`.
 ResponseVerdict ClientRequest::relay_stream(DecodeAttempt& attempt) {
   context_.events.clear();
   auto [verdict, has_progress] = attempt.read_stream(context_.events);
@@ -552,11 +577,11 @@ ResponseVerdict ClientRequest::relay_stream(DecodeAttempt& attempt) {
   entry_->client_silence = {};
   response_.write_events(context_.events, verdict.kind == VerdictKind::kCompleted,
                          attempt.has_used_transfer());
-  if (!gap_meter_.has_output()) {
+  if (!gap_meter_->has_output()) {
     recorder_.record_first_token(attempt.get_dispatch().get_record(),
                                  max_cached_tokens_.value_or(0));
   }
-  gap_meter_.record_output(get_time());
+  gap_meter_->record_output(get_time());
   if (!placement_.fingerprint) {
     placement_.fingerprint = attempt.get_instance().get_hello().fingerprint();
   }
@@ -605,7 +630,7 @@ void ClientRequest::handle_internal_error(DecodeAttempt& attempt, const std::str
   // If every live engine gives this answer, the request is the cause, and a retry would not help.
   // An API server that shuts down gives it to every request.
   const bool is_request_cause =
-      !history_.has_output() && attempt.is_replaceable() && attempt.get_dispatch().is_attached() &&
+      !history_->has_output() && attempt.is_replaceable() && attempt.get_dispatch().is_attached() &&
       !instance.get_load().is_draining() && failures_.has_only_internal_errors() &&
       (failures_.is_last_attempt(attempt.describe_failure().kind) ||
        (!may_be_admitted() && context_.decode_pool.find_instances(has_not_failed).empty()));
@@ -718,6 +743,7 @@ TimePoint ClientRequest::get_first_token_deadline(Duration decode_time) const {
 }
 
 void ClientRequest::send_keep_alive(TimePoint now) {
+  if (relay_.has_parsed_end()) return;
   if (body_.is_streaming() && !response_.has_sent_status()) {
     // The status costs later errors their own, so it waits for as long as proxies allow. An
     // engine's comment shows that its operator has set a shorter interval.
@@ -727,6 +753,7 @@ void ClientRequest::send_keep_alive(TimePoint now) {
   }
   entry_->client_silence = {};
   if (body_.is_streaming()) response_.write_comment();
+  lend_stream();
 }
 
 void ClientRequest::refuse_without_route() {

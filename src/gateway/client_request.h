@@ -4,6 +4,7 @@
 
 #include "gateway/body_reservation.h"
 #include "gateway/client_response.h"
+#include "gateway/completion_input.h"
 #include "gateway/decode_attempt.h"
 #include "gateway/model_table.h"
 #include "tools/telemetry/request_metrics.h"
@@ -22,8 +23,7 @@ namespace kvhandoff::gateway {
 class ClientRequest final : public http::PendingResponse, private DecodeAttempt::Listener {
  public:
   /// Throws `http::RequestError` if the request is malformed.
-  ClientRequest(ModelTable& models, const http::Request& request, std::string request_id,
-                http::Responder& responder);
+  ClientRequest(ModelTable& models, CompletionInput& input, http::Responder& responder);
   ~ClientRequest() override;
 
   /// Call it at each tick, unless `RequestEntry::is_flowing`. `tick_index` counts ticks.
@@ -91,6 +91,12 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   /// These two send the attempt's new output to the client, and return what the rest means.
   [[nodiscard]] ResponseVerdict relay_stream(DecodeAttempt& attempt);
   [[nodiscard]] ResponseVerdict relay_response(DecodeAttempt& attempt);
+  /// Gives the stream to its relay thread, if a further event would only have to be written.
+  void lend_stream();
+  /// Takes the stream back. If the relay thread has parsed its end, it handles that and returns
+  /// true. Call it before any decision: the client may have the last event, and nothing may follow
+  /// that.
+  bool handle_relayed_end();
   /// Lowers `max_cached_tokens_` to the prefix hit of an attempt that may have computed state.
   void record_prefix_hit(const DecodeAttempt& attempt);
   void handle_client_error(DecodeAttempt& attempt, const ResponseVerdict& verdict);
@@ -112,7 +118,7 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   void clear_earlier_failures(const DecodeAttempt& attempt, Duration min_run_time);
   /// See `RequestStatus::has_begun`.
   [[nodiscard]] bool has_begun() const {
-    return timeout_ ? history_.has_output() : has_had_first_token_;
+    return timeout_ ? history_->has_output() : has_had_first_token_;
   }
   /// The timeout for the first token, if the client has set no timeout.
   [[nodiscard]] Duration get_default_timeout() const;
@@ -148,9 +154,10 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   RequestRecorder recorder_{context_.runtime, context_.options, request_id_};
   const RequestScope scope_{context_, request_id_, body_, placement_, attempt_sequence_, recorder_};
   ClientResponse response_;
-  telemetry::TokenGapMeter gap_meter_{context_.options.metrics};
+  StreamRelay relay_;
+  Lendable<telemetry::TokenGapMeter> gap_meter_{relay_, context_.options.metrics};
   /// The output that the client has received.
-  StreamHistory history_;
+  Lendable<StreamHistory> history_{relay_};
   /// The live ones, oldest first.
   boost::container::static_vector<std::unique_ptr<DecodeAttempt>, kMaxLiveAttemptCount> attempts_;
 

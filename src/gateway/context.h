@@ -16,6 +16,7 @@
 namespace kvhandoff::gateway {
 
 class ClientRequest;
+class StreamRelay;
 
 /// Whether something that happens at every `interval` is due at this tick.
 [[nodiscard]] inline bool is_due(std::uint64_t tick_index, Duration interval) {
@@ -43,6 +44,8 @@ struct RequestEntry {
   Duration client_silence{};
   /// Set while the request has one attempt, which has had its first token.
   const Instance* only_instance = nullptr;
+  /// Set if a relay thread has the client's connection. See `RelayMonitor`.
+  const StreamRelay* relay = nullptr;
 };
 
 /// What the requests of one gateway share, whatever their model.

@@ -28,14 +28,15 @@ DecodeAttempt::OwnedHandoff::OwnedHandoff(DecodeAttempt& attempt, Handoff::Optio
       }()) {}
 
 DecodeAttempt::DecodeAttempt(const RequestScope& request, Listener& listener,
-                             const Handoff::Options& options, StreamParser parser,
-                             TimePoint response_deadline)
+                             const Handoff::Options& options, StreamRelay& relay,
+                             StreamParser parser, TimePoint response_deadline)
     : listener_(listener),
       request_(request),
       handoff_options_(options),
       response_deadline_(response_deadline),
       handoff_(std::make_unique<OwnedHandoff>(*this, options)),
-      parser_(std::move(parser)) {}
+      relay_(relay),
+      parser_(relay, std::move(parser)) {}
 
 void DecodeAttempt::start_prefill(const Route& route, DecodeAttempt* suspect) {
   const Instance& instance = request_.context.decode_pool.get_instance(route.decode.instance_id);
@@ -72,12 +73,16 @@ void DecodeAttempt::send_request(const policy::Choice& choice, proto::Dispatch m
   dispatch.start_record(request_.recorder, message);
   dispatch.send_request(
       request_.body.create_decode_request(dispatch.encode_message(std::move(message)),
-                                          parser_.tracks_tokens(), parser_.get_replay_records()),
-      [this] { listener_.handle_response(*this); });
+                                          parser_->tracks_tokens(), parser_->get_replay_records()),
+      [this] {
+        collect_progress();
+        listener_.handle_response(*this);
+      });
   get_handoff()->set_decode(dispatch);
 }
 
 void DecodeAttempt::handle_report(const proto::Report* report) {
+  collect_progress();
   report_kind_ = report != nullptr ? report->kind_case() : proto::Report::KIND_NOT_SET;
   is_detached_ = report == nullptr || (is_detached_ && is_absent());
   if (is_absent() && get_exchange().is_complete()) return listener_.handle_response(*this);
@@ -126,7 +131,7 @@ void DecodeAttempt::start_generation(bool used_transfer, std::optional<CacheUsag
   record_progress();
   hung_time_ = unexplained_time_ = {};
   is_late_ = false;
-  parser_.set_cache_usage(cache_usage);
+  parser_->set_cache_usage(cache_usage);
   handoff_.reset();
   dispatch_->end_prefill();
   dispatch_->record_result(Outcome::kSuccess);
@@ -136,6 +141,7 @@ void DecodeAttempt::handle_tick(std::uint64_t tick_index, Duration min_silence) 
   const auto count_time = [](Duration& time, bool is_counted) {
     time = is_counted ? time + timeouts::kGatewayTickInterval : Duration{};
   };
+  collect_progress();
   silence_ = std::max(silence_ + timeouts::kGatewayTickInterval, min_silence);
   hung_time_ += static_cast<int>(was_hung_) * timeouts::kGatewayTickInterval;
   count_time(absent_time_, is_absent());
@@ -202,24 +208,24 @@ ResponseState DecodeAttempt::get_response_state() const {
           .attempt_state = get_state(),
           .is_absent = is_absent(),
           .is_streaming = request_.body.is_streaming(),
-          .has_delivered_output = parser_.get_history().has_output()};
+          .has_delivered_output = parser_->get_history().has_output()};
 }
 
 DecodeAttempt::StreamProgress DecodeAttempt::read_stream(std::string& events) {
   const ResponseState state = get_response_state();
-  const std::size_t old_event_count = parser_.get_event_count();
-  const OutputStatus& output = parser_.filter_events(get_response().body, events);
+  const std::size_t old_event_count = parser_->get_event_count();
+  const OutputStatus& output = parser_->filter_events(get_response().body, events);
   StreamProgress progress{classify_output(output, state)};
   const VerdictKind kind = progress.verdict.kind;
   const bool is_intact = kind == VerdictKind::kCompleted ||
                          (kind == VerdictKind::kPending && output.internal_error.empty());
   if (is_intact || state.has_delivered_output) {
-    progress.has_progress = parser_.get_event_count() > old_event_count;
+    progress.has_progress = parser_->get_event_count() > old_event_count;
     if (progress.has_progress) record_progress();
     return progress;
   }
   // vLLM announces the role even of a chat that it aborts. That must not prevent another attempt.
-  parser_.discard_output();
+  parser_->discard_output();
   events.clear();
   if (kind != VerdictKind::kInternalErrorEvent) return progress;
   get_response() = {.status = 500, .body = std::move(progress.verdict.detail)};
@@ -231,7 +237,7 @@ ResponseVerdict DecodeAttempt::read_response() {
   record_progress();
   const bool has_body = state.is_complete && state.error.empty();
   return classify_output(
-      has_body ? filter_response(get_response().body, parser_.get_cache_usage()) : OutputStatus{},
+      has_body ? filter_response(get_response().body, parser_->get_cache_usage()) : OutputStatus{},
       state);
 }
 
@@ -268,7 +274,7 @@ AttemptStatus DecodeAttempt::get_status() const {
   // stay the more advanced one.
   status.min_run_time = get_run_time() - timeouts::kDecodeStallTimeout - 2 * hung_time_;
   // An instance that is cut off goes on generating. Among streams, only new output proves a lead.
-  status.max_run_time = parser_.get_history().has_output() ? Duration::max() : get_run_time();
+  status.max_run_time = parser_->get_history().has_output() ? Duration::max() : get_run_time();
   return status;
 }
 
@@ -277,7 +283,7 @@ AttemptHealth DecodeAttempt::get_health() const {
   if (is_silent()) return kSilent;
   if (is_stalled()) return kStalled;
   if (get_state() == AttemptState::kQueued) return kQueued;
-  if (get_instance().get_load().is_draining() && !parser_.get_history().has_output()) {
+  if (get_instance().get_load().is_draining() && !parser_->get_history().has_output()) {
     return kDraining;
   }
   if (is_retiring()) return can_stay() ? kStreamingInDrain : kRetiring;
@@ -288,7 +294,7 @@ AttemptHealth DecodeAttempt::get_health() const {
 // A stream that would have to be generated again gains nothing by leaving early. Nor does one that
 // is due before its instance exits, and a handover could make that one late.
 bool DecodeAttempt::is_retiring() const {
-  const StreamHistory& history = parser_.get_history();
+  const StreamHistory& history = parser_->get_history();
   const Instance& instance = get_instance();
   const bool may_outlast_drain =
       instance.get_load().is_draining() &&
@@ -317,7 +323,7 @@ bool DecodeAttempt::is_stalled() const {
   // Preemption, a parser or `stream_interval` can pause the text of a stream, but not its token
   // ids. An engine sends output only between steps.
   const bool expects_output = is_generating() && request_.body.is_streaming() &&
-                              (parser_.tracks_tokens() || parser_.get_event_count() == 0);
+                              (parser_->tracks_tokens() || parser_->get_event_count() == 0);
   return load.is_stalled() || get_intake_delay() > timeouts::kApiStallTimeout ||
          unexplained_time_ > request_.context.options.default_timeout ||
          (expects_output &&
@@ -347,7 +353,7 @@ FailureHistory::Kind DecodeAttempt::get_failure_kind() const {
   const http::Exchange& exchange = get_exchange();
   // An engine that has exited is silent too.
   if (get_instance().is_silent() && !get_instance().is_refused()) return kSilence;
-  if (parser_.get_status().is_unavailable) return kUnavailable;
+  if (parser_->get_status().is_unavailable) return kUnavailable;
   if (!exchange.is_complete()) {
     return exchange.get_error().empty() && dispatch_->is_attached() ? kOther : kConnectionLoss;
   }
@@ -370,7 +376,7 @@ FailureHistory::Failure DecodeAttempt::describe_failure() const {
     failure.progress = (now - first_token_time_).count();
   } else if (!has_extended_output_) {
     failure.phase = Phase::kStream;
-    failure.progress = static_cast<std::int64_t>(parser_.get_event_count());
+    failure.progress = static_cast<std::int64_t>(parser_->get_event_count());
   }
   return failure;
 }

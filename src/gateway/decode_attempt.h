@@ -3,6 +3,7 @@
 #include "gateway/failure_history.h"
 #include "gateway/handoff.h"
 #include "gateway/select_action.h"
+#include "gateway/stream_relay.h"
 
 namespace kvhandoff::gateway {
 
@@ -42,7 +43,7 @@ class DecodeAttempt {
   /// Its handoff has no prefill yet. `send_request` must follow. `response_deadline` is the end of
   /// the client's timeout, or `TimePoint::max()`.
   DecodeAttempt(const RequestScope& request, Listener& listener, const Handoff::Options& options,
-                StreamParser parser, TimePoint response_deadline);
+                StreamRelay& relay, StreamParser parser, TimePoint response_deadline);
 
   /// Starts the prefill of `route`, if any. It takes over that of `suspect` instead, if that has a
   /// prefill which no decode agent knows of. `suspect` may be null.
@@ -81,6 +82,7 @@ class DecodeAttempt {
   [[nodiscard]] ApiHealth probe_api();
   /// Records that this attempt has added to the output of an attempt that failed.
   void set_extended_output(bool has_extended_output) { has_extended_output_ = has_extended_output; }
+  [[nodiscard]] bool has_extended_output() const { return has_extended_output_; }
 
   [[nodiscard]] AttemptStatus get_status() const;
   [[nodiscard]] AttemptHealth get_health() const;
@@ -97,13 +99,13 @@ class DecodeAttempt {
   /// Whether the agent may have admitted the request.
   [[nodiscard]] bool is_assigned() const { return get_state() >= AttemptState::kAssigned; }
   /// Whether the instance runs tools for the request. Such an attempt must be the only live one.
-  [[nodiscard]] bool has_tools() const { return parser_.get_report().has_side_effects; }
+  [[nodiscard]] bool has_tools() const { return parser_->get_report().has_side_effects; }
   /// Whether the instance may have run such a tool. An engine generates nothing before its
   /// assignment, but the report of its first token can be lost.
   [[nodiscard]] bool may_have_side_effects() const { return has_tools() && is_assigned(); }
   /// Whether another attempt may follow this one, unless the agent has refused the request.
   [[nodiscard]] bool is_replaceable() const {
-    return !may_have_side_effects() && parser_.get_history().can_continue();
+    return !may_have_side_effects() && parser_->get_history().can_continue();
   }
   /// Whether another attempt should take over its stream, even while it has output.
   [[nodiscard]] bool is_retiring() const;
@@ -117,7 +119,7 @@ class DecodeAttempt {
   [[nodiscard]] Instance& get_instance() const { return dispatch_->get_instance(); }
   [[nodiscard]] http::Exchange& get_exchange() const { return dispatch_->get_exchange(); }
   [[nodiscard]] http::Response& get_response() const { return get_exchange().get_response(); }
-  [[nodiscard]] StreamParser& get_parser() { return parser_; }
+  [[nodiscard]] StreamParser& get_parser() { return *parser_; }
   /// Whether the instance seemed to have memory for the request when it was selected.
   [[nodiscard]] bool expects_room() const { return choice_.has_room; }
   /// Whether the agent's latest report says that the engine does not have the request.
@@ -144,6 +146,10 @@ class DecodeAttempt {
 
   /// Gives the dispatch a new handoff without a prefill.
   void replace_handoff();
+  /// Call it first whenever the attempt wakes up, in case a relay thread has seen output.
+  void collect_progress() {
+    if (relay_.take_progress()) record_progress();
+  }
   /// `report` is null when the control connection has ended.
   void handle_report(const proto::Report* report);
   /// Handles a report that precedes the first token.
@@ -170,7 +176,8 @@ class DecodeAttempt {
   std::unique_ptr<http::Exchange> api_probe_;
   /// It refers to `dispatch_`, so it is destroyed first.
   std::unique_ptr<OwnedHandoff> handoff_;
-  StreamParser parser_;
+  StreamRelay& relay_;
+  Lendable<StreamParser> parser_;
   policy::Choice choice_;
   TimePoint first_token_time_ = TimePoint::max();
   /// These five are counted in ticks. The first is the time without output or a change of state.

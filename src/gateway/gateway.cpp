@@ -5,6 +5,7 @@
 #include "gateway/client_request.h"
 #include "gateway/forwarding.h"
 #include "gateway/instance_list.h"
+#include "gateway/relay_monitor.h"
 #include "gateway/router_proxy.h"
 #include "http/request_fields.h"
 #include "library/net/periodic_timer.h"
@@ -24,7 +25,11 @@ class FleetGateway final : public Gateway {
   void add_routes(http::Server& server) override {
     for (const char* path : kHandoffPaths) {
       server.add_route("POST", path, http::Access::kRequiresApiKey,
-                       std::bind_front(&FleetGateway::start_completion, this));
+                       [this](const http::Request& request, http::Responder& responder) {
+                         CompletionInput input(request, shared_.options, shared_.runtime);
+                         return start_completion(input, responder);
+                       });
+      server.add_preparer(path, std::bind_front(&FleetGateway::prepare_completion, this));
     }
     const auto add_forwarded_routes = [&](const char* method, const auto& paths, bool runs_model) {
       for (const char* path : paths) {
@@ -132,9 +137,20 @@ class FleetGateway final : public Gateway {
     return min_wait;
   }
 
-  std::unique_ptr<http::PendingResponse> start_completion(const http::Request& request,
+  /// It runs on a relay thread, and so reads only constants.
+  http::Handler prepare_completion(const http::Request& request) {
+    const auto input =
+        std::make_shared<CompletionInput>(request, shared_.options, *request.relay_thread);
+    input->parse_body();
+    return [this, input](const http::Request& /*request*/, http::Responder& responder) {
+      return start_completion(*input, responder);
+    };
+  }
+
+  std::unique_ptr<http::PendingResponse> start_completion(CompletionInput& input,
                                                           http::Responder& responder) {
-    const std::string request_id = http::read_request_id(request, shared_.runtime);
+    const http::Request& request = input.get_request();
+    const std::string& request_id = input.get_request_id();
     const auto send_error = [&](const http::RequestError& error) {
       http::Response response = error.to_response();
       response.headers.push_back({http::kRequestIdHeader, request_id});
@@ -158,10 +174,10 @@ class FleetGateway final : public Gateway {
       return send_error(create_overload_error(serving::causes::kGatewayHold, *wait));
     }
     try {
-      if (shared_.options.forwards_beam_search && requests_beam_search(request)) {
+      if (input.is_beam_search()) {
         return forward_to_decode(/*runs_model=*/true, request, responder);
       }
-      return std::make_unique<ClientRequest>(models_, request, request_id, responder);
+      return std::make_unique<ClientRequest>(models_, input, responder);
     } catch (const http::RequestError& error) {
       return send_error(error);
     }
@@ -206,6 +222,7 @@ class FleetGateway final : public Gateway {
       RequestEntry& entry = *next++;
       entry.output_silence += timeouts::kGatewayTickInterval;
       entry.client_silence += timeouts::kGatewayTickInterval;
+      if (!relay_monitor_.update_entry(entry, now)) continue;
       if (entry.client_silence >= timeouts::kKeepAliveInterval) entry.request.send_keep_alive(now);
       if (!entry.is_flowing()) entry.request.check_progress(now, tick_index_);
     }
@@ -214,6 +231,7 @@ class FleetGateway final : public Gateway {
 
   ModelTable models_;
   SharedState& shared_ = models_.get_shared_state();
+  RelayMonitor relay_monitor_;
   net::PeriodicTimer tick_timer_;
   std::uint64_t tick_index_ = 0;
   /// Without a majority of the trackers no pod is healthy, and without the instances' hellos a

@@ -5,6 +5,7 @@
 #include "agent/protocol.h"
 #include "agent/timeouts.h"
 #include "gateway/instance_pool.h"
+#include "http/relayed_client.h"
 #include "library/net/random.h"
 #include "library/net/units.h"
 
@@ -155,9 +156,12 @@ void Instance::handle_hello(const proto::AgentMessage::Hello& hello) {
   try {
     if (hello.is_prefill() || hello.can_offer_history()) agent::validate_sources(hello.sources());
     const Address address = Address::parse(hello.api_address());
-    api_ = hello.is_multiplexed()
-               ? http::create_multiplexed_client(pool_.runtime_, address, options.secret)
-               : http::create_client(pool_.runtime_, address, options.secret);
+    api_ = http::create_relayed_client(
+        pool_.runtime_, [address, secret = options.secret,
+                         is_multiplexed = hello.is_multiplexed()](Runtime& runtime) {
+          return is_multiplexed ? http::create_multiplexed_client(runtime, address, secret)
+                                : http::create_client(runtime, address, secret);
+        });
   } catch (const std::invalid_argument& error) {
     return pool_.report_bad_address(error);
   }

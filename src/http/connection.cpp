@@ -22,7 +22,6 @@ constexpr int kWriteAttemptsPerTimeout = 8;
 
 Connection::Connection(ServerContext& context, std::unique_ptr<Stream> stream)
     : context_(context), stream_(std::move(stream)), timer_(context.runtime.create_timer()) {
-  ++context_.statistics.connection_count;
   wait_for_request();
 }
 
@@ -30,8 +29,7 @@ Connection::~Connection() {
   pending_response_.reset();
   release_reader();
   context_.upload_queue.remove_step(upload_id_);
-  --context_.statistics.connection_count;
-  if (is_request_open_) --context_.statistics.open_request_count;
+  set_request_open(false);
 }
 
 void Connection::close_if_idle() {
@@ -42,7 +40,7 @@ void Connection::wait_for_request() {
   state_ = State::kReading;
   handler_ = nullptr;
   is_request_complete_ = keeps_alive_ = is_head_request_ = false;
-  close_after(context_.is_draining ? Duration::zero() : context_.options.idle_timeout);
+  close_after(context_.server.is_draining ? Duration::zero() : context_.options.idle_timeout);
   parse_input({});
   wait_for_input();
 }
@@ -126,7 +124,7 @@ void Connection::route_request() {
   is_request_complete_ = reader_->is_done();
   keeps_alive_ = reader_->allows_keep_alive();
   is_head_request_ = reader_->get_request()->method == "HEAD";
-  const auto route = context_.router.find_handler(*reader_->get_request());
+  const auto route = context_.server.router.find_handler(*reader_->get_request());
   if (const auto* refusal = std::get_if<Response>(&route)) {
     send_response(*refusal);
     return;
@@ -143,16 +141,34 @@ void Connection::route_request() {
 void Connection::run_handler() {
   timer_->cancel();
   state_ = State::kResponding;
-  is_request_complete_ = is_request_open_ = true;
-  ++context_.statistics.open_request_count;
-  context_.retry_delay.record_request(context_.runtime.get_time());
-  pending_response_ = (*handler_)(*reader_->get_request(), *this);
+  is_request_complete_ = true;
+  set_request_open(true);
+  const std::shared_ptr<Request>& request = reader_->get_request();
+  const ServerState& server = context_.server;
+  if (!server.relayed_requests) {
+    pending_response_ = (*handler_)(*request, *this);
+    return;
+  }
+  request->relay_thread = &context_.runtime;
+  const auto preparer = server.preparers.find(request->path);
+  pending_response_ = server.relayed_requests->relay_request(preparer != server.preparers.end()
+                                                                 ? preparer->second(*request)
+                                                                 : Handler(std::cref(*handler_)),
+                                                             request, *this);
+}
+
+void Connection::set_request_open(bool is_open) {
+  if (std::exchange(is_request_open_, is_open) == is_open) return;
+  ServerState& server = context_.server;
+  const std::scoped_lock lock(server.mutex);
+  is_open ? ++server.statistics.open_request_count : --server.statistics.open_request_count;
+  if (is_open) server.retry_delay.record_request(context_.runtime.get_time());
 }
 
 void Connection::limit_total_body_bytes() {
   const std::size_t body_bytes = reader_->get_received_body_bytes();
-  context_.total_body_bytes += body_bytes - std::exchange(counted_body_bytes_, body_bytes);
-  if (context_.total_body_bytes > context_.options.max_total_body_bytes) {
+  const std::size_t new_bytes = body_bytes - std::exchange(counted_body_bytes_, body_bytes);
+  if ((context_.server.total_body_bytes += new_bytes) > context_.options.max_total_body_bytes) {
     throw RequestError(503, "too_many_uploads", "",
                        fmt::format("the partly received request bodies exceed {} bytes in total",
                                    context_.options.max_total_body_bytes));
@@ -161,7 +177,7 @@ void Connection::limit_total_body_bytes() {
 
 void Connection::release_reader() {
   reader_.reset();
-  context_.total_body_bytes -= std::exchange(counted_body_bytes_, 0);
+  context_.server.total_body_bytes -= std::exchange(counted_body_bytes_, 0);
   if (input_.empty()) input_.shrink_to_fit();
 }
 
@@ -208,7 +224,8 @@ void Connection::close_if_too_slow() {
   if (now - write_block_time_ >= options.write_timeout / kWriteAttemptsPerTimeout) write_output();
   if (state_ == State::kResponding && (output_.size() > options.max_buffered_output_bytes ||
                                        now - write_block_time_ >= options.write_timeout)) {
-    ++context_.statistics.slow_client_count;
+    context_.server.access_statistics(
+        [](ServerStatistics& statistics) { ++statistics.slow_client_count; });
     abort_response();
   }
 }
@@ -229,18 +246,20 @@ void Connection::break_stream(std::string_view data) {
 
 void Connection::begin_response(const Response& response, Framing framing) {
   framing_ = framing;
-  keeps_alive_ = keeps_alive_ && is_request_complete_ && context_.allows_keep_alive;
-  ++context_.statistics.response_counts_by_status[response.status];
+  keeps_alive_ = keeps_alive_ && is_request_complete_ && context_.server.allows_keep_alive;
   HeaderOptions options{.framing = framing,
                         .keeps_alive = keeps_alive_,
                         .wall_time = context_.runtime.get_wall_time()};
+  std::unique_lock lock(context_.server.mutex);
+  ++context_.server.statistics.response_counts_by_status[response.status];
   if (response.is_retryable) {
     const std::chrono::milliseconds extra_delay =
         std::max(response.min_retry_delay, RetryDelay::kMinDelay) - RetryDelay::kMinDelay;
-    options.retry_delay =
-        std::min(context_.retry_delay.record_refusal(context_.runtime.get_time()) + extra_delay,
-                 RetryDelay::kMaxDelay);
+    options.retry_delay = std::min(
+        context_.server.retry_delay.record_refusal(context_.runtime.get_time()) + extra_delay,
+        RetryDelay::kMaxDelay);
   }
+  lock.unlock();
   append_response_header(response, options, output_);
   append_body(response.body);
 }
@@ -290,7 +309,7 @@ void Connection::write_output() {
 void Connection::finish_request() {
   pending_response_.reset();
   output_.shrink_to_fit();
-  if (std::exchange(is_request_open_, false)) --context_.statistics.open_request_count;
+  set_request_open(false);
   if (keeps_alive_) {
     wait_for_request();
   } else if (is_request_complete_ && input_.empty()) {

@@ -1,37 +1,58 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "http/flush_queue.h"
+#include "http/relayed_response.h"
 #include "http/request_reader.h"
 #include "http/response_format.h"
 #include "http/retry_delay.h"
 #include "http/router.h"
 #include "http/server.h"
 #include "http/upload_queue.h"
-#include "library/net/random.h"
 
 namespace kvhandoff::http {
 
 class Connection;
 
-/// What the connections of one server share.
+/// What all threads of one server share.
+struct ServerState {
+  /// Runs `access` with `statistics`, under the lock.
+  template <typename Function>
+  auto access_statistics(const Function& access) {
+    const std::scoped_lock lock(mutex);
+    return access(statistics);
+  }
+
+  const ServerOptions options;
+  /// These two change only before the first connection.
+  Router router;
+  std::map<std::string, Preparer> preparers{};
+  /// Null without relay threads.
+  const std::shared_ptr<RelayedRequests> relayed_requests;
+  std::atomic<bool> allows_keep_alive = true;
+  std::atomic<bool> is_draining = false;
+  std::atomic<bool> is_stopping = false;
+  std::atomic<std::size_t> total_body_bytes = 0;
+  /// Guards the two members after it. No token takes it.
+  std::mutex mutex{};
+  RetryDelay retry_delay;
+  ServerStatistics statistics{};
+};
+
+/// What the connections of one thread share.
 struct ServerContext {
   Runtime& runtime;
-  ServerOptions options;
-  Router router;
+  ServerState& server;
   std::function<void(Connection&)> destroy_connection;
+  const ServerOptions& options = server.options;
   FlushQueue flush_queue{runtime};
   UploadQueue upload_queue{runtime};
-  RetryDelay retry_delay{net::generate_random<std::uint64_t>(runtime)};
-  ServerStatistics statistics{};
-  bool allows_keep_alive = true;
-  bool is_draining = false;
-  bool is_stopping = false;
-  std::size_t total_body_bytes = 0;
   /// One buffer for all reads, so that a connection holds none while it streams or is idle.
   std::vector<char> read_buffer = std::vector<char>(std::size_t{256} << 10);
 };
@@ -55,7 +76,7 @@ class Connection final : public Responder, public FlushQueue::Entry {
   void write_chunk(std::string_view data) override;
   void end_stream(std::string_view data) override;
   void break_stream(std::string_view data) override;
-  [[nodiscard]] bool is_server_stopping() const override { return context_.is_stopping; }
+  [[nodiscard]] bool is_server_stopping() const override { return context_.server.is_stopping; }
 
  private:
   enum class State {
@@ -76,6 +97,7 @@ class Connection final : public Responder, public FlushQueue::Entry {
   void parse_request(std::string_view& input);
   void route_request();
   void run_handler();
+  void set_request_open(bool is_open);
   void limit_total_body_bytes();
   void release_reader();
   void start_request_timeout(Duration timeout, const char* part);

@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "http/connection.h"
+#include "library/net/random.h"
 
 namespace kvhandoff::http {
 namespace {
@@ -25,74 +26,164 @@ std::size_t derive_max_connection_count() {
   return limit.rlim_cur - std::min(limit.rlim_cur / 4, kMaxReservedDescriptors);
 }
 
-class ListeningServer final : public Server {
+/// The connections of one thread. Use it on that thread.
+class ConnectionGroup {
  public:
-  ListeningServer(Runtime& runtime, const ServerOptions& options)
-      : context_{.runtime = runtime,
-                 .options = options,
-                 .router = Router(options.api_keys, options.secret),
-                 .destroy_connection =
-                     [this](Connection& closed) {
-                       connections_.erase(positions_.extract(&closed).mapped());
-                     }},
-        listener_(runtime.listen(
-            context_.options.address, Traffic::kControl,
-            [this](std::unique_ptr<Stream> stream) { accept_connection(std::move(stream)); })),
-        address_(listener_->get_address()) {
-    const std::size_t max_count = context_.options.max_connection_count;
-    context_.statistics.max_connection_count =
-        max_count == 0 ? derive_max_connection_count() / options.descriptors_per_connection
-                       : max_count;
+  /// `on_close` runs after the destruction of a connection.
+  ConnectionGroup(Runtime& runtime, ServerState& server, const Task& on_close)
+      : context_{runtime, server, [this, on_close](Connection& closed) {
+                   connections_.erase(positions_.extract(&closed).mapped());
+                   on_close();
+                 }} {}
+
+  /// If `refusal` is set, it is the response. The connection then closes at once unless `lingers`.
+  void add_connection(std::unique_ptr<Stream> stream, const std::optional<Response>& refusal,
+                      bool lingers) {
+    Connection& connection =
+        *connections_.emplace_back(std::make_unique<Connection>(context_, std::move(stream)));
+    positions_.emplace(&connection, std::prev(connections_.end()));
+    if (refusal) connection.send_response(*refusal);
+    if (!lingers) context_.destroy_connection(connection);
   }
 
-  ~ListeningServer() override { context_.is_stopping = true; }
-
-  void add_route(std::string method, std::string path, Access access, Handler handler) override {
-    context_.router.add_route(std::move(method), std::move(path), access, std::move(handler));
-  }
-
-  void disable_keep_alive() override { context_.allows_keep_alive = false; }
-
-  void stop_accepting() override {
-    listener_.reset();
-    disable_keep_alive();
-    context_.is_draining = true;
+  void close_idle_connections() {
     for (const auto& connection : connections_) connection->close_if_idle();
   }
 
-  [[nodiscard]] Address get_address() const override { return address_; }
-
-  [[nodiscard]] const ServerStatistics& get_statistics() const override {
-    return context_.statistics;
-  }
-
  private:
-  void accept_connection(std::unique_ptr<Stream> stream) {
-    auto connection = std::make_unique<Connection>(context_, std::move(stream));
-    const std::size_t max_count = context_.statistics.max_connection_count;
-    if (connections_.size() >= max_count) refuse_connection(*connection);
-    if (connections_.size() < max_count + kMaxRefusedConnections) {
-      Connection* key = connection.get();
-      positions_.emplace(key, connections_.insert(connections_.end(), std::move(connection)));
-    }
-  }
-
-  void refuse_connection(Connection& connection) {
-    const std::string message = fmt::format(
-        "the server has reached its limit of {} connections; the default limit follows from its "
-        "RLIMIT_NOFILE (ulimit -n)",
-        context_.statistics.max_connection_count);
-    connection.send_response(RequestError(503, "too_many_connections", "", message).to_response());
-    if (const TimePoint now = context_.runtime.get_time(); now >= next_warning_time_) {
-      next_warning_time_ = now + kLimitWarningInterval;
-      spdlog::warn("connection_limit detail={:?}", message);
-    }
-  }
-
   ServerContext context_;
   /// In the order of their acceptance, so that a simulation closes them in a repeatable order.
   std::list<std::unique_ptr<Connection>> connections_;
   std::unordered_map<const Connection*, decltype(connections_)::iterator> positions_;
+};
+
+/// A thread of a server, as the server's own thread sees it.
+struct ConnectionThread {
+  const std::shared_ptr<ServerState> server;
+  Runtime& runtime;
+  std::atomic<std::size_t> connection_count = 0;
+  /// Only `runtime` touches it.
+  std::optional<ConnectionGroup> group{};
+};
+
+class ListeningServer final : public Server {
+ public:
+  ListeningServer(Runtime& runtime, const ServerOptions& options)
+      : runtime_(runtime),
+        state_(new ServerState{
+            .options = options,
+            .router = Router(options.api_keys, options.secret),
+            .relayed_requests = options.relay_threads.empty()
+                                    ? nullptr
+                                    : std::make_shared<RelayedRequests>(runtime),
+            .retry_delay = RetryDelay(net::generate_random<std::uint64_t>(runtime))}),
+        max_connection_count_(options.max_connection_count != 0
+                                  ? options.max_connection_count
+                                  : derive_max_connection_count() /
+                                        options.descriptors_per_connection),
+        listener_(runtime.listen(
+            options.address, Traffic::kControl,
+            [this](std::unique_ptr<Stream> stream) { accept_connection(std::move(stream)); })),
+        address_(listener_->get_address()) {
+    for (Runtime* relay_thread : options.relay_threads) add_thread(*relay_thread);
+    if (threads_.empty()) add_thread(runtime);
+  }
+
+  ~ListeningServer() override {
+    state_->is_stopping = true;
+    listener_.reset();
+    // The last output of the handlers precedes the end of their connections in each queue.
+    if (state_->relayed_requests) state_->relayed_requests->stop_handlers();
+    for (const auto& thread : threads_) run_on(*thread, [thread] { thread->group.reset(); });
+    for (Runtime* relay_thread : state_->options.relay_threads) relay_thread->run_and_wait([] {});
+  }
+
+  void add_route(std::string method, std::string path, Access access, Handler handler) override {
+    state_->router.add_route(std::move(method), std::move(path), access, std::move(handler));
+  }
+
+  void add_preparer(const std::string& path, const Preparer& preparer) override {
+    state_->preparers.emplace(path, preparer);
+  }
+
+  void disable_keep_alive() override { state_->allows_keep_alive = false; }
+
+  void stop_accepting() override {
+    listener_.reset();
+    disable_keep_alive();
+    state_->is_draining = true;
+    for (const auto& thread : threads_) {
+      run_on(*thread, [thread] { thread->group->close_idle_connections(); });
+    }
+  }
+
+  [[nodiscard]] Address get_address() const override { return address_; }
+
+  [[nodiscard]] ServerStatistics get_statistics() const override {
+    ServerStatistics statistics = state_->access_statistics(std::identity());
+    statistics.connection_count = count_connections();
+    statistics.max_connection_count = max_connection_count_;
+    return statistics;
+  }
+
+ private:
+  void run_on(const ConnectionThread& thread, Task task) const {
+    state_->relayed_requests ? thread.runtime.post(std::move(task)) : task();
+  }
+
+  void add_thread(Runtime& runtime) {
+    const auto thread = threads_.emplace_back(new ConnectionThread{state_, runtime});
+    run_on(*thread, [thread] {
+      thread->group.emplace(thread->runtime, *thread->server,
+                            [&count = thread->connection_count] { --count; });
+    });
+  }
+
+  [[nodiscard]] std::size_t count_connections() const {
+    std::size_t count = 0;
+    for (const auto& thread : threads_) count += thread->connection_count;
+    return count;
+  }
+
+  void accept_connection(std::unique_ptr<Stream> stream) {
+    int socket = -1;
+    try {
+      if (state_->relayed_requests) socket = stream->release_socket();
+    } catch (const std::system_error&) {
+      return;  // The connection has been closed, and the listener must go on.
+    }
+    if (socket >= 0) stream.reset();
+    const std::size_t count = count_connections();
+    std::optional<Response> refusal;
+    if (count >= max_connection_count_) refusal = refuse_connection();
+    const bool lingers = count < max_connection_count_ + kMaxRefusedConnections;
+    const auto thread = *std::ranges::min_element(
+        threads_, {}, [](const auto& each) { return each->connection_count.load(); });
+    ++thread->connection_count;
+    run_on(*thread, [thread, socket, refusal = std::move(refusal), lingers,
+                     stream = std::make_shared<std::unique_ptr<Stream>>(std::move(stream))] {
+      thread->group->add_connection(
+          socket >= 0 ? thread->runtime.adopt_socket(socket) : std::move(*stream), refusal,
+          lingers);
+    });
+  }
+
+  Response refuse_connection() {
+    const std::string message = fmt::format(
+        "the server has reached its limit of {} connections; the default limit follows from its "
+        "RLIMIT_NOFILE (ulimit -n)",
+        max_connection_count_);
+    if (const TimePoint now = runtime_.get_time(); now >= next_warning_time_) {
+      next_warning_time_ = now + kLimitWarningInterval;
+      spdlog::warn("connection_limit detail={:?}", message);
+    }
+    return RequestError(503, "too_many_connections", "", message).to_response();
+  }
+
+  Runtime& runtime_;
+  const std::shared_ptr<ServerState> state_;
+  const std::size_t max_connection_count_;
+  std::vector<std::shared_ptr<ConnectionThread>> threads_;
   std::unique_ptr<Listener> listener_;
   Address address_;
   TimePoint next_warning_time_;

@@ -37,6 +37,9 @@ struct ServerOptions {
   Duration body_timeout = std::chrono::seconds(30);
   /// Between requests, and for a client to read the remainder of a finished response.
   Duration idle_timeout = std::chrono::seconds(120);
+  /// If not empty, these runtimes have the connections. Handlers still run on the server's own.
+  /// They outlive the server, and then run their posted tasks.
+  std::vector<Runtime*> relay_threads{};
 };
 
 /// Writes one response: either `send_response`, or `start_stream`, any number of `write_chunk` and
@@ -73,6 +76,10 @@ class PendingResponse {
 using Handler =
     std::function<std::unique_ptr<PendingResponse>(const Request& request, Responder& responder)>;
 
+/// Does the work on a request that needs no shared state, on its relay thread. Returns the handler
+/// to run instead of the route's. It may throw as a handler does.
+using Preparer = std::function<Handler(const Request& request)>;
+
 enum class Access { kRequiresApiKey, kPublic };
 
 struct ServerStatistics {
@@ -100,13 +107,16 @@ class RequestServer {
 /// Speaks HTTP/1.1.
 class Server : public RequestServer {
  public:
+  /// `preparer` precedes the routes of `path`, if the server has relay threads. Like routes, add it
+  /// in the task that has started the server.
+  virtual void add_preparer(const std::string& /*path*/, const Preparer& /*preparer*/) {}
   /// From now on each connection closes after its next response, which says so. Clients then
   /// connect anew through their load balancer, instead of racing with `stop_accepting`.
   virtual void disable_keep_alive() = 0;
   /// Closes the listener and the idle connections. Every other connection closes after its current
   /// request, so the server is drained when `connection_count` is 0.
   virtual void stop_accepting() = 0;
-  [[nodiscard]] virtual const ServerStatistics& get_statistics() const = 0;
+  [[nodiscard]] virtual ServerStatistics get_statistics() const = 0;
 };
 
 /// Throws std::system_error if the address cannot be bound.

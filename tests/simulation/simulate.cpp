@@ -17,7 +17,8 @@ namespace {
 const std::map<std::string, ScenarioGenerator> kGenerators{{"general", generate_scenario},
                                                            {"failover", generate_failover_scenario},
                                                            {"history", generate_history_scenario},
-                                                           {"groups", generate_grouped_scenario}};
+                                                           {"groups", generate_grouped_scenario},
+                                                           {"threads", generate_threaded_scenario}};
 
 struct Options {
   std::uint64_t first_seed = 1;

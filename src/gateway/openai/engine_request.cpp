@@ -18,6 +18,8 @@ namespace json = boost::json;
 using http::find_field;
 using namespace std::string_view_literals;
 
+/// The gateway's own thread sends a shorter body for less than it takes to wake a relay thread.
+constexpr std::size_t kMinRelayedBodyBytes = std::size_t{64} << 10;
 /// For these fields 0 is a value, and not the same as null.
 constexpr std::array kFieldsWithZeroValue = {"logprobs"sv, "prompt_logprobs"sv, "seed"sv};
 constexpr std::array kFalseStrings = {"0"sv, "f"sv, "false"sv, "n"sv, "no"sv, "off"sv};
@@ -129,6 +131,7 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
     : path_(request.path),
       headers_(select_forwarded_headers(request)),
       body_(request.share_body()),
+      relay_thread_(request.relay_thread),
       router_parameters_(std::move(router_parameters)) {
   json::monotonic_resource memory(body_.text.size() + body_.text.size() / 4);
   const http::JsonBody parsed = parse_python_json(body_.text, &memory);
@@ -226,7 +229,9 @@ http::Request EngineRequest::create_decode_request(std::string_view dispatch,
   } else if (is_replayable_) {
     parameters["replay"] = replay_records;
   }
-  return create_request(std::move(members), std::move(parameters));
+  http::Request request = create_request(std::move(members), std::move(parameters));
+  if (is_streaming_) request.relay_thread = relay_thread_;
+  return request;
 }
 
 std::string EngineRequest::format_error_event(const http::Response& error) const {
@@ -245,6 +250,7 @@ http::Request EngineRequest::create_request(JsonMembers members, json::object pa
   members.set_member(kTransferParameters, parameters);
   http::Request request{.method = "POST", .path = path_, .headers = headers_};
   members.write_body(body_.owner, request);
+  if (request.count_body_bytes() >= kMinRelayedBodyBytes) request.relay_thread = relay_thread_;
   return request;
 }
 

@@ -44,8 +44,7 @@ class EngineRequest {
   /// `router_parameters` are the kv_transfer_params of another router's prefill request.
   EngineRequest(const http::Request& request, const std::string& request_id, bool hashes_prefixes,
                 boost::json::object router_parameters = {});
-  EngineRequest(const EngineRequest&) = delete;
-  EngineRequest& operator=(const EngineRequest&) = delete;
+  EngineRequest(EngineRequest&&) = default;
 
   /// Empty if the request names none.
   [[nodiscard]] const std::string& get_model() const { return model_; }
@@ -62,6 +61,7 @@ class EngineRequest {
   [[nodiscard]] bool returns_token_ids() const { return returns_token_ids_; }
   [[nodiscard]] bool needs_abort_check() const { return needs_abort_check_; }
 
+  void clear_prefixes() { prefixes_ = {}; }
   /// Makes the next requests resume a stream.
   void set_resume_point(const ResumePoint& point);
 
@@ -86,6 +86,8 @@ class EngineRequest {
   std::string path_;
   std::vector<http::Header> headers_;
   http::SharedText body_;
+  /// That of the client's connection, or null.
+  Runtime* relay_thread_;
   boost::json::object router_parameters_;
   /// Refers to `body_`.
   std::optional<JsonMembers> members_;

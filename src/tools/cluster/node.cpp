@@ -91,7 +91,10 @@ Node::Node(NodeOptions options, std::optional<std::size_t> rdma_rank)
   if (!options_.fault_table.empty()) fault_table_ = FaultTable::open_file(options_.fault_table);
 }
 
-Node::~Node() = default;
+Node::~Node() {
+  // The tasks that a service has left on a loop can use the decorators of any other.
+  for (const std::unique_ptr<Runtime>& event_loop : event_loops_) event_loop->run_and_wait([] {});
+}
 
 Runtime& Node::start_runtime() {
   const Settings& settings = options_.settings;

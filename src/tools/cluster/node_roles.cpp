@@ -295,6 +295,10 @@ void run_gateway(NodeOptions options, Backend backend) {
   if (backend != Backend::kFake || settings.engine_protocol != agent::ApiProtocol::kMultiplexed) {
     server.descriptors_per_connection = 3;
   }
+  const std::uint32_t thread_count = get_gateway_thread_count(settings, get_machine_resources(),
+                                                              node.get_options().notifies_launcher);
+  server.relay_threads.resize(thread_count > 1 ? thread_count : 0);
+  for (Runtime*& relay_thread : server.relay_threads) relay_thread = &node.start_runtime();
   override_duration(gateway.max_queue_wait, settings.max_queue_wait_ms);
   override_duration(gateway.silence_timeout, settings.silence_timeout_ms);
   node.run_service([&](Runtime& runtime) {

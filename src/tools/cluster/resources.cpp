@@ -177,6 +177,19 @@ std::uint32_t get_bulk_thread_count(const Settings& settings, const MachineResou
   return std::clamp<std::uint32_t>(machine.cpu_count / 2, 1, kMaxReceiveThreadCount);
 }
 
+std::uint32_t get_gateway_thread_count(const Settings& settings, const MachineResources& machine,
+                                       bool shares_machine) {
+  // The turns of more streams would fill the thread that places them.
+  constexpr std::uint32_t kMaxDefaultCount = 16;
+  if (settings.gateway_threads) return *settings.gateway_threads;
+  // Engines and clients need three quarters of a shared machine. Otherwise the thread that places
+  // requests gets a CPU, unless that would leave only one.
+  const std::uint32_t count =
+      shares_machine ? machine.cpu_count / 4 / settings.gateways
+                     : std::max(machine.cpu_count - 1, std::min(machine.cpu_count, 2U));
+  return std::clamp(count, 1U, kMaxDefaultCount);
+}
+
 std::uint32_t get_receive_thread_count(const Settings& settings, const MachineResources& machine) {
   if (settings.receive_threads) return *settings.receive_threads;
   // Several ranks send to a worker at once, and one thread receives a large state no faster than

@@ -26,6 +26,12 @@ enum class PoolOwner { kRank, kDecodeWorker };
 [[nodiscard]] BlockPoolOptions get_pool_options(const Settings& settings, PoolOwner owner,
                                                 const MachineResources& machine);
 
+/// The number of a gateway's threads that relay streams. With 1, that is the thread which places
+/// requests. `shares_machine` says that the whole topology of `settings` runs on this machine.
+[[nodiscard]] std::uint32_t get_gateway_thread_count(const Settings& settings,
+                                                     const MachineResources& machine,
+                                                     bool shares_machine);
+
 /// The number of additional receiving threads in each decode worker.
 [[nodiscard]] std::uint32_t get_receive_thread_count(const Settings& settings,
                                                      const MachineResources& machine);

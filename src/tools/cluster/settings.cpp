@@ -197,6 +197,8 @@ std::vector<SettingDefinition> create_definitions() {
                     "After SIGTERM a gateway reports not ready, but takes requests for this long"),
       define_number("receive_threads", &S::receive_threads, 0, 64,
                     "Additional threads that receive blocks in each decode worker"),
+      define_number("gateway_threads", &S::gateway_threads, 1, 64,
+                    "The threads of a gateway that relay streams; by default it follows the CPUs"),
       define_number("max_streams", &S::max_streams, 1, 1'000'000,
                     "The most open requests of one decode worker"),
       define_text("secret_file", &S::secret_file, "FILE",

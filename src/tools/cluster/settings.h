@@ -60,6 +60,7 @@ struct Settings {
   std::optional<std::uint32_t> drain_timeout_ms;
   std::uint32_t shutdown_delay_ms = 5000;
   std::optional<std::uint32_t> receive_threads;
+  std::optional<std::uint32_t> gateway_threads;
   std::optional<std::uint32_t> max_streams;
   std::string secret_file;
   std::string api_key_file;

@@ -246,8 +246,10 @@ void Fleet::create_role(Member& member) {
          .decode_drain_timeout = topology_.decode_drain_timeout,
          .on_event = on_event});
     member.server_runtime = std::make_unique<LoopbackRuntime>(world_, process);
-    member.server = http::start_server(
-        *member.server_runtime, {.address = member.address, .max_connection_count = 1'000'000});
+    http::ServerOptions server{.address = member.address, .max_connection_count = 1'000'000};
+    // The process delays its tasks at random, and so stands for both threads.
+    if (topology_.has_relay_threads) server.relay_threads = {&process};
+    member.server = http::start_server(*member.server_runtime, server);
     member.get_gateway().add_routes(*member.server);
   } else {
     create_engine(member, on_event);

@@ -53,6 +53,8 @@ struct Topology {
   std::size_t max_total_body_bytes = gateway::GatewayOptions{}.max_total_body_bytes;
   /// Gateways use the instances of any model, and not only those of `model`.
   bool accepts_any_model = false;
+  /// Gateways lend their streams to a relay thread.
+  bool has_relay_threads = false;
   FailureScope failure_scope = FailureScope::kPod;
   std::string secret;
   /// Each process's clocks are ahead or behind by up to this much.

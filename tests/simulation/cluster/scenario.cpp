@@ -312,6 +312,14 @@ Scenario generate_grouped_scenario(std::uint64_t seed) {
   return scenario;
 }
 
+Scenario generate_threaded_scenario(std::uint64_t seed) {
+  constexpr std::array kGenerators{generate_scenario, generate_failover_scenario,
+                                   generate_history_scenario};
+  Scenario scenario = kGenerators.at(seed % kGenerators.size())(seed);
+  scenario.topology.has_relay_threads = true;
+  return scenario;
+}
+
 Scenario generate_scenario(std::uint64_t seed) {
   // The complement keeps these draws independent of the world's.
   Random random(~seed);

@@ -65,6 +65,9 @@ struct Scenario {
 /// That of `generate_scenario` or `generate_history_scenario`, with two or three groups of
 /// trackers.
 [[nodiscard]] Scenario generate_grouped_scenario(std::uint64_t seed);
+/// That of `generate_scenario`, `generate_failover_scenario` or `generate_history_scenario`, with
+/// relay threads in the gateways.
+[[nodiscard]] Scenario generate_threaded_scenario(std::uint64_t seed);
 using ScenarioGenerator = Scenario (*)(std::uint64_t seed);
 /// A few lines for the start of a trace.
 [[nodiscard]] std::string describe_scenario(const Scenario& scenario);

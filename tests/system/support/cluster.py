@@ -45,7 +45,9 @@ class Cluster(ABC):
     def __init__(self, binary: Binary, run_directory: Path, settings: Mapping[str, Any]) -> None:
         self.binary = binary
         self.run_directory = run_directory
-        settings = {**get_device_settings(settings), **settings}
+        # A gateway on its own machine has relay threads. A test has too few CPUs for that default.
+        threads = {} if "config" in settings else {"gateway_threads": 2}
+        settings = {**get_device_settings(settings), **threads, **settings}
         self.settings = {name: value for name, value in settings.items() if value is not None}
         sizes = self.settings.keys() & {"kv_bytes_per_token", "block_bytes"}
         self.model = FakeModel(**{name: self.settings[name] for name in sizes})

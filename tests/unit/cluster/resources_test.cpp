@@ -125,6 +125,20 @@ TEST(ResourcesTest, ReceiveThreadsRequireConcurrentTransfersAndSpareCores) {
   EXPECT_EQ(get_receive_thread_count({.decode_workers = 20}, large_machine), 4) << "large handoffs";
 }
 
+TEST(ResourcesTest, GatewayThreadsFollowTheCpusThatTheGatewayHas) {
+  for (const auto& [cpu_count, expected] : {std::pair{1U, 1U}, {2, 2}, {3, 2}, {8, 7}, {128, 16}}) {
+    EXPECT_EQ(get_gateway_thread_count({}, {.cpu_count = cpu_count}, /*shares_machine=*/false),
+              expected);
+  }
+  EXPECT_EQ(get_gateway_thread_count({.gateways = 2}, {.cpu_count = 32}, /*shares_machine=*/true),
+            4);
+  EXPECT_EQ(get_gateway_thread_count({.gateways = 12}, {.cpu_count = 32}, /*shares_machine=*/true),
+            1);
+  EXPECT_EQ(
+      get_gateway_thread_count({.gateway_threads = 3}, {.cpu_count = 1}, /*shares_machine=*/true),
+      3);
+}
+
 TEST(ResourcesTest, UnreachableFileLimitIsExplained) {
   EXPECT_THAT([] { os::raise_descriptor_limit(std::uint64_t{1} << 40); },
               throws_error("RLIMIT_NOFILE"));

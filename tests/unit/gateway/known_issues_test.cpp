@@ -19,17 +19,6 @@ TEST_F(KnownIssue, RequestThatCrashesEnginesBeforeItsArrivalStopsThreeDecodeInst
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 2), "decode_calls_");
 }
 
-TEST_F(KnownIssue, BurstOfLargeBodiesIsParsedAndForwardedBeforeAnyAdmission) {
-  constexpr std::size_t kRequestCount = 8;
-  start_fleet(0, 1);
-  const std::string member = fmt::format(R"("user":"{}",)", std::string(3'800'000, 'a'));
-  for (std::size_t index = 0; index < kRequestCount; ++index)
-    start_request({.extra_fields = member});
-  world_.run_for(100ms);
-  ASSERT_FALSE(decode_calls_.empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(decode_calls_.size(), kRequestCount), "decode_calls_");
-}
-
 TEST_F(KnownIssue, PrefillThatWaitsForASequenceSlotIsNotRescued) {
   start_fleet(1, 1);
   start_handoff();

@@ -43,6 +43,35 @@ TEST_F(RequestBody, ExtensionsHideNeitherSyntaxErrorsNorTransferParameters) {
   }
 }
 
+TEST_F(RequestBody, LongMembersReachTheEngineUnchanged) {
+  const std::string members =
+      fmt::format(R"("a":"{}","b":1,"c":"{}","d":"{}",)", std::string(3'000'000, 'a'),
+                  std::string(20'000, 'c'), std::string(70'000, 'd'));
+  start_request({.extra_fields = members});
+  ASSERT_EQ(decode_calls_.size(), 1);
+  EXPECT_TRUE(get_decode_call().body.starts_with('{' + members + R"("stream":false,)"));
+  EXPECT_THAT(get_decode_call().body, testing::EndsWith("}}"));
+}
+
+TEST_F(RequestBody, EachPassOfTheLoopParsesOneBodyOfABurst) {
+  constexpr std::size_t kRequestCount = 8;
+  const std::string body =
+      fmt::format(R"({{"user":"{}","prompt":"a"}})", std::string(3'800'000, 'a'));
+  for (std::size_t index = 0; index < kRequestCount; ++index) {
+    exchanges_.push_back(client_->start_exchange({"POST", "/v1/completions", {}, body}, [] {}));
+  }
+  // A token waits as long as this task does.
+  std::size_t parsed_count = 0;
+  for (int pass_index = 0; pass_index < 10'000 && parsed_count < kRequestCount; ++pass_index) {
+    bool has_run = false;
+    gateway_process_.post([&] { has_run = true; });
+    ASSERT_TRUE(world_.run_until([&] { return has_run; }, 1s));
+    const std::size_t earlier_count = std::exchange(parsed_count, events_.count_events("request"));
+    EXPECT_LE(parsed_count, earlier_count + 1);
+  }
+  EXPECT_EQ(parsed_count, kRequestCount);
+}
+
 TEST_F(RequestBody, StringFalseRequestsNoStream) {
   send_request({"POST", "/v1/completions", {}, R"({"prompt":"a","stream":"False"})"});
   get_decode_call().send_report(kArrived);

@@ -35,7 +35,8 @@ class ScriptedFleet : public testing::Test {
                              tracker_address_, decode_calls_);
     }
     gateway_ = create_gateway(gateway_runtime_ ? *gateway_runtime_ : gateway_process_, options_);
-    server_ = http::start_server(gateway_process_, {.address = {.port = 8000}});
+    server_ = http::start_server(gateway_process_,
+                                 {.address = {.port = 8000}, .relay_threads = relay_threads_});
     gateway_->add_routes(*server_);
     client_ = http::create_client(world_.start_process("client"), server_->get_address());
     world_.run_for(3s);
@@ -120,6 +121,10 @@ class ScriptedFleet : public testing::Test {
   simulation::Process& gateway_process_ = world_.start_process("gateway");
   /// If set, it wraps `gateway_process_` for the gateway.
   std::unique_ptr<Runtime> gateway_runtime_;
+  /// CTest runs all tests again with this variable. The tasks of both threads then share a process.
+  std::vector<Runtime*> relay_threads_ = std::getenv("KVHANDOFF_TEST_RELAY_THREAD") != nullptr
+                                             ? std::vector<Runtime*>{&gateway_process_}
+                                             : std::vector<Runtime*>{};
   GatewayOptions options_{.trackers = {tracker_address_},
                           .on_event = events_.create_sink(gateway_process_)};
   std::deque<EngineCall> prefill_calls_;

@@ -32,14 +32,15 @@ class CongestedStream final : public Stream {
 
 TEST(SlowReader, IsClosedOnlyWhenItHasStoppedReading) {
   simulation::World world(1, {});
+  ServerState server{.router = Router(), .retry_delay = RetryDelay(1)};
   ServerContext context{.runtime = world.start_process("server"),
-                        .router = Router(),
+                        .server = server,
                         .destroy_connection = [](Connection& /*connection*/) {}};
-  context.router.add_route("GET", "/stream", Access::kPublic,
-                           [](const Request& /*request*/, Responder& responder) {
-                             responder.start_stream({.body = std::string(1 << 20, 'x')});
-                             return std::make_unique<PendingResponse>();
-                           });
+  server.router.add_route("GET", "/stream", Access::kPublic,
+                          [](const Request& /*request*/, Responder& responder) {
+                            responder.start_stream({.body = std::string(1 << 20, 'x')});
+                            return std::make_unique<PendingResponse>();
+                          });
   auto owned_stream = std::make_unique<CongestedStream>();
   CongestedStream& stream = *owned_stream;
   Connection connection(context, std::move(owned_stream));
@@ -52,9 +53,9 @@ TEST(SlowReader, IsClosedOnlyWhenItHasStoppedReading) {
     }
   };
   write_chunks(40, /*read_bytes=*/1000);
-  EXPECT_EQ(context.statistics.slow_client_count, 0);
+  EXPECT_EQ(server.statistics.slow_client_count, 0);
   write_chunks(12, /*read_bytes=*/0);
-  EXPECT_EQ(context.statistics.slow_client_count, 1);
+  EXPECT_EQ(server.statistics.slow_client_count, 1);
 }
 
 }  // namespace

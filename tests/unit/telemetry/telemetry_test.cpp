@@ -38,7 +38,7 @@ struct FakeServer : http::Server, http::Responder {
   void disable_keep_alive() override {}
   void stop_accepting() override {}
   [[nodiscard]] Address get_address() const override { return {}; }
-  [[nodiscard]] const http::ServerStatistics& get_statistics() const override { return statistics; }
+  [[nodiscard]] http::ServerStatistics get_statistics() const override { return statistics; }
   void send_response(const http::Response& response) override { last_response = response; }
   void start_stream(const http::Response& /*response*/) override { FAIL(); }
   void write_chunk(std::string_view /*data*/) override { FAIL(); }

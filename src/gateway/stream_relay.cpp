@@ -1,0 +1,32 @@
+#include "gateway/stream_relay.h"
+
+#include "http/prefetch.h"
+#include "tools/telemetry/request_metrics.h"
+
+namespace kvhandoff::gateway {
+
+void StreamRelay::start_loan(http::Exchange& exchange, http::Responder& responder,
+                             StreamParser& parser, telemetry::TokenGapMeter& gap_meter) {
+  loan_.end();
+  parser_ = &parser;
+  gap_meter_ = &gap_meter;
+  loan_.start(exchange, responder, *this);
+}
+
+bool StreamRelay::filter_input(std::string& input, std::string& output) {
+  http::prefetch_memory(parser_, sizeof(*parser_));
+  const std::size_t old_event_count = parser_->get_event_count();
+  has_parsed_end_ = parser_->filter_events(input, output).state != OutputStatus::State::kOpen;
+  const TimePoint now = relay_thread_->get_time();
+  if (parser_->get_event_count() > old_event_count) {
+    event_time_.store(now, std::memory_order_relaxed);
+    has_progress_.store(true, std::memory_order_relaxed);
+  }
+  if (!output.empty()) {
+    output_time_.store(now, std::memory_order_relaxed);
+    gap_meter_->record_output(now);
+  }
+  return !has_parsed_end_;
+}
+
+}  // namespace kvhandoff::gateway

@@ -1,0 +1,51 @@
+// Exchanges whose connections are on a relay thread. journal/gateway-threads.md has the design.
+#pragma once
+
+#include "http/client.h"
+#include "http/server.h"
+
+namespace kvhandoff::http {
+
+/// Runs each exchange on `Request::relay_thread`, through a client that `create_client` creates on
+/// that thread. The caller still sees the exchange change only on `runtime`, before `on_progress`.
+/// The relay threads outlive the client and its exchanges, and then run their posted tasks.
+[[nodiscard]] std::unique_ptr<Client> create_relayed_client(
+    Runtime& runtime, std::function<std::unique_ptr<Client>(Runtime&)> create_client);
+
+/// Turns the body of an exchange into the chunks of a response.
+class StreamFilter {
+ public:
+  /// Moves what it can from the front of `input` to `output`. Returns false to end the loan: the
+  /// exchange's `on_progress` then runs with the rest of `input`.
+  virtual bool filter_input(std::string& input, std::string& output) = 0;
+
+ protected:
+  ~StreamFilter() = default;
+};
+
+class ExchangeChannel;
+
+/// Lends a `StreamFilter` to the relay thread that has both an exchange and a response, so that a
+/// stream passes no other thread. Use it on the thread of those two objects.
+///
+/// Each byte of the body reaches either the filter or `Exchange::get_response`, in order. The
+/// filter's output follows all calls of the `Responder` before `start`, and precedes those after
+/// `end`. The end or failure of the exchange always reaches `on_progress`.
+class StreamLoan {
+ public:
+  StreamLoan() = default;
+  StreamLoan(const StreamLoan&) = delete;
+  StreamLoan& operator=(const StreamLoan&) = delete;
+  ~StreamLoan() { end(); }
+
+  /// Does nothing if the two have different relay threads or none, if the exchange has ended, or if
+  /// its `on_progress` is due. `responder` has started a stream.
+  void start(Exchange& exchange, Responder& responder, StreamFilter& filter);
+  /// When it returns, the filter neither runs nor will run. It waits at most for one call of it.
+  void end();
+
+ private:
+  std::shared_ptr<ExchangeChannel> channel_;
+};
+
+}  // namespace kvhandoff::http

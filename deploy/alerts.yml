@@ -7,7 +7,8 @@ groups:
         expr: sum(increase(kvhandoff_events_total{event="finish", reason="failed"}[5m])) > 0
         labels: {severity: page}
         annotations:
-          summary: Accepted requests failed, so several domains or decode workers were lost at once.
+          summary: Accepted requests have failed.
+          description: Read the cause in kvhandoff_request_errors_total. Look for worker_lost and verdicts.
 
       - alert: KvhandoffOverloaded
         expr: >-
@@ -17,6 +18,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: More than 5% of requests are refused. kvhandoff_request_errors_total has the cause.
+          description: Scale each role to its kvhandoff_required_instances.
 
       - alert: KvhandoffTooFewInstances
         expr: >-
@@ -26,6 +28,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.model }} needs {{ $value }} {{ $labels.role }} instances."
+          description: Add them. The count includes headroom and the reserve for a lost host.
 
       - alert: KvhandoffNoDecodeWorker
         expr: kvhandoff_connected_workers == 0
@@ -33,6 +36,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Gateway {{ $labels.instance }} reaches no decode worker."
+          description: Check its network, its trackers and its secret.
 
       - alert: KvhandoffTrackerMajorityLost
         # A tracker that has left service discovery has no `up` series. So the size of the set comes
@@ -45,12 +49,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No majority of trackers is up, so every request is prefilled locally.
+          description: Restart them. They keep no state.
 
       - alert: KvhandoffPodExcluded
         expr: sum by (verdict) (increase(kvhandoff_events_total{event="verdict"}[5m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "A pod was declared {{ $labels.verdict }}. The trackers' logs have the evidence."
+          description: Run `kvhandoff status --address TRACKER:ADMIN_PORT`. One lost pod fails no request.
 
       - alert: KvhandoffPodDegraded
         expr: max(kvhandoff_degraded_pods) > 0
@@ -58,6 +64,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A pod is much slower than its peers. `kvhandoff status` on a gateway names it.
+          description: Check its device and its link.
 
       - alert: KvhandoffNodeNotReady
         expr: kvhandoff_ready == 0
@@ -65,6 +72,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} runs, but takes no work. Its log has the cause."
+          description: See "When a node does not join" in docs/operations.md.
 
       - alert: KvhandoffInstanceUnused
         # vLLM has no kvhandoff_ready. It has this series for each of its instances.
@@ -76,6 +84,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A vLLM {{ $labels.role }} instance runs, but no gateway uses it."
+          description: Look for it in `kvhandoff status` on a gateway, and read its log.
 
       - alert: KvhandoffFastPathDegraded
         # The kernel always copies behind a veth pair or a tunnel, which no operator can change.
@@ -83,6 +92,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} copies the blocks that it sends: {{ $labels.reason }}."
+          description: >-
+            As the reason says, allow vmsplice in its seccomp profile, raise fs.pipe-user-pages-soft
+            or RLIMIT_MEMLOCK, or use private memory.
 
       - alert: KvhandoffHighFallbackRatio
         expr: >-
@@ -94,6 +106,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: More than 10% of requests are prefilled on decode workers, although a handoff is faster.
+          description: Group the event `fallback` by its reason.
 
       - alert: KvhandoffChecksumMismatch
         # On a vLLM instance, the series appears with its first event.
@@ -104,6 +117,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Decode worker {{ $labels.instance }} received and discarded corrupt blocks."
+          description: Check the memory and the network of the pod that its `abandon` event names.
 
       - alert: KvhandoffPoolNearlyFull
         expr: >-
@@ -113,6 +127,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The KV pool of {{ $labels.instance }} is more than 90% allocated."
+          description: Enlarge the pool, or add instances.
 
       - alert: KvhandoffConnectionLimitNear
         expr: kvhandoff_http_connections / kvhandoff_http_max_connections > 0.9
@@ -120,3 +135,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is near its connection limit. Raise RLIMIT_NOFILE."
+          description: Add gateways if RLIMIT_NOFILE cannot be raised.

@@ -22,6 +22,8 @@ void list_instances(const InstancePool& pool, const char* role, const std::strin
     const proto::AgentMessage::Load& load = instance->get_load();
     const std::uint64_t cache_tokens = instance->get_hello().max_cache_tokens();
     const std::uint64_t used_tokens = cache_tokens - std::min(cache_tokens, load.free_tokens());
+    const std::uint64_t running_count =
+        load.stream_count() - std::min(load.stream_count(), load.pending_count());
     statuses.push_back(
         {.role = role,
          .model = model_name,
@@ -30,9 +32,10 @@ void list_instances(const InstancePool& pool, const char* role, const std::strin
          .state = describe_state(pool, *instance),
          .queue_ms = load.wait_us() / 1000,
          .prefill_ms = static_cast<std::uint64_t>(std::llround(load.unit_seconds() * 1e6)),
-         .running_count = load.stream_count() - std::min(load.stream_count(), load.pending_count()),
+         .running_count = running_count,
          .pending_count = load.pending_count(),
-         .step_ms = load.step_interval_us() / 1000,
+         // Without steps, the agent's estimate decays towards its prior.
+         .step_ms = running_count > 0 ? load.step_interval_us() / 1000 : 0,
          .cache_percent = 100 * used_tokens / std::max(cache_tokens, 1UL)});
   }
 }

@@ -203,9 +203,9 @@ std::string format_instances(const NodeStatus& status, std::string_view role) {
         fmt::format("{} ({}{}{}) is {}: ", instance.name, instance.model,
                     instance.model.empty() ? "" : " at ", instance.api_address, instance.state));
     if (is_decode) {
-      line += fmt::format("{} running, {} without a token, {} ms a step, {}% of its cache used",
-                          instance.running_count, instance.pending_count, instance.step_ms,
-                          instance.cache_percent);
+      line += fmt::format("{} running, {} without a token, {}% of its cache used",
+                          instance.running_count, instance.pending_count, instance.cache_percent);
+      if (instance.step_ms > 0) line += fmt::format(", {} ms a step", instance.step_ms);
     } else {
       line += fmt::format("{} ms queued, {} ms for 1,000 tokens", instance.queue_ms,
                           instance.prefill_ms);

@@ -15,7 +15,7 @@ from pathlib import Path
 from chat.model import create_checkpoint
 from chat.setups import DEFAULT_INSTANCE_COUNTS, SETUPS
 from chat.summary import print_summary
-from chat.trial import Trial, run_trial
+from chat.trial import Trial, run_trials
 from harness.faults import ALL_FAULTS
 from harness.fleet import DEFAULT_BINARY
 
@@ -32,7 +32,13 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--setups", nargs="+", choices=SETUPS, default=DEFAULT_SETUPS)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--rates", type=float, nargs="+", default=[4.0], help="turns per second")
-    parser.add_argument("--faults", nargs="+", choices=["none", *ALL_FAULTS], default=["none"])
+    parser.add_argument(
+        "--faults",
+        nargs="+",
+        choices=["none", *ALL_FAULTS],
+        default=["none"],
+        help="with none, the other trials also get paired waits",
+    )
     parser.add_argument("--seconds", type=float, default=60, help="measured time of each trial")
     parser.add_argument("--layers", type=int, choices=range(1, 31), default=4, metavar="1..30")
     parser.add_argument(
@@ -45,12 +51,13 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def list_trials(options: argparse.Namespace) -> Iterator[Trial]:
-    """The set-ups take turns under the same conversations, in an order that the seed rotates."""
-    for seed, rate, fault in itertools.product(options.seeds, options.rates, options.faults):
+def list_trial_groups(options: argparse.Namespace) -> Iterator[list[Trial]]:
+    """Each group shares a fleet. The set-ups take turns, in an order that the seed rotates."""
+    counts = tuple(options.instances)
+    for seed, rate in itertools.product(options.seeds, options.rates):
         offset = seed % len(options.setups)
         for setup in options.setups[offset:] + options.setups[:offset]:
-            yield Trial(setup, seed, rate, fault, options.seconds, tuple(options.instances))
+            yield [Trial(setup, seed, rate, f, options.seconds, counts) for f in options.faults]
 
 
 def main() -> None:
@@ -63,12 +70,14 @@ def main() -> None:
     directory.mkdir(parents=True)
     model_directory, results_path = directory / "model", directory / "results.jsonl"
     create_checkpoint(model_directory, options.layers)
-    for trial in list_trials(options):
-        print(trial, flush=True)
-        trial_directory = directory / f"{trial.setup}-{trial.fault}-{trial.rate:g}-{trial.seed}"
-        result = run_trial(trial, trial_directory, model_directory, options.binary.resolve())
-        with results_path.open("a") as results_file:
-            results_file.write(json.dumps(result | {"setup": trial.setup + options.label}) + "\n")
+    for trials in list_trial_groups(options):
+        fleet_directory = directory / f"{trials[0].setup}-{trials[0].rate:g}-{trials[0].seed}"
+        for result in run_trials(
+            trials, fleet_directory, model_directory, options.binary.resolve()
+        ):
+            result["setup"] += options.label
+            with results_path.open("a") as results_file:
+                results_file.write(json.dumps(result) + "\n")
     print_summary([results_path])
 
 

@@ -19,6 +19,7 @@ Record = dict[str, Any]
 class TurnFigures:
     trial: Record
     record: Record
+    conversation_index: int
     index: int
     # What one cache of all earlier prompts would hold, and one that also has their answers.
     cached_prompt_tokens: int
@@ -64,6 +65,11 @@ class TurnFigures:
         faults = self.list_concurrent_faults()
         return next((f for f in faults if is_unattributed or f["pod"] == self.record["pod"]), None)
 
+    def get_pair_key(self) -> tuple[object, ...]:
+        """Equal for the same turn in trials that differ only in their faults."""
+        trial_values = (self.trial[key] for key in ("setup", "seed", "rate"))
+        return *trial_values, self.conversation_index, self.index
+
     def has_lost_its_pod(self) -> bool:
         """Whether the turn was sent during a fault of `previous_pod`."""
         return any(
@@ -100,7 +106,7 @@ class TurnFigures:
 
 def list_all_turns(trial: Record) -> Iterator[TurnFigures]:
     applications: set[int] = set()
-    for conversation in trial["conversations"]:
+    for conversation_index, conversation in enumerate(trial["conversations"]):
         prompt_tokens, output_tokens = SYSTEM_PROMPT_TOKENS if applications else 0, 0
         if conversation["application_index"] in applications:
             prompt_tokens += APPLICATION_TOKENS
@@ -108,7 +114,7 @@ def list_all_turns(trial: Record) -> Iterator[TurnFigures]:
         pod = None
         for index, record in enumerate(conversation["turns"]):
             counts = [n - n % BLOCK_TOKENS for n in (prompt_tokens, prompt_tokens + output_tokens)]
-            yield TurnFigures(trial, record, index, counts[0], counts[1], pod)
+            yield TurnFigures(trial, record, conversation_index, index, counts[0], counts[1], pod)
             pod = record["pod"] or pod
             prompt_tokens, output_tokens = record["prompt_tokens"], record["output_tokens"]
 

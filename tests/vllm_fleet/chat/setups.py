@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -70,19 +71,20 @@ SETUPS = {
 }
 
 
-def start_setup(
+def start_fleet(
     setup: Setup,
     instance_counts: tuple[int, int],
     directory: Path,
     model_directory: Path,
     binary: Path,
     stack: contextlib.ExitStack,
-) -> tuple[Fleet, list[str]]:
-    """Returns a fleet that is ready, and the URLs of its routers or gateways."""
+) -> Fleet:
+    """Returns a fleet that is ready."""
     flags, environment = ENGINE_FLAGS.split(), dict(ENVIRONMENT)
     if setup.connector != "kvhandoff":
         flags += ["--worker-extension-cls", "chat.nixl_extension.Extension"]
-        environment["PYTHONPATH"] = str(Path(__file__).parents[1])
+        paths = str(Path(__file__).parents[1]), os.environ.get("PYTHONPATH")
+        environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
     if "kv_aware" in (setup.router_flags or ""):
         flags += ["--enable-scale-out", "--prefix-caching-hash-algo", "sha256_cbor"]
         flags += ["--kv-events-config", json.dumps(CACHE_EVENTS)]
@@ -102,11 +104,16 @@ def start_setup(
     )
     fleet = Fleet(options, stack)
     fleet.wait_until_ready()
+    return fleet
+
+
+def start_routers(setup: Setup, fleet: Fleet, stack: contextlib.ExitStack) -> list[str]:
+    """Returns the URLs of the routers or gateways."""
     if setup.router_flags is None:
-        return fleet, [stack.enter_context(fleet.run_gateway(i)) for i in range(ROUTER_COUNT)]
+        return [stack.enter_context(fleet.run_gateway(i)) for i in range(ROUTER_COUNT)]
     router_flags = setup.router_flags.split()
     proxy_urls = [
         stack.enter_context(fleet.run_proxy(index)) if setup.has_gateway_proxy else ""
         for index in range(ROUTER_COUNT)
     ]
-    return fleet, [stack.enter_context(fleet.run_router(router_flags, url)) for url in proxy_urls]
+    return [stack.enter_context(fleet.run_router(router_flags, url)) for url in proxy_urls]

@@ -1,9 +1,10 @@
 """Prints Markdown tables, pooled over every trial in the result files."""
 
 import collections
+import functools
 import json
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from chat.figures import (
@@ -18,6 +19,7 @@ from harness.client import get_percentile
 TTFT_LIMIT_MS = 1000
 TOKEN_GAP_LIMIT_MS = 100
 FAULT_BUDGETS_MS = (500, 1000)
+PAIRED_WAIT_LIMIT_MS = 1000
 TIMELINE_SPANS = (
     ("sent", "admit"),
     ("sent", "prefill_start"),
@@ -135,6 +137,27 @@ def describe_next_turns(trials: Sequence[Record]) -> Row:
     }
 
 
+def describe_sessions(baseline: Mapping[object, TurnFigures], trials: Sequence[Record]) -> Row:
+    """`baseline` has the correct turns of the trials without faults, by their pair keys."""
+    waits_ms: dict[bool, list[float]] = {True: [], False: []}
+    for turn in list_measured_turns(*trials):
+        if pair := baseline.get(turn.get_pair_key()):
+            is_affected = turn.has_lost_its_pod() or turn.find_fault() is not None
+            waits_ms[is_affected].append(turn.get_decode_ttft_ms() - pair.get_decode_ttft_ms())
+    shares = {
+        is_affected: format_share([wait_ms <= PAIRED_WAIT_LIMIT_MS for wait_ms in values])
+        for is_affected, values in waits_ms.items()
+    }
+    return {
+        "Affected": len(waits_ms[True]),
+        "Session goodput": shares[True],
+        "Paired wait": format_times(waits_ms[True]),
+        "Other turns": len(waits_ms[False]),
+        "Within 1 s": shares[False],
+        "Their paired wait": format_times(waits_ms[False]),
+    }
+
+
 def print_table(
     trials: Iterable[Record], keys: Sequence[str], describe: Callable[[Sequence[Record]], Row]
 ) -> None:
@@ -159,4 +182,10 @@ def print_summary(paths: Sequence[Path]) -> None:
     print_table(gateway_trials, ("rate", "setup"), describe_timeline)
     print_table(fault_trials, ("fault", "rate", "setup"), describe_faults)
     print_table(fault_trials, ("fault", "rate", "setup"), describe_next_turns)
+    baseline: dict[object, TurnFigures] = {
+        turn.get_pair_key(): turn for turn in list_measured_turns(*load_trials) if turn.is_correct()
+    }
+    if baseline:
+        describe = functools.partial(describe_sessions, baseline)
+        print_table(fault_trials, ("fault", "rate", "setup"), describe)
     print_table(trials, ("setup",), describe_errors)

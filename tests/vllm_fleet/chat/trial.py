@@ -1,4 +1,4 @@
-"""One trial: a new fleet, conversations at one rate, and repeated faults of one kind."""
+"""A trial has conversations at one rate, and repeated faults of one kind."""
 
 import collections
 import contextlib
@@ -7,7 +7,7 @@ import os
 import random
 import re
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from itertools import pairwise
@@ -18,7 +18,7 @@ import numpy
 
 from chat.client import ChatClient, Turn
 from chat.model import Reference
-from chat.setups import SETUPS, start_setup
+from chat.setups import SETUPS, start_fleet, start_routers
 from chat.workload import Conversation, generate_conversations
 from harness.client import create_body, create_prompt, get_percentile
 from harness.engine import Engine
@@ -136,37 +136,33 @@ def describe_turn(fleet: Fleet, turn: Turn, event_times_ms: dict[str, float]) ->
     }
 
 
-def describe_conversations(
-    fleet: Fleet, conversations: Sequence[Conversation], turn_lists: Sequence[list[Turn]]
-) -> list[Record]:
-    """A turn has the time of its last `transfer_end`, and of the first of any other event."""
+def collect_event_times(events: Sequence[Record]) -> dict[str, dict[str, float]]:
+    """A request has the time of its last `transfer_end`, and of the first of any other event."""
     times_ms: dict[str, dict[str, float]] = collections.defaultdict(dict)
-    for event in fleet.read_events():
+    for event in events:
         request_times_ms = times_ms[event.get("request_id", "")]
         if event["event"] == "transfer_end" or event["event"] not in request_times_ms:
             request_times_ms[event["event"]] = event["time_ms"]
-    return [
-        {
-            "application_index": conversation.application_index,
-            "turns": [
-                describe_turn(fleet, turn, times_ms[turn.stream.request_id]) for turn in turns
-            ],
-        }
-        for conversation, turns in zip(conversations, turn_lists, strict=True)
-    ]
+    return times_ms
 
 
-def run_trial(trial: Trial, directory: Path, model_directory: Path, binary: Path) -> Record:
+@dataclass(frozen=True)
+class UncheckedResult:
+    figures: Record
+    conversations: list[Conversation]
+    turn_lists: list[list[Turn]]
+    event_times_ms: dict[str, dict[str, float]]
+
+
+def run_trial(trial: Trial, fleet: Fleet, variant_index: int) -> UncheckedResult:
+    """Starts new routers. Each trial on `fleet` needs its own `variant_index`."""
     setup = SETUPS[trial.setup]
     total_s = WARM_UP_S + trial.duration_s
-    conversations = list(generate_conversations(trial.seed, trial.rate, total_s))
-    result = asdict(trial)
+    conversations = list(generate_conversations(trial.seed, trial.rate, total_s, variant_index))
+    figures = asdict(trial)
     with contextlib.ExitStack() as stack:
         executor = stack.enter_context(ThreadPoolExecutor(len(conversations)))
-        fleet, urls = start_setup(
-            setup, trial.instance_counts, directory, model_directory, binary, stack
-        )
-        result["prefill_cost"] = measure_prefill_cost(fleet.prefill_engines)
+        urls = start_routers(setup, fleet, stack)
         initial_token_count = count_computed_tokens(fleet)
         # A full collection would pause the clients for longer than the token-gap limit.
         gc.disable()
@@ -183,18 +179,48 @@ def run_trial(trial: Trial, directory: Path, model_directory: Path, binary: Path
             for conversation in conversations
         ]
         time.sleep(WARM_UP_S)
-        result["start_ms"] = start_ms + WARM_UP_S * 1000
+        figures["start_ms"] = start_ms + WARM_UP_S * 1000
         has_faults = trial.fault != "none"
-        result["faults"] = inject_faults(fleet, trial.fault, end_ms) if has_faults else []
+        figures["faults"] = inject_faults(fleet, trial.fault, end_ms) if has_faults else []
         turn_lists = [future.result() for future in futures]
-        result["crashed_engines"] = [each.name for each in fleet.engines if each.has_crashed()]
-        if not has_faults and not result["crashed_engines"]:
-            result["computed_tokens"] = count_computed_tokens(fleet) - initial_token_count
-        result["exclusions"] = [
-            event
-            for event in fleet.read_events(start_ms)
-            if event["event"] in ("verdict", "pod_degraded")
-        ]
+        figures["crashed_engines"] = [each.name for each in fleet.engines if each.has_crashed()]
+        if not has_faults and not figures["crashed_engines"]:
+            figures["computed_tokens"] = count_computed_tokens(fleet) - initial_token_count
+        events = fleet.read_events(start_ms)
+    figures["exclusions"] = [e for e in events if e["event"] in ("verdict", "pod_degraded")]
+    return UncheckedResult(figures, conversations, turn_lists, collect_event_times(events))
+
+
+def check_result(fleet: Fleet, result: UncheckedResult, reference: Reference) -> Record:
+    """Returns the record of the trial. The fleet may have ended."""
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
-        list(executor.map(Reference(model_directory).check_conversation, filter(None, turn_lists)))
-    return result | {"conversations": describe_conversations(fleet, conversations, turn_lists)}
+        list(executor.map(reference.check_conversation, filter(None, result.turn_lists)))
+    conversations = [
+        {
+            "application_index": conversation.application_index,
+            "turns": [
+                describe_turn(fleet, turn, result.event_times_ms[turn.stream.request_id])
+                for turn in turns
+            ],
+        }
+        for conversation, turns in zip(result.conversations, result.turn_lists, strict=True)
+    ]
+    return result.figures | {"conversations": conversations}
+
+
+def run_trials(
+    trials: Sequence[Trial], directory: Path, model_directory: Path, binary: Path
+) -> Iterator[Record]:
+    """Runs `trials`, which differ only in their faults, on one new fleet."""
+    setup, instance_counts = SETUPS[trials[0].setup], trials[0].instance_counts
+    with contextlib.ExitStack() as stack:
+        fleet = start_fleet(setup, instance_counts, directory, model_directory, binary, stack)
+        prefill_cost = measure_prefill_cost(fleet.prefill_engines)
+        reference = Reference(model_directory)
+        for index, trial in enumerate(trials):
+            print(trial, flush=True)
+            record = check_result(fleet, run_trial(trial, fleet, index), reference)
+            yield record | {"prefill_cost": prefill_cost}
+            for engine in filter(Engine.has_crashed, fleet.engines):
+                engine.restart()
+            fleet.wait_until_ready()

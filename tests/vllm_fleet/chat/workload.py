@@ -63,11 +63,14 @@ def _generate_plans(generator: random.Random, time_s: float) -> Iterator[TurnPla
 
 
 def generate_conversations(
-    seed: int, turns_per_s: float, duration_s: float
+    seed: int, turns_per_s: float, duration_s: float, variant_index: int = 0
 ) -> Iterator[Conversation]:
-    """The actual rate is lower than `turns_per_s`, because a full context ends a conversation."""
+    """The actual rate is lower than `turns_per_s`, because a full context ends a conversation.
+
+    Variants differ only in the first word, so they have equal lengths and share no cached block.
+    """
     generator = random.Random(seed)
-    common_text = _create_text(generator, SYSTEM_PROMPT_TOKENS)
+    common_text = f" {WORDS[variant_index]}" + _create_text(generator, SYSTEM_PROMPT_TOKENS - 1)
     indices = range(APPLICATION_COUNT)
     system_prompts = [common_text + _create_text(generator, APPLICATION_TOKENS) for _ in indices]
     weights = [(index + 1) ** -APPLICATION_ZIPF_EXPONENT for index in indices]

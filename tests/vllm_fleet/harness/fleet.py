@@ -142,7 +142,8 @@ class Fleet:
     def run_router(self, flags: Sequence[str] = (), proxy_url: str = "") -> Iterator[str]:
         """Yields the URL of a vllm-router in front of the engines."""
         url = f"http://127.0.0.1:{(port := find_free_port())}"
-        command = [Path(sys.executable).with_name("vllm-router"), "--vllm-pd-disaggregation"]
+        command: list[object]
+        command = [sys.executable, "-m", "vllm_router.launch_router", "--vllm-pd-disaggregation"]
         command += ["--port", port, "--prometheus-port", find_free_port(), *flags]
         for engine in self.engines:
             command += ["--prefill" if engine in self.prefill_engines else "--decode", engine.url]

@@ -269,6 +269,8 @@ void AgentCore::handle_history_messages(Connection& connection,
       cancel_history_load(*id, cancellation);
     }
   }
+  if (message.reports_missing_lease())
+    missing_lease_end_ = get_time() + timeouts::kMissingLeaseTime;
 }
 
 void AgentCore::handle_message(Connection& connection, const proto::GatewayMessage& message) {
@@ -367,6 +369,7 @@ void AgentCore::flush_output() {
   load.set_is_paused(is_paused_);
   load.set_refused_count(refused_count_);
   load.set_cache_pressure(static_cast<float>(prefix_directory_.estimate_cache_pressure(now)));
+  load.set_lacks_lease(now < missing_lease_end_);
   if (loss_meter_) {
     measure_packet_loss(now);
     load.set_is_lossy(is_host_lossy());

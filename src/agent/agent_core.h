@@ -203,6 +203,8 @@ class AgentCore : private HistoryOffers::Owner {
 
   proto::AgentMessage::Adapters adapters_;
   PrefixDirectory prefix_directory_{options_.prefix_cache_tokens};
+  /// See `Load::lacks_lease`.
+  TimePoint missing_lease_end_ = TimePoint::min();
   RequestId last_id_ = 0;
   /// See `Load::refused_count`.
   std::uint64_t refused_count_ = 0;

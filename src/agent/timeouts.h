@@ -29,6 +29,9 @@ inline constexpr Duration kMaxPayloadGap = milliseconds(1500);
 /// An agent tells all gateways when the end of its queue has moved by more than this. So gateways
 /// rarely choose the same idle instance, and prefills that are shorter cost no message.
 inline constexpr Duration kMaxQueueDrift = milliseconds(50);
+/// Gateways do not watch the verdicts on decode instances. After a load from one has failed for a
+/// verdict, its agent keeps all of them from planning another for this long.
+inline constexpr Duration kMissingLeaseTime = seconds(2);
 /// An agent closes the connection of a gateway that has been silent for this long. A prefill agent
 /// with requests of that gateway does so sooner, because their offers may fill its memory.
 inline constexpr Duration kGatewayTimeout = seconds(16);

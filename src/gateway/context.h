@@ -7,7 +7,7 @@
 #include "gateway/failed_links.h"
 #include "gateway/instance_pool.h"
 #include "gateway/link_jitter.h"
-#include "gateway/load_time_estimator.h"
+#include "gateway/route_times.h"
 #include "gateway/scaling_monitor.h"
 #include "kvhandoff/policy/admission_controller.h"
 #include "kvhandoff/policy/cost_estimator.h"
@@ -106,7 +106,7 @@ struct Context {
   ScalingMonitor scaling{prefill_pool, decode_pool};
   LinkJitter link_jitter{};
   FailedLinks failed_links{};
-  LoadTimeEstimator history_load_time{};
+  RouteTimes route_times{};
   /// The time from the end of remote prefill to the first token. Its unit is a transferred token.
   policy::CostEstimator delivery_cost{{.horizon = timeouts::kSustainedSpeedHorizon}};
 

@@ -320,6 +320,10 @@ void Handoff::handle_decode_arrival(const proto::Report::Arrived& arrived) {
   if (prefill_ || fallback_) return send_assignment();
 
   // The decode instance was asked first.
+  if (arrived.wait_us() == 0) {
+    context_.route_times.decode_intake.add_limited_sample(get_time(), arrived.prompt_tokens(),
+                                                          get_time() - decode_->get_start_time());
+  }
   const Placement placement = create_placement();
   const std::optional<policy::Choice> remote =
       request_.body.is_transferable() ? placement.select_prefill() : std::nullopt;
@@ -364,11 +368,12 @@ void Handoff::record_delivery() {
   context_.link_jitter.record_delivery(now, prefill_->domain.host, progress.get_max_link_delay());
   // The limit keeps one slow link from raising the figure by which it is judged.
   const Duration max_time = 2 * estimate_delivery_time() + timeouts::kPollInterval;
-  context_.delivery_cost.add_sample(
-      now,
-      static_cast<double>(request_.placement.demand.token_count) -
-          static_cast<double>(prefill_->history.get_handoff_begin().value_or(0)),
-      std::min(now - std::max(progress.get_compute_end(), assignment_time_), max_time));
+  const Duration time = now - std::max(progress.get_compute_end(), assignment_time_);
+  const std::size_t token_count =
+      request_.placement.count_handoff_tokens(prefill_->history.get_handoff_begin().value_or(0));
+  context_.delivery_cost.add_sample(now, static_cast<double>(token_count),
+                                    std::min(time, max_time));
+  context_.route_times.delivery.add_limited_sample(now, token_count, time);
 }
 
 void Handoff::record_link_failure() const {

@@ -20,6 +20,12 @@ std::size_t count_tokens(const policy::Demand& demand, double share) {
   return static_cast<std::size_t>(share * static_cast<double>(demand.token_count));
 }
 
+/// Whether the trackers, and so all loaders, reject the source.
+bool is_verdict(FallbackReason reason) {
+  return reason == FallbackReason::kNoLease || reason == FallbackReason::kPodQuarantined ||
+         reason == FallbackReason::kPodDead;
+}
+
 }  // namespace
 
 HistoryTransfer::HistoryTransfer(const RequestScope& request, PrefixHits& hits, Dispatch& prefill,
@@ -30,6 +36,7 @@ HistoryTransfer::HistoryTransfer(const RequestScope& request, PrefixHits& hits, 
       prefill_(prefill),
       prefill_tokens_(count_tokens(request.placement.demand, choice.cached_share)),
       prefill_wait_(choice.published_wait),
+      is_instance_idle_(choice.wait <= choice.load_time),
       expected_end_(count_tokens(request.placement.demand, choice.history_share)) {
   history_.set_attempt(attempt);
 }
@@ -45,6 +52,10 @@ void HistoryTransfer::prepare_dispatch(proto::Dispatch& message) {
       can_load && (expected_end_ > 0 || create_placement().has_decode_history());
   if (!needs_plan || decode_tokens_) handoff_begin_ = count_omitted_tokens();
   if (can_load && handoff_begin_) message.set_handoff_begin_token(*handoff_begin_);
+  if (is_instance_idle_) {
+    RouteTimes& times = context_.route_times;
+    intake_estimator_ = needs_plan && !decode_tokens_ ? &times.joint_intake : &times.prefill_intake;
+  }
   if (!needs_plan) return;
   state_ = State::kPlanning;
   message.set_expected_history_tokens(expected_end_);
@@ -81,6 +92,7 @@ void HistoryTransfer::record_prefill_report(const proto::Report& report) {
     prompt_tokens_ = report.arrived().prompt_tokens();
     prefill_tokens_ = report.arrived().cached_tokens();
     prefill_wait_ = from_microseconds(report.arrived().wait_us());
+    if (!awaits_plan()) record_intake();
     advance_plan();
   } else if (report.has_planned() && awaits_plan()) {
     handoff_begin_ = report.planned().handoff_begin_token();
@@ -108,6 +120,7 @@ void HistoryTransfer::request_third_source() {
   if (source == nullptr) return;
   const bool is_prefill = source->get_hello().is_prefill();
   third_tokens_.reset();
+  intake_estimator_ = nullptr;
   third_.emplace(context_.runtime, is_prefill ? context_.prefill_pool : context_.decode_pool,
                  source->get_id(), std::bind_front(&HistoryTransfer::handle_third_report, this));
   proto::Dispatch message;
@@ -154,7 +167,15 @@ void HistoryTransfer::check_source(bool sends_poll) {
   if (sends_poll) third_->send_poll();
 }
 
+void HistoryTransfer::record_intake() {
+  if (LinearTimeEstimator* estimator = std::exchange(intake_estimator_, nullptr)) {
+    estimator->add_limited_sample(get_time(), prompt_tokens_.value_or(0),
+                                  get_time() - prefill_.get_start_time());
+  }
+}
+
 void HistoryTransfer::send_plan() {
+  record_intake();
   state_ = State::kPlanSent;
   proto::PrefillPlan plan;
   plan.set_dispatch_id(prefill_.get_id());
@@ -181,8 +202,8 @@ void HistoryTransfer::request_offer(Instance& source, std::uint64_t dispatch_id,
   const std::size_t max_end = std::max<std::size_t>(prompt_tokens_.value_or(0), 1) - 1;
   const std::size_t begin = prefill_tokens_ / page_tokens * page_tokens;
   const std::size_t end = std::min(cached_tokens, max_end) / page_tokens * page_tokens;
-  const policy::LoadCost cost = context_.history_load_time.estimate_cost(get_time());
-  if (end <= prefill_tokens_ ||
+  const policy::LoadCost cost = context_.route_times.history_load.estimate_cost(get_time());
+  if (end <= prefill_tokens_ || source.get_load().lacks_lease() ||
       !cost.is_worthwhile(end - begin, estimate_saved_time(prefill_tokens_, end), prefill_wait_)) {
     return;
   }
@@ -213,14 +234,18 @@ void HistoryTransfer::handle_load_end(const proto::Report::HistoryEnded& ended) 
     // An engine may start and end a load only between the steps of other prompts. So a delay within
     // the prompt's own wait for the device does not show that loads are slower than expected.
     time = std::max(time - prefill_wait_, std::min(time, expected_load_time_));
-    context_.history_load_time.add_sample(get_time(), token_count,
-                                          std::min(time, max_time + timeouts::kPollInterval));
+    context_.route_times.history_load.add_sample(
+        get_time(), token_count, std::min(time, max_time + timeouts::kPollInterval));
   }
   state_ = ended.has_cause() ? State::kWithoutLoad : State::kLoaded;
   if (!ended.has_cause()) return;
   // A load that the prefill engine declines, or the gateway cancels, says nothing of its source.
   const auto* reason = std::get_if<FallbackReason>(&cause);
   if (reason != nullptr && *reason != FallbackReason::kCancelled) hits_[source_] = 0;
+  Instance* source = third_ ? &third_->get_instance() : find_decode();
+  if (reason != nullptr && is_verdict(*reason) && source != nullptr && source == source_) {
+    source->get_output().set_reports_missing_lease(true);
+  }
   release_source();
 }
 

@@ -69,6 +69,8 @@ class HistoryTransfer {
   void handle_third_report(const proto::Report* report);
   void handle_third_failure();
   void send_plan();
+  /// Call it when the instances that the prefill waits for have the request.
+  void record_intake();
   /// Sets `history_` and asks `source` to offer it, unless computing it is better.
   void request_offer(Instance& source, std::uint64_t dispatch_id, std::size_t cached_tokens,
                      proto::PrefillPlan& plan);
@@ -95,9 +97,13 @@ class HistoryTransfer {
   /// Estimates until the prefill instance has arrived. The first is its prefix hit.
   std::size_t prefill_tokens_;
   Duration prefill_wait_;
+  /// Whether the prefill instance had no other work when it was chosen.
+  const bool is_instance_idle_;
   /// The end of the expected load, or 0 without one; and the same or the expected prefix hit.
   const std::size_t expected_end_;
   const std::size_t expected_tokens_ = std::max(expected_end_, prefill_tokens_);
+  /// Null if the time until the arrivals says nothing of an idle instance's, or has been recorded.
+  LinearTimeEstimator* intake_estimator_ = nullptr;
   /// Empty until the prefill instance has arrived.
   std::optional<std::size_t> prompt_tokens_;
   std::optional<DispatchId> decode_;

@@ -10,7 +10,7 @@ namespace {
 /// each stream, up to the maximum. See journal/history-in-place.md.
 constexpr double kStreamDelayWeight = 0.5;
 constexpr double kMaxStreamDelayWeight = 2;
-/// The same weight for a request that has lost time to a failure, and lacks its history there.
+/// The maximum for a request that has lost time to a failure.
 constexpr double kRescueDelayWeight = 0.75;
 /// This many holders of each role compete as sources.
 constexpr std::size_t kSourceCount = 3;
@@ -38,7 +38,7 @@ std::optional<policy::Choice> Placement::select_prefill(const http::Request* rou
   if (const std::optional<Source> source = select_source(nullptr)) {
     prefill_demand.loadable_tokens = source->history.token_count;
     prefill_demand.load_cost =
-        context_.history_load_time.estimate_cost(context_.runtime.get_time());
+        context_.route_times.history_load.estimate_cost(context_.runtime.get_time());
     prefill_demand.load_cost.latency += source->dispatch_time;
   }
   prefill_demand.accepts = [&](policy::InstanceId instance_id) {
@@ -293,6 +293,7 @@ std::optional<Placement::Source> Placement::select_source(const Instance* loader
         history.token_count % std::max<std::size_t>(instance.get_hello().page_tokens(), 1);
     const bool is_own = may_be_own_decode(instance);
     if (&instance == loader || !instance.get_hello().can_offer_history() ||
+        instance.get_load().lacks_lease() ||
         (!is_own && instance.get_api_state() != ApiMonitor::State::kResponsive)) {
       continue;
     }
@@ -314,7 +315,8 @@ const Instance* Placement::select_third_source(const Instance& loader,
   const std::optional<Source> source = select_source(&loader);
   if (!source || source->history.instance == decode_) return nullptr;
   const std::size_t end = source->history.token_count;
-  policy::LoadCost cost = context_.history_load_time.estimate_cost(context_.runtime.get_time());
+  policy::LoadCost cost =
+      context_.route_times.history_load.estimate_cost(context_.runtime.get_time());
   cost.latency += source->dispatch_time;
   const bool pays =
       end > cached_tokens &&
@@ -357,14 +359,27 @@ Duration Placement::estimate_net_wait(const Route& route) const {
 }
 
 Duration Placement::estimate_time(const Route& route) const {
-  if (!route.prefill) return route.decode.get_total_time();
-  const bool omits_history =
-      can_omit_history(context_.prefill_pool.get_instance(route.prefill->instance_id),
-                       context_.decode_pool.get_instance(route.decode.instance_id));
+  const TimePoint now = context_.runtime.get_time();
+  const RouteTimes& times = context_.route_times;
+  // The queue of the instance advances during the intake and the load.
+  const auto estimate_prefill_end = [&](const policy::Choice& choice, const Instance& instance,
+                                        const LinearTimeEstimator& intake) {
+    const Duration intake_time =
+        has_arrived(instance) ? Duration{} : intake.estimate_time(now, demand.token_count);
+    return std::max(choice.wait, intake_time + choice.load_time) + choice.service_time;
+  };
+  const Instance& decode = context_.decode_pool.get_instance(route.decode.instance_id);
+  if (!route.prefill) return estimate_prefill_end(route.decode, decode, times.decode_intake);
+  const Instance& prefill = context_.prefill_pool.get_instance(route.prefill->instance_id);
+  const bool omits_history = can_omit_history(prefill, decode);
+  const bool awaits_decode = !has_arrived(decode) && (route.prefill->history_share > 0 ||
+                                                      (omits_history && has_history(route.decode)));
   const double omitted_share = omits_history ? route.decode.cached_share : 0;
-  return route.prefill->get_total_time() +
-         estimate_delivery_time(
-             static_cast<std::size_t>(omitted_share * static_cast<double>(demand.token_count)));
+  const auto begin_token =
+      static_cast<std::size_t>(omitted_share * static_cast<double>(demand.token_count));
+  return estimate_prefill_end(*route.prefill, prefill,
+                              awaits_decode ? times.joint_intake : times.prefill_intake) +
+         times.delivery.estimate_time(now, count_handoff_tokens(begin_token));
 }
 
 Duration Placement::estimate_cost(const Route& route) const {
@@ -378,9 +393,9 @@ Duration Placement::estimate_cost(const Route& route) const {
   const auto& load = context_.decode_pool.get_instance(route.decode.instance_id).get_load();
   const auto stream_count = static_cast<double>(
       load.stream_count() - std::min(load.pending_count(), load.stream_count()));
-  return time +
-         policy::estimate_time(std::min(kStreamDelayWeight * stream_count, kMaxStreamDelayWeight),
-                               route.decode.service_time);
+  const double max_weight = demand.is_urgent ? kRescueDelayWeight : kMaxStreamDelayWeight;
+  return time + policy::estimate_time(std::min(kStreamDelayWeight * stream_count, max_weight),
+                                      route.decode.service_time);
 }
 
 // A decode instance's spare compute is the reserve for failures. So it takes a prompt that it lacks
@@ -396,9 +411,8 @@ bool Placement::may_use_reserve(const policy::Choice& local, const policy::Choic
 }
 
 Duration Placement::estimate_delivery_time(std::size_t begin_token) const {
-  const std::size_t token_count = demand.token_count - std::min(begin_token, demand.token_count);
-  return context_.delivery_cost.estimate_mean(context_.runtime.get_time(),
-                                              static_cast<double>(token_count));
+  return context_.delivery_cost.estimate_mean(
+      context_.runtime.get_time(), static_cast<double>(count_handoff_tokens(begin_token)));
 }
 
 }  // namespace kvhandoff::gateway

@@ -101,9 +101,14 @@ class Placement {
   /// After a large loss of capacity, overtaking would leave the whole backlog to the long prompts,
   /// and the short ones would see no queue that makes them use the decode instances.
   [[nodiscard]] bool keeps_order() const { return context_.prefill_pool.get_lost_share() > 0.1; }
+  [[nodiscard]] std::size_t count_handoff_tokens(std::size_t begin_token) const {
+    return demand.token_count - std::min(begin_token, demand.token_count);
+  }
   /// The time from the end of remote prefill to the first token, for a handoff from `begin_token`.
+  /// It is proportional to the tokens, so that no unusually long handoff seems to be late.
   [[nodiscard]] Duration estimate_delivery_time(std::size_t begin_token = 0) const;
-  /// The time until the prefill of `route` has ended and its state is delivered.
+  /// The time until the first token on `route`, with the intake of the instances that lack the
+  /// request.
   [[nodiscard]] Duration estimate_time(const Route& route) const;
 
   /// Its `token_count` is an estimate until an agent has reported it.
@@ -142,6 +147,9 @@ class Placement {
       std::optional<policy::InstanceId> required_id) const;
   /// Local prefill on the available decode instance that holds most of the prompt, if it has room.
   [[nodiscard]] std::optional<policy::Choice> select_history_holder() const;
+  [[nodiscard]] bool has_arrived(const Instance& instance) const {
+    return hits_ != nullptr && hits_->contains(&instance);
+  }
   /// The time to the first token, and the delay that the route causes to running streams.
   [[nodiscard]] Duration estimate_cost(const Route& route) const;
   /// Whether a prompt that the instance of `local` lacks may use its reserve for failures.

@@ -270,7 +270,15 @@ Choice InstanceSelector::create_choice(TimePoint now, const Demand& demand,
                       FallbackScheduler::kOvertakingFactor * choice.service_time);
     choice.published_wait = std::min(choice.published_wait, max_wait);
   }
-  choice.wait = std::max(choice.wait, choice.load_time);
+  // Even a request that goes first, and its load, wait for the running step. An instance publishes
+  // no change when it starts one, so it is half done on average.
+  const std::size_t step_begin = mean_token_count_ / 2;
+  const double step_work = role_ == InstanceRole::kPrefill
+                               ? model.count_work(step_begin, step_begin + model.step_tokens)
+                               : 0;
+  const Duration step_wait = std::min(get_remaining_time(now, instance.queue_end),
+                                      estimate_time(step_work / 2, unit_time));
+  choice.wait = std::max(choice.wait, step_wait + choice.load_time);
   return choice;
 }
 

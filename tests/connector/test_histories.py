@@ -14,6 +14,8 @@ from handoffs import (
     run_until,
     run_until_empty,
 )
+from kvhandoff.vllm._prefill_scheduler import SHORT_STEP_FACTOR
+from kvhandoff.vllm._scheduler import CPU_STEP_WORK
 from scripted_gateway import ONE_HOUR_US, DispatchedRequest, ScriptedGateway
 from synthetic_engine import PAGE_BYTES, Engine, create_config
 from synthetic_layers import BLOCK_SIZE, AttentionLayer, LatentLayer, RecurrentLayer
@@ -219,6 +221,25 @@ def test_history_loads_while_another_prompt_is_computed(gateway, prefill, decode
     assert not other.is_finished
     turn.run_to_end()
     assert turn.count_computed_tokens() == SUFFIX_TOKEN_COUNT
+
+
+def test_long_prompt_has_short_steps_only_while_a_turn_waits_for_its_history(gateway, decode):
+    budget = 256
+    prefill = gateway.start_engine("kv_producer", arguments={"max_num_batched_tokens": budget})
+    prompt = run_first_turn(decode)
+    other = prefill.submit_request(create_prompt(1000, seed=2), 1)
+
+    def count_step_tokens():
+        old_count = other.request.num_computed_tokens
+        prefill.run_step()
+        return other.request.num_computed_tokens - old_count
+
+    assert count_step_tokens() == budget
+    waiting = gateway.dispatch_prefill(prefill, prompt, plan_timeout_us=ONE_HOUR_US)
+    assert count_step_tokens() == SHORT_STEP_FACTOR * CPU_STEP_WORK
+    prefill.abort_request(waiting.response)
+    count_step_tokens()
+    assert count_step_tokens() == budget
 
 
 @pytest.mark.parametrize("is_asynchronous", [False, True])

@@ -28,6 +28,9 @@ logger = logging.getLogger("vllm.kvhandoff")
 
 # The `agent_id` of a refused request. The agent ignores calls with it.
 NO_AGENT_ID = 2**64 - 1
+# While a request waits for its history, a step computes at most this multiple of its fixed cost for
+# one prompt. See journal/route-estimate.md.
+SHORT_STEP_FACTOR = 3
 
 
 class State(enum.Enum):
@@ -146,6 +149,7 @@ class PrefillScheduler:
         elif not prefill.returns_handoff and not awaits_commands:
             self._create_offer(prefill, GATEWAY_CLAIM_TIMEOUT)
         self._order.update_order()
+        self._limit_chunks()
 
     def count_loadable_tokens(self, request: Request, cached_token_count: int) -> int | None:
         """Requires `has_request`. Returns None while the request has to wait."""
@@ -209,6 +213,7 @@ class PrefillScheduler:
         # vLLM looks at waiting requests only if the running ones leave some of a step's tokens.
         token_count = sum(each.has_unstarted_load() for each in self._order.entries.values())
         self._instance.scheduler.reserve_step_tokens(self, token_count)
+        self._limit_chunks()
         return ended_request_ids
 
     def finish_request(self, request: Request) -> dict[str, Any] | None:
@@ -247,6 +252,19 @@ class PrefillScheduler:
         if self._instance.nodes.options.api_address:
             set_options(options, service_address=self._agent.get_address())
         return _native.Source(context.runtime, options)
+
+    def _limit_chunks(self) -> None:
+        """vLLM takes a plan, and starts and ends a load, only between steps. With full steps of
+        a long prompt, a request with a history would wait for two more of them."""
+        scheduler = self._instance.scheduler
+        prefills = [each for each in self._order.entries.values() if each.abort_time is None]
+        needs_limit = any(each.state != State.COMPUTING for each in prefills) and any(
+            each.count_remaining_tokens() > scheduler.step_token_budget
+            for each in prefills
+            if each.state == State.COMPUTING
+        )
+        token_count = SHORT_STEP_FACTOR * self._instance.step_work
+        scheduler.limit_chunks(token_count if needs_limit else None)
 
     def _run_commands(self) -> None:
         has_commands = self._instance.nodes.options.history_transfer

@@ -65,6 +65,10 @@ class Instance:
     def retentions(self) -> set[_native.Retention]:
         return {group.retention for group in self.layout.groups}
 
+    @functools.cached_property
+    def step_work(self) -> int:
+        return CPU_STEP_WORK if self.config.device_config.device_type == "cpu" else GPU_STEP_WORK
+
     def count_cache_pages(self) -> int:
         return int(self.cache_manager.block_pool.num_gpu_blocks) - 1  # One is the null block.
 
@@ -129,7 +133,7 @@ class Instance:
             # None stands for "auto" in vLLM 0.36, which may select that frontend.
             fails_aborted_requests=envs.VLLM_USE_RUST_FRONTEND is False,
             work_model=(
-                CPU_STEP_WORK if self.config.device_config.device_type == "cpu" else GPU_STEP_WORK,
+                self.step_work,
                 ATTENTION_TOKENS_PER_HIDDEN_UNIT * hidden_size,
                 self.scheduler.step_token_budget,
             ),

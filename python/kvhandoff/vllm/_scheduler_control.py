@@ -58,6 +58,7 @@ class SchedulerControl:
         self.step_token_budget: int = scheduler.max_num_scheduled_tokens
         self._configured_chunk_limit: int = scheduler.scheduler_config.long_prefill_token_threshold
         self._reserved_tokens_by_role: dict[object, int] = {}
+        self._max_chunk_tokens: int | None = None
         transfer_config = scheduler.vllm_config.kv_transfer_config
         self.has_other_connectors = len(list_connector_classes(transfer_config)) > 1
 
@@ -91,11 +92,20 @@ class SchedulerControl:
         """Keeps one prompt from using the last `token_count` tokens of a step, up to half of it.
         It replaces the last count of `role`, and adds to that of the other role."""
         self._reserved_tokens_by_role[role] = token_count
+        self._update_chunk_limit()
+
+    def limit_chunks(self, max_token_count: int | None) -> None:
+        """Sets the most tokens of one prompt in a step. None removes that limit."""
+        self._max_chunk_tokens = max_token_count
+        self._update_chunk_limit()
+
+    def _update_chunk_limit(self) -> None:
         token_count = sum(self._reserved_tokens_by_role.values())
         config, budget = self._scheduler.scheduler_config, self.step_token_budget
         limit = self._configured_chunk_limit
-        if token_count > 0 and config.enable_chunked_prefill:
-            limit = min(limit or budget, budget - min(token_count, budget // 2))
+        if (token_count > 0 or self._max_chunk_tokens) and config.enable_chunked_prefill:
+            free_token_count = budget - min(token_count, budget // 2)
+            limit = min(limit or budget, self._max_chunk_tokens or budget, free_token_count)
         config.long_prefill_token_threshold = limit
 
     def fail_request(self, request: Request) -> None:

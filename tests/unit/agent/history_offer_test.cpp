@@ -1,4 +1,5 @@
 // Agents of both roles as the source of a history.
+#include "agent/timeouts.h"
 #include "kvhandoff/agent/prefill_agent.h"
 #include "unit/agent/decode_fixture.h"
 
@@ -115,6 +116,16 @@ TEST_F(HistoryOffer, EvictedOrUncachedRangeIsDeclinedAndTheRequestGoesOn) {
   EXPECT_EQ(events_.count_events("history_offer_end", "declined"), 2);
   assign_request(id);
   EXPECT_THAT(take_commands(), ElementsAre(kLoad));
+}
+
+TEST_F(HistoryOffer, MissingLeaseIsPublishedUntilItExpires) {
+  EXPECT_FALSE(poll_load().lacks_lease());
+  proto::GatewayMessage message;
+  message.set_reports_missing_lease(true);
+  send_message(message);
+  EXPECT_TRUE(poll_load().lacks_lease());
+  world_.run_for(timeouts::kMissingLeaseTime);
+  EXPECT_FALSE(poll_load().lacks_lease());
 }
 
 TEST_F(HistoryOffer, CancelledOffersCountTowardsThePinLimitUntilTheyAreReleased) {

@@ -79,6 +79,31 @@ class HistoryPlan : public ScriptedFleet {
   ScriptedInstance* decode_holder_ = nullptr;
 };
 
+/// The parameters are a handoff's intake and delivery times, and whether a short turn stays in
+/// place.
+class RouteTime : public HistoryPlan,
+                  public testing::WithParamInterface<std::tuple<Duration, Duration, bool>> {
+ protected:
+  RouteTime() { run_first_turn(); }
+
+  /// Its suffix is too long for the decode instance.
+  void run_remote_turn(Duration intake_time, Duration delivery_time) {
+    const std::size_t cached_tokens = std::exchange(token_count_, token_count_ + 3000);
+    start_request({.token_count = token_count_});
+    world_.run_for(intake_time);
+    report_arrival(get_prefill_call(), cached_tokens, token_count_);
+    report_arrival(get_decode_call(), cached_tokens, token_count_);
+    get_prefill_call().send_report(
+        fmt::format("planned {{handoff_begin_token: {} service_us: 1000}}", cached_tokens));
+    get_prefill_call().send_report("computed {}");
+    world_.run_for(delivery_time);
+    get_decode_call().send_report("first_token {used_transfer: true attempt: 1}");
+    get_decode_call().send_response(200, R"({"choices":[{"index":0,"text":"a"}]})");
+  }
+
+  std::size_t token_count_ = 4096;
+};
+
 TEST_F(HistoryPlan, FirstTurnWaitsForNoPlan) {
   run_first_turn();
   EXPECT_EQ(get_prefill_call().dispatch.plan_timeout_us(), 0);
@@ -131,6 +156,31 @@ TEST_F(HistoryPlan, LoadThatWaitedForAnotherPromptDoesNotDeterLaterLoads) {
     get_decode_call().send_report("first_token {used_transfer: true attempt: 1}");
     get_decode_call().send_response(200, R"({"choices":[{"index":0,"text":"a"}]})");
   }
+}
+
+TEST_P(RouteTime, DecidesWhetherAShortTurnRunsInPlace) {
+  const auto [intake_time, delivery_time, is_local] = GetParam();
+  for (int turn = 0; turn < 8; ++turn) run_remote_turn(intake_time, delivery_time);
+  const std::size_t call_count = prefill_calls_.size();
+  start_request({.token_count = token_count_ + 10});
+  EXPECT_EQ(prefill_calls_.size() == call_count, is_local);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, RouteTime,
+                         testing::Values(std::tuple(0ms, 0ms, false), std::tuple(90ms, 0ms, true),
+                                         std::tuple(0ms, 90ms, true)));
+
+TEST_F(HistoryPlan, RescueWeighsTheDelayOfStreamsLess) {
+  run_first_turn();
+  start_later_turn();
+  report_arrival(get_prefill_call(), 4096);
+  report_arrival(get_decode_call(), 4200);
+  get_prefill_call().send_report(kPlanned);
+  ScriptedInstance& other = &pods_[0] == prefill_holder_ ? pods_[1] : pods_[0];
+  other.load.set_urgent_wait_us(600'000);
+  publish_wait(other, 600ms);
+  prefill_holder_->stop_agent();
+  EXPECT_EQ(describe_assignment(), "local after connection_failed");
 }
 
 TEST_F(HistoryPlan, TurnLeavesABusyHolder) {
@@ -205,6 +255,33 @@ TEST_F(HistoryPlan, DeclinedLoadGoesToAnotherInstance) {
   EXPECT_EQ(describe_load(get_prefill_call(), get_decode_call()),
             "loads 0-4192, hands off from 4200");
   EXPECT_EQ(describe_assignment(), "handoff after no_history");
+}
+
+TEST_F(HistoryPlan, SourceLearnsThatItHasNoLease) {
+  start_load_on_cold_instance();
+  get_prefill_call().send_report(kPlanned);
+  fail_history_load(FallbackReason::kPodQuarantined);
+  EXPECT_TRUE(decode_holder_->load.lacks_lease());
+}
+
+TEST_F(HistoryPlan, DecodeInstanceWithoutALeaseIsNoSource) {
+  run_first_turn();
+  prefill_holder_->stop_agent();
+  decode_holder_->load.set_lacks_lease(true);
+  decode_holder_->send_message();
+  start_later_turn();
+  report_arrival(get_decode_call(), 4200);
+  EXPECT_EQ(describe_assignment(), "local after short_prefill");
+  EXPECT_TRUE(get_decode_call().history_offers.empty());
+}
+
+TEST_F(HistoryPlan, LeaseThatEndsBeforeThePlanPreventsTheLoad) {
+  run_first_turn();
+  start_later_turn();
+  report_arrival(get_prefill_call(), 4096);
+  decode_holder_->load.set_lacks_lease(true);
+  report_arrival(get_decode_call(), 4200);
+  EXPECT_EQ(describe_load(get_prefill_call(), get_decode_call()), "no load, hands off from 4200");
 }
 
 TEST_F(HistoryPlan, DeclinedOfferCancelsTheLoad) {

@@ -175,6 +175,7 @@ void ScriptedInstance::stop_agent() {
 }
 
 void ScriptedInstance::handle_message(const proto::GatewayMessage& message) {
+  if (message.reports_missing_lease()) load.set_lacks_lease(true);
   const auto record_commands = [this](const auto& commands, auto member) {
     for (const auto& command : commands) {
       (calls_by_id_.at(command.dispatch_id())->*member).push_back(command);

@@ -365,6 +365,20 @@ TEST_F(Selector, ShortSuffixStaysWithItsCacheIfItCanOvertakeTheQueue) {
   EXPECT_EQ(select_instance().instance_id, 1);
 }
 
+TEST_F(Selector, RequestThatGoesFirstAndItsLoadWaitForTheRunningStep) {
+  create_instances(InstanceRole::kPrefill, 1);
+  selector_.update_instance(0, {.domain = {"host/0", "pod/0"},
+                                .availability = Availability::kAvailable,
+                                .work_model = {.step_tokens = 512},
+                                .can_load_history = true});
+  demand_.is_urgent = true;
+  demand_.loadable_tokens = 768;
+  demand_.load_cost.latency = 40ms;
+  EXPECT_EQ(select_instance().wait, 40ms);
+  selector_.update_load(now_, 0, {.unit_time = kUnitTime, .wait = 5s});
+  EXPECT_EQ(select_instance().wait, 290ms);
+}
+
 TEST_F(Selector, WaitLimitAllowsForTheTimeThatAHitSaves) {
   create_instances(InstanceRole::kPrefill, 2);
   prefixes_ = {{1}, {0.75}};

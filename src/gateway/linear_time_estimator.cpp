@@ -1,6 +1,8 @@
-#include "gateway/load_time_estimator.h"
+#include "gateway/linear_time_estimator.h"
 
 #include <cmath>
+
+#include "agent/timeouts.h"
 
 namespace kvhandoff::gateway {
 namespace {
@@ -9,19 +11,19 @@ using Seconds = std::chrono::duration<double>;
 
 /// The weight of a sample falls by a factor of e in this time.
 constexpr Seconds kHorizon{10};
-/// The prior: this many loads that took no time, and a slope of 0 over this spread of tokens.
+/// The prior: this many operations that took no time, and a slope of 0 over this spread of tokens.
 constexpr double kPriorCount = 0.25;
 constexpr double kPriorTokenSpread = 2000;
 
 }  // namespace
 
-LoadTimeEstimator::Sums LoadTimeEstimator::get_aged_sums(TimePoint now) const {
+LinearTimeEstimator::Sums LinearTimeEstimator::get_aged_sums(TimePoint now) const {
   const double weight = std::exp(-std::max((now - last_sample_time_) / kHorizon, 0.0));
   return {weight * sums_.count, weight * sums_.tokens, weight * sums_.seconds,
           weight * sums_.squared_tokens, weight * sums_.token_seconds};
 }
 
-void LoadTimeEstimator::add_sample(TimePoint now, std::size_t token_count, Duration time) {
+void LinearTimeEstimator::add_sample(TimePoint now, std::size_t token_count, Duration time) {
   const auto tokens = static_cast<double>(token_count);
   const double seconds = Seconds(time).count();
   const Sums old = get_aged_sums(now);
@@ -30,7 +32,13 @@ void LoadTimeEstimator::add_sample(TimePoint now, std::size_t token_count, Durat
   last_sample_time_ = now;
 }
 
-policy::LoadCost LoadTimeEstimator::estimate_cost(TimePoint now) const {
+void LinearTimeEstimator::add_limited_sample(TimePoint now, std::size_t token_count,
+                                             Duration time) {
+  add_sample(now, token_count,
+             std::min(time, 2 * estimate_time(now, token_count) + timeouts::kPollInterval));
+}
+
+policy::LoadCost LinearTimeEstimator::estimate_cost(TimePoint now) const {
   const Sums sums = get_aged_sums(now);
   const double count = sums.count + kPriorCount;
   const double covariance = sums.token_seconds - sums.tokens * sums.seconds / count;

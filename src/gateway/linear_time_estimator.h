@@ -4,13 +4,18 @@
 
 namespace kvhandoff::gateway {
 
-/// Fits the time of a history load to its token count, by least squares over the recent loads. So
-/// the latency of many short loads is not mistaken for a slow link. Without recent samples both
-/// terms return to 0, which makes the gateway try loads again.
-class LoadTimeEstimator {
+/// Fits the time of an operation to its token count, by least squares over the recent samples. So
+/// the latency of many short transfers is not mistaken for a slow link. Without recent samples both
+/// terms return to 0, which makes the gateway try the operation again.
+class LinearTimeEstimator {
  public:
   void add_sample(TimePoint now, std::size_t token_count, Duration time);
+  /// Counts `time` only up to about twice its estimate, so that a fault hardly changes the fit.
+  void add_limited_sample(TimePoint now, std::size_t token_count, Duration time);
   [[nodiscard]] policy::LoadCost estimate_cost(TimePoint now) const;
+  [[nodiscard]] Duration estimate_time(TimePoint now, std::size_t token_count) const {
+    return estimate_cost(now).estimate_load_time(token_count);
+  }
 
  private:
   /// Sums over the samples, each multiplied by its weight.

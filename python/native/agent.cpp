@@ -24,11 +24,16 @@ Handoff create_handoff(const HandoffState& state) {
   return {request_id, attempt, key, endpoints, layout_description, begin_token, end_token};
 }
 
+using ExtraWorkList = std::vector<agent::ExtraWork>;
+
 void start_prefill_step(Agent& self,
-                        const std::vector<std::tuple<RequestId, std::size_t, std::size_t>>& rows) {
+                        const std::vector<std::tuple<RequestId, std::size_t, std::size_t>>& rows,
+                        std::map<RequestId, ExtraWorkList> extra_work) {
   std::vector<PrefillChunk> chunks;
   chunks.reserve(rows.size());
-  for (const auto& [request_id, begin, end] : rows) chunks.push_back({request_id, begin, end});
+  for (const auto& [request_id, begin, end] : rows) {
+    chunks.push_back({request_id, begin, end, std::move(extra_work[request_id])});
+  }
   self.start_prefill_step(chunks);
 }
 
@@ -36,11 +41,24 @@ void bind_base_agent(py::module_& module) {
   py::class_<HistoryOptions>(module, "HistoryOptions")
       .def(py::init<bool, bool, std::size_t, std::size_t>(), py::arg("can_offer"),
            py::arg("can_load"), py::arg("page_tokens"), py::arg("max_offered_tokens") = 0);
+  using Names = std::vector<std::string>;
+  py::class_<agent::RequestLimits>(module, "RequestLimits")
+      .def(py::init<std::size_t, std::optional<std::size_t>, std::size_t, std::uint64_t>(),
+           py::arg("max_sequence_tokens"), py::arg("max_logprobs"), py::arg("max_active_adapters"),
+           py::arg("validation_digest"));
+  py::class_<agent::CorsOptions>(module, "CorsOptions").def(py::init<Names, Names, Names, bool>());
+  py::class_<agent::ExtraWork>(module, "ExtraWork")
+      .def(py::init<std::string, std::size_t>())
+      .def_readonly("kind", &agent::ExtraWork::kind)
+      .def_readonly("unit_count", &agent::ExtraWork::unit_count);
+  py::class_<agent::PhaseReport>(module, "PhaseReport").def(py::init<std::string, std::string>());
   bind_node_options<AgentOptions>(module, "AgentOptions")
       .def_readwrite("listen_address", &AgentOptions::listen_address)
       .def_readwrite("advertised_host", &AgentOptions::advertised_host)
       .def_readwrite("fingerprint", &AgentOptions::fingerprint)
       .def_readwrite("model_names", &AgentOptions::model_names)
+      .def_readwrite("limits", &AgentOptions::limits)
+      .def_readwrite("cors", &AgentOptions::cors)
       .def_readwrite("api_address", &AgentOptions::api_address)
       .def_readwrite("data_parallel_rank", &AgentOptions::data_parallel_rank)
       .def_readwrite("step_group", &AgentOptions::step_group)
@@ -88,7 +106,8 @@ void bind_base_agent(py::module_& module) {
 
   ThreadedClass<Agent>(module, "Agent")
       .def("get_address", &Agent::get_address, ReleaseGil())
-      .def("start_prefill_step", &start_prefill_step, ReleaseGil())
+      .def("start_prefill_step", &start_prefill_step, py::arg("chunks"),
+           py::arg("extra_work") = py::dict(), ReleaseGil())
       .def("finish_prefill_step", &Agent::finish_prefill_step, ReleaseGil())
       .def("get_prefill_order", &Agent::get_prefill_order, ReleaseGil())
       .def("remove_request", &Agent::remove_request, ReleaseGil())
@@ -99,6 +118,7 @@ void bind_base_agent(py::module_& module) {
       .def("report_load", &Agent::report_load)
       .def("finish_load", &Agent::finish_load, ReleaseGil())
       .def("finish_offer", &Agent::finish_offer, ReleaseGil())
+      .def("report_phases", &Agent::report_phases)
       .def("set_adapters", &Agent::set_adapters, ReleaseGil())
       .def("set_paused", &Agent::set_paused, ReleaseGil())
       .def("start_drain", &Agent::start_drain, ReleaseGil());
@@ -117,16 +137,17 @@ void bind_prefill_agent(py::module_& module) {
   };
   const auto add_request = [](PrefillAgent& self, const std::string& dispatch,
                               const std::string& engine_request_id, std::size_t prompt_tokens,
-                              std::size_t cached_tokens, std::int64_t priority, bool has_adapter) {
-    return self.add_request(
-        {dispatch, engine_request_id, prompt_tokens, cached_tokens, priority, has_adapter});
+                              std::size_t cached_tokens, std::int64_t priority, bool has_adapter,
+                              const ExtraWorkList& extra_work) {
+    return self.add_request({dispatch, engine_request_id, prompt_tokens, cached_tokens, priority,
+                             has_adapter, extra_work});
   };
   ThreadedClass<PrefillAgent, Agent>(module, "PrefillAgent")
       .def(py::init(create_agent), py::arg("runtime"), py::arg("options"), py::arg("endpoints"),
            py::arg("layout_description"), py::arg("can_interleave"), py::keep_alive<1, 2>())
       .def("add_request", add_request, py::arg("dispatch"), py::arg("engine_request_id"),
            py::arg("prompt_tokens"), py::arg("cached_tokens"), py::arg("priority") = 0,
-           py::arg("has_adapter") = false, ReleaseGil())
+           py::arg("has_adapter") = false, py::arg("extra_work") = py::tuple(), ReleaseGil())
       .def("decline_load", &PrefillAgent::decline_load, ReleaseGil())
       .def("take_cancellations", &PrefillAgent::take_cancellations, ReleaseGil());
 }
@@ -142,6 +163,8 @@ void bind_decode_agent(py::module_& module) {
       .def_readwrite("cached_tokens", &DecodeArrival::cached_tokens)
       .def_readwrite("min_output_tokens", &DecodeArrival::min_output_tokens)
       .def_readwrite("required_memory", &DecodeArrival::required_memory)
+      .def_readwrite("adapter", &DecodeArrival::adapter)
+      .def_readwrite("extra_work", &DecodeArrival::extra_work)
       .def_readwrite("generation_report", &DecodeArrival::generation_report);
 
   const auto create_agent =
@@ -165,6 +188,7 @@ void bind_decode_agent(py::module_& module) {
       .def("decline_handoff", &DecodeAgent::decline_handoff, ReleaseGil())
       .def("record_first_token", &DecodeAgent::record_first_token, py::arg("request_id"),
            py::arg("stored_tokens") = 0)
+      .def("record_layer", &DecodeAgent::record_layer)
       .def("record_decode_step", &DecodeAgent::record_decode_step);
 }
 

@@ -19,6 +19,23 @@ AgentOptions resolve_history_options(AgentOptions options) {
   return options;
 }
 
+void write_request_rules(const AgentOptions& options, proto::AgentMessage::Hello& hello) {
+  proto::AgentMessage::Limits& limits = *hello.mutable_limits();
+  limits.set_max_sequence_tokens(options.limits.max_sequence_tokens);
+  if (options.limits.max_logprobs) limits.set_max_logprobs(*options.limits.max_logprobs);
+  limits.set_max_active_adapters(options.limits.max_active_adapters);
+  limits.set_validation_digest(options.limits.validation_digest);
+  if (!options.cors) return;
+  const auto copy_names = [](const std::vector<std::string>& names, auto* field) {
+    field->Assign(names.begin(), names.end());
+  };
+  proto::AgentMessage::Cors& cors = *hello.mutable_cors();
+  copy_names(options.cors->allowed_origins, cors.mutable_allowed_origins());
+  copy_names(options.cors->allowed_methods, cors.mutable_allowed_methods());
+  copy_names(options.cors->allowed_headers, cors.mutable_allowed_headers());
+  cors.set_allows_credentials(options.cors->allows_credentials);
+}
+
 }  // namespace
 
 AgentCore::Connection::Connection(AgentCore& core, net::ConnectionId index,
@@ -54,6 +71,7 @@ void AgentCore::Connection::handle_open() {
   hello.set_can_offer_history(options.history.can_offer);
   hello.set_page_tokens(options.history.page_tokens);
   if (core_.sources_.endpoints_size() > 0) *hello.mutable_sources() = core_.sources_;
+  write_request_rules(options, hello);
   core_.write_hello(hello);
   *output->mutable_adapters() = core_.adapters_;
   prefix_changes = core_.prefix_directory_.create_snapshot();
@@ -85,6 +103,7 @@ AgentCore::AgentCore(Runtime& runtime, AgentOptions options)
                         [this] {
                           check_detached_requests();
                           offers_.check_timeouts(timeouts::kGatewayCheckInterval);
+                          phases_.remove_old_entries(get_time());
                           close_silent_connections();
                         }),
       loss_probe_timer_(runtime, timeouts::kLossProbeInterval, [this] { send_loss_probes(); }) {
@@ -104,6 +123,26 @@ void AgentCore::set_adapters(const std::vector<std::string>& names) {
   adapters_.mutable_names()->Assign(names.begin(), names.end());
   for (const auto& [index, connection] : server_.get_connections()) {
     if (connection->is_open()) *get_output(*connection).mutable_adapters() = adapters_;
+  }
+}
+
+void AgentCore::report_phases(std::span<const PhaseReport> reports) {
+  for (const PhaseReport& report : reports) {
+    proto::Dispatch dispatch;
+    try {
+      dispatch = decode_dispatch(report.dispatch, "");
+    } catch (const std::invalid_argument&) {
+      continue;
+    }
+    // An API server with data parallelism reports to each of its instances.
+    if (phases_.record_phase(get_time(), dispatch.dispatch_id(), report.phase) &&
+        find_connection(dispatch) != nullptr) {
+      options_.on_event({.name = "phase",
+                         .time = get_time(),
+                         .request_id = dispatch.request_id(),
+                         .attempt = dispatch.attempt(),
+                         .reason = report.phase});
+    }
   }
 }
 
@@ -317,7 +356,7 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
     } else if (offers_.has_dispatch(dispatch_id)) {
       add_report({&connection, dispatch_id}).mutable_running();
     } else {
-      add_report({&connection, dispatch_id}).mutable_absent();
+      phases_.write_absence(get_time(), add_report({&connection, dispatch_id}));
     }
   }
   answer_poll(request_ids);
@@ -377,12 +416,13 @@ void AgentCore::flush_output() {
   write_load(load);
 
   const Duration drift = std::chrono::abs(now + queue_time - std::max(published_queue_end_, now));
-  const bool is_broadcast = drift > timeouts::kMaxQueueDrift + queue_time / 8 ||
-                            load.is_draining() != published_load_.is_draining() ||
-                            load.is_paused() != published_load_.is_paused() ||
-                            load.is_stalled() != published_load_.is_stalled() ||
-                            load.is_lossy() != published_load_.is_lossy() ||
-                            load.is_full() != published_load_.is_full();
+  const bool is_broadcast =
+      drift > timeouts::kMaxQueueDrift + queue_time / 8 ||
+      !std::ranges::equal(load.active_adapters(), published_load_.active_adapters()) ||
+      load.is_draining() != published_load_.is_draining() ||
+      load.is_paused() != published_load_.is_paused() ||
+      load.is_stalled() != published_load_.is_stalled() ||
+      load.is_lossy() != published_load_.is_lossy() || load.is_full() != published_load_.is_full();
   if (is_broadcast) {
     published_load_ = load;
     published_queue_end_ = now + queue_time;
@@ -547,6 +587,10 @@ bool Agent::finish_load(RequestId request_id, std::optional<FallbackReason> fail
 
 void Agent::finish_offer(OfferId offer_id, bool is_delivered) {
   runtime_.run_and_wait([&] { core_->finish_offer(offer_id, is_delivered); });
+}
+
+void Agent::report_phases(std::vector<PhaseReport> reports) {
+  core_->run_or_post([this, reports = std::move(reports)] { core_->report_phases(reports); });
 }
 
 void Agent::set_adapters(const std::vector<std::string>& names) {

@@ -6,6 +6,7 @@
 #include "agent/device_meter.h"
 #include "agent/history_offers.h"
 #include "agent/loss_meter.h"
+#include "agent/phase_table.h"
 #include "agent/prefix_directory.h"
 #include "agent/protocol.h"
 #include "library/net/periodic_timer.h"
@@ -23,6 +24,7 @@ class AgentCore : private HistoryOffers::Owner {
   [[nodiscard]] Address get_address() const;
   [[nodiscard]] const DeviceMeter& get_meter() const { return meter_; }
   void set_adapters(const std::vector<std::string>& names);
+  void report_phases(std::span<const PhaseReport> reports);
   void start_drain();
   void set_paused(bool is_paused);
 
@@ -205,6 +207,7 @@ class AgentCore : private HistoryOffers::Owner {
   PrefixDirectory prefix_directory_{options_.prefix_cache_tokens};
   /// See `Load::lacks_lease`.
   TimePoint missing_lease_end_ = TimePoint::min();
+  PhaseTable phases_;
   RequestId last_id_ = 0;
   /// See `Load::refused_count`.
   std::uint64_t refused_count_ = 0;

@@ -5,11 +5,14 @@
 
 namespace kvhandoff::agent {
 
-DecodeCapacity::Claim DecodeCapacity::add_claim(Memory memory, std::size_t stream_count) {
+DecodeCapacity::Claim DecodeCapacity::add_claim(Memory memory, std::size_t stream_count,
+                                                const std::string& adapter) {
   stream_count_ += stream_count;
   unallocated_memory_.cache_tokens += memory.cache_tokens;
   unallocated_memory_.staging_bytes += memory.staging_bytes;
-  return {stream_count, memory};
+  if (adapter.empty() || max_adapter_count_ == 0) return {stream_count, memory};
+  ++adapters_[adapter];
+  return {stream_count, memory, adapter};
 }
 
 void DecodeCapacity::release_memory(Claim& claim) {
@@ -21,6 +24,7 @@ void DecodeCapacity::release_memory(Claim& claim) {
 void DecodeCapacity::release_claim(Claim& claim) {
   release_memory(claim);
   stream_count_ -= claim.stream_count;
+  if (!claim.adapter.empty() && --adapters_[claim.adapter] == 0) adapters_.erase(claim.adapter);
   claim = {};
 }
 
@@ -38,8 +42,13 @@ Memory DecodeCapacity::get_unreserved_memory() const {
 }
 
 std::optional<std::string_view> DecodeCapacity::find_shortage(Memory required_memory,
-                                                              std::size_t sequence_count) const {
+                                                              std::size_t sequence_count,
+                                                              const std::string& adapter) const {
   if (stream_count_ + sequence_count > max_stream_count_) return "streams";
+  if (!adapter.empty() && max_adapter_count_ > 0 && adapters_.size() >= max_adapter_count_ &&
+      !adapters_.contains(adapter)) {
+    return "adapters";
+  }
   const Memory unreserved = get_unreserved_memory();
   if (stream_count_ > 0 && (required_memory.cache_tokens > unreserved.cache_tokens ||
                             required_memory.staging_bytes > unreserved.staging_bytes)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string_view>
 
@@ -16,11 +17,15 @@ class DecodeCapacity {
     std::size_t stream_count = 0;
     /// What the engine has yet to allocate for the request.
     Memory unallocated_memory{};
+    std::string adapter{};
   };
 
-  explicit DecodeCapacity(std::size_t max_stream_count) : max_stream_count_(max_stream_count) {}
+  /// With `max_adapter_count` 0, adapters are not counted.
+  explicit DecodeCapacity(std::size_t max_stream_count, std::size_t max_adapter_count = 0)
+      : max_stream_count_(max_stream_count), max_adapter_count_(max_adapter_count) {}
 
-  [[nodiscard]] Claim add_claim(Memory memory, std::size_t stream_count);
+  [[nodiscard]] Claim add_claim(Memory memory, std::size_t stream_count,
+                                const std::string& adapter = {});
   /// Call it when the engine has allocated the memory of `claim`, or will not need it.
   void release_memory(Claim& claim);
   /// Empties `claim`.
@@ -28,16 +33,20 @@ class DecodeCapacity {
   void set_free_memory(Memory free_memory);
 
   /// Returns the `reason` of the `refuse` or `enqueue` event, or nothing if the instance has room.
-  [[nodiscard]] std::optional<std::string_view> find_shortage(Memory required_memory,
-                                                              std::size_t sequence_count) const;
+  [[nodiscard]] std::optional<std::string_view> find_shortage(
+      Memory required_memory, std::size_t sequence_count, const std::string& adapter = {}) const;
   [[nodiscard]] std::size_t get_stream_count() const { return stream_count_; }
   [[nodiscard]] std::size_t get_max_stream_count() const { return max_stream_count_; }
+  /// The number of claims of each adapter that has any.
+  [[nodiscard]] const std::map<std::string, std::size_t>& get_adapters() const { return adapters_; }
   [[nodiscard]] Memory get_unreserved_memory() const;
   /// The first free memory that the engine has stated, which precedes all requests.
   [[nodiscard]] std::optional<Memory> get_total_memory() const { return total_memory_; }
 
  private:
   const std::size_t max_stream_count_;
+  const std::size_t max_adapter_count_;
+  std::map<std::string, std::size_t> adapters_;
   std::size_t stream_count_ = 0;
   Memory free_memory_;
   std::optional<Memory> total_memory_;

@@ -31,7 +31,7 @@ TimePoint estimate_queue_end(TimePoint assignment_time, const proto::Assignment:
 
 DecodeCore::DecodeCore(Runtime& runtime, DecodeAgentOptions options)
     : AgentCore(runtime, std::move(options.agent)),
-      capacity_(options.max_stream_count),
+      capacity_(options.max_stream_count, options_.limits.max_active_adapters),
       initial_step_interval_(options.initial_step_interval),
       scheduler_(schedule_, timeouts::kFallbackReactionTime),
       step_interval_({.prior_time_per_unit = initial_step_interval_, .prior_unit_count = 1}),
@@ -61,7 +61,7 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
   const bool is_repeated = first_id.has_value();
   const std::size_t slot_count = count_stream_slots(arrival);
   const std::optional<std::string_view> shortage =
-      queue_.empty() ? capacity_.find_shortage(arrival.required_memory, slot_count)
+      queue_.empty() ? capacity_.find_shortage(arrival.required_memory, slot_count, arrival.adapter)
                      : "accepted_requests";
 
   const RequestId request_id = allocate_id();
@@ -73,10 +73,10 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
       .attempt = dispatch.attempt(),
       .prompt_tokens = arrival.prompt_tokens,
       .cached_tokens = arrival.cached_tokens,
-      .work = model.step_work +
+      .work = meter_.estimate_extra_work(arrival.extra_work) + model.step_work +
               std::max(model.count_work(arrival.cached_tokens, arrival.prompt_tokens), 1.0),
       .min_prefill_time = arrival.min_prefill_time,
-      .claim = capacity_.add_claim(arrival.required_memory, slot_count),
+      .claim = capacity_.add_claim(arrival.required_memory, slot_count, arrival.adapter),
       .arrival_time = get_time(),
       .is_accepted = dispatch.is_accepted()};
   pending_requests_.emplace(request_id, &request);
@@ -127,10 +127,12 @@ void DecodeCore::release_queued_requests() {
   for (; !queue_.empty(); queue_.pop_front()) {
     const auto& [request_id, arrival, dispatch, is_repeated] = queue_.front();
     const std::size_t slot_count = count_stream_slots(arrival);
-    if (!is_repeated && capacity_.find_shortage(arrival.required_memory, slot_count)) return;
+    if (!is_repeated &&
+        capacity_.find_shortage(arrival.required_memory, slot_count, arrival.adapter))
+      return;
     Request& request = requests_.at(request_id);
     request.state = State::kArrived;
-    request.claim = capacity_.add_claim(arrival.required_memory, slot_count);
+    request.claim = capacity_.add_claim(arrival.required_memory, slot_count, arrival.adapter);
     request.arrival_time = get_time();
     is_repeated ? start_without_gateway(request, std::nullopt)
                 : report_arrival(request, arrival, dispatch);
@@ -729,6 +731,7 @@ void DecodeCore::write_load(proto::AgentMessage::Load& load) const {
     load.set_busy_us(net::to_microseconds(*expected_ends_.rbegin() - get_time()));
   }
   load.set_is_full(stream_count >= capacity_.get_max_stream_count() || !queue_.empty());
+  for (const auto& [name, count] : capacity_.get_adapters()) load.add_active_adapters(name);
   load.set_free_tokens(capacity_.get_unreserved_memory().cache_tokens);
   load.set_step_interval_us(net::to_microseconds(step_interval_.estimate_mean(get_time(), 1)));
 }

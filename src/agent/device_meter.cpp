@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <utility>
 
 #include "agent/timeouts.h"
@@ -48,14 +49,33 @@ void DeviceMeter::start_step(TimePoint now, std::span<const PrefillChunk> chunks
   Step& step = steps_.emplace_back(Step{{chunks.begin(), chunks.end()}, model_.step_work});
   for (const PrefillChunk& chunk : chunks) {
     step.work += model_.count_work(chunk.begin_token, chunk.end_token);
+    std::ranges::copy(chunk.extra_work, std::back_inserter(step.extra_parts));
   }
+  // Without any figure of the device's speed, the whole step has to provide the first.
+  if (!is_calibrated() && !has_suggested_unit_time_) step.extra_parts.clear();
+  step.extra_work = estimate_extra_work(step.extra_parts);
+  step.work += step.extra_work;
+  step.max_own_work = extra_model_.is_known(step.extra_parts)
+                          ? step.extra_work
+                          : std::numeric_limits<double>::infinity();
+}
+
+double DeviceMeter::get_own_work(TimePoint now) const {
+  if (!is_busy() || steps_.front().max_own_work == 0) return 0;
+  const Step& step = steps_.front();
+  return std::clamp(get_step_age(now) / base_unit_time_ - step.work, 0.0, step.max_own_work);
 }
 
 DeviceMeter::Step DeviceMeter::finish_step(TimePoint now) {
   if (steps_.empty()) return {};
+  const double own_work = get_own_work(now);
   Step step = std::move(steps_.front());
   steps_.pop_front();
   step.time = now - std::exchange(step_start_, now);
+  extra_model_.add_sample(step.extra_parts, step.work - step.extra_work, step.time,
+                          base_unit_time_);
+  // Extra work that was cheaper than its estimate does not make the device look faster.
+  step.work += own_work - std::clamp(step.work - step.time / base_unit_time_, 0.0, step.extra_work);
   if (step.time > finished_step_time_ || now > intake_deadline_) {
     finished_step_time_ = step.time;
     intake_deadline_ = now + timeouts::kMaxIntakeTime;
@@ -64,7 +84,7 @@ DeviceMeter::Step DeviceMeter::finish_step(TimePoint now) {
   const bool is_warm_up = finished_work_ == 0 && !is_calibrated();
   finished_work_ += step.work;
   finished_time_ += step.time;
-  if (is_warm_up || step.work == 0) return step;
+  if (is_warm_up || step.work == 0 || std::isinf(step.max_own_work)) return step;
 
   const Duration base_time = policy::estimate_time(step.work, base_unit_time_);
   if (is_calibrated()) {
@@ -115,6 +135,7 @@ bool DeviceMeter::is_persistently_slow() const {
 void DeviceMeter::suggest_unit_time(UnitTime unit_time) {
   if (!is_calibrated() && unit_time > UnitTime::zero() && unit_time < UnitTime(1)) {
     base_unit_time_ = unit_time;
+    has_suggested_unit_time_ = true;
   }
 }
 
@@ -133,7 +154,7 @@ Duration DeviceMeter::get_step_age(TimePoint now) const {
 Duration DeviceMeter::get_step_delay(TimePoint now) const {
   if (!is_busy() || !is_calibrated()) return {};
   const Duration tolerated_time =
-      policy::estimate_time(steps_.front().work, get_tolerated_unit_time());
+      policy::estimate_time(get_step_work(now), get_tolerated_unit_time());
   return std::max(get_step_age(now) - tolerated_time, Duration{});
 }
 
@@ -156,7 +177,7 @@ UnitTime DeviceMeter::estimate_unit_time(TimePoint now, policy::CostEstimator sl
                                          Duration open_step_time) const {
   // The last steps stay recent for as long as the next one runs.
   const TimePoint time = is_busy() ? step_start_ : now;
-  const double base_seconds = is_busy() ? steps_.front().work * base_unit_time_.count() : 0;
+  const double base_seconds = is_busy() ? get_step_work(now) * base_unit_time_.count() : 0;
   if (open_step_time > slowdown.estimate_mean(time, base_seconds)) {
     slowdown.add_sample(time, base_seconds, open_step_time);
   }
@@ -174,7 +195,7 @@ Duration DeviceMeter::get_confirmed_time(double work, Duration time) const {
 UnitTime DeviceMeter::get_confirmed_unit_time(TimePoint now) const {
   return estimate_unit_time(
       now, confirmed_slowdown_,
-      is_busy() ? get_confirmed_time(steps_.front().work, get_step_age(now)) : Duration{});
+      is_busy() ? get_confirmed_time(get_step_work(now), get_step_age(now)) : Duration{});
 }
 
 Duration DeviceMeter::estimate_recent_time(TimePoint now, double work) const {
@@ -207,7 +228,7 @@ std::optional<UnitTime> DeviceMeter::get_suspected_unit_time(TimePoint now) cons
   if (!is_busy()) return std::nullopt;
   UnitTime unit_time = late_unit_time_;
   if (get_step_delay(now) > timeouts::kMinSuspectedDelay && steps_.front().work > 0) {
-    unit_time = std::max<UnitTime>(unit_time, get_step_age(now) / steps_.front().work);
+    unit_time = std::max<UnitTime>(unit_time, get_step_age(now) / get_step_work(now));
   }
   if (unit_time == UnitTime::zero()) return std::nullopt;
   return std::max(get_max_unit_time(now), 2 * unit_time - base_unit_time_);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "agent/extra_work_model.h"
 #include "kvhandoff/agent/agent.h"
 #include "kvhandoff/policy/cost_estimator.h"
 
@@ -16,6 +17,11 @@ class DeviceMeter {
     double work = 0;
     /// Set by `finish_step`.
     Duration time{};
+    /// That of all chunks. `work` includes its estimate, and after the step `get_own_work`.
+    std::vector<ExtraWork> extra_parts{};
+    double extra_work = 0;
+    /// How far the extra work may exceed its estimate.
+    double max_own_work = 0;
   };
 
   DeviceMeter(const policy::WorkModel& model, std::optional<policy::UnitTime> initial_unit_time);
@@ -49,6 +55,12 @@ class DeviceMeter {
   [[nodiscard]] Duration get_busy_time(TimePoint now) const {
     return finished_time_ + get_step_age(now);
   }
+  [[nodiscard]] double estimate_extra_work(std::span<const ExtraWork> parts) const {
+    return extra_model_.estimate_work(parts, base_unit_time_);
+  }
+  /// The work that the oldest open step has needed beyond its estimate, as far as its `ExtraWork`
+  /// explains that. It is no delay.
+  [[nodiscard]] double get_own_work(TimePoint now) const;
   /// The work of all finished steps.
   [[nodiscard]] double get_finished_work() const { return finished_work_; }
 
@@ -84,10 +96,16 @@ class DeviceMeter {
   /// `slowdown` with the open step, if that is overdue after `open_step_time`.
   [[nodiscard]] policy::UnitTime estimate_unit_time(TimePoint now, policy::CostEstimator slowdown,
                                                     Duration open_step_time) const;
+  /// That of the oldest open step, with `get_own_work`.
+  [[nodiscard]] double get_step_work(TimePoint now) const {
+    return steps_.front().work + get_own_work(now);
+  }
   void add_batch(TimePoint now);
 
   policy::WorkModel model_;
   policy::UnitTime stated_unit_time_;
+  ExtraWorkModel extra_model_;
+  bool has_suggested_unit_time_ = false;
   std::deque<Step> steps_;
   TimePoint step_start_;
   /// The longest step that has just finished, and until when it counts for `get_intake_delay`.

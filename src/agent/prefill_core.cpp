@@ -99,7 +99,8 @@ void PrefillCore::finish_prefill_step() {
                                            meter_.get_base_unit_time() / kTurnShareHorizon;
       turn_share_time_ = get_time();
     }
-    set_remaining_work(*job, count_work(chunk.end_token, job->prompt_tokens));
+    job->extra_work = std::max(job->extra_work - meter_.estimate_extra_work(chunk.extra_work), 0.0);
+    set_remaining_work(*job, count_work(chunk.end_token, job->prompt_tokens) + job->extra_work);
     if (chunk.end_token < job->prompt_tokens) continue;
     proto::Report::Computed& report = *add_report(job->origin).mutable_computed();
     report.set_lost_us(net::to_microseconds(get_lost_time(*job)));
@@ -164,7 +165,8 @@ Duration PrefillCore::estimate_queue_time(double work) const {
 }
 
 double PrefillCore::get_device_work() const {
-  return meter_.get_finished_work() + meter_.estimate_partial_work(get_time());
+  return meter_.get_finished_work() + meter_.estimate_partial_work(get_time()) +
+         meter_.get_own_work(get_time());
 }
 
 policy::UnitTime PrefillCore::get_unit_time(const Job& job) const {
@@ -179,6 +181,7 @@ PrefillCore::Job PrefillCore::create_job(const PrefillArrival& arrival,
           .prompt_tokens = arrival.prompt_tokens,
           .cached_tokens = arrival.cached_tokens,
           .has_adapter = arrival.has_adapter,
+          .extra_work = meter_.estimate_extra_work(arrival.extra_work),
           .is_urgent = dispatch.is_urgent(),
           .keeps_order = dispatch.keeps_order(),
           .priority = arrival.priority,
@@ -229,7 +232,7 @@ PrefillCore::Position PrefillCore::find_position(const Job& job, double work, Du
 }
 
 PrefillCore::Slot PrefillCore::find_slot(const Job& job, std::size_t first_token) const {
-  const double work = count_work(first_token, job.prompt_tokens);
+  const double work = count_work(first_token, job.prompt_tokens) + job.extra_work;
   const Duration service_time = policy::estimate_time(work, get_unit_time(job));
   const bool is_cached_turn = 2 * first_token >= job.prompt_tokens;
   const Position position = find_position(job, work, service_time, is_cached_turn);

@@ -49,6 +49,8 @@ class PrefillCore final : public AgentCore {
     /// The engine's own prefix hit.
     std::size_t cached_tokens = 0;
     bool has_adapter = false;
+    /// The estimate of the `ExtraWork` that no finished step has had.
+    double extra_work = 0;
     /// Including its part of the open steps.
     double remaining_work = 0;
     /// The state of the device when the job arrived.

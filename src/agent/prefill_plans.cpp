@@ -126,7 +126,7 @@ void PrefillCore::emit_history_event(std::string_view name, const Handoff& histo
 PrefillCore::Slot PrefillCore::update_slot(Job& job, std::size_t first_token) {
   // The engine has computed the job without waiting for `kPrefill`.
   if (!job.position) return {};
-  const double work = count_work(first_token, job.prompt_tokens);
+  const double work = count_work(first_token, job.prompt_tokens) + job.extra_work;
   if (work > kMaxWorkGrowth * job.remaining_work) {
     dequeue_job(job);
     const Slot slot = find_slot(job, first_token);

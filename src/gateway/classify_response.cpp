@@ -13,7 +13,7 @@ constexpr std::size_t kMaxQuotedBytes = 500;
 ResponseVerdict classify_error_status(const ResponseState& state) {
   const unsigned status = state.response.status;
   if (state.attempt_state < AttemptState::kAssigned) {
-    if (status == 429) return {kRefused};
+    if (status == 429 || is_queue_overflow(state.response)) return {kRefused};
     if (status == 413) return {kTooLarge};
   }
   // The agent may have admitted the request and then aborted it. It reports a refusal itself.
@@ -34,6 +34,12 @@ ResponseVerdict classify_error_status(const ResponseState& state) {
 }
 
 }  // namespace
+
+bool is_queue_overflow(const http::Response& response) {
+  // tests/connector/test_limits.py fails if vLLM changes this text.
+  return response.status == 503 &&
+         response.body.find("try again later or on a different instance") != std::string::npos;
+}
 
 ResponseVerdict classify_response(const ResponseState& state) {
   if (state.response.status == 200) {

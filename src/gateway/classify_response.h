@@ -74,6 +74,8 @@ struct ResponseVerdict {
   bool may_be_cause = true;
 };
 
+/// Whether it is vLLM's answer at `--max-num-queued-reqs` or `--max-num-queued-tokens`.
+[[nodiscard]] bool is_queue_overflow(const http::Response& response);
 /// Classifies the status and the connection.
 [[nodiscard]] ResponseVerdict classify_response(const ResponseState& state);
 /// Classifies the parsed body of a `kOutput` response. `state` dates from before the parsing.

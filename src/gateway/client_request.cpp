@@ -66,6 +66,8 @@ ClientRequest::ClientRequest(ModelTable& models, CompletionInput& input, http::R
       is_retry_(is_retry(input.get_request())) {
   recorder_.start_trace(input.get_request());
   placement_.failures = &failures_;
+  placement_.max_output_tokens = body_.get_max_tokens();
+  placement_.logprob_count = body_.get_logprob_count();
   if (body_.needs_abort_check()) placement_.require_abort_check();
   const std::optional<Route> route = placement_.select_any_route(body_.is_transferable());
   Duration decode_time{};
@@ -532,6 +534,12 @@ void ClientRequest::lend_stream() {
 }
 
 void ClientRequest::handle_verdict(DecodeAttempt& attempt, const ResponseVerdict& verdict) {
+  const bool is_invalid =
+      verdict.kind == VerdictKind::kInvalid || verdict.kind == VerdictKind::kInvalidEvent;
+  if (is_invalid && !attempt.has_arrived() &&
+      placement_.try_exclude_limits(attempt.get_instance())) {
+    return retry_attempt(attempt);
+  }
   switch (verdict.kind) {
     case VerdictKind::kPending:
       return;
@@ -782,7 +790,11 @@ void ClientRequest::refuse_request(const serving::Cause& cause, Duration retry_d
   // No retry would succeed. The shortest timeouts can expire before an engine has reported.
   if (is_timeout_too_short(min_response_time)) return reject_timeout(min_response_time);
   if (!is_retry_) context_.scaling.record_refusal();
-  send_error(create_overload_error(cause, retry_delay), "refused", cause);
+  const serving::Cause& shortage =
+      context_.adapter_shortages.record_refusal(get_time(), context_.decode_pool, body_.get_model())
+          ? causes::kDecodeAdapters
+          : cause;
+  send_error(create_overload_error(shortage, retry_delay), "refused", shortage);
 }
 
 void ClientRequest::fail_request(const serving::Cause& cause, const std::string& message) {

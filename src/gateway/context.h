@@ -4,6 +4,7 @@
 #include <memory_resource>
 
 #include "agent/timeouts.h"
+#include "gateway/adapter_slots.h"
 #include "gateway/failed_links.h"
 #include "gateway/instance_pool.h"
 #include "gateway/link_jitter.h"
@@ -106,6 +107,7 @@ struct Context {
   ScalingMonitor scaling{prefill_pool, decode_pool};
   LinkJitter link_jitter{};
   FailedLinks failed_links{};
+  AdapterShortages adapter_shortages{};
   RouteTimes route_times{};
   /// The time from the end of remote prefill to the first token. Its unit is a transferred token.
   policy::CostEstimator delivery_cost{{.horizon = timeouts::kSustainedSpeedHorizon}};

@@ -85,6 +85,9 @@ void DecodeAttempt::handle_report(const proto::Report* report) {
   collect_progress();
   report_kind_ = report != nullptr ? report->kind_case() : proto::Report::KIND_NOT_SET;
   is_detached_ = report == nullptr || (is_detached_ && is_absent());
+  if (report != nullptr && report->has_phase()) {
+    absent_time_ = std::min(absent_time_, from_microseconds(report->phase().overdue_us()));
+  }
   if (is_absent() && get_exchange().is_complete()) return listener_.handle_response(*this);
   if (report == nullptr) return listener_.update_attempts();
   if (!is_generating()) return handle_pending_report(*report);

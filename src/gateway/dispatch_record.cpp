@@ -102,6 +102,7 @@ const serving::Cause& find_decode_shortage(std::string_view reason,
     return causes::kPrefillQueue;
   }
   if (reason == "memory") return causes::kDecodeMemory;
+  if (reason == "adapters") return causes::kDecodeAdapters;
   if (reason == "streams") return causes::kDecodeStreams;
   return reason == "deadline" ? causes::kDecodeReserve : causes::kDecodeCapacity;
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "gateway/client_request.h"
+#include "gateway/cors_policy.h"
 #include "gateway/forwarding.h"
 #include "gateway/instance_list.h"
 #include "gateway/relay_monitor.h"
@@ -23,6 +24,7 @@ class FleetGateway final : public Gateway {
   }
 
   void add_routes(http::Server& server) override {
+    server.set_cors_handler(std::bind_front(&CorsPolicy::create_answer, &cors_policy_));
     for (const char* path : kHandoffPaths) {
       server.add_route("POST", path, http::Access::kRequiresApiKey,
                        [this](const http::Request& request, http::Responder& responder) {
@@ -37,9 +39,12 @@ class FleetGateway final : public Gateway {
                          std::bind_front(&FleetGateway::forward_to_decode, this, runs_model));
       }
     };
-    add_forwarded_routes(
-        "GET", std::array{"/v1/models", "/v1/models/*", "/version", "/tokenizer_info", "/ping"},
-        /*runs_model=*/false);
+    add_forwarded_routes("GET",
+                         std::array{"/v1/models", "/v1/models/*", "/version", "/tokenizer_info",
+                                    "/ping", "/inference/v1/render_fingerprint"},
+                         /*runs_model=*/false);
+    server.add_route("GET", "/health_generate", http::Access::kPublic,
+                     std::bind_front(&FleetGateway::forward_to_decode, this, /*runs_model=*/false));
     add_forwarded_routes("POST", kRenderingPaths, /*runs_model=*/false);
     add_forwarded_routes("POST", kExecutionPaths, /*runs_model=*/true);
     // Clients of vLLM call it before their first request.
@@ -206,6 +211,9 @@ class FleetGateway final : public Gateway {
 
   void handle_tick() {
     const bool has_quorum = shared_.watcher->has_quorum();
+    if (!has_found_fleet_ || is_due(tick_index_, std::chrono::seconds(1))) {
+      cors_policy_.update_options(models_);
+    }
     has_found_fleet_ = has_found_fleet_ || (has_quorum && !models_.has_pending_instances());
     ++tick_index_;
     for (Context& context : models_.get_contexts()) check_context(context, has_quorum);
@@ -232,6 +240,7 @@ class FleetGateway final : public Gateway {
   ModelTable models_;
   SharedState& shared_ = models_.get_shared_state();
   RelayMonitor relay_monitor_;
+  CorsPolicy cors_policy_;
   net::PeriodicTimer tick_timer_;
   std::uint64_t tick_index_ = 0;
   /// Without a majority of the trackers no pod is healthy, and without the instances' hellos a

@@ -1,5 +1,6 @@
 #include "gateway/handoff.h"
 
+#include "gateway/classify_response.h"
 #include "library/net/units.h"
 
 namespace kvhandoff::gateway {
@@ -25,6 +26,10 @@ policy::Choice to_choice(const Instance& instance, const proto::Report::Arrived&
                           std::max(static_cast<double>(arrived.prompt_tokens()), 1.0),
           .wait = from_microseconds(arrived.wait_us()),
           .service_time = from_microseconds(arrived.service_us())};
+}
+
+std::uint64_t get_validation_digest(const Dispatch& dispatch) {
+  return dispatch.get_instance().get_hello().limits().validation_digest();
 }
 
 /// Whether `cause` counts against the prefill instance, so that another one may do better.
@@ -116,6 +121,11 @@ void Handoff::handle_prefill_report(const proto::Report* report) {
   }
   if (report->has_refused()) {
     return handle_prefill_refusal(from_microseconds(report->refused().retry_us()));
+  }
+  if (report->has_phase()) {
+    record_phase(*report);
+    prefill_->progress.record_own_time(get_time() -
+                                       from_microseconds(report->phase().overdue_us()));
   }
   // The answer may have waited for a pause of this gateway, so it dates from its poll.
   if (const auto poll_time = std::exchange(prefill_->poll_time, {});
@@ -221,6 +231,16 @@ void Handoff::handle_prefill_refusal(Duration wait) {
   on_overload(wait);
 }
 
+void Handoff::handle_prefill_rejection() {
+  request_.placement.record_rejection(prefill_->dispatch.get_instance());
+  const bool is_first = rescue_count_ == 0 && !is_assigned_;
+  const bool has_attempts =
+      is_first ? replacement_count_ < kMaxReplacementCount : rescue_count_ < kMaxSecondAttemptCount;
+  const auto other = has_attempts ? create_placement().select_prefill() : std::nullopt;
+  if (other && is_first) return replace_prefill(*other);
+  start_second_attempt(SkipReason::kPrefillRefused, other);
+}
+
 void Handoff::handle_prefill_response() {
   http::Exchange& exchange = prefill_->dispatch.get_exchange();
   if (!awaits_prefill()) return;
@@ -238,6 +258,11 @@ void Handoff::handle_prefill_response() {
   if (status == 413 || prefill_->dispatch.get_instance().remove_unloaded_adapter(
                            request_.body.get_model(), exchange.get_response())) {
     return rescue_request(SkipReason::kPrefillRefused);
+  }
+  if (is_queue_overflow(exchange.get_response())) return handle_prefill_refusal({});
+  if ((status == 400 || status == 422) && decode_ != nullptr &&
+      get_validation_digest(prefill_->dispatch) != get_validation_digest(*decode_)) {
+    return handle_prefill_rejection();
   }
   // A prefill instance gives up a handoff whose consumer has failed, so that is no fault of its
   // own.
@@ -280,6 +305,7 @@ void Handoff::check_prefill(bool sends_poll) {
 
 void Handoff::handle_decode_report(const proto::Report& report) {
   if (report.has_arrived()) return handle_decode_arrival(report.arrived());
+  if (report.has_phase()) record_phase(report);
   if (prefill_ && report.has_offer_ended())
     prefill_->history.record_offer_end(report.offer_ended());
   if (!prefill_ || !is_assigned_) return;
@@ -526,6 +552,11 @@ void Handoff::send_assignment() {
   *message.mutable_sources() = prefill_->dispatch.get_instance().get_hello().sources();
   message.set_wait_us(to_microseconds(remaining_time - prefill_->progress.get_service_time()));
   message.set_remaining_us(to_microseconds(remaining_time));
+}
+
+void Handoff::record_phase(const proto::Report& report) {
+  predicted_end_ = std::max(predicted_end_, get_time() + 2 * timeouts::kPollInterval -
+                                                from_microseconds(report.phase().overdue_us()));
 }
 
 void Handoff::predict_end(const Dispatch& dispatch, Duration remaining_time) {

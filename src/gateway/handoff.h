@@ -95,6 +95,10 @@ class Handoff {
   void handle_prefill_start(bool is_loading);
   void handle_history_failure();
   void handle_prefill_refusal(Duration wait);
+  /// For status 400 from an instance whose limits differ from those of the decode instance.
+  void handle_prefill_rejection();
+  /// Keeps the request from being overdue for the time that `report` shows it to need.
+  void record_phase(const proto::Report& report);
   void handle_prefill_response();
   void handle_decode_arrival(const proto::Report::Arrived& arrived);
   void handle_handoff_end(const proto::Report::HandoffEnded& ended);

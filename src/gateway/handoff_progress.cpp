@@ -35,6 +35,12 @@ void HandoffProgress::record_absence(TimePoint time) {
   compute_end_ = std::max(compute_end_, time + arrival_delay_ + service_time_);
 }
 
+void HandoffProgress::record_own_time(TimePoint time) {
+  if (has_arrived_ || time <= start_time_) return;
+  start_time_ = time;
+  arrival_delay_ = {};
+}
+
 void HandoffProgress::record_prefill_report(TimePoint now, const proto::Report& report) {
   const auto record_forecast = [&](const auto& forecast) {
     service_time_ = from_microseconds(forecast.service_us());

@@ -23,6 +23,8 @@ class HandoffProgress {
 
   /// The request had not arrived at `time`, although the engine could have taken it.
   void record_absence(TimePoint time);
+  /// Until `time`, the API server has done work that the request needs, so no time is lost.
+  void record_own_time(TimePoint time);
   /// Takes any other report of the prefill agent.
   void record_prefill_report(TimePoint now, const proto::Report& report);
   /// Until `now`, the handoff has waited for the decode instance, if for anything.

@@ -288,6 +288,7 @@ const InstancePool::Summary& InstancePool::get_summary() const {
         !instance->hello_.step_group().empty() || instance->has_group_failed_;
     if (!instance->is_usable()) continue;
     summary.fingerprints.insert(instance->hello_.fingerprint());
+    summary.validation_digests.insert(instance->hello_.limits().validation_digest());
     summary.has_prefix_caches |= instance->hello_.prefix_cache_tokens() > 0;
     summary.supports_event_ids &= instance->hello_.supports_event_ids();
     summary.max_instances_per_host =

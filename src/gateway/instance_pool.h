@@ -56,7 +56,7 @@ class InstancePool {
   [[nodiscard]] bool has_model_name(const std::string& name) const {
     return get_summary().model_names.contains(name);
   }
-  /// These six consider the instances that can get a request.
+  /// These consider the instances that can get a request.
   [[nodiscard]] bool has_usable_instances() const { return !get_summary().fingerprints.empty(); }
   [[nodiscard]] bool has_fingerprint(const std::string& fingerprint) const {
     return get_summary().fingerprints.contains(fingerprint);
@@ -66,6 +66,9 @@ class InstancePool {
   }
   [[nodiscard]] bool has_several_fingerprints() const {
     return get_summary().fingerprints.size() > 1;
+  }
+  [[nodiscard]] bool has_several_limits() const {
+    return get_summary().validation_digests.size() > 1;
   }
   [[nodiscard]] bool has_prefix_caches() const { return get_summary().has_prefix_caches; }
   [[nodiscard]] bool supports_event_ids() const { return get_summary().supports_event_ids; }
@@ -92,6 +95,7 @@ class InstancePool {
     std::set<std::string> fingerprints;
     std::set<std::string> adapters;
     std::set<std::string> model_names;
+    std::set<std::uint64_t> validation_digests;
     bool has_prefix_caches = false;
     bool has_step_groups = false;
     bool supports_event_ids = true;

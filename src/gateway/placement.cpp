@@ -41,18 +41,22 @@ std::optional<policy::Choice> Placement::select_prefill(const http::Request* rou
         context_.route_times.history_load.estimate_cost(context_.runtime.get_time());
     prefill_demand.load_cost.latency += source->dispatch_time;
   }
+  bool heeds_limits = context_.prefill_pool.has_several_limits();
   prefill_demand.accepts = [&](policy::InstanceId instance_id) {
     const Instance& instance = context_.prefill_pool.get_instance(instance_id);
     const std::string& own_fingerprint = instance.get_hello().fingerprint();
-    return has_model(instance) &&
+    return has_model(instance) && !is_rejected_by(instance) &&
+           !(heeds_limits && exceeds_limits(instance)) &&
            (router_request == nullptr || instance.is_target(*router_request)) &&
            std::ranges::count(excluded_prefill_ids, instance_id) == 0 &&
            std::ranges::count(excluded_hosts, instance.get_listing().domain.host) == 0 &&
            (fingerprint ? own_fingerprint == fingerprint
                         : context_.decode_pool.has_fingerprint(own_fingerprint));
   };
-  return context_.prefill_pool.get_selector().select_instance(context_.runtime.get_time(),
-                                                              prefill_demand);
+  policy::InstanceSelector& selector = context_.prefill_pool.get_selector();
+  const auto choice = selector.select_instance(context_.runtime.get_time(), prefill_demand);
+  if (choice || !std::exchange(heeds_limits, false)) return choice;
+  return selector.select_instance(context_.runtime.get_time(), prefill_demand);
 }
 
 std::optional<policy::Choice> Placement::select_preferred_prefill(
@@ -75,9 +79,10 @@ std::optional<policy::Choice> Placement::select_decode(
     const Instance* prefill, bool accepts_full,
     std::optional<policy::InstanceId> required_id) const {
   const TimePoint now = context_.runtime.get_time();
-  std::vector<policy::InstanceId> avoided_ids;
+  std::vector<policy::InstanceId> avoided_ids = find_unsuitable_decode_ids();
   if (prefill != nullptr) {
-    avoided_ids = context_.failed_links.find_decode_ids(now, prefill->get_listing().domain.pod);
+    std::ranges::copy(context_.failed_links.find_decode_ids(now, prefill->get_listing().domain.pod),
+                      std::back_inserter(avoided_ids));
   }
   avoided_ids.insert(avoided_ids.end(), avoided_decode_ids_.begin(), avoided_decode_ids_.end());
   policy::Demand decode_demand = create_decode_demand(prefill);
@@ -89,7 +94,7 @@ std::optional<policy::Choice> Placement::select_decode(
     if (instance.get_load().is_draining() && !demand.is_urgent && has_available_decode()) {
       return false;
     }
-    return can_decode(instance) && (accepts_full || !instance.get_load().is_full()) &&
+    return can_decode(instance) && (accepts_full || !is_full(instance)) &&
            std::ranges::count(excluded_decode_ids, instance_id) == 0 &&
            std::ranges::count(avoided_ids, instance_id) == 0 &&
            (!fingerprint || own_fingerprint == fingerprint) &&
@@ -219,7 +224,7 @@ void Placement::require_abort_check() {
 }
 
 bool Placement::can_decode(const Instance& instance) const {
-  return has_model(instance) &&
+  return has_model(instance) && !is_rejected_by(instance) &&
          (!needs_abort_check_ || instance.get_hello().fails_aborted_requests());
 }
 
@@ -264,8 +269,7 @@ std::vector<HistorySource> Placement::find_histories(std::size_t max_count) cons
 bool Placement::may_be_own_decode(const Instance& instance) const {
   if (decode_ != nullptr) return &instance == decode_;
   return !instance.get_hello().is_prefill() && is_decode_available(instance.get_id()) &&
-         !instance.get_load().is_full() &&
-         std::ranges::count(excluded_decode_ids, instance.get_id()) == 0;
+         !is_full(instance) && std::ranges::count(excluded_decode_ids, instance.get_id()) == 0;
 }
 
 bool Placement::has_decode_history() const {

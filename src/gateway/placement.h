@@ -67,6 +67,11 @@ class Placement {
   [[nodiscard]] std::optional<policy::Choice> select_other_fingerprint(
       const Instance& decode) const;
   [[nodiscard]] bool has_model(const Instance& instance) const;
+  /// The API of `instance` has rejected the request, so no selection in its role considers an
+  /// instance with the same `Limits::validation_digest`.
+  void record_rejection(const Instance& instance);
+  /// Does that for a decode instance, if one with other limits remains.
+  [[nodiscard]] bool try_exclude_limits(const Instance& decode);
   /// Restricts the decode instances to those with `Hello::fails_aborted_requests`. Throws
   /// `http::RequestError` if some are usable, but no known one has it.
   void require_abort_check();
@@ -119,6 +124,9 @@ class Placement {
   bool loads_histories = true;
   /// The room that a decode agent has required for it, which includes its output. 0 if unknown.
   std::size_t min_decode_tokens = 0;
+  /// What the request asks for, or 0.
+  std::size_t max_output_tokens = 0;
+  std::size_t logprob_count = 0;
   /// If set, both instances must have it.
   std::optional<std::string> fingerprint;
   std::vector<std::string> excluded_hosts;
@@ -156,6 +164,13 @@ class Placement {
   [[nodiscard]] bool may_use_reserve(const policy::Choice& local,
                                      const policy::Choice& remote) const;
   [[nodiscard]] bool can_decode(const Instance& instance) const;
+  /// It relies on an estimate, so such an instance is only avoided. Its API has the last word.
+  [[nodiscard]] bool exceeds_limits(const Instance& instance) const;
+  [[nodiscard]] bool is_rejected_by(const Instance& instance) const;
+  /// Whether it has no stream, or no slot for the request's adapter.
+  [[nodiscard]] bool is_full(const Instance& decode) const;
+  /// Those that `exceeds_limits` or `AdapterShortages` advises against.
+  [[nodiscard]] std::vector<policy::InstanceId> find_unsuitable_decode_ids() const;
 
   Context& context_;
   const std::string& model_;
@@ -163,6 +178,8 @@ class Placement {
   const PrefixHits* hits_ = nullptr;
   const Instance* decode_ = nullptr;
   std::vector<policy::InstanceId> avoided_decode_ids_;
+  /// `Hello::is_prefill` and `Limits::validation_digest`.
+  std::vector<std::pair<bool, std::uint64_t>> rejections_;
   bool needs_abort_check_ = false;
 };
 

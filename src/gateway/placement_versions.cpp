@@ -19,7 +19,8 @@ std::optional<Route> Placement::select_version(bool is_transferable) const {
     routes.push_back(*route);
     // Local prefill delays the other streams, so a handoff wins a tie.
     loads.push_back(
-        {.is_available = route->decode.has_room && is_decode_available(decode.get_id()) &&
+        {.is_available = route->decode.has_room && !exceeds_limits(decode) &&
+                         is_decode_available(decode.get_id()) &&
                          !pool.get_selector().is_limited(decode.get_listing().domain),
          .stream_count =
              static_cast<double>(decode.count_streams()) + (route->prefill ? 0 : 1 - cached_share),

@@ -209,7 +209,9 @@ void add_router_proxy_routes(ModelTable& models, http::Server& server) {
   const auto forward_unchanged = std::bind_front(forward_to_host, nullptr);
   const auto roles = std::make_shared<AddressRoles>();
   add_routes("GET", std::array{"/health"}, std::bind_front(check_health, roles));
-  add_routes("GET", std::array{"/load", "/metrics", "/version", "/v1/models", "/kv_event_sources"},
+  add_routes("GET",
+             std::array{"/load", "/metrics", "/version", "/v1/models", "/kv_event_sources",
+                        "/health_generate", "/inference/v1/render_fingerprint"},
              forward_unchanged);
   add_routes("POST", kRenderingPaths, forward_unchanged);
   add_routes("POST", kExecutionPaths, forward_execution);

@@ -124,6 +124,9 @@ void Connection::route_request() {
   is_request_complete_ = reader_->is_done();
   keeps_alive_ = reader_->allows_keep_alive();
   is_head_request_ = reader_->get_request()->method == "HEAD";
+  CorsAnswer cors = context_.server.router.create_cors_answer(*reader_->get_request());
+  cors_headers_ = std::move(cors.headers);
+  if (cors.preflight) return send_response(*cors.preflight);
   const auto route = context_.server.router.find_handler(*reader_->get_request());
   if (const auto* refusal = std::get_if<Response>(&route)) {
     send_response(*refusal);
@@ -260,6 +263,7 @@ void Connection::begin_response(const Response& response, Framing framing) {
         RetryDelay::kMaxDelay);
   }
   lock.unlock();
+  options.extra_headers = std::exchange(cors_headers_, {});
   append_response_header(response, options, output_);
   append_body(response.body);
 }

@@ -133,6 +133,8 @@ class Connection final : public Responder, public FlushQueue::Entry {
   /// 0 unless the latest input went through the `UploadQueue`.
   std::uint64_t upload_id_ = 0;
   const Handler* handler_ = nullptr;
+  /// For the response to the current request.
+  std::vector<Header> cors_headers_;
   bool is_head_request_ = false;
   std::unique_ptr<PendingResponse> pending_response_;
 };

@@ -38,8 +38,9 @@ void append_response_header(const Response& response, const HeaderOptions& optio
   message.set(beast_http::field::date, format_date(options.wall_time));
   message.set(beast_http::field::content_type, encode_header_value(response.content_type));
   message.set("X-Content-Type-Options", "nosniff");
-  for (const Header& header : response.headers) {
-    message.set(header.name, encode_header_value(header.value));
+  for (const auto* headers : {&response.headers, &options.extra_headers}) {
+    for (const Header& header : *headers)
+      message.set(header.name, encode_header_value(header.value));
   }
   if (const auto delay = options.retry_delay) {
     message.set(beast_http::field::retry_after,

@@ -25,6 +25,7 @@ struct HeaderOptions {
   /// The time since the Unix epoch.
   Duration wall_time{};
   std::optional<std::chrono::milliseconds> retry_delay;
+  std::vector<Header> extra_headers{};
 };
 
 /// Percent-encodes each byte of a header value that is not printable ASCII.

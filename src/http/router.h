@@ -21,6 +21,10 @@ class Router {
   explicit Router(std::span<const std::string> api_keys = {}, std::string_view secret = {});
 
   void add_route(std::string method, std::string path, Access access, Handler handler);
+  void set_cors_handler(CorsHandler handler) { cors_handler_ = std::move(handler); }
+  [[nodiscard]] CorsAnswer create_cors_answer(const Request& request) const {
+    return cors_handler_ && request.find_header("Origin") ? cors_handler_(request) : CorsAnswer{};
+  }
   /// Returns the handler, or else a 401, 404 or 405 response. It does not read the body.
   [[nodiscard]] std::variant<const Handler*, Response> find_handler(const Request& request) const;
 
@@ -35,6 +39,7 @@ class Router {
   static KeyDigest hash_key(std::string_view key);
   [[nodiscard]] bool is_authorized(const Request& request) const;
 
+  CorsHandler cors_handler_;
   std::string cluster_keys_;
   std::vector<KeyDigest> key_digests_;
   /// By path, and then by method.

@@ -106,6 +106,9 @@ class ListeningServer final : public Server {
     state_->preparers.emplace(path, preparer);
   }
 
+  void set_cors_handler(CorsHandler handler) override {
+    state_->router.set_cors_handler(std::move(handler));
+  }
   void disable_keep_alive() override { state_->allows_keep_alive = false; }
 
   void stop_accepting() override {

@@ -82,6 +82,14 @@ using Preparer = std::function<Handler(const Request& request)>;
 
 enum class Access { kRequiresApiKey, kPublic };
 
+struct CorsAnswer {
+  /// Added to the response.
+  std::vector<Header> headers{};
+  /// If set, it is the response, whatever the route and the credentials.
+  std::optional<Response> preflight{};
+};
+using CorsHandler = std::function<CorsAnswer(const Request& request)>;
+
 struct ServerStatistics {
   std::size_t connection_count = 0;
   std::size_t max_connection_count = 0;
@@ -110,6 +118,9 @@ class Server : public RequestServer {
   /// `preparer` precedes the routes of `path`, if the server has relay threads. Like routes, add it
   /// in the task that has started the server.
   virtual void add_preparer(const std::string& /*path*/, const Preparer& /*preparer*/) {}
+  /// `handler` gets each request that has an Origin header, without its body, on the thread of its
+  /// connection. Set it as a preparer is added.
+  virtual void set_cors_handler(CorsHandler handler) = 0;
   /// From now on each connection closes after its next response, which says so. Clients then
   /// connect anew through their load balancer, instead of racing with `stop_accepting`.
   virtual void disable_keep_alive() = 0;

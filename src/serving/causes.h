@@ -22,6 +22,8 @@ inline constexpr Cause kDecodeMemory{"decode_memory",
                                      "the decode instances' KV cache or staging memory is full"};
 inline constexpr Cause kDecodeStreams{"decode_streams",
                                       "the decode instances run their maximum number of sequences"};
+inline constexpr Cause kDecodeAdapters{
+    "decode_adapters", "the decode instances run their maximum number of other LoRA adapters"};
 inline constexpr Cause kDecodeReserve{
     "decode_reserve", "no decode instance could meet the deadline after a prefill host's loss"};
 inline constexpr Cause kDecodeCapacity{"decode_capacity", "no decode instance has room"};
@@ -47,9 +49,10 @@ inline constexpr Cause kDiverged{"diverged",
                                  "the moved stream did not repeat the delivered output"};
 inline constexpr Cause kEngineError{"engine_error", "every instance answered with status 500"};
 
-inline constexpr std::array kRefusals{
-    kPrefillQueue,   kLocalPrefillQueue, kDecodeMemory,     kDecodeStreams,    kDecodeReserve,
-    kDecodeCapacity, kGatewayHold,       kAdmissionTimeout, kNoDecodeInstance, kShuttingDown};
+inline constexpr std::array kRefusals{kPrefillQueue,     kLocalPrefillQueue, kDecodeMemory,
+                                      kDecodeStreams,    kDecodeAdapters,    kDecodeReserve,
+                                      kDecodeCapacity,   kGatewayHold,       kAdmissionTimeout,
+                                      kNoDecodeInstance, kShuttingDown};
 inline constexpr std::array kRejections{kInvalidRequest, kTooLarge, kTimeoutTooShort};
 inline constexpr std::array kFailures{kDeadline, kDecodeLost,  kRepeatedCrash,
                                       kDiverged, kEngineError, kShuttingDown};

@@ -2,6 +2,7 @@ import contextlib
 import ctypes
 import gc
 import os
+from types import SimpleNamespace
 
 # The official package is built for CUDA. Its scheduler also runs on the CPU platform.
 os.environ["VLLM_TARGET_DEVICE"] = "cpu"
@@ -82,6 +83,15 @@ def decode(start_engine):
 @pytest.fixture
 def gateway(start_engine, resources):
     return ScriptedGateway(start_engine, resources)
+
+
+@pytest.fixture
+def start_lora_engine(gateway, monkeypatch):
+    """The connector takes the executor that loads adapters from vLLM's engine core."""
+    executor = SimpleNamespace(add_lora=None, remove_lora=None)
+    monkeypatch.setattr("kvhandoff.vllm._identity.find_executor", lambda: executor)
+    arguments = {"enable_lora": True, "max_loras": 1, "max_cpu_loras": 2}
+    return lambda role: gateway.start_engine(role, arguments=arguments)
 
 
 @pytest.fixture

@@ -74,10 +74,12 @@ def create_tool_response(url):
         return client.responses.create(model=MODEL, extra_body=TOOL_REQUEST)
 
 
-def test_slow_tool_runs_once(gateway_url, tool_server):
+def test_slow_tool_runs_once(fleet, gateway_url, tool_server):
     (calls := tool_server[1]).clear()
     assert create_tool_response(gateway_url).output[0].type == "mcp_call"
     assert calls == ["1"]
+    phases = [event["reason"] for event in fleet.read_events() if event["event"] == "phase"]
+    assert "tools" in phases
 
 
 def test_request_waits_for_an_instance_that_pauses_during_the_call(fleet, gateway_url, tool_server):

@@ -50,6 +50,26 @@ struct HistoryOptions {
   std::size_t max_offered_tokens = 0;
 };
 
+/// What decides whether the instance can run a request, apart from its memory and its streams.
+struct RequestLimits {
+  /// For the prompt and the output together. 0 means unknown.
+  std::size_t max_sequence_tokens = 0;
+  std::optional<std::size_t> max_logprobs{};
+  /// How many LoRA adapters the running requests may have. 0 means no limit.
+  std::size_t max_active_adapters = 0;
+  /// Equal on two instances only if their APIs accept the same requests. After status 400, a
+  /// gateway tries one instance with each other value.
+  std::uint64_t validation_digest = 0;
+};
+
+/// As the options of Starlette's `CORSMiddleware`. In each list, "*" allows everything.
+struct CorsOptions {
+  std::vector<std::string> allowed_origins{};
+  std::vector<std::string> allowed_methods{};
+  std::vector<std::string> allowed_headers{};
+  bool allows_credentials = false;
+};
+
 struct AgentOptions {
   /// For the gateways' control connections. Any address other than loopback requires `secret`.
   Address listen_address;
@@ -88,6 +108,9 @@ struct AgentOptions {
   /// The names under which the API serves the base model. Gateways keep the instances of each first
   /// name apart, and route a request by its `model`. Leave it empty only in a fleet with one model.
   std::vector<std::string> model_names{};
+  RequestLimits limits{};
+  /// How the API answers browsers. Gateways answer in the same way.
+  std::optional<CorsOptions> cors{};
 };
 
 /// One attempt to move a request's state. Both instances derive equal tickets from it, so a load
@@ -121,11 +144,29 @@ struct Handoff {
   [[nodiscard]] std::string to_dispatch(policy::UnitTime unit_time) const;
 };
 
+/// Device work that a request needs beyond `AgentOptions::work_model`, such as a media encoder or a
+/// LoRA adapter. The agent learns the cost of a unit of each `kind` from its first steps. So it
+/// expects that time, and does not take it for a slow device.
+struct ExtraWork {
+  std::string kind;
+  std::size_t unit_count = 1;
+};
+
+/// The instance's API server works on a request that its engine does not have.
+struct PhaseReport {
+  /// The `kDispatchParameter` of the request.
+  std::string dispatch;
+  /// One of a few names, such as "media_download". It is the `reason` of the event `phase`.
+  std::string phase;
+};
+inline constexpr Duration kPhaseReportInterval = std::chrono::milliseconds(50);
+
 /// The prompt tokens [begin_token, end_token) of one request, which one step computes.
 struct PrefillChunk {
   RequestId request_id = 0;
   std::size_t begin_token = 0;
   std::size_t end_token = 0;
+  std::vector<ExtraWork> extra_work{};
 };
 
 /// What the engine does next for one request.
@@ -213,6 +254,11 @@ class Agent {
   /// Answers each `kOfferHistory` once, when nothing pins its pages any more. `is_delivered` says
   /// whether a consumer has received every byte.
   void finish_offer(OfferId offer_id, bool is_delivered);
+
+  /// Repeat it every `kPhaseReportInterval` for the requests that need time outside the engine, and
+  /// make progress there. That time is no evidence against the instance. It ignores a malformed
+  /// dispatch.
+  void report_phases(std::vector<PhaseReport> reports);
 
   /// Names all LoRA adapters of the instance. Gateways send a request for one of them only to
   /// instances that have it, and drop a name for which the API answers 404 until the next call.

@@ -45,6 +45,10 @@ struct DecodeArrival {
   Duration min_step_interval{};
   /// How many of `max_stream_count` it takes, as a batch takes one for each prompt.
   std::size_t sequence_count = 1;
+  /// Its LoRA adapter, if any. It counts against `RequestLimits::max_active_adapters`.
+  std::string adapter{};
+  /// That of local prefill.
+  std::vector<ExtraWork> extra_work{};
 };
 
 /// Admits requests for all gateways, and decides where the state of each comes from. It writes the

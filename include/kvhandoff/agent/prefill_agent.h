@@ -28,6 +28,8 @@ struct PrefillArrival {
   std::int64_t priority = 0;
   /// It uses a LoRA adapter, so its speed says nothing of the base model's.
   bool has_adapter = false;
+  /// The expected sum over its chunks.
+  std::vector<ExtraWork> extra_work{};
 };
 
 struct AcceptedPrefill {

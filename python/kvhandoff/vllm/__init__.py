@@ -15,13 +15,13 @@ def register_connector() -> None:
 
     from kvhandoff.vllm._api_server import install_api_server_hooks
     from kvhandoff.vllm._checkpoint_files import install_loader_hooks
+    from kvhandoff.vllm._frontend import install_argument_hook
     from kvhandoff.vllm._media_keys import install_media_hooks
-    from kvhandoff.vllm._model_names import install_model_name_hook
 
     install_api_server_hooks()
     install_loader_hooks()
     install_media_hooks()
-    install_model_name_hook()
+    install_argument_hook()
     with contextlib.suppress(ValueError):  # The name is already registered.
         KVConnectorFactory.register_connector("KvHandoffConnector", __name__, "KvHandoffConnector")
 

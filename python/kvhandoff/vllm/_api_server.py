@@ -16,6 +16,7 @@ from vllm.sampling_params import SamplingParams
 from vllm.v1.engine.async_llm import AsyncLLM
 
 from kvhandoff.vllm._parameters import get_raw_parameters
+from kvhandoff.vllm._phases import install_phase_hooks, reporter, set_current_request
 
 # With these, the request's own parameters or the model have ended the sequence.
 COMPLETE_FINISH_REASONS = ("stop", "length", "repetition")
@@ -37,6 +38,7 @@ def add_finish_check(generate: Callable[..., Any]) -> Callable[..., Any]:
         engine: AsyncLLM, prompt: object, sampling_params: SamplingParams, *args: Any, **kwargs: Any
     ) -> AsyncGenerator[RequestOutput]:
         parameters = get_raw_parameters(sampling_params)
+        set_current_request(parameters)
         # No client sees a prefill's output. After an abort it has no handoff, so the decode
         # instance prefills, whereas a router would pass an error to its client.
         is_prefill = parameters.get("do_remote_decode") and sampling_params.max_tokens == 1
@@ -73,6 +75,7 @@ def install_request_hooks() -> None:
     AsyncLLM.generate = add_finish_check(AsyncLLM.generate)
     install_replay_hooks()
     install_responses_hooks()
+    install_phase_hooks()
 
 
 @functools.cache
@@ -84,8 +87,11 @@ def install_api_server_hooks() -> None:
     def initialize_with_hooks(
         engine: AsyncLLM, vllm_config: VllmConfig, *args: Any, **kwargs: Any
     ) -> None:
-        if has_connector(vllm_config):
-            install_request_hooks()
+        if not has_connector(vllm_config):
+            initialize(engine, vllm_config, *args, **kwargs)
+            return
+        install_request_hooks()
         initialize(engine, vllm_config, *args, **kwargs)
+        reporter.client = getattr(engine, "engine_core", None)
 
     AsyncLLM.__init__ = initialize_with_hooks

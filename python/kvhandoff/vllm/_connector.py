@@ -42,6 +42,7 @@ from kvhandoff.vllm._nodes import Nodes
 from kvhandoff.vllm._offers import OfferTable
 from kvhandoff.vllm._pages import HostPages, Pages, StagedPages
 from kvhandoff.vllm._parameters import TransferParameters, parse_parameters
+from kvhandoff.vllm._phases import REPORT_METHOD
 from kvhandoff.vllm._prefill_scheduler import PrefillScheduler
 from kvhandoff.vllm._ranks import count_host_workers, is_on_one_host, resolve_options
 from kvhandoff.vllm._readiness import serve_readiness
@@ -134,6 +135,8 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
         name = options.get_node_name(self._rank_count, self._rank_count, is_producer)
         self._nodes = Nodes(options, name, workers[0].fingerprint, is_producer)
         self._engine_core = find_caller("shutdown_state")
+        if self._engine_core:
+            setattr(self._engine_core, REPORT_METHOD, self.report_phases)
         self._identifier = RequestIdentifier(self._vllm_config)
         scheduler = SchedulerControl(self._scheduler)
         self._replays = ReplayScheduler(self._vllm_config, scheduler)
@@ -181,6 +184,13 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
             logger.warning("Ignoring kv_transfer_params of %r: %s", request.request_id, error)
             self._replays.fail_replay(request, "its dispatch is malformed")
             role.add_request(request, TransferParameters())
+
+    def report_phases(self, phases_by_dispatch: dict[str, str]) -> None:
+        """The API server calls it through the engine core."""
+        reports = [_native.PhaseReport(*item) for item in phases_by_dispatch.items()]
+        for role in (self._prefill_scheduler, self._decode_scheduler):
+            if role is not None:
+                role.report_phases(reports)
 
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int

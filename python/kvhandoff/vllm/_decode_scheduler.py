@@ -15,7 +15,9 @@ from kvhandoff import _native
 from kvhandoff._native import CommandKind
 from kvhandoff._node import set_options
 from kvhandoff.vllm._cache_usage import correct_cache_usage
+from kvhandoff.vllm._extra_work import list_remaining_work
 from kvhandoff.vllm._history_offers import HISTORY_OFFER_COMMANDS, HistoryOffers
+from kvhandoff.vllm._limits import count_stream_slots
 from kvhandoff.vllm._loads import LoadTable
 from kvhandoff.vllm._messages import LoadCommand, LoadReport
 from kvhandoff.vllm._nodes import NodeContext
@@ -100,6 +102,9 @@ class DecodeScheduler:
         """Thread-safe."""
         return self._watcher is None or self._watcher.is_registered()
 
+    def report_phases(self, reports: list[_native.PhaseReport]) -> None:
+        self._agent.report_phases(reports)
+
     def start_drain(self) -> None:
         self._agent.start_drain()
 
@@ -143,6 +148,8 @@ class DecodeScheduler:
             prompt_tokens=request.num_prompt_tokens,
             cached_tokens=cached_token_count,
             min_output_tokens=max(min_output_tokens - replayed_count, 1),
+            adapter=request.lora_request and request.lora_request.lora_name,
+            extra_work=list_remaining_work(request, cached_token_count),
             required_memory=self._convert_to_memory(
                 max(page_count - shared_page_count, 0), loaded_page_count if can_stage else 0
             ),
@@ -196,6 +203,11 @@ class DecodeScheduler:
         self._end_deadlock(output, has_remote_prompts)
         decodes = self._order.list_scheduled_entries(output)
         self._steps_in_flight.append(decodes)
+        # An engine that runs empty steps while a thread compiles a grammar is not stalled.
+        if not decodes and any(
+            is_compiling_grammar(each.request) for each in self._order.entries.values()
+        ):
+            self._agent.record_layer()
         prefills = [each for each in decodes if each.needs_prefill()]
         self._order.start_step(output, prefills, self._instance.replays.list_chunks(output))
         self._reserve_step_tokens(output, prefills)
@@ -236,7 +248,7 @@ class DecodeScheduler:
         agent = _native.DecodeAgent(
             context.runtime,
             self._instance.create_agent_options(context, port_offset=2),
-            config.scheduler_config.max_num_seqs,
+            count_stream_slots(config),
             endpoints,
             self._instance.layout.to_description(),
         )

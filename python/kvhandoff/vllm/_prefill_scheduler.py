@@ -15,6 +15,7 @@ from vllm.v1.request import Request, RequestStatus
 from kvhandoff import _native
 from kvhandoff._native import CommandKind
 from kvhandoff._node import set_options
+from kvhandoff.vllm._extra_work import list_remaining_work
 from kvhandoff.vllm._history_offers import HISTORY_OFFER_COMMANDS, HistoryOffers
 from kvhandoff.vllm._loads import LoadTable
 from kvhandoff.vllm._messages import AttemptId, LoadCommand, LoadReport, PrefillStep
@@ -22,7 +23,7 @@ from kvhandoff.vllm._nodes import NodeContext
 from kvhandoff.vllm._offers import GATEWAY_CLAIM_TIMEOUT, Offer, OfferTable
 from kvhandoff.vllm._parameters import DISPATCH_PARAMETER, TransferParameters
 from kvhandoff.vllm._scheduler import COMPLETED_STATUSES, Entry, Instance, PrefillOrder
-from kvhandoff.vllm._scheduler_control import can_truncate_prompt, truncate_prompt
+from kvhandoff.vllm._scheduler_control import can_truncate_prompt, remove_grammar, truncate_prompt
 
 logger = logging.getLogger("vllm.kvhandoff")
 
@@ -95,6 +96,9 @@ class PrefillScheduler:
         """Thread-safe."""
         return self._source.is_registered()
 
+    def report_phases(self, reports: list[_native.PhaseReport]) -> None:
+        self._agent.report_phases(reports)
+
     def start_drain(self) -> None:
         self._agent.start_drain()
         self._source.start_drain()
@@ -128,7 +132,10 @@ class PrefillScheduler:
             cached_token_count,
             self._instance.get_priority(request),
             request.lora_request is not None,
+            list_remaining_work(request, cached_token_count),
         )
+        if has_handoff:
+            remove_grammar(request)
         if needs_truncation:
             self._instance.identifier.compute_digest(request)  # It keeps that of the whole prompt.
             truncate_prompt(request, token_count)

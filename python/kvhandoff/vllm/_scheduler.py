@@ -18,9 +18,11 @@ from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.request import Request, RequestStatus
 
 from kvhandoff import _native
+from kvhandoff.vllm._extra_work import AdapterLoads, list_extra_work
+from kvhandoff.vllm._frontend import create_cors_options, list_model_names
 from kvhandoff.vllm._generation import create_generation_report
 from kvhandoff.vllm._identity import RequestIdentifier
-from kvhandoff.vllm._model_names import list_model_names
+from kvhandoff.vllm._limits import create_request_limits
 from kvhandoff.vllm._nodes import NodeContext, Nodes
 from kvhandoff.vllm._replay_scheduler import ReplayScheduler
 from kvhandoff.vllm._scheduler_control import SchedulerControl
@@ -128,6 +130,8 @@ class Instance:
             port_offset,
             self.layout.rank_count,
             model_names=list_model_names(self.config),
+            limits=create_request_limits(self.config),
+            cors=create_cors_options(),
             group_step_tokens=self.scheduler.step_token_budget if step_group else 0,
             # The Rust frontend loads no plugin, so it lacks the check of _api_server.py.
             # None stands for "auto" in vLLM 0.36, which may select that frontend.
@@ -193,6 +197,7 @@ class PrefillOrder(Generic[EntryT]):
         # For each step whose output is still to come, whether it computes a part of a prompt.
         self._steps_in_flight: collections.deque[bool] = collections.deque()
         self._is_blocked = False
+        self._adapter_loads = AdapterLoads(scheduler.lora_config)
         scheduler.add_pause_listener(agent.set_paused)
 
     def add_entry(self, entry: EntryT) -> None:
@@ -232,6 +237,7 @@ class PrefillOrder(Generic[EntryT]):
             self.entries[request_id].computed_token_count = 0
             self.entries[request_id].start_index = None
         chunks = list(replayed_chunks)
+        extra_work = {}
         for entry in computed_entries:
             request = entry.request
             end = request.num_computed_tokens + output.num_scheduled_tokens[request.request_id]
@@ -242,9 +248,16 @@ class PrefillOrder(Generic[EntryT]):
                 chunks.append(
                     (entry.agent_id, request.num_computed_tokens, entry.computed_token_count)
                 )
+                extra_work[entry.agent_id] = self._adapter_loads.record_use(
+                    request
+                ) + list_extra_work(
+                    request,
+                    entry.computed_token_count - request.num_computed_tokens,
+                    output.scheduled_encoder_inputs.get(request.request_id, ()),
+                )
         self._steps_in_flight.append(bool(chunks))
         if chunks:
-            self._agent.start_prefill_step(chunks)
+            self._agent.start_prefill_step(chunks, extra_work)
         # The selected requests may need the blocks or the slots of deferred ones.
         self._is_blocked = not chunks and bool(self._deferred_entries - self._aborted_entries)
         self._fail_aborted_requests()

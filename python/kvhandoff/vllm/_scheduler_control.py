@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from vllm.v1.core.sched.interface import PauseState
-from vllm.v1.request import Request
+from vllm.v1.request import Request, RequestStatus
 
 from kvhandoff.vllm._configuration import list_connector_classes
 
@@ -36,6 +36,13 @@ def is_compiling_grammar(request: Request) -> bool:
     return constraint is not None and constraint.grammar is None
 
 
+def remove_grammar(request: Request) -> None:
+    """For a request whose output nobody reads. Call it before vLLM schedules `request`."""
+    if request.structured_output_request is not None and not request.is_finished():
+        request.structured_output_request = None
+        request.status = RequestStatus.WAITING
+
+
 def truncate_prompt(request: Request, token_count: int) -> None:
     """Call it before vLLM schedules `request`."""
     for name in ("prompt_token_ids", "prompt_embeds", "prompt_is_token_ids"):
@@ -56,6 +63,7 @@ class SchedulerControl:
             )
         self._scheduler = scheduler
         self.step_token_budget: int = scheduler.max_num_scheduled_tokens
+        self.lora_config = scheduler.lora_config
         self._configured_chunk_limit: int = scheduler.scheduler_config.long_prefill_token_threshold
         self._reserved_tokens_by_role: dict[object, int] = {}
         self._max_chunk_tokens: int | None = None

@@ -185,6 +185,11 @@ void EngineRequest::inspect_fields(const json::object& fields) {
   is_replayable_ = is_streaming_ && !is_batch(fields) && !has_hosted_tool(path_, fields) &&
                    !is_true(fields, "return_weight_versions");
 
+  for (const char* key : {"logprobs", "top_logprobs", "prompt_logprobs"}) {
+    // -1 asks for the whole vocabulary, and becomes the largest value.
+    logprob_count_ =
+        std::max(logprob_count_, static_cast<std::size_t>(find_integer(fields, key).value_or(0)));
+  }
   max_tokens_ = std::max<std::int64_t>(
       find_integer(fields, path_ == kResponsesPath ? "max_output_tokens" : "max_completion_tokens")
           .value_or(find_integer(fields, "max_tokens").value_or(0)),

@@ -52,6 +52,8 @@ class EngineRequest {
   [[nodiscard]] std::size_t get_estimated_token_count() const { return estimated_token_count_; }
   /// 0 if the request states no limit.
   [[nodiscard]] std::size_t get_max_tokens() const { return max_tokens_; }
+  /// The most log probabilities that it requests for one token.
+  [[nodiscard]] std::size_t get_logprob_count() const { return logprob_count_; }
   /// Empty without `hashes_prefixes`.
   [[nodiscard]] const PromptKeys& get_prefixes() const { return prefixes_; }
   [[nodiscard]] bool is_streaming() const { return is_streaming_; }
@@ -94,6 +96,7 @@ class EngineRequest {
   std::string model_;
   std::size_t estimated_token_count_ = 0;
   std::size_t max_tokens_ = 0;
+  std::size_t logprob_count_ = 0;
   PromptKeys prefixes_;
   bool is_streaming_ = false;
   bool has_media_ = false;

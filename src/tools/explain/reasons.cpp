@@ -38,6 +38,7 @@ const Descriptions& get_refusal_descriptions() {
   static const Descriptions kDescriptions = {
       {"memory", "its KV cache or staging memory is full"},
       {"streams", "it runs as many streams as it can"},
+      {"adapters", "it runs as many other LoRA adapters as it can"},
       {"accepted_requests", "moved requests wait for room, and go first"},
       {"deadline", "local prefill would miss a deadline if a prefill host were lost"},
       {"queue", "local prefill would wait longer than max_queue_wait_ms"}};

@@ -89,12 +89,14 @@ ScriptedInstance::ScriptedInstance(simulation::World& owner, const FailureDomain
   api_ = http::start_server(process, {.address = {}});
   api_->add_get_route("/version", http::Access::kPublic,
                       [] { return http::Response{.body = "{}"}; });
-  api_->add_route("GET", "/health", http::Access::kPublic,
-                  [this](const http::Request&, http::Responder& responder) {
-                    if (health_status == 0) return http::create_pending_response([] {});
-                    responder.send_response({.status = health_status});
-                    return std::unique_ptr<http::PendingResponse>();
-                  });
+  for (const char* path : {"/health", "/health_generate"}) {
+    api_->add_route("GET", path, http::Access::kPublic,
+                    [this](const http::Request&, http::Responder& responder) {
+                      if (health_status == 0) return http::create_pending_response([] {});
+                      responder.send_response({.status = health_status});
+                      return std::unique_ptr<http::PendingResponse>();
+                    });
+  }
   const auto add_call = [this](const http::Request& request, http::Responder& responder) {
     boost::json::error_code error;
     const boost::json::value body = boost::json::parse(request.body, error);

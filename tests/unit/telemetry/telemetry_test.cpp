@@ -35,6 +35,7 @@ struct FakeServer : http::Server, http::Responder {
                  http::Handler handler) override {
     handlers[path] = handler;
   }
+  void set_cors_handler(http::CorsHandler /*handler*/) override {}
   void disable_keep_alive() override {}
   void stop_accepting() override {}
   [[nodiscard]] Address get_address() const override { return {}; }

@@ -1,0 +1,67 @@
+"""Passes the arguments of an instance's API server to its engine core.
+
+vLLM's configuration has none of them, and only the first served name. The process that parses the
+arguments starts the engine core, which inherits its environment.
+"""
+
+import argparse
+import functools
+import json
+import os
+from typing import Any
+
+from vllm.config import VllmConfig
+from vllm.engine.arg_utils import EngineArgs
+
+from kvhandoff import _native
+from kvhandoff.vllm._hashing import hash_value
+
+ARGUMENTS_VARIABLE = "KVHANDOFF_FRONTEND_ARGUMENTS"
+# In the order of `CorsOptions`.
+CORS_ARGUMENTS = ("allowed_origins", "allowed_methods", "allowed_headers", "allow_credentials")
+# They decide whether a request is valid.
+VALIDATION_ARGUMENTS = (
+    "chat_template",
+    "enable_auto_tool_choice",
+    "enable_prompt_token_ids",
+    "reasoning_effort_map",
+    "tool_call_parser",
+    "tool_strict_level",
+    "trust_request_chat_template",
+    "trust_request_mm_kwargs",
+)
+
+
+@functools.cache
+def install_argument_hook() -> None:
+    create_arguments = EngineArgs.from_cli_args.__func__
+
+    @functools.wraps(create_arguments)
+    def record_arguments(cls: type[EngineArgs], args: argparse.Namespace) -> Any:
+        names = ("served_model_name", *CORS_ARGUMENTS, *VALIDATION_ARGUMENTS)
+        values = {name: getattr(args, name) for name in names if hasattr(args, name)}
+        # An inline chat template could exceed the size limit of a variable.
+        values["chat_template"] = hash_value(values.get("chat_template"))
+        os.environ[ARGUMENTS_VARIABLE] = json.dumps(values, default=str)
+        return create_arguments(cls, args)
+
+    EngineArgs.from_cli_args = classmethod(record_arguments)
+
+
+def read_arguments() -> dict[str, Any]:
+    """Empty if the engine was not started from a command line."""
+    return dict(json.loads(os.environ.get(ARGUMENTS_VARIABLE, "{}")))
+
+
+def list_model_names(config: VllmConfig) -> list[str]:
+    """The first name identifies the model."""
+    first_name = str(config.model_config.served_model_name)
+    names = read_arguments().get("served_model_name")
+    return names if isinstance(names, list) and names[:1] == [first_name] else [first_name]
+
+
+def create_cors_options() -> _native.CorsOptions | None:
+    arguments = read_arguments()
+    if not all(name in arguments for name in CORS_ARGUMENTS):
+        return None
+    return _native.CorsOptions(*(arguments[name] for name in CORS_ARGUMENTS))

@@ -1,6 +1,5 @@
 #include "gateway/stream_relay.h"
 
-#include "http/prefetch.h"
 #include "tools/telemetry/request_metrics.h"
 
 namespace kvhandoff::gateway {
@@ -14,7 +13,6 @@ void StreamRelay::start_loan(http::Exchange& exchange, http::Responder& responde
 }
 
 bool StreamRelay::filter_input(std::string& input, std::string& output) {
-  http::prefetch_memory(parser_, sizeof(*parser_));
   const std::size_t old_event_count = parser_->get_event_count();
   has_parsed_end_ = parser_->filter_events(input, output).state != OutputStatus::State::kOpen;
   const TimePoint now = relay_thread_->get_time();
@@ -27,6 +25,12 @@ bool StreamRelay::filter_input(std::string& input, std::string& output) {
     gap_meter_->record_output(now);
   }
   return !has_parsed_end_;
+}
+
+void StreamRelay::list_memory(http::PrefetchList& list) const {
+  list.add_range(this, sizeof(*this));
+  list.add_range(gap_meter_, sizeof(*gap_meter_));
+  parser_->list_memory(list);
 }
 
 }  // namespace kvhandoff::gateway

@@ -44,6 +44,7 @@ class StreamRelay final : private http::StreamFilter {
 
  private:
   bool filter_input(std::string& input, std::string& output) override;
+  void list_memory(http::PrefetchList& list) const override;
 
   Runtime* const relay_thread_;
   StreamParser* parser_ = nullptr;

@@ -82,6 +82,7 @@ class HttpExchange final : public Exchange {
   }
 
   [[nodiscard]] bool has_connected() const override { return has_written_; }
+  [[nodiscard]] bool has_own_connection() const override { return true; }
   void abort_connection() override {
     if (stream_) stream_->abort_connection();
   }
@@ -109,6 +110,8 @@ class HttpExchange final : public Exchange {
   }
 
   void read_input() {
+    prefetch_memory(this, sizeof(*this));
+    prefetch_list_.prefetch_ranges();
     std::array<char, kReadBytes> bytes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
     const MutableBytes buffer = std::as_writable_bytes(std::span(bytes));
     const IoResult result = stream_->read_some({&buffer, 1});
@@ -161,8 +164,10 @@ class HttpExchange final : public Exchange {
       if (response_.status == 0 && parser_.is_header_done()) read_header();
     }
     is_buffered ? input_.erase(0, parsed_bytes) : input_.assign(input.substr(parsed_bytes));
-    response_.body += parser_.get().body();
-    std::string().swap(parser_.get().body());
+    // New memory is still in the CPU's cache, unlike a buffer that waits between tokens.
+    std::string body = std::move(parser_.get().body());
+    parser_.get().body().clear();
+    response_.body.empty() ? response_.body = std::move(body) : response_.body += body;
     if (error && error != beast_http::error::need_more) {
       error_ = "malformed HTTP response: " + error.message();
     } else if (response_.body.size() + input_.size() > kMaxBufferedBodyBytes) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "http/message.h"
+#include "http/prefetch.h"
 #include "kvhandoff/runtime.h"
 
 namespace kvhandoff::http {
@@ -31,8 +32,13 @@ class Exchange {
   /// Call it just before the destruction, if the server also learns of the cancellation in another
   /// way. See `Stream::abort_connection`.
   virtual void abort_connection() {}
+  /// Whether input accumulates in a socket of its own while the thread is busy.
+  [[nodiscard]] virtual bool has_own_connection() const { return false; }
+  /// What `on_progress` will touch. The exchange starts to load it before it reads.
+  [[nodiscard]] PrefetchList& get_prefetch_list() { return prefetch_list_; }
 
  protected:
+  PrefetchList prefetch_list_;
   Response response_{.status = 0};
   bool is_complete_ = false;
   bool is_refused_ = false;

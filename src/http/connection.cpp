@@ -219,6 +219,20 @@ void Connection::write_chunk(std::string_view data) {
   }
 }
 
+void Connection::write_chunk_now(std::string_view data) {
+  if (state_ != State::kResponding || !output_.empty()) return write_chunk(data);
+  output_.swap(context_.write_buffer);
+  append_body(data);
+  flush_output();
+  if (output_.empty()) output_.swap(context_.write_buffer);
+}
+
+void Connection::list_memory(PrefetchList& list) const {
+  list.add_range(this, 2 * kCacheLineBytes);
+  list.add_range(&is_head_request_);
+  list.add_range(stream_.get(), 3 * kCacheLineBytes);
+}
+
 void Connection::close_if_too_slow() {
   const ServerOptions& options = context_.options;
   const TimePoint now = context_.runtime.get_time();

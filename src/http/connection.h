@@ -53,6 +53,8 @@ struct ServerContext {
   const ServerOptions& options = server.options;
   FlushQueue flush_queue{runtime};
   UploadQueue upload_queue{runtime};
+  /// Stands in for a connection's empty `output_`, and stays in the CPU's cache.
+  std::string write_buffer{};
   /// One buffer for all reads, so that a connection holds none while it streams or is idle.
   std::vector<char> read_buffer = std::vector<char>(std::size_t{256} << 10);
 };
@@ -74,6 +76,8 @@ class Connection final : public Responder, public FlushQueue::Entry {
   void send_response(const Response& response) override;
   void start_stream(const Response& response) override;
   void write_chunk(std::string_view data) override;
+  void write_chunk_now(std::string_view data) override;
+  void list_memory(PrefetchList& list) const override;
   void end_stream(std::string_view data) override;
   void break_stream(std::string_view data) override;
   [[nodiscard]] bool is_server_stopping() const override { return context_.server.is_stopping; }

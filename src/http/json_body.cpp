@@ -105,10 +105,11 @@ bool has_numbers_in_middle(std::string_view text) {
 
 }  // namespace
 
-JsonBody parse_json_body(std::string_view body, json::storage_ptr storage) {
+JsonBody parse_json_body(std::string_view body, json::storage_ptr storage,
+                         std::size_t padding_bytes) {
   JsonBody result{json::object(std::move(storage))};
   if (body.size() >= kMinSimdBodyBytes && !has_numbers_in_middle(body)) {
-    if (try_parse_with_simd(body, result)) return result;
+    if (try_parse_with_simd(body, padding_bytes, result)) return result;
     result.fields.clear();
     result.members.clear();
   }

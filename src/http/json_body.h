@@ -22,9 +22,13 @@ struct JsonBody {
   std::vector<Member> members{};
 };
 
-/// Accepts and rejects the same `body` as `parse_json_object`.
-[[nodiscard]] JsonBody parse_json_body(std::string_view body,
-                                       boost::json::storage_ptr storage = {});
+/// With so many readable bytes after a long body, parsing it needs no copy.
+inline constexpr std::size_t kJsonPaddingBytes = 64;
+
+/// Accepts and rejects the same `body` as `parse_json_object`. `padding_bytes` after it are
+/// readable.
+[[nodiscard]] JsonBody parse_json_body(std::string_view body, boost::json::storage_ptr storage = {},
+                                       std::size_t padding_bytes = 0);
 
 /// If `text` starts with a JSON array of unsigned integers of up to 8 digits, with at most one
 /// space before each, removes it from `text` and returns its elements. Any other value needs the

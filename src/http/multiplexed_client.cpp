@@ -143,7 +143,8 @@ void ClientConnection::handle_message(const proto::ResponseFrame& frame) {
   MultiplexedExchange& exchange = *entry->second;
   confirmed_bytes_ = std::max(confirmed_bytes_, exchange.get_request_end_offset());
   // The frames of a decode step are in the order of their ids.
-  if (entry + 1 != exchanges_.end()) prefetch_memory(entry[1].second, sizeof(exchange));
+  if (exchanges_.end() - entry > 2) prefetch_memory(entry[2].second, sizeof(exchange));
+  if (exchanges_.end() - entry > 1) entry[1].second->get_prefetch_list().prefetch_ranges();
   if (frame.is_end()) remove_exchange(frame.exchange_id());
   exchange.handle_frame(frame);
 }

@@ -90,9 +90,11 @@ class ExchangeChannel : public std::enable_shared_from_this<ExchangeChannel> {
         if (const Task on_update = self->on_update_) on_update();
       });
     }
-    if (!output.empty() && response_channel_->responder != nullptr) {
-      response_channel_->responder->write_chunk(output);
-    }
+    if (output.empty() || response_channel_->responder == nullptr) return;
+    // A multiplexed connection delivers each event by itself, however far the thread is behind.
+    Responder& responder = *response_channel_->responder;
+    exchange_ && exchange_->has_own_connection() ? responder.write_chunk_now(output)
+                                                 : responder.write_chunk(output);
   }
 
   /// Requires the lock. Returns whether the loan goes on.
@@ -108,8 +110,19 @@ class ExchangeChannel : public std::enable_shared_from_this<ExchangeChannel> {
         earlier_input.size() > kMaxBufferedBodyBytes) {
       return false;
     }
+    if (new_input.empty()) std::string().swap(new_input);
     filter_ = filter;
+    list_memory(exchange_->get_prefetch_list());
     return true;
+  }
+
+  /// Requires the lock and a loan.
+  void list_memory(PrefetchList& list) const {
+    list.clear();
+    list.add_range(this, sizeof(*this));
+    list.add_range(response_channel_.get());
+    if (response_channel_->responder != nullptr) response_channel_->responder->list_memory(list);
+    filter_->list_memory(list);
   }
 
   /// Requires the lock. Returns whether the owner has to be told.

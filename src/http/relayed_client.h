@@ -18,6 +18,8 @@ class StreamFilter {
   /// Moves what it can from the front of `input` to `output`. Returns false to end the loan: the
   /// exchange's `on_progress` then runs with the rest of `input`.
   virtual bool filter_input(std::string& input, std::string& output) = 0;
+  /// Adds what `filter_input` touches. It runs after that function, as a part of the loan.
+  virtual void list_memory(PrefetchList& /*list*/) const {}
 
  protected:
   ~StreamFilter() = default;

@@ -5,6 +5,8 @@
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
 
+#include "http/json_body.h"
+
 namespace kvhandoff::http {
 namespace {
 
@@ -70,6 +72,7 @@ void RequestReader::copy_header() {
     throw RequestError(400, "malformed_request", "Transfer-Encoding",
                        "Transfer-Encoding must be \"chunked\"");
   }
+  parser_->get().body().reserve(parser_->content_length().value_or(0) + kJsonPaddingBytes);
   request_->method = message.method_string();
   request_->path = get_target_path(message.target());
   for (const auto& field : message) {

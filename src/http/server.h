@@ -6,6 +6,7 @@
 #include <string>
 
 #include "http/message.h"
+#include "http/prefetch.h"
 #include "kvhandoff/runtime.h"
 
 namespace kvhandoff::http {
@@ -52,6 +53,10 @@ class Responder {
   virtual void start_stream(const Response& response) = 0;
   /// Costs at most one write, in a later pass of the loop, and no allocation in the steady state.
   virtual void write_chunk(std::string_view data) = 0;
+  /// As `write_chunk`, but it may write at once. That is cheaper if no second chunk follows soon.
+  virtual void write_chunk_now(std::string_view data) { write_chunk(data); }
+  /// Adds what writing a chunk touches.
+  virtual void list_memory(PrefetchList& /*list*/) const {}
   /// `data` is the last chunk, and may be empty.
   virtual void end_stream(std::string_view data) = 0;
   /// Ends the stream after `data` so that the client's HTTP library reports an error. A server that

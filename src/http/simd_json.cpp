@@ -20,6 +20,31 @@ constexpr std::size_t kMaxTextBytes = std::size_t{16} << 20;
 
 bool convert_value(ondemand::value source, std::size_t depth, json::value& target);
 
+ondemand::parser& get_parser() {
+  thread_local ondemand::parser parser;
+  return parser;
+}
+
+/// Unescapes a long string straight into `target`. `max_byte_count` bounds its length.
+bool convert_string(ondemand::value source, std::size_t max_byte_count, json::string& target) {
+  std::string_view text;
+  if (max_byte_count < 4 * simdjson::SIMDJSON_PADDING) {
+    if (source.get(text) != simdjson::SUCCESS) return false;
+    target = text;
+    return true;
+  }
+  ondemand::raw_json_string raw_text;
+  target.reserve(max_byte_count + simdjson::SIMDJSON_PADDING);
+  auto* output = reinterpret_cast<std::uint8_t*>(target.data());
+  if (source.get(raw_text) != simdjson::SUCCESS ||
+      get_parser().unescape(raw_text, output).get(text) != simdjson::SUCCESS) {
+    return false;
+  }
+  *output = 0;
+  target.grow(text.size());
+  return true;
+}
+
 // NOLINTNEXTLINE(misc-no-recursion): `depth` is limited.
 bool convert_array(ondemand::value source, std::size_t depth, json::array& target) {
   ondemand::array elements;
@@ -56,10 +81,7 @@ bool convert_value(ondemand::value source, std::size_t depth, json::value& targe
   if (token.front() == '[') return convert_array(source, depth, target.emplace_array());
   if (token.front() == '{') return convert_object(source, depth, target.emplace_object());
   if (token.front() == '"') {
-    std::string_view text;
-    if (source.get(text) != simdjson::SUCCESS) return false;
-    target.emplace_string() = text;
-    return true;
+    return convert_string(source, token.size(), target.emplace_string());
   }
   // The two parsers have different ranges and rounding for numbers.
   json::error_code error;
@@ -69,15 +91,18 @@ bool convert_value(ondemand::value source, std::size_t depth, json::value& targe
 
 }  // namespace
 
-bool try_parse_with_simd(std::string_view text, JsonBody& body) {
+bool try_parse_with_simd(std::string_view text, std::size_t padding_bytes, JsonBody& body) {
+  static_assert(kJsonPaddingBytes >= simdjson::SIMDJSON_PADDING);
   if (text.size() > kMaxTextBytes) return false;
-  thread_local ondemand::parser parser;
-  thread_local std::string padded_text;
-  padded_text.assign(text).append(simdjson::SIMDJSON_PADDING, ' ');
+  std::string copy;
+  if (padding_bytes < kJsonPaddingBytes) copy.reserve(text.size() + kJsonPaddingBytes);
+  const char* const padded_text =
+      padding_bytes < kJsonPaddingBytes ? copy.append(text).data() : text.data();
   ondemand::document document;
   ondemand::object members;
-  if (parser.iterate(padded_text.data(), text.size(), padded_text.size()).get(document) !=
-          simdjson::SUCCESS ||
+  if (get_parser()
+              .iterate(padded_text, text.size(), text.size() + kJsonPaddingBytes)
+              .get(document) != simdjson::SUCCESS ||
       document.get_object().get(members) != simdjson::SUCCESS) {
     return false;
   }
@@ -85,7 +110,7 @@ bool try_parse_with_simd(std::string_view text, JsonBody& body) {
     ondemand::field member;
     if (std::move(result).get(member) != simdjson::SUCCESS) return false;
     // Only whitespace and the opening quote lie between a key and the preceding separator.
-    const auto key_offset = static_cast<std::size_t>(member.key().raw() - padded_text.data());
+    const auto key_offset = static_cast<std::size_t>(member.key().raw() - padded_text);
     const std::size_t separator_offset = text.find_last_of("{,", key_offset - 1);
     std::string_view key;
     json::value value(body.fields.storage());

@@ -134,7 +134,9 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
       relay_thread_(request.relay_thread),
       router_parameters_(std::move(router_parameters)) {
   json::monotonic_resource memory(body_.text.size() + body_.text.size() / 4);
-  const http::JsonBody parsed = parse_python_json(body_.text, &memory);
+  const bool is_shared = body_.text.data() == request.body.data();
+  const http::JsonBody parsed = parse_python_json(
+      body_.text, &memory, is_shared ? request.body.capacity() - request.body.size() : 0);
   inspect_fields(parsed.fields);
   model_ = select_model(request, parsed.fields);
   estimated_token_count_ += parsed.prompt_token_ids.size();

@@ -68,6 +68,11 @@ class StreamParser {
   void discard_output() { cursor_.discard_output(); }
   /// `usage` is as in `filter_response`.
   void set_cache_usage(std::optional<CacheUsage> usage) { cache_usage_ = usage; }
+  /// Adds what a usual call of `filter_events` touches.
+  void list_memory(http::PrefetchList& list) const {
+    list.add_range(this, sizeof(*this));
+    cursor_.list_memory(list);
+  }
 
   [[nodiscard]] std::optional<CacheUsage> get_cache_usage() const { return cache_usage_; }
   [[nodiscard]] bool tracks_tokens() const { return tracks_tokens_; }

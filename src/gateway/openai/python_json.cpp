@@ -53,9 +53,10 @@ std::string replace_extensions(std::string_view body) {
 
 }  // namespace
 
-http::JsonBody parse_python_json(std::string_view body, const boost::json::storage_ptr& storage) {
+http::JsonBody parse_python_json(std::string_view body, const boost::json::storage_ptr& storage,
+                                 std::size_t padding_bytes) {
   try {
-    return http::parse_json_body(body, storage);
+    return http::parse_json_body(body, storage, padding_bytes);
   } catch (const http::RequestError&) {
     const std::string standard_body = replace_extensions(body);
     if (standard_body == body) throw;

@@ -9,6 +9,7 @@ namespace kvhandoff::gateway {
 /// escapes of unpaired surrogates. `fields` has substitutes for them, and `members` the original
 /// text.
 [[nodiscard]] http::JsonBody parse_python_json(std::string_view body,
-                                               const boost::json::storage_ptr& storage = {});
+                                               const boost::json::storage_ptr& storage = {},
+                                               std::size_t padding_bytes = 0);
 
 }  // namespace kvhandoff::gateway

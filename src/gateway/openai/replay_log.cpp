@@ -67,6 +67,16 @@ void ReplayCursor::commit_events(ReplayLog& log) {
   if (log.records.size() > kMaxReplayRecordBytes) std::string().swap(log.records);
 }
 
+void ReplayCursor::list_memory(const ReplayLog& log, http::PrefetchList& list) const {
+  list.add_range(log.records.data() + log.records.size());
+  for (const std::vector<json::value>* values : {&identifiers_, &log.identifiers}) {
+    if (values->empty()) continue;
+    list.add_range(values->data(), sizeof(json::value));
+    if (const json::string* id = values->front().if_string())
+      list.add_range(id->data(), id->size());
+  }
+}
+
 // NOLINTNEXTLINE(misc-no-recursion): the parser has limited the depth.
 void ReplayCursor::hash_value(const json::value& value) {
   if (const json::string* text = value.if_string()) {

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "http/prefetch.h"
+
 namespace kvhandoff::gateway {
 
 /// Starts the optional first line of an engine's event. The rest of that line continues the
@@ -40,6 +42,8 @@ class ReplayCursor {
                                      std::string_view& data);
   /// Adds the new events to `log`, which the client is about to receive.
   void commit_events(ReplayLog& log);
+  /// Adds the buffers that a usual event touches.
+  void list_memory(const ReplayLog& log, http::PrefetchList& list) const;
 
   /// Whether the engine has sent records. If it was given a log, that confirms the replay.
   [[nodiscard]] bool has_records() const { return has_records_; }

@@ -130,6 +130,19 @@ void StreamCursor::discard_output() {
   output_count_ = 0;
 }
 
+void StreamCursor::list_memory(http::PrefetchList& list) const {
+  list.add_range(&history_, sizeof(history_));
+  list.add_range(history_.token_ids_.data() + history_.token_ids_.size());
+  if (needs_text()) {
+    list.add_range(new_texts_.data(), sizeof(new_texts_.front()));
+    for (const auto& field : history_.fields_) {
+      list.add_range(&field, sizeof(field));
+      if (field.first.second != "role") list.add_range(field.second.data() + field.second.size());
+    }
+  }
+  if (updates_replay_log()) replay_.list_memory(history_.replay_log_, list);
+}
+
 bool StreamCursor::has_unrepeated_text(std::optional<std::int64_t> choice_index) const {
   if (mode_ == Mode::kReplay) return replay_.has_unreplayed_events(history_.replay_log_);
   return is_repetition() && std::ranges::any_of(history_.fields_, [&](const auto& field) {

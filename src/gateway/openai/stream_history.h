@@ -109,6 +109,8 @@ class StreamCursor {
   void record_output();
   /// Empties the history, of which the client has received nothing.
   void discard_output();
+  /// Adds the history and the buffers that a usual event touches.
+  void list_memory(http::PrefetchList& list) const;
 
   [[nodiscard]] bool is_outdated() const { return output_count_ != history_.output_count_; }
   [[nodiscard]] bool is_repetition() const { return mode_ == Mode::kRepetition; }

@@ -7,6 +7,17 @@
 
 namespace kvhandoff::transport {
 
+namespace {
+
+/// An entry is a member of a stream, whose other members its task touches too.
+void prefetch_entry(const void* entry) {
+  for (const int offset : {-64, 0, 64, 128}) {
+    __builtin_prefetch(static_cast<const char*>(entry) + offset);
+  }
+}
+
+}  // namespace
+
 bool ReadPoller::Entry::start_polling(int socket) {
   socket_ = socket;
   is_suspended_ = false;
@@ -58,7 +69,8 @@ void ReadPoller::run_batch() {
     while (!batch_.empty()) {
       auto* const entry = static_cast<Entry*>(batch_.front().data.ptr);
       batch_ = batch_.subspan(1);
-      if (!batch_.empty()) __builtin_prefetch(batch_.front().data.ptr);
+      if (!batch_.empty() && batch_.front().data.ptr != nullptr)
+        prefetch_entry(batch_.front().data.ptr);
       if (entry == nullptr) continue;
       if (entry->task_) {
         std::exchange(entry->task_, nullptr)();

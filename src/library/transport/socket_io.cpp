@@ -74,7 +74,11 @@ IoResult to_io_result(ssize_t return_value) {
 
 IoResult send_vectors(int socket, IoVectors& vectors, int flags) {
   const msghdr message = vectors.get_message();
-  return to_io_result(::sendmsg(socket, &message, flags | MSG_NOSIGNAL));
+  const iovec& first = *message.msg_iov;
+  flags |= MSG_NOSIGNAL;
+  // The kernel copies no message header for the plain calls.
+  return to_io_result(message.msg_iovlen == 1 ? ::send(socket, first.iov_base, first.iov_len, flags)
+                                              : ::sendmsg(socket, &message, flags));
 }
 
 }  // namespace
@@ -109,7 +113,10 @@ IoResult receive_bytes(int socket, std::span<const MutableBytes> buffers) {
   IoVectors vectors(buffers);
   if (vectors.get_byte_count() == 0) return {};
   msghdr message = vectors.get_message();
-  const ssize_t return_value = ::recvmsg(socket, &message, 0);
+  const iovec& first = *message.msg_iov;
+  const ssize_t return_value = message.msg_iovlen == 1
+                                   ? ::recv(socket, first.iov_base, first.iov_len, 0)
+                                   : ::recvmsg(socket, &message, 0);
   if (return_value == 0) return {.error = std::make_error_code(std::errc::connection_reset)};
   return to_io_result(return_value);
 }

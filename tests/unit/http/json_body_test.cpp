@@ -23,7 +23,7 @@ std::string describe_result(const std::function<json::object()>& parse_body) {
 
 void expect_same_simd_result(const std::string& text) {
   JsonBody actual;
-  if (!try_parse_with_simd(text, actual)) return;
+  if (!try_parse_with_simd(text, 0, actual)) return;
   ASSERT_EQ(json::serialize(actual.fields),
             describe_result([&] { return parse_json_object(text); }))
       << text;
@@ -94,7 +94,7 @@ TEST(JsonBody, SimdParserAgreesWithTheGeneralOneAfterAnyEditOfOneCharacter) {
       {R"( {"a" : [{"b":"x\n\u00e9\ud83d\ude00é{,","c":null},[],{}] , "\u0064,":-1.5e3,"a":false} )",
        R"({"n":[0,-0,18446744073709551615,1e400,true],"prompt":"\"\\","o":{"p":1,"p0":2}})"}) {
     JsonBody body;
-    EXPECT_TRUE(try_parse_with_simd(text, body)) << text;
+    EXPECT_TRUE(try_parse_with_simd(text, 0, body)) << text;
     expect_same_result_after_each_edit(text);
   }
   for (const char* text : {R"({"a":"\udc00"})", R"({"a":"\ud800\u0041"})", R"({"a":"\u0000"})",
@@ -106,8 +106,9 @@ TEST(JsonBody, SimdParserAgreesWithTheGeneralOneAfterAnyEditOfOneCharacter) {
 
 TEST(JsonBody, LongBodyHasTheSameResultAndErrors) {
   const std::string prefix = R"({"messages":[{"content":")" + std::string(100'000, 'a');
-  for (const char* suffix : {R"("}]})", R"("}],"prompt":[1,2]})", R"(","content":1}]})", R"("}])",
-                             R"("}],"n":01})", "\xFF\"}]}"}) {
+  for (const char* suffix :
+       {R"("}]})", R"("}],"prompt":[1,2]})", R"(","content":1}]})", R"("}])", R"("}],"n":01})",
+        R"(\n\u00e9\ud83d\ude00\"","b":"c"}]})", R"(\x"}]})", "\xFF\"}]}"}) {
     expect_same_result(prefix + suffix);
   }
 }

@@ -5,17 +5,20 @@ twice the gateway's CPUs. docs/benchmarks.md has the figures. The cases are:
 
   streams:COUNT        so many streams of 20 tokens/s
   turns:RATE:BYTES     so many chat turns a second, with one output token
-  burst:COUNT:BYTES    about so many turns at once, beside 1,200 streams
+  burst:COUNT:BYTES    so many turns at once, beside 1,200 streams
 """
 
 import argparse
 import contextlib
+import http.client
 import json
 import os
+import random
 import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -88,6 +91,20 @@ class Cluster:
         }  # fmt: skip
         return self.start_bench("turns", {"traffic": traffic})
 
+    def fetch_answer(self, body: bytes) -> str | None:
+        """Returns None for an error status."""
+        connection = http.client.HTTPConnection(self.url.removeprefix("http://"))
+        with contextlib.closing(connection):
+            connection.request("POST", "/v1/chat/completions", body)
+            response = connection.getresponse()
+            if response.status != 200:
+                return None
+            return str(json.load(response)["choices"][0]["message"]["content"])
+
+    def compute_reference(self, body: bytes) -> str:
+        command = [str(self.binary), "reference", "--run-dir", str(self.directory / "run")]
+        return subprocess.check_output(command, input=body).decode()
+
     def read_events(self) -> str:
         return "".join(map(Path.read_text, (self.directory / "run" / "events").glob("gateway*")))
 
@@ -133,20 +150,36 @@ def start_cluster(options: argparse.Namespace, gateway_cpus: list[int]) -> Itera
                 launcher.kill()
 
 
+def measure_burst(cluster: Cluster, count: int, body_bytes: int) -> dict[str, Any]:
+    generator = random.Random(1)
+    words = [
+        generator.randbytes(3).hex() + generator.choice("    \n") for _ in range(body_bytes // 7)
+    ]
+    text = "".join(words)
+    request = {"model": "fake-model", "max_tokens": 1}
+    bodies = [
+        json.dumps(
+            request | {"messages": [{"role": "user", "content": f"{index} {text}"}]}
+        ).encode()
+        for index in range(count)
+    ]
+    streams = cluster.start_streams(BURST_STREAM_COUNT)
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(count) as pool:
+        answers = list(pool.map(cluster.fetch_answer, bodies))
+        duration_s = time.monotonic() - start_time
+    result = cluster.read_report("streams", streams)
+    pairs = [(body, answer) for body, answer in zip(bodies, answers, strict=True) if answer]
+    wrong_count = sum(cluster.compute_reference(body) != answer for body, answer in pairs)
+    burst = {"succeeded": len(pairs), "wrong_output": wrong_count, "seconds": round(duration_s, 2)}
+    return result | {"burst": burst}
+
+
 def measure_case(cluster: Cluster, case: str) -> dict[str, Any]:
     kind, *words = case.split(":")
     count, *body_bytes = map(int, words)
     if kind == "burst":
-        streams = cluster.start_streams(BURST_STREAM_COUNT)
-        turns = cluster.start_turns(100 * count, 10, *body_bytes)
-        result = cluster.read_report("streams", streams)
-        result["burst"] = cluster.read_report("turns", turns)
-        if (
-            cluster.read_events().rpartition('"first_output"')[2].count('"finish"')
-            < BURST_STREAM_COUNT
-        ):
-            raise RuntimeError("the streams have ended before the burst")
-        return result
+        return measure_burst(cluster, count, *body_bytes)
     if kind == "streams":
         bench, unit_rate = cluster.start_streams(count), count * TOKENS_PER_SECOND
     else:

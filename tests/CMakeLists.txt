@@ -48,6 +48,8 @@ if(KVHANDOFF_BUILD_CLUSTER)
   target_link_libraries(simulate_sessions PRIVATE kvhandoff_simulation)
   add_executable(tracker_clients EXCLUDE_FROM_ALL benchmarks/tracker_clients.cpp)
   target_link_libraries(tracker_clients PRIVATE kvhandoff_internal kvhandoff_os CLI11::CLI11)
+  add_executable(measure_fanout EXCLUDE_FROM_ALL benchmarks/fanout_benchmark.cpp)
+  target_link_libraries(measure_fanout PRIVATE kvhandoff_gateway kvhandoff_os CLI11::CLI11)
 
   find_package(benchmark REQUIRED)
   add_executable(microbenchmarks EXCLUDE_FROM_ALL benchmarks/model_benchmark.cpp

@@ -55,6 +55,9 @@ void AgentCore::Connection::handle_open() {
   const AgentOptions& options = core_.options_;
   proto::AgentMessage::Hello& hello = *core_.get_output(*this).mutable_hello();
   hello.set_connection_id(id);
+  if (core_.agent_id_ == 0) core_.agent_id_ = id;
+  hello.set_agent_id(core_.agent_id_);
+  hello.set_prefix_sequence(core_.prefix_directory_.get_sequence());
   hello.set_fingerprint(options.fingerprint);
   hello.mutable_model_names()->Assign(options.model_names.begin(), options.model_names.end());
   hello.set_api_address(options.api_address.to_string());
@@ -314,6 +317,7 @@ void AgentCore::handle_history_messages(Connection& connection,
 
 void AgentCore::handle_message(Connection& connection, const proto::GatewayMessage& message) {
   refused_count_ += message.refused_count();
+  handle_batch_fields(connection, message);
   handle_history_messages(connection, message);
   for (const proto::Assignment& assignment : message.assignments()) {
     if (const auto id = connection.find_request(assignment.dispatch_id())) {
@@ -362,26 +366,6 @@ void AgentCore::handle_message(Connection& connection, const proto::GatewayMessa
   answer_poll(request_ids);
 }
 
-// Most turns continue a conversation that all gateways know to be here. Their changes wait for the
-// next message to each gateway, so a gateway gets no message for them.
-void AgentCore::update_directory(const Connection& sender, const proto::CachedPrefix& prompt) {
-  const PrefixDirectory::Update update = prefix_directory_.add_prompt(prompt, get_time());
-  send_prefix_changes(update.changes, update.is_urgent, &sender);
-  for (const std::uint64_t key : prompt.removed_keys()) {
-    send_prefix_changes(prefix_directory_.cancel_prompt(key), /*is_urgent=*/true, nullptr);
-  }
-}
-
-void AgentCore::send_prefix_changes(const PrefixDirectory::Changes& changes, bool is_urgent,
-                                    const Connection* informed) {
-  if (changes.empty()) return;
-  for (const auto& [index, connection] : server_.get_connections()) {
-    if (!connection->is_open()) continue;
-    std::ranges::copy(changes, std::back_inserter(connection->prefix_changes));
-    if (is_urgent && connection.get() != informed) get_output(*connection);
-  }
-}
-
 void AgentCore::schedule_flush() {
   if (std::exchange(is_flush_scheduled_, true)) return;
   runtime_.post(lifetime_.guard([this] {
@@ -414,21 +398,26 @@ void AgentCore::flush_output() {
     load.set_is_lossy(is_host_lossy());
   }
   write_load(load);
+  load.set_sequence(++load_sequence_);
 
   const Duration drift = std::chrono::abs(now + queue_time - std::max(published_queue_end_, now));
+  const bool has_new_state = load.is_draining() != published_load_.is_draining() ||
+                             load.is_paused() != published_load_.is_paused() ||
+                             load.is_stalled() != published_load_.is_stalled() ||
+                             load.is_lossy() != published_load_.is_lossy() ||
+                             load.is_full() != published_load_.is_full();
   const bool is_broadcast =
-      drift > timeouts::kMaxQueueDrift + queue_time / 8 ||
-      !std::ranges::equal(load.active_adapters(), published_load_.active_adapters()) ||
-      load.is_draining() != published_load_.is_draining() ||
-      load.is_paused() != published_load_.is_paused() ||
-      load.is_stalled() != published_load_.is_stalled() ||
-      load.is_lossy() != published_load_.is_lossy() || load.is_full() != published_load_.is_full();
+      has_new_state || drift > timeouts::kMaxQueueDrift + queue_time / 8 ||
+      !std::ranges::equal(load.active_adapters(), published_load_.active_adapters());
   if (is_broadcast) {
     published_load_ = load;
     published_queue_end_ = now + queue_time;
+    for (const auto& [index, connection] : server_.get_connections()) {
+      connection->needs_update = connection->is_open();
+    }
   }
+  distribute_update(load, /*is_direct=*/std::exchange(has_urgent_arrival_, false) || has_new_state);
   for (const auto& [index, connection] : server_.get_connections()) {
-    if (is_broadcast && connection->is_open() && !connection->output) connection->output.emplace();
     if (!connection->output) continue;
     *connection->output->mutable_load() = load;
     write_prefix_changes(connection->prefix_changes, *connection->output);

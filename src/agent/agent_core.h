@@ -72,6 +72,11 @@ class AgentCore : private HistoryOffers::Owner {
     std::optional<proto::AgentMessage> output;
     /// What the gateway's copy of `prefix_directory_` lacks. Any message takes some along.
     PrefixDirectory::Changes prefix_changes;
+    /// The next flush must tell this gateway the load and `prefix_changes`, directly or in a batch.
+    bool needs_update = false;
+    /// The latest `GatewayMessage::accepts_batches`, and when the gateway last sent anything.
+    std::optional<bool> accepts_batches;
+    TimePoint input_time;
     /// It grows only at checks, so a pause of this process does not count.
     Duration silence{};
     /// The part of `silence` with open requests. A gateway polls an idle instance rarely.
@@ -174,6 +179,9 @@ class AgentCore : private HistoryOffers::Owner {
   Runtime& runtime_;
   const AgentOptions options_;
   DeviceMeter meter_;
+  /// Set by a role that has queued a second attempt since the last flush. Rescues come in bursts
+  /// and compete for the same instances, so no batch may delay that load.
+  bool has_urgent_arrival_ = false;
   /// Set by a role that publishes `Load::is_lossy`.
   std::optional<LossMeter> loss_meter_;
   /// The requests that have outlasted their connection, by dispatch id.
@@ -191,9 +199,14 @@ class AgentCore : private HistoryOffers::Owner {
   proto::AgentMessage& get_output(Connection& connection);
   void handle_message(Connection& connection, const proto::GatewayMessage& message);
   void update_directory(const Connection& sender, const proto::CachedPrefix& prompt);
-  /// If `is_urgent`, every gateway but the one of `informed` gets a message at once.
+  /// If `is_urgent`, every gateway but the one of `informed` needs an update.
   void send_prefix_changes(const PrefixDirectory::Changes& changes, bool is_urgent,
                            const Connection* informed);
+  void handle_batch_fields(Connection& sender, const proto::GatewayMessage& message);
+  /// Null if no gateway that relays updates has been active just now.
+  [[nodiscard]] Connection* select_relaying_gateway() const;
+  /// Creates the outputs through which each gateway that `needs_update` gets it.
+  void distribute_update(const proto::AgentMessage::Load& load, bool is_direct);
   void flush_output();
   void measure_packet_loss(TimePoint now);
   /// Loss that one of several connections explains has its cause at that gateway.
@@ -208,6 +221,11 @@ class AgentCore : private HistoryOffers::Owner {
   /// See `Load::lacks_lease`.
   TimePoint missing_lease_end_ = TimePoint::min();
   PhaseTable phases_;
+  /// The changes that no `InstanceUpdate` has had. Empty unless a gateway accepts batches.
+  PrefixDirectory::Changes unrelayed_changes_;
+  /// The id of the first connection.
+  std::uint64_t agent_id_ = 0;
+  std::uint64_t load_sequence_ = 0;
   RequestId last_id_ = 0;
   /// See `Load::refused_count`.
   std::uint64_t refused_count_ = 0;

@@ -65,6 +65,7 @@ std::optional<AcceptedPrefill> PrefillCore::add_request(const PrefillArrival& ar
   if (has_gateway) origin.connection->request_ids.emplace(origin.dispatch_id, job.id);
   Job& entry = jobs_[accepted.request_id] = std::move(job);
   enqueue_job(entry, slot);
+  has_urgent_arrival_ |= dispatch.is_urgent();
   if (awaits_plan) await_plan(entry, dispatch, accepted.handoff);
   return accepted;
 }

@@ -14,14 +14,16 @@ constexpr int kIntervalCount = 16;
 
 using KeyField = google::protobuf::RepeatedField<std::uint64_t>;
 
-/// Appends changes that have `keys` in `get_field`, each of which fits into a message.
+/// Appends changes that have `keys` in `get_field`, each of which fits into a message. Unless
+/// `sequence` is null, each gets its next value.
 void append_changes(std::span<const std::uint64_t> keys,
                     KeyField* (proto::CachedPrefix::*get_field)(),
-                    PrefixDirectory::Changes& changes) {
+                    PrefixDirectory::Changes& changes, std::uint64_t* sequence = nullptr) {
   while (!keys.empty()) {
     const auto part = keys.first(std::min(keys.size(), kMaxMessageKeyCount));
     auto change = std::make_shared<proto::CachedPrefix>();
     ((*change).*get_field)()->Add(part.begin(), part.end());
+    if (sequence != nullptr) change->set_sequence(++*sequence);
     changes.push_back(std::move(change));
     keys = keys.subspan(part.size());
   }
@@ -73,7 +75,7 @@ PrefixDirectory::Update PrefixDirectory::add_prompt(const proto::CachedPrefix& p
                                  key_count_ > kMaxKeyCount)) {
     remove_record(std::prev(records_.end()), changes);
   }
-  return {changes.encode_changes(), is_urgent};
+  return {encode_changes(changes), is_urgent};
 }
 
 // The intervals have a heavy tail, which is modeled as a Lomax distribution of shape 2.
@@ -97,7 +99,7 @@ PrefixDirectory::Changes PrefixDirectory::cancel_prompt(std::uint64_t last_key) 
   if (previous) count_keys(*previous, changes);
   remove_record(entry->second, changes);
   if (previous) insert_record(std::move(*previous));
-  return changes.encode_changes();
+  return encode_changes(changes);
 }
 
 void PrefixDirectory::count_keys(const Record& record, KeyChanges& changes) {
@@ -129,10 +131,20 @@ PrefixDirectory::Record PrefixDirectory::remove_record(std::list<Record>::iterat
   return removed;
 }
 
-PrefixDirectory::Changes PrefixDirectory::KeyChanges::encode_changes() const {
+PrefixDirectory::Changes PrefixDirectory::encode_changes(const KeyChanges& key_changes) {
+  const auto& [added_keys, removed_keys] = key_changes;
+  // A turn usually adds a few keys and removes a few. Each gateway parses one change faster than
+  // two.
+  if (!added_keys.empty() && added_keys.size() + removed_keys.size() <= kMaxMessageKeyCount) {
+    auto change = std::make_shared<proto::CachedPrefix>();
+    change->mutable_keys()->Add(added_keys.begin(), added_keys.end());
+    change->mutable_removed_keys()->Add(removed_keys.begin(), removed_keys.end());
+    change->set_sequence(++sequence_);
+    return {std::move(change)};
+  }
   Changes changes;
-  append_changes(added_keys, &proto::CachedPrefix::mutable_keys, changes);
-  append_changes(removed_keys, &proto::CachedPrefix::mutable_removed_keys, changes);
+  append_changes(added_keys, &proto::CachedPrefix::mutable_keys, changes, &sequence_);
+  append_changes(removed_keys, &proto::CachedPrefix::mutable_removed_keys, changes, &sequence_);
   return changes;
 }
 
@@ -149,13 +161,18 @@ PrefixDirectory::Changes PrefixDirectory::create_snapshot() const {
   return changes;
 }
 
-void write_prefix_changes(PrefixDirectory::Changes& changes, proto::AgentMessage& message) {
+void move_prefix_changes(PrefixDirectory::Changes& changes,
+                         google::protobuf::RepeatedPtrField<proto::CachedPrefix>& field) {
   for (std::size_t key_count = 0; !changes.empty(); changes.pop_front()) {
     const proto::CachedPrefix& change = *changes.front();
     key_count += change.keys_size() + change.removed_keys_size();
     if (key_count > kMaxMessageKeyCount) break;
-    *message.add_cached_prefixes() = change;
+    *field.Add() = change;
   }
+}
+
+void write_prefix_changes(PrefixDirectory::Changes& changes, proto::AgentMessage& message) {
+  move_prefix_changes(changes, *message.mutable_cached_prefixes());
   message.set_has_more_prefixes(!changes.empty());
 }
 

@@ -36,6 +36,8 @@ class PrefixDirectory {
   [[nodiscard]] Changes cancel_prompt(std::uint64_t last_key);
   /// The changes that lead from the empty set to the present one, with the latest prompts first.
   [[nodiscard]] Changes create_snapshot() const;
+  /// The `CachedPrefix::sequence` of the last change.
+  [[nodiscard]] std::uint64_t get_sequence() const { return sequence_; }
   /// The chance that a token which the cache evicts now would have been used again. It compares the
   /// time that a record lasts with the time between a conversation's turns.
   [[nodiscard]] double estimate_cache_pressure(TimePoint now) const;
@@ -57,10 +59,9 @@ class PrefixDirectory {
   struct KeyChanges {
     std::vector<std::uint64_t> added_keys;
     std::vector<std::uint64_t> removed_keys;
-
-    [[nodiscard]] Changes encode_changes() const;
   };
 
+  [[nodiscard]] Changes encode_changes(const KeyChanges& key_changes);
   /// Its keys must be counted already, and its last key must be that of no other record.
   void insert_record(Record record);
   void count_keys(const Record& record, KeyChanges& changes);
@@ -77,9 +78,13 @@ class PrefixDirectory {
   std::size_t key_count_ = 0;
   /// A moving average of the age at which a record is replaced.
   Duration turn_interval_{};
+  std::uint64_t sequence_ = 0;
 };
 
-/// Moves as many of `changes` to `message` as a gateway can apply without a noticeable pause.
+/// Moves as many of `changes` to `field` as a gateway can apply without a noticeable pause.
+void move_prefix_changes(PrefixDirectory::Changes& changes,
+                         google::protobuf::RepeatedPtrField<proto::CachedPrefix>& field);
+/// The same, and states whether any remain.
 void write_prefix_changes(PrefixDirectory::Changes& changes, proto::AgentMessage& message);
 
 }  // namespace kvhandoff::agent

@@ -32,6 +32,8 @@ inline constexpr Duration kMaxQueueDrift = milliseconds(50);
 /// Gateways do not watch the verdicts on decode instances. After a load from one has failed for a
 /// verdict, its agent keeps all of them from planning another for this long.
 inline constexpr Duration kMissingLeaseTime = seconds(2);
+/// A gateway relays an agent's updates only if it has been active within this time.
+inline constexpr Duration kMaxRelayingGatewaySilence = milliseconds(100);
 /// An agent closes the connection of a gateway that has been silent for this long. A prefill agent
 /// with requests of that gateway does so sooner, because their offers may fill its memory.
 inline constexpr Duration kGatewayTimeout = seconds(16);
@@ -76,8 +78,13 @@ inline constexpr Duration kMaxIntakeTime = milliseconds(100);
 /// The same for an instance without such requests. Trackers also watch the prefill instances.
 inline constexpr Duration kIdleDecodePollInterval = seconds(1);
 inline constexpr Duration kIdlePrefillPollInterval = seconds(4);
+/// In a large pool, both are this long for each instance, up to the maximum.
+inline constexpr Duration kIdlePollSpacing = milliseconds(3);
+inline constexpr Duration kMaxIdlePollInterval = seconds(7);
 /// The same for every decode instance, while a request needs a second attempt and finds no room.
 inline constexpr Duration kRoomPollInterval = milliseconds(100);
+/// A gateway relays the update of a decode instance without a queue after this long, at a tick.
+inline constexpr Duration kMaxPrefixBatchDelay = milliseconds(75);
 /// A gateway replaces a connection when a poll is unanswered for this long beyond its silence
 /// timeout. After a partition, a new connection recovers sooner than TCP's back-off.
 inline constexpr Duration kReconnectDelay = seconds(1);
@@ -112,7 +119,8 @@ inline constexpr Duration kDeliveryMargin = milliseconds(50);
 static_assert(kAssignmentTimeout + kAgentCheckInterval < kFallbackReactionTime &&
               kLoadCompletionTime + 2 * kAgentCheckInterval < kFallbackReactionTime);
 static_assert(kMaxChunkInterval < kMaxPayloadGap && kMaxPayloadGap < defaults::kStallTimeout);
-static_assert(2 * kIdlePrefillPollInterval < kGatewayTimeout &&
+static_assert(kIdlePrefillPollInterval < kMaxIdlePollInterval &&
+              2 * kMaxIdlePollInterval < kGatewayTimeout &&
               2 * kIdleDecodePollInterval < kOfferingGatewayTimeout);
 static_assert(kPollInterval + kGatewayTickInterval + kRetransmissionTimeout <
                   defaults::kSilenceTimeout,

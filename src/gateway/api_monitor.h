@@ -31,6 +31,8 @@ class ApiMonitor {
   void handle_tick();
 
   [[nodiscard]] State get_state() const { return state_; }
+  /// Whether `handle_tick` has anything to do.
+  [[nodiscard]] bool needs_ticks() const { return probe_time_ || backoff_time_ > Duration::zero(); }
   [[nodiscard]] bool is_probing() const { return probe_time_.has_value(); }
   /// Why the state is not `kResponsive`.
   [[nodiscard]] const std::string& get_failure() const { return failure_; }

@@ -26,7 +26,7 @@ Dispatch::Dispatch(Runtime& runtime, InstancePool& pool, policy::InstanceId inst
           })) {}
 
 void Dispatch::record_report(const proto::Report& report) {
-  record_->record_report(runtime_.get_time(), report, instance_.get_load());
+  if (record_ != nullptr) record_->record_report(runtime_.get_time(), report, instance_.get_load());
   if (report.has_arrived() || report.has_refused()) {
     pool_.get_selector().confirm_booking(booking_id_);
     pool_.update_load(instance_);

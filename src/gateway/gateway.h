@@ -39,6 +39,9 @@ struct GatewayOptions {
   std::size_t max_failed_attempts = 3;
   /// Set it for vLLM, whose beam search drops the dispatch, so that no agent can report on it.
   bool forwards_beam_search = false;
+  /// From this many updates of prefill instances a second, the gateway takes them in batches. For
+  /// decode instances a quarter suffices.
+  std::size_t max_direct_update_rate = 2000;
   EventSink on_event = ignore_event;
   /// These two may be null. They must outlive the gateway.
   telemetry::RequestMetrics* metrics = nullptr;

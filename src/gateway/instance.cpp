@@ -34,7 +34,8 @@ Instance::Instance(InstancePool& pool, policy::InstanceId id, const std::string&
       id_(id),
       address_(address),
       address_hash_(std::hash<std::string>{}(address)),
-      last_dispatch_id_(net::generate_random<std::uint64_t>(pool.runtime_) >> 16U) {}
+      last_dispatch_id_(net::generate_random<std::uint64_t>(pool.runtime_) >> 16U),
+      poll_tick_(pool.tick_index_) {}
 
 bool Instance::is_silent() const {
   return get_silence() >= pool_.poll_timeout_;
@@ -87,6 +88,7 @@ std::unique_ptr<http::Exchange> Instance::start_exchange(http::Request request,
 
 std::uint64_t Instance::open_dispatch(ReportHandler on_report) {
   dispatches_.emplace(++last_dispatch_id_, std::move(on_report));
+  pool_.request_check(*this);
   return last_dispatch_id_;
 }
 
@@ -102,6 +104,8 @@ proto::GatewayMessage& Instance::get_output() {
     if (!output_) return;
     output_->set_first_open_id(dispatches_.empty() ? last_dispatch_id_ + 1
                                                    : dispatches_.begin()->first);
+    output_->set_accepts_batches(pool_.relay_.accepts_batches());
+    if (has_hello_) output_->set_prefix_sequence(prefix_sequence_);
     send(*std::exchange(output_, std::nullopt));
   }));
   return output_.emplace();
@@ -109,36 +113,63 @@ proto::GatewayMessage& Instance::get_output() {
 
 void Instance::send_poll() {
   get_output().set_is_poll(true);
-  time_since_poll_ = {};
+  poll_tick_ = pool_.tick_index_;
   if (!silence_) silence_.emplace();
+  pool_.request_check(*this);
+}
+
+void Instance::request_api_probe() {
+  api_monitor_.request_probe();
+  pool_.request_check(*this);
+}
+
+void Instance::set_load(const proto::AgentMessage::Load& load) {
+  if (load.is_stalled() && !load_.is_stalled()) stall_report_time_ = pool_.runtime_.get_time();
+  if (load.is_draining() && !load_.is_draining()) drain_report_time_ = pool_.runtime_.get_time();
+  load_ = load;
+}
+
+void Instance::apply_prefix_change(const proto::CachedPrefix& change) {
+  if (change.sequence() != 0 && change.sequence() <= prefix_sequence_) return;
+  prefix_sequence_ = std::max(prefix_sequence_, change.sequence());
+  pool_.selector_.add_prefixes(id_, to_span(change.keys()), change.new_tokens());
+  pool_.selector_.remove_prefixes(id_, to_span(change.removed_keys()));
+}
+
+void Instance::apply_update(const proto::InstanceUpdate& update) {
+  for (const proto::CachedPrefix& change : update.cached_prefixes()) {
+    // Changes apply in order, so the next tick polls for those that are missing.
+    has_more_prefixes_ |= change.sequence() > prefix_sequence_ + 1;
+    if (!has_more_prefixes_) apply_prefix_change(change);
+  }
+  if (has_more_prefixes_) pool_.request_check(*this);
+  if (update.load().sequence() <= load_.sequence()) return;
+  set_load(update.load());
+  if (assess_availability() != availability_) pool_.update_selector(*this);
+  pool_.update_load(*this);
 }
 
 void Instance::handle_message(const proto::AgentMessage& message) {
   if (message.has_hello() && !has_hello_) handle_hello(message.hello());
   if (!has_hello_) return;
   if (message.answers_poll() || message.has_hello()) silence_.reset();
-  if (message.load().is_stalled() && !load_.is_stalled())
-    stall_report_time_ = pool_.runtime_.get_time();
-  if (message.load().is_draining() && !load_.is_draining())
-    drain_report_time_ = pool_.runtime_.get_time();
-  load_ = message.load();
+  set_load(message.load());
   if (message.has_adapters()) {
     adapters_ = {message.adapters().names().begin(), message.adapters().names().end()};
     pool_.summary_.reset();
   }
   if (message.has_hello() || assess_availability() != availability_) pool_.update_selector(*this);
-  for (const proto::CachedPrefix& change : message.cached_prefixes()) {
-    pool_.selector_.add_prefixes(id_, to_span(change.keys()), change.new_tokens());
-    pool_.selector_.remove_prefixes(id_, to_span(change.removed_keys()));
-  }
+  for (const proto::CachedPrefix& change : message.cached_prefixes()) apply_prefix_change(change);
   has_more_prefixes_ = message.has_more_prefixes();
+  if (has_more_prefixes_) pool_.request_check(*this);
   for (const proto::OutlierNotice& notice : message.outlier_notices()) {
     pool_.handle_notice(*this, notice);
   }
   pool_.update_load(*this);
+  pool_.relay_.handle_message(*this, message, pool_.runtime_.get_time());
   for (const proto::Report& report : message.reports()) {
     // It follows an assignment, so it tests both directions as a poll does.
-    if (report.has_first_token()) time_since_poll_ = {};
+    if (report.has_first_token()) poll_tick_ = pool_.tick_index_;
     notify_dispatch(report.dispatch_id(), &report);
   }
 }
@@ -168,6 +199,9 @@ void Instance::handle_hello(const proto::AgentMessage::Hello& hello) {
   hello_ = hello;
   pool_.summary_.reset();
   has_hello_ = true;
+  prefix_sequence_ = hello.prefix_sequence();
+  pool_.relay_.add_instance(*this);
+  pool_.stagger_polls(*this);
   api_monitor_.start_probing(*api_);
   last_detached_id_ = last_dispatch_id_;
   time_since_retention_ = timeouts::kGatewayCheckInterval;
@@ -186,6 +220,8 @@ void Instance::handle_api_change() {
 
 void Instance::handle_disconnect(const std::string& /*description*/) {
   has_hello_ = has_more_prefixes_ = false;
+  pool_.relay_.remove_instance(*this);
+  pool_.request_check(*this);
   // The next connection may be to a restarted instance. Its agent sends the keys that it has.
   pool_.selector_.clear_prefixes(id_);
   api_monitor_.stop_probing();
@@ -225,13 +261,8 @@ void Instance::check_connection() {
   if (get_silence() < timeouts::kPollInterval) api_monitor_.handle_tick();
   count_outages();
   if (has_hello_ && !is_silent()) report_detached_dispatches();
-  time_since_poll_ += timeouts::kGatewayTickInterval;
   if (!silence_) {
-    const Duration interval =
-        dispatches_.empty() ? pool_.idle_poll_interval_ : timeouts::kIdleDecodePollInterval;
-    if (time_since_poll_ >= (pool_.needs_loads_ ? timeouts::kRoomPollInterval : interval)) {
-      send_poll();
-    }
+    if (pool_.tick_index_ >= compute_poll_tick()) send_poll();
     return;
   }
   if (*silence_ == Duration::zero()) reset_silence();
@@ -241,6 +272,19 @@ void Instance::check_connection() {
   }
   poll(get_reconnect_timeout());
   if (assess_availability() != availability_) pool_.update_selector(*this);
+}
+
+std::uint64_t Instance::compute_poll_tick() const {
+  return poll_tick_ + pool_.get_poll_interval(*this) / timeouts::kGatewayTickInterval;
+}
+
+std::uint64_t Instance::compute_check_tick() const {
+  const bool has_detached_dispatch =
+      !dispatches_.empty() && dispatches_.begin()->first <= last_detached_id_;
+  const bool is_idle = has_hello_ && !silence_ && !has_more_prefixes_ && !is_in_outage_ &&
+                       !has_detached_dispatch && abandoned_ids_.empty() &&
+                       !api_monitor_.needs_ticks();
+  return std::max(is_idle ? compute_poll_tick() : 0, pool_.tick_index_ + 1);
 }
 
 void Instance::count_outages() {

@@ -69,7 +69,7 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   /// Empty while the API is responsive.
   [[nodiscard]] std::string describe_api_failure() const;
   /// Call it if a request has failed, or is slow to arrive.
-  void request_api_probe() { api_monitor_.request_probe(); }
+  void request_api_probe();
   /// How often the instance has been gone. A reset of its connections is no outage.
   [[nodiscard]] std::uint64_t get_outage_count() const { return outage_count_; }
   /// The prefill time of an uncached prompt when nothing disturbs the device.
@@ -86,6 +86,8 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   /// The message that goes to the agent at the end of this turn of the event loop.
   [[nodiscard]] proto::GatewayMessage& get_output();
   void send_poll();
+  /// Applies the parts of another gateway's `update` that are new to this one.
+  void apply_update(const proto::InstanceUpdate& update);
 
  private:
   friend class InstancePool;
@@ -94,10 +96,16 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   void handle_message(const proto::AgentMessage& message) override;
   void handle_disconnect(const std::string& description) override;
   void handle_hello(const proto::AgentMessage::Hello& hello);
+  void set_load(const proto::AgentMessage::Load& load);
+  void apply_prefix_change(const proto::CachedPrefix& change);
   void notify_dispatch(std::uint64_t dispatch_id, const proto::Report* report);
   void handle_api_change();
   void count_outages();
   void check_connection();
+  /// The index of the first tick at which `check_connection` can have anything to do. Whatever
+  /// makes it earlier must call `InstancePool::request_check`.
+  [[nodiscard]] std::uint64_t compute_check_tick() const;
+  [[nodiscard]] std::uint64_t compute_poll_tick() const;
   [[nodiscard]] Duration get_reconnect_timeout() const;
   void report_detached_dispatches();
   [[nodiscard]] policy::Availability assess_availability() const;
@@ -111,8 +119,10 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   bool has_hello_ = false;
   /// Whether the latest hello has named another model than that of the pool.
   bool has_other_model_ = false;
-  /// The latest `AgentMessage::has_more_prefixes`.
+  /// The latest `AgentMessage::has_more_prefixes`, or whether a relayed change was lost.
   bool has_more_prefixes_ = false;
+  /// The `CachedPrefix::sequence` of the last change that was applied.
+  std::uint64_t prefix_sequence_ = 0;
   /// Whether an instance of its `Hello::step_group` has failed.
   bool has_group_failed_ = false;
   proto::AgentMessage::Hello hello_;
@@ -136,7 +146,9 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   std::optional<proto::GatewayMessage> output_;
   /// Empty while the instance is connected and has answered its polls.
   std::optional<Duration> silence_ = Duration{};
-  Duration time_since_poll_{};
+  /// Indices of the pool's ticks: that of the last poll, and that of the next check.
+  std::uint64_t poll_tick_;
+  std::uint64_t check_tick_ = 0;
   net::Lifetime lifetime_;
 };
 

@@ -11,6 +11,8 @@ using policy::InstanceRole;
 
 /// A tick fetches further prefixes from this many agents, so that their answers take a few ms.
 constexpr std::size_t kMaxPrefixPollCount = 32;
+/// The polls of this many instances at one tick take a few ms.
+constexpr std::ptrdiff_t kMaxPollBurst = 256;
 
 InstancePool::InstancePool(Runtime& runtime, const GatewayOptions& options, InstanceRole role,
                            Duration poll_timeout)
@@ -84,6 +86,7 @@ void InstancePool::set_listing(const std::string& address, const Instance::Listi
       auto instance = std::make_unique<Instance>(*this, ++last_instance_id_, address);
       instances_by_id_[last_instance_id_] = instance.get();
       entry = instances_.emplace(key, std::move(instance)).first;
+      checks_.emplace(std::pair(0, last_instance_id_), entry);
     } catch (const std::invalid_argument& error) {
       return report_bad_address(error);
     }
@@ -93,6 +96,7 @@ void InstancePool::set_listing(const std::string& address, const Instance::Listi
   if (was_excluded && listing.is_healthy)
     selector_.get_outlier_detector().record_readmission(runtime_.get_time(), listing.domain);
   update_selector(*entry->second);
+  request_check(*entry->second);
 }
 
 void InstancePool::check_step_groups() {
@@ -108,9 +112,43 @@ void InstancePool::check_step_groups() {
   }
 }
 
+void InstancePool::request_check(Instance& instance) {
+  if (instance.check_tick_ > tick_index_ + 1) set_check_tick(instance, tick_index_ + 1);
+}
+
+void InstancePool::set_check_tick(Instance& instance, std::uint64_t tick_index) {
+  auto node = checks_.extract({instance.check_tick_, instance.id_});
+  node.key().first = instance.check_tick_ = tick_index;
+  checks_.insert(std::move(node));
+}
+
+Duration InstancePool::get_poll_interval(const Instance& instance) const {
+  const auto instance_count = std::ssize(instances_);
+  if (needs_loads_) {
+    return timeouts::kRoomPollInterval * std::clamp(instance_count / kMaxPollBurst, 1L, 10L);
+  }
+  if (!instance.dispatches_.empty()) return timeouts::kIdleDecodePollInterval;
+  // The trackers unlist a silent decode instance, and only a poll makes this gateway avoid it.
+  if (!instance.listing_.is_listed) return idle_poll_interval_;
+  return std::clamp(instance_count * timeouts::kIdlePollSpacing, idle_poll_interval_,
+                    timeouts::kMaxIdlePollInterval);
+}
+
+void InstancePool::stagger_polls(Instance& instance) const {
+  if (std::ssize(instances_) <= kMaxPollBurst) return;
+  const std::uint64_t tick_count = get_poll_interval(instance) / timeouts::kGatewayTickInterval;
+  instance.poll_tick_ = tick_index_ - instance.id_ % tick_count;
+}
+
 void InstancePool::check_instances(bool has_quorum) {
+  if (needs_loads_) {
+    for (const auto& [key, instance] : instances_) request_check(*instance);
+  }
+  ++tick_index_;
+  relay_.handle_tick(runtime_.get_time());
   std::size_t prefix_poll_count = 0;
-  for (auto entry = instances_.begin(); entry != instances_.end();) {
+  while (!checks_.empty() && checks_.begin()->first.first <= tick_index_) {
+    const InstanceMap::iterator entry = checks_.begin()->second;
     Instance& instance = *entry->second;
     instance.check_connection();
     if (instance.has_more_prefixes_ && !instance.silence_ &&
@@ -123,12 +161,14 @@ void InstancePool::check_instances(bool has_quorum) {
         !instance.has_other_model_ &&
         (!has_quorum || instance.get_silence() < timeouts::kUnlistedInstanceRetention);
     if (instance.listing_.is_listed || may_return || !instance.dispatches_.empty()) {
-      ++entry;
+      set_check_tick(instance, instance.compute_check_tick());
       continue;
     }
     selector_.remove_instance(instance.id_);
     instances_by_id_.erase(instance.id_);
-    entry = instances_.erase(entry);
+    relay_.remove_instance(instance);
+    checks_.erase({instance.check_tick_, instance.id_});
+    instances_.erase(entry);
     summary_.reset();
   }
   needs_loads_ = false;

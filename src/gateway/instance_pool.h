@@ -2,6 +2,7 @@
 
 #include "gateway/gateway.h"
 #include "gateway/instance.h"
+#include "gateway/update_relay.h"
 
 namespace kvhandoff::gateway {
 
@@ -104,6 +105,14 @@ class InstancePool {
     std::size_t max_instances_per_host = 0;
   };
 
+  using InstanceMap = std::map<std::pair<std::string, std::string>, std::unique_ptr<Instance>>;
+
+  /// Makes the next tick check the instance.
+  void request_check(Instance& instance);
+  void set_check_tick(Instance& instance, std::uint64_t tick_index);
+  [[nodiscard]] Duration get_poll_interval(const Instance& instance) const;
+  /// Keeps the instances that connect together from being polled at one tick, in a large pool.
+  void stagger_polls(Instance& instance) const;
   /// Adds the instance if it is new.
   void set_listing(const std::string& address, const Instance::Listing& listing);
   void check_step_groups();
@@ -120,9 +129,15 @@ class InstancePool {
   const Duration poll_timeout_;
   const Duration idle_poll_interval_;
   policy::InstanceSelector selector_;
+  /// The batches of decode instances are rarer, so they pay off sooner.
+  UpdateRelay relay_{options_.max_direct_update_rate /
+                     (role_ == policy::InstanceRole::kDecode ? 4 : 1)};
   /// By the name of their pod, which is empty for decode instances, and the address of their agent.
   /// The trackers still list a dead pod when another one has taken over its addresses.
-  std::map<std::pair<std::string, std::string>, std::unique_ptr<Instance>> instances_;
+  InstanceMap instances_;
+  /// Each instance, by its `check_tick_` and its id. So a tick visits no idle instance.
+  std::map<std::pair<std::uint64_t, policy::InstanceId>, InstanceMap::iterator> checks_;
+  std::uint64_t tick_index_ = 0;
   std::unordered_map<policy::InstanceId, Instance*> instances_by_id_;
   /// The listed consumers of each service address, oldest first. A successor may be listed before
   /// its predecessor is removed, and a misconfigured consumer may advertise another's address.

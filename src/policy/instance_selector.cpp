@@ -60,18 +60,27 @@ void InstanceSelector::update_instance(InstanceId instance_id, const InstanceInf
   }
   if (info.prefix_cache_tokens == 0) clear_prefixes(instance_id);
   Instance& instance = instances_[instance_id];
+  std::vector<const Instance*>& members = domain_members_[info.domain];
+  if (std::ranges::find(members, &instance) == members.end()) members.push_back(&instance);
+  remove_candidate(instance);
   instance.id = instance_id;
   instance.info = info;
-  std::erase(sorted_, &instance);
-  std::erase(shuffled_, &instance);
   if (info.availability != Availability::kUnavailable) {
     const auto get_domain = [](const Instance* other) -> auto& {
       return other->info.domain;
     };
     sorted_.insert(std::ranges::upper_bound(sorted_, info.domain, {}, get_domain), &instance);
     shuffled_.push_back(&instance);
+    if (info.availability == Availability::kAvailable) ++available_count_;
   }
   update_domain(info.domain);
+}
+
+void InstanceSelector::remove_candidate(const Instance& instance) {
+  if (instance.info.availability == Availability::kUnavailable) return;
+  std::erase(sorted_, &instance);
+  std::erase(shuffled_, &instance);
+  if (instance.info.availability == Availability::kAvailable) --available_count_;
 }
 
 void InstanceSelector::remove_instance(InstanceId instance_id) {
@@ -82,8 +91,8 @@ void InstanceSelector::remove_instance(InstanceId instance_id) {
 void InstanceSelector::erase_instance(InstanceId instance_id) {
   const auto entry = instances_.extract(instance_id);
   if (!entry) return;
-  std::erase(sorted_, &entry.mapped());
-  std::erase(shuffled_, &entry.mapped());
+  remove_candidate(entry.mapped());
+  std::erase(domain_members_.at(entry.mapped().info.domain), &entry.mapped());
   std::erase_if(bookings_,
                 [&](const auto& pair) { return pair.second.instance_id == instance_id; });
   update_domain(entry.mapped().info.domain);
@@ -91,9 +100,10 @@ void InstanceSelector::erase_instance(InstanceId instance_id) {
 
 void InstanceSelector::update_domain(const FailureDomain& domain) {
   std::optional<Availability> best;
-  for (const auto& [instance_id, instance] : instances_) {
-    if (instance.info.domain == domain) best = std::max(best, {instance.info.availability});
+  for (const Instance* instance : domain_members_.at(domain)) {
+    best = std::max(best, {instance->info.availability});
   }
+  if (!best) domain_members_.erase(domain);
   best ? outliers_.set_live(domain, best == Availability::kAvailable)
        : outliers_.remove_domain(domain);
 }
@@ -390,12 +400,6 @@ OutlierDetector::Change InstanceSelector::record_result(TimePoint now, InstanceI
   const Instance* instance = find_instance(instance_id);
   if (instance == nullptr) return OutlierDetector::Change::kNone;
   return outliers_.record_result(now, instance->info.domain, start_time, outcome);
-}
-
-std::size_t InstanceSelector::count_available_instances() const {
-  return std::ranges::count_if(sorted_, [](const Instance* instance) {
-    return instance->info.availability == Availability::kAvailable;
-  });
 }
 
 InstanceSelector::Instance* InstanceSelector::find_instance(InstanceId instance_id) {

@@ -53,7 +53,7 @@ struct Options {
   std::size_t gateway_count = 20;
   double turns_per_second = 10'000;
   Traffic traffic;
-  int seconds = 8;
+  int seconds = 10;
   std::uint64_t seed = 1;
 };
 
@@ -295,7 +295,8 @@ class BusyGateway {
     const auto decode = pools_.decode.get_selector().select_instance(runtime_.get_time(), demand);
     if (!prefill || !decode) throw std::runtime_error("no instance is available");
     ++state_.turn_count;
-    if (prefill->saved_time == Duration::zero() || prefill->history_share > 0)
+    if (prefill->cached_share * static_cast<double>(conversation.token_count) <=
+        0.9 * static_cast<double>(conversation.history_tokens))
       ++state_.new_instance_count;
 
     const auto entry = dispatches_.emplace(dispatches_.end());
@@ -402,6 +403,7 @@ void run_benchmark(const Options& options) {
   for (SharedState& state : states) state.sends_turns = false;
   std::this_thread::sleep_for(duration);
   const double idle_cores = measure_cores(duration);
+  std::ignore = children.poll_completion();
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
   fmt::print(R"({{"join_seconds": {:.2f}, "idle_cores": {:.3f}, "cores": {:.3f}, )"
@@ -409,7 +411,6 @@ void run_benchmark(const Options& options) {
              "\n",
              join_seconds, idle_cores, cores, turn_count / options.seconds,
              new_instance_count / turn_count, usage.ru_maxrss / 1024);
-  std::ignore = children.poll_completion();
 }
 
 }  // namespace

@@ -14,11 +14,10 @@
 namespace kvhandoff::simulation {
 namespace {
 
-const std::map<std::string, ScenarioGenerator> kGenerators{{"general", generate_scenario},
-                                                           {"failover", generate_failover_scenario},
-                                                           {"history", generate_history_scenario},
-                                                           {"groups", generate_grouped_scenario},
-                                                           {"threads", generate_threaded_scenario}};
+const std::map<std::string, ScenarioGenerator> kGenerators{
+    {"general", generate_scenario},          {"failover", generate_failover_scenario},
+    {"history", generate_history_scenario},  {"groups", generate_grouped_scenario},
+    {"threads", generate_threaded_scenario}, {"batches", generate_batching_scenario}};
 
 struct Options {
   std::uint64_t first_seed = 1;
@@ -109,6 +108,7 @@ int main(int argc, char** argv) {
   app.add_option("--scenario", options.scenario_kind,
                  "general: any fault of any node; failover: tight deadlines and decode faults; "
                  "history: conversations, and faults during the loads of their histories; "
+                 "batches: general and history, with updates that gateways relay; "
                  "groups: general and history, with several groups of trackers")
       ->check(CLI::IsMember(simulation::kGenerators));
   auto* jobs = app.add_option("--jobs", options.job_count, "Threads")->check(CLI::Range(1, 1024));

@@ -1,6 +1,7 @@
 // Placement: the choice of a prefill or a decode instance for each request.
 #pragma once
 
+#include <map>
 #include <random>
 
 #include "kvhandoff/policy/outlier_detector.h"
@@ -189,7 +190,7 @@ class InstanceSelector {
   }
   /// The median over the available instances, or 0 if none has measured one.
   [[nodiscard]] UnitTime get_typical_unit_time() const { return typical_unit_time_; }
-  [[nodiscard]] std::size_t count_available_instances() const;
+  [[nodiscard]] std::size_t count_available_instances() const { return available_count_; }
   /// Includes the instances of last resort.
   [[nodiscard]] std::size_t get_usable_count() const { return sorted_.size(); }
   [[nodiscard]] const std::vector<FailureDomain>& get_degraded_domains() const {
@@ -236,6 +237,8 @@ class InstanceSelector {
                                       double min_stream_count) const;
   /// Keeps the instance's prefixes.
   void erase_instance(InstanceId instance_id);
+  /// Removes it from `sorted_` and `shuffled_`, if its availability has put it there.
+  void remove_candidate(const Instance& instance);
   void update_domain(const FailureDomain& domain);
   void update_averages(TimePoint now);
 
@@ -245,6 +248,8 @@ class InstanceSelector {
   /// Those that are not unavailable: sorted by domain, so that all routers agree, and in any order.
   std::vector<Instance*> sorted_;
   std::vector<Instance*> shuffled_;
+  std::size_t available_count_ = 0;
+  std::map<FailureDomain, std::vector<const Instance*>> domain_members_;
   std::unordered_map<BookingId, Booking> bookings_;
   BookingId last_booking_id_ = 0;
   OutlierDetector outliers_;

@@ -244,6 +244,7 @@ void Fleet::create_role(Member& member) {
          .default_timeout = topology_.default_timeout,
          .max_total_body_bytes = topology_.max_total_body_bytes,
          .decode_drain_timeout = topology_.decode_drain_timeout,
+         .max_direct_update_rate = topology_.max_direct_update_rate,
          .on_event = on_event});
     member.server_runtime = std::make_unique<LoopbackRuntime>(world_, process);
     http::ServerOptions server{.address = member.address, .max_connection_count = 1'000'000};

@@ -51,6 +51,7 @@ struct Topology {
   Duration default_timeout = gateway::GatewayOptions{}.default_timeout;
   Duration decode_drain_timeout = gateway::GatewayOptions{}.decode_drain_timeout;
   std::size_t max_total_body_bytes = gateway::GatewayOptions{}.max_total_body_bytes;
+  std::size_t max_direct_update_rate = gateway::GatewayOptions{}.max_direct_update_rate;
   /// Gateways use the instances of any model, and not only those of `model`.
   bool accepts_any_model = false;
   /// Gateways lend their streams to a relay thread.

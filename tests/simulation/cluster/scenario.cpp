@@ -320,6 +320,16 @@ Scenario generate_threaded_scenario(std::uint64_t seed) {
   return scenario;
 }
 
+Scenario generate_batching_scenario(std::uint64_t seed) {
+  Scenario scenario = seed % 2 == 0 ? generate_history_scenario(seed) : generate_scenario(seed);
+  scenario.topology.max_direct_update_rate = 0;
+  scenario.topology.gateway_count += 2;
+  for (std::size_t index = 0; index < scenario.requests.size(); ++index) {
+    if (index % 2 == 0) scenario.requests[index].gateway_index += 2;
+  }
+  return scenario;
+}
+
 Scenario generate_scenario(std::uint64_t seed) {
   // The complement keeps these draws independent of the world's.
   Random random(~seed);

@@ -68,6 +68,8 @@ struct Scenario {
 /// That of `generate_scenario`, `generate_failover_scenario` or `generate_history_scenario`, with
 /// relay threads in the gateways.
 [[nodiscard]] Scenario generate_threaded_scenario(std::uint64_t seed);
+/// The same two kinds, with at least three gateways that take all updates in batches.
+[[nodiscard]] Scenario generate_batching_scenario(std::uint64_t seed);
 using ScenarioGenerator = Scenario (*)(std::uint64_t seed);
 /// A few lines for the start of a trace.
 [[nodiscard]] std::string describe_scenario(const Scenario& scenario);

@@ -40,6 +40,22 @@ TEST_F(Prefill, PresentAndLaterGatewaysLearnTheAdapters) {
   EXPECT_THAT(connect_gateway().messages.front().adapters().names(), ElementsAre("a", "b"));
 }
 
+TEST_F(Prefill, OnlyASecondAttemptCausesAMessageToGatewaysThatAcceptBatches) {
+  Gateway& other = connect_gateway();
+  proto::GatewayMessage message;
+  message.set_accepts_batches(true);
+  other.send(message);
+  send_message(message);
+  world_.run_for(1ms);
+  add_job();
+  deliver_messages();
+  EXPECT_EQ(other.messages.size(), 1);
+  EXPECT_GE(gateway_->messages.back().update_to_relay().load().wait_us(), 900'000);
+  add_job({.is_urgent = true});
+  deliver_messages();
+  EXPECT_EQ(other.messages.size(), 2);
+}
+
 TEST_F(Prefill, PriorityPrecedesLengthButNotADeadline) {
   add_job({.max_delay = 100ms, .priority = 9});
   add_job({.token_count = 100});

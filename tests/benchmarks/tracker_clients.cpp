@@ -18,6 +18,7 @@
 #include "kvhandoff/fleet_watcher.h"
 #include "kvhandoff/liveness.pb.h"
 #include "kvhandoff/source.h"
+#include "library/liveness/background_watch.h"
 #include "library/liveness/quorum.h"
 #include "library/liveness/tracker_groups.h"
 #include "library/net/forwarding_runtime.h"
@@ -120,6 +121,8 @@ class ViewlessWatcher {
       send(message);
     }
 
+    [[nodiscard]] bool has_answered() const { return is_connected() && request_times_.empty(); }
+
     TimePoint lease_end;
 
    private:
@@ -141,9 +144,15 @@ class ViewlessWatcher {
   };
 
   void poll() {
+    const bool rotates = liveness::is_background_watch(watch_message_.watch());
     for (Client& client : clients_) {
-      client.poll(timeouts::kLeaseDuration);
-      client.request_lease();
+      client.poll(timeouts::kLeaseDuration +
+                  (rotates ? timeouts::kConsumerRenewInterval : Duration{}));
+    }
+    const bool omits_one = rotates && std::ranges::all_of(clients_, &Client::has_answered);
+    const Client* next_omitted = &clients_[++renewal_count_ % clients_.size()];
+    for (Client& client : clients_) {
+      if (!omits_one || &client != next_omitted) client.request_lease();
     }
     update_lease();
   }
@@ -162,6 +171,7 @@ class ViewlessWatcher {
   std::deque<Client> clients_;
   TimePoint lease_end_;
   bool is_leased_ = false;
+  std::size_t renewal_count_ = 0;
   net::PeriodicTimer timer_;
 };
 

@@ -9,6 +9,7 @@
 #include <stdexcept>
 
 #include "library/assertion.h"
+#include "library/liveness/background_watch.h"
 #include "library/liveness/message_batch.h"
 #include "library/liveness/tracker_client.h"
 #include "library/net/callback.h"
@@ -70,6 +71,8 @@ class ViewClient::Client final : public TrackerClient {
     send(message);
   }
 
+  /// Whether the connection is open, and has no unanswered lease request.
+  [[nodiscard]] bool has_answered() const { return is_connected() && request_times_.empty(); }
   [[nodiscard]] std::size_t get_watcher_count() const { return watcher_count_; }
 
   /// Whether the tracker has answered for so long that every live consumer has reached it.
@@ -275,9 +278,17 @@ void ViewClient::update_confirmation(std::size_t tracker_index,
 }
 
 void ViewClient::poll_trackers() {
+  // Every prefill rank watches every group, so their renewals are most of a tracker's load. While
+  // all trackers answer, a majority renews the lease, and each tracker is omitted in turn.
+  const bool rotates = is_background_watch(watch_) && clients_.size() >= 3;
   for (const auto& client : clients_) {
-    client->poll(timeouts::kLeaseDuration);
-    client->request_lease();
+    client->poll(timeouts::kLeaseDuration +
+                 (rotates ? timeouts::kConsumerRenewInterval : Duration{}));
+  }
+  const bool omits_one = rotates && std::ranges::all_of(clients_, &Client::has_answered);
+  ++renewal_count_;
+  for (std::size_t index = 0; index < clients_.size(); ++index) {
+    if (!omits_one || index != renewal_count_ % clients_.size()) clients_[index]->request_lease();
   }
   if (std::ranges::any_of(clients_, &Client::has_complete_list)) {
     for (const ConsumerInfo& consumer : std::exchange(unconfirmed_consumers_, {})) {

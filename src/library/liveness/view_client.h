@@ -105,6 +105,7 @@ class ViewClient {
   std::vector<ConsumerInfo> unconfirmed_consumers_;
   std::vector<std::shared_ptr<Subscriber>> subscribers_;
   std::vector<std::unique_ptr<Client>> clients_;
+  std::size_t renewal_count_ = 0;
   net::PeriodicTimer renew_timer_;
 };
 

@@ -97,13 +97,18 @@ std::string ReportFeed::update_report(const PodRecord& pod, Report& report) cons
 
 void ReportFeed::schedule_sweep() {
   if (log_.empty() || std::exchange(is_sweep_scheduled_, true)) return;
-  sweep_timer_->start(std::max(next_sweep_time_ - runtime_.get_time(), Duration::zero()), [this] {
-    if (format_.is_background) {
-      next_sweep_time_ = runtime_.get_time() +
-                         std::ssize(subscribers_) * timeouts::kBackgroundSweepIntervalPerWatcher;
-    }
-    continue_sweep(0, get_log_end());
-  });
+  sweep_timer_->start(std::max(next_sweep_time_ - runtime_.get_time(), Duration::zero()),
+                      [this, offset = get_log_end()] {
+                        if (format_.is_background) {
+                          next_sweep_time_ = runtime_.get_time() +
+                                             std::ssize(subscribers_) *
+                                                 timeouts::kBackgroundSweepIntervalPerWatcher;
+                        }
+                        // Most subscribers have renewed their lease while a background sweep
+                        // waited, and so have the log up to `offset`. Later changes get a sweep of
+                        // their own.
+                        continue_sweep(0, format_.is_background ? offset : get_log_end());
+                      });
 }
 
 void ReportFeed::continue_sweep(net::ConnectionId first_id, std::size_t sweep_offset) {
@@ -113,7 +118,7 @@ void ReportFeed::continue_sweep(net::ConnectionId first_id, std::size_t sweep_of
       return sweep_timer_->start(
           {}, std::bind_front(&ReportFeed::continue_sweep, this, entry->first, sweep_offset));
     }
-    if (!queue_changes(entry->second)) continue;
+    if (entry->second.log_offset >= sweep_offset || !queue_changes(entry->second)) continue;
     entry->second.channel->flush();
     ++write_count;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "library/liveness/background_watch.h"
 #include "library/net/units.h"
 #include "library/timeouts.h"
 
@@ -12,8 +13,7 @@ namespace {
 constexpr std::size_t kMaxPingCount = 4;
 
 ReportFeed::Format get_format(const proto::ClientMessage::Watch& watch) {
-  return {.is_background = watch.watches_decode_pods() && !watch.is_router() &&
-                           !watch.is_tracker() && !watch.has_advertisement(),
+  return {.is_background = liveness::is_background_watch(watch),
           .omits_signals = !watch.is_router(),
           .has_decode_pods = watch.watches_decode_pods(),
           .may_compress = watch.accepts_batches()};

@@ -1,6 +1,8 @@
 // The sources of decode instances get leases without being prefill pods.
 #include "kvhandoff/liveness.pb.h"
 #include "library/net/server.h"
+#include "library/timeouts.h"
+#include "simulation/world/node.h"
 #include "unit/library/testbed.h"
 
 namespace kvhandoff::simulation {
@@ -39,6 +41,24 @@ TEST_F(DecodePod, IsListedOnlyForWatchersThatAsk) {
   EXPECT_THAT(get_names(trackers_[0]->tracker->get_pods()), ElementsAre("pod/0"));
   EXPECT_EQ(transfer_request(*decode_rank_, *history_loader_), std::nullopt);
   EXPECT_EQ(transfer_request(*decode_rank_, *router_), FallbackReason::kNoLease);
+}
+
+TEST_F(DecodePod, WatcherRenewsWithAMajorityInTurn) {
+  const WriteCounts& writes = history_loader_->process.get_node().control_writes;
+  const std::uint64_t start_count = writes.sent_count;
+  world_.run_for(30 * timeouts::kConsumerRenewInterval);
+  EXPECT_NEAR(writes.sent_count - start_count, 60, 2);
+}
+
+TEST_F(DecodePod, LeaseOutlastsTheSilenceOfAnyTrackerAtAnyTime) {
+  for (int round = 0; round < 30; ++round) {
+    Process& tracker = trackers_[round % 3]->process;
+    tracker.pause();
+    const auto has_no_lease = [this] { return !history_loader_->watcher->has_lease("decode/0"); };
+    EXPECT_FALSE(world_.run_until(has_no_lease, 3s)) << round;
+    tracker.resume();
+    world_.run_for(4s + round * 70ms);
+  }
 }
 
 TEST_F(DecodePod, DeathEndsItsLeaseAndExcludesNoPrefillPod) {

@@ -23,6 +23,7 @@ namespace kvhandoff::cluster {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(25);
+constexpr Duration kPollIntervalPerNode = std::chrono::microseconds(250);
 constexpr int kRetainedHeapBytes = 2 << 20;
 constexpr std::uint64_t kSpareDescriptorCount = 64;
 
@@ -194,13 +195,18 @@ int Node::wait_for_stop_signal(Runtime& runtime, const Service& service) const {
   const sigset_t signals =
       options_.notifies_launcher ? os::get_node_signals() : os::get_stop_signals();
   bool is_notification_due = options_.notifies_launcher;
+  // Each poll copies the view of the whole fleet, and all nodes of a new cluster share one machine.
+  const std::int64_t node_count =
+      options_.settings.get_rank_count() + options_.settings.decode_workers;
+  const Duration poll_interval = std::max(
+      kPollInterval, options_.awaits_fleet ? node_count * kPollIntervalPerNode : Duration{});
   while (true) {
     if (is_notification_due && net::call_on(runtime, is_ready)) {
       send_notification(
           {.member_index = options_.member_index, .pid = ::getpid(), .is_ready = true});
       is_notification_due = false;
     }
-    const auto timeout = is_notification_due ? std::optional(kPollInterval) : std::nullopt;
+    const auto timeout = is_notification_due ? std::optional(poll_interval) : std::nullopt;
     const std::optional<int> signal = os::wait_for_signal(signals, timeout);
     if (signal == SIGUSR1) {
       reset_tcp_connections();

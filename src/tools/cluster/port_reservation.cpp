@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <system_error>
@@ -30,6 +31,20 @@ void allow_address_reuse(const os::FileDescriptor& socket) {
       "cannot set SO_REUSEADDR");
 }
 
+/// Connections in TIME_WAIT can hold every port of the ephemeral range for a minute after a large
+/// run. This takes a free one below Linux's default range, and returns the result of `bind`.
+int bind_spare_port(const os::FileDescriptor& socket, tcp::endpoint endpoint) {
+  constexpr unsigned kFirstPort = 12'288;
+  constexpr unsigned kPortCount = 20'480;
+  static std::atomic<unsigned> next_offset = 0;
+  int result = -1;
+  for (unsigned count = 0; count < kPortCount && result != 0; ++count) {
+    endpoint.port(static_cast<std::uint16_t>(kFirstPort + next_offset++ % kPortCount));
+    result = ::bind(socket.get(), endpoint.data(), static_cast<socklen_t>(endpoint.size()));
+  }
+  return result;
+}
+
 }  // namespace
 
 PortReservation bind_port(const Address& address) {
@@ -43,7 +58,10 @@ PortReservation bind_port(const Address& address) {
   auto size = static_cast<socklen_t>(endpoint.size());
   const std::string description = fmt::format("cannot bind {}{}", address.to_string(),
                                               address.port != 0 ? " (see --port)" : "");
-  os::check_system_call(::bind(socket.get(), endpoint.data(), size), description);
+  int result = ::bind(socket.get(), endpoint.data(), size);
+  if (result != 0 && errno == EADDRINUSE && address.port == 0)
+    result = bind_spare_port(socket, endpoint);
+  os::check_system_call(result, description);
   os::check_system_call(::getsockname(socket.get(), endpoint.data(), &size), description);
   allow_address_reuse(socket);
   return {std::move(socket), {.host = endpoint.address().to_string(), .port = endpoint.port()}};

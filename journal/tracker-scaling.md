@@ -114,3 +114,19 @@ and there was no vote (one run of each order, with an old gateway).
 ## Open
 Every watcher renews with every tracker, so groups do not divide that load. With history loads it is over half of a tracker's time at 10x,
 and beyond about 15x (estimated) only separate fleets help. A sweep over 2,000 decode workers takes about 50 ms on loopback.
+
+## A cold start with history loads
+Three groups took 5 to 9 s, and their trackers were 90% busy throughout. Two thirds of that is the steady load, which leaves little for
+12,000 handshakes and snapshots. Two changes reduce it:
+
+- A prefill rank renews with two of three trackers in turn, while all have answered its last request. The majority's lease is as recent as
+  before. If a tracker goes silent, the lease has 600 ms left when the rank asks the third.
+- A background sweep skips the watchers whose renewal has fetched the reports that it was scheduled for.
+
+| 640 pods, 2,000 decode workers, 3 groups | Before: three runs on two machines | After: three runs on the slower one |
+|---|---|---|
+| Cold start, s | 5.9, 6.4; 8.2 on the slower one | 6.1, 6.2, 6.5 |
+| The busiest idle tracker, cores | 0.66, 0.63; 0.78 | 0.62, 0.61, 0.61 |
+| Restart of one tracker, s | 4.2, 7.0; 6.9 | 4.8, 5.1, 4.5 |
+
+The two were not measured apart. **The target of 5 s is still missed.**

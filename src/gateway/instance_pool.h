@@ -85,7 +85,8 @@ class InstancePool {
 
   /// Gets each valid hello with the address of its agent, and returns whether the instance has this
   /// pool's model. It must not change the pool.
-  std::function<bool(const std::string&, const proto::AgentMessage::Hello&)> claim_instance;
+  std::function<bool(const std::string&, const proto::AgentMessage::Hello&)> claim_instance =
+      [](const auto&, const auto&) { return true; };
 
  private:
   friend class Instance;

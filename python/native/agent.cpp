@@ -162,6 +162,7 @@ void bind_decode_agent(py::module_& module) {
       .def_readwrite("prompt_tokens", &DecodeArrival::prompt_tokens)
       .def_readwrite("cached_tokens", &DecodeArrival::cached_tokens)
       .def_readwrite("min_output_tokens", &DecodeArrival::min_output_tokens)
+      .def_readwrite("replayed_tokens", &DecodeArrival::replayed_tokens)
       .def_readwrite("required_memory", &DecodeArrival::required_memory)
       .def_readwrite("adapter", &DecodeArrival::adapter)
       .def_readwrite("extra_work", &DecodeArrival::extra_work)

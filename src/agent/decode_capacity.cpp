@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace kvhandoff::agent {
+namespace {
+
+/// A smaller request fits whenever one or two others end, so its retry has a fair chance.
+constexpr std::size_t kLargeRequestFactor = 2;
+
+}  // namespace
 
 DecodeCapacity::Claim DecodeCapacity::add_claim(Memory memory, std::size_t stream_count,
                                                 const std::string& adapter) {
@@ -55,6 +61,18 @@ std::optional<std::string_view> DecodeCapacity::find_shortage(Memory required_me
     return "memory";
   }
   return std::nullopt;
+}
+
+bool DecodeCapacity::should_wait(std::size_t cache_tokens, std::span<const Holder> holders,
+                                 Duration max_wait) const {
+  std::size_t held_tokens = 0;
+  std::size_t free_tokens = get_unreserved_memory().cache_tokens;
+  for (const Holder& holder : holders) {
+    held_tokens += holder.cache_tokens;
+    if (holder.remaining_time <= max_wait) free_tokens += holder.cache_tokens;
+  }
+  return cache_tokens * holders.size() >= kLargeRequestFactor * held_tokens &&
+         cache_tokens <= free_tokens;
 }
 
 }  // namespace kvhandoff::agent

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "kvhandoff/agent/decode_agent.h"
@@ -20,6 +21,12 @@ class DecodeCapacity {
     std::string adapter{};
   };
 
+  /// A request that is expected to free `cache_tokens` after `remaining_time`.
+  struct Holder {
+    Duration remaining_time{};
+    std::size_t cache_tokens = 0;
+  };
+
   /// With `max_adapter_count` 0, adapters are not counted.
   explicit DecodeCapacity(std::size_t max_stream_count, std::size_t max_adapter_count = 0)
       : max_stream_count_(max_stream_count), max_adapter_count_(max_adapter_count) {}
@@ -35,6 +42,10 @@ class DecodeCapacity {
   /// Returns the `reason` of the `refuse` or `enqueue` event, or nothing if the instance has room.
   [[nodiscard]] std::optional<std::string_view> find_shortage(
       Memory required_memory, std::size_t sequence_count, const std::string& adapter = {}) const;
+  /// Whether `cache_tokens` is much more than the mean of `holders`, and is expected to be free
+  /// within `max_wait` if no other request is admitted.
+  [[nodiscard]] bool should_wait(std::size_t cache_tokens, std::span<const Holder> holders,
+                                 Duration max_wait) const;
   [[nodiscard]] std::size_t get_stream_count() const { return stream_count_; }
   [[nodiscard]] std::size_t get_max_stream_count() const { return max_stream_count_; }
   /// The number of claims of each adapter that has any.

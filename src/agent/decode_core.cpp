@@ -60,12 +60,25 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
                                    : std::nullopt;
   const bool is_repeated = first_id.has_value();
   const std::size_t slot_count = count_stream_slots(arrival);
-  const std::optional<std::string_view> shortage =
-      queue_.empty() ? capacity_.find_shortage(arrival.required_memory, slot_count, arrival.adapter)
-                     : "accepted_requests";
+  std::optional<std::string_view> shortage =
+      capacity_.find_shortage(arrival.required_memory, slot_count, arrival.adapter);
+  if (has_queued_new_request()) {
+    // It gives way to an accepted request, and keeps the other new ones out.
+    if (!dispatch.is_accepted()) {
+      shortage = "memory";
+    } else if (shortage) {
+      refuse_queued_new_request();
+    }
+  } else if (!queue_.empty()) {
+    shortage = "accepted_requests";
+  }
+  const bool may_queue =
+      dispatch.is_accepted() || (shortage == "memory" && may_wait_for_room(arrival, dispatch));
 
   const RequestId request_id = allocate_id();
   const policy::WorkModel& model = options_.work_model;
+  const double replay_work =
+      model.count_work(arrival.prompt_tokens, arrival.prompt_tokens + arrival.replayed_tokens);
   Request& request = requests_[request_id] = {
       .id = request_id,
       .origin = origin,
@@ -73,8 +86,9 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
       .attempt = dispatch.attempt(),
       .prompt_tokens = arrival.prompt_tokens,
       .cached_tokens = arrival.cached_tokens,
-      .work = meter_.estimate_extra_work(arrival.extra_work) + model.step_work +
+      .work = meter_.estimate_extra_work(arrival.extra_work) + model.step_work + replay_work +
               std::max(model.count_work(arrival.cached_tokens, arrival.prompt_tokens), 1.0),
+      .replay_work = replay_work,
       .min_prefill_time = arrival.min_prefill_time,
       .claim = capacity_.add_claim(arrival.required_memory, slot_count, arrival.adapter),
       .arrival_time = get_time(),
@@ -99,7 +113,7 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
     cancel_request(request_id);
   } else if (!shortage) {
     report_arrival(request, arrival, dispatch);
-  } else if (request.is_accepted) {
+  } else if (may_queue) {
     enqueue_request(request, {request_id, arrival, dispatch}, *shortage);
   } else {
     refuse_request(request, *shortage);
@@ -113,6 +127,35 @@ std::size_t DecodeCore::count_stream_slots(const DecodeArrival& arrival) const {
                                1);
 }
 
+// Smaller requests would otherwise take all memory that becomes free, at each retry of this one.
+bool DecodeCore::may_wait_for_room(const DecodeArrival& arrival,
+                                   const proto::Dispatch& dispatch) const {
+  const TimePoint now = get_time();
+  if (dispatch.max_room_wait_us() == 0 || !queue_.empty() || now < next_room_wait_time_) {
+    return false;
+  }
+  std::vector<DecodeCapacity::Holder> holders;
+  for (const auto& [request_id, request] : requests_) {
+    if (request.claim.stream_count == 0) continue;
+    const auto step_count = static_cast<double>(request.reserved_output_tokens);
+    holders.push_back({request.state == State::kRunning
+                           ? request.expected_end - now
+                           : step_interval_.estimate_mean(now, step_count),
+                       request.prompt_tokens + request.reserved_output_tokens});
+  }
+  return capacity_.should_wait(arrival.required_memory.cache_tokens, holders,
+                               net::from_microseconds(dispatch.max_room_wait_us()));
+}
+
+bool DecodeCore::has_queued_new_request() const {
+  return !queue_.empty() && !queue_.front().dispatch.is_accepted();
+}
+
+void DecodeCore::refuse_queued_new_request() {
+  refuse_request(requests_.at(queue_.front().request_id), "memory");
+  while (!queue_.empty()) cancel_request(queue_.front().request_id);
+}
+
 void DecodeCore::enqueue_request(Request& request, QueueEntry entry, std::string_view reason) {
   request.state = State::kQueued;
   capacity_.release_claim(request.claim);
@@ -124,6 +167,13 @@ void DecodeCore::enqueue_request(Request& request, QueueEntry entry, std::string
 }
 
 void DecodeCore::release_queued_requests() {
+  if (has_queued_new_request()) {
+    const Duration wait = get_time() - requests_.at(queue_.front().request_id).arrival_time;
+    next_room_wait_time_ = get_time() + wait;
+    if (wait > net::from_microseconds(queue_.front().dispatch.max_room_wait_us())) {
+      refuse_queued_new_request();
+    }
+  }
   for (; !queue_.empty(); queue_.pop_front()) {
     const auto& [request_id, arrival, dispatch, is_repeated] = queue_.front();
     const std::size_t slot_count = count_stream_slots(arrival);
@@ -301,7 +351,8 @@ void DecodeCore::update_slowdown() {
 
 void DecodeCore::update_device_free_time() {
   const TimePoint now = get_time();
-  const double open_work = meter_.count_open_work() - meter_.estimate_partial_work(now);
+  const double open_work =
+      meter_.count_open_work() - meter_.estimate_partial_work(now) + loaded_replay_work_;
   schedule_.set_device_free_time(now +
                                  policy::estimate_time(open_work, meter_.get_max_unit_time(now)));
 }
@@ -391,7 +442,9 @@ void DecodeCore::handle_load_failure(RequestId request_id, FallbackReason failur
 
 void DecodeCore::handle_load_success(RequestId request_id) {
   schedule_.record_handoff(get_time(), /*is_delivered=*/true);
-  requests_.at(request_id).state = State::kLoaded;
+  Request& request = requests_.at(request_id);
+  request.state = State::kLoaded;
+  loaded_replay_work_ += request.replay_work;
   schedule_.release(request_id);
 }
 
@@ -510,6 +563,9 @@ void DecodeCore::end_request(Request& request) {
 }
 
 void DecodeCore::end_pending(Request& request, State state) {
+  if (request.state == State::kLoaded) {
+    loaded_replay_work_ = std::max(loaded_replay_work_ - request.replay_work, 0.0);
+  }
   if (std::exchange(request.state, state) == State::kQueued) {
     queue_.erase(std::ranges::find(queue_, request.id, &QueueEntry::request_id));
   }
@@ -549,8 +605,8 @@ void DecodeCore::start_prefill_step(std::span<const PrefillChunk> chunks) {
   for (const PrefillChunk& chunk : chunks) {
     const Request* request = find_request(chunk.request_id);
     if (request == nullptr || request->state != State::kLocal) continue;
-    schedule_.set_prefill_time(chunk.request_id, to_reference_time(options_.work_model.count_work(
-                                                     chunk.end_token, request->prompt_tokens)));
+    const double work = options_.work_model.count_work(chunk.end_token, request->prompt_tokens);
+    schedule_.set_prefill_time(chunk.request_id, to_reference_time(work + request->replay_work));
   }
   progress_timer_.start();
 }
@@ -737,9 +793,9 @@ void DecodeCore::write_load(proto::AgentMessage::Load& load) const {
 }
 
 Duration DecodeCore::get_queue_time() const {
-  return estimate_wait(
-      schedule_.get_local_backlog() / kReferenceUnitTime + meter_.count_open_work(),
-      get_queue_unit_time());
+  return estimate_wait(schedule_.get_local_backlog() / kReferenceUnitTime +
+                           meter_.count_open_work() + loaded_replay_work_,
+                       get_queue_unit_time());
 }
 
 const DecodeCore::EndedRequest* DecodeCore::find_previous_turn(

@@ -36,7 +36,7 @@ class DecodeCore final : public AgentCore {
  private:
   /// | State     | Waits for                      | Becomes                                      |
   /// |-----------|--------------------------------|----------------------------------------------|
-  /// | kQueued   | room; only an accepted request | kArrived                                     |
+  /// | kQueued   | room                           | kArrived                                     |
   /// | kArrived  | an assignment and admission    | kLoading, kLocal; kAborted if it is refused  |
   /// | kLoading  | `finish_load`                  | kLoaded, kFailed; kLoading, kLocal on rescue |
   /// | kFailed   | the next assignment, briefly   | kLoading, kLocal                             |
@@ -62,8 +62,9 @@ class DecodeCore final : public AgentCore {
     std::uint32_t attempt = 0;
     std::size_t prompt_tokens = 0;
     std::size_t cached_tokens = 0;
-    /// That of local prefill.
+    /// That of local prefill, and the part of it that a handoff leaves to this instance.
     double work = 0;
+    double replay_work = 0;
     Duration min_prefill_time{};
     DecodeCapacity::Claim claim{};
     /// For a queued request, the end of its wait.
@@ -134,6 +135,11 @@ class DecodeCore final : public AgentCore {
   void abandon_dispatch(std::uint64_t dispatch_id) override;
   void answer_poll(std::span<const RequestId> request_ids) override;
 
+  [[nodiscard]] bool may_wait_for_room(const DecodeArrival& arrival,
+                                       const proto::Dispatch& dispatch) const;
+  /// If so, the queue has only that request and its further sequences.
+  [[nodiscard]] bool has_queued_new_request() const;
+  void refuse_queued_new_request();
   void enqueue_request(Request& request, QueueEntry entry, std::string_view reason);
   /// Lets the first queued requests arrive, as far as they fit.
   void release_queued_requests();
@@ -191,6 +197,11 @@ class DecodeCore final : public AgentCore {
   std::map<RequestId, Request*> pending_requests_;
   /// The requests in kQueued, oldest first. They hold no claim, and no new request passes them.
   std::deque<QueueEntry> queue_;
+  /// No new request enters the queue before this time, so the queue keeps the others out for at
+  /// most half of the time.
+  TimePoint next_room_wait_time_;
+  /// The sum of `replay_work` over the requests in kLoaded, which the engine computes at once.
+  double loaded_replay_work_ = 0;
   /// The latest ones, oldest first.
   std::deque<EndedRequest> ended_requests_;
   /// Includes every request with a `deferred_assignment`.

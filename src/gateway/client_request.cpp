@@ -112,6 +112,9 @@ ClientRequest::~ClientRequest() {
 
 void ClientRequest::check_admission(std::optional<Route> route) {
   if (!route) return refuse_without_route();
+  const policy::Choice choice = route->prefill.value_or(route->decode);
+  const double cached_share = std::max(choice.cached_share, choice.history_share);
+  uncached_time_ = policy::estimate_time(1 - cached_share, prefill_time_);
   policy::AdmissionController& admission = context_.admission;
   const bool is_next =
       context_.held_requests.empty() ||
@@ -130,10 +133,20 @@ void ClientRequest::check_admission(std::optional<Route> route) {
   if (net_wait > max_wait_ || arrival_time_ + wait > deadline_) {
     const serving::Cause& queue =
         route->prefill ? causes::kPrefillQueue : causes::kLocalPrefillQueue;
-    return refuse_request(2 * hold_time > wait ? causes::kGatewayHold : queue, wait);
+    return wait_for_prefix_or_refuse(2 * hold_time > wait ? causes::kGatewayHold : queue, wait);
   }
+  computed_prefix_ = context_.pending_prefixes.add_prompt(body_.get_prefixes(), cached_share);
   if (is_next && context_.try_start_request(*this)) return start_attempt(*route);
   held_position_ = context_.held_requests.insert(context_.held_requests.end(), this);
+}
+
+void ClientRequest::wait_for_prefix_or_refuse(const serving::Cause& cause, Duration retry_delay) {
+  computed_prefix_.reset();
+  if (awaited_prefix_) return refuse_request(cause, retry_delay);
+  awaited_prefix_ = context_.pending_prefixes.find_prefix(body_.get_prefixes());
+  if (!PendingPrefixes::is_pending(*awaited_prefix_)) return refuse_request(cause, retry_delay);
+  placement_.excluded_decode_ids.clear();
+  placement_.max_prefill_wait = Duration::max();
 }
 
 void ClientRequest::release_hold() {
@@ -165,7 +178,7 @@ void ClientRequest::update_overdue(TimePoint now) {
 }
 
 void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
-  if (held_position_) {
+  if (held_position_ || (awaited_prefix_ && PendingPrefixes::is_pending(*awaited_prefix_))) {
     if (now - arrival_time_ > get_max_hold_time()) {
       refuse_request(causes::kGatewayHold, get_max_hold_time());
     }
@@ -275,6 +288,8 @@ std::optional<Route> ClientRequest::select_alternative(Alternative required) {
     route = placement.select_queue();
   }
   if (!has_room) context_.decode_pool.request_loads();
+  // A new request waits for room on one instance at a time.
+  if (!has_room && !may_be_admitted() && has_attempt(&DecodeAttempt::is_queued)) return {};
   if (rate_route(route) >= Alternative::kBusy) return route;
   // The instances that have refused or failed it may have recovered by the next search. Only an
   // attempt shows the end of an engine's pause, and it would displace a queued one.
@@ -332,6 +347,12 @@ void ClientRequest::send_to_decode(DecodeAttempt& attempt, const policy::Choice&
   message.set_is_accepted(is_accepted_);
   if (!is_accepted_) {
     message.set_max_wait_us(std::max<std::uint64_t>(net::to_microseconds(max_wait_), 1));
+    // In both cases, `handle_refusal` would ask no further instance.
+    const std::size_t instance_count = context_.decode_pool.get_selector().get_usable_count();
+    if (!choice.has_room || refusal_count_ + 1 >= std::min(kMaxRefusalCount, instance_count)) {
+      message.set_max_room_wait_us(
+          net::to_microseconds((deadline_ - get_time() - uncached_time_) / 2));
+    }
     if (timeout_) {
       message.set_max_response_us(net::to_microseconds(*timeout_ - get_min_timeout({})));
     }
@@ -464,7 +485,7 @@ void ClientRequest::handle_overload(DecodeAttempt& attempt, Duration retry_delay
   record_prefix_hit(attempt);
   end_attempt(attempt, "refused");
   if (attempts_.empty() && !is_accepted_) {
-    return refuse_request(recorder_.get_refusal_cause(), retry_delay);
+    return wait_for_prefix_or_refuse(recorder_.get_refusal_cause(), retry_delay);
   }
   retry_time_ = retry_time_.value_or(get_time() + timeouts::kPollInterval);
 }
@@ -482,6 +503,7 @@ void ClientRequest::handle_first_token(DecodeAttempt& attempt,
   if (!body_.is_streaming()) {
     recorder_.record_first_token(attempt.get_dispatch().get_record(), usage.hit_count);
   }
+  if (const auto prefix = std::exchange(computed_prefix_, nullptr)) prefix->is_computed = true;
   context_.admission.record_first_token(get_time(), get_time() - handoff.get_predicted_end());
   placement_.excluded_decode_ids.clear();
   refusal_count_ = 0;
@@ -815,6 +837,7 @@ void ClientRequest::finish_request(std::string_view outcome, const serving::Caus
   if (DecodeAttempt* attempt = get_newest_attempt(); attempt != nullptr && body_.is_streaming()) {
     recorder_.record_output(attempt->get_parser().count_output_tokens());
   }
+  computed_prefix_.reset();
   attempts_.clear();
   update_entry();
   if (held_position_) context_.held_requests.erase(*std::exchange(held_position_, std::nullopt));

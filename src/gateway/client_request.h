@@ -33,15 +33,18 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   void send_keep_alive(TimePoint now);
   /// Starts one of `Context::held_requests`, or refuses it.
   void release_hold();
-  [[nodiscard]] Duration get_prefill_time() const { return prefill_time_; }
+  /// That of its uncached tokens, on an undisturbed device.
+  [[nodiscard]] Duration get_prefill_time() const { return uncached_time_; }
   [[nodiscard]] std::size_t get_device_limit() const {
-    return timeout_ ? context_.admission.get_device_limit(prefill_time_, *timeout_)
+    return timeout_ ? context_.admission.get_device_limit(uncached_time_, *timeout_)
                     : context_.admission.get_device_limit();
   }
 
  private:
   // Admission.
   void check_admission(std::optional<Route> route);
+  /// Refuses the request, unless it can wait for one that computes the same prefix.
+  void wait_for_prefix_or_refuse(const serving::Cause& cause, Duration retry_delay);
   /// Keeps `Context::overdue_count` and `Context::overdue_prefill_count`.
   void set_overdue(bool is_overdue, bool has_overdue_prefill = false);
   void update_overdue(TimePoint now);
@@ -171,8 +174,13 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   Duration idle_time_{};
   /// The longest wait in an instance's queue that admission allows this request.
   Duration max_wait_{};
-  /// The prefill time of the uncached prompt on an undisturbed device.
+  /// The prefill time on an undisturbed device: of the whole prompt, and of what its route lacks.
   Duration prefill_time_{};
+  Duration uncached_time_{};
+  /// From its admission by the gateway until its first token.
+  std::shared_ptr<PendingPrefixes::Prefix> computed_prefix_;
+  /// Set once it has had to wait for another request's prefix. It waits at most once.
+  std::optional<std::weak_ptr<const PendingPrefixes::Prefix>> awaited_prefix_;
   /// An attempt that starts later cannot give the client any output within its timeout.
   TimePoint last_start_time_ = TimePoint::max();
   /// The least response time that an agent has stated. It is 0 if one has refused to state it.

@@ -8,6 +8,7 @@
 #include "gateway/failed_links.h"
 #include "gateway/instance_pool.h"
 #include "gateway/link_jitter.h"
+#include "gateway/pending_prefixes.h"
 #include "gateway/route_times.h"
 #include "gateway/scaling_monitor.h"
 #include "kvhandoff/policy/admission_controller.h"
@@ -109,6 +110,7 @@ struct Context {
   FailedLinks failed_links{};
   AdapterShortages adapter_shortages{};
   RouteTimes route_times{};
+  PendingPrefixes pending_prefixes{};
   /// The time from the end of remote prefill to the first token. Its unit is a transferred token.
   policy::CostEstimator delivery_cost{{.horizon = timeouts::kSustainedSpeedHorizon}};
 

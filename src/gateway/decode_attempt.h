@@ -97,6 +97,7 @@ class DecodeAttempt {
     return get_response().status == 200 && get_response().body.starts_with(':');
   }
   /// Whether the agent may have admitted the request.
+  [[nodiscard]] bool is_queued() const { return get_state() == AttemptState::kQueued; }
   [[nodiscard]] bool is_assigned() const { return get_state() >= AttemptState::kAssigned; }
   /// Whether the instance runs tools for the request. Such an attempt must be the only live one.
   [[nodiscard]] bool has_tools() const { return parser_->get_report().has_side_effects; }

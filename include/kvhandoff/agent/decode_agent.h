@@ -49,6 +49,8 @@ struct DecodeArrival {
   std::string adapter{};
   /// That of local prefill.
   std::vector<ExtraWork> extra_work{};
+  /// The output of an earlier attempt, which the engine computes after the prompt on either path.
+  std::size_t replayed_tokens = 0;
 };
 
 /// Admits requests for all gateways, and decides where the state of each comes from. It writes the
@@ -58,7 +60,7 @@ struct DecodeArrival {
 /// It admits a request only if memory is free for it, and if local prefill would meet every
 /// deadline after the loss of any one prefill host. Requests that come from no gateway count as
 /// load, and are never refused. Nor are those that another instance has admitted: they get no
-/// command until they fit.
+/// command until they fit. A new request that is much larger than the others can wait likewise.
 class DecodeAgent final : public Agent {
  public:
   /// Throws std::invalid_argument on bad options and std::system_error if it cannot listen.

@@ -150,6 +150,7 @@ class DecodeScheduler:
             min_output_tokens=max(min_output_tokens - replayed_count, 1),
             adapter=request.lora_request and request.lora_request.lora_name,
             extra_work=list_remaining_work(request, cached_token_count),
+            replayed_tokens=replayed_count,
             required_memory=self._convert_to_memory(
                 max(page_count - shared_page_count, 0), loaded_page_count if can_stage else 0
             ),

@@ -17,6 +17,17 @@ class AcceptedQueue : public Decode {
                                 .prompt_tokens = 1000,
                                 .required_memory = {.cache_tokens = cache_tokens}});
   }
+  /// Three small requests leave 400 tokens free, and a new one that needs 700 may wait for 1 s.
+  RequestId add_large_new_request() {
+    for (int index = 0; index < 3; ++index) {
+      std::ignore = agent_->add_request(
+          {.dispatch = create_dispatch(), .prompt_tokens = 200, .required_memory = {200}});
+    }
+    proto::Dispatch dispatch;
+    dispatch.set_max_room_wait_us(1'000'000);
+    return agent_->add_request(
+        {.dispatch = create_dispatch(dispatch), .prompt_tokens = 700, .required_memory = {700}});
+  }
   bool is_queued(RequestId request_id) { return poll_dispatch(request_id).has_queued(); }
 };
 
@@ -102,6 +113,28 @@ TEST_F(AcceptedQueue, RequestWithoutTimeForBothPathsTakesTheFasterOne) {
   EXPECT_THAT(take_commands(), ElementsAre(kLoad));
   assign_request(add_accepted_request(), {.timeout = 1500ms, .wait = 2s, .service_time = 500ms});
   EXPECT_THAT(take_commands(), ElementsAre(kPrefill));
+}
+
+TEST_F(AcceptedQueue, LargeNewRequestGivesWayToAnAcceptedOne) {
+  const RequestId large = add_large_new_request();
+  ASSERT_TRUE(is_queued(large));
+  const RequestId accepted = add_accepted_request(500);
+  EXPECT_TRUE(poll_dispatch(large).has_absent());
+  EXPECT_TRUE(is_queued(accepted));
+}
+
+TEST_F(AcceptedQueue, LargeNewRequestDoesNotDelayAnAcceptedOneThatFits) {
+  const RequestId large = add_large_new_request();
+  EXPECT_FALSE(is_queued(add_accepted_request(100)));
+  EXPECT_TRUE(is_queued(large));
+}
+
+TEST_F(AcceptedQueue, LargeNewRequestIsRefusedAtTheEndOfItsWait) {
+  const RequestId large = add_large_new_request();
+  world_.run_for(900ms);
+  ASSERT_TRUE(is_queued(large));
+  world_.run_for(200ms);
+  EXPECT_THAT(take_commands(), ElementsAre(kAbort));
 }
 
 }  // namespace

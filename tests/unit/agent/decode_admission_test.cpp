@@ -65,6 +65,19 @@ TEST_F(Decode, AdmissionCountsAStepThatTheDeviceCannotInterrupt) {
   EXPECT_THAT(take_commands(), ElementsAre(kAbort, kPrefill));
 }
 
+TEST_F(Decode, ReplayedTokensCountAsWorkBeforeAndAfterTheirHandoff) {
+  const RequestId id = agent_->add_request(
+      {.dispatch = create_dispatch(), .prompt_tokens = 1000, .replayed_tokens = 5000});
+  assign_request(id, {.timeout = 30s});
+  ASSERT_THAT(take_commands(), ElementsAre(kLoad));
+  agent_->finish_load(id, std::nullopt);
+  EXPECT_GE(agent_->get_queue_time(), 5s);
+  assign_request(add_request(), {.timeout = 5s});
+  EXPECT_THAT(take_commands(), ElementsAre(kAbort));
+  agent_->record_first_token(id);
+  EXPECT_EQ(agent_->get_queue_time(), 0s);
+}
+
 TEST_F(Decode, LateAssignmentDoesNotExtendTheDeadline) {
   const RequestId id = add_request();
   world_.run_for(4500ms);

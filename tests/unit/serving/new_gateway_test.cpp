@@ -34,6 +34,25 @@ TEST_F(NewGateway, HeldLongPromptDelaysNoShortOne) {
   EXPECT_EQ(wait_for_requests(clients).completed_count, 3);
 }
 
+TEST_F(NewGateway, HoldsNoTurnForTheLengthOfItsCachedHistory) {
+  start_cluster({.pod_count = 4,
+                 .ranks_per_pod = 4,
+                 .worker_count = 4,
+                 .gateway_count = 2,
+                 .rank_pool_blocks = 1024,
+                 .worker_pool_blocks = 1024,
+                 .prefix_cache_tokens = 100'000});
+  expect_completion(start_request({.token_count = 8000, .shared_prefix_tokens = 8000}));
+  Clients clients;
+  for (int index = 0; index < 12; ++index) {
+    clients.push_back(&start_request(
+        {.token_count = 8100, .timeout = 30s, .gateway_index = 1, .shared_prefix_tokens = 8000}));
+  }
+  simulation_->run_for(50ms);
+  EXPECT_GE(events_->count_events("dispatch"), 1 + clients.size());
+  EXPECT_EQ(wait_for_requests(clients).completed_count, clients.size());
+}
+
 TEST_F(NewGateway, StartsLongPromptsOnAllDevicesBeforeTheirFirstTokens) {
   start_cluster({.pod_count = 4,
                  .ranks_per_pod = 4,

@@ -185,6 +185,7 @@ void bind_admission(py::module_& module) {
       .def(py::init(create_controller), py::kw_only(),
            arg("max_queue_wait") = defaults.max_queue_wait,
            arg("lateness_tolerance") = defaults.lateness_tolerance)
+      .def("record_admission", &AdmissionController::record_admission, arg("prefill_time"))
       .def("record_first_token", &AdmissionController::record_first_token, arg("now"),
            arg("lateness") = Duration{})
       .def("get_overdue_limit",

@@ -135,6 +135,7 @@ void ClientRequest::check_admission(std::optional<Route> route) {
         route->prefill ? causes::kPrefillQueue : causes::kLocalPrefillQueue;
     return wait_for_prefix_or_refuse(2 * hold_time > wait ? causes::kGatewayHold : queue, wait);
   }
+  admission.record_admission(uncached_time_);
   computed_prefix_ = context_.pending_prefixes.add_prompt(body_.get_prefixes(), cached_share);
   if (is_next && context_.try_start_request(*this)) return start_attempt(*route);
   held_position_ = context_.held_requests.insert(context_.held_requests.end(), this);

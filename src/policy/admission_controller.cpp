@@ -17,6 +17,10 @@ constexpr std::size_t kOverduePrefillsPerDevice = 2;
 constexpr Seconds kPeakHorizon{10};
 /// A queue that all requests pass raises the base lateness as well, so it needs a bound.
 constexpr Duration kMaxBaseLateness = std::chrono::milliseconds(750);
+/// About this many requests make up the mean prefill time. The limit keeps one very long prompt
+/// among short ones from raising their wait limit.
+constexpr int kPrefillSampleCount = 16;
+constexpr Duration kMaxCountedPrefillTime = std::chrono::seconds(12);
 
 AdmissionController::AdmissionController(const AdmissionOptions& options) : options_(options) {
   for (const Duration duration : {options.max_queue_wait, options.lateness_tolerance}) {
@@ -25,6 +29,11 @@ AdmissionController::AdmissionController(const AdmissionOptions& options) : opti
           "max_queue_wait and lateness_tolerance must be between 0 and a day");
     }
   }
+}
+
+void AdmissionController::record_admission(Duration prefill_time) {
+  mean_prefill_time_ +=
+      (std::min(prefill_time, kMaxCountedPrefillTime) - mean_prefill_time_) / kPrefillSampleCount;
 }
 
 void AdmissionController::record_first_token(TimePoint now, Duration lateness) {
@@ -72,29 +81,37 @@ Duration AdmissionController::estimate_hold_time(TimePoint now, std::size_t held
                        Seconds(1) / std::max(throughput_.get_value(now), kMinThroughput));
 }
 
+// A queue of one request is no overload, however long its prefill takes.
+Duration AdmissionController::get_max_queue_wait() const {
+  const double share = std::min(Seconds(options_.max_queue_wait).count(), 1.0);
+  return std::max(options_.max_queue_wait, estimate_time(share, mean_prefill_time_));
+}
+
 Duration AdmissionController::update_wait_limit(TimePoint now, Duration predicted_wait) {
+  const Duration max_wait = get_max_queue_wait();
   arrival_rate_.add_event(now);
   if (now > burst_end_) burst_start_.reset();
-  if (predicted_wait > std::min(options_.max_queue_wait, get_wait_limit(now))) {
+  if (predicted_wait > std::min(max_wait, get_wait_limit(now))) {
     if (!burst_start_) burst_start_ = now;
     // The minimum covers the time in which a queue grows from the halved limit to the whole one.
-    burst_end_ = now + std::clamp(predicted_wait, options_.max_queue_wait,
-                                  kBurstFactor * options_.max_queue_wait);
+    burst_end_ = now + std::clamp(predicted_wait, max_wait,
+                                  kBurstFactor * max_wait);
   }
   return get_wait_limit(now);
 }
 
 Duration AdmissionController::get_wait_limit(TimePoint now) const {
-  const Duration burst_wait = kBurstFactor * options_.max_queue_wait;
+  const Duration max_wait = get_max_queue_wait();
+  const Duration burst_wait = kBurstFactor * max_wait;
   const double arrival_rate = arrival_rate_.get_value(now);
   // A queue that shrinks is the remainder of a disturbance.
   if (arrival_rate <= throughput_.get_value(now) + 1 || !burst_start_ || now > burst_end_)
     return burst_wait;
   const Duration burst_time = now - *burst_start_;
   // With this many arrivals, a shorter queue keeps the devices just as busy.
-  if (arrival_rate > 2 * (peak_throughput_ + 1) && burst_time >= options_.max_queue_wait / 2)
-    return options_.max_queue_wait / 2;
-  return burst_time >= burst_wait ? options_.max_queue_wait : burst_wait;
+  if (arrival_rate > 2 * (peak_throughput_ + 1) && burst_time >= max_wait / 2)
+    return max_wait / 2;
+  return burst_time >= burst_wait ? max_wait : burst_wait;
 }
 
 double AdmissionController::Rate::get_value(TimePoint now) const {

@@ -9,7 +9,8 @@
 namespace kvhandoff::policy {
 
 struct AdmissionOptions {
-  /// The longest predicted wait at which a request is admitted under sustained load.
+  /// The longest predicted wait at which a request is admitted under sustained load. A longer mean
+  /// prefill time replaces it; below a second, a proportional part of that time does.
   Duration max_queue_wait = std::chrono::seconds(1);
   /// How far the mean lateness of first tokens may exceed that of the earliest ones before requests
   /// are held.
@@ -38,6 +39,8 @@ class AdmissionController {
   /// Throws std::invalid_argument unless each duration is between 0 and a day.
   explicit AdmissionController(const AdmissionOptions& options = {});
 
+  /// Call it for each request that is not refused, with the prefill time of its uncached tokens.
+  void record_admission(Duration prefill_time);
   /// `lateness` counts from the time that undisturbed devices would have needed.
   void record_first_token(TimePoint now, Duration lateness = {});
   /// Call it at most once for a request, when its prefill has run for `kProgressTime`. `lateness`
@@ -76,7 +79,11 @@ class AdmissionController {
   /// At the peak throughput, if first tokens are this much later than the earliest ones.
   [[nodiscard]] std::size_t estimate_overdue_count(Duration excess_lateness) const;
 
+  [[nodiscard]] Duration get_max_queue_wait() const;
+
   AdmissionOptions options_;
+  /// A moving average over the admitted requests.
+  Duration mean_prefill_time_{};
   Rate arrival_rate_;
   Rate throughput_;
   /// The present throughput would fall with the limit, and lower it further.

@@ -4,6 +4,25 @@
 namespace kvhandoff::simulation {
 namespace {
 
+using LongPrompts = TrafficFixture;
+
+// With a limit of 3 s on the wait, 17% of these requests are refused.
+TEST_F(LongPrompts, AreRarelyRefusedBelowTheCapacityOfTwoRanks) {
+  start_cluster({.ranks_per_pod = 1,
+                 .worker_count = 2,
+                 .model = {.kv_bytes_per_token = 2,
+                           .block_bytes = 512,
+                           .prefill_us_per_token = 1000,
+                           .prefill_step_tokens = 200},
+                 .rank_pool_blocks = 4096,
+                 .worker_pool_blocks = 4096});
+  const Clients clients = send_traffic({750s, 5s, {.token_count = 6000}, /*is_random=*/true});
+  simulation_->run_for(2min);
+  const TrafficResult result = wait_for_requests(clients);
+  EXPECT_LE(result.refused_count, clients.size() / 10);
+  EXPECT_EQ(result.error_count, result.refused_count);
+}
+
 class SharedContext : public TrafficFixture {
  protected:
   /// Starts 12 requests whose common prefix takes 3 s of prefill.

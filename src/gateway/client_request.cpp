@@ -500,6 +500,10 @@ void ClientRequest::handle_first_token(DecodeAttempt& attempt,
                                                        : handoff.get_cached_token_count();
   max_cached_tokens_ = std::min(hit_count, max_cached_tokens_.value_or(hit_count));
   const CacheUsage usage{*max_cached_tokens_, report.stored_tokens()};
+  if (!has_had_first_token_ && attempt.get_instance().get_hello().can_offer_history()) {
+    context_.history_replicator.add_prompt(body_, request_id_, placement_.demand.token_count,
+                                           prefill_time_);
+  }
   is_accepted_ = has_had_first_token_ = true;
   if (!body_.is_streaming()) {
     recorder_.record_first_token(attempt.get_dispatch().get_record(), usage.hit_count);

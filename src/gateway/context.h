@@ -6,6 +6,7 @@
 #include "agent/timeouts.h"
 #include "gateway/adapter_slots.h"
 #include "gateway/failed_links.h"
+#include "gateway/history_replicator.h"
 #include "gateway/instance_pool.h"
 #include "gateway/link_jitter.h"
 #include "gateway/pending_prefixes.h"
@@ -111,6 +112,7 @@ struct Context {
   AdapterShortages adapter_shortages{};
   RouteTimes route_times{};
   PendingPrefixes pending_prefixes{};
+  HistoryReplicator history_replicator{*this};
   /// The time from the end of remote prefill to the first token. Its unit is a transferred token.
   policy::CostEstimator delivery_cost{{.horizon = timeouts::kSustainedSpeedHorizon}};
 

@@ -235,6 +235,7 @@ class FleetGateway final : public Gateway {
       if (!entry.is_flowing()) entry.request.check_progress(now, tick_index_);
     }
     if (!context.held_requests.empty()) context.schedule_release();
+    context.history_replicator.handle_tick();
   }
 
   ModelTable models_;

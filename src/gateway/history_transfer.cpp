@@ -109,7 +109,7 @@ void HistoryTransfer::record_prefill_report(const proto::Report& report) {
 }
 
 void HistoryTransfer::advance_plan() {
-  if (state_ != State::kPlanning || !decode_) return;
+  if (state_ != State::kPlanning || (!decode_ && !decode_tokens_)) return;
   if (!third_) request_third_source();
   if (prompt_tokens_ && decode_tokens_ && (!third_ || third_tokens_)) send_plan();
 }

@@ -27,6 +27,7 @@ class HistoryTransfer {
   void prepare_dispatch(proto::Dispatch& message);
   /// Call it for each decode instance of the request.
   void set_decode(const Dispatch& decode);
+  /// A request without a decode instance passes an empty report.
   void record_decode_arrival(const proto::Report::Arrived& arrived);
   void record_offer_end(const proto::Report::OfferEnded& ended);
   void record_prefill_report(const proto::Report& report);

@@ -114,6 +114,44 @@ TEST_F(HistoryPlacement, TurnAfterTheLossOfItsPodComputesOnlyItsNewTokens) {
   EXPECT_LT(expect_completion(start_turn(0, 4600, /*gateway_index=*/1)), 1s);
 }
 
+class HistoryCopy : public HistoryPlacement, public ::testing::WithParamInterface<FaultKind> {
+ protected:
+  /// Removes the two holders of a paused conversation in turn, and returns its next turn's time.
+  Duration remove_holders(bool is_pod_first) {
+    start_fleet();
+    const Client& first = start_turn(1, 5000);
+    std::array holders{wait_for_admission().node, std::string()};
+    expect_completion(first);
+    holders[1] = first.get_pod();
+    if (is_pod_first) std::ranges::reverse(holders);
+    for (const std::string& holder : holders) {
+      start_fault({.kind = GetParam(), .target = holder, .duration = 2s});
+      simulation_->run_for(5s);
+    }
+    return expect_completion(start_turn(1, 5100));
+  }
+};
+
+TEST_P(HistoryCopy, OutlastsThePodAndThenTheDecodeWorker) {
+  EXPECT_LT(remove_holders(/*is_pod_first=*/true), 500ms);
+}
+
+TEST_P(HistoryCopy, OutlastsTheDecodeWorkerAndThenThePod) {
+  EXPECT_LT(remove_holders(/*is_pod_first=*/false), 500ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Losses, HistoryCopy,
+                         ::testing::Values(FaultKind::kKill, FaultKind::kDrain));
+
+TEST_F(HistoryPlacement, HistoryWithBothHoldersGetsNoCopy) {
+  start_fleet();
+  const Client& first = start_turn(1, 5000);
+  expect_completion(first);
+  restart_nodes(first.get_pod() == "pod/0" ? "pod/1" : "pod/0");
+  simulation_->run_for(10s);
+  EXPECT_EQ(events_->count_events("history_load"), 0);
+}
+
 TEST_F(HistoryPlacement, TurnLoadsItsHistoryFromADecodeInstanceWithALongQueue) {
   start_small_fleet();
   for (const model::Token conversation : {0, 1}) expect_completion(start_turn(conversation, 8000));

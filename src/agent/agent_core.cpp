@@ -389,6 +389,7 @@ void AgentCore::flush_output() {
   load.set_wait_us(net::to_microseconds(queue_time));
   load.set_step_age_us(net::to_microseconds(meter_.get_intake_delay(now)));
   load.set_is_draining(is_draining_);
+  load.set_offered_tokens(offers_.count_offered_tokens());
   load.set_is_paused(is_paused_);
   load.set_refused_count(refused_count_);
   load.set_cache_pressure(static_cast<float>(prefix_directory_.estimate_cache_pressure(now)));

@@ -137,6 +137,12 @@ bool HistoryOffers::try_remove_dispatch(RequestId request_id, const Request& req
   return true;
 }
 
+std::size_t HistoryOffers::count_offered_tokens() const {
+  std::size_t token_count = 0;
+  for (const auto& [offer_id, offer] : offers_) token_count += offer.token_count;
+  return token_count;
+}
+
 bool HistoryOffers::can_pin(std::size_t token_count) const {
   return pinned_tokens_ == 0 || pinned_tokens_ + token_count <= options_.max_offered_tokens;
 }

@@ -63,6 +63,7 @@ class HistoryOffers {
   [[nodiscard]] bool has_dispatch(std::uint64_t dispatch_id) const {
     return ids_by_dispatch_.contains(dispatch_id);
   }
+  [[nodiscard]] std::size_t count_offered_tokens() const;
   [[nodiscard]] std::size_t get_offer_only_count() const { return offer_only_count_; }
 
  private:

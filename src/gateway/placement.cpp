@@ -302,10 +302,14 @@ std::optional<Placement::Source> Placement::select_source(const Instance* loader
       continue;
     }
     // A third instance must receive and tokenize the prompt, and takes it in after its step.
-    const Duration dispatch_time =
+    Duration dispatch_time =
         is_own ? Duration{}
                : estimate_prefill_time(demand.token_count) / kTokenizationDivisor +
                      policy::LoadCost::kMaxDelay;
+    // Its link also carries the open offers, which delay this one or are delayed by it.
+    dispatch_time += policy::estimate_time(
+        static_cast<double>(instance.get_load().offered_tokens()),
+        context_.history_load_time.estimate_cost(context_.runtime.get_time()).token_time);
     const Duration gain = estimate_prefill_time(history.token_count) - dispatch_time;
     if (gain <= best_gain) continue;
     best = {history, dispatch_time};

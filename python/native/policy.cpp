@@ -186,6 +186,9 @@ void bind_admission(py::module_& module) {
            arg("max_queue_wait") = defaults.max_queue_wait,
            arg("lateness_tolerance") = defaults.lateness_tolerance)
       .def("record_admission", &AdmissionController::record_admission, arg("prefill_time"))
+      .def("record_refusal", &AdmissionController::record_refusal, arg("now"))
+      .def("reduce_wait_limit", &AdmissionController::reduce_wait_limit, arg("now"),
+           arg("wait_limit"), arg("prefill_time"))
       .def("record_first_token", &AdmissionController::record_first_token, arg("now"),
            arg("lateness") = Duration{})
       .def("get_overdue_limit",

@@ -121,7 +121,8 @@ void ClientRequest::check_admission(std::optional<Route> route) {
       (context_.can_pass_held_requests(*this) && context_.find_next_held_request() == nullptr);
   const Duration hold_time = is_next ? Duration{} : context_.estimate_hold_time(arrival_time_);
   Duration net_wait = hold_time + placement_.estimate_net_wait(*route);
-  max_wait_ = admission.update_wait_limit(arrival_time_, net_wait);
+  max_wait_ = admission.reduce_wait_limit(
+      arrival_time_, admission.update_wait_limit(arrival_time_, net_wait), uncached_time_);
   // A prefix hit can outweigh a queue that is too long, while other instances are idle.
   if (net_wait > max_wait_ && route->prefill && route->prefill->cached_share > 0) {
     placement_.max_prefill_wait = max_wait_ - hold_time;
@@ -817,6 +818,7 @@ void ClientRequest::refuse_request(const serving::Cause& cause, Duration retry_d
   // No retry would succeed. The shortest timeouts can expire before an engine has reported.
   if (is_timeout_too_short(min_response_time)) return reject_timeout(min_response_time);
   if (!is_retry_) context_.scaling.record_refusal();
+  context_.admission.record_refusal(get_time());
   const serving::Cause& shortage =
       context_.adapter_shortages.record_refusal(get_time(), context_.decode_pool, body_.get_model())
           ? causes::kDecodeAdapters

@@ -21,6 +21,10 @@ constexpr Duration kMaxBaseLateness = std::chrono::milliseconds(750);
 /// among short ones from raising their wait limit.
 constexpr int kPrefillSampleCount = 16;
 constexpr Duration kMaxCountedPrefillTime = std::chrono::seconds(12);
+/// After this many recent refusals, a prefill of more than this many times `max_queue_wait` has a
+/// lower limit. See journal/conversation-overload.md.
+constexpr double kMinRefusalCount = 2;
+constexpr int kLongPrefillFactor = 2;
 
 AdmissionController::AdmissionController(const AdmissionOptions& options) : options_(options) {
   for (const Duration duration : {options.max_queue_wait, options.lateness_tolerance}) {
@@ -114,8 +118,18 @@ Duration AdmissionController::get_wait_limit(TimePoint now) const {
   return burst_time >= burst_wait ? max_wait : burst_wait;
 }
 
+Duration AdmissionController::reduce_wait_limit(TimePoint now, Duration wait_limit,
+                                                Duration prefill_time) const {
+  const Seconds max_full_time = kLongPrefillFactor * get_max_queue_wait();
+  if (prefill_time <= max_full_time || refusals_.get_value(now) < kMinRefusalCount) {
+    return wait_limit;
+  }
+  const double ratio = max_full_time / prefill_time;
+  return estimate_time(ratio * ratio, wait_limit);
+}
+
 double AdmissionController::Rate::get_value(TimePoint now) const {
-  return value * std::exp(-std::max(Seconds(now - time).count(), 0.0));
+  return value * std::exp(-std::max((now - time) / horizon, 0.0));
 }
 
 }  // namespace kvhandoff::policy

@@ -63,17 +63,24 @@ class AdmissionController {
   /// Call it for each arrival, with its predicted wait in the router and for a device. Refuse the
   /// request if that exceeds the result.
   [[nodiscard]] Duration update_wait_limit(TimePoint now, Duration predicted_wait);
-  /// The same limit, without an arrival. It lets a router refuse a request before parsing it.
+  /// Call it for each request that the router or an instance has refused for overload.
+  void record_refusal(TimePoint now) { refusals_.add_event(now); }
+  /// The part of `wait_limit` for a request with `prefill_time`. While requests are refused, a long
+  /// prompt may wait less, so it gets only the devices that shorter ones leave idle.
+  [[nodiscard]] Duration reduce_wait_limit(TimePoint now, Duration wait_limit,
+                                           Duration prefill_time) const;
+  /// The limit of `update_wait_limit`, without an arrival. It lets a router refuse a request before parsing it.
   [[nodiscard]] Duration get_wait_limit(TimePoint now) const;
 
  private:
-  /// Events per second, over about the last second.
+  /// The events of about the last `horizon`.
   struct Rate {
+    std::chrono::duration<double> horizon{1};
     double value = 0;
     TimePoint time;
 
     [[nodiscard]] double get_value(TimePoint now) const;
-    void add_event(TimePoint now) { *this = {get_value(now) + 1, now}; }
+    void add_event(TimePoint now) { *this = {horizon, get_value(now) + 1, now}; }
   };
 
   /// At the peak throughput, if first tokens are this much later than the earliest ones.
@@ -86,6 +93,7 @@ class AdmissionController {
   Duration mean_prefill_time_{};
   Rate arrival_rate_;
   Rate throughput_;
+  Rate refusals_{std::chrono::seconds(5)};
   /// The present throughput would fall with the limit, and lower it further.
   double peak_throughput_ = 0;
   /// A ring buffer, and a low quantile of it: the lateness that even the fastest requests have.

@@ -29,6 +29,16 @@ TEST(AdmissionController, OverdueLimitAndHoldTimeFollowTheThroughput) {
   EXPECT_EQ(controller.estimate_hold_time(now, 0), 0s);
 }
 
+TEST(AdmissionController, LongPromptMayWaitLessOnlyWhileRequestsAreRefused) {
+  AdmissionController controller({.max_queue_wait = 1s});
+  controller.record_refusal(kStart);
+  EXPECT_EQ(controller.reduce_wait_limit(kStart, 3s, 8s), 3s);
+  for (int index = 0; index < 9; ++index) controller.record_refusal(kStart);
+  EXPECT_EQ(controller.reduce_wait_limit(kStart, 3s, 2s), 3s);
+  EXPECT_EQ(controller.reduce_wait_limit(kStart, 3s, 4s), 750ms);
+  EXPECT_EQ(controller.reduce_wait_limit(kStart + 10s, 3s, 4s), 3s);
+}
+
 TEST(AdmissionController, BurstMayWaitLongerThanSustainedLoad) {
   AdmissionController controller({.max_queue_wait = 1s});
   for (Duration time{}; time < 20s; time += 100ms) {

@@ -15,6 +15,8 @@ constexpr int kMaxPublishedJobCount = 8;
 constexpr Duration kCachedTurnTime = std::chrono::milliseconds(250);
 /// The weight of a cached turn's time falls by a factor of e in this time.
 constexpr std::chrono::duration<double> kTurnShareHorizon{20};
+/// The longest time from a chunk's deadline to its end.
+constexpr Duration kMaxChunkDelay = timeouts::kMaxPayloadGap - timeouts::kMaxChunkInterval;
 
 }  // namespace
 
@@ -93,6 +95,7 @@ void PrefillCore::finish_prefill_step() {
     Job* job = find_queued_job(chunk.request_id);
     if (job == nullptr) continue;
     job->next_chunk_deadline = get_time() + timeouts::kMaxChunkInterval;
+    job->chunk_slack = std::clamp(kMaxChunkDelay - 3 * step.time, {}, timeouts::kMaxChunkInterval);
     job->step_work += step.work;
     job->step_time += step.time;
     if (job->is_cached_turn) {
@@ -117,15 +120,18 @@ std::vector<RequestId> PrefillCore::get_prefill_order(std::size_t max_count) con
   // A job that lets another go first has its chunk only after the open steps and two like them.
   const Duration chunk_delay =
       3 * meter_.estimate_confirmed_time(get_time(), meter_.count_open_work());
-  const TimePoint horizon =
-      get_time() +
-      std::max(chunk_delay - (timeouts::kMaxPayloadGap - timeouts::kMaxChunkInterval), {});
+  const TimePoint horizon = get_time() + std::max(chunk_delay - kMaxChunkDelay, {});
+  // A chunk at each interval would take a third of the device from the cached turns.
+  const bool is_turn_next =
+      !queue_.empty() && queue_.front()->is_cached_turn && !queue_.front()->is_urgent &&
+      chunk_delay <= kMaxChunkDelay - timeouts::kMaxChunkInterval;
   for (const bool is_first_pass : {true, false}) {
     for (const Job* job : queue_) {
       if (order.size() == max_count) break;
       // A job that has waited for its plan can be ahead of one that has started.
-      const bool goes_first =
-          horizon > job->next_chunk_deadline || (job->submitted_end > 0 && !can_interleave_);
+      const Duration slack = is_turn_next ? job->chunk_slack : Duration{};
+      const bool goes_first = horizon - slack > job->next_chunk_deadline ||
+                              (job->submitted_end > 0 && !can_interleave_);
       if (job->submitted_end < job->prompt_tokens && goes_first == is_first_pass && !job->plan &&
           commands_.is_taken(job->id)) {
         order.push_back(job->id);
@@ -248,6 +254,9 @@ double PrefillCore::get_turn_share() const {
 void PrefillCore::enqueue_job(Job& job, const Slot& slot) {
   for (auto other = slot.next_job; other != queue_.end(); ++other) {
     (*other)->max_delay -= slot.service_time;
+    if (slot.is_cached_turn) {
+      (*other)->overtaken_time += policy::estimate_time(slot.work, meter_.get_base_unit_time());
+    }
   }
   job.is_cached_turn = slot.is_cached_turn;
   set_remaining_work(job, slot.work);
@@ -360,6 +369,7 @@ void PrefillCore::answer_poll(std::span<const RequestId> request_ids) {
     report.set_remaining_us(net::to_microseconds(remaining_time));
     if (job->plan && job->plan->history) write_history_progress(*job, report);
     report.set_lost_us(net::to_microseconds(lost_time + projected_time));
+    report.set_overtaken_us(net::to_microseconds(job->overtaken_time));
     report.set_projected_us(net::to_microseconds(projected_time));
   }
 }

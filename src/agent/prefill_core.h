@@ -69,6 +69,10 @@ class PrefillCore final : public AgentCore {
     Duration max_delay{};
     Duration reserved_delay{};
     Duration urgent_delay{};
+    /// See `proto::Report::Computing::overtaken_us`.
+    Duration overtaken_time{};
+    /// How long after `next_chunk_deadline` cached turns may still go first.
+    Duration chunk_slack{};
     /// The end of its latest chunk, or 0 before the first.
     std::size_t submitted_end = 0;
     TimePoint next_chunk_deadline = TimePoint::max();

@@ -83,8 +83,10 @@ void Handoff::start_prefill(const policy::Choice& choice) {
   message.set_unit_seconds(context_.prefill_pool.get_selector().get_typical_unit_time().count());
   message.set_keeps_order(request_.placement.keeps_order());
   message.set_max_wait_us(to_microseconds(is_urgent ? Duration::max() : options_.max_wait));
+  // Cached turns wait behind a long prompt once they have used its share of this slack.
+  const Duration slack = options_.first_token_deadline - prefill.progress.get_compute_end();
   message.set_max_delay_us(
-      to_microseconds((options_.first_token_deadline - prefill.progress.get_compute_end()) / 4));
+      to_microseconds(slack / (context_.prefill_pool.has_prefix_caches() ? 2 : 4)));
   if (decode_ != nullptr) prefill.history.set_decode(*decode_);
   if (local_choice_) prefill.history.record_decode_arrival(decode_arrival_);
   prefill.history.prepare_dispatch(message);
@@ -135,6 +137,11 @@ void Handoff::handle_prefill_report(const proto::Report* report) {
                                       from_microseconds(instance.get_load().step_age_us()));
   }
   prefill_->progress.record_prefill_report(get_time(), *report);
+  // An overdue request indicates an unseen bottleneck, and gets all new requests held.
+  if (report->has_computing()) {
+    const Duration time = from_microseconds(report->computing().overtaken_us());
+    predicted_end_ += time - std::exchange(prefill_->overtaken_time, time);
+  }
   if (report->has_computing() && is_assigned_ &&
       get_time() - assignment_time_ >= policy::AdmissionController::kProgressTime &&
       !std::exchange(has_recorded_progress_, true)) {

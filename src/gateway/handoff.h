@@ -88,6 +88,8 @@ class Handoff {
     /// The time of the first poll since the last report.
     std::optional<TimePoint> poll_time;
     bool was_late = false;
+    /// The part of its delay by cached turns that `predicted_end_` includes.
+    Duration overtaken_time{};
   };
 
   void handle_prefill_report(const proto::Report* report);

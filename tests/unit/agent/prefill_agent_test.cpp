@@ -226,6 +226,17 @@ TEST_F(Prefill, OvertakenJobGetsAChunkBeforeItsLoadWouldStall) {
   EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(1, urgent_id));
 }
 
+TEST_F(Prefill, CachedTurnsDelayAChunkLongerAndAreReported) {
+  const RequestId cold_id = add_job({.token_count = 20'000});
+  run_step({cold_id, 0, 200}, 200ms);
+  const RequestId turn_id = add_job({.token_count = 11'000, .cached_tokens = 10'000});
+  EXPECT_NEAR(poll_dispatch(cold_id).computing().overtaken_us(), 1e6, 1e5);
+  run_step({turn_id, 10'000, 10'600}, 600ms);
+  EXPECT_THAT(agent_->get_prefill_order(1), ElementsAre(turn_id));
+  run_step({turn_id, 10'600, 10'850}, 250ms);
+  EXPECT_THAT(agent_->get_prefill_order(1), ElementsAre(cold_id));
+}
+
 TEST_F(Prefill, StartedJobStaysFirstIfTheEngineCannotInterleave) {
   options_.can_interleave = false;
   start_agent(options_);

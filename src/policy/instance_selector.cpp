@@ -19,9 +19,10 @@ constexpr double kSessionSavingShare = 0.25;
 /// Even without cache pressure, an eviction counts as this part of its tokens' prefill time. So a
 /// conversation does not move for a negligible gain.
 constexpr double kMinEvictionWeight = 1.0 / 128;
-/// A miss is work, which counts twice, and the prompt that it computes evicts further ones. See
-/// journal/history-plans.md.
-constexpr double kPressureWeight = 4;
+/// A miss is work, which counts twice, and the prompt that it computes evicts further ones. A load
+/// also leaves a stale copy. See journal/conversation-overload.md.
+constexpr double kComputePressureWeight = 4;
+constexpr double kLoadPressureWeight = 16;
 constexpr double kMaxTurnShare = 0.75;
 /// An instance that has been idle for this long gets a new conversation that it delays little.
 constexpr Duration kUnusedTime = std::chrono::seconds(1);
@@ -254,7 +255,7 @@ Choice InstanceSelector::create_choice(TimePoint now, const Demand& demand,
   if (instance.info.can_load_history && history_end > cached_tokens &&
       demand.load_cost.is_worthwhile(history_end - cached_tokens, history_time, choice.wait)) {
     choice.eviction_time = estimate_time(
-        kMinEvictionWeight + kPressureWeight * instance.load.cache_pressure, history_time);
+        kMinEvictionWeight + kLoadPressureWeight * instance.load.cache_pressure, history_time);
     choice.load_time = demand.load_cost.estimate_load_time(history_end - cached_tokens);
     choice.history_share =
         static_cast<double>(history_end) / static_cast<double>(demand.token_count);
@@ -310,7 +311,9 @@ Duration InstanceSelector::compute_cost(TimePoint now, const Demand& demand,
     const bool is_cold = std::max(choice.cached_share, choice.history_share) < 0.5;
     const double turn_share =
         is_cold ? std::clamp(instance.load.cached_turn_share, 0.0, kMaxTurnShare) : 0;
-    return estimate_time(turn_share / (1 - turn_share), choice.service_time) + choice.wait +
+    const double weight =
+        turn_share / (1 - turn_share) + kComputePressureWeight * instance.load.cache_pressure;
+    return estimate_time(weight, choice.service_time) + choice.wait +
            2 * choice.service_time + choice.load_time + overtaken_time / 8 + choice.eviction_time -
            (is_unused ? LoadCost::kMaxDelay : Duration{});
   }

@@ -450,6 +450,13 @@ TEST_F(Selector, HistoryDoesNotMoveIntoACacheUnderPressure) {
   EXPECT_EQ(select_instance().instance_id, 0);
 }
 
+TEST_F(Selector, ColdPromptPrefersAShortQueueToACacheUnderPressure) {
+  create_instances(InstanceRole::kPrefill, 2);
+  selector_.update_load(now_, 0, {.unit_time = kUnitTime, .wait = 10ms, .cache_pressure = 0.25});
+  selector_.update_load(now_, 1, {.unit_time = kUnitTime, .wait = 100ms});
+  EXPECT_EQ(select_instance().instance_id, 1);
+}
+
 TEST_F(Selector, ColdPromptAvoidsAnInstanceWithManyCachedTurns) {
   create_instances(InstanceRole::kPrefill, 2);
   prefixes_ = {{1}, {0.125}};

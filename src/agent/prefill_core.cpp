@@ -122,9 +122,9 @@ std::vector<RequestId> PrefillCore::get_prefill_order(std::size_t max_count) con
       3 * meter_.estimate_confirmed_time(get_time(), meter_.count_open_work());
   const TimePoint horizon = get_time() + std::max(chunk_delay - kMaxChunkDelay, {});
   // A chunk at each interval would take a third of the device from the cached turns.
-  const bool is_turn_next =
-      !queue_.empty() && queue_.front()->is_cached_turn && !queue_.front()->is_urgent &&
-      chunk_delay <= kMaxChunkDelay - timeouts::kMaxChunkInterval;
+  const bool is_turn_next = !queue_.empty() && queue_.front()->is_cached_turn &&
+                            !queue_.front()->is_urgent &&
+                            chunk_delay <= kMaxChunkDelay - timeouts::kMaxChunkInterval;
   for (const bool is_first_pass : {true, false}) {
     for (const Job* job : queue_) {
       if (order.size() == max_count) break;

@@ -25,13 +25,21 @@ PromptKeys select_recorded_keys(const PromptKeys& keys) {
   PromptKeys recorded{{}, keys.prefill_keys};
   for (std::size_t index = 0; index < keys.keys.size(); ++index) {
     const std::uint64_t key = keys.keys[index];
-    if (keys.shares[index] >= 0.5 && std::ranges::count(keys.prefill_keys, key) +
-                                             std::ranges::count(keys.decode_keys, key) > 0) {
+    if (keys.shares[index] >= 0.5 &&
+        std::ranges::count(keys.prefill_keys, key) + std::ranges::count(keys.decode_keys, key) >
+            0) {
       recorded.keys.push_back(key);
       recorded.shares.push_back(keys.shares[index]);
     }
   }
   return recorded;
+}
+
+http::Request join_body(const http::Request& request) {
+  http::Request joined{.method = request.method, .path = request.path, .headers = request.headers};
+  for (const http::SharedText& part : request.body_prefix) joined.body += part.text;
+  joined.body += request.body;
+  return joined;
 }
 
 }  // namespace
@@ -42,7 +50,7 @@ class HistoryReplicator::Copy {
   Copy(Context& context, const Prompt& prompt, std::string id, const policy::Choice& choice)
       : id_(std::move(id)),
         keys_(prompt.keys),
-        body_(prompt.request, id_, /*hashes_prefixes=*/false),
+        body_(join_body(prompt.request), id_, /*hashes_prefixes=*/false),
         placement_(context, body_.get_model(), keys_, prompt.token_count),
         recorder_(context.runtime, context.options, id_),
         scope_{context, id_, body_, placement_, attempts_, recorder_},
@@ -124,7 +132,7 @@ void HistoryReplicator::add_prompt(const EngineRequest& body, const std::string&
                       select_recorded_keys(keys), token_count, token_count - tolerated_tokens,
                       count_outages(), context_.runtime.get_time() + kMinIdleTime});
   prompts_by_last_key_[keys.prefill_keys.back()] = std::prev(prompts_.end());
-  body_bytes_ += prompts_.back().request.body.capacity();
+  body_bytes_ += prompts_.back().request.count_body_bytes();
   while (body_bytes_ > kMaxBodyBytes) remove_prompt(prompts_.begin());
 }
 
@@ -150,8 +158,9 @@ bool HistoryReplicator::check_holders(Prompt& prompt) {
   }
   if (holders.empty()) return false;
   placement.fingerprint = holders.front()->get_hello().fingerprint();
-  const bool has_draining_holder =
-      std::erase_if(holders, [](const Instance* each) { return each->get_load().is_draining(); }) > 0;
+  const bool has_draining_holder = std::erase_if(holders, [](const Instance* each) {
+                                     return each->get_load().is_draining();
+                                   }) > 0;
   if (holders.size() > 1) prompt.outage_count = count_outages();
   // Otherwise the second copy was evicted, and a new one would be too.
   const bool has_lost_holder = has_draining_holder || prompt.outage_count != count_outages();
@@ -162,23 +171,24 @@ bool HistoryReplicator::check_holders(Prompt& prompt) {
   placement.failures = &failures;
   const std::string host = holders.empty() ? "" : holders.front()->get_listing().domain.host;
   // The ranks of the holder's host share its fate, but the holder must stay a source.
-  for (const Instance* sibling : context_.prefill_pool.find_instances([&](const Instance& other) {
-         return other.get_listing().domain.host == host;
-       })) {
+  for (const Instance* sibling : context_.prefill_pool.find_instances(
+           [&](const Instance& other) { return other.get_listing().domain.host == host; })) {
     placement.excluded_prefill_ids.push_back(sibling->get_id());
   }
   const std::optional<policy::Choice> choice = placement.select_prefill();
   const TimePoint now = context_.runtime.get_time();
   prompt.next_copy_time = now + kMinIdleTime / 4;
-  if (!choice || choice->history_share == 0 || choice->published_wait > Duration::zero()) return true;
+  if (!choice || choice->history_share == 0 || choice->published_wait > Duration::zero())
+    return true;
   const Instance& target = context_.prefill_pool.get_instance(choice->instance_id);
   if (target.get_load().is_draining() || target.get_load().cache_pressure() > kMaxCachePressure) {
     return true;
   }
   prompt.outage_count = count_outages();
-  next_start_time_ = now + kLoadTimesPerCopy * choice->load_time;
-  copies_.emplace_back(context_, prompt, fmt::format("{}-copy-{}", prompt.request_id, ++copy_count_),
-                       *choice);
+  const policy::LoadCost cost = context_.history_load_time.estimate_cost(now);
+  next_start_time_ = now + kLoadTimesPerCopy * cost.estimate_load_time(prompt.token_count);
+  copies_.emplace_back(context_, prompt,
+                       fmt::format("{}-copy-{}", prompt.request_id, ++copy_count_), *choice);
   return true;
 }
 
@@ -188,7 +198,7 @@ std::uint64_t HistoryReplicator::count_outages() const {
 
 void HistoryReplicator::remove_prompt(Prompts::iterator prompt) {
   if (next_checked_ == prompt) ++next_checked_;
-  body_bytes_ -= prompt->request.body.capacity();
+  body_bytes_ -= prompt->request.count_body_bytes();
   prompts_by_last_key_.erase(prompt->keys.prefill_keys.back());
   prompts_.erase(prompt);
 }

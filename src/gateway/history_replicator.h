@@ -32,7 +32,7 @@ class HistoryReplicator {
   class Copy;
 
   struct Prompt {
-    /// Asks for one token.
+    /// Asks for one token, and shares its text with the body that the client sent.
     http::Request request;
     std::string request_id;
     std::string model;

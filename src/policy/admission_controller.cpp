@@ -98,8 +98,7 @@ Duration AdmissionController::update_wait_limit(TimePoint now, Duration predicte
   if (predicted_wait > std::min(max_wait, get_wait_limit(now))) {
     if (!burst_start_) burst_start_ = now;
     // The minimum covers the time in which a queue grows from the halved limit to the whole one.
-    burst_end_ = now + std::clamp(predicted_wait, max_wait,
-                                  kBurstFactor * max_wait);
+    burst_end_ = now + std::clamp(predicted_wait, max_wait, kBurstFactor * max_wait);
   }
   return get_wait_limit(now);
 }
@@ -113,8 +112,7 @@ Duration AdmissionController::get_wait_limit(TimePoint now) const {
     return burst_wait;
   const Duration burst_time = now - *burst_start_;
   // With this many arrivals, a shorter queue keeps the devices just as busy.
-  if (arrival_rate > 2 * (peak_throughput_ + 1) && burst_time >= max_wait / 2)
-    return max_wait / 2;
+  if (arrival_rate > 2 * (peak_throughput_ + 1) && burst_time >= max_wait / 2) return max_wait / 2;
   return burst_time >= burst_wait ? max_wait : burst_wait;
 }
 

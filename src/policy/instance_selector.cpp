@@ -313,8 +313,8 @@ Duration InstanceSelector::compute_cost(TimePoint now, const Demand& demand,
         is_cold ? std::clamp(instance.load.cached_turn_share, 0.0, kMaxTurnShare) : 0;
     const double weight =
         turn_share / (1 - turn_share) + kComputePressureWeight * instance.load.cache_pressure;
-    return estimate_time(weight, choice.service_time) + choice.wait +
-           2 * choice.service_time + choice.load_time + overtaken_time / 8 + choice.eviction_time -
+    return estimate_time(weight, choice.service_time) + choice.wait + 2 * choice.service_time +
+           choice.load_time + overtaken_time / 8 + choice.eviction_time -
            (is_unused ? LoadCost::kMaxDelay : Duration{});
   }
   const auto entry = instance.fallback_times.find(demand.prefill_host);

@@ -69,7 +69,8 @@ class AdmissionController {
   /// prompt may wait less, so it gets only the devices that shorter ones leave idle.
   [[nodiscard]] Duration reduce_wait_limit(TimePoint now, Duration wait_limit,
                                            Duration prefill_time) const;
-  /// The limit of `update_wait_limit`, without an arrival. It lets a router refuse a request before parsing it.
+  /// The limit of `update_wait_limit`, without an arrival. It lets a router refuse a request before
+  /// parsing it.
   [[nodiscard]] Duration get_wait_limit(TimePoint now) const;
 
  private:

@@ -194,6 +194,29 @@ TEST_F(HistoryPlacement, TurnOvertakesColdPromptsAfterALargeLoss) {
   expect_completion(cold_prompt);
 }
 
+TEST_F(HistoryPlacement, ColdPromptThatTurnsOvertakeIsNotOverdue) {
+  start_cluster({.pod_count = 1,
+                 .ranks_per_pod = 1,
+                 .rank_pool_blocks = 1024,
+                 .worker_pool_blocks = 1024,
+                 .prefix_cache_tokens = 1'000'000,
+                 .allows_history_transfer = false});
+  // The streams' delay keeps the turns off the decode worker.
+  for (int index = 0; index < 4; ++index) start_request(10, 500);
+  expect_completion(start_turn(1, 4000));
+  const Client& cold = start_turn(2, 5000);
+  const TimePoint start_time = get_time();
+  simulation_->run_for(500ms);
+  for (std::size_t token_count = 4500; token_count <= 6000; token_count += 500) {
+    expect_completion(start_turn(1, token_count));
+  }
+  simulation_->run_for(start_time + 6s - get_time());
+  ASSERT_FALSE(cold.has_output());
+  const std::vector<serving::Gauge> gauges = get_gateway().get_gauges();
+  const auto is_overdue_gauge = [](const auto& gauge) { return gauge.name == "overdue_requests"; };
+  EXPECT_EQ(std::ranges::find_if(gauges, is_overdue_gauge)->value, 0);
+}
+
 TEST_F(HistoryPlacement, SessionHeaderKeepsPromptsWithoutACommonPrefixOnOneInstance) {
   start_fleet();
   std::set<std::string> pods;

@@ -185,7 +185,7 @@ bool HistoryReplicator::check_holders(Prompt& prompt) {
     return true;
   }
   prompt.outage_count = count_outages();
-  const policy::LoadCost cost = context_.history_load_time.estimate_cost(now);
+  const policy::LoadCost cost = context_.route_times.history_load.estimate_cost(now);
   next_start_time_ = now + kLoadTimesPerCopy * cost.estimate_load_time(prompt.token_count);
   copies_.emplace_back(context_, prompt,
                        fmt::format("{}-copy-{}", prompt.request_id, ++copy_count_), *choice);

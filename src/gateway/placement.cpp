@@ -309,7 +309,7 @@ std::optional<Placement::Source> Placement::select_source(const Instance* loader
     // Its link also carries the open offers, which delay this one or are delayed by it.
     dispatch_time += policy::estimate_time(
         static_cast<double>(instance.get_load().offered_tokens()),
-        context_.history_load_time.estimate_cost(context_.runtime.get_time()).token_time);
+        context_.route_times.history_load.estimate_cost(context_.runtime.get_time()).token_time);
     const Duration gain = estimate_prefill_time(history.token_count) - dispatch_time;
     if (gain <= best_gain) continue;
     best = {history, dispatch_time};

@@ -39,6 +39,7 @@ held all requests: 1,132 for over 500 ms. **The prediction now moves by the time
 | Seed 7, not tuned to | Before | With all changes |
 |---|---|---|
 | `agents_overload`: good turns; good warm turns; refused warm turns; held for over 500 ms | 6,590; 84.6%; 140; 691 | 7,876; 92.5%; 0; 0 |
+| `agents_half_loss`: good turns; good warm turns | 4,963; 91.2% | 5,051; 94.2% |
 
 **Wrong guess:** I expected the most from a price on cold prompts that follows the wait of the cached turns. In the simulation it gained 0.3%.
 
@@ -50,6 +51,7 @@ A cold prompt ignored the pressure on the cache that it entered, and loads left 
 | Good turns in `agents_small_caches` | Before | After | Strict affinity |
 |---|---|---|---|
 | Seed 2 | 3,542 | 3,757 | 3,774 |
+| Seed 7 | 3,491 | 3,787 | 3,614 |
 | A simulation, with each change alone; the second as a weight of 32 | 2,171 | 2,321; 2,322 | 2,300 |
 
 ## Real links
@@ -60,7 +62,7 @@ An agent now publishes the tokens of its open offers, which count towards the ne
 | Affected turns within 1 s; their median paired wait | Before | After |
 |---|---|---|
 | Seed 1, this change alone | 82.0% of 111; 296 ms | 95.8% of 144; 52 ms |
-| Seed 7, all changes | 90.2% of 123; 294 ms | 91.1% of 123; 211 ms |
+| Seed 7, all changes | 90.2% of 123; 294 ms | 95.8% of 120; 121 ms. With the first pacing of [copies](history-copies.md): 91.1% of 123; 211 ms |
 
 These counts are too small to show a gain. The misses are mostly histories of over 100,000 tokens.
 

@@ -25,6 +25,7 @@ Each cell is one run on [the reduced fleet](conversation-overload.md#method), wh
 | Run | Without copies | With them |
 |---|---|---|
 | `agents_idle_roll`, seed 1, before the pacing: good turns; computed over new | 91.4%; 3.30 | 99.7%; 1.19, with 610 copies |
+| The same, seed 7 | 90.7%; 3.43 | 99.9%; 1.12 |
 | `agents_roll`, seed 1, before the pacing: turns that computed their history again; good turns | 4; 99.8% | 0; 99.7% |
 | `agents_mass_loss` on real links, seed 1, before the pacing: affected turns within 1 s | 95.8% | **84.3%** |
 

@@ -129,4 +129,5 @@ Three groups took 5 to 9 s, and their trackers were 90% busy throughout. Two thi
 | The busiest idle tracker, cores | 0.66, 0.63; 0.78 | 0.62, 0.61, 0.61 |
 | Restart of one tracker, s | 4.2, 7.0; 6.9 | 4.8, 5.1, 4.5 |
 
-The two were not measured apart. **The target of 5 s is still missed.**
+The two were not measured apart. **The target of 5 s is still missed.** A profile at a quarter of the size is flat, with 39% in writes, which on loopback include
+the receiver's work. Five groups did not start with either version: their clients saturated the other 17 cores.

@@ -1,9 +1,13 @@
 """Starting and stopping a cluster, shared fate within a pod, and `status`."""
 
+import contextlib
 import signal
+import socket
+from pathlib import Path
 
 import pytest
 
+from support.network_namespace import enter_test_network
 from support.processes import get_process_state
 from support.promises import PROMISE_MS
 from support.waiting import get_time_ms, wait_until
@@ -29,6 +33,17 @@ def test_cluster_json_lists_every_process_once_all_are_ready(start_cluster):
     assert set(cluster.get_targets()) == expected_targets
     assert len(get_pids(cluster)) == len(expected_targets)
     assert [cluster.complete(gateway_index=index).path for index in (0, 1)] == ["transfer"] * 2
+
+
+def test_cluster_starts_while_connections_hold_every_ephemeral_port(start_cluster):
+    with enter_test_network(), contextlib.ExitStack() as stack:
+        Path("/proc/sys/net/ipv4/ip_local_port_range").write_text("40000 40199")
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 5000), backlog=200))
+        for _ in range(200):
+            stack.enter_context(socket.create_connection(listener.getsockname()))
+        cluster = start_cluster(pods=1, ranks_per_pod=1, decode_workers=1, trackers=1)
+
+        assert cluster.complete().path == "transfer"
 
 
 @pytest.mark.parametrize("signal_name", ["SIGINT", "SIGTERM", "SIGKILL"])

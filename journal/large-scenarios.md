@@ -1,0 +1,47 @@
+# The large targets on one machine
+
+## Problem
+Two targets exceed the brief: 256 pods with 100,000 chat streams at 3,000 turns/s, and 128 pods with 30,000 streams of long sessions.
+`large_chat.json` and `large_agents.json` state them, and **neither has run**. 30,000 streams took about 20 of 32 cores, and 3,000 turns/s on 2,848
+engine processes about 24, so each has a `_turns` variant with the whole fleet and turn rate, and short answers.
+All runs below have timed devices and at most 16 bytes for each token. They precede the gateway's relay threads, and `bench` checked every output.
+`scripts/summarize-scale-run.sh` prints their figures.
+
+## 30,000 streams lose decode workers
+`decode_faults.json`, one run of each commit with seed 601. Four workers each are killed, paused and drained.
+
+| | b7ad455 | With [the cheaper tick](update-batches.md) |
+|---|---|---|
+| Correct, of 32,699; open at once | all; 32,659 | all; 32,660 |
+| Interrupted streams; their longest gap at p50, p99 and most, ms | 1,950; 144, 562, 612 | 1,942; 123, 583, 749 |
+| Inter-token p99 of all streams, ms | 106 | 78 |
+| CPU-seconds that the hypervisor withheld | 29 | 4 |
+
+The bound of 1 s plus the uncached prefill holds even without the second term.
+
+## What broke first with 256 pods
+1. **The start took 13 to 42 s.** Until it was ready, each node copied its view of the fleet 40 times a second. With an interval that follows the fleet's size, it took 8 s (one run).
+2. **A second run could not start.** The first had left every ephemeral port in TIME_WAIT, and the launcher reserves 11,400 ports. It now takes ports below that range if it must.
+3. **A fast rolling replacement overloads the machine.** With 5 pods and 16 decode workers a second, both versions collapsed as below. Every engine process
+   parses every change of every pod from three trackers, so on one machine a change costs the fleet's size. We infer that cause from the timing, without a profile.
+   The shipped scenarios replace one pod a second. **That rate has not run at this size.**
+
+| `large_chat_turns.json` with the fast roll, seed 602, one run each | 47371c4 | With update batches |
+|---|---|---|
+| Refused before the roll, with 10 pods killed and 10 paused | 0 | 0 |
+| Fault goodput for kills; for pauses, where refusals count as misses | 100% of 25; 27% of 71 | 100% of 24; 97% of 39 |
+| Refused during the roll, of 107,964 | 18,905 | 14,815 |
+| Accepted requests that failed; wrong outputs | 0; 0 | 0; 0 |
+| False verdicts | 812 | 1,049 |
+| Replaced pods that were still `unknown` at the end, of 32 | 25 | 28 |
+| Cores of ranks, decode workers, gateways, trackers | 9.0, 7.4, 4.6, 1.8 | 10.1, 7.8, 4.1, 1.7 |
+
+The last pods violate the recovery check, and we have not found why they were not admitted. The same scenario on 16 pods had no refusal, false verdict or violation.
+Memory is no limit: an engine process has 20 MiB, with its shared pages, and a gateway under 90.
+
+## What only several machines can answer
+- Do 100,000 streams keep their token gaps while a quarter of the hosts are cut off? Their 2 million tokens a second need about 60 cores.
+- Is the collapse above only that of shared CPUs? Three trackers with a core each must send every change to 2,848 watchers.
+
+For both, start the roles as in docs/operations.md with the scenario's settings, and follow "A cluster that bench did not start" in docs/bench.md.
+`bench --gateway` injects no fault, so the scenario's faults must be applied from outside and listed for `report`.

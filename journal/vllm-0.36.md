@@ -20,10 +20,24 @@ That runner has no speculation, and ignores `--logits-processors`. The replay te
 
 ## Results
 
-| `tests/vllm_fleet` | Result |
-|---|---|
-| `test_replay.py` | Every greedy and seeded cut equals a plain instance in float32. |
-| `test_histories.py` | 7 of 7 |
+Each is one run on 3 to 6 CPUs of a busy machine. A cut that is no replay came before the client had an event, or after the stream's end.
+
+| `tests/vllm_fleet` | Synchronous scheduling | Asynchronous |
+|---|---|---|
+| `test_replay.py`, greedy: equal to a plain instance in float32 | 633 of 633 cuts, 584 replays | 623 of 623, 434 replays |
+| Seeded: equal to the plain instance's sample | 156 of 156, 145 replays | 154 of 154, 96 replays |
+| Unseeded: its log probabilities | only the long replay; see the first wrong guess | 46 of 46, 21 replays |
+| Longest token gap after a pause, a paused core, a kill and a drain | 0.60, 0.59, 0.89, 0.17 s | 1.35, 0.90, 1.32, 0.62 s |
+| `test_histories.py` | 7 of 7 | 7 of 7 |
+| `test_architectures.py` | all 70 entries that 0.36 can select | not run |
+| `test_deployments.py`: data parallelism, a window, Mamba-2, Gated DeltaNet | pass, with layers sent before the step's end | not run |
+
+The first two of those deployments did not run behind vllm-router. Gated DeltaNet gets blocks of 128 tokens on 0.36, so two tests needed other
+sizes to get their prefix hit and their preemption. With the wheel's Rust frontend and `--grpc-port`, 5 of 5 requests used a transfer after
+`/pause` and `/resume`, and a worker that hung while it added a request reported a stall after 1.51 s.
+
+A first asynchronous run had 18 set-up errors within 4 s, because vLLM's `/load` counted an open request while its scheduler had none.
+The cause is unknown. It did not recur in the second run, which the table shows.
 
 ## Decisions
 
@@ -57,7 +71,7 @@ An unset `VLLM_USE_RUST_FRONTEND` is false in 0.36; only `auto` gives None, and 
 handoff to be right. The start-up error names the method or the kind of cache.
 
 **CI** runs the connector tests on both schedulers at once, because a run uses one CPU at a time. The two environments share PyTorch through
-hard links: 6.5 GB instead of 12.
+hard links: 6.5 GB instead of 12. With one CPU each, 0.36 took 329 s and 0.33 took 530 s, on a cold cache of model classes.
 
 ## The GPU runner, by reading only
 
@@ -71,3 +85,5 @@ hard links: 6.5 GB instead of 12.
 
 - Two of 23 unseeded streams were identical, which looked like a replay that restarts its generator. The second runner draws a request's seed from
   NumPy's generator, which every instance starts from `--seed` 0. So the nth requests of two instances get the same noise, with or without kvhandoff.
+- One asynchronous cut of a tool call differed from the plain instance. So did 11 of 300 streams of that instance itself, and none of 264 further cuts: the `openai` client
+  adds a null `parsed_arguments` unless a whole call comes in one chunk. The tests now ignore that member.

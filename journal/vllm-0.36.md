@@ -29,6 +29,7 @@ Each is one run on 3 to 6 CPUs of a busy machine. A cut that is no replay came b
 | Unseeded: its log probabilities | only the long replay; see the first wrong guess | 46 of 46, 21 replays |
 | Longest token gap after a pause, a paused core, a kill and a drain | 0.60, 0.59, 0.89, 0.17 s | 1.35, 0.90, 1.32, 0.62 s |
 | `test_histories.py` | 7 of 7 | 7 of 7 |
+| `test_gateway.py`, `test_routes.py` | 24 of 24 | not run |
 | `test_architectures.py` | all 70 entries that 0.36 can select | not run |
 | `test_deployments.py`: data parallelism, a window, Mamba-2, Gated DeltaNet | pass, with layers sent before the step's end | not run |
 

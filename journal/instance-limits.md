@@ -47,3 +47,9 @@ Counting slots alone trades the 503 for a 429 that never ends: a busy adapter sp
 slot becomes free. Packing each adapter onto few instances at all times would leave the others idle. So a gateway reacts only to a refusal.
 For the next minute, adapters that already run somewhere leave one free slot for each refused adapter. If there is none, they stop using one of
 their replicas, the same on all gateways. With more busy adapters than the fleet has slots, the running ones keep them.
+
+## Result
+
+In `tests/vllm_fleet/test_limits.py`, only one of two decode instances allows a long prompt, ten log probabilities or automatic tool choice.
+All 10 such requests got 200. With a long stream of two adapters on the two instances, their short requests got 200, and those of a third adapter 429.
+The reservation of slots has run only against scripted instances.

@@ -35,3 +35,17 @@ Leaving such steps out of all measurements would have made the queue of a vision
 have absorbed a slow device in a fleet where every request has an adapter. So the agent learns a cost for each kind from its first three steps,
 and takes their median. A kind is an adapter, or a modality at a power of two of its length. While it learns, the step cannot be late, and only
 the stall timeouts apply. Afterwards the cost counts in queues and reservations, and may double before time is lost.
+
+## Results
+
+SmolVLM-256M on CPUs, with vLLM 0.33; one run of five requests each.
+
+| Case | Through the gateway | A plain instance |
+|---|---|---|
+| An image whose server answers after 3 s | 3.6 to 3.7 s; all transferred, with one download for each role | 3.4 s |
+| An inline image after each two text requests | median 2.2 s; all transferred | 2.5 s |
+
+Neither run had a fallback or a degraded instance.
+
+The first version let extra work only exceed its estimate. After a slow first sample, the next step then made the device look three times as fast,
+and the base speed is a harmonic mean, which such samples dominate. So a cheaper step now counts as less work.

@@ -35,6 +35,13 @@ decode instances. So a version whose prefill wait exceeds a quarter of the limit
 twice the streams, which keeps conversations where they are, and still lets a shared system prompt spread.
 Models with a common alias use the same function, with their mean streams.
 
+With vLLM on CPUs, 40 users and one new decode instance of four, one run of 25 s each gave these shares of the tokens, without a refusal:
+
+| Prefill instances | New decode instance | The old ones |
+|---|---|---|
+| One old, one new | 26% | 35, 26 and 14% |
+| Only the new one | 22% | 31, 29 and 19% |
+
 ## Limits
 
 An unknown name goes to one model. So an adapter that only a resolver plugin knows works for that model, until an instance has loaded it.

@@ -41,7 +41,7 @@ if(KVHANDOFF_BUILD_CLUSTER)
                              KVHANDOFF_SCENARIO_DIRECTORY="${PROJECT_SOURCE_DIR}/scenarios")
 
   add_executable(simulate_rescue EXCLUDE_FROM_ALL benchmarks/rescue_simulation.cpp)
-  target_link_libraries(simulate_rescue PRIVATE kvhandoff_simulation)
+  target_link_libraries(simulate_rescue PRIVATE kvhandoff_simulation CLI11::CLI11)
   add_executable(simulate_prefixes EXCLUDE_FROM_ALL benchmarks/prefix_simulation.cpp)
   target_link_libraries(simulate_prefixes PRIVATE kvhandoff_simulation)
   add_executable(simulate_sessions EXCLUDE_FROM_ALL benchmarks/session_simulation.cpp)

@@ -4,6 +4,7 @@
 // ms.
 #include <fmt/format.h>
 
+#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cmath>
 #include <random>
@@ -22,13 +23,21 @@ constexpr model::ModelOptions kModel{.kv_bytes_per_token = 64,
                                      .decode_step_us = model::kFullSizeDecodeStepUs};
 constexpr double kMeanTokenCount = 2400;
 constexpr Duration kFaultTime = 3s;
-constexpr Duration kFaultInterval = 12s;
+
+struct RunOptions {
+  std::size_t episode_count = 0;
+  std::uint64_t seed = 1;
+  /// From the start of one fault to the next. Faults overlap if it is below `kFaultTime`.
+  int fault_interval_ms = 12'000;
+};
 
 struct FaultCase {
   std::string_view name;
   /// Its target is the first half of a name, such as "pod/". Without one, there is no fault.
   Fault fault;
   std::string_view target_suffix{};
+  /// The share of all targets that each fault hits, or 0 for one target.
+  double target_share = 0;
 };
 
 struct Handoff {
@@ -110,17 +119,39 @@ void print_result(std::string_view name, const std::unordered_map<std::string, R
              other_fallback_count, violation);
 }
 
-void run_case(const FaultCase& fault_case, const Topology& topology, std::size_t episode_count) {
+Episode start_episode(Simulation& simulation, const FaultCase& fault_case,
+                      std::size_t episode_index) {
+  const Topology& topology = simulation.get_fleet().get_topology();
+  Episode episode{simulation.get_world().get_time(), {}};
+  const std::size_t total_count =
+      topology.pod_count / (fault_case.fault.target == "host/" ? topology.pods_per_host : 1);
+  const auto target_count = static_cast<std::size_t>(
+      std::max(fault_case.target_share * static_cast<double>(total_count), 1.0));
+  for (std::size_t index = 0; index < target_count; ++index) {
+    Fault fault = fault_case.fault;
+    fault.target += std::to_string((episode_index * target_count + index) % total_count);
+    for (const Member* member : simulation.get_fleet().find_members(fault.target)) {
+      episode.pods.push_back(member->domain.pod);
+    }
+    fault.target += fault_case.target_suffix;
+    fault.duration = kFaultTime;
+    simulation.start_fault(fault);
+  }
+  return episode;
+}
+
+void run_case(const FaultCase& fault_case, const Topology& topology, const RunOptions& options) {
   // A connection holds as many tokens as its window does at full size.
   const NetworkOptions network{.retransmission_delay = 200ms, .data_buffer_bytes = 4096};
-  Simulation simulation(1, topology, network, FaultExtent::kAnyNode);
+  Simulation simulation(options.seed, topology, network, FaultExtent::kAnyNode);
   World& world = simulation.get_world();
   std::unordered_map<std::string, Request> requests;
-  simulation.set_event_listener([&](const Member&, const Event& event) {
+  simulation.set_event_listener([&](const Member& member, const Event& event) {
     const auto entry = requests.find(event.request_id);
     if (entry == requests.end()) return;
     Request& request = entry->second;
-    request.history += fmt::format(" {}:{}:{}@{}", event.name, event.domain.pod, event.reason,
+    request.history += fmt::format(" {}:{}:{}@{}", event.name,
+                                   event.domain.pod.empty() ? member.name : event.domain.pod, event.reason,
                                    (world.get_time() - request.arrival_time) / 1ms);
     const bool starts_handoff = event.name == "dispatch" || event.name == "second_attempt";
     if (starts_handoff || event.name == "transfer_end" || event.name == "fallback") {
@@ -135,15 +166,16 @@ void run_case(const FaultCase& fault_case, const Topology& topology, std::size_t
   simulation.run_for(1s);
 
   // The lengths are those of `bench`: log-normal, with a mean of kMeanTokenCount after clamping.
-  std::mt19937 random(1);  // NOLINT(cert-msc51-cpp): every design gets the same traffic.
+  std::mt19937 random(options.seed);
   std::lognormal_distribution<double> lengths(7.316, 1);
   const auto rank_count = static_cast<double>(topology.pod_count * topology.ranks_per_pod);
   std::exponential_distribution<double> gaps_us(0.8 * rank_count /
                                                 (kMeanTokenCount * kModel.prefill_us_per_token));
   std::vector<Episode> episodes;
   TimePoint fault_time = world.get_time() + 4s;
+  TimePoint end_time = TimePoint::max();
   for (std::size_t episode_index = 0;
-       episode_index < episode_count && simulation.get_violation().empty();) {
+       world.get_time() < end_time && simulation.get_violation().empty();) {
     simulation.run_for(Duration(std::llround(gaps_us(random) * 1000)));
     const auto token_count = static_cast<std::size_t>(std::clamp(lengths(random), 1.0, 16384.0));
     const std::string request_id = std::to_string(requests.size());
@@ -153,24 +185,12 @@ void run_case(const FaultCase& fault_case, const Topology& topology, std::size_t
     requests.emplace(request_id,
                      Request{&client, world.get_time(),
                              kModel.get_prefill_time(kModel.get_layout(token_count).total_bytes)});
-    if (world.get_time() < fault_time + (episode_index < episodes.size() ? kFaultTime : 0s))
-      continue;
-    if (episode_index < episodes.size() || fault_case.fault.target.empty()) {
-      ++episode_index;
-      fault_time += kFaultInterval;
-      continue;
+    if (world.get_time() < fault_time || episode_index == options.episode_count) continue;
+    if (!fault_case.fault.target.empty()) {
+      episodes.push_back(start_episode(simulation, fault_case, episode_index));
     }
-    Fault fault = fault_case.fault;
-    const std::size_t target_count =
-        topology.pod_count / (fault.target == "host/" ? topology.pods_per_host : 1);
-    fault.target += std::to_string(episode_index % target_count);
-    Episode& episode = episodes.emplace_back(Episode{world.get_time(), {}});
-    for (const Member* member : simulation.get_fleet().find_members(fault.target)) {
-      episode.pods.push_back(member->domain.pod);
-    }
-    fault.target += fault_case.target_suffix;
-    fault.duration = kFaultTime;
-    simulation.start_fault(fault);
+    fault_time += std::chrono::milliseconds(options.fault_interval_ms);
+    if (++episode_index == options.episode_count) end_time = world.get_time() + kFaultTime;
   }
   simulation.run_for(12s);
   print_result(fault_case.name, requests, episodes, simulation.get_violation());
@@ -190,21 +210,35 @@ std::vector<FaultCase> create_cases() {
            {.kind = FaultKind::kThrottleData, .target = "host/", .bytes_per_second = slow_rate}},
           {"15% loss", {FaultKind::kPacketLoss, "host/"}},
           {"compute 5 times slower", {FaultKind::kThrottleCompute, "pod/"}},
-          {"repeated pauses", {FaultKind::kRepeatedPause, "pod/"}}};
+          {"repeated pauses", {FaultKind::kRepeatedPause, "pod/"}},
+          {"MTU black hole",
+           {.kind = FaultKind::kMtuBlackHole, .target = "host/", .max_write_bytes = 2250}},
+          {"a quarter of the hosts paused", {FaultKind::kPause, "host/"}, "", 0.25}};
 }
 
 int run_cases(int argument_count, char** arguments) {
-  if (argument_count < 4) {
-    fmt::print(stderr, "usage: simulate_rescue PODS PODS_PER_HOST FAULT_COUNT [CASE_INDEX...]\n");
-    return 2;
-  }
-  const std::size_t pod_count = std::stoul(arguments[1]);
+  std::size_t pod_count = 0;
+  std::size_t pods_per_host = 0;
+  std::vector<std::size_t> case_indices;
+  RunOptions options;
+  model::ModelOptions model = kModel;
+  model.prefill_step_tokens = 2048;
+  CLI::App app;
+  app.option_defaults()->always_capture_default();
+  app.add_option("pods", pod_count)->required()->check(CLI::PositiveNumber);
+  app.add_option("pods_per_host", pods_per_host)->required()->check(CLI::PositiveNumber);
+  app.add_option("fault_count", options.episode_count)->required()->check(CLI::PositiveNumber);
+  app.add_option("case_index", case_indices, "The rows to run, or all");
+  app.add_option("--seed", options.seed);
+  app.add_option("--fault-interval-ms", options.fault_interval_ms);
+  app.add_option("--prefill-step-tokens", model.prefill_step_tokens, "0 gives steps of 5 ms");
+  CLI11_PARSE(app, argument_count, arguments);
   const Topology topology{.pod_count = pod_count,
                           .ranks_per_pod = 8,
-                          .pods_per_host = std::stoul(arguments[2]),
+                          .pods_per_host = pods_per_host,
                           .worker_count = pod_count * 200 / 64,
-                          .gateway_count = (pod_count + 15) / 16,
-                          .model = kModel,
+                          .gateway_count = (pod_count + 7) / 8,
+                          .model = model,
                           .rank_pool_blocks = 4096,
                           .worker_pool_blocks = 16384,
                           .api_protocol = agent::ApiProtocol::kMultiplexed};
@@ -213,9 +247,8 @@ int run_cases(int argument_count, char** arguments) {
       "TTFT p99, ms | Errors | Other fallbacks |\n|---|---|---|---|---|---|---|---|---|\n");
   const std::vector<FaultCase> cases = create_cases();
   for (std::size_t case_index = 0; case_index < cases.size(); ++case_index) {
-    if (argument_count == 4 ||
-        std::count(arguments + 4, arguments + argument_count, std::to_string(case_index)) > 0) {
-      run_case(cases[case_index], topology, std::stoul(arguments[3]));
+    if (case_indices.empty() || std::ranges::count(case_indices, case_index) > 0) {
+      run_case(cases[case_index], topology, options);
     }
   }
   return 0;

@@ -93,7 +93,7 @@ void print_result(std::string_view name, const std::unordered_map<std::string, R
       added_times.push_back(first_token_time - std::max(episode->start_time, request.arrival_time) -
                             request.prefill_time);
       if (added_times.back() > 500ms) {
-        fmt::print(stderr, "{}: added {} ms, prefill {} ms, fault at {} ms:{}\n", name,
+        fmt::print(stderr, "{}, request {}: added {} ms, prefill {} ms, fault at {} ms:{}\n", name, entry.first,
                    added_times.back() / 1ms, request.prefill_time / 1ms,
                    (episode->start_time - request.arrival_time) / 1ms, request.history);
       }

@@ -99,7 +99,10 @@ void print_result(std::string_view name, const std::unordered_map<std::string, R
       }
       continue;
     }
-    other_fallback_count += request.has_fallback ? 1 : 0;
+    if (request.has_fallback) {
+      ++other_fallback_count;
+      fmt::print(stderr, "{}, request {}: fallback without a fault:{}\n", name, entry.first, request.history);
+    }
     if (episodes.empty() || std::ranges::any_of(episodes, [&](const Episode& candidate) {
           return request.arrival_time >= candidate.start_time &&
                  request.arrival_time < candidate.start_time + kFaultTime;

@@ -403,6 +403,7 @@ void AgentCore::flush_output() {
 
   const Duration drift = std::chrono::abs(now + queue_time - std::max(published_queue_end_, now));
   const bool has_new_state = load.is_draining() != published_load_.is_draining() ||
+                             has_overdue_step(load) != has_overdue_step(published_load_) ||
                              load.is_paused() != published_load_.is_paused() ||
                              load.is_stalled() != published_load_.is_stalled() ||
                              load.is_lossy() != published_load_.is_lossy() ||

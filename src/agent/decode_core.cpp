@@ -290,8 +290,10 @@ void DecodeCore::apply_assignment(Request& request, const proto::Assignment& mes
       is_unusable ? SkipReason::kNotTransferable : SkipReason::kShortDeadline;
   FallbackCause cause =
       message.has_fallback() ? decode_cause(message.fallback().cause()) : skip_cause;
-  // A failed load cancels its prefill, and the gateway may have seen only that effect.
-  if (request.state == State::kFailed && cause == FallbackCause(SkipReason::kPrefillRefused)) {
+  // A failed load cancels its prefill, and the gateway may have seen only that effect. The
+  // reverse holds if the gateway has cancelled the offer.
+  if (request.state == State::kFailed && cause == FallbackCause(SkipReason::kPrefillRefused) &&
+      request.failure != FallbackReason::kOfferUnavailable) {
     cause = request.failure;
   }
   policy::Reservation reservation = create_local_reservation(request);

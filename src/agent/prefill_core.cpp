@@ -369,6 +369,8 @@ void PrefillCore::answer_poll(std::span<const RequestId> request_ids) {
     report.set_remaining_us(net::to_microseconds(remaining_time));
     if (job->plan && job->plan->history) write_history_progress(*job, report);
     report.set_lost_us(net::to_microseconds(lost_time + projected_time));
+    report.set_work_us(
+        net::to_microseconds(policy::estimate_time(work, meter_.get_base_unit_time())));
     report.set_overtaken_us(net::to_microseconds(job->overtaken_time));
     report.set_projected_us(net::to_microseconds(projected_time));
   }

@@ -6,7 +6,9 @@
 #include <array>
 #include <stdexcept>
 
+#include "agent/timeouts.h"
 #include "library/net/random.h"
+#include "library/net/units.h"
 
 namespace kvhandoff::agent {
 namespace {
@@ -146,6 +148,10 @@ std::string Handoff::to_dispatch(policy::UnitTime unit_time) const {
   dispatch.set_key(key);
   *dispatch.mutable_sources() = encode_sources(endpoints, layout_description);
   return encode_dispatch(dispatch);
+}
+
+bool has_overdue_step(const proto::AgentMessage::Load& load) {
+  return net::from_microseconds(load.step_delay_us()) >= timeouts::kMinSymptomDelay;
 }
 
 }  // namespace kvhandoff::agent

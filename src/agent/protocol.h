@@ -13,7 +13,8 @@ namespace kvhandoff::agent {
 enum class SkipReason {
   /// No prefill instance is usable.
   kNoPod,
-  /// Its prefill instance refused it or answered with an error.
+  /// Its prefill instance refused it, answered with an error, or cannot start a second attempt
+  /// soon.
   kPrefillRefused,
   /// Its state cannot be computed elsewhere, as for a batch of prompts.
   kNotTransferable,
@@ -53,5 +54,8 @@ void validate_history(const proto::History& history);
 [[nodiscard]] Handoff decode_history(const std::string& request_id, const proto::History& history,
                                      const proto::SourceSet& sources);
 [[nodiscard]] std::string generate_handoff_key(Runtime& runtime);
+
+/// Whether the open prefill step is overdue by at least `timeouts::kMinSymptomDelay`.
+[[nodiscard]] bool has_overdue_step(const proto::AgentMessage::Load& load);
 
 }  // namespace kvhandoff::agent

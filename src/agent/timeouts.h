@@ -29,6 +29,9 @@ inline constexpr Duration kMaxPayloadGap = milliseconds(1500);
 /// An agent tells all gateways when the end of its queue has moved by more than this. So gateways
 /// rarely choose the same idle instance, and prefills that are shorter cost no message.
 inline constexpr Duration kMaxQueueDrift = milliseconds(50);
+/// It also tells them when a prefill step becomes overdue by this much, which is a symptom of its
+/// pod.
+inline constexpr Duration kMinSymptomDelay = milliseconds(25);
 /// Gateways do not watch the verdicts on decode instances. After a load from one has failed for a
 /// verdict, its agent keeps all of them from planning another for this long.
 inline constexpr Duration kMissingLeaseTime = seconds(2);

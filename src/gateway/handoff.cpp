@@ -13,8 +13,8 @@ using net::to_microseconds;
 
 /// Each rescue adds this to the attempt number, which keeps it apart from those of dispatches.
 constexpr std::uint32_t kSecondAttemptOffset = 10'000;
-/// How often one prefill is placed again before its assignment, and how many second attempts
-/// follow.
+/// How often a prefill that has not failed is placed again, both before and after its assignment,
+/// and how many second attempts follow failures.
 constexpr std::uint32_t kMaxReplacementCount = 2;
 constexpr std::uint32_t kMaxSecondAttemptCount = 2;
 /// A prefill that has not failed is replaced only by a plan that is this much sooner.
@@ -94,6 +94,8 @@ void Handoff::start_prefill(const policy::Choice& choice) {
   prefill.dispatch.send_request(
       request_.body.create_prefill_request(prefill.dispatch.encode_message(std::move(message))),
       [this] { handle_prefill_response(); });
+  // The instance may have failed together with the previous one.
+  if (rescue_count_ > 0) context_.prefill_pool.get_instance(choice.instance_id).send_poll();
 }
 
 void Handoff::set_decode(Dispatch& decode) {
@@ -151,7 +153,9 @@ void Handoff::handle_prefill_report(const proto::Report* report) {
     prefill_->arrival = report->arrived();
     request_.placement.demand.token_count = report->arrived().prompt_tokens();
     hits_[get_prefill_instance()] = report->arrived().cached_tokens();
-    if (rescue_count_ == 0 && !is_assigned_ && try_leave_prefill()) return;
+    // A second attempt is assigned before it arrives, and a first one afterwards.
+    if (is_assigned_ == (rescue_count_ > 0) && try_leave_prefill(SkipReason::kPrefillRefused))
+      return;
   }
   prefill_->history.record_prefill_report(*report);
   if (report->has_planned() || (report->has_arrived() && !prefill_->history.awaits_plan())) {
@@ -169,7 +173,7 @@ void Handoff::handle_prefill_start(bool is_loading) {
   const Duration expected_time = from_microseconds(prefill_->arrival.service_us());
   const bool lacks_history = prefill_->progress.get_service_time() > expected_time + kMinGain ||
                              prefill_->history.is_history_missing();
-  if (lacks_history && try_leave_prefill()) return;
+  if (lacks_history && try_leave_prefill(SkipReason::kNoHistory)) return;
   proto::Report::Arrived forecast = prefill_->arrival;
   forecast.set_wait_us(to_microseconds(get_prefill_choice().wait));
   forecast.set_service_us(to_microseconds(get_prefill_choice().service_time));
@@ -178,12 +182,13 @@ void Handoff::handle_prefill_start(bool is_loading) {
 }
 
 void Handoff::handle_history_failure() {
-  if (try_leave_prefill()) return;
+  if (try_leave_prefill(SkipReason::kNoHistory)) return;
   predict_end(prefill_->dispatch, get_prefill_choice().get_total_time());
 }
 
-bool Handoff::try_leave_prefill() {
+bool Handoff::try_leave_prefill(SkipReason reason, Duration expected_delay) {
   policy::Choice best = get_prefill_choice();
+  best.wait += expected_delay;
   if (is_proxied() || best.get_total_time() <= kMinGain) return false;
   best.wait -= kMinGain;
   const bool is_slow = has_slow_device();
@@ -191,8 +196,8 @@ bool Handoff::try_leave_prefill() {
   others.demand.is_urgent |= is_slow || is_assigned_;
   others.excluded_prefill_ids.push_back(best.instance_id);
   if (is_slow) others.excluded_hosts.push_back(prefill_->domain.host);
-  const bool has_attempts = is_assigned_ ? rescue_count_ < kMaxSecondAttemptCount
-                                         : replacement_count_ < kMaxReplacementCount;
+  const bool has_attempts =
+      (is_assigned_ ? move_count_ : replacement_count_) < kMaxReplacementCount;
   std::optional<policy::Choice> other = has_attempts ? others.select_prefill() : std::nullopt;
   // Until its plan, the instance can expect to load what any other one would.
   const bool awaits_plan = prefill_->history.awaits_plan();
@@ -200,21 +205,25 @@ bool Handoff::try_leave_prefill() {
     best.service_time = std::min(best.service_time, other->service_time);
     best.wait += prefill_->eviction_time;
   }
-  if (other && other->get_total_time() + other->service_time / 2 + other->eviction_time >=
+  // A second attempt counts only its own time, and may use the reserve of its decode instance.
+  const bool is_second_attempt = rescue_count_ > 0;
+  if (other && other->get_total_time() + other->eviction_time +
+                       (is_second_attempt ? Duration{} : other->service_time / 2) >=
                    best.get_total_time()) {
     other.reset();
   }
   const bool is_local =
       local_choice_ && !awaits_plan &&
-      decode_arrival_.cached_tokens() > prefill_->arrival.cached_tokens() &&
-      has_history(*local_choice_) &&
+      (is_second_attempt || (decode_arrival_.cached_tokens() > prefill_->arrival.cached_tokens() &&
+                             has_history(*local_choice_))) &&
       !others.select_route({get_local_choice(), other.value_or(best)}, /*has_request=*/true)
            .prefill;
   if (!is_local && !other) return false;
   if (is_slow) prefill_->dispatch.record_result(Outcome::kSlowDevice);
   request_.placement.demand.is_urgent = others.demand.is_urgent;
   if (is_assigned_) {
-    start_second_attempt(SkipReason::kNoHistory, is_local ? std::nullopt : other);
+    ++move_count_;
+    start_second_attempt(reason, is_local ? std::nullopt : other);
   } else if (is_local) {
     drop_prefill(SkipReason::kShortPrefill);
     send_assignment();
@@ -241,8 +250,8 @@ void Handoff::handle_prefill_refusal(Duration wait) {
 void Handoff::handle_prefill_rejection() {
   request_.placement.record_rejection(prefill_->dispatch.get_instance());
   const bool is_first = rescue_count_ == 0 && !is_assigned_;
-  const bool has_attempts =
-      is_first ? replacement_count_ < kMaxReplacementCount : rescue_count_ < kMaxSecondAttemptCount;
+  const bool has_attempts = is_first ? replacement_count_ < kMaxReplacementCount
+                                     : rescue_count_ - move_count_ < kMaxSecondAttemptCount;
   const auto other = has_attempts ? create_placement().select_prefill() : std::nullopt;
   if (other && is_first) return replace_prefill(*other);
   start_second_attempt(SkipReason::kPrefillRefused, other);
@@ -302,6 +311,9 @@ void Handoff::check_prefill(bool sends_poll) {
   } else if (instance.get_listing().is_stalled ||
              api_delay > context_.handoff_tolerance + timeouts::kApiStallTimeout) {
     rescue_request(FallbackReason::kStalled);
+  } else if (is_assigned_ && !prefill_->progress.has_arrived() && instance.has_overdue_poll() &&
+             try_leave_prefill(SkipReason::kPrefillRefused, policy::kSuspectCost)) {
+    // The second attempt had no progress to lose.
   } else if (sends_poll &&
              get_time() - dispatch.get_start_time() >= timeouts::kGatewayTickInterval) {
     dispatch.send_poll();
@@ -442,14 +454,38 @@ void Handoff::rescue_request(const FallbackCause& cause) {
   switch_source(cause, select_second_attempt());
 }
 
-void Handoff::rescue_if_slow() {
+policy::HandoffForecast Handoff::create_own_forecast() const {
   const Instance& instance = prefill_->dispatch.get_instance();
   policy::HandoffForecast forecast = prefill_->progress.get_forecast(
       get_time(), instance.get_silence(), from_microseconds(instance.get_load().step_delay_us()));
-  forecast.is_suspect = forecast.lost_time > Duration::zero() &&
-                        context_.prefill_pool.get_selector().is_suspect(prefill_->domain);
   forecast.host = prefill_->domain.host;
   forecast.start_index = prefill_->start_index;
+  return forecast;
+}
+
+Duration Handoff::estimate_impairment_delay(TimePoint start_time,
+                                            const policy::HandoffForecast& own) const {
+  // Placement has weighed an impairment that preceded the dispatch.
+  if (get_time() - start_time < context_.projection_delay ||
+      (own.lost_time <= Duration::zero() && start_time < prefill_->dispatch.get_start_time())) {
+    return {};
+  }
+  return prefill_->progress.estimate_impairment_delay(
+      own.remaining_time, from_microseconds(get_prefill_instance()->get_load().step_age_us()));
+}
+
+void Handoff::rescue_if_slow() {
+  policy::HandoffForecast own = create_own_forecast();
+  const std::optional<TimePoint> impairment_start =
+      context_.prefill_pool.get_symptoms().find_impairment_start(prefill_->domain.pod);
+  own.is_suspect =
+      impairment_start || (own.lost_time > Duration::zero() &&
+                           context_.prefill_pool.get_selector().is_suspect(prefill_->domain));
+  policy::HandoffForecast forecast = own;
+  const Duration delay =
+      impairment_start ? estimate_impairment_delay(*impairment_start, own) : Duration{};
+  forecast.lost_time += delay;
+  forecast.remaining_time += delay;
   if (context_.rescue_policy.is_late(forecast) && !std::exchange(prefill_->was_late, true)) {
     context_.rescue_policy.record_late_handoff(forecast);
   }
@@ -468,9 +504,12 @@ void Handoff::rescue_if_slow() {
   if (!context_.rescue_policy.try_rescue(forecast, alternative_time)) return;
   // A long prompt also gains by leaving a device whose speed is within the healthy range.
   const Outcome device_outcome = has_slow_device() ? Outcome::kSlowDevice : Outcome::kInconclusive;
-  const bool is_device_cause = 2 * prefill_->progress.get_device_delay() > forecast.lost_time;
-  prefill_->dispatch.record_result(is_device_cause ? device_outcome : Outcome::kError);
-  if (!is_device_cause && is_assigned_) record_link_failure();
+  const bool is_device_cause = 2 * prefill_->progress.get_device_delay() > own.lost_time;
+  // Otherwise the symptoms of the pod would renew themselves.
+  if (context_.rescue_policy.is_late(own)) {
+    prefill_->dispatch.record_result(is_device_cause ? device_outcome : Outcome::kError);
+    if (!is_device_cause && is_assigned_) record_link_failure();
+  }
   switch_source(FallbackReason::kSlow, choice);
 }
 
@@ -483,7 +522,9 @@ void Handoff::cancel_slow_history() {
 }
 
 std::optional<policy::Choice> Handoff::select_second_attempt() const {
-  if (context_.is_baseline || rescue_count_ >= kMaxSecondAttemptCount) return std::nullopt;
+  if (context_.is_baseline || rescue_count_ - move_count_ >= kMaxSecondAttemptCount) {
+    return std::nullopt;
+  }
   Placement placement = create_placement();
   placement.demand.is_urgent = true;
   placement.excluded_hosts.push_back(prefill_->domain.host);

@@ -111,13 +111,19 @@ class Handoff {
   /// Whether the device of the prefill instance is much slower than a typical one at present.
   [[nodiscard]] bool has_slow_device() const;
 
-  /// Leaves the prefill instance if another plan is much sooner than its own forecast. Another
-  /// gateway may have chosen it too, or it may lack the history. Returns whether it has left.
-  bool try_leave_prefill();
+  /// Leaves the prefill instance if another plan is much sooner than its own forecast plus
+  /// `expected_delay`. Another gateway may have chosen it too, or it may lack the history. An
+  /// assigned handoff falls back with `reason`. Returns whether it has left.
+  bool try_leave_prefill(agent::SkipReason reason, Duration expected_delay = {});
   /// Sends the request to another prefill instance before the decode agent knows of this one.
   void replace_prefill(const policy::Choice& choice);
   /// Gives up a remote prefill that has failed.
   void rescue_request(const agent::FallbackCause& cause);
+  /// From the reports on this handoff alone.
+  [[nodiscard]] policy::HandoffForecast create_own_forecast() const;
+  /// What the handoff will lose beyond `own`, in a pod that has been impaired since `start_time`.
+  [[nodiscard]] Duration estimate_impairment_delay(TimePoint start_time,
+                                                   const policy::HandoffForecast& own) const;
   void rescue_if_slow();
   void cancel_slow_history();
   /// Returns nothing if local prefill is the best alternative to `prefill_`.
@@ -159,7 +165,9 @@ class Handoff {
   std::size_t delivered_cached_tokens_ = 0;
   std::optional<Prefill> prefill_;
   std::uint32_t replacement_count_ = 0;
+  /// The second attempts, and those of them that replaced a prefill which had not failed.
   std::uint32_t rescue_count_ = 0;
+  std::uint32_t move_count_ = 0;
   /// Why the first prefill, or the one of the last assignment, is not used.
   std::optional<proto::Assignment::Fallback> fallback_;
   bool is_assigned_ = false;

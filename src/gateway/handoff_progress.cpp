@@ -14,6 +14,13 @@ using net::from_microseconds;
 constexpr Duration kMinExcessTime = std::chrono::milliseconds(5);
 /// A link that has lost this much time while it delivered bytes is expected to stay as slow.
 constexpr Duration kPersistentLinkDelay = std::chrono::milliseconds(125);
+/// Silence is expected to go on for this multiple of its length. With 1, a silent link and the
+/// device's progress would cancel out, and a restart would never seem sooner.
+constexpr int kSilenceFactor = 2;
+/// A step that is still running shows only a lower bound of its slowdown, so that of an impaired
+/// pod is assumed. The maximum bounds the progress that a wrong assumption discards.
+constexpr int kImpairedSlowdown = 4;
+constexpr Duration kMaxImpairmentDelay = std::chrono::milliseconds(1500);
 
 }  // namespace
 
@@ -56,12 +63,14 @@ void HandoffProgress::record_prefill_report(TimePoint now, const proto::Report& 
     record_forecast(report.history_ended());
   } else if (report.has_computing()) {
     compute_end_ = now + from_microseconds(report.computing().remaining_us());
+    work_time_ = from_microseconds(report.computing().work_us());
     const Duration lost_time = from_microseconds(report.computing().lost_us());
     const Duration accrued_time =
         std::max(lost_time - from_microseconds(report.computing().projected_us()), Duration{});
     device_delay_ = accrued_time >= projection_delay_ ? lost_time : accrued_time;
   } else if (report.has_computed()) {
     is_computed_ = true;
+    work_time_ = {};
     compute_end_ = now;
     device_delay_ = from_microseconds(report.computed().lost_us());
     step_work_ = report.computed().work();
@@ -109,17 +118,25 @@ void HandoffProgress::record_load(TimePoint now, const proto::Report::Loading& r
 policy::HandoffForecast HandoffProgress::get_forecast(TimePoint now, Duration silence,
                                                       Duration step_delay) const {
   if (is_computed_) silence = step_delay = {};
+  // During a pause of the whole instance, the rate of its link says nothing.
+  const TimePoint link_end =
+      silence < timeouts::kPollInterval ? link_end_ : std::max(now, compute_end_);
   // A healthy data connection is silent between its pings.
   silence = std::max(silence, link_silence_ - timeouts::kPingInterval);
   const bool is_silent = has_arrived_ && silence > timeouts::kPollInterval;
-  const Duration future_delay =
-      is_link_slow_ ? link_end_ - std::max(now, compute_end_) : Duration{};
+  const Duration future_delay = is_link_slow_ ? link_end - std::max(now, compute_end_) : Duration{};
   // An engine takes in no request during a step, so its agent cannot report that request's loss.
   const Duration lost_time =
       get_lost_time() + std::max({future_delay, step_delay - device_delay_,
                                   is_silent ? silence - link_delay_ : Duration{}, Duration{}});
-  return {lost_time,
-          std::max({now, compute_end_, link_end_}) - now + (is_silent ? lost_time : step_delay)};
+  return {lost_time, std::max({now, compute_end_, link_end}) - now +
+                         (is_silent ? kSilenceFactor * lost_time : step_delay)};
+}
+
+Duration HandoffProgress::estimate_impairment_delay(Duration remaining_time,
+                                                    Duration step_age) const {
+  return std::clamp(kImpairedSlowdown * work_time_ - step_age - remaining_time, {},
+                    kMaxImpairmentDelay);
 }
 
 policy::OutlierDetector::Outcome HandoffProgress::assess_delivery(

@@ -54,6 +54,10 @@ class HandoffProgress {
   /// how long the step on its device is overdue.
   [[nodiscard]] policy::HandoffForecast get_forecast(TimePoint now, Duration silence = {},
                                                      Duration step_delay = {}) const;
+  /// How much later than `remaining_time` the handoff ends if its pod is impaired. `step_age` is
+  /// that of the open step on its device.
+  [[nodiscard]] Duration estimate_impairment_delay(Duration remaining_time,
+                                                   Duration step_age) const;
   /// A delivery is late if it has lost more than `max_lost_time`, or if its steps took much longer
   /// than those of a typical instance.
   [[nodiscard]] policy::OutlierDetector::Outcome assess_delivery(
@@ -64,6 +68,8 @@ class HandoffProgress {
   TimePoint start_time_;
   TimePoint compute_end_;
   Duration service_time_;
+  /// The latest `proto::Report::Computing::work_us`.
+  Duration work_time_{};
   TimePoint load_start_;
   bool has_arrived_ = false;
   bool is_computed_ = false;

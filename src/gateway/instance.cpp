@@ -41,6 +41,10 @@ bool Instance::is_silent() const {
   return get_silence() >= pool_.poll_timeout_;
 }
 
+bool Instance::has_overdue_poll() const {
+  return get_silence() >= pool_.poll_timeout_ * 2 / 5;
+}
+
 Duration Instance::get_reconnect_timeout() const {
   return pool_.poll_timeout_ + timeouts::kReconnectDelay;
 }
@@ -127,6 +131,7 @@ void Instance::set_load(const proto::AgentMessage::Load& load) {
   if (load.is_stalled() && !load_.is_stalled()) stall_report_time_ = pool_.runtime_.get_time();
   if (load.is_draining() && !load_.is_draining()) drain_report_time_ = pool_.runtime_.get_time();
   load_ = load;
+  if (agent::has_overdue_step(load_)) pool_.record_symptom(*this);
 }
 
 void Instance::apply_prefix_change(const proto::CachedPrefix& change) {
@@ -267,6 +272,9 @@ void Instance::check_connection() {
   }
   if (*silence_ == Duration::zero()) reset_silence();
   *silence_ += timeouts::kGatewayTickInterval;
+  if (has_hello_ && has_overdue_poll()) {
+    pool_.symptoms_.record_silence(pool_.runtime_.get_time(), listing_.domain.pod);
+  }
   if (has_hello_ && is_reconnection_due()) {
     handle_close({net::CloseCause::kLocal, "it answers no poll"});
   }

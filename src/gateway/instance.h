@@ -61,6 +61,8 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   /// ticks, so a pause of this gateway does not count.
   [[nodiscard]] Duration get_silence() const { return silence_.value_or(Duration{}); }
   [[nodiscard]] bool is_silent() const;
+  /// Whether that silence has lasted for 40% of its timeout, which is two polls by default.
+  [[nodiscard]] bool has_overdue_poll() const;
   /// Whether it is disconnected, silent or stalled, or the trackers say that it is lost.
   [[nodiscard]] bool has_failed() const;
   /// Whether the silence is long enough to replace the control connection.

@@ -93,8 +93,10 @@ void InstancePool::set_listing(const std::string& address, const Instance::Listi
   }
   const bool was_excluded = std::exchange(entry->second->listing_, listing).is_excluded;
   entry->second->listing_.is_excluded |= was_excluded && !listing.is_healthy;
-  if (was_excluded && listing.is_healthy)
+  if (was_excluded && listing.is_healthy) {
     selector_.get_outlier_detector().record_readmission(runtime_.get_time(), listing.domain);
+    symptoms_.record_readmission(listing.domain.pod);
+  }
   update_selector(*entry->second);
   request_check(*entry->second);
 }
@@ -172,6 +174,7 @@ void InstancePool::check_instances(bool has_quorum) {
     summary_.reset();
   }
   needs_loads_ = false;
+  symptoms_.expire_symptoms(runtime_.get_time(), get_summary().pods.size());
   if (get_summary().has_step_groups) check_step_groups();
 }
 
@@ -192,6 +195,8 @@ void InstancePool::record_result(policy::InstanceId instance_id, TimePoint start
   if (detector.try_share_result(now, domain, start_time, outcome)) {
     send_notice(instance, static_cast<Notice::Kind>(outcome), now - start_time);
   }
+  if (outcome == Outcome::kError) record_symptom(instance);
+  if (outcome == Outcome::kSuccess) symptoms_.record_success(now, domain.pod);
   const Change change = detector.record_result(now, domain, start_time, outcome);
   if (change == Change::kDegraded) send_notice(instance, Notice::DEGRADATION);
   emit_change(domain, change);
@@ -213,6 +218,7 @@ void InstancePool::handle_notice(const Instance& instance, const Notice& notice)
   const FailureDomain& domain = instance.listing_.domain;
   const TimePoint now = runtime_.get_time();
   policy::OutlierDetector& detector = selector_.get_outlier_detector();
+  if (notice.kind() == Notice::ERROR) record_symptom(instance);
   if (notice.kind() < Notice::DEGRADATION) {
     const TimePoint start_time = now - net::from_microseconds(notice.age_us());
     return emit_change(domain, detector.record_shared_result(now, domain, start_time,
@@ -222,6 +228,10 @@ void InstancePool::handle_notice(const Instance& instance, const Notice& notice)
   emit_change(domain,
               detector.record_notice(
                   now, domain, notice.kind() == Notice::DEGRADATION ? kDegradation : kTrialStart));
+}
+
+void InstancePool::record_symptom(const Instance& instance) {
+  symptoms_.record_symptom(runtime_.get_time(), instance.listing_.domain.pod, instance.id_);
 }
 
 void InstancePool::emit_change(const FailureDomain& domain, Change change) const {

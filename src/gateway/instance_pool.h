@@ -2,6 +2,7 @@
 
 #include "gateway/gateway.h"
 #include "gateway/instance.h"
+#include "gateway/pod_symptoms.h"
 #include "gateway/update_relay.h"
 
 namespace kvhandoff::gateway {
@@ -33,6 +34,10 @@ class InstancePool {
 
   [[nodiscard]] policy::InstanceSelector& get_selector() { return selector_; }
   [[nodiscard]] const policy::InstanceSelector& get_selector() const { return selector_; }
+  [[nodiscard]] const PodSymptoms& get_symptoms() const { return symptoms_; }
+  [[nodiscard]] bool should_avoid(policy::InstanceId instance_id) const {
+    return symptoms_.should_avoid(get_instance(instance_id).listing_.domain.pod);
+  }
   /// The instance stays valid while it has an open dispatch.
   [[nodiscard]] Instance& get_instance(policy::InstanceId instance_id) const {
     return *instances_by_id_.at(instance_id);
@@ -120,6 +125,7 @@ class InstancePool {
   void update_selector(Instance& instance);
   static void send_notice(Instance& instance, Notice::Kind kind, Duration age = {});
   void handle_notice(const Instance& instance, const Notice& notice);
+  void record_symptom(const Instance& instance);
   void emit_change(const FailureDomain& domain, Change change) const;
   void report_bad_address(const std::exception& error) const;
   [[nodiscard]] const Summary& get_summary() const;
@@ -130,6 +136,7 @@ class InstancePool {
   const Duration poll_timeout_;
   const Duration idle_poll_interval_;
   policy::InstanceSelector selector_;
+  PodSymptoms symptoms_;
   /// The batches of decode instances are rarer, so they pay off sooner.
   UpdateRelay relay_{options_.max_direct_update_rate /
                      (role_ == policy::InstanceRole::kDecode ? 4 : 1)};

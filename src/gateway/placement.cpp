@@ -12,6 +12,9 @@ constexpr double kStreamDelayWeight = 0.5;
 constexpr double kMaxStreamDelayWeight = 2;
 /// The maximum for a request that has lost time to a failure.
 constexpr double kRescueDelayWeight = 0.75;
+/// What such a request subtracts after a large loss of capacity. Short prompts lose little on a
+/// decode instance, and so leave the few idle prefill instances to the long ones.
+constexpr Duration kMassLossLocalBonus = std::chrono::milliseconds(300);
 /// This many holders of each role compete as sources.
 constexpr std::size_t kSourceCount = 3;
 
@@ -41,6 +44,9 @@ std::optional<policy::Choice> Placement::select_prefill(const http::Request* rou
         context_.route_times.history_load.estimate_cost(context_.runtime.get_time());
     prefill_demand.load_cost.latency += source->dispatch_time;
   }
+  prefill_demand.avoids = [this](policy::InstanceId instance_id) {
+    return !context_.is_baseline && context_.prefill_pool.should_avoid(instance_id);
+  };
   bool heeds_limits = context_.prefill_pool.has_several_limits();
   prefill_demand.accepts = [&](policy::InstanceId instance_id) {
     const Instance& instance = context_.prefill_pool.get_instance(instance_id);
@@ -395,8 +401,9 @@ Duration Placement::estimate_cost(const Route& route) const {
   if (route.prefill) return time + route.prefill->eviction_time;
   // The streams' delay is the known price of the reserve, which `may_use_reserve` has released.
   if (!has_history(route.decode)) {
-    return time + policy::estimate_time(demand.is_urgent ? kRescueDelayWeight : 0,
-                                        route.decode.service_time);
+    if (!demand.is_urgent) return time;
+    return time + policy::estimate_time(kRescueDelayWeight, route.decode.service_time) -
+           (keeps_order() ? kMassLossLocalBonus : Duration{});
   }
   const auto& load = context_.decode_pool.get_instance(route.decode.instance_id).get_load();
   const auto stream_count = static_cast<double>(

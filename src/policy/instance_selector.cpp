@@ -33,8 +33,6 @@ constexpr double kStreamsPerPreference = 3;
 /// Otherwise one that has just lost its streams wins every comparison, and fails again under that
 /// load.
 constexpr double kMaxStreamDeficit = 2;
-/// What a request is expected to lose in a suspect domain, if it is no trial.
-constexpr Duration kSuspectCost = std::chrono::milliseconds(500);
 constexpr Duration kAverageInterval = std::chrono::milliseconds(100);
 /// An instance's queue and its open bookings saturate here, so that no sum overflows.
 constexpr Duration kMaxQueueTime = std::chrono::years(1);
@@ -193,9 +191,11 @@ std::optional<Choice> InstanceSelector::select_instance(TimePoint now, const Dem
     // Rescues empty the queues of a faulty domain, so it would attract work until it is degraded.
     const bool is_suspect =
         is_limited || (role_ == InstanceRole::kPrefill && outliers_.is_suspect(info.domain));
+    const bool is_trial = is_suspect && can_be_trial &&
+                          (is_limited || choice.wait == Duration::zero()) &&
+                          outliers_.is_trial_due(now, info.domain);
     const bool is_avoided =
-        is_suspect && !(can_be_trial && (is_limited || choice.wait == Duration::zero()) &&
-                        outliers_.is_trial_due(now, info.domain));
+        (is_suspect && !is_trial) || (demand.avoids && demand.avoids(instance.id));
     std::get<1>(rank) = is_avoided && is_limited && !outliers_.is_recovering(info.domain);
     if (is_avoided) std::get<3>(rank) += kSuspectCost;
     if (!best || rank < best_rank) {
@@ -243,6 +243,11 @@ Choice InstanceSelector::create_choice(TimePoint now, const Demand& demand,
       .wait = get_remaining_time(now, goes_first ? instance.urgent_queue_end : instance.queue_end),
       .published_wait = get_remaining_time(now, instance.queue_end - instance.booked_time),
       .has_room = instance.booked_tokens + demand.token_count < instance.load.free_tokens};
+  // An instance publishes no change when it starts a further step, which delays urgent work too.
+  if (goes_first) {
+    choice.wait = std::max(choice.wait, std::min(instance.load.urgent_wait,
+                                                 get_remaining_time(now, instance.queue_end)));
+  }
   // An idle instance's figure is old, and only a request can renew it.
   UnitTime unit_time = instance.load.unit_time;
   if (unit_time == UnitTime::zero() || instance.queue_end <= now) unit_time = typical_unit_time_;

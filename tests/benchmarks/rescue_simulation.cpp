@@ -93,15 +93,16 @@ void print_result(std::string_view name, const std::unordered_map<std::string, R
       added_times.push_back(first_token_time - std::max(episode->start_time, request.arrival_time) -
                             request.prefill_time);
       if (added_times.back() > 500ms) {
-        fmt::print(stderr, "{}, request {}: added {} ms, prefill {} ms, fault at {} ms:{}\n", name, entry.first,
-                   added_times.back() / 1ms, request.prefill_time / 1ms,
+        fmt::print(stderr, "{}, request {}: added {} ms, prefill {} ms, fault at {} ms:{}\n", name,
+                   entry.first, added_times.back() / 1ms, request.prefill_time / 1ms,
                    (episode->start_time - request.arrival_time) / 1ms, request.history);
       }
       continue;
     }
     if (request.has_fallback) {
       ++other_fallback_count;
-      fmt::print(stderr, "{}, request {}: fallback without a fault:{}\n", name, entry.first, request.history);
+      fmt::print(stderr, "{}, request {}: fallback without a fault:{}\n", name, entry.first,
+                 request.history);
     }
     if (episodes.empty() || std::ranges::any_of(episodes, [&](const Episode& candidate) {
           return request.arrival_time >= candidate.start_time &&
@@ -154,8 +155,8 @@ void run_case(const FaultCase& fault_case, const Topology& topology, const RunOp
     if (entry == requests.end()) return;
     Request& request = entry->second;
     request.history += fmt::format(" {}:{}:{}@{}", event.name,
-                                   event.domain.pod.empty() ? member.name : event.domain.pod, event.reason,
-                                   (world.get_time() - request.arrival_time) / 1ms);
+                                   event.domain.pod.empty() ? member.name : event.domain.pod,
+                                   event.reason, (world.get_time() - request.arrival_time) / 1ms);
     const bool starts_handoff = event.name == "dispatch" || event.name == "second_attempt";
     if (starts_handoff || event.name == "transfer_end" || event.name == "fallback") {
       for (Handoff& handoff : request.handoffs) {

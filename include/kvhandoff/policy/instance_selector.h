@@ -12,6 +12,8 @@ namespace kvhandoff::policy {
 
 /// A prompt goes ahead of those whose remaining prefill is this many times as long.
 inline constexpr int kPrefillOvertakingFactor = 2;
+/// What a request is expected to lose in a suspect domain, if it is no trial.
+inline constexpr Duration kSuspectCost = std::chrono::milliseconds(500);
 
 enum class InstanceRole { kPrefill, kDecode };
 
@@ -95,6 +97,8 @@ struct Demand {
   /// For a prefill instance: the length of a prefix that another instance can send to it.
   std::size_t loadable_tokens = 0;
   LoadCost load_cost{};
+  /// If set, an instance for which it returns true costs `kSuspectCost` more, and gets no trial.
+  std::function<bool(InstanceId)> avoids{};
 };
 
 struct Choice {

@@ -16,7 +16,7 @@ TEST(HandoffProgress, SilenceCountsBetweenArrivalAndEndIfItExceedsAPollInterval)
   progress.record_prefill_report(now, report);
   EXPECT_EQ(progress.get_forecast(now, 25ms).lost_time, 0s);
   EXPECT_EQ(progress.get_forecast(now, 200ms).lost_time, 200ms);
-  EXPECT_EQ(progress.get_forecast(now, 200ms).remaining_time, 200ms);
+  EXPECT_EQ(progress.get_forecast(now, 200ms).remaining_time, 400ms);
   report.mutable_computed();
   progress.record_prefill_report(now, report);
   EXPECT_EQ(progress.get_forecast(now, 200ms).lost_time, 0s);
@@ -72,6 +72,28 @@ TEST_F(LinkForecast, ProjectsTheMeanRateOfAPersistentlySlowLink) {
   EXPECT_NEAR(forecast.remaining_time / 1.0s, 4.8, 0.01);
   EXPECT_GT(forecast.lost_time, 4s);
   EXPECT_EQ(report_load(750ms, 0.75, {}).lost_time, 0s);
+}
+
+TEST_F(LinkForecast, DoesNotProjectAShortPauseOfTheInstanceWithinALongStep) {
+  report_load(800ms, 0.65, {});
+  report_load(925ms, 0.65, 1min, 125ms);
+  EXPECT_LT(progress_.get_forecast(kStart + 925ms, /*silence=*/125ms).remaining_time, 1s);
+}
+
+TEST_F(LinkForecast, RestartIsSoonerThanALinkThatHasBeenSilentFromTheStart) {
+  EXPECT_GT(report_load(400ms, 0, {}, 350ms).remaining_time, 1100ms);
+}
+
+TEST_F(LinkForecast, ImpairmentDelaysTheUnfinishedWorkUpToALimit) {
+  proto::Report report;
+  report.mutable_computing()->set_work_us(200'000);
+  progress_.record_prefill_report(kStart, report);
+  EXPECT_EQ(progress_.estimate_impairment_delay(/*remaining_time=*/150ms, /*step_age=*/50ms),
+            600ms);
+  EXPECT_EQ(progress_.estimate_impairment_delay(/*remaining_time=*/1s, /*step_age=*/50ms), 0s);
+  report.mutable_computing()->set_work_us(20'000'000);
+  progress_.record_prefill_report(kStart, report);
+  EXPECT_EQ(progress_.estimate_impairment_delay(/*remaining_time=*/20s, /*step_age=*/0s), 1500ms);
 }
 
 TEST_F(LinkForecast, DelayWithinTheAllowanceIsNotLost) {

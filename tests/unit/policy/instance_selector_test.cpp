@@ -159,6 +159,25 @@ TEST_F(Selector, UrgentRequestOvertakesTheShorterQueue) {
   EXPECT_THAT(count_choices(20), ElementsAre(Key(1)));
 }
 
+TEST_F(Selector, UrgentWaitLastsAsLongAsTheQueue) {
+  create_instances(InstanceRole::kPrefill, 1);
+  selector_.update_load(now_, 0, {kUnitTime, 2s, 450ms});
+  demand_.is_urgent = true;
+  now_ += 1s;
+  EXPECT_EQ(select_instance().wait, 450ms);
+  now_ += 900ms;
+  EXPECT_EQ(select_instance().wait, 100ms);
+}
+
+TEST_F(Selector, AvoidedInstanceGetsOnlyWhatWouldWaitMuchLongerElsewhere) {
+  create_instances(InstanceRole::kPrefill, 2);
+  demand_.avoids = [](InstanceId id) { return id == 0; };
+  selector_.update_load(now_, 1, {kUnitTime, 400ms});
+  EXPECT_THAT(count_choices(20), ElementsAre(Key(1)));
+  selector_.update_load(now_, 1, {kUnitTime, 600ms});
+  EXPECT_THAT(count_choices(20), ElementsAre(Key(0)));
+}
+
 TEST_F(Selector, UnequalInstancesGetWorkInProportionToTheirSpeed) {
   create_instances(InstanceRole::kPrefill, 2);
   selector_.update_load(now_, 1, {2 * kUnitTime});

@@ -12,6 +12,7 @@ leave it 1.5 s without a chunk.
 **Wrong guess.** Adding the open steps to the 400 ms also works, but interrupts second attempts more often. With steps of
 300 ms, one of 3,000 tokens then took 4.3 s, against 4.0 s with the present rule.
 
-**Still open.** Two steps of over 850 ms each exceed the bound in any order.
+**Very long steps.** Two steps of over 850 ms each exceed the bound in any order. So a prompt that has started is now
+overtaken only by one whose step fits into 1.5 s together with its own. Longer ones wait for its end, and their forecast says so.
 
-**Tests.** `CachedTurn.DoesNotStallBehindASecondAttempt`, of which two cases fail without the fix, and two tests of `Prefill`.
+**Tests.** `CachedTurn.DoesNotStallBehindASecondAttempt`, of which two cases fail without the fix, and three tests of `Prefill`.

@@ -83,6 +83,7 @@ void PrefillCore::start_prefill_step(std::span<const PrefillChunk> chunks) {
   for (const PrefillChunk& chunk : chunks) {
     if (Job* job = find_queued_job(chunk.request_id)) {
       job->submitted_end = chunk.end_token;
+      job->chunk_work = std::max(job->chunk_work, count_work(chunk.begin_token, chunk.end_token));
       job->next_chunk_deadline = TimePoint::max();
     }
   }
@@ -117,21 +118,30 @@ void PrefillCore::finish_prefill_step() {
 
 std::vector<RequestId> PrefillCore::get_prefill_order(std::size_t max_count) const {
   std::vector<RequestId> order;
-  // A job that lets another go first has its chunk only after the open steps and two like them.
-  const Duration chunk_delay =
-      3 * meter_.estimate_confirmed_time(get_time(), meter_.count_open_work());
-  const TimePoint horizon = get_time() + std::max(chunk_delay - kMaxChunkDelay, {});
-  // A chunk at each interval would take a third of the device from the cached turns.
-  const bool is_turn_next = !queue_.empty() && queue_.front()->is_cached_turn &&
-                            !queue_.front()->is_urgent &&
-                            chunk_delay <= kMaxChunkDelay - timeouts::kMaxChunkInterval;
+  const Duration open_time = meter_.estimate_confirmed_time(get_time(), meter_.count_open_work());
+  const bool is_turn_next =
+      !queue_.empty() && queue_.front()->is_cached_turn && !queue_.front()->is_urgent;
+  const auto needs_chunk = [&](const Job& job) {
+    // A job that lets another go first has its chunk only after the open steps and two more. With
+    // very long chunks, those are as long as its own.
+    const Duration own_time = policy::estimate_time(job.chunk_work, meter_.get_base_unit_time());
+    const Duration chunk_delay =
+        open_time +
+        2 * (own_time > timeouts::kMaxChunkInterval ? std::max(open_time, own_time) : open_time);
+    // A chunk at each interval would take a third of the device from the cached turns.
+    const bool has_slack =
+        is_turn_next && chunk_delay <= kMaxChunkDelay - timeouts::kMaxChunkInterval;
+    return get_time() + std::max(chunk_delay - kMaxChunkDelay, {}) -
+               (has_slack ? job.chunk_slack : Duration{}) >
+           job.next_chunk_deadline;
+  };
   for (const bool is_first_pass : {true, false}) {
+    double max_work_ahead = 0;
     for (const Job* job : queue_) {
       if (order.size() == max_count) break;
       // A job that has waited for its plan can be ahead of one that has started.
-      const Duration slack = is_turn_next ? job->chunk_slack : Duration{};
-      const bool goes_first = horizon - slack > job->next_chunk_deadline ||
-                              (job->submitted_end > 0 && !can_interleave_);
+      const bool goes_first = needs_chunk(*job) || !can_interrupt(*job, max_work_ahead);
+      max_work_ahead = std::max(max_work_ahead, job->remaining_work);
       if (job->submitted_end < job->prompt_tokens && goes_first == is_first_pass && !job->plan &&
           commands_.is_taken(job->id)) {
         order.push_back(job->id);
@@ -214,8 +224,14 @@ Handoff PrefillCore::create_handoff(const proto::Dispatch& dispatch) {
           endpoints_, sources_.layout_description()};
 }
 
-bool PrefillCore::can_delay(const Job& job, Duration delay) const {
-  return !job.is_urgent && job.max_delay > delay && (job.submitted_end == 0 || can_interleave_);
+bool PrefillCore::can_interrupt(const Job& job, double work) const {
+  const Duration payload_gap = policy::estimate_time(
+      std::min(work, job.chunk_work) + job.chunk_work, meter_.get_base_unit_time());
+  return job.submitted_end == 0 || (can_interleave_ && payload_gap <= timeouts::kMaxPayloadGap);
+}
+
+bool PrefillCore::can_delay(const Job& job, Duration delay, double work) const {
+  return !job.is_urgent && job.max_delay > delay && can_interrupt(job, work);
 }
 
 PrefillCore::Position PrefillCore::find_position(const Job& job, double work, Duration service_time,
@@ -229,8 +245,8 @@ PrefillCore::Position PrefillCore::find_position(const Job& job, double work, Du
         job.priority == other.priority ? is_shorter : job.priority < other.priority;
     const Duration reserved_delay = is_cached_turn ? other.urgent_delay : other.reserved_delay;
     const bool overtakes = job.is_urgent
-                               ? can_delay(other, service_time)
-                               : precedes && can_delay(other, service_time + reserved_delay);
+                               ? can_delay(other, service_time, work)
+                               : precedes && can_delay(other, service_time + reserved_delay, work);
     if (!overtakes) break;
     position.work_ahead -= other.remaining_work;
   }

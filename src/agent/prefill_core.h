@@ -75,6 +75,8 @@ class PrefillCore final : public AgentCore {
     Duration chunk_slack{};
     /// The end of its latest chunk, or 0 before the first.
     std::size_t submitted_end = 0;
+    /// That of its longest chunk.
+    double chunk_work = 0;
     TimePoint next_chunk_deadline = TimePoint::max();
     /// Sums over the steps that have computed a part of it.
     double step_work = 0;
@@ -131,7 +133,9 @@ class PrefillCore final : public AgentCore {
   void emit_history_event(std::string_view name, const Handoff& history,
                           std::string_view reason = {}) const;
 
-  [[nodiscard]] bool can_delay(const Job& job, Duration delay) const;
+  /// Whether a step of a job with `work` left fits between two chunks of `job` without a stall.
+  [[nodiscard]] bool can_interrupt(const Job& job, double work) const;
+  [[nodiscard]] bool can_delay(const Job& job, Duration delay, double work = 0) const;
   /// An urgent job overtakes the others from the back, until one cannot wait any longer. Any other
   /// job overtakes only those of a lower priority, and much longer ones of its own.
   [[nodiscard]] Position find_position(const Job& job, double work, Duration service_time,

@@ -84,6 +84,22 @@ TEST_F(Prefill, OvertakenPromptGoesFirstIfAnotherLongStepWouldStallItsLoad) {
   }
 }
 
+TEST_F(Prefill, OnlyOneShortStepInterruptsAPromptWithVeryLongSteps) {
+  const RequestId started = add_job({.token_count = 5000});
+  const PrefillChunk first_chunk{started, 0, 900};
+  agent_->start_prefill_step({&first_chunk, 1});
+  const RequestId short_job = add_job({.token_count = 450});
+  const RequestId other_short_job = add_job({.token_count = 550});
+  const RequestId long_job = add_job({.token_count = 900, .is_urgent = true});
+  EXPECT_THAT(agent_->get_prefill_order(4),
+              ElementsAre(short_job, other_short_job, started, long_job));
+  const PrefillChunk short_chunk{short_job, 0, 450};
+  agent_->start_prefill_step({&short_chunk, 1});
+  world_.run_for(900ms);
+  agent_->finish_prefill_step();
+  EXPECT_THAT(agent_->get_prefill_order(1), ElementsAre(started));
+}
+
 TEST_F(Prefill, CompilationInItsOnlySpeedSampleIsForgotten) {
   options_.agent = create_options();
   options_.agent.initial_unit_time.reset();

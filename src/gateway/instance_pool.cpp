@@ -95,7 +95,7 @@ void InstancePool::set_listing(const std::string& address, const Instance::Listi
   entry->second->listing_.is_excluded |= was_excluded && !listing.is_healthy;
   if (was_excluded && listing.is_healthy) {
     selector_.get_outlier_detector().record_readmission(runtime_.get_time(), listing.domain);
-    symptoms_.record_readmission(listing.domain.pod);
+    symptoms_.record_readmission(runtime_.get_time(), listing.domain.pod);
   }
   update_selector(*entry->second);
   request_check(*entry->second);

@@ -20,6 +20,7 @@ constexpr int kMaxImpairmentBurst = 3;
 void PodSymptoms::record_symptom(TimePoint now, const std::string& pod,
                                  policy::InstanceId instance_id) {
   Pod& state = pods_[pod];
+  if (now < state.grace_end) return;
   state.expiry_times[instance_id] = now + kSymptomLifetime;
   if (state.expiry_times.size() < kMinInstanceCount || state.impairment_start ||
       state.refill_time > now + (kMaxImpairmentBurst - 1) * kImpairmentInterval) {
@@ -38,6 +39,10 @@ void PodSymptoms::record_success(TimePoint now, const std::string& pod) {
   if (entry == pods_.end() || entry->second.expiry_times.empty()) last_success_time_ = now;
 }
 
+void PodSymptoms::record_readmission(TimePoint now, const std::string& pod) {
+  (pods_[pod] = {}).grace_end = now + kSymptomLifetime;
+}
+
 void PodSymptoms::expire_symptoms(TimePoint now, std::size_t pod_count) {
   std::size_t affected_count = 0;
   for (auto& [name, pod] : pods_) {
@@ -48,7 +53,7 @@ void PodSymptoms::expire_symptoms(TimePoint now, std::size_t pod_count) {
   }
   std::erase_if(pods_, [now](const auto& entry) {
     return entry.second.expiry_times.empty() && !entry.second.silence_expiry_time &&
-           entry.second.refill_time <= now;
+           std::max(entry.second.refill_time, entry.second.grace_end) <= now;
   });
   are_many_affected_ = affected_count > 1 && 3 * affected_count > pod_count;
 }

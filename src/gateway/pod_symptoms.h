@@ -23,8 +23,9 @@ class PodSymptoms {
   void record_silence(TimePoint now, const std::string& pod);
   /// A handoff of the pod was on time.
   void record_success(TimePoint now, const std::string& pod);
-  /// The pod has passed its probes after an outage, which explains its symptoms.
-  void record_readmission(const std::string& pod) { pods_.erase(pod); }
+  /// The pod has passed its probes after an outage, which explains its symptoms. It also explains
+  /// the next ones, from the steps that were open during the outage.
+  void record_readmission(TimePoint now, const std::string& pod);
   /// Call it at each tick.
   void expire_symptoms(TimePoint now, std::size_t pod_count);
 
@@ -43,6 +44,8 @@ class PodSymptoms {
     /// A token bucket for its impairments, which is full from this time on.
     TimePoint refill_time;
     std::optional<TimePoint> silence_expiry_time;
+    /// Earlier symptoms do not count.
+    TimePoint grace_end;
   };
 
   /// It is empty in a fleet that has been healthy for some minutes.

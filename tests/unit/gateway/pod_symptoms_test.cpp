@@ -71,7 +71,9 @@ TEST_F(Symptoms, PodThatOftenHasThemIsImpairedOnceAMinuteUntilAReadmission) {
   EXPECT_TRUE(try_impair_pod("a"));
   advance_time(1s);
   EXPECT_FALSE(try_impair_pod("a"));
-  symptoms_.record_readmission("a");
+  symptoms_.record_readmission(now_, "a");
+  EXPECT_FALSE(try_impair_pod("a"));
+  advance_time(500ms);
   EXPECT_TRUE(try_impair_pod("a"));
 }
 

@@ -4,7 +4,7 @@
 Two targets exceed the brief: 256 pods with 100,000 chat streams at 3,000 turns/s, and 128 pods with 30,000 streams of long sessions.
 `large_chat.json` and `large_agents.json` state them, and **neither has run**. 30,000 streams took about 20 of 32 cores, and 3,000 turns/s on 2,848
 engine processes about 24, so each has a `_turns` variant with the whole fleet and turn rate, and short answers.
-All runs below have timed devices and at most 16 bytes for each token. They precede the gateway's relay threads, and `bench` checked every output.
+All runs below have timed devices and at most 16 bytes for each token. Only those of 01c01e3 have the gateway's relay threads. `bench` checked every output.
 `scripts/summarize-scale-run.sh` prints their figures.
 
 ## 30,000 streams lose decode workers
@@ -19,12 +19,19 @@ All runs below have timed devices and at most 16 bytes for each token. They prec
 
 The bound of 1 s plus the uncached prefill holds even without the second term.
 
+## Agents
+`large_agents_turns.json` passed its one run (01c01e3, seed 604), at 984 turns/s with 95.7% of the tokens cached and at most 1,073 streams.
+All 37,410 requests were correct, without a refusal, false verdict or violation. It computed 1.04 tokens for each new one.
+Fault goodput was 12 of 13 for kills, 6 of 7 for pauses and 19 of 20 for drains, without a baseline. The nodes took 13.5 cores on average, with the preload.
+
 ## What broke first with 256 pods
 1. **The start took 13 to 42 s.** Until it was ready, each node copied its view of the fleet 40 times a second. With an interval that follows the fleet's size, it took 8 s (one run).
 2. **A second run could not start.** The first had left every ephemeral port in TIME_WAIT, and the launcher reserves 11,400 ports. It now takes ports below that range if it must.
 3. **A fast rolling replacement overloads the machine.** With 5 pods and 16 decode workers a second, both versions collapsed as below. Every engine process
    parses every change of every pod from three trackers, so on one machine a change costs the fleet's size. We infer that cause from the timing, without a profile.
-   The shipped scenarios replace one pod a second. **That rate has not run at this size.**
+   **That is not the whole cause.** The shipped scenario replaces one pod a second, and its one run (01c01e3, seed 604, 24 CPU-seconds withheld) collapsed too,
+   with false verdicts from 14 s, before the roll. It had 10,608 refusals of 113,905, 61,573 fallbacks, 1,192 false verdicts and 19 violations of the recovery check,
+   and no failed request or wrong output. The fleet did not recover while the traffic lasted.
 
 | `large_chat_turns.json` with the fast roll, seed 602, one run each | 47371c4 | With update batches |
 |---|---|---|

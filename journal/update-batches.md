@@ -59,5 +59,16 @@ So the tick and the polls gain 0.11 cores, and the batches 0.08 to 0.15. **The t
 fleet's turns, by about 11 us each. Every gateway applies about 16 key changes for each turn, and each is two cache misses: 0.05 cores (computed).
 Only a sharded index removes that. It would be worth its lookups from about 50,000 turns/s.
 
+**Placement,** in `simulate_sessions` with 12 gateways and three seeds, direct against always batched, before second attempts were exempted:
+
+| | Direct | Batched |
+|---|---|---|
+| Chats: computed over new tokens; TTFT p99, ms | 1.27-1.28; 214-220 | 1.27; 222-225 |
+| Agents that lose a quarter of the pods: the same | 1.13-1.14; 3,005-3,462 | 1.12-1.14; 3,556-3,960 |
+| Their affected turns: good; TTFT p99, ms | 100%; 797-929 | 100%; **828-1,605** |
+
+Hits are unchanged, and **the tails are worse**. That is why a queued second attempt now goes to all gateways at once. Its gain is not measured, and
+the same comparison of `simulate_rescue` did not finish in its time limit.
+
 **Wrong guesses.** We expected messages to be nearly all of the cost, and the tick was a quarter. Looking up all keys of a change before applying them, so that
 their cache misses overlap, gained nothing that one run on a busy machine could show, and was dropped.

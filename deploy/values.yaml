@@ -12,6 +12,8 @@ drainSeconds: 1800
 # Keys of docs/cli.md, for the trackers, the gateways and the fake model.
 settings:
   ranks_per_pod: 2
+  # Raise it with the gateways' CPU request. Without it, a gateway counts its machine's CPUs.
+  gateway_threads: 2
 
 # Each key names one model's Deployments. `prefill` and `decode` override `engines` for that model.
 models:

@@ -29,7 +29,7 @@ spec:
   template:
     metadata:
       labels: {app.kubernetes.io/name: kvhandoff, app.kubernetes.io/component: gateway}
-      annotations: {"checksum/settings":"1be1ae3313bc38c4"}
+      annotations: {"checksum/settings":"6170ef3ef7a7cd40"}
     spec:
       terminationGracePeriodSeconds: 1810
       automountServiceAccountToken: false

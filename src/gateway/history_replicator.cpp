@@ -50,7 +50,7 @@ class HistoryReplicator::Copy {
   Copy(Context& context, const Prompt& prompt, std::string id, const policy::Choice& choice)
       : id_(std::move(id)),
         keys_(prompt.keys),
-        body_(join_body(prompt.request), id_, /*hashes_prefixes=*/false),
+        body_(prompt.request, id_, /*hashes_prefixes=*/false),
         placement_(context, body_.get_model(), keys_, prompt.token_count),
         recorder_(context.runtime, context.options, id_),
         scope_{context, id_, body_, placement_, attempts_, recorder_},
@@ -128,7 +128,8 @@ void HistoryReplicator::add_prompt(const EngineRequest& body, const std::string&
     if (entry != prompts_by_last_key_.end()) remove_prompt(entry->second);
   }
   const std::size_t tolerated_tokens = token_count * kToleratedPrefillTime / prefill_time;
-  prompts_.push_back({body.create_prefill_request({}), request_id, body.get_model(),
+  // A shared part would keep all of the client's body alive, beyond what `body_bytes_` counts.
+  prompts_.push_back({join_body(body.create_prefill_request({})), request_id, body.get_model(),
                       select_recorded_keys(keys), token_count, token_count - tolerated_tokens,
                       count_outages(), context_.runtime.get_time() + kMinIdleTime});
   prompts_by_last_key_[keys.prefill_keys.back()] = std::prev(prompts_.end());

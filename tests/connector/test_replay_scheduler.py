@@ -118,6 +118,7 @@ def test_seeded_replay_needs_a_stateless_sampler(
     run_until(lambda: request.response.is_finished, engine)
     assert request.response.request.status == RequestStatus.FINISHED_ERROR
     assert request.response.request.num_output_tokens == 0
+    finish_replay(start_local_replay(gateway, engine))
 
 
 def test_grammar_gets_each_token_and_may_reject_one(gateway):

@@ -1,5 +1,8 @@
 """A prefill instance loads the history of a conversation from an instance that caches it."""
 
+import re
+from pathlib import Path
+
 import pytest
 
 from support.client import create_prompt
@@ -203,3 +206,19 @@ def test_history_is_computed_again_if_its_transfer_is_off(start_cluster):
     cluster.events.assert_absent("history_load")
     cluster.events.assert_absent("decode_readmit")
     cluster.assert_promises()
+
+
+@pytest.mark.heavy
+def test_gateway_keeps_no_unused_part_of_a_body_with_a_history(start_cluster):
+    cluster = start_cluster(**SETTINGS, prefill_us_per_token=500)
+    status_path = Path(f"/proc/{cluster.get_processes()['gateway/0']['pid']}/status")
+    request_count, member_bytes = 24, 16_000_000
+    history = create_prompt(HISTORY_TOKENS)
+    for _ in range(request_count):
+        cluster.complete(
+            prompt=history + create_prompt(500),
+            timeout_ms=TIMEOUT_MS,
+            kv_transfer_params={"padding": "x" * member_bytes},
+        )
+    resident_kib = int(re.search(r"VmRSS:\s*(\d+)", status_path.read_text())[1])
+    assert resident_kib * 1024 < request_count * member_bytes / 2

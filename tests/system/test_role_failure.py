@@ -1,5 +1,6 @@
 """Failures of decode workers, gateways and trackers, and planned restarts."""
 
+import functools
 from collections import Counter
 
 import pytest
@@ -10,6 +11,11 @@ from support.promises import PROMISE_MS, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until, wait_until
 
 LOSS_ACTIONS = ["kill", "pause", "partition"]
+
+
+@pytest.fixture(params=[1, 2], ids=["one_thread", "relay_threads"])
+def start_cluster(start_cluster, request):
+    return functools.partial(start_cluster, gateway_threads=request.param)
 
 
 @pytest.mark.parametrize("action", [*LOSS_ACTIONS, "restart"])

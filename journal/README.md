@@ -29,6 +29,9 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [Planning history loads](history-plans.md)
 - [A wrong history must change the fake model's text](fake-history-state.md)
 - [History loads inside vLLM](vllm-history-loads.md)
+- [Restoring the second copy of a history](history-copies.md)
+- [The estimate of a route on real vLLM](route-estimate.md)
+- [The slowest requests in flight, with real step times](slowest-requests.md)
 
 ## Liveness
 
@@ -82,6 +85,10 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [Finding decode workers that a gateway cannot use](worker-rotation.md)
 - [The time of a chat turn on vLLM](chat-turn.md). Its rule for local suffixes is **superseded** by [history-in-place.md](history-in-place.md).
 - [Auditing the rules of the policy, the agents and the gateway](serving-rule-audit.md)
+- [Overload with conversations](conversation-overload.md)
+- [Waiting instead of refusing](waiting-instead-of-refusing.md)
+- [The limits of an instance](instance-limits.md)
+- [Time that a request itself needs](request-time.md)
 
 ## Gateway
 
@@ -100,6 +107,11 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [A request whose tools vLLM runs is not repeated](requests-with-side-effects.md)
 - [Second decode attempts](decode-hedging.md)
 - [Replaying a stream's tokens inside vLLM](stream-replay.md)
+- [A gateway on several cores](gateway-threads.md)
+- [What a gateway pays for the other gateways' turns](update-batches.md)
+- [Several models, and several versions of one](several-models.md)
+- [Phases, causes and spans](request-phases-and-spans.md)
+- [One scaling signal for each role](scaling-signal.md)
 
 ## vLLM connector
 
@@ -118,6 +130,7 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [A wheel that loads next to PyTorch](wheel.md)
 - [The instance turns every abort into an error](aborts-fail-in-the-instance.md)
 - [Accepting only compared architectures](compared-architectures.md)
+- [Supporting vLLM 0.36 beside 0.33](vllm-0.36.md)
 
 ## Cluster, tests and checks
 
@@ -141,3 +154,5 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [Independent review of the single serving path](independent-review-serving-path.md)
 - [An oracle for requests whose decode worker fails](failover-oracle.md)
 - [System tests on timed devices](system-tests-on-timed-devices.md)
+- [The Helm chart](helm-chart.md)
+- [The large targets on one machine](large-scenarios.md)

@@ -5,6 +5,7 @@
 #include <boost/beast/core/string.hpp>
 #include <boost/json/monotonic_resource.hpp>
 #include <cstring>
+#include <mutex>
 
 #include "gateway/openai/python_json.h"
 #include "gateway/openai/request_headers.h"
@@ -98,14 +99,33 @@ bool is_batch(const json::object& fields) {
   return elements != nullptr && elements->size() > 1 && !elements->front().is_number();
 }
 
+/// Hold the result while the JSON values of `body` exist. They can take 35 times its size, so all
+/// threads together have those of only one dense body. Any other body takes no lock.
+std::unique_lock<std::mutex> lock_dense_body(std::string_view body) {
+  constexpr std::size_t kMaxUncountedBytes = std::size_t{1} << 20;
+  constexpr std::ptrdiff_t kMaxValueCount = std::ptrdiff_t{1} << 19;
+  static std::mutex mutex;
+  const auto may_precede_value = [](char byte) {
+    return byte == ',' || byte == '[' || byte == '{';
+  };
+  if (body.size() <= kMaxUncountedBytes ||
+      std::ranges::count_if(body, may_precede_value) <= kMaxValueCount) {
+    return {};
+  }
+  return std::unique_lock(mutex);
+}
+
 }  // namespace
 
 bool requests_beam_search(const http::Request& request) {
   constexpr std::string_view kKey = "use_beam_search";
   // The search for the name spares other requests a second parse.
-  return (request.path == kCompletionsPath || request.path == kChatPath) &&
-         ::memmem(request.body.data(), request.body.size(), kKey.data(), kKey.size()) != nullptr &&
-         is_true(parse_python_json(request.body).fields, kKey);
+  if ((request.path != kCompletionsPath && request.path != kChatPath) ||
+      ::memmem(request.body.data(), request.body.size(), kKey.data(), kKey.size()) == nullptr) {
+    return false;
+  }
+  const std::unique_lock lock = lock_dense_body(request.body);
+  return is_true(parse_python_json(request.body).fields, kKey);
 }
 
 bool has_hosted_tool(std::string_view path, const json::object& fields) {
@@ -133,6 +153,7 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
       body_(request.share_body()),
       relay_thread_(request.relay_thread),
       router_parameters_(std::move(router_parameters)) {
+  const std::unique_lock lock = lock_dense_body(body_.text);
   json::monotonic_resource memory(body_.text.size() + body_.text.size() / 4);
   const bool is_shared = body_.text.data() == request.body.data();
   const http::JsonBody parsed = parse_python_json(

@@ -85,6 +85,10 @@ The full scenario ran once each with seed 601, while the hypervisor withheld 527
 
 The full runs fell behind in different phases, with dispatches up to 900 ms late, so they compare nothing. We attribute that to the withheld time, and did not prove it.
 
+**The final code,** dd2a64a, ran the full scenario once, with seed 602 and 7 CPU-seconds withheld. Its worst kinds were kills (95.3%) and pauses (96.1%),
+which are no better than before. A quarter of the hosts gave 97.5%, a slow link 99.3% and slow compute 97.4%; docs/benchmarks.md has the others.
+Of the 78 misses, 42 were rescued again over 330 ms later, apparently after another fault, and 18 were slow local prefills. No old run alternated with it.
+
 ## What failed
 | Option | Result |
 |---|---|

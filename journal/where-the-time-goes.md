@@ -1,5 +1,73 @@
 # Where the time goes
 
+## Agents on a new seed: 227d107
+
+These are three runs of the next section's commands with `--seed 801`, each beside its own baseline on the other 16 cores. The load is 61%.
+None of the six had a wrong output, failed request, violation or false verdict. **Run 3 and the baseline of run 2 each refused one of 25,252 requests.**
+Their records were not kept, so the cause is unknown. The hypervisor withheld 8, 2 and 2 CPU-seconds.
+The limit and the units are as in the next section, and these runs too say nothing about a real network.
+
+| Median; mean; slowest | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| **TTFT of all turns**, about 22,445 after the warm-up | 181; 323; 2,771 | 181; 321; 2,598 | 181; 321; 2,405 |
+| Its limit | 141; 279; 2,032 | 141; 279; 1,963 | 141; 279; 1,775 |
+| Attempts that failed, with their detection | 0; 1; 128 | 0; 1; 78 | 0; 1; 92 |
+| History load | 2; 3; 4 | 2; 3; 3 | 2; 3; 3 |
+| Queue for a device | 2; 24; 505 | 2; 23; 426 | 2; 23; 436 |
+| Prefill, with the steps that interrupt it | 150; 289; 2,127 | 150; 290; 2,086 | 150; 289; 1,866 |
+| **TTFT of the affected turns** | 176; 395; 10,256 | 203; 350; 4,292 | 194; 357; 7,025 |
+| Its limit | 138; 277; 6,082 | 154; 262; 2,334 | 141; 260; 3,629 |
+| Attempts that failed, with their detection | 0; 73; 4,145 | 0; 47; 1,937 | 0; 53; 3,193 |
+| History load | 4; 5; 4 | 4; 5; 0 | 4; 5; 2 |
+| Queue for a device | 0; 20; 11 | 0; 18; 17 | 0; 20; 60 |
+| Prefill, with the steps that interrupt it | 151; 292; 6,092 | 170; 276; 2,335 | 152; 273; 3,767 |
+| **Session goodput** | 98.4% of 436 | 98.9% of 450 | 98.9% of 470 |
+
+The other phases add a mean of 5 ms. In each run, 99.9% of the unaffected turns were within 1 s of the baseline.
+
+| After a kill: when half, 90% and all had finished | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Gateways and decode workers know the verdict | 9, 14, 19 | 7, 9, 12 | 7, 10, 18 |
+| The 45, 48 and 48 requests in flight have left the pod | 8, 12, 16 | 7, 11, 14 | 6, 11, 15 |
+| They have their first token; 45, 47 and 47 had at most 500 ms added | 353, 4,459, 9,497 | 439, 2,538, 5,389 | 350, 3,020, 6,836 |
+| From the fault's end, the seven pods serve a transfer again | 510, 1,199, 1,199 | 454, 797, 797 | 409, 1,718, 1,718 |
+
+| Devices, over the whole run | Range of the three runs |
+|---|---|
+| Ranks computing: mean; 10th and 90th percentile | 63%; 53-54%, 77-78% |
+| Decode devices in decode steps; in prefill | 39-40%; at most 0.1% |
+| Host CPUs of ranks, decode workers, gateways, trackers | 1.1, 1.0-1.1, 0.8, 0.1 cores |
+
+### Why the slowest turns were slowest
+
+26, 22 and 20 turns were refused or took over 1 s longer than in the baseline. 66 of those 68 were first turns. By their largest delay:
+
+| Cause | Turns in runs 1, 2 and 3 |
+|---|---|
+| It waited in a rank's queue, without a failed attempt | 11, 13, 8 |
+| A kill discarded its first attempt, up to 9 s after its arrival | 7, 5, 5 |
+| Other work overtook it, without a failed attempt on a rank | 7, 4, 5 |
+| Other work overtook its local prefill, after a fallback for its deadline | 1, 0, 0 |
+| It was refused | 0, 0, 1 |
+| A second turn computed its history again | 0, 0, 1 |
+
+**The limit is still the lost progress of a long prefill.** In each run, the discarded attempts equal the misses of session goodput in number.
+For the slowest affected turns, the failed attempt is 94% or more of the time above their limit.
+
+### Against 274a0e1
+
+That is one run with another seed, at 63% load and with 57 CPU-seconds withheld, so small differences cannot be attributed to the code.
+No older commit was run with seed 801.
+
+| | 274a0e1, one run | 227d107, three runs |
+|---|---|---|
+| Session goodput | 98.4% | 98.4-98.9% |
+| TTFT over its limit: mean of all turns; slowest affected turns | 1.18; 2.0 | 1.15-1.16; 1.7-1.9 |
+| Requests in flight with at most 500 ms added | 35 of 41 | 139 of 141 |
+| Largest share of a decode worker's time in prefill | 18% | 0.2-4.7% |
+| Median time until a restarted pod serves a transfer | 192 ms | **409-510 ms** |
+| Refused requests, with the baselines | 0 of 54,550 | **2 of 151,512** |
+
 ## Agents with history loads: 274a0e1
 
 This is one run and its baseline without faults, at the same time, each on 16 of a virtual machine's 32 cores, with a seed that nothing was tuned to.

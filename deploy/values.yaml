@@ -65,7 +65,7 @@ gateways:
   replicas: 2
   args: []
   env: []
-  # The memory covers 3 GiB of request bodies, which is the most that a gateway accepts.
+  # The memory covers the 3 GiB of request bodies that a gateway accepts, and their parsing.
   resources:
     requests: {cpu: "2", memory: 6Gi}
     limits: {memory: 6Gi}

@@ -50,6 +50,7 @@ spec:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: DoNotSchedule
+          nodeTaintsPolicy: Honor
           labelSelector: {matchLabels: {app.kubernetes.io/name: kvhandoff, app.kubernetes.io/component: tracker}}
       containers:
       - name: tracker

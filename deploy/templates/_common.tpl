@@ -62,6 +62,7 @@ spec:
     - maxSkew: 1
       topologyKey: kubernetes.io/hostname
       whenUnsatisfiable: {{ .mustSpread | default false | ternary "DoNotSchedule" "ScheduleAnyway" }}
+      nodeTaintsPolicy: Honor
       labelSelector: {matchLabels: {{ include "kvhandoff.labels" .component }}}
   {{- range $key, $value := dict "nodeSelector" .values.nodeSelector "tolerations" .values.tolerations "imagePullSecrets" .root.Values.imagePullSecrets }}
   {{- if $value }}

@@ -8,4 +8,7 @@ with seven threads, against 2,376 MiB before relay threads. The chart's limit is
 **Fix.** A body of over 1 MiB with more than half a million possible values is parsed under one lock for the process.
 A limit on values would refuse bodies that earlier releases accept, and any useful one times 16 threads is still gigabytes.
 
-**Cost.** A thread that waits for the lock relays no tokens meanwhile.
+**Cost.** A thread that waits for the lock relays no tokens meanwhile. The owner thread can wait too, for a proxied prefill or a history copy,
+and parses forwarded routes without the lock. Commas inside strings count, so a large CSV prompt takes it needlessly.
+
+The tester's script then gave 2,483 MiB, in one run. No test covers it, because the script needs 12 GiB.

@@ -4,7 +4,7 @@
 has closed it. Since [the route estimate](../route-estimate.md) learns intake times, a busy gateway can prefill one of its prompts
 locally, with the reason `short_prefill` and no pod. That does not touch the socket. It happened in 2 of 114 runs on oversubscribed CPUs.
 
-**Fix.** The guard counts only fallbacks from the paused pod. The workload and the bounds are unchanged.
+**Fix.** The guard ignores that reason. A first fix ignored all other pods too, which a reviewer found weaker. The workload and the bounds are unchanged.
 
 **A second cause remains.** The gateway can hold the last requests, or avoid the silent pod, before 14 have gone there. Then the set-up fails.
 

@@ -32,7 +32,7 @@ class HistoryReplicator {
   class Copy;
 
   struct Prompt {
-    /// Asks for one token, and shares its text with the body that the client sent.
+    /// Asks for one token, and owns its text.
     http::Request request;
     std::string request_id;
     std::string model;

@@ -157,7 +157,7 @@ def test_worker_that_hangs_before_it_calls_the_connector_shows_a_stall(watched_p
     engine, statuses = watched_prefill
     engine.submit_request(PROMPT, 1, {"do_remote_decode": True})
     engine.execute_model(engine.scheduler.schedule())
-    run_until(lambda: has_stalled(statuses), timeout=5)
+    run_until(lambda: has_stalled(statuses), timeout=3)
 
 
 @pytest.mark.usefixtures("hanging_model_runner")

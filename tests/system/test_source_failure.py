@@ -192,8 +192,9 @@ def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(
         dispatches = cluster.events.find_written("dispatch", fault_ms)
         if sum(dispatch.get("pod") == "pod/0" for dispatch in dispatches) >= 14:
             return True
-        # A fallback from that pod would close the socket before it is full.
-        assert not cluster.events.find_written("fallback", pod="pod/0")
+        # A fallback would close the socket before it is full, unless it has had no pod.
+        fallbacks = cluster.events.find_written("fallback")
+        assert not [each for each in fallbacks if each["reason"] != "short_prefill"]
         # Requests that only wait in the gateway fill no socket, and would overload the worker.
         if len({dispatch["request_id"] for dispatch in dispatches}) >= len(held):
             held.extend(cluster.start_completion(**options) for _ in range(2))

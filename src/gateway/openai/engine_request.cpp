@@ -99,8 +99,8 @@ bool is_batch(const json::object& fields) {
   return elements != nullptr && elements->size() > 1 && !elements->front().is_number();
 }
 
-/// Hold the result while the JSON values of `body` exist. They can take 35 times its size, so all
-/// threads together have those of only one dense body. Any other body takes no lock.
+/// Hold the result while the JSON values of `body` exist. They can take 35 times its size, so the
+/// relay threads together have those of only one dense body. Any other body takes no lock.
 std::unique_lock<std::mutex> lock_dense_body(std::string_view body) {
   constexpr std::size_t kMaxUncountedBytes = std::size_t{1} << 20;
   constexpr std::ptrdiff_t kMaxValueCount = std::ptrdiff_t{1} << 19;

@@ -76,3 +76,18 @@ taken before the truncation.
   on the batch. MLA is therefore compared by bytes.
 - vLLM's CPU kernel for Mamba-2 fails with prefix caching, so prefix hits on a recurrent state are tested
   with Qwen3-Next.
+
+These deployments have run with real engines on the CPU, behind the gateway and vllm-router, and after a prefix hit, a preemption and a hang
+during the transfer (`tests/vllm_fleet/test_deployments.py`).
+
+| Feature | Deployments |
+|---|---|
+| Data parallelism without experts | 2 ranks on each side, staged |
+| Data parallelism with experts | 2 ranks on each side, with external load balancing; and with internal, EAGLE3 and staging. Hybrid and multi-port load balancing and `--enable-expert-parallel` have not run. |
+| Speculation: `eagle`, `eagle3`, `mtp`, `draft_model`, `dflash` | Each method. EAGLE3 and DFlash are staged. As many proposals are accepted as after local prefill. |
+| MTP with several modules | Once, with 3 modules of GLM-4 MoE, staged and not. |
+| Unequal tensor parallelism | 1 to 4 ranks with 2 KV heads; 1 to 2 with EAGLE; 2 to 1, staged |
+| MLA | 1 to 4 ranks; 2 to 2, staged. By bytes and with a paused rank only (`test_latent_attention.py`). Sparse MLA does not run on a CPU. |
+| DeepSeek-V4's compressed attention | 1 to 1 rank; 2 to 2, staged. With a paused rank instead of a hang, and without speculation (`test_compressed_attention.py`). |
+| Sliding windows and chunked local attention | Gemma 3, 1 to 2 ranks, staged. Llama 4, once. |
+| Mamba-2, Qwen's Gated DeltaNet and short convolutions (LFM2) | Granite 4, 1 to 2 ranks, without prefix caching. Qwen3-Next, 2 to 1, staged, in bfloat16: by its pages and its first token. |

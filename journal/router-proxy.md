@@ -25,6 +25,9 @@ attempts are the gateway's own. What differs:
   because nobody would cancel them if the router called no decode instance.
 - The port checks no API key, since the router sends its client's. So it listens only on loopback, and
   connects only to addresses from an agent's hello.
+- `GET /health` of a lost prefill instance gets 200, or the router would stop sending the requests that the proxy can still place.
+  The proxy knows such an address from its agent or from a prefill request. While it has no prefill instance, as after its
+  own restart, any unknown address counts as one until it gets a decode request.
 
 ## Wrong guesses
 

@@ -53,8 +53,6 @@ struct SourceOptions {
   /// The most payload that one connection sends ahead of the consumer's acknowledgement. It bounds
   /// what a small load waits behind, and throughput is at most this much for each round trip.
   std::size_t window_bytes = std::size_t{8} << 20;
-  /// Has no effect. Memory is sent by reference wherever it can be taken back, and else copied.
-  bool borrow_caller_memory = false;
   /// Returns each pooled block as soon as the consumer has acknowledged all of it. With
   /// `BlockPool::reserve`, an offer then touches about one window of memory, whatever its size. It
   /// is off by default because the producer must not access a block that it has wholly published.

@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 
 from kvhandoff import _native
 from kvhandoff._events import EventDispatcher, EventHandler
-from kvhandoff._node import Node, Transport, set_options
+from kvhandoff._node import Node, set_options
 
 
 class FleetWatcher(Node[_native.FleetWatcher]):
@@ -60,7 +60,7 @@ class Tracker(Node[_native.Tracker]):
     """One voter on the liveness of pods, as `kvhandoff tracker` runs it.
 
     The arguments are those of `TrackerOptions` in kvhandoff/tracker.h, and None keeps its default.
-    `transport` has no effect: a tracker probes over TCP, and needs no RDMA device.
+    It probes over TCP, so it needs no RDMA device.
     """
 
     def __init__(
@@ -72,7 +72,6 @@ class Tracker(Node[_native.Tracker]):
         failure_scope: _native.FailureScope | None = None,
         heartbeat_timeout: float | None = None,
         group: int | None = None,
-        transport: Transport = "tcp",
         on_event: EventHandler | None = None,
     ) -> None:
         events = EventDispatcher(on_event)
@@ -86,6 +85,6 @@ class Tracker(Node[_native.Tracker]):
             group=group,
             event_queue=events.queue,
         )
-        runtime = _native.Runtime("tcp" if transport == "rdma" else transport, (), events.queue)
+        runtime = _native.Runtime("tcp", (), events.queue)
         super().__init__(_native.Tracker(runtime, options), events)
         self.address = self._get_native().get_address()

@@ -87,7 +87,6 @@ class Source(TransferNode[_native.Source]):
         claim_timeout: float | None = None,
         consumer_timeout: float | None = None,
         window_bytes: int | None = None,
-        borrow_caller_memory: bool | None = None,
         is_decode_pod: bool = False,
         transport: Transport = "tcp",
         rdma: _native.RdmaOptions | None = None,
@@ -112,7 +111,6 @@ class Source(TransferNode[_native.Source]):
             claim_timeout=claim_timeout,
             consumer_timeout=consumer_timeout,
             window_bytes=window_bytes,
-            borrow_caller_memory=borrow_caller_memory,
             is_decode_pod=is_decode_pod,
         )
         rdma = rdma or _native.RdmaOptions()

@@ -112,8 +112,7 @@ void bind_source(py::module_& module) {
       .def_readwrite("claim_timeout", &SourceOptions::claim_timeout)
       .def_readwrite("consumer_timeout", &SourceOptions::consumer_timeout)
       .def_readwrite("is_decode_pod", &SourceOptions::is_decode_pod)
-      .def_readwrite("window_bytes", &SourceOptions::window_bytes)
-      .def_readwrite("borrow_caller_memory", &SourceOptions::borrow_caller_memory);
+      .def_readwrite("window_bytes", &SourceOptions::window_bytes);
 
   ThreadedClass<OfferHandle>(module, "OfferHandle")
       .def(py::init<std::shared_ptr<Completion>>())

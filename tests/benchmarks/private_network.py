@@ -27,7 +27,7 @@ def connect_namespaces(peer: Connection, is_source: bool) -> tuple[str, str]:
     containers of one host. Returns this side's address and device. Call it before any thread."""
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS | CLONE_NEWNET) != 0:
         raise OSError(ctypes.get_errno(), "unshare failed")
-    host = "10.77.0.1" if is_source else "10.77.0.2"
+    host = "192.0.2.1" if is_source else "192.0.2.2"
     # NIXL finds the device in /sys, which shows the namespace of the process that mounted it.
     script = f"mount --make-rprivate / && mount -t sysfs sysfs /sys && {SET_UP_NAMESPACE}"
     if is_source:

@@ -12,11 +12,11 @@ SMALL_RUN = {"handoff_bytes": HANDOFF_BYTES, "handoffs_per_round": 2, "rounds": 
     "flags",
     [
         {},
-        {"memory": "copied", "small_pages": True, "block_bytes": 1000},
-        {"memory": "borrowed", "scatter": True, "block_bytes": 65536},
+        {"memory": "caller", "small_pages": True, "block_bytes": 1000},
+        {"memory": "caller", "scatter": True, "block_bytes": 65536},
         {"ranks": 3, "receive_threads": 2, "sequential": True, "window_bytes": 1},
     ],
-    ids=["pool", "copied", "scattered", "striped"],
+    ids=["pool", "small_pages", "scattered", "striped"],
 )
 def test_every_byte_is_verified(binary, transport, flags):
     output = binary.run("bench-transfer", pairs=2, transport=transport, **SMALL_RUN, **flags)
@@ -26,10 +26,6 @@ def test_every_byte_is_verified(binary, transport, flags):
     assert result["gigabytes_per_second"] > 0
     with_checksum = result["gigabytes_per_cpu_second_with_source_checksum"]
     assert 0 < with_checksum < result["gigabytes_per_cpu_second"]
-
-
-def test_help_names_no_option_that_has_no_effect(binary):
-    assert "borrow_caller_memory" not in binary.run("bench-transfer", "--help").stdout
 
 
 def test_background_handoffs_are_not_counted(binary):

@@ -45,7 +45,9 @@ def test_earlier_settings_start_a_cluster(start_cluster):
     path = RELEASE_DIRECTORY / "settings.toml"
     cluster = start_cluster(**dict.fromkeys(DEFAULT_SETTINGS), config=path)
     settings = json.loads((cluster.run_directory / "cluster.json").read_text())["settings"]
-    assert tomllib.loads(path.read_text()).items() <= settings.items()
+    stored_settings = tomllib.loads(path.read_text())
+    del stored_settings["admission"]  # It selects nothing, so it is dropped.
+    assert stored_settings.items() <= settings.items()
     assert cluster.start_completion().wait_for_end().is_complete
 
 

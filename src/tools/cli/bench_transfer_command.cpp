@@ -61,11 +61,8 @@ void add_data_path_options(CLI::App& command, Settings& settings) {
                      "Traffic class of RoCE packets");
   add_enum_option(command, "--memory", settings.memory_mode,
                   {{"pool", MemoryMode::kPool},
-                   {"caller", MemoryMode::kCaller},
-                   {"copied", MemoryMode::kCaller},
-                   {"borrowed", MemoryMode::kCaller}},
-                  "The library's pool (default), or the caller's memory (caller, or its former "
-                  "names copied and borrowed)");
+                   {"caller", MemoryMode::kCaller}},
+                  "The library's pool (default), or the caller's memory");
   command.add_flag("--scatter", settings.is_scattered,
                    "Put the caller's blocks in random order, as in a paged KV cache");
   command.add_flag("--small-pages", settings.use_small_pages,

@@ -167,10 +167,6 @@ std::vector<SettingDefinition> create_definitions() {
       define_choice("failure_domain", &S::failure_domain,
                     {{"pod", FailureScope::kPod}, {"host", FailureScope::kHost}},
                     "The unit of a verdict"),
-      define_choice(
-          "admission", &S::admission,
-          {{"domain-loss", Admission::kDomainLoss}, {"queue-limit", Admission::kQueueLimit}},
-          "Has no effect; it is accepted so that older settings still load"),
       define_host("listen_host", &S::listen_host,
                   "The address to bind; `up` applies it to the gateways' API only"),
       define_number("port", &S::port, 0, 65535, "The first gateway's port; 0 picks a free one"),
@@ -342,7 +338,9 @@ void apply_setting_text(Settings& settings, std::string_view key, std::string_vi
 }
 
 void apply_stored_setting(Settings& settings, std::string_view key, const json::value& value) {
-  // Files of releases up to 0.3.0 can name the UCX transport, which TCP replaces.
+  // Files of releases up to 0.3.0 can name `admission`, which selects nothing, and the UCX
+  // transport, which TCP replaces.
+  if (key == "admission") return;
   const bool is_ucx = key == "transport" && value == json::value("ucx");
   apply_setting(settings, key, is_ucx ? json::value("tcp") : value);
 }

@@ -19,7 +19,6 @@ namespace kvhandoff::cluster {
 enum class Device { kCpu, kTimed };
 enum class Sharding { kSingle, kStriped };
 enum class Liveness { kDomain, kConnection };
-enum class Admission { kDomainLoss, kQueueLimit };
 
 /// Each member has the name of its key; `get_setting_definitions` describes them. An empty optional
 /// is derived from the other settings and the machine.
@@ -47,7 +46,6 @@ struct Settings {
   std::optional<std::uint32_t> rdma_traffic_class;
   Liveness liveness = Liveness::kDomain;
   FailureScope failure_domain = FailureScope::kPod;
-  Admission admission = Admission::kDomainLoss;
   std::string listen_host = "127.0.0.1";
   std::uint16_t port = 8000;
   std::optional<std::uint64_t> pool_bytes;

@@ -18,7 +18,7 @@ enum class MemoryMode {
   kCaller,
 };
 
-/// docs/benchmarks.md describes each setting under the name of its flag.
+/// `kvhandoff bench-transfer --help` describes each setting under the name of its flag.
 struct Settings {
   std::size_t pair_count = 1;
   /// Source processes in each pair. Every handoff is striped over them.

@@ -75,7 +75,6 @@ TEST(SettingsTest, RelatedSettingsAreValidatedTogether) {
 TEST_F(SettingsFileTest, EverySettingSurvivesBothFormats) {
   Settings original{.prefill_us_per_token = 0.21484375123,
                     .sharding = Sharding::kStriped,
-                    .admission = Admission::kQueueLimit,
                     .pool_bytes = std::uint64_t{1} << 40,
                     .secret_file = "/run/a \"quoted\" name"};
   EXPECT_EQ(parse_file(to_toml(original)), original);

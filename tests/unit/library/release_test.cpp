@@ -108,13 +108,6 @@ TEST_F(Release, PooledPagesAreDetachedFromAPausedReader) {
 TEST_F(Release, CopiedCallerMemoryIsReleasedDespiteAPausedReader) {
   const TestOffer& offer = send_to_paused_consumer(rank_, wrap_caller_memory());
   EXPECT_EQ(events_.count_events("release", "copied"), 1);
-  caller_memory_.fill({});
-  resume_consumer(offer);
-}
-
-TEST_F(Release, BorrowCallerMemoryHoldsNothingForAPausedReader) {
-  Rank& rank = start_rank({.domain = {"host/1", "pod/1"}, .borrow_caller_memory = true});
-  const TestOffer& offer = send_to_paused_consumer(rank, wrap_caller_memory());
   EXPECT_THAT(offer.releases, ElementsAre(false));
   caller_memory_.fill({});
   resume_consumer(offer);

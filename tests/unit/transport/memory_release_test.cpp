@@ -193,7 +193,7 @@ TEST_F(MemoryRelease, LockedPagesOfAnUnpinnedPoolAreDetached) {
 
 TEST_F(MemoryRelease, ResetByAFirewallExposesNoReusedMemory) {
   run_in_private_network([this] {
-    SocketHandoff handoff({.borrow_caller_memory = true});
+    SocketHandoff handoff;
     ASSERT_TRUE(handoff.transfer_blocks(wrap_memory('A')));
     handoff.send_to_paused_consumer(wrap_memory('B'));
     const std::string port = std::to_string(handoff.source->get_address().port);
@@ -208,11 +208,11 @@ TEST_F(MemoryRelease, ResetByAFirewallExposesNoReusedMemory) {
   });
 }
 
-TEST_F(MemoryRelease, BorrowCallerMemoryDoesNotLendASharedMapping) {
+TEST_F(MemoryRelease, SharedMappingIsCopied) {
   void* const mapping =
       ::mmap(nullptr, kTotalBytes, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | MAP_SHARED, -1, 0);
   {
-    SocketHandoff handoff({.borrow_caller_memory = true});
+    SocketHandoff handoff;
     ASSERT_TRUE(handoff.transfer_blocks(wrap_memory('A')));
     handoff.send_to_paused_consumer(
         {MutableBytes(static_cast<std::byte*>(mapping), kTotalBytes), kHandoffLayout.block_bytes});

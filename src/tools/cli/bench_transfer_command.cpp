@@ -60,8 +60,7 @@ void add_data_path_options(CLI::App& command, Settings& settings) {
   command.add_option("--rdma-traffic-class", settings.event_loop.rdma.traffic_class,
                      "Traffic class of RoCE packets");
   add_enum_option(command, "--memory", settings.memory_mode,
-                  {{"pool", MemoryMode::kPool},
-                   {"caller", MemoryMode::kCaller}},
+                  {{"pool", MemoryMode::kPool}, {"caller", MemoryMode::kCaller}},
                   "The library's pool (default), or the caller's memory");
   command.add_flag("--scatter", settings.is_scattered,
                    "Put the caller's blocks in random order, as in a paged KV cache");

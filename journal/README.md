@@ -2,6 +2,7 @@
 
 Each file here records one design decision: the problem, the options with their figures, and the wrong guesses.
 A file describes the code of its day, and [docs/](../docs) describes today's. [bugs/](bugs) has one report for each bug.
+Every tester, reviewer and developer in these files is a language model. The *target fleet* has 64 pods of 8 ranks and 200 decode workers.
 
 ## The main job and its measurement
 
@@ -43,7 +44,7 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [What a closed heartbeat connection proves](tracker-faults.md)
 - [Names, addresses and fingerprints](identity.md)
 - [The stall bound without help from the caller](engine-progress.md)
-- [A rank whose compute hangs](hung-compute.md)
+- [A rank whose compute hangs](hung-compute.md). **Superseded** by [engine-progress.md](engine-progress.md).
 - [Name lookups](name-lookups.md)
 - [Leases on the sources of decode instances](decode-pod-leases.md)
 - [Trackers for 640 pods](tracker-scaling.md)
@@ -68,7 +69,7 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 
 ## Placement, admission and rescues
 
-- [Admission, placement and the order of local prefill](admission.md). **Partly superseded:** the reserve holds, but its switch has no effect.
+- [Admission, placement and the order of local prefill](admission.md). **Partly superseded:** the reserve holds, but its switch is removed.
 - [One admission controller](admission-controller.md)
 - [Refusing work when the bottleneck is not prefill](overload.md). **Superseded** by [admission-controller.md](admission-controller.md).
 - [The overdue limit, and a gateway's own CPU](overdue-limit.md)
@@ -100,7 +101,7 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 - [Failover behind another router](router-proxy.md)
 - [vLLM's other routes, headers and adapters](vllm-routes.md)
 - [Proof that a moved stream is that of one instance](stream-resume.md). **Superseded** by [repeated-streams.md](repeated-streams.md).
-- [A moved vLLM stream had text that no instance generates](repeated-streams.md)
+- [A moved vLLM stream had text that no instance generates](repeated-streams.md). **Superseded** for most streams by [stream-replay.md](stream-replay.md).
 - [The parts of a gateway's request](decode-attempts.md). Its move rules are **superseded** by [decode-hedging.md](decode-hedging.md).
 - [Keep-alive comments](keep-alive-comments.md)
 - [Names that select what runs](request-identity.md)
@@ -116,7 +117,7 @@ A file describes the code of its day, and [docs/](../docs) describes today's. [b
 ## vLLM connector
 
 - [Getting a real vLLM to run without a GPU](vllm-engine.md)
-- [The connector's design](vllm-connector.md)
+- [The connector's design](vllm-connector.md). Its time of the offer is **superseded** by [connector-parts.md](connector-parts.md).
 - [Overlapping vLLM's prefill with the transfer](connector-parts.md)
 - [When the connector frees a page](page-lifetime.md)
 - [Unequal rank counts and cache groups](cache-layouts.md)

@@ -46,5 +46,5 @@ BBR explains most of the difference here. Under Reno the paired difference is 5%
 ## Passing the consumer's socket stays
 `peer_socket.cpp` helps only inside one network namespace. That includes engines that share a machine with
 host networking. Without it they would copy, at [1.74 instead of 2.45](revocable-sends.md) GB per CPU-second.
-It is the local half of revocable sends, whose other half is `MSG_ZEROCOPY`. The README says that separate
+It is the local half of revocable sends, whose other half is `MSG_ZEROCOPY`. The README said that separate
 hosts never use it.

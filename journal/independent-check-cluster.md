@@ -15,7 +15,7 @@ a tenth of the clients cancel. Faults are signals, `ptrace`, nftables, `tc`, `ss
 
 | Promise | Source | Rule |
 |---|---|---|
-| Exactly once | brief, `guarantees.md` | Every text, partial or resumed, equals the second implementation. Event ids have no gap, and nothing follows `[DONE]`. Each request and admission ends once. |
+| Exactly once | `guarantees.md` | Every text, partial or resumed, equals the second implementation. Event ids have no gap, and nothing follows `[DONE]`. Each request and admission ends once. |
 | Exclusion | the same | A majority votes within 2 s of a fault, by the checker's own count. No transfer starts 2 s after the fault or the vote. |
 | Stalls | the same | No load stays open for 2 s under a fault that blocks it, and none records a 2 s stall. |
 | Buffers | the same | One release for each offer, no checksum failure, no token from an unverified load, and empty pools afterwards. |
@@ -87,7 +87,7 @@ retryable 503 at their deadline, although at most one host or tracker had a faul
 traced, the worker's device had become 9 or more times slower after the admission, because the other
 nodes on its CPUs were busy or touched new memory. At 6,000 requests a second, 3 streams in 1 of 6
 runs ended up to 442 ms late. `guarantees.md` counts a sudden slowdown as a fault of the worker, so
-the promise is narrower than the brief's.
+the promise is narrower than the original one.
 
 On a machine that other programs also loaded, one run refused 5 of 96 requests beside 100,000-token
 prompts and a paused pod, and one abandoned 4 healthy handoffs of a burst of 20 as `slow`.

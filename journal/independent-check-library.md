@@ -8,7 +8,7 @@ uses the Python module as an engine would. Its harness shares no code with the l
 
 ## Promises and rules
 
-| Promise of the brief, the manual or the headers | The record fails if |
+| Promise of the manual or the headers | The record fails if |
 |---|---|
 | A load ends once, and a successful one has the published bytes. | A load ends twice or never, or a byte differs from the generated content. |
 | A source buffer is not reused while a consumer might read it. | The destination of a failed load holds a byte of another request, or the unread bytes in a paused consumer's socket change. |

@@ -1,6 +1,6 @@
 # Independent check of the promises on the single serving path
 
-A language model that wrote none of the serving code listed the promises of the brief and the user documents,
+A language model that wrote none of the serving code listed the five promises and those of the user documents,
 recorded what a separate client sent and received under faults, and checked that record with a separate
 program. Its reference for the fake model was written from docs/fake-model.md. For vLLM, the reference
 was one instance's response to the same body, with a new `cache_salt`.

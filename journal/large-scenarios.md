@@ -1,7 +1,7 @@
 # The large targets on one machine
 
 ## Problem
-Two targets exceed the brief: 256 pods with 100,000 chat streams at 3,000 turns/s, and 128 pods with 30,000 streams of long sessions.
+Two targets exceed the original 64 pods: 256 pods with 100,000 chat streams at 3,000 turns/s, and 128 pods with 30,000 streams of long sessions.
 `large_chat.json` and `large_agents.json` state them, and **neither has run**. 30,000 streams took about 20 of 32 cores, and 3,000 turns/s on 2,848
 engine processes about 24, so each has a `_turns` variant with the whole fleet and turn rate, and short answers.
 All runs below have timed devices and at most 16 bytes for each token. Only those of 01c01e3 have the gateway's relay threads. `bench` checked every output.

@@ -2,7 +2,7 @@
 
 **Superseded** for most streams by [stream-replay.md](stream-replay.md).
 
-**Found by** independent testers of the gateway and of HTTP clients, with real vLLM, on 0.2.0.
+**Found by** language models that tested the gateway and HTTP clients, with real vLLM, on 0.2.0.
 
 **How it showed.** A moved chat lost the `<` that a tool parser had buffered. A stream continued with other
 weights. `"max_tokens": null` gave 16 further tokens, and `"logprobs": false` restarted `text_offset`. Earlier,

@@ -1,7 +1,7 @@
 # The slowest requests in flight, with real step times
 
 ## Problem
-On the brief's fleet at 80% load, [fault goodput](where-the-time-goes.md) was 76 to 81% for a quarter of the hosts, 82 to 88% for a slow
+On the target fleet at 80% load, [fault goodput](where-the-time-goes.md) was 76 to 81% for a quarter of the hosts, 82 to 88% for a slow
 link and 89 to 94% for slow compute. `simulate_rescue` had shown 99% for the last two, because its steps took 5 ms. With steps of
 2,048 tokens, or 225 ms, and overlapping faults, it reproduces the real figures and their causes. These are now its defaults or options.
 

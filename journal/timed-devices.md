@@ -1,7 +1,7 @@
 # Timed devices
 
 ## Problem
-A fake device burned one core for each GPU. The brief's fleet has 712 devices, so fleet runs on one
+A fake device burned one core for each GPU. The target fleet has 712 devices, so fleet runs on one
 machine shortened prefill to 2 ms, and the policy was never measured with real prefill times.
 
 ## Options
@@ -21,7 +21,7 @@ not add up. That correction is limited to 10 ms, because a pause would otherwise
 with its asynchronous scheduling. The four of a CPU device would delay an urgent prompt by 900 ms.
 
 ## Cost
-The brief's 712 devices ran once on 6 CPUs, with 256 bytes for each token and 1,000 turns/s offered.
+The target fleet's 712 devices ran once on 6 CPUs, with 256 bytes for each token and 1,000 turns/s offered.
 That was too few CPUs: 13,962 of 25,020 turns were served, all correctly, and the rest refused. Ranks used
 4.0 ms of CPU time for each served turn, and decode workers 4.3 ms, transfers and heartbeats included.
 On CPU devices the prefill alone costs 264 ms.

@@ -1,6 +1,6 @@
 # The connector accepted features whose answers nobody had compared
 
-**Found by** an independent tester of the connector, who listed what the connector accepts and what could be checked.
+**Found by** a language model that tested the connector. It listed what the connector accepts and what could be checked.
 
 **Symptoms.** `dspark`, Mamba-1 and most kinds of linear attention do not run on a CPU, so only a synthetic model had
 exercised them. With `--prefix-match-unit` on LFM2, and with `draft_model` on Gemma with the hybrid cache manager, the

@@ -1,7 +1,7 @@
 # What a gateway pays for the other gateways' turns
 
 ## Problem
-At ten times the brief (10x), the fleet has 5,120 ranks, 2,000 decode workers and 10,000 turns/s. A gateway without any request took
+Ten times the target fleet (10x) is 5,120 ranks, 2,000 decode workers and 10,000 turns/s. A gateway without any request took
 0.87 cores there in 8f1c180, and the target is 0.1. The [flat index](prefix-index.md) had since removed most of the cost of a key.
 
 `tests/benchmarks/fanout_benchmark.cpp` measures what remained. A gateway's real instance pools connect to 7,120 real agents, which 20 other

@@ -18,7 +18,7 @@ The price shows in one case. If only the data path fails, and does so during pre
 until the transfer starts, so the delay from the fault is the rest of the prefill plus about 330 ms.
 Only the requests in prefill at that time pay it, because the first failed load quarantines the pod.
 Having the trackers probe each busy pod ten times a second would close the gap, and would cost over
-1 GB/s in the brief's fleet.
+1 GB/s in the target fleet.
 
 A verdict takes 550 ms, which is too late for the target of 400 ms. The gateway acts on an overdue
 heartbeat instead. A false alarm costs one repeated prefill and no correctness.

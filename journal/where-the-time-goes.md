@@ -125,7 +125,7 @@ The mean TTFT is 1.18 times its limit, against 2.1 in the earlier table, which h
 What stands in the way is the lost progress of a long prefill, which would have to be handed off in complete parts.
 Load is also still uneven at the extremes: one decode worker was busy for only 2% of the run, and one spent 18% on prefill.
 
-## The brief's fleet: 99e9b17 against 274a0e1
+## The target fleet: 99e9b17 against 274a0e1
 
 History loads, hedging and the trackers' changes lie between these commits. The runs alternated, old first, on 32 otherwise idle cores, with seed 501.
 **The scenario is `timed_fleet.json` shortened from 165 to 108 s**, equally for both: the same fleet, load and ten fault kinds, with half the
@@ -163,10 +163,10 @@ In the last pair, where almost none was withheld, the new code used 4% less.
 These runs use the code of ff2c5b5 on one virtual machine with 32 cores, with timed devices and scaled bytes. Each column is one run, on a seed that
 nothing was tuned to. No output was wrong, no request was refused or failed, and there was no false verdict.
 
-    kvhandoff bench --scenario scenarios/timed_fleet.json --seed 202 --output-dir brief
+    kvhandoff bench --scenario scenarios/timed_fleet.json --seed 202 --output-dir fleet
     kvhandoff bench --scenario scenarios/agents_pod_loss.json --seed 203 --paired --output-dir agents
 
-The first has the brief's full fleet, 512 ranks and 200 decode workers, at 80% load. Its answers are short, so it held 3,680 streams and not 30,000.
+The first has the full target fleet, 512 ranks and 200 decode workers, at 80% load. Its answers are short, so it held 3,680 streams and not 30,000.
 The second has 128 ranks, an eighth of the target for agents, at 55% load on 16 of the cores. The hypervisor withheld 136 and 10 CPU-seconds.
 
 **The limit** of a turn is the prefill of its uncached tokens on an idle rank, at 110 us a token. It leaves out the transfer, which overlaps the prefill.
@@ -177,7 +177,7 @@ because every handoff sends the whole history.
 
 Times are in milliseconds. *Slowest* is the mean of the 1% of turns that are furthest above their limit. Medians do not add up.
 
-| | The brief's fleet, ten fault kinds | Agents, seven pods killed |
+| | The target fleet, ten fault kinds | Agents, seven pods killed |
 |---|---|---|
 | **All turns** | 240,044 | 21,468 |
 | TTFT beside its limit: median | 176; 165 | 348; 141 |
@@ -206,7 +206,7 @@ requests that left within 600 ms of the fault: 528 of 534, and 53 of 53.
 
 ### Why the last ones were last
 
-**The brief's fleet waits.** Without a fault it is within 7% of the limit. 423 rescued requests missed the 500 ms. By their largest delay:
+**The target fleet waits.** Without a fault it is within 7% of the limit. 423 rescued requests missed the 500 ms. By their largest delay:
 
 | Cause | Requests | Mostly under |
 |---|---|---|

@@ -1,6 +1,6 @@
 # An aborted beam search looked complete, and had other text
 
-**Found by** an independent tester of the vLLM fleet. After SIGTERM or `/pause?mode=abort` at certain steps, a search answered 200 with the finish reason `stop`
+**Found by** a language model that tested the vLLM fleet. After SIGTERM or `/pause?mode=abort` at certain steps, a search answered 200 with the finish reason `stop`
 and 35 tokens. Without the fault it had 72 tokens.
 
 **Cause.** vLLM marks only the running beams as aborted, and returns the best beams. If those have all ended already, nothing in the response shows the abort.

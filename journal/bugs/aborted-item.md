@@ -1,6 +1,6 @@
 # An aborted stream delivered a truncated function call as completed
 
-**Found by** an independent tester of the gateway. After an abort, `/v1/responses` sent `response.output_item.done`
+**Found by** a language model that tested the gateway. After an abort, `/v1/responses` sent `response.output_item.done`
 with the status `completed` and 84 of 909 characters of arguments, and only then the error event.
 
 **Cause.** vLLM ends the open item before the event that shows the abort, and the gateway relayed each event at once.

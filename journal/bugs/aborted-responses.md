@@ -1,6 +1,6 @@
 # An aborted `/v1/responses` request looked complete
 
-**Found by** an independent tester of the vLLM fleet.
+**Found by** a language model that tested the vLLM fleet.
 
 **How it showed.** After SIGTERM to a decode instance, its responses had status `completed` and about 125 of 900
 tokens.

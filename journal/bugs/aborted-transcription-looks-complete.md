@@ -1,6 +1,6 @@
 # An aborted transcription looked complete
 
-**Found by** an independent tester of the connector. A developer then read the same in vLLM's Cohere route.
+**Found by** a language model that tested the connector. Another then read the same in vLLM's Cohere route.
 
 **Symptoms.** After SIGTERM to a decode instance, `/v1/audio/transcriptions` and `/v1/audio/translations` answered 200
 with 37 to 57% of the text, and nothing marked it as cut. Plain vLLM does the same.

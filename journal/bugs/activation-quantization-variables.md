@@ -1,6 +1,6 @@
 # Variables that quantize activations escaped the fingerprint
 
-**Found by** an independent tester of the fingerprint's fixes, who read vLLM's source.
+**Found by** a language model that tested the fingerprint's fixes. It read vLLM's source.
 
 **Symptoms.** Instances that differed in `VLLM_MARLIN_INPUT_DTYPE` or `VLLM_CPU_INT4_W4A8` had equal fingerprints, although only one
 computes with 8-bit activations. That was shown with vLLM's configuration classes, and not with running kernels.

@@ -1,6 +1,6 @@
 # The order of a LoRA adapter's patterns escaped its digest
 
-**Found by** a developer who searched for other instances of [the order of quantization rules](quantization-rule-order.md).
+**Found by** a language model that searched for other instances of [the order of quantization rules](quantization-rule-order.md).
 
 **Symptoms.** Two adapters with equal tensors, whose `alpha_pattern` or `rank_pattern` had the same overlapping
 entries in another order, exchanged state. They scale the matching modules differently. On real engines with a

@@ -1,6 +1,6 @@
 # An event sink that threw lost an agent's request
 
-**Found by** a developer who looked for other instances of [the library's throwing callbacks](throwing-callbacks.md).
+**Found by** a language model that looked for other instances of [the library's throwing callbacks](throwing-callbacks.md).
 
 **Symptoms.** If `AgentOptions::on_event` threw at `admit`, the request held its reservation and never got a
 command. If the sink of a `paged::Receiver` threw at `mismatch`, `open_load` left a load without a failure.

@@ -1,6 +1,6 @@
 # A scale-down of idle vLLM decode instances failed requests
 
-**Found by** an independent tester of operations. After SIGTERM to three of four instances, up to 26 of 40 chats got 503.
+**Found by** a language model that tested operations. After SIGTERM to three of four instances, up to 26 of 40 chats got 503.
 One instance was enough for `/tokenize` to get 500.
 
 **Cause.** An idle engine announces its drain only after some seconds, while its API server already answers 500. Three

@@ -1,6 +1,6 @@
 # A streamed batch with `return_token_ids` failed when its worker was lost
 
-**Found by** an independent tester of the core.
+**Found by** a language model that tested the core.
 
 **Cause.** A batch moves by repetition, and only text was compared with what the client has.
 

@@ -1,6 +1,6 @@
 # Streamed batches were admitted beyond what a gateway can relay
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **Symptoms.** 300 streamed batches of 128 prompts were all admitted on two workers. About 230 of them then failed,
 and so did half of 40 ordinary requests.

@@ -1,6 +1,6 @@
 # A beam search ran twice, got 429 after 60 s, and did not survive its instance
 
-**Found by** an independent tester of the vLLM fleet.
+**Found by** a language model that tested the vLLM fleet.
 
 **Cause.** vLLM builds new sampling parameters for a beam search, without the dispatch. So the agent calls the request absent until it has ended, and
 the gateway took that for a slow API server, and then for a missing first token.

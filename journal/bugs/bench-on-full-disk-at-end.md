@@ -1,6 +1,6 @@
 # A disk that was full at the end lost a whole `bench` run
 
-**Found by** the developer who fixed [a briefly full disk](bench-on-full-disk.md). The run ended with an error, and kept no request.
+**Found by** a language model that fixed [a briefly full disk](bench-on-full-disk.md). The run ended with an error, and kept no request.
 
 **Cause.** `bench` writes the record after the traffic, and held no space for it. The nodes' own events can fill the disk.
 We first thought that keeping the staging directory would help, but the first write that fails precedes all others.

@@ -1,6 +1,6 @@
 # A disk that was full for a second lost a whole `bench` run
 
-**Found by** an independent tester of the operator's tools. `samples.jsonl` got a cut line in its middle, which no command could read.
+**Found by** a language model that tested the operator's tools. `samples.jsonl` got a cut line in its middle, which no command could read.
 At a higher rate, a failed write of `token_gaps.jsonl` ended the load generator.
 
 **Cause.** Both files were written during the traffic, through streams that do not recover from an error.

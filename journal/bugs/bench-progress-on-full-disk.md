@@ -1,6 +1,6 @@
 # A failed progress line lost a run of `bench`
 
-**Found by** an independent tester of the operator's tools.
+**Found by** a language model that tested the operator's tools.
 
 **Symptoms.** With `bench > bench.log 2>&1` on a disk that filled up, `bench` exited with 2 and deleted its staged
 record, in 5 of 5 runs. If it injected a fault at that time, it aborted. A closed pipe ended it too.

@@ -1,6 +1,6 @@
 # A later `bench` deleted the only events of an earlier record
 
-**Found by** an independent tester of the operator's tools.
+**Found by** a language model that tested the operator's tools.
 
 **Symptoms.** A run filled its disk, so its record stayed in `new-record-XXXXXX/` without events. The next `bench` was
 refused for lack of space, but had already deleted the event files. The kept record could never be checked.

@@ -1,6 +1,6 @@
 # Handoffs that wait for blocks that nothing frees
 
-**Found by** an independent tester of the connector, in two forms and without any fault:
+**Found by** a language model that tested the connector, in two forms and without any fault:
 
 - Two `kv_both` instances hung under a burst, in 5 of 6 runs. Each cache was full of offers for the other.
 - With n-gram speculation, a prompt that reached the cache's last block hung the decode instance for everybody.

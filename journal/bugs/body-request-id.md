@@ -1,6 +1,6 @@
 # A body's `request_id` was ignored
 
-**Found by** an independent tester of the vLLM gateway: the response's `id` was random.
+**Found by** a language model that tested the vLLM gateway: the response's `id` was random.
 
 **Cause.** The gateway always sent its own `X-Request-Id`, which vLLM prefers.
 

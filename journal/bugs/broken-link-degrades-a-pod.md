@@ -1,6 +1,6 @@
 # One broken link degraded a pod for every worker
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** Packets between one of four workers and one pod were dropped. The pod was degraded within seconds, and not restored.
 

@@ -1,6 +1,6 @@
 # Harmless requests waited 60 s on a second hung engine, and failed (partly fixed)
 
-**Found by** an independent tester of the vLLM fleet. One request hung two engines, or two engines were paused in turn. Harmless requests
+**Found by** a language model that tested the vLLM fleet. One request hung two engines, or two engines were paused in turn. Harmless requests
 that had moved from the first to the second got `generation_failed` after 60 s, beside an idle instance.
 
 **Cause.** A request moved only once for a stall, because it may be the cause. Nothing told a bystander from the cause.

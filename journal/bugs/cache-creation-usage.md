@@ -1,6 +1,6 @@
 # A handoff reported no cache creation tokens
 
-**Found by** an independent tester of the vLLM integration, by comparing responses with those of a plain instance.
+**Found by** a language model that tested the vLLM integration, by comparing responses with those of a plain instance.
 For a new prompt of 1,230 tokens, `created_cache_tokens`, `cache_write_tokens` and `cache_creation_input_tokens` were 0
 instead of 1,216, and `input_tokens` of `/v1/messages` was 1,230 instead of 14.
 

@@ -1,6 +1,6 @@
 # Behind another router, transferred tokens were missing from the cache creation count
 
-**Found by** an independent tester of vLLM deployments. For a new prompt of 1,230 tokens, `/v1/messages` behind
+**Found by** a language model that tested vLLM deployments. For a new prompt of 1,230 tokens, `/v1/messages` behind
 vllm-router reported 1,230 input and 0 created tokens. One instance reports 14 and 1,216.
 
 **Cause.** vLLM passes the prefill instance's hit on in `kv_transfer_params`, but subtracts the decode instance's own

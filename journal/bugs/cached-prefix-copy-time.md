@@ -1,6 +1,6 @@
 # A cached prompt was admitted as nearly free, and missed its deadline
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** An idle fake worker admitted turns of a cached 30,000-token conversation with a timeout of 400 ms, and answered 503 at the deadline.
 

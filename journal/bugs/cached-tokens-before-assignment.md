@@ -1,6 +1,6 @@
 # cached_tokens counted the work of an attempt without an assignment
 
-**Found by** an independent tester of the gateway. New prompts that left a paused decode instance reported 576 of 600
+**Found by** a language model that tested the gateway. New prompts that left a paused decode instance reported 576 of 600
 tokens as cached.
 
 **Cause.** The gateway recorded an attempt's prefix hit only after an assignment. A prefill instance computes without

@@ -1,6 +1,6 @@
 # A chat stream with the prompt's token ids could not move
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** With `return_token_ids` and a field that prevents a handoff, 16 of 16 chats ended with an error event after a kill.
 

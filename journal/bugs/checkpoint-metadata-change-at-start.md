@@ -1,6 +1,6 @@
 # A `chown` or a hard link stops a starting instance
 
-**Found by** an independent tester of the connector, with real engines. It follows from the fix in
+**Found by** a language model that tested the connector, with real engines. It follows from the fix in
 [checkpoint-replaced-at-start.md](checkpoint-replaced-at-start.md).
 
 **Symptom.** A `chown` of a checkpoint file to the group that it already has, or a hard link to it, made a

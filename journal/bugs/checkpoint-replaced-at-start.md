@@ -1,6 +1,6 @@
 # A checkpoint that is replaced while an instance starts
 
-**Found by** an independent tester of the connector, who moved a symbolic link after vLLM had loaded the weights.
+**Found by** a language model that tested the connector. It moved a symbolic link after vLLM had loaded the weights.
 The instance had the old weights and the new fingerprint, and 8 of 8 responses were wrong.
 
 **Cause.** The fingerprint comes from a second read of the files. Our first fix compared the timestamps of each

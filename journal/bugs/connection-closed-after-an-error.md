@@ -1,6 +1,6 @@
 # One client's malformed request gave other clients a 503
 
-**Found by** an independent tester of the gateway with real vLLM. While one client sent a request that vLLM answers with 500,
+**Found by** a language model that tested the gateway with real vLLM. While one client sent a request that vLLM answers with 500,
 13 of 102 valid requests got `no_decode_worker` from a healthy instance.
 
 **Cause.** After an unhandled exception, uvicorn closes the connection a few milliseconds after the response, without

@@ -1,6 +1,6 @@
 # The connector's event file did not survive rotation
 
-**Found by** an independent tester of operations. After the file was renamed and removed, 0 of 5 `first_token` events
+**Found by** a language model that tested operations. After the file was renamed and removed, 0 of 5 `first_token` events
 existed anywhere. After a truncation, it did not begin with `node_start`.
 
 **Cause.** Each process opened the file once.

@@ -1,6 +1,6 @@
 # `report --events` counted a rotated file and its compressed copy twice
 
-**Found by** an independent tester of the tools, by reading. Both files exist while logrotate compresses, or after a second
+**Found by** a language model that tested the tools, by reading. Both files exist while logrotate compresses, or after a second
 copy into the same directory. A real record then had 24,980 events instead of 12,490, and 2,082 loads instead of 1,041.
 
 **Cause.** Files were told apart only by their paths.

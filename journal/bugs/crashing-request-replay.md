@@ -1,6 +1,6 @@
 # A request that crashes engines stopped three decode instances
 
-**Found by** independent testers of the vLLM gateway.
+**Found by** language models that tested the vLLM gateway.
 
 **Cause.** The gateway only counted failures, and allowed three. An engine that exited behind a live API server
 counted as silent, so that failure had no limit at all.

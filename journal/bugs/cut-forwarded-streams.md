@@ -1,6 +1,6 @@
 # A forwarded stream that was cut looked complete
 
-**Found by** an independent tester of the vLLM fleet.
+**Found by** a language model that tested the vLLM fleet.
 
 **How it showed.** Behind the router proxy, Anthropic's client returned two thirds of a message without an
 exception when the decode instance was killed.

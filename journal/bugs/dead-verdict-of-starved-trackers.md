@@ -1,6 +1,6 @@
 # Trackers that lost CPU time declared a silent pod dead after more than 2 s
 
-**Found by** a developer who ran the system tests with 35% of each CPU taken in bursts of up to 300 ms.
+**Found by** a language model that ran the system tests with 35% of each CPU taken in bursts of up to 300 ms.
 
 **How it showed.** `report` failed a run with `missing_verdict`: a paused pod was quarantined after 0.9 s,
 but dead only after 2.1 s.

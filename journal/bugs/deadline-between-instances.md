@@ -1,6 +1,6 @@
 # A stream failed if its deadline passed between two decode instances
 
-**Found by** an independent tester of the gateway. [The first fix](move-before-deadline.md) left the time until the next instance reports the
+**Found by** a language model that tested the gateway. [The first fix](move-before-deadline.md) left the time until the next instance reports the
 request. With real vLLM and a timeout of 3 s, an abort at 2.945 s still ended the stream.
 
 **Cause.** Only that report dropped the timeout, because a stream without an instance must get its error in time.

@@ -1,6 +1,6 @@
 # A slow grammar compilation counted as a deadlock
 
-**Found by** an independent tester of the connector, with real engines and a JSON schema of 60 patterns.
+**Found by** a language model that tested the connector, with real engines and a JSON schema of 60 patterns.
 
 **Symptom.** On an idle decode instance, the request lost its handoff after 1.5 s and was computed locally.
 

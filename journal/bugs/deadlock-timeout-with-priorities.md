@@ -1,6 +1,6 @@
 # Urgent requests kept a block deadlock alive
 
-**Found by** an independent tester of the connector, with two real `kv_both` instances and priority scheduling.
+**Found by** a language model that tested the connector, with two real `kv_both` instances and priority scheduling.
 
 **Symptom.** With one short urgent request every 0.7 s, the deadlocks of [block-deadlocks.md](block-deadlocks.md)
 lasted as long as that traffic, 17 s instead of 1.7 s.

@@ -1,6 +1,6 @@
 # A decode worker was ready before gateways could use it
 
-**Found by** independent testers of the operator's tools and of the cluster.
+**Found by** language models that tested the operator's tools and the cluster.
 
 **Symptom.** A rollout with a wrong `--advertised-host` ended with every request failing. A correct rolling restart on the
 same ports refused requests, because the next worker drained before the gateway had reconnected to the first.

@@ -1,6 +1,6 @@
 # Engine ids with a common prefix gave one name
 
-**Found by** an independent tester of the connector. The engine ids `prefill-0` and `prefill-1` on one host both
+**Found by** a language model that tested the connector. The engine ids `prefill-0` and `prefill-1` on one host both
 became `HOST-prefill-`, and the second instance served 0 of 12 requests.
 
 **Cause.** The default name kept 8 characters of the id, which suits only vLLM's random ids.

@@ -1,6 +1,6 @@
 # One delayed probe made an idle decode worker skip handoffs
 
-**Found by** an independent tester of intermittent test failures.
+**Found by** a language model that investigated intermittent test failures.
 
 **How it showed.** After one stall of 100 ms in a 13 ms probe, an idle worker of 0.2.0 answered 429 or prefilled locally. The limit on
 each sample in the rewritten meter hid that case, but a 300 ms stall still made a request with a tight deadline skip its handoff.

@@ -1,6 +1,6 @@
 # A fake rank did not cache a prompt that it had delivered
 
-**Found by** an independent tester of the serving changes.
+**Found by** a language model that tested the serving changes.
 
 **How it showed.** On busy CPUs, a second turn took the whole 5 s of its history again, and 52 of 84 turns got 429 at half load.
 

@@ -1,6 +1,6 @@
 # Each relay thread built a large JSON tree at once
 
-**Found by** an independent tester. Thirty concurrent bodies of 31 MiB with a member `[0,0,...]` raised a gateway's peak RSS to 7,595 MiB
+**Found by** an independent test. Thirty concurrent bodies of 31 MiB with a member `[0,0,...]` raised a gateway's peak RSS to 7,595 MiB
 with seven threads, against 2,376 MiB before relay threads. The chart's limit is 6 GiB.
 
 **Cause.** The limits count a body's bytes, but its values take up to 35 times as much while it is parsed.

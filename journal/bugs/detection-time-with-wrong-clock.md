@@ -1,6 +1,6 @@
 # `report` took the detection time from a tracker with a wrong clock
 
-**Found by** an independent tester of the operator's tools. With one wall clock 5 s behind, `detection_ms` was 39 to 223 instead of 419 to 509.
+**Found by** a language model that tested the operator's tools. With one wall clock 5 s behind, `detection_ms` was 39 to 223 instead of 419 to 509.
 
 **Cause.** It used the earliest `verdict`, whatever its `uncertainty_ms`. Readmissions had the same defect.
 

@@ -1,6 +1,6 @@
 # One stall of a rank was extrapolated over the whole prompt
 
-**Found by** an independent tester of intermittent test failures, and again by the one who ran the system tests with CPU time taken away.
+**Found by** a language model that investigated intermittent test failures, and again by one that ran the system tests with CPU time taken away.
 
 **How it showed.** Fault-free requests fell back as `slow`. An 800 ms prefill was given up with 80 ms of work left, after one stall of
 268 ms, and local prefill then took 1.3 s. A prompt that was still queued was given up after two stalls.

@@ -1,6 +1,6 @@
 # A worker's drain failed non-streaming requests that its crash would not have failed
 
-**Found by** an independent tester of the core. Requests of 40 s with a timeout of 60 s ran on a draining worker until it
+**Found by** a language model that tested the core. Requests of 40 s with a timeout of 60 s ran on a draining worker until it
 exited after 30 s, started again, and got 503.
 
 **Cause.** The gateway ignored the drain for running requests.

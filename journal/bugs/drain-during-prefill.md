@@ -1,6 +1,6 @@
 # A drain that began during a request's prefill failed it
 
-**Found by** an independent tester of the core. A response of 36 s with a timeout of 40 s got a 503 if its worker began to drain at 0.5 s. After a kill it completed.
+**Found by** a language model that tested the core. A response of 36 s with a timeout of 40 s got a 503 if its worker began to drain at 0.5 s. After a kill it completed.
 
 **Cause.** A request left a draining worker only after its first token. By then a restart was too late.
 

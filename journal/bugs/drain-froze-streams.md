@@ -1,6 +1,6 @@
 # A drain froze a healthy stream for its successor's whole prefill
 
-**Found by** an independent tester of the fleet: with a handoff of 2.2 s, a stream paused for 2.3 s. In the simulator's history
+**Found by** a language model that tested the fleet: with a handoff of 2.2 s, a stream paused for 2.3 s. In the simulator's history
 seed 314569, such a pause made a stream miss a deadline that its draining worker would have met.
 
 **Cause.** A handover required only a short wait before the prefill. It ignored the prefill and the transfer, and nothing bounded

@@ -1,6 +1,6 @@
 # A request that had waited for prefill stayed on a draining worker
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** A non-streaming request of 29 s got its first token after 2.4 s. Its worker exited after 30 s, and it got 503.
 

@@ -1,6 +1,6 @@
 # A stream that the drain timeout cut was recorded as cancelled
 
-**Found by** an independent tester of operations. `check` therefore passed.
+**Found by** a language model that tested operations. `check` therefore passed.
 
 **Cause.** A request could not tell the server's destruction from a client's disconnect.
 

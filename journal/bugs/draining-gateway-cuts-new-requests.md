@@ -1,6 +1,6 @@
 # A draining gateway admitted requests that outlasted it
 
-**Found by** an independent tester of the core. Requests of 28 s that arrived 4 s after a SIGTERM were cut 26 s later.
+**Found by** a language model that tested the core. Requests of 28 s that arrived 4 s after a SIGTERM were cut 26 s later.
 
 **Cause.** Admission considered only the drains of workers.
 

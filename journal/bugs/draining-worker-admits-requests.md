@@ -1,6 +1,6 @@
 # A draining worker admitted new requests
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** With the other worker full, a worker that had got SIGTERM admitted 10 streams of 60 s. All failed when it exited.
 

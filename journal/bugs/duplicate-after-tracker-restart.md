@@ -1,6 +1,6 @@
 # A refused duplicate took ranks after all trackers restarted
 
-**Found by** an independent tester of the cluster.
+**Found by** a language model that tested the cluster.
 
 **Symptom.** A refused pod with a live pod's name ended up with some of its ranks.
 

@@ -1,6 +1,6 @@
 # A decode worker with both the address and the name of another is ready
 
-**Found by** a developer who read the fix for shared addresses. A test in virtual time confirmed it.
+**Found by** a language model that read the fix for shared addresses. A test in virtual time confirmed it.
 
 **How it shows.** The duplicate is registered, although the gateway's requests go to the address's owner.
 

@@ -1,6 +1,6 @@
 # A duplicate logged no error with a long heartbeat timeout
 
-**Found by** an independent tester of the cluster.
+**Found by** a language model that tested the cluster.
 
 **Symptom.** With `heartbeat_timeout_ms` at 2,500, a pod with a live pod's name stayed unready and logged nothing.
 

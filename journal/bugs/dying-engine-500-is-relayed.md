@@ -1,6 +1,6 @@
 # Valid requests got the 500 of a dying last decode instance
 
-**Found by** two independent testers, of the gateway and of vLLM.
+**Found by** two language models that tested the gateway and vLLM.
 
 **How it showed.** The only decode instance raised an exception. Valid requests that arrived just after it got vLLM's 500 instead of a retryable 503.
 

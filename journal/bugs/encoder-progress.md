@@ -1,6 +1,6 @@
 # A media encoder counted as a hung engine
 
-**Found by** an independent tester of the connector. An image whose encoder took 11 s on a CPU caused
+**Found by** a language model that tested the connector. An image whose encoder took 11 s on a CPU caused
 `engine_stall` on a busy prefill instance, and then on each decode instance that got the request.
 
 **Cause.** vLLM tells a connector only of the language model's attention layers, and runs the encoder before them.

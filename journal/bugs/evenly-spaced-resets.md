@@ -1,6 +1,6 @@
 # Three connection resets failed a non-streaming request
 
-**Found by** an independent tester of the core, with resets 4 s apart beside four healthy workers.
+**Found by** a language model that tested the core, with resets 4 s apart beside four healthy workers.
 
 **Cause.** A closed connection counted as a crash, and the request never got further than in the attempt before.
 

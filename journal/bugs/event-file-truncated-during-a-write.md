@@ -1,6 +1,6 @@
 # A truncated event file could lack `node_start`
 
-**Found by** an independent tester of the operator's tools: 7 of 12,170 truncations under load. `report` refused such a file.
+**Found by** a language model that tested the operator's tools: 7 of 12,170 truncations under load. `report` refused such a file.
 
 **Cause.** The writer repeated its first line only if the file was empty before a batch, and missed a truncation during one.
 

@@ -1,6 +1,6 @@
 # A stream waited 60 s for an engine that had exited
 
-**Found by** an independent tester of the vLLM integration. After SIGTERM of a decode instance, streams that
+**Found by** a language model that tested the vLLM integration. After SIGTERM of a decode instance, streams that
 cannot move were silent for 60 s before their error event.
 
 **Cause.** vLLM's API server ends the engine core and then waits for its open connections, so the response stayed

@@ -1,6 +1,6 @@
 # A short fault of a pod sent its requests to a degraded worker
 
-**Found by** an independent tester of serving. For 10 s after a fault of 0.6 s, 160 of 160 requests went to a degraded
+**Found by** a language model that tested serving. For 10 s after a fault of 0.6 s, 160 of 160 requests went to a degraded
 decode worker, and 120 got 429 beside two idle workers.
 
 **Cause.** A pod's handoffs avoid the workers whose loads from it have failed. The degraded worker had no traffic, so

@@ -1,6 +1,6 @@
 # Failures that a request had not caused used up its attempts
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** When 8 of 12 workers were killed at once, up to 11 of 120 requests failed within 35 ms. A
 rolling restart failed a long response that was no stream.

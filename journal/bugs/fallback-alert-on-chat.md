@@ -1,6 +1,6 @@
 # The fallback alert fired on a healthy chat fleet
 
-**Found by** an independent tester of the operator's tools, with a real Prometheus and no fault. The ratio
+**Found by** a language model that tested the operator's tools, with a real Prometheus and no fault. The ratio
 was 25% and 48% against a threshold of 10%, and 721 of 726 fallbacks were `short_prefill`.
 
 **Cause.** The gateway plans local prefill for a turn whose history the decode instance has cached, and the

@@ -1,6 +1,6 @@
 # A fallback could deadlock a decode instance with sliding windows
 
-**Found by** an independent tester of the connector, under random pauses on real engines.
+**Found by** a language model that tested the connector, under random pauses on real engines.
 
 **Symptoms.** After a failed load, an instance computed nothing for 58 s, with most of its cache free.
 

@@ -1,6 +1,6 @@
 # Responses stated a false path and a false prefix hit
 
-**Found by** independent testers of the connector, with real vLLM.
+**Found by** language models that tested the connector, with real vLLM.
 
 **How it showed.** After a move, `cached_tokens` counted the prompt of a new request as cached. `X-KV-Path` said
 `transfer` for a request whose load failed.

@@ -1,6 +1,6 @@
 # `fault` reported an error for a fault that it had applied
 
-**Found by** an independent tester who followed up leads, with the run directory on a full tmpfs.
+**Found by** a language model that followed up leads, with the run directory on a full tmpfs.
 
 **Cause.** The launcher applied the fault, and then passed the failure to write `cluster.json` to the client.
 

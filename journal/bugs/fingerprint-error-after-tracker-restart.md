@@ -1,6 +1,6 @@
 # With two models, a restart of the trackers made healthy nodes unready
 
-**Found by** an independent tester of readiness.
+**Found by** a language model that tested readiness.
 
 **Symptom.** In 7 of 18 restarts of all trackers, a healthy worker or rank briefly answered `/readyz` with 503 and logged `registration_error`.
 

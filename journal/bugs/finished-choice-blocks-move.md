@@ -1,6 +1,6 @@
 # A stream could not move once one of its choices had ended
 
-**Found by** an independent tester of operations, on real vLLM.
+**Found by** a language model that tested operations, on real vLLM.
 
 **How it showed.** A greedy batch of two prompts lost its decode instance after a stop string had ended the first choice.
 The stream ended with an error event, although another instance was idle (3 of 3 runs).

@@ -1,6 +1,6 @@
 # `bench` overwrote a user's file that had one field name of a record
 
-**Found by** an independent tester of the operator's tools. `bench --trace requests.jsonl --output-dir .` replaced the trace,
+**Found by** a language model that tested the operator's tools. `bench --trace requests.jsonl --output-dir .` replaced the trace,
 whose lines had a `deadline_ms`, and an `events.jsonl` with a `time_ms`, in 3 of 3 runs. No copy remained.
 
 **Cause.** One substring counted as proof that `bench` had written a file.

@@ -1,6 +1,6 @@
 # Routes without admission ignored the client's timeout
 
-**Found by** an independent tester of the connector.
+**Found by** a language model that tested the connector.
 
 **Symptoms.** With `X-Request-Timeout-Ms: 20000` and paused API servers, `/invocations` and
 `/v1/chat/completions/batch` sent no byte in 130 s. A chat completion got its 503 at 20 s.

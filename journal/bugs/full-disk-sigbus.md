@@ -1,6 +1,6 @@
 # A full tmpfs killed the decode workers
 
-**Found by** an independent tester of the operator's tools: 483 of 483 requests failed after SIGBUS.
+**Found by** a language model that tested the operator's tools: 483 of 483 requests failed after SIGBUS.
 
 **Cause.** `fault-table.bin` was sparse and mapped by every node. On a tmpfs, even reading a hole allocates a page.
 

@@ -1,6 +1,6 @@
 # Python's garbage collector paused the clients of system tests
 
-**Found by** a developer who looked for the cause of a token gap of 89 ms in `test_local_prefill_uses_only_the_time_between_decode_steps`, whose limit is 100 ms.
+**Found by** a language model that looked for the cause of a token gap of 89 ms in `test_local_prefill_uses_only_the_time_between_decode_steps`, whose limit is 100 ms.
 
 **How it showed.** No test was seen to fail by itself. In one run of the suite, 7 full collections ran inside tests, and each took 88 to 487 ms of CPU time.
 

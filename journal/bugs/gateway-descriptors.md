@@ -1,6 +1,6 @@
 # The vLLM gateway ran out of descriptors below its connection limit
 
-**Found by** an independent tester of HTTP clients.
+**Found by** a language model that tested HTTP clients.
 
 **How it showed.** With a limit of 256 descriptors, 50 of 179 requests failed, and healthy instances were
 blamed.

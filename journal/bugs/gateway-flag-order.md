@@ -1,6 +1,6 @@
 # `check` took the position of a `--gateway` flag for the node's index
 
-**Found by** an independent tester of the operator's tools. With only gateway/1's URL, a kill of gateway/0 excused 17 lost
+**Found by** a language model that tested the operator's tools. With only gateway/1's URL, a kill of gateway/0 excused 17 lost
 responses. With both URLs in reverse order, a correct run had 10 violations.
 
 **Cause.** The exemption for a faulted gateway built the node's name from `gateway` in `requests.jsonl`.

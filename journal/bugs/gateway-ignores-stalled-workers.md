@@ -1,6 +1,6 @@
 # Gateways ignored the stall of a vLLM prefill worker
 
-**Found by** an independent tester of the connector.
+**Found by** a language model that tested the connector.
 
 **Symptoms.** With every prefill engine hung in a step for 70 s, `prefill_instances` stayed at 2, and 91 of 111 requests
 got 429 after 30 or 60 s, beside idle decode instances. The workers had written `engine_stall` after 1.55 s.

@@ -1,6 +1,6 @@
 # A gateway that had never reached a majority of the trackers was ready
 
-**Found by** an independent tester of readiness.
+**Found by** a language model that tested readiness.
 
 **Symptom.** A rollout of gateways with two wrong tracker addresses of three passed. Every request then used local prefill.
 

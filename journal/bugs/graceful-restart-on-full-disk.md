@@ -1,6 +1,6 @@
 # On a full disk, `fault graceful_restart` returned at once
 
-**Found by** an independent tester of the operator's tools. The command returned after 25 ms, so a loop over two gateways drained
+**Found by** a language model that tested the operator's tools. The command returned after 25 ms, so a loop over two gateways drained
 both together, and about 21 of 80 requests found no gateway, in 2 of 2 runs.
 
 **Cause.** The command polled `cluster.json`. The launcher could not replace that file, so it still showed the old process as ready.

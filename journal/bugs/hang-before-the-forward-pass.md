@@ -1,6 +1,6 @@
 # An idle prefill worker that hung before the forward pass reported no stall
 
-**Found by** an independent tester of the connector.
+**Found by** a language model that tested the connector.
 
 **Symptoms.** A logits processor blocked while vLLM prepared the first step after idle time. There was no `engine_stall`,
 and another request waited 14 s, until the hang ended.

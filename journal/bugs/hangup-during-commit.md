@@ -1,6 +1,6 @@
 # SIGHUP while `bench` renamed its files left no readable record
 
-**Found by** an independent tester of the tools, who signalled `bench` as soon as the earlier `run.json` was gone.
+**Found by** a language model that tested the tools. It signalled `bench` as soon as the earlier `run.json` was gone.
 `check` then exited with 2 in 8 of 8 runs. A closed terminal sends that signal.
 
 **Cause.** `StagedRecord::commit` blocked only SIGINT, SIGTERM and SIGQUIT.

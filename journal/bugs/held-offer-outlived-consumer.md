@@ -1,6 +1,6 @@
 # A held offer outlived its consumer by 30 s
 
-**Found by** an independent tester of the library.
+**Found by** a language model that tested the library.
 
 **Symptom.** If a consumer that held an offer was lost just before the last `publish`, the blocks were
 released after 30 s instead of 2 s.

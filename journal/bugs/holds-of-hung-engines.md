@@ -1,6 +1,6 @@
 # A hung decode engine kept the prefill instance's blocks
 
-**Found by** two independent testers, of the connector and of signals. After SIGSTOP to a decode instance's engine
+**Found by** two language models that tested the connector and signals. After SIGSTOP to a decode instance's engine
 core, 160 of the prefill instance's 181 blocks were still held 45 s later.
 
 **Cause.** A worker's I/O thread renews the holds of waiting requests, and only a step ended them. A gateway now

@@ -1,6 +1,6 @@
 # A short outage failed responses that had enough slack
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** A worker that was paused for 600 ms cost all its non-streaming requests their deadline. With
 only one worker, all completed.

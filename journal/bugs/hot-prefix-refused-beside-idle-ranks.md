@@ -1,6 +1,6 @@
 # A shared prefix got 429 while other ranks were idle
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** At 44% load, a quarter of the requests with a 20,000-token system prompt were refused. One rank did nearly all prefills.
 

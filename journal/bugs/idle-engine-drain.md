@@ -1,6 +1,6 @@
 # An idle vLLM instance did not announce its drain
 
-**Found by** an independent tester of operations, on real engines.
+**Found by** a language model that tested operations, on real engines.
 
 **Symptoms.** After SIGTERM to three of four idle decode instances, up to 26 of 40 chats failed.
 

@@ -1,6 +1,6 @@
 # A slow worker forgot its step time, and admitted requests that failed
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** One of four fake workers was five times slower for 40 s. It kept admitting, and 8 of about 140 requests got 503.
 

@@ -1,6 +1,6 @@
 # `bench` and `report` overwrote their inputs
 
-**Found by** an independent tester of the operator's tools. `bench --trace requests.jsonl --output-dir .`
+**Found by** a language model that tested the operator's tools. `bench --trace requests.jsonl --output-dir .`
 replaced the trace. `bench --gateway` emptied the `faults.jsonl` that the operator wrote during the run, and
 `report --faults` replaced its own input, or the only record of a scenario's faults.
 

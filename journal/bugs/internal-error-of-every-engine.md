@@ -1,6 +1,6 @@
 # vLLM's own status 500 became a retryable 503
 
-**Found by** an independent tester of the vLLM gateway, with `tools` in the wrong format. Clients then repeat the request.
+**Found by** a language model that tested the vLLM gateway, with `tools` in the wrong format. Clients then repeat the request.
 
 **Cause.** Every status 500 counted as a failure of the instance, also for the outlier detector.
 

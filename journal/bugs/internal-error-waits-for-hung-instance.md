@@ -1,6 +1,6 @@
 # Status 500 waited for an instance whose API server hung
 
-**Found by** an independent tester of the vLLM integration.
+**Found by** a language model that tested the vLLM integration.
 
 **How it showed.** Two healthy decode instances answered 500 at once. The gateway then asked a third, whose API server was paused, and
 the client got 429 after 60 s.

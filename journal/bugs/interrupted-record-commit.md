@@ -1,6 +1,6 @@
 # Ctrl-C while `bench` renamed its files left no readable record
 
-**Found by** an independent tester of the operator's tools, in 5 of 40 interrupts near the end of a run.
+**Found by** a language model that tested the operator's tools, in 5 of 40 interrupts near the end of a run.
 
 **Cause.** Stop signals were deferred only during the traffic, so one could end the process between two renames.
 

@@ -1,6 +1,6 @@
 # The gateway rejected bodies that vLLM accepts
 
-**Found by** an independent tester of the vLLM gateway. A byte order mark, `-Infinity` in `logit_bias` and an unpaired
+**Found by** a language model that tested the vLLM gateway. A byte order mark, `-Infinity` in `logit_bias` and an unpaired
 surrogate got 400. `"stream": "false"` got 503, after the gateway had expected a stream from each instance.
 
 **Cause.** Python's parser accepts more than standard JSON, and vLLM converts strings to booleans.

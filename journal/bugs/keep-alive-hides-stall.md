@@ -1,6 +1,6 @@
 # Keep-alive comments hid a hung decode instance
 
-**Found by** an independent tester of the gateway, with vLLM's `--sse-keep-alive-interval`.
+**Found by** a language model that tested the gateway, with vLLM's `--sse-keep-alive-interval`.
 
 **How it showed.** A stream whose engine core was paused neither moved nor failed for the whole pause.
 

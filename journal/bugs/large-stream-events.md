@@ -1,6 +1,6 @@
 # One large event cut the stream of a client that kept reading
 
-**Found by** an independent tester of HTTP clients.
+**Found by** a language model that tested HTTP clients.
 
 **How it showed.** A first event of 650 KB, with the prompt's log probabilities, closed the stream on a link of
 20 Mbit/s.

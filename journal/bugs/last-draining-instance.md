@@ -1,6 +1,6 @@
 # The last instance's shutdown gave clients a final 500
 
-**Found by** an independent tester of the fix that relays an error on which all engines agree.
+**Found by** a language model that tested the fix that relays an error on which all engines agree.
 
 **Symptoms.** In the 5 s after SIGTERM to all idle decode instances, 25 of 40 chats got vLLM's 500 instead of a retryable 503.
 

@@ -1,6 +1,6 @@
 # Draining workers admitted requests until they exited
 
-**Found by** an independent tester of operations.
+**Found by** a language model that tested operations.
 
 **How it showed.** After SIGTERM to all decode workers under traffic, 19 streams that began in the last 2 s of the drain were cut.
 

@@ -1,6 +1,6 @@
 # `check` failed a correct run if an external kill took effect late
 
-**Found by** an independent tester of the tools. A gateway was killed 0.5 s after the `at_unix_ms` of its fault line, as through
+**Found by** a language model that tested the tools. A gateway was killed 0.5 s after the `at_unix_ms` of its fault line, as through
 ssh. `report` said `admit has no dispatch event`.
 
 **Cause.** An imported fault has only the time before its injection, which the rule took for the time of the kill. The gateway

@@ -1,6 +1,6 @@
 # `check` fails a correct run if an imported pause takes effect late
 
-**Found by** an independent tester of the operator's tools. With a lag of 0.6 s, 3 of 3 runs failed with `missing_verdict`.
+**Found by** a language model that tested the operator's tools. With a lag of 0.6 s, 3 of 3 runs failed with `missing_verdict`.
 
 **Cause.** An imported fault has only the time before its injection. `dead` takes 1.5 s, which leaves 0.5 s of the 2 s bound.
 

@@ -1,6 +1,6 @@
 # Pauses of all watchers delay the verdict on an only pod
 
-**Found by** a developer who ran the system tests on starved CPUs. A `dead` verdict came after 2.9 s, once.
+**Found by** a language model that ran the system tests on starved CPUs. A `dead` verdict came after 2.9 s, once.
 
 **Cause.** When no rank sends heartbeats, only gateways and decode workers show a tracker that its network works. If all of
 them pause for over 160 ms, the tracker counts as isolated, and gives the ranks twice that time to reconnect. Each pause

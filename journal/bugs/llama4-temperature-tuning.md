@@ -1,6 +1,6 @@
 # Llama 4's temperature tuning escaped the fingerprint
 
-**Found by** an independent tester of the fingerprint's fixes.
+**Found by** a language model that tested the fingerprint's fixes.
 
 **Symptoms.** Two instances of one multimodal Llama 4 checkpoint, with a `--max-model-len` of 32,768 and 65,536, had equal
 fingerprints. Transferred prompts of 12,000 tokens changed the first log probability by up to 0.0036, and 2 of 12 responses

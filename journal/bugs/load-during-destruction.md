@@ -1,6 +1,6 @@
 # A load that started during `~Loader` never ended
 
-**Found by** a reviewer who listed the exceptions in the headers.
+**Found by** a language model that listed the exceptions in the headers.
 
 **Symptoms.** `start_load` in a callback that `~Loader` ran returned an id, but `on_done` never ran. A caller
 that counts its open loads waited forever.

@@ -1,6 +1,6 @@
 # A gateway sent the requests of a vLLM instance to itself
 
-**Found by** an independent tester of readiness, with real vLLM instances in separate network namespaces.
+**Found by** a language model that tested readiness, with real vLLM instances in separate network namespaces.
 
 **Symptom.** An instance with a correct `listen_host` and the `api_address` `0.0.0.0:8000` or `127.0.0.1:8000` was ready.
 Requests for it hung, and the gateway logged hundreds of requests for each client request.

@@ -1,6 +1,6 @@
 # Local prefill had no wait limit
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** Of 200 requests at once for one worker without a usable pod, none was refused, and the last waited 54 s instead of 3 s.
 

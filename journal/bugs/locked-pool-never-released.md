@@ -1,6 +1,6 @@
 # A locked pool never released the offers of a paused consumer
 
-**Found by** an independent tester of the library.
+**Found by** a language model that tested the library.
 
 **Symptom.** After `mlockall`, an `is_unpinned` pool kept the blocks of its first paused consumer for good.
 

@@ -1,6 +1,6 @@
 # After a rotation, a pod's last line was lost, and a truncated log began with NUL bytes
 
-**Found by** an independent tester of the operator's tools.
+**Found by** a language model that tested the operator's tools.
 
 **Cause.** A writer found its path through its descriptor. The writer of a fatal error starts late, when the descriptor
 already leads to a renamed or removed file. And `2>` opens a file without `O_APPEND`, so the offset survived a truncation.

@@ -1,6 +1,6 @@
 # A long new stream took the room that a moved stream had reserved
 
-**Found by** an independent tester of the gateway, as a regression of [an earlier fix](reservations-lock-out-the-fleet.md).
+**Found by** a language model that tested the gateway, as a regression of [an earlier fix](reservations-lock-out-the-fleet.md).
 
 **How it showed.** A moved stream waited for room. The only worker that became free in time had admitted a new stream of 17 s beside its
 reservation, and the moved stream was cut, in 4 of 4 runs.

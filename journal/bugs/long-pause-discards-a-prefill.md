@@ -1,6 +1,6 @@
 # A pause of over 1.35 s discards a prefill that cannot restart in time
 
-**Found by** an independent tester of the gateway. A stream with 5 s of local prefill and a timeout of 9 s got a 503 after a pause
+**Found by** a language model that tested the gateway. A stream with 5 s of local prefill and a timeout of 9 s got a 503 after a pause
 of 1.7 s, although staying would have ended at 7.1 s.
 
 **Cause.** The gateway replaces a control connection that is silent for 1.35 s, and that ends every request without a first token.

@@ -1,6 +1,6 @@
 # Packet loss at one gateway degraded healthy pods for all gateways
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** While one of two gateways lost 15% of its packets, the other one degraded a pod for 6 to 20 s at a time.
 

@@ -1,6 +1,6 @@
 # A valid request with media got status 500 after an earlier one was aborted
 
-**Found by** an independent tester of the vLLM fleet, as a lead.
+**Found by** a language model that tested the vLLM fleet, as a lead.
 
 **How it showed.** With one decode instance, a client cancelled an audio chat within 44 ms and sent it again: 29 of 40 got 500.
 

@@ -1,6 +1,6 @@
 # `check` let the kill of an idle worker excuse another worker's missing events
 
-**Found by** an independent tester of the tools. With a restart of a drained `decode/1` 0.5 s after the traffic, a record
+**Found by** a language model that tested the tools. With a restart of a drained `decode/1` 0.5 s after the traffic, a record
 without any request event of `decode/0` passed. Without the restart it had 40 violations.
 
 **Cause.** `missing_event` accepted a fault of any node of the role, if that node wrote no later event. An idle node never

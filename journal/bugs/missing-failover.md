@@ -1,6 +1,6 @@
 # `check` excused any failure after a fault of the request's worker
 
-**Found by** a reviewer of the checker, by reading. A gateway that never moved a request would have passed.
+**Found by** a language model that reviewed the checker, by reading. A gateway that never moved a request would have passed.
 
 **Cause.** `accepted_request_failed` asked only whether one of the request's workers had a fault.
 

@@ -1,6 +1,6 @@
 # `/v1/models` waited for a decode instance that had just hung
 
-**Found by** an independent tester of operations: 5 or 6 of 60 requests waited 10 s and got 503.
+**Found by** a language model that tested operations: 5 or 6 of 60 requests waited 10 s and got 503.
 
 **Cause.** Requests that run no model went to one instance, and nothing watched it. That included `/tokenize`.
 

@@ -1,6 +1,6 @@
 # A running stream failed if it moved just before its deadline
 
-**Found by** an independent tester of the gateway. A stream with a timeout of 3 s that lost its instance at 2.8 s ended
+**Found by** a language model that tested the gateway. A stream with a timeout of 3 s that lost its instance at 2.8 s ended
 with "no output arrived by the deadline". At 3.3 s it completed.
 
 **Cause.** A move dropped the timeout only if it had passed, although a stream with output has already met it.

@@ -1,6 +1,6 @@
 # An idle worker refused a moved request that it could have finished (open: the fix was undone)
 
-**Found by** an independent tester of the core. A batch needed 11.4 s of prefill and had 12.4 s left. The idle worker refused it 125 times.
+**Found by** a language model that tested the core. A batch needed 11.4 s of prefill and had 12.4 s left. The idle worker refused it 125 times.
 
 **Cause.** The agent adds at least a quarter to a prefill's time. [An earlier fix](moved-request-needs-no-reserve.md) waived that only for handoffs.
 

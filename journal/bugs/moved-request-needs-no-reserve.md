@@ -1,6 +1,6 @@
 # A moved request failed although a handoff would have been in time
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** A stream's worker was killed with 4 s left, and a handoff needed 2.9 s. The other, idle worker refused it 40 times.
 

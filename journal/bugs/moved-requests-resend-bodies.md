@@ -1,6 +1,6 @@
 # Moved requests sent their bodies to full workers again and again
 
-**Found by** an independent tester of the core fixes.
+**Found by** a language model that tested the core fixes.
 
 **How it showed.** With 150 moved prompts of 20,000 tokens and a full worker, the gateway and the worker each used half a CPU.
 

@@ -1,6 +1,6 @@
 # An `up` whose directory was moved deleted another's `cluster.json`
 
-**Found by** an independent tester who followed up leads. After `mv run run.old` and a new `up` in `run`,
+**Found by** a language model that followed up leads. After `mv run run.old` and a new `up` in `run`,
 the old launcher overwrote the new `cluster.json`, and removed it at its exit.
 
 **Cause.** The lock followed the directory, but the launcher used the path.

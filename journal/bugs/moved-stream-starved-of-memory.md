@@ -1,6 +1,6 @@
 # New requests took the memory that a moved stream waited for
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** After one of two workers was killed, the other refused a moved 30,000-token stream for 15 s, until it failed.
 It admitted over 200 new requests meanwhile.

@@ -1,6 +1,6 @@
 # Moved streams with long prompts failed in the prefill queue
 
-**Found by** an independent tester of the core. A pause of 0.6 s moved about 20 streams of 30,000 tokens to one rank, and
+**Found by** a language model that tested the core. A pause of 0.6 s moved about 20 streams of 30,000 tokens to one rank, and
 12 of them got "no output arrived by the deadline".
 
 **Cause.** A moved stream's default deadline ignored the queue.

@@ -1,6 +1,6 @@
 # Moved streams were cut while they waited for blocks
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** A 600 ms pause moved 30 streams without timeouts to a worker whose pool holds four of their prompts. One resumed each
 0.9 s, and the last five were cut after 16 s.

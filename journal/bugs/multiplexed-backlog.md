@@ -1,6 +1,6 @@
 # Large requests reset the connection of other streams
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** 120 bodies of 3.5 MiB over links of 200 Mbit/s failed all 60 running streams.
 

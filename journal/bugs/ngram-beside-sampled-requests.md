@@ -1,6 +1,6 @@
 # Greedy answers differed on an instance with n-gram speculation
 
-**Found by** an independent tester of the connector: under faults, 16 of 245 greedy answers differed from plain vLLM's, all on the
+**Found by** a language model that tested the connector: under faults, 16 of 245 greedy answers differed from plain vLLM's, all on the
 decode instance with n-gram speculation.
 
 **Cause.** It is vLLM 0.33's own, on a CPU. The tester's load had sampled requests too, and its control had none.

@@ -1,6 +1,6 @@
 # An old refusal kept a request on a hung worker
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** A worker was briefly full and refused a request. The other one admitted it and hung, and the request failed beside the
 idle first one. Under random load with hangs, 4 of 594 requests failed, most after they were sent back to the hung worker.

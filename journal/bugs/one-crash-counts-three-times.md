@@ -1,6 +1,6 @@
 # One engine crash counted as three
 
-**Found by** an independent tester of the vLLM integration.
+**Found by** a language model that tested the vLLM integration.
 
 **How it showed.** After one exception in the only decode instance, harmless requests failed within 0.2 s instead of waiting for its restart.
 

@@ -1,6 +1,6 @@
 # A failed write of the samples or token gaps deleted a whole `bench` run
 
-**Found by** an independent tester of the operator's tools. With responses of 75 s and a full disk, all 25 requests completed, and
+**Found by** a language model that tested the operator's tools. With responses of 75 s and a full disk, all 25 requests completed, and
 `bench` then exited with 2 and kept none, in 2 of 2 runs.
 
 **Cause.** The reservations assumed that responses end 30 s after the last arrival. Any exception before the commit removed the new

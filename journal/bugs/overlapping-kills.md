@@ -1,6 +1,6 @@
 # The shorter of two kills restarted the pod
 
-**Found by** an independent tester of the operator's tools: pod/0 was healthy while `status` listed `kill host/0`.
+**Found by** a language model that tested the operator's tools: pod/0 was healthy while `status` listed `kill host/0`.
 
 **Cause.** The end of a `kill` or `drain` restarted its target without a look at the other faults.
 

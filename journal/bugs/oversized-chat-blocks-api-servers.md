@@ -1,6 +1,6 @@
 # One oversized chat blocked two decode instances
 
-**Found by** an independent tester of clients. A chat of 850,000 messages occupies an API server for about 15 s. With one
+**Found by** a language model that tested clients. A chat of 850,000 messages occupies an API server for about 15 s. With one
 prefill and two decode instances, 26 of 139 other requests got 429 in four rounds, and some waited 14 s.
 
 **Cause.** The request moved after 1.5 s without an arrival, whatever its size, and then occupied the next API server too.

@@ -1,6 +1,6 @@
 # An oversized prompt got a retryable 503 after the loss of a worker
 
-**Found by** an independent tester of the core fixes.
+**Found by** a language model that tested the core fixes.
 
 **How it showed.** For up to 10 s after one of three workers was killed, a prompt that fits no pool got `no_decode_worker` instead of 413.
 

@@ -1,6 +1,6 @@
 # The error event of a paused engine counted as a failed attempt
 
-**Found by** an independent tester on vLLM. A rolling `/pause?mode=abort` of two decode instances failed 3 of 12 streams.
+**Found by** a language model that tested on vLLM. A rolling `/pause?mode=abort` of two decode instances failed 3 of 12 streams.
 
 **Cause.** Status 503 does not count in `max_failed_attempts`. But a stream already has status 200, so vLLM sends that error as an
 event, which counted. After two aborts, one dispatch to an instance that was still paused ended the request.

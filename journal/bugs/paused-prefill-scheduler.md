@@ -1,6 +1,6 @@
 # Requests waited for a paused prefill scheduler
 
-**Found by** an independent tester of the fix for [stalled workers](gateway-ignores-stalled-workers.md).
+**Found by** a language model that tested the fix for [stalled workers](gateway-ignores-stalled-workers.md).
 
 **Symptoms.** Under vLLM's `/pause?mode=keep`, requests waited until `/resume`, for up to 23 s. With requests in flight, the
 pause itself did not return within 11 s.

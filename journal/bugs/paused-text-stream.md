@@ -1,6 +1,6 @@
 # A healthy text completion stream was moved
 
-**Found by** an independent tester of the gateway. Without any fault, greedy `/v1/completions` streams were repeated
+**Found by** a language model that tested the gateway. Without any fault, greedy `/v1/completions` streams were repeated
 on other instances. They took up to four times as long, and in bfloat16 one failed because its repetition differed.
 
 **Cause.** The gateway took 1.5 s without output for a hung API server, except on routes with a parser. But vLLM also

@@ -1,6 +1,6 @@
 # A close behind pipelined input cancelled nothing
 
-**Found by** an independent tester of HTTP clients.
+**Found by** a language model that tested HTTP clients.
 
 **How it showed.** A request ran to its end if the client had pipelined 17,000 bytes before it closed.
 

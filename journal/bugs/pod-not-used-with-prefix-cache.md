@@ -1,6 +1,6 @@
 # `check` expected cached conversations on a recovered pod
 
-**Found by** an independent tester of the operator's tools. With `prefix_cache_tokens`, few conversations and one short kill,
+**Found by** a language model that tested the operator's tools. With `prefix_cache_tokens`, few conversations and one short kill,
 6 of 8 correct runs failed with `pod_not_used`.
 
 **Cause.** The rule counted every admission as a random choice among the pods. A planned local prefill uses no pod, and a

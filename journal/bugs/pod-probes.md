@@ -1,6 +1,6 @@
 # A pod with a hung rank passed its probes
 
-**Found by** an independent tester of the manifests.
+**Found by** a language model that tested the manifests.
 
 **Symptom.** With rank 1 stopped, the pod was `dead` for the trackers, but Kubernetes would never have restarted it.
 

@@ -1,6 +1,6 @@
 # A longer `silence_timeout_ms` did not delay a rescue for slowness
 
-**Found by** a developer who ran the system tests with 30% of each CPU taken in bursts of up to 150 ms.
+**Found by** a language model that ran the system tests with 30% of each CPU taken in bursts of up to 150 ms.
 
 **How it showed.** With `silence_timeout_ms` of 1,000, a healthy second attempt was rescued as `slow` after
 343 ms in one run, and after 370 ms in another. Both failed `test_fault_matrix.py`.

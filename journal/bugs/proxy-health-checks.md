@@ -1,6 +1,6 @@
 # vllm-router refused every request after the last prefill instance was lost
 
-**Found by** an independent tester of the vLLM integration. Behind the proxy, local prefill worked for 2 to 3
+**Found by** a language model that tested the vLLM integration. Behind the proxy, local prefill worked for 2 to 3
 minutes, and then every request got 503. The fault trials last 75 s, which is too short to show it.
 
 **Cause.** The proxy relayed the router's health checks. After three failures the router sent no further request

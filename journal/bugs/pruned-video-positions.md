@@ -1,6 +1,6 @@
 # With video pruning, transferred requests got wrong answers
 
-**Found by** an independent tester of the connector, on real engines with a random Qwen3-VL.
+**Found by** a language model that tested the connector, on real engines with a random Qwen3-VL.
 
 **Symptoms.** With `--video-pruning-rate`, 32 of 32 transferred answers differed from a plain instance's, without a fault.
 

@@ -1,6 +1,6 @@
 # Closing a Python node could block forever
 
-**Found by** independent testers of the library and of signals.
+**Found by** language models that tested the library and signals.
 
 **Symptoms.** `Source.close()` in a `SIGTERM` handler deadlocked if the signal arrived during
 `Offer.publish`. An `on_event` handler that was blocked or slow kept the interpreter from exiting.

@@ -1,6 +1,6 @@
 # A signal handler's `close()` deadlocked inside the threading module
 
-**Found by** an independent tester of the library, who sent one signal at a random time of each `close()`.
+**Found by** a language model that tested the library. It sent one signal at a random time of each `close()`.
 
 **Symptom.** The process hung forever if a handler called `close()` while the program was in `close()`.
 

@@ -1,6 +1,6 @@
 # A handled signal ended the completion thread
 
-**Found by** an independent tester of the library, and confirmed inside vLLM by a tester of signals.
+**Found by** a language model that tested the library, and confirmed inside vLLM by one that tested signals.
 
 **Symptom.** In a process with any `signal.signal` handler, a signal that the kernel gave to the thread
 `kvhandoff` or `kvhandoff-events` ended it with `InterruptedError`. No later load ended, not even at its

@@ -1,6 +1,6 @@
 # A dropped `Load` was cancelled without a message
 
-**Found by** an independent tester of the library, with a program that dropped its `Load` and waited for
+**Found by** a language model that tested the library, with a program that dropped its `Load` and waited for
 `transfer_end` in `on_event`, as the earlier manual allowed.
 
 **Symptom.** The program got `abandon` and an unfilled destination. Nothing was logged at any level.

@@ -1,6 +1,6 @@
 # A dropped Python offer stayed open
 
-**Found by** an independent tester of signals.
+**Found by** a language model that tested signals.
 
 **Symptom.** A handler created an offer without `with` and raised. The offer stayed open for as long as the
 engine reported progress, its load waited for its whole timeout, and an idle engine counted as stalled.

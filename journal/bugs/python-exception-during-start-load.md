@@ -1,6 +1,6 @@
 # An exception from a signal handler freed a destination under running I/O
 
-**Found by** an independent tester of the library.
+**Found by** a language model that tested the library.
 
 **Symptom.** A `SIGALRM` handler raised during `start_load`. The library dropped its reference to the
 destination, wrote the payload into the freed memory, and lost its completion thread to a `KeyError`.

@@ -1,6 +1,6 @@
 # `load.wait(math.inf)` cancelled a healthy load
 
-**Found by** an independent tester of the documentation. The call raised `OverflowError`, and any exception in `wait` cancels the load.
+**Found by** a language model that tested the documentation. The call raised `OverflowError`, and any exception in `wait` cancels the load.
 
 **Cause.** `threading.Lock.acquire` refuses a timeout above `threading.TIMEOUT_MAX`, which is 292 years.
 

@@ -1,6 +1,6 @@
 # A load survived the cancellation of its task
 
-**Found by** an independent tester of the library.
+**Found by** a language model that tested the library.
 
 **Symptom.** After `asyncio.wait_for(load, 0)` raised `TimeoutError`, the load kept running, and overwrote
 the destination that the caller had filled by local prefill. Nothing reported an error.

@@ -1,6 +1,6 @@
 # A load kept writing after a signal handler's exception
 
-**Found by** an independent tester of the library, with a real `SIGALRM` 10 to 500 µs after `start_load`.
+**Found by** a language model that tested the library, with a real `SIGALRM` 10 to 500 µs after `start_load`.
 
 **Symptom.** After about 1 in 500 exceptions, the transfer overwrote what the `except` block had written to the
 destination. It showed with `start_load(...).wait()` and with `with start_load(...)`.

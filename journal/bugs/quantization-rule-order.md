@@ -1,6 +1,6 @@
 # The order of quantization rules escaped the fingerprint
 
-**Found by** an independent tester of the connector, who read that GPTQ's `dynamic` rules were hashed with sorted
+**Found by** a language model that tested the connector. It read that GPTQ's `dynamic` rules were hashed with sorted
 keys. A developer reproduced it with compressed-tensors.
 
 **Symptoms.** Two checkpoints had equal int8 tensors, and two `config_groups` for `Linear` layers, one with symmetric

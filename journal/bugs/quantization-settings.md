@@ -1,6 +1,6 @@
 # Quantization settings could escape the fingerprint
 
-**Found by** a developer who compared the fingerprint with vLLM's `get_quant_config`.
+**Found by** a language model that compared the fingerprint with vLLM's `get_quant_config`.
 
 **Symptoms.** Instances that quantize differently had equal fingerprints, so one would have loaded the other's
 state. This was shown with vLLM's own configuration classes, and not with running engines. There were four cases:

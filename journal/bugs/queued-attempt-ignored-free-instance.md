@@ -1,6 +1,6 @@
 # A queued second attempt ignored an instance with room
 
-**Found by** an independent tester of the fleet. One worker paused, and a request's second attempt waited in a queue for 460 ms,
+**Found by** a language model that tested the fleet. One worker paused, and a request's second attempt waited in a queue for 460 ms,
 until it was too late. Another worker admitted seven new requests meanwhile.
 
 **Cause.** After a start on an instance that seemed to have room, no alternative counted as ready for 1 s. That limit keeps a request

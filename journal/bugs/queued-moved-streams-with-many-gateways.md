@@ -1,6 +1,6 @@
 # With many gateways, moved streams that queue for blocks were cut
 
-**Found by** an independent tester of the gateway.
+**Found by** a language model that tested the gateway.
 
 **How it showed.** After a worker's kill, 30 moved streams queued for the other worker's blocks, and one resumed every 0.9 s. With 8 gateways
 2 were cut, with 16 gateways 8, and with one gateway none.

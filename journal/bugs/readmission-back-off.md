@@ -1,6 +1,6 @@
 # A second failure cancelled a flapping pod's back-off
 
-**Found by** an independent tester of intermittent test failures, and (the host case) by one of the core cluster.
+**Found by** a language model that investigated intermittent test failures, and (the host case) by one that tested the core cluster.
 
 **How it showed.** With a third of the CPU time taken away, a pod was readmitted 93 ms after its fifth verdict in 8 s.
 Forced with signals, a second pause during a 2 s back-off got the pod readmitted after 0.9 s. With `failure_domain = host`,

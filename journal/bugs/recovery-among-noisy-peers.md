@@ -1,6 +1,6 @@
 # A healthy pod stayed degraded while all pods were noisy
 
-**Found by** a developer who ran the system tests with 30% of each CPU taken in bursts of up to 150 ms.
+**Found by** a language model that ran the system tests with 30% of each CPU taken in bursts of up to 150 ms.
 
 **How it showed.** A pod was still degraded 7 s after its slow link had healed, although all of its 16 trials
 had been delivered. `test_pod_with_a_slow_link_gets_only_trials_until_it_recovers` failed.

@@ -1,6 +1,6 @@
 # One refusal kept a request on a draining worker until it exited
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** A non-streaming request of 35 s left a draining worker, was refused for memory, and returned. It stayed there although
 the other worker was idle 2 s later, and got 503 at its deadline.

@@ -1,6 +1,6 @@
 # During an upgrade, the gateway answered 429 beside idle decode instances
 
-**Found by** an independent tester of operations. With one of two decode instances on a new checkpoint, 27 to 35 requests
+**Found by** a language model that tested operations. With one of two decode instances on a new checkpoint, 27 to 35 requests
 in 20 s got 429, and that instance got none.
 
 **Cause.** The prefill instance was chosen first, and fixed the request's fingerprint.

@@ -1,6 +1,6 @@
 # The demo refused requests on a machine that stalled
 
-**Found by** developers who ran the system tests with 35% of each CPU taken in bursts of up to 300 ms.
+**Found by** language models that ran the system tests with 35% of each CPU taken in bursts of up to 300 ms.
 
 **How it showed.** 7 and 31 of the demo's 915 requests got 429, and its test failed. So did
 `test_wrong_outputs_exit_with_1`, with up to 3 of 20 requests refused.

@@ -1,6 +1,6 @@
 # Four slow decode workers got most requests refused
 
-**Found by** an independent tester of the core: 131 of 187 requests got 429 beside eight healthy workers.
+**Found by** a language model that tested the core: 131 of 187 requests got 429 beside eight healthy workers.
 
 **Cause.** A slow worker refuses, stays empty, and so is asked first. Four refusals ended the request.
 

@@ -1,6 +1,6 @@
 # The loss of a refused pod excluded its host
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** With `failure_domain = host`, killing a pod with a wrong fingerprint got the healthy pod of its host declared dead.
 

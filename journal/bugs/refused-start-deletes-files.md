@@ -1,6 +1,6 @@
 # A `bench` or `up` that did not start had already deleted files
 
-**Found by** an independent tester of the operator's tools. A `bench` with a mistyped `--secret-file` removed
+**Found by** a language model that tested the operator's tools. A `bench` with a mistyped `--secret-file` removed
 all nine files of the earlier record, and a second `bench` in a busy directory removed two files of the running
 one. An `up` whose port was taken removed the earlier logs, and the operator's `logs/gateway-nginx.log`.
 

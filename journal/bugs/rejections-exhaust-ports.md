@@ -1,6 +1,6 @@
 # Requests that the gateway rejected after their dispatch exhausted its ports
 
-**Found by** an independent tester of the core. With HTTP/1.1 engines and 400 `timeout_too_short` requests a second, valid requests got 429 after 41 s.
+**Found by** a language model that tested the core. With HTTP/1.1 engines and 400 `timeout_too_short` requests a second, valid requests got 429 after 41 s.
 
 **Cause.** The gateway closed the open API connections, and each then held a local port in TIME_WAIT for 60 s.
 

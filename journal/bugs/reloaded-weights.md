@@ -1,6 +1,6 @@
 # Weights that change in a running instance
 
-**Found by** an independent tester of the connector. After `POST /collective_rpc` with `reload_weights` on the
+**Found by** a language model that tested the connector. After `POST /collective_rpc` with `reload_weights` on the
 prefill instance, 8 of 8 responses were wrong and said `transfer`. The wrong blocks stayed in the decode
 instance's prefix cache. The manual only told operators not to do this.
 

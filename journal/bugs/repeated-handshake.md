@@ -1,6 +1,6 @@
 # `/wake_up` reset the connector
 
-**Found by** an independent tester of the connector. After `/sleep?level=0` and `/wake_up`, a decode instance forgot
+**Found by** a language model that tested the connector. After `/sleep?level=0` and `/wake_up`, a decode instance forgot
 its waiting requests, so their prefill blocks stayed held. A prefill instance with a fixed `port` answered 500
 and stayed asleep.
 

@@ -1,6 +1,6 @@
 # `check` failed a correct run if another client repeated a request id
 
-**Found by** an independent tester of the operator's tools. Beside `bench --gateway`, a client retried with the same
+**Found by** a language model that tested the operator's tools. Beside `bench --gateway`, a client retried with the same
 `X-Request-Id`. In 5 of 5 runs `report` said that decode had used abandoned or unverified state.
 
 **Cause.** The rules group events by request id and attempt, and every request starts at the same attempt number. So they

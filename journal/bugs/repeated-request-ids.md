@@ -1,6 +1,6 @@
 # A retry could stop an engine that does not randomize request ids
 
-**Found by** an independent tester of the connector, as a lead from reading.
+**Found by** a language model that tested the connector, as a lead from reading.
 
 **Symptoms.** With `VLLM_DISABLE_REQUEST_ID_RANDOMIZATION`, vLLM's scheduler fails the assertion "duplicate request
 id" if a request arrives while another has its id. A gateway sends each attempt with the client's id, and an aborted

@@ -1,6 +1,6 @@
 # A tensor with two versions escaped the fingerprint
 
-**Found by** an independent tester of the fix for [the order of quantization rules](quantization-rule-order.md).
+**Found by** a language model that tested the fix for [the order of quantization rules](quantization-rule-order.md).
 
 **Symptoms.** A checkpoint had a patch file that repeated one tensor with new values. The file's name sorted before
 `model.safetensors` on one instance and after it on the other. The fingerprints were equal, and all 20 transferred

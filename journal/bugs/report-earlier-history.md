@@ -1,6 +1,6 @@
 # `report --events` judged what happened before the run
 
-**Found by** an independent tester of the operator's tools. Kills from 5 s before the run gave a false verdict, and once two
+**Found by** a language model that tested the operator's tools. Kills from 5 s before the run gave a false verdict, and once two
 violations. After a pod had moved to a new machine under its old name, the clocks could not be aligned.
 
 **Cause.** The record has only the run's own faults, but the rules read all events. Alignment paired a rank's start with every

@@ -1,6 +1,6 @@
 # `report --events` erased a record's events
 
-**Found by** an independent tester of the operator's tools. After `up` had restarted in the same run
+**Found by** a language model that tested the operator's tools. After `up` had restarted in the same run
 directory, a repeated `report --events` cut `events.jsonl` from about 1,695 lines to none, and its exit
 status went from 1 to 0. That file had been the only copy.
 

@@ -1,6 +1,6 @@
 # `report --events` required the names that `up` gives
 
-**Found by** an independent tester of the operator's tools: a run without faults had 4 `missing_node` violations, because
+**Found by** a language model that tested the operator's tools: a run without faults had 4 `missing_node` violations, because
 its trackers and its gateway had their default names.
 
 **Cause.** The rule expected `tracker/0` and so on.

@@ -1,6 +1,6 @@
 # `report --events` skipped rotated files
 
-**Found by** an independent tester of the operator's tools: after a rotation during a correct run, it reported 127 violations.
+**Found by** a language model that tested the operator's tools: after a rotation during a correct run, it reported 127 violations.
 
 **Cause.** It listed only `*.jsonl` in a directory.
 

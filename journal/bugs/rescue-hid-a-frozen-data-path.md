@@ -1,6 +1,6 @@
 # A rescue could hide a frozen data path from the trackers
 
-**Found by** a developer who ran the system tests with 35% of each CPU taken in bursts of up to 300 ms.
+**Found by** a language model that ran the system tests with 35% of each CPU taken in bursts of up to 300 ms.
 
 **How it showed.** A link began to drop large packets during a load. The gateway rescued the load after
 420 ms without payload, but the pod was quarantined only after 3.8 s, at the time of the idle probes.

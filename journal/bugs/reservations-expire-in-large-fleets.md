@@ -1,6 +1,6 @@
 # A moved stream's reservations expired between its dispatches
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** With 12 workers, of which only one could free enough memory, a moved stream was cut after 15 s in 3 of 8 runs.
 That worker admitted up to 44 new requests meanwhile.

@@ -1,6 +1,6 @@
 # One moved request made every worker refuse every new request
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** A moved request of 7,000 tokens fitted on none of three workers, each of which held one long stream. From 3 s after the
 move until a stream ended, all 190 requests of 50 tokens got 429, with 46% of every cache free.

@@ -1,6 +1,6 @@
 # A reset freed memory that a consumer could still read
 
-**Found by** an independent tester of the library. The manual listed it as an exception to promise 4.
+**Found by** a language model that tested the library. The manual listed it as an exception to promise 4.
 
 **Symptoms.** With `borrow_caller_memory` or UCX, a firewall's reset released an offer under a paused
 consumer, which then read the next request's bytes. The same happened when a killed source's shared mapping

@@ -1,6 +1,6 @@
 # A non-streaming request started again at every short pause, without end
 
-**Found by** an independent tester of the core. With a pause of 0.6 s on each worker in turn, none of 24 requests of 20 s
+**Found by** a language model that tested the core. With a pause of 0.6 s on each worker in turn, none of 24 requests of 20 s
 had ended after 120 s.
 
 **Cause.** Each silence moved the request, counted as no failure, and extended the deadline.

@@ -1,6 +1,6 @@
 # A short pause failed a cached chat turn
 
-**Found by** an independent tester of the core. A turn with 40,000 cached tokens left its worker during a pause of 600 ms. The other worker
+**Found by** a language model that tested the core. A turn with 40,000 cached tokens left its worker during a pause of 600 ms. The other worker
 needed 4.4 s for the prompt, and the client got a 503. Staying would have been in time.
 
 **Cause.** The time of a restart was the paused worker's own estimate, which left out the tokens in its cache.

@@ -1,6 +1,6 @@
 # A request stayed on a cut-off worker although a restart was in time
 
-**Found by** an independent tester of the core cluster, as a regression of [an earlier fix](hopeless-restart.md).
+**Found by** a language model that tested the core cluster, as a regression of [an earlier fix](hopeless-restart.md).
 
 **How it showed.** With a prefix cache or striping, a non-streaming request with a long prompt failed at its deadline beside an idle worker.
 After a kill at the same moment, it completed.

@@ -1,6 +1,6 @@
 # A restarted proxy reported lost prefill instances as unhealthy
 
-**Found by** an independent reviewer. After all prefill instances were lost and the gateway restarted, vllm-router
+**Found by** an independent review. After all prefill instances were lost and the gateway restarted, vllm-router
 answered 503 until an instance returned.
 
 **Cause.** The proxy learned an address's role from the instance or from a prefill request, and then had neither.

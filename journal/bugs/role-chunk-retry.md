@@ -1,6 +1,6 @@
 # The role chunk of an aborted chat prevented its retry
 
-**Found by** an independent tester of the gateway, with a vLLM engine core that was shutting down.
+**Found by** a language model that tested the gateway, with a vLLM engine core that was shutting down.
 
 **How it showed.** Chats got status 200 and an error event without a token, although another instance was healthy.
 

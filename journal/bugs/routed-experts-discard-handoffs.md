@@ -1,6 +1,6 @@
 # `--enable-return-routed-experts` discarded every handoff
 
-**Found by** an independent tester of the connector, with vLLM's second model runner.
+**Found by** a language model that tested the connector, with vLLM's second model runner.
 
 **Symptoms.** The instance started and answered correctly, but 23 of 23 handoffs fell back, so each prompt was computed twice.
 

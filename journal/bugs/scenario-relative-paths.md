@@ -1,6 +1,6 @@
 # A scenario's paths were relative to the working directory
 
-**Found by** an independent tester who followed up leads: `bench` could not open a `secret_file` beside its scenario.
+**Found by** a language model that followed up leads: `bench` could not open a `secret_file` beside its scenario.
 
 **Cause.** Only settings files resolved their paths. **Fix.** Scenarios do too, as the manual says.
 

@@ -1,6 +1,6 @@
 # A request left only the first draining worker of a rolling update
 
-**Found by** an independent tester of the fix for a request that looped between a draining worker and a full one.
+**Found by** a language model that tested the fix for a request that looped between a draining worker and a full one.
 
 **Symptoms.** A non-streaming request of 35 s stayed on the second worker that drained, and got 503 at its 60 s timeout.
 

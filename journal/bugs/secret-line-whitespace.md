@@ -1,6 +1,6 @@
 # A trailing space changed a secret during its rotation
 
-**Found by** an independent tester of the operator's tools.
+**Found by** a language model that tested the operator's tools.
 
 **Symptom.** After the first step of a rotation, restarted nodes were rejected if the old secret's line ended in a space.
 

@@ -1,6 +1,6 @@
 # A secret rotation that missed a role passes every readiness check
 
-**Found by** an independent tester of readiness.
+**Found by** a language model that tested readiness.
 
 **How it shows.** The first step of a rotation missed the gateways or the pods. The second step then passes `/readyz` on
 another role, and all requests use local prefill.

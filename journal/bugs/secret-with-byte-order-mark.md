@@ -1,6 +1,6 @@
 # A byte order mark became part of the secret
 
-**Found by** an independent tester of the operator's tools. A rotation whose first file was saved with a mark stalled, and the
+**Found by** a language model that tested the operator's tools. A rotation whose first file was saved with a mark stalled, and the
 nodes said only that a peer had a different secret.
 
 **Fix.** The program and the connector refuse such a file at start-up, as for the API key. Removing the mark silently would

@@ -1,6 +1,6 @@
 # A decode worker with another worker's address was ready, and could remove that worker
 
-**Found by** an independent tester of readiness.
+**Found by** a language model that tested readiness.
 
 **Symptom.** A rollout in which every worker advertised the first worker's address passed, and all requests failed once that
 worker drained. If such a worker was stopped, a later outage of 13 s removed the address's owner from the gateway permanently.

@@ -1,6 +1,6 @@
 # A short pause moved a stream whose restart could not be in time
 
-**Found by** an independent tester of the gateway, partly as a regression of [an earlier fix](old-refusal-keeps-request-on-hung-worker.md).
+**Found by** a language model that tested the gateway, partly as a regression of [an earlier fix](old-refusal-keeps-request-on-hung-worker.md).
 
 **How it showed.** A worker paused for 600 ms, 4.6 s into a local prefill of 5.3 s. The stream left it, although the other worker was full,
 and got a 503 at its deadline of 9.5 s.

@@ -1,6 +1,6 @@
 # A short pause moved a request to a worker that had room only for its prompt
 
-**Found by** an independent tester of the core. The other worker refused the request, which restarted on the first one and missed its deadline.
+**Found by** a language model that tested the core. The other worker refused the request, which restarted on the first one and missed its deadline.
 
 **Cause.** The gateway compared the free tokens with the prompt, but the agent also needs room for `max_tokens`.
 

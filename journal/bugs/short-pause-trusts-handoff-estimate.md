@@ -1,6 +1,6 @@
 # A short pause discarded a response that was in time
 
-**Found by** an independent tester of the gateway, as a regression of [an earlier fix](restart-estimate-ignores-handoff.md).
+**Found by** a language model that tested the gateway, as a regression of [an earlier fix](restart-estimate-ignores-handoff.md).
 
 **How it showed.** A worker paused for 600 ms under a non-streaming request with a long prompt. The request restarted and got a 503 at its
 deadline: 8 of 8 times with a prefix cache, and 2 of 8 with striping. Without the restart it was in time.

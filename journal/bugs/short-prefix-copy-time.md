@@ -1,6 +1,6 @@
 # One short cached prompt got long cached turns refused
 
-**Found by** an independent tester of the fix that counts the time to write a cached prefix.
+**Found by** a language model that tested the fix that counts the time to write a cached prefix.
 
 **Symptoms.** On a nearly idle cluster, 8 of 10 turns of a cached 30,000-token chat got 429.
 

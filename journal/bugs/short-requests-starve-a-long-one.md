@@ -1,6 +1,6 @@
 # Short requests starved an accepted long one
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** With no usable pod, a 40,000-token request got 503 at its deadline, while 2,600 later short requests were served.
 

@@ -1,6 +1,6 @@
 # An impossible timeout got 429, after a dispatch to every worker
 
-**Found by** an independent tester of the gateway, as a regression of [an earlier fix](short-timeout-of-cached-prompt.md).
+**Found by** a language model that tested the gateway, as a regression of [an earlier fix](short-timeout-of-cached-prompt.md).
 
 **How it showed.** With prefix caches, an uncached prompt with an impossible timeout got 429 instead of 400 while any worker drained or was full.
 Its body was sent to every worker.

@@ -1,6 +1,6 @@
 # One worker without a prefix rejected a cached conversation's timeout
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** After a gateway restart, 2 of 8 cached conversations got the final `timeout_too_short` from an idle cluster.
 

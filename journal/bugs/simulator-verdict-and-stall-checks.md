@@ -1,6 +1,6 @@
 # The simulator's verdict and stall checks excused too much
 
-**Found by** a reviewer of the simulator's history.
+**Found by** a language model that reviewed the simulator's history.
 
 **Symptom.** No seed failed. But half of the seeds, those with faults on any node, checked no missed verdict, and any earlier
 fault of a pod justified a verdict there. Any partition of the trackers that had a peer, or dropped only their output, justified

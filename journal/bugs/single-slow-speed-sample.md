@@ -1,6 +1,6 @@
 # One slow sample could make a decode instance refuse for ever
 
-**Found by** a developer who checked an earlier report, by a tester of the vLLM gateway, against the rewritten agents. It was shown in a unit test, not on vLLM.
+**Found by** a language model that checked an earlier report on the vLLM gateway against the rewritten agents. It was shown in a unit test, not on vLLM.
 
 **How it showed.** After a pause in its first measured step, an idle agent refused every request whose deadline was too short at that speed.
 

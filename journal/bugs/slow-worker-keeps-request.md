@@ -1,6 +1,6 @@
 # A slowed worker kept a request that another could have finished
 
-**Found by** a developer who separated the avoidable cases of [a slowdown after admission](cold-burst-on-shared-cpus.md) from the others.
+**Found by** a language model that separated the avoidable cases of [a slowdown after admission](cold-burst-on-shared-cpus.md) from the others.
 
 **How it showed.** In the simulator, a worker became five times slower during a local prefill. The request got 503 at its deadline, while another worker was idle.
 

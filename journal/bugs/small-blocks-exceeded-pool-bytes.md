@@ -1,6 +1,6 @@
 # Small blocks exceeded `pool_bytes`
 
-**Found by** an independent tester of the cluster.
+**Found by** a language model that tested the cluster.
 
 **Symptom.** With `block_bytes` 1,024 and `pool_bytes` 128 MiB, a decode worker peaked at 526 MiB.
 

@@ -1,6 +1,6 @@
 # `missing_failover` counted a worker that had left, and none with a default name
 
-**Found by** an independent tester of the tools. `decode/1` was drained before the run, and `decode/0` was killed during it.
+**Found by** a language model that tested the tools. `decode/1` was drained before the run, and `decode/0` was killed during it.
 The request had to fail, but `report` said "decode/1 had room and no fault". By reading, the tester also saw that
 the rule ignored workers with other names than `decode/N`.
 

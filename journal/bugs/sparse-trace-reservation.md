@@ -1,6 +1,6 @@
 # `bench` refused a sparse trace for lack of disk space
 
-**Found by** an independent tester of the operator's tools. Two requests one day apart needed 708 MB for their token gaps.
+**Found by** a language model that tested the operator's tools. Two requests one day apart needed 708 MB for their token gaps.
 
 **Cause.** The reservation counted every interval of the run, but an interval without a gap has no line.
 

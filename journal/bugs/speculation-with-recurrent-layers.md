@@ -1,6 +1,6 @@
 # Gated DeltaNet with speculation gave wrong answers
 
-**Found by** an independent tester of the connector, on real engines with a random Qwen3-Next and EAGLE.
+**Found by** a language model that tested the connector, on real engines with a random Qwen3-Next and EAGLE.
 
 **Symptoms.** Beside a long local prefill, 16 of 121 answers went wrong in the middle, and none of 225 in the controls.
 

@@ -1,6 +1,6 @@
 # Admission used a stale speed after a sudden slowdown
 
-**Found by** an independent tester of intermittent test failures.
+**Found by** a language model that investigated intermittent test failures.
 
 **How it showed.** With busy loops on every CPU and a third of the time taken away, requests of the first 630 ms were accepted and
 then got 503. In the simulator, with decode workers 30 times slower from one moment on, one accepted request failed in three of four

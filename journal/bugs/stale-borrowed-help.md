@@ -1,6 +1,6 @@
 # The help of `bench-transfer` named an option without an effect
 
-**Found by** the author of the change that made `borrow_caller_memory` ineffective. `--memory borrowed` still claimed to measure it.
+**Found by** the language model whose change made `borrow_caller_memory` ineffective. `--memory borrowed` still claimed to measure it.
 
 **Fix.** `borrowed` is a former name of `caller`, and the separate mode is gone.
 

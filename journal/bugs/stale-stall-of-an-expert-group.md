@@ -1,6 +1,6 @@
 # A stall outlasted its cause by 30 s in a group with experts
 
-**Found by** an independent tester of the fix for [stalled workers](gateway-ignores-stalled-workers.md), which exposed it.
+**Found by** a language model that tested the fix for [stalled workers](gateway-ignores-stalled-workers.md), which exposed it.
 
 **Symptoms.** After a pause of one engine core for 2.5 s, a healthy data parallel group got no request for about 30 s, in 5 of 12 trials.
 

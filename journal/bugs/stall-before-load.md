@@ -1,6 +1,6 @@
 # `check` missed a handoff that stalled before its load
 
-**Found by** an independent tester of the operator's tools. With `--liveness connection` and a partition of 10 s,
+**Found by** a language model that tested the operator's tools. With `--liveness connection` and a partition of 10 s,
 41 of 64 requests waited over 2.5 s for their handoff, and `check` exited with 0.
 
 **Cause.** Every stall rule began at `transfer_start`. In 0.3.0 the tester's partition, between pod and worker, comes

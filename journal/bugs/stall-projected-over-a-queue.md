@@ -1,6 +1,6 @@
 # Two stalls of a device got requests refused behind a long queue
 
-**Found by** a developer who ran the system tests with 30% of each CPU taken in bursts of up to 150 ms.
+**Found by** a language model that ran the system tests with 30% of each CPU taken in bursts of up to 150 ms.
 
 **How it showed.** With 15 s of work queued and `max_queue_wait_ms` of 60,000, the gateway refused three
 requests just after a stall of about 140 ms, and accepted the next one 1 ms later.

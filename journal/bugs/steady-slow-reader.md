@@ -1,6 +1,6 @@
 # A client that read steadily at 100 KB/s was closed
 
-**Found by** an independent tester of the gateway. A stream of 9.6 MB was closed halfway, as that of a client that had
+**Found by** a language model that tested the gateway. A stream of 9.6 MB was closed halfway, as that of a client that had
 read nothing for 5 s.
 
 **Cause.** The server noticed progress only when the socket became writable. Linux reports that when about a third of

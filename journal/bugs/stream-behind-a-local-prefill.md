@@ -1,6 +1,6 @@
 # A stream that began during a local prefill paused until its end
 
-**Found by** an independent tester of the connector, as the cause of [a wrong answer](speculation-with-recurrent-layers.md).
+**Found by** a language model that tested the connector, as the cause of [a wrong answer](speculation-with-recurrent-layers.md).
 
 **Symptoms.** A transferred request got its first token during another request's local prefill, and then no further one.
 

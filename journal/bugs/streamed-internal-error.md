@@ -1,6 +1,6 @@
 # A streamed request that every engine failed got a retryable 503
 
-**Found by** an independent tester of the vLLM fixes.
+**Found by** a language model that tested the vLLM fixes.
 
 **How it showed.** With `top_k` = 2^70, streamed requests got `no_decode_worker` from a healthy fleet. Others got vLLM's 500.
 

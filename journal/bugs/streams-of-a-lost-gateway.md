@@ -1,6 +1,6 @@
 # A lost gateway's streams kept their decode capacity
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **Symptoms.** After a gateway's machine lost power, its 10 streams stayed open on the workers. Four of the clients
 that resumed on another gateway got 429 for 400 s.

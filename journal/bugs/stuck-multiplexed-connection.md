@@ -1,6 +1,6 @@
 # One stuck connection took a healthy worker out
 
-**Found by** an independent tester of the core cluster.
+**Found by** a language model that tested the core cluster.
 
 **How it showed.** After a firewall had dropped the one flow to a worker's API, every later request to it
 failed, although new connections worked.

@@ -1,6 +1,6 @@
 # The summary called fallbacks "local prefills"
 
-**Found by** an independent tester of the operator's tools. `bench` printed "1 by local prefill" for a run with 67 of them.
+**Found by** a language model that tested the operator's tools. `bench` printed "1 by local prefill" for a run with 67 of them.
 
 **Cause.** The number was `fallback_count`, which includes second attempts and excludes planned local prefills. `demo` had the same label.
 

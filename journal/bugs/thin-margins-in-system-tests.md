@@ -1,6 +1,6 @@
 # Two system tests could fail without a defect
 
-**Found by** a developer who recorded the operands of every comparison in the system tests, and by an earlier run with stolen CPU time.
+**Found by** a language model that recorded the operands of every comparison in the system tests, and by an earlier run with stolen CPU time.
 
 **How it showed.** `test_local_prefill_uses_only_the_time_between_decode_steps` requires a queue estimate above 1.5 s, and read as little as 1.51 s.
 `test_rolling_restart_of_every_pod_causes_no_error_and_no_fallback` once got two 429s and five `short_prefill` fallbacks.

@@ -1,6 +1,6 @@
 # A callback that threw lost completions or aborted the process
 
-**Found by** independent testers of the library and of the cluster.
+**Found by** language models that tested the library and the cluster.
 
 **Symptoms.** An exception from `on_done` or `on_released` aborted the process if the loader or source was
 being destroyed. One from an `on_event` sink or a fleet callback lost an `on_done`, an `on_released`, a

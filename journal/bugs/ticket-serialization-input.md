@@ -1,6 +1,6 @@
 # Old pickle protocols aborted Python, and binary ids corrupted tickets
 
-**Found by** independent testers of the library and of the cluster.
+**Found by** language models that tested the library and the cluster.
 
 **Symptoms.** `pickle.dumps(ticket, 0)` aborted the interpreter. A `request_id` that was not UTF-8 gave a
 ticket that JSON silently changed and that `from_bytes` rejected.

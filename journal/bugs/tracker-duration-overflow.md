@@ -1,6 +1,6 @@
 # The largest `heartbeat_timeout` made a tracker vote against healthy pods
 
-**Found by** an independent tester of the cluster.
+**Found by** a language model that tested the cluster.
 
 **Symptom.** With `Duration::max()`, a tracker voted 61 times in 3 s against a healthy pod.
 

@@ -1,6 +1,6 @@
 # A tracker that nobody could use was ready
 
-**Found by** independent testers of the operator's tools and of the manifests.
+**Found by** language models that tested the operator's tools and the manifests.
 
 **Symptom.** A rolling restart with a wrong secret took all three trackers out. So did evictions that replaced them
 within the 30 s for which DNS returns an old address, because a disruption budget ignores `minReadySeconds`.

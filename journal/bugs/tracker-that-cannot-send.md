@@ -1,6 +1,6 @@
 # Trackers that could not send quarantined healthy pods
 
-**Found by** a reviewer of the journal, which listed it as not built. A test in virtual time confirmed it.
+**Found by** a language model that reviewed the journal, which listed it as not built. A test in virtual time confirmed it.
 
 **Symptom.** While the trackers' output was dropped for 300 ms, one report quarantined a healthy pod. After 1 s a routine
 probe caused a vote too. Real processes cast no vote in six such cuts of 1 to 5 s without reports, probably because TCP then stops the

@@ -1,6 +1,6 @@
 # A stream stayed on the second of two workers that hung together
 
-**Found by** an independent tester of the core: 1 of 90 streams failed beside healthy workers.
+**Found by** a language model that tested the core: 1 of 90 streams failed beside healthy workers.
 
 **Cause.** A request moves only once for a stall, because it may be the cause. The second worker had not reported its own yet.
 

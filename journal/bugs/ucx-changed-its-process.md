@@ -1,6 +1,6 @@
 # UCX replaced signal handlers, and served nothing after a fork
 
-**Found by** independent testers of signals and of the library.
+**Found by** language models that tested signals and the library.
 
 **Symptoms.** Selecting UCX replaced the program's disposition of `SIGHUP` and of the fault signals. A source
 in a child whose parent had a UCX node started without an error, and every load from it fell back.

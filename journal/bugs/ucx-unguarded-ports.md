@@ -1,6 +1,6 @@
 # UCX opened ports that the secret did not guard
 
-**Found by** an independent tester of the library.
+**Found by** a language model that tested the library.
 
 **Symptom.** With `transport="ucx"`, every source and loader listened on ephemeral ports of every network
 device, whatever its listen address. Those ports did not ask for the secret.

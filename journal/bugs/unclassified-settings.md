@@ -1,6 +1,6 @@
 # Settings that nobody has classified
 
-**Found by** an independent tester of the connector, as `--lora-target-modules`: the digests lacked it, and 8 of 8
+**Found by** a language model that tested the connector, as `--lora-target-modules`: the digests lacked it, and 8 of 8
 responses were wrong. The table in [state-identity.md](../state-identity.md) had since added the LoRA settings, and
 the tester's script gives 0 of 8.
 

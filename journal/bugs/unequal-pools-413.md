@@ -1,6 +1,6 @@
 # A prompt that fitted some decode workers got 413
 
-**Found by** an independent tester of the core: 30 of 30 requests, with 2 of 6 workers large enough.
+**Found by** a language model that tested the core: 30 of 30 requests, with 2 of 6 workers large enough.
 
 **Cause.** The gateway passed the error on after two workers had given it. It does not know the pools' sizes.
 

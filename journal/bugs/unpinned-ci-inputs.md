@@ -1,6 +1,6 @@
 # CI's result could change without a commit
 
-**Found by** an independent tester of the test suite, by reading. No failure was traced to it.
+**Found by** a language model that examined the test suite, by reading. No failure was traced to it.
 
 **Cause.** The fuzzers and property tests drew new seeds. UCX, the Python tools, vLLM's dependencies and the wheel's
 build requirements were the newest on the day. CTest counted the simulator's two threads as one CPU.

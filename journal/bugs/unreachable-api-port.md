@@ -1,6 +1,6 @@
 # A firewall in front of the API ports looked like overload
 
-**Found by** an independent tester of operations. With the prefill API ports dropped, an idle fleet refused 72% of its
+**Found by** a language model that tested operations. With the prefill API ports dropped, an idle fleet refused 72% of its
 requests. With the decode API ports dropped it refused all, stayed ready and logged nothing.
 
 **Cause.** The gateway judged an instance by its agent. It never probed a multiplexed API, and an HTTP probe had no timeout.

@@ -1,6 +1,6 @@
 # Tests read event files before the nodes had written them
 
-**Found by** an independent tester of the test suite, with 35% of the CPU time taken away in bursts.
+**Found by** a language model that examined the test suite, with 35% of the CPU time taken away in bursts.
 
 **How it showed.** A test failed with a request that had no `finish`, although the file had that event
 afterwards. Worse, every `assert not events.find(...)` could pass although the event had happened.

@@ -1,6 +1,6 @@
 # A vLLM instance with a wrong secret passed its probes
 
-**Found by** an independent tester of the deployment with vLLM.
+**Found by** a language model that tested the deployment with vLLM.
 
 **Symptom.** Instances with a wrong secret answered `/health` with 200, so a rollout replaced all of them.
 

@@ -1,6 +1,6 @@
 # A watcher's callback deadlocked with a loader on another runtime
 
-**Found by** an independent tester of the library.
+**Found by** a language model that tested the library.
 
 **Symptom.** `on_pod` called `Loader::check_domain`, and both I/O threads stopped for good.
 

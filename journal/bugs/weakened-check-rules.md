@@ -1,6 +1,6 @@
 # Rules of `check` that 0.2.0 and 0.3.0 had changed
 
-**Found by** a reviewer of the tests: `missing_fallback` exempted every request that was cancelled before its `abandon`.
+**Found by** a language model that reviewed the tests: `missing_fallback` exempted every request that was cancelled before its `abandon`.
 
 **Cause.** vLLM writes `decode_end` only after a step, which has no time limit. The exemption for that also covered the fake model.
 

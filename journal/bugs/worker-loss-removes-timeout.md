@@ -1,6 +1,6 @@
 # A worker's loss just before a response's deadline removed its timeout
 
-**Found by** an independent tester of the core. Non-streaming requests whose deadline was 25 to 50 ms after a kill answered 5 s late.
+**Found by** a language model that tested the core. Non-streaming requests whose deadline was 25 to 50 ms after a kill answered 5 s late.
 
 **Cause.** The rule that a stream is late rather than cut applied to every running request, even if the client had received nothing.
 

@@ -1,4 +1,4 @@
-"""Support for the expected-failure tests of the README's known issues."""
+"""Support for the expected-failure tests of docs/known-issues.md."""
 
 
 class KnownIssueError(Exception):

@@ -1,4 +1,4 @@
-// The README's known issues of the gateway. Each test fails once its issue is fixed.
+// Tests of docs/known-issues.md for the gateway. Each fails once its issue is fixed.
 #include <gtest/gtest-spi.h>
 
 #include "unit/gateway/failover_fixture.h"

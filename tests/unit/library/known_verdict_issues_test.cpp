@@ -1,4 +1,4 @@
-// The README's known issues of verdicts. Each test fails once its issue is fixed.
+// Tests of docs/known-issues.md for verdicts. Each fails once its issue is fixed.
 #include <gtest/gtest-spi.h>
 
 #include "unit/library/testbed.h"

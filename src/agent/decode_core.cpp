@@ -34,7 +34,7 @@ DecodeCore::DecodeCore(Runtime& runtime, DecodeAgentOptions options)
       capacity_(options.max_stream_count, options_.limits.max_active_adapters),
       initial_step_interval_(options.initial_step_interval),
       scheduler_(schedule_, timeouts::kFallbackReactionTime),
-      step_interval_({.prior_time_per_unit = initial_step_interval_, .prior_unit_count = 1}),
+      step_meter_(initial_step_interval_),
       progress_timer_(runtime, timeouts::kAgentCheckInterval,
                       std::bind_front(&DecodeCore::check_requests, this)) {
   if (options_.history.can_offer) set_sources(options.endpoints, options.layout_description);
@@ -140,7 +140,7 @@ bool DecodeCore::may_wait_for_room(const DecodeArrival& arrival,
     const auto step_count = static_cast<double>(request.reserved_output_tokens);
     holders.push_back({request.state == State::kRunning
                            ? request.expected_end - now
-                           : step_interval_.estimate_mean(now, step_count),
+                           : step_meter_.estimate_time(now, step_count),
                        request.prompt_tokens + request.reserved_output_tokens});
   }
   return capacity_.should_wait(arrival.required_memory.cache_tokens, holders,
@@ -192,7 +192,7 @@ void DecodeCore::release_queued_requests() {
 void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
                                 const proto::Dispatch& dispatch) {
   const auto step_count = static_cast<double>(std::max(arrival.min_output_tokens, 1UL) - 1);
-  request.decode_time = std::max(step_interval_.estimate_mean(get_time(), step_count),
+  request.decode_time = std::max(step_meter_.estimate_time(get_time(), step_count),
                                  policy::estimate_time(step_count, arrival.min_step_interval));
   request.reserved_output_tokens =
       std::max(arrival.required_memory.cache_tokens, arrival.prompt_tokens) - arrival.prompt_tokens;
@@ -476,7 +476,7 @@ void DecodeCore::record_first_token(RequestId request_id, std::size_t stored_tok
   emit_event("first_token", *request, used_transfer ? "transfer" : "local_prefill");
   end_pending(*request, State::kRunning);
   request->expected_end =
-      get_time() + step_interval_.estimate_mean(
+      get_time() + step_meter_.estimate_time(
                        get_time(), static_cast<double>(request->reserved_output_tokens));
   expected_ends_.insert(request->expected_end);
 }
@@ -558,7 +558,7 @@ void DecodeCore::erase_request(RequestId request_id, bool is_completed) {
 void DecodeCore::end_request(Request& request) {
   if (request.state == State::kRunning) {
     expected_ends_.erase(expected_ends_.find(request.expected_end));
-    if (expected_ends_.empty()) last_step_time_.reset();
+    if (expected_ends_.empty()) step_meter_.record_idle();
   }
   capacity_.release_claim(request.claim);
   end_pending(request, State::kAborted);
@@ -645,12 +645,7 @@ void DecodeCore::finish_prefill_step() {
 }
 
 void DecodeCore::record_decode_step() {
-  const TimePoint now = get_time();
-  if (last_step_time_) {
-    const Duration max_interval = step_interval_.estimate_mean(now, 1) + timeouts::kMaxCountedPause;
-    step_interval_.add_sample(now, 1, std::min(now - *last_step_time_, max_interval));
-  }
-  if (!expected_ends_.empty()) last_step_time_ = now;
+  step_meter_.record_step(get_time(), expected_ends_.size());
   record_progress();
 }
 
@@ -759,7 +754,7 @@ void DecodeCore::check_requests(Duration idle_time) {
   const double step_work = std::max(meter_.count_open_work(),
                                     options_.work_model.count_work(0, options_.group_step_tokens));
   const Duration step_time = policy::estimate_time(step_work, meter_.get_sustained_unit_time(now)) +
-                             step_interval_.estimate_mean(now, 1);
+                             step_meter_.estimate_time(now, 1);
   if (idle_time > timeouts::kDecodeStallTimeout + step_time) set_stalled(true);
   // An engine that has removed its requests runs again, and only new ones can show its progress.
   if (!has_work && (!is_stalled_ || requests_.size() == pending_requests_.size()))
@@ -791,7 +786,7 @@ void DecodeCore::write_load(proto::AgentMessage::Load& load) const {
   load.set_is_full(stream_count >= capacity_.get_max_stream_count() || !queue_.empty());
   for (const auto& [name, count] : capacity_.get_adapters()) load.add_active_adapters(name);
   load.set_free_tokens(capacity_.get_unreserved_memory().cache_tokens);
-  load.set_step_interval_us(net::to_microseconds(step_interval_.estimate_mean(get_time(), 1)));
+  load.set_step_interval_us(net::to_microseconds(step_meter_.estimate_time(get_time(), 1)));
 }
 
 Duration DecodeCore::get_queue_time() const {

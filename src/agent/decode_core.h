@@ -5,6 +5,7 @@
 
 #include "agent/agent_core.h"
 #include "agent/decode_capacity.h"
+#include "agent/step_meter.h"
 #include "agent/schedule_forecast.h"
 #include "kvhandoff/agent/decode_agent.h"
 #include "kvhandoff/policy/fallback_scheduler.h"
@@ -213,10 +214,7 @@ class DecodeCore final : public AgentCore {
   policy::ReservationSchedule schedule_;
   policy::FallbackScheduler scheduler_;
 
-  /// Its unit is one step.
-  policy::CostEstimator step_interval_;
-  /// Empty until the running streams have had a step.
-  std::optional<TimePoint> last_step_time_;
+  StepMeter step_meter_;
   /// Measures how long the engine has had work without finishing any.
   net::SilenceTimer progress_timer_;
   bool is_stalled_ = false;

@@ -34,8 +34,7 @@ void list_instances(const InstancePool& pool, const char* role, const std::strin
          .prefill_ms = static_cast<std::uint64_t>(std::llround(load.unit_seconds() * 1e6)),
          .running_count = running_count,
          .pending_count = load.pending_count(),
-         // Without steps, the agent's estimate decays towards its prior.
-         .step_ms = running_count > 0 ? load.step_interval_us() / 1000 : 0,
+         .step_ms = load.step_interval_us() / 1000,
          .cache_percent = 100 * used_tokens / std::max(cache_tokens, 1UL)});
   }
 }

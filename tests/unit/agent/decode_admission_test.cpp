@@ -242,6 +242,18 @@ TEST_F(Decode, StepIntervalExcludesIdleTime) {
   EXPECT_NEAR(poll_load().step_interval_us(), 50'000, 5000);
 }
 
+TEST_F(Decode, IdleEngineThatStatesNoStepIntervalKeepsItsMeasuredOne) {
+  start_agent(DecodeAgentOptions{create_options()});
+  const RequestId id = start_stream();
+  for (int step = 0; step < 50; ++step) {
+    world_.run_for(100ms);
+    agent_->record_decode_step();
+  }
+  agent_->remove_request(id, /*is_completed=*/true);
+  world_.run_for(5s);
+  EXPECT_NEAR(poll_load().step_interval_us(), 100'000, 5000);
+}
+
 TEST_F(Decode, IdleAgentRunsNoChecks) {
   agent_->remove_request(start_stream(), true);
   world_.run_for(1s);

@@ -67,7 +67,7 @@ void DecodeAttempt::send_request(const policy::Choice& choice, proto::Dispatch m
   record_progress();
   report_kind_ = proto::Report::KIND_NOT_SET;
   is_queued_ = false;
-  choice_ = choice;
+  expects_room_ = choice.has_room;
   message.set_request_id(request_.id);
   message.set_attempt(request_.attempts.get_last_number());
   dispatch.start_record(request_.recorder, message);
@@ -265,11 +265,10 @@ AttemptState DecodeAttempt::get_state() const {
 AttemptStatus DecodeAttempt::get_status() const {
   AttemptStatus status{get_state(), get_health()};
   if (!is_generating()) {
-    status.prefill_time = status.state == AttemptState::kQueued
-                              ? choice_.service_time
-                              : get_handoff()->get_predicted_end() - get_time();
     if (has_arrived()) {
-      status.first_token_delay = time_since_arrival_ + std::max(status.prefill_time, Duration{});
+      status.first_token_delay =
+          time_since_arrival_ +
+          std::max(get_handoff()->get_predicted_end() - get_time(), Duration{});
     }
     return status;
   }

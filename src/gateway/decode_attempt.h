@@ -122,7 +122,7 @@ class DecodeAttempt {
   [[nodiscard]] http::Response& get_response() const { return get_exchange().get_response(); }
   [[nodiscard]] StreamParser& get_parser() { return *parser_; }
   /// Whether the instance seemed to have memory for the request when it was selected.
-  [[nodiscard]] bool expects_room() const { return choice_.has_room; }
+  [[nodiscard]] bool expects_room() const { return expects_room_; }
   /// Whether the agent's latest report says that the engine does not have the request.
   [[nodiscard]] bool is_absent() const { return report_kind_ == proto::Report::kAbsent; }
   /// The time since its first token, or 0 before it.
@@ -179,7 +179,6 @@ class DecodeAttempt {
   std::unique_ptr<OwnedHandoff> handoff_;
   StreamRelay& relay_;
   Lendable<StreamParser> parser_;
-  policy::Choice choice_;
   TimePoint first_token_time_ = TimePoint::max();
   /// These five are counted in ticks. The first is the time without output or a change of state.
   Duration silence_{};
@@ -195,6 +194,7 @@ class DecodeAttempt {
   proto::Report::KindCase report_kind_ = proto::Report::KIND_NOT_SET;
   /// Its control connection has ended, and nothing has shown since that the engine has it.
   bool is_detached_ = false;
+  bool expects_room_ = false;
   bool is_queued_ = false;
   bool is_admitted_ = false;
   /// Its local prefill will miss the deadline, which another instance could meet.

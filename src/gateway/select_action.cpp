@@ -36,19 +36,20 @@ const HealthPolicy& get_policy(AttemptHealth health) {
   return kPolicies.at(static_cast<std::size_t>(health));
 }
 
-bool is_ahead(const AttemptStatus& attempt, const AttemptStatus& other) {
-  // An instance that has the prompt cached can be first despite its queue.
-  if (other.state == AttemptState::kQueued && 2 * other.prefill_time < attempt.prefill_time)
-    return false;
+/// Which of two attempts in their engines will have the earlier first token is only an estimate. So
+/// a request that its deadline can still fail keeps both until then.
+bool is_ahead(const AttemptStatus& attempt, const AttemptStatus& other, bool has_begun) {
   return std::pair(attempt.state, attempt.min_run_time) >
-         std::pair(other.state, other.max_run_time);
+             std::pair(other.state, other.max_run_time) &&
+         (has_begun || attempt.state == AttemptState::kGenerating ||
+          other.state == AttemptState::kDispatched);
 }
 
 std::optional<std::size_t> find_loser(const RequestStatus& status) {
   for (std::size_t index = 0; index < status.attempts.size(); ++index) {
     const AttemptStatus& attempt = status.attempts[index];
     const AttemptStatus& other = status.attempts[status.attempts.size() - 1 - index];
-    if (other.health == AttemptHealth::kWorking && is_ahead(other, attempt)) return index;
+    if (other.health == AttemptHealth::kWorking && is_ahead(other, attempt, status.has_begun)) return index;
     if (attempt.first_token_delay > get_policy(other.health).max_hedge_delay) return index;
     // It would only take the room of a request that can be in time.
     if (attempt.state == AttemptState::kQueued && status.is_start_too_late) return index;

@@ -44,8 +44,6 @@ struct AttemptStatus {
   /// Bounds on the time for which it has generated tokens. They are 0 before its first token.
   Duration min_run_time{};
   Duration max_run_time{};
-  /// The predicted time of its remaining prefill. For a queued attempt, that follows its wait.
-  Duration prefill_time{};
   /// The predicted time from its arrival to its first token. It is 0 outside that interval.
   Duration first_token_delay{};
 };

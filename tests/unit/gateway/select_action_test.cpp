@@ -94,13 +94,21 @@ TEST(SelectAction, QueuedAttemptKeepsItsPositionUnlessAnInstanceIsReady) {
   EXPECT_EQ(select_action(status), (Action{kCancel, 1}));
 }
 
-TEST(SelectAction, QueuedAttemptOutlastsAMuchLongerPrefill) {
-  RequestStatus status{
-      .attempts = {{.state = State::kQueued, .health = kQueued, .prefill_time = 1s},
-                   {.state = State::kAssigned, .prefill_time = 4s}}};
-  EXPECT_EQ(select_action(status), Action{kWait});
-  status.attempts[1].prefill_time = 1500ms;
-  EXPECT_EQ(select_action(status), (Action{kCancel, 0}));
+TEST(SelectAction, QueuedAttemptOutlastsTheOtherPrefillIfTheDeadlineCanFailTheRequest) {
+  for (const AttemptStatus& attempt :
+       {AttemptStatus{State::kQueued, kQueued}, AttemptStatus{State::kArrived}}) {
+    RequestStatus status{.attempts = {attempt, {State::kAssigned}}};
+    EXPECT_EQ(select_action(status), Action{kWait});
+    status.has_begun = true;
+    EXPECT_EQ(select_action(status), (Action{kCancel, 0}));
+    EXPECT_EQ(select_action({.attempts = {attempt, create_running_attempt(kWorking, 0s)}}),
+              (Action{kCancel, 0}));
+  }
+}
+
+TEST(SelectAction, AttemptThatItsEngineLacksLosesToOneThatHasArrived) {
+  EXPECT_EQ(select_action({.attempts = {{State::kDispatched, kSlow}, {State::kArrived}}}),
+            (Action{kCancel, 0}));
 }
 
 TEST(SelectAction, ExhaustedRequestKeepsItsLiveAttempt) {

@@ -18,12 +18,11 @@ TEST(FailoverSeeds, HaveNoAvoidableFailure) {
   }
 }
 
-// Each request loses its queued attempt to one that looks healthy, and then is late. An unrelated
-// change of placement can hide that in a seed.
-TEST(KnownIssueOfFailover, QueuedAttemptIsCancelledForOneThatTurnsOutLate) {
-  EXPECT_TRUE(std::ranges::any_of(std::array{200622, 208485, 219198}, [](std::uint64_t seed) {
-    return !run_seed(seed, nullptr, generate_failover_scenario).failover.avoidable_failures.empty();
-  }));
+// Each request lost its queued attempt to one that looked healthy, and then was late.
+TEST(FailoverSeeds, KeepAQueuedAttemptBesideOneThatTurnsOutLate) {
+  for (const std::uint64_t seed : {200622, 208485, 219198, 700685}) {
+    EXPECT_EQ(run_seed(seed, nullptr, generate_failover_scenario).violation, "") << "seed " << seed;
+  }
 }
 
 }  // namespace

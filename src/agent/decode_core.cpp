@@ -476,8 +476,8 @@ void DecodeCore::record_first_token(RequestId request_id, std::size_t stored_tok
   emit_event("first_token", *request, used_transfer ? "transfer" : "local_prefill");
   end_pending(*request, State::kRunning);
   request->expected_end =
-      get_time() + step_meter_.estimate_time(
-                       get_time(), static_cast<double>(request->reserved_output_tokens));
+      get_time() +
+      step_meter_.estimate_time(get_time(), static_cast<double>(request->reserved_output_tokens));
   expected_ends_.insert(request->expected_end);
 }
 

@@ -5,8 +5,8 @@
 
 #include "agent/agent_core.h"
 #include "agent/decode_capacity.h"
-#include "agent/step_meter.h"
 #include "agent/schedule_forecast.h"
+#include "agent/step_meter.h"
 #include "kvhandoff/agent/decode_agent.h"
 #include "kvhandoff/policy/fallback_scheduler.h"
 #include "library/net/silence_timer.h"

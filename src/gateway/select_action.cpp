@@ -49,7 +49,8 @@ std::optional<std::size_t> find_loser(const RequestStatus& status) {
   for (std::size_t index = 0; index < status.attempts.size(); ++index) {
     const AttemptStatus& attempt = status.attempts[index];
     const AttemptStatus& other = status.attempts[status.attempts.size() - 1 - index];
-    if (other.health == AttemptHealth::kWorking && is_ahead(other, attempt, status.has_begun)) return index;
+    if (other.health == AttemptHealth::kWorking && is_ahead(other, attempt, status.has_begun))
+      return index;
     if (attempt.first_token_delay > get_policy(other.health).max_hedge_delay) return index;
     // It would only take the room of a request that can be in time.
     if (attempt.state == AttemptState::kQueued && status.is_start_too_late) return index;

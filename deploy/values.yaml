@@ -15,17 +15,18 @@ settings:
   # Raise it with the gateways' CPU request. Without it, a gateway counts its machine's CPUs.
   gateway_threads: 2
 
-# Each key names one model's Deployments. `prefill` and `decode` override `engines` for that model.
-models:
-  default:
-    # What `vllm serve` loads: a name on the model hub, or a path under /models.
-    path: Qwen/Qwen2.5-0.5B-Instruct
-    # The `model` of a request. It defaults to `path`.
-    servedName: ""
-    # A volume source, such as {persistentVolumeClaim: {claimName: weights}}, to mount at /models.
-    volume: {}
-    prefill: {}
-    decode: {}
+# Each key names one model's Deployments. Without any, the chart serves Qwen/Qwen2.5-0.5B-Instruct.
+models: {}
+#   default:
+#     # What `vllm serve` loads: a name on the model hub, or a path under /models.
+#     path: /models/chat
+#     # The `model` of a request. It defaults to `path`.
+#     servedName: chat
+#     # A volume source to mount at /models.
+#     volume: {persistentVolumeClaim: {claimName: weights}}
+#     # They override `engines` for this model.
+#     prefill: {}
+#     decode: {}
 
 engines:
   # `prefill` and `decode` override these.
@@ -98,4 +99,5 @@ monitoring:
     url: http://prometheus-operated.monitoring:9090
     # The NetworkPolicy admits these pods to vLLM's API port.
     namespace: monitoring
-    podLabels: {app.kubernetes.io/name: prometheus}
+    # Without labels, those are the pods with app.kubernetes.io/name=prometheus.
+    podLabels: {}

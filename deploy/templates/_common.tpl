@@ -40,7 +40,7 @@ A pod template up to its containers. It takes `root`, `component`, the role's `v
 `readsSettings`, and optionally `graceSeconds` and `mustSpread`.
 */}}
 {{- define "kvhandoff.podTemplate" -}}
-{{- $annotations := deepCopy .values.podAnnotations }}
+{{- $annotations := .values.podAnnotations | default dict | deepCopy }}
 {{- if .readsSettings }}
 {{- $_ := set $annotations "checksum/settings" (include "kvhandoff.settings" .root | sha256sum | trunc 16) }}
 {{- end -}}

@@ -5,7 +5,9 @@ A JSON list with the merged values of each model's two roles. Each item also has
 {{- define "kvhandoff.engines" -}}
 {{- $engines := list }}
 {{- $defaults := .Values.engines }}
-{{- range $key, $model := .Values.models }}
+{{- /* Helm would add a default model of values.yaml to the user's. */}}
+{{- $models := .Values.models | default (dict "default" (dict "path" "Qwen/Qwen2.5-0.5B-Instruct")) }}
+{{- range $key, $model := $models }}
 {{- if and (eq $.Values.backend "fake") (ne $key "default") }}
 {{- fail (printf "models.%s needs backend=vllm; the fake model has only models.default" $key) }}
 {{- end }}

@@ -1,4 +1,5 @@
 {{- $isFake := eq .Values.backend "fake" }}
+{{- $fakeModel := .Values.settings.models | default "fake-model" | splitList "," | first }}
 {{- range include "kvhandoff.engines" . | fromJsonArray }}
 {{- if .autoscaling.enabled }}
 ---
@@ -21,7 +22,7 @@ spec:
       metricType: AverageValue
       metadata:
         serverAddress: {{ toJson $.Values.monitoring.prometheus.url }}
-        query: {{ printf "max(kvhandoff_required_instances{namespace=%q,role=%q,model=%q})" $.Release.Namespace .role ($isFake | ternary "fake-model" .model.servedName) | toJson }}
+        query: {{ printf "max(kvhandoff_required_instances{namespace=%q,role=%q,model=%q})" $.Release.Namespace .role ($isFake | ternary $fakeModel .model.servedName) | toJson }}
         threshold: "{{ and $isFake (eq .role "prefill") | ternary $.Values.settings.ranks_per_pod .autoscaling.instancesPerPod }}"
         # Without a result, the count stays instead of falling to the minimum.
         ignoreNullValues: "false"

@@ -18,7 +18,7 @@ spec:
     # vLLM serves /metrics on its API port.
     - from:
         - namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: {{ toJson .Values.monitoring.prometheus.namespace }}}}
-          podSelector: {matchLabels: {{ toJson .Values.monitoring.prometheus.podLabels }}}
+          podSelector: {matchLabels: {{ .Values.monitoring.prometheus.podLabels | default (dict "app.kubernetes.io/name" "prometheus") | toJson }}}
       ports:
         - {port: http}
 {{- end }}

@@ -30,11 +30,14 @@ def test_default_values_give_restricted_pods(namespace, backend):
 
 
 def test_second_model_and_rdma_can_be_added_to_a_release(namespace):
-    values = {"trackers": {"groupCount": 2}}
+    values = {"trackers": {"groupCount": 2}, "models": {"default": {"path": "org/small"}}}
     run_helm("install", namespace=namespace, values=values)
     volume = {"persistentVolumeClaim": {"claimName": "weights"}}
     values |= {
-        "models": {"large": {"path": "/models/large", "volume": volume, "decode": {"replicas": 3}}},
+        "models": {
+            "default": {"path": "org/small"},
+            "large": {"path": "/models/large", "volume": volume, "decode": {"replicas": 3}},
+        },
         "rdma": {"resourceName": "rdma/hca"},
         "engines": {"common": {"tolerations": [{"key": "gpu", "operator": "Exists"}]}},
     }

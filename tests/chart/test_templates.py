@@ -138,6 +138,7 @@ def test_one_monitor_scrapes_each_pod_at_ports_that_it_has(values):
         ({"models": {"Large": {"path": "large"}}}, "Large"),
         ({"backend": "fake", "models": TWO_MODELS}, "models.large needs backend=vllm"),
         ({"settings": {"drain_timeout_ms": 1000}}, "drain_timeout_ms"),
+        ({"engines": {"common": {"autoscaling": None}}}, "missing property 'autoscaling'"),
     ],
 )
 def test_invalid_value_is_named(values, message):
@@ -148,3 +149,26 @@ def test_invalid_value_is_named(values, message):
 def test_monitoring_ships_the_dashboard():
     config_map = render_chart({"monitoring": {"enabled": True}})["ConfigMap", "kvhandoff-dashboard"]
     assert config_map["data"]["kvhandoff.json"] == (CHART / "dashboard.json").read_text()
+
+
+def test_named_model_replaces_the_default_one():
+    documents = render_chart({"models": {"chat": {"path": "/models/chat"}}})
+    names = {name.removeprefix("kvhandoff-") for kind, name in documents if kind == "Deployment"}
+    assert names == {"gateway", "prefill-chat", "decode-chat"}
+
+
+def test_prometheus_labels_replace_the_default_ones():
+    documents = render_chart({"monitoring": {"prometheus": {"podLabels": {"app": "metrics"}}}})
+    [peer] = documents["NetworkPolicy", "kvhandoff-engines"]["spec"]["ingress"][1]["from"]
+    assert peer["podSelector"] == {"matchLabels": {"app": "metrics"}}
+
+
+def test_null_annotations_are_empty():
+    assert render_chart({"engines": {"common": {"podAnnotations": None}}}) == render_chart({})
+
+
+def test_fake_engines_scale_by_the_signal_of_their_model():
+    engines = {"common": {"autoscaling": {"enabled": True}}}
+    values = {"backend": "fake", "settings": {"models": "first,second"}, "engines": engines}
+    [trigger] = render_chart(values)["ScaledObject", "kvhandoff-decode"]["spec"]["triggers"]
+    assert 'model="first"' in trigger["metadata"]["query"]

@@ -123,9 +123,9 @@ void ClientRequest::check_admission(std::optional<Route> route) {
   Duration net_wait = hold_time + placement_.estimate_net_wait(*route);
   max_wait_ = admission.reduce_wait_limit(
       arrival_time_, admission.update_wait_limit(arrival_time_, net_wait), uncached_time_);
-  // A prefix hit can outweigh a queue that is too long, while other instances are idle.
-  if (net_wait > max_wait_ && route->prefill && route->prefill->cached_share > 0) {
-    placement_.max_prefill_wait = max_wait_ - hold_time;
+  placement_.max_prefill_wait = max_wait_ - hold_time;
+  // The state of the caches can outweigh a queue that is too long, while other instances are idle.
+  if (net_wait > max_wait_ && route->prefill && context_.prefill_pool.has_prefix_caches()) {
     route = placement_.select_any_route(body_.is_transferable());
     if (!route) return refuse_without_route();
     net_wait = hold_time + placement_.estimate_net_wait(*route);

@@ -5,6 +5,12 @@
 #include "library/net/units.h"
 
 namespace kvhandoff::gateway {
+namespace {
+
+/// After a shorter prefill, a prompt's position in the eviction order has hardly changed.
+constexpr Duration kSlowPrefillTime = std::chrono::seconds(1);
+
+}  // namespace
 
 Dispatch::Dispatch(Runtime& runtime, InstancePool& pool, const policy::Demand& demand,
                    const policy::Choice& choice, Instance::ReportHandler on_report)
@@ -33,6 +39,9 @@ void Dispatch::record_report(const proto::Report& report) {
   }
   if (report.has_refused()) may_be_running_ = false;
   if (report.has_computed()) retraction_end_ = TimePoint::min();
+  if ((report.has_computed() || report.has_first_token()) && slow_prompt_ && is_attached()) {
+    send_prompt(*std::exchange(slow_prompt_, nullptr));
+  }
   if (const auto& ended = report.history_ended(); report.has_history_ended()) {
     set_retraction_end(ended.wait_us(), ended.service_us());
     if (!ended.has_cause()) retraction_end_ = TimePoint::min();
@@ -102,8 +111,7 @@ void Dispatch::publish_prefixes(const PromptKeys& keys, const proto::Report::Arr
       recorded.insert(recorded.begin(), history.key);
     }
   }
-  selector.add_prefixes(instance_.get_id(), recorded, /*new_tokens=*/0);
-  proto::CachedPrefix& message = *instance_.get_output().add_cached_prefixes();
+  proto::CachedPrefix message;
   message.mutable_keys()->Add(recorded.begin(), recorded.end());
   published_key_ = recorded.back();
   retraction_end_ = TimePoint::max();
@@ -112,6 +120,16 @@ void Dispatch::publish_prefixes(const PromptKeys& keys, const proto::Report::Arr
   message.set_prompt_tokens(arrived.prompt_tokens());
   message.set_new_tokens(arrived.prompt_tokens() -
                          std::min(arrived.cached_tokens(), arrived.prompt_tokens()));
+  if (net::from_microseconds(arrived.service_us()) >= kSlowPrefillTime) {
+    slow_prompt_ = std::make_unique<proto::CachedPrefix>(message);
+  }
+  send_prompt(std::move(message));
+}
+
+void Dispatch::send_prompt(proto::CachedPrefix prompt) {
+  const std::span keys(prompt.keys().data(), prompt.keys().size());
+  pool_.get_selector().add_prefixes(instance_.get_id(), keys, /*new_tokens=*/0);
+  *instance_.get_output().add_cached_prefixes() = std::move(prompt);
 }
 
 void Dispatch::end_prefill() {

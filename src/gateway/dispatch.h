@@ -56,6 +56,7 @@ class Dispatch {
   void record_report(const proto::Report& report);
   /// A prefill instance keeps the part of a cancelled prompt that it has computed.
   void set_retraction_end(std::uint64_t wait_us, std::uint64_t service_us);
+  void send_prompt(proto::CachedPrefix prompt);
 
   Runtime& runtime_;
   InstancePool& pool_;
@@ -77,6 +78,9 @@ class Dispatch {
   /// The last published key. A cancellation before `retraction_end_` takes that publication back.
   std::uint64_t published_key_ = 0;
   TimePoint retraction_end_ = TimePoint::min();
+  /// The publication of a prompt with a long prefill, which is repeated at the end of that prefill.
+  /// The cache evicts it after the turns that have overtaken it, and so must the agent's directory.
+  std::unique_ptr<proto::CachedPrefix> slow_prompt_;
 };
 
 }  // namespace kvhandoff::gateway

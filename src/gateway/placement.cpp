@@ -36,7 +36,10 @@ Placement Placement::create_view(const PrefixHits& hits, const Instance* decode)
 std::optional<policy::Choice> Placement::select_prefill(const http::Request* router_request) const {
   if (!failures->allows_remote_prefill()) return std::nullopt;
   policy::Demand prefill_demand = demand;
-  prefill_demand.keeps_order = keeps_order();
+  // An instance with a cache publishes what cached turns may overtake. A cold prompt that has had
+  // to leave one does not rely on that again.
+  prefill_demand.keeps_order =
+      keeps_order() || (!excluded_prefill_ids.empty() && context_.prefill_pool.has_prefix_caches());
   if (!demand.is_urgent) prefill_demand.max_wait = max_prefill_wait;
   if (const std::optional<Source> source = select_source(nullptr)) {
     prefill_demand.loadable_tokens = source->history.token_count;

@@ -82,7 +82,9 @@ constexpr std::array kWorkloads = {
     Workload{"cold-start-small-caches", kAgents, 160, 40s, 100s, 600'000},
     Workload{"large", kScaledAgents, 470, 60s, 80s, 400'000, 0, kLargeFleet},
     Workload{"large-pod-loss", kScaledAgents, 470, 60s, 80s, 400'000, 1, kLargeFleet, 5s},
-    Workload{"large-quarter-loss", kScaledAgents, 470, 60s, 80s, 400'000, 4, kLargeFleet, 15s}};
+    Workload{"large-quarter-loss", kScaledAgents, 470, 60s, 80s, 400'000, 4, kLargeFleet, 15s},
+    Workload{"large-small-caches-quarter-loss", kScaledAgents, 470, 60s, 80s, 60'000, 4,
+             kLargeFleet, 15s}};
 
 struct Session {
   std::string messages;
@@ -110,6 +112,8 @@ struct Turn {
   std::size_t new_tokens = 0;
   /// It is the first of its session after the loss of that session's pod.
   bool is_affected = false;
+  /// The previous turn of its session was served.
+  bool is_warm = false;
 };
 
 std::string create_text(std::size_t token_count, std::uint64_t seed) {
@@ -197,6 +201,11 @@ class SessionRun {
       fmt::print("from {} s: {}\n", index * kWindow / 1s, describe_windows(index, index + 1));
     }
     fmt::print("summary: {}\n", describe_windows(marks.size() - 3, marks.size() - 1));
+    std::vector<Turn> warm_turns;
+    std::ranges::copy_if(std::span(turns_).subspan(marks[marks.size() - 3].first),
+                         std::back_inserter(warm_turns),
+                         [](const Turn& turn) { return turn.is_warm && !turn.is_affected; });
+    fmt::print("warm: {}\n", describe_turns(warm_turns, workload_.fleet.model));
     std::erase_if(turns_, [](const Turn& turn) { return !turn.is_affected; });
     if (!lost_pods_.empty())
       fmt::print("affected: {}\n", describe_turns(turns_, workload_.fleet.model));
@@ -231,6 +240,7 @@ class SessionRun {
 
   void start_turn(Session& session) {
     const Traffic& traffic = workload_.traffic;
+    const bool is_warm = !session.is_retry && !session.messages.empty();
     if (!session.is_retry) {
       double length = std::exponential_distribution(1 / traffic.mean_message_tokens)(random_);
       if (session.messages.empty()) {
@@ -252,7 +262,7 @@ class SessionRun {
                                                  .messages = session.messages},
                                                 random_() % 2);
     const bool is_affected = std::exchange(session.has_lost_pod, false);
-    turns_.push_back({session.client, session.new_tokens, is_affected});
+    turns_.push_back({session.client, session.new_tokens, is_affected, is_warm});
   }
 
   void finish_turn(Session& session) {

@@ -114,6 +114,79 @@ TEST_F(HistoryPlacement, TurnAfterTheLossOfItsPodComputesOnlyItsNewTokens) {
   EXPECT_LT(expect_completion(start_turn(0, 4600, /*gateway_index=*/1)), 1s);
 }
 
+// The cached turns of the only idle rank make any other one's queue seem cheaper to a cold prompt.
+class ColdPromptPlacement : public HistoryPlacement {
+ protected:
+  /// Returns the time of a prompt of 6 s, which arrives about 24 s after a long prompt for each of
+  /// the other ranks.
+  Duration run_cold_prompt(std::size_t long_token_count) {
+    start_cluster({.pod_count = 9,
+                   .ranks_per_pod = 1,
+                   .worker_count = 18,
+                   .rank_pool_blocks = 1024,
+                   .worker_pool_blocks = 1024,
+                   .prefix_cache_tokens = 1'000'000,
+                   .allows_history_transfer = false});
+    // The streams' delay keeps the turns off the decode workers.
+    for (int index = 0; index < 36; ++index) start_request(10, 500);
+    simulation_->run_for(1s);
+    Clients long_clients;
+    for (model::Token conversation = 2; conversation < 10; ++conversation) {
+      long_clients.push_back(&start_turn(conversation, long_token_count));
+      simulation_->run_for(100ms);
+    }
+    simulation_->run_for(2s);
+    for (std::size_t token_count = 1000; token_count <= 21'000; token_count += 500) {
+      expect_completion(start_turn(1, token_count));
+    }
+    const Duration time = expect_completion(start_turn(0, 6000));
+    EXPECT_EQ(wait_for_requests(long_clients).error_count, 0);
+    return time;
+  }
+};
+
+TEST_F(ColdPromptPlacement, TakesTheIdleRankIfTheOtherQueuesExceedTheLimit) {
+  EXPECT_LT(run_cold_prompt(/*long_token_count=*/30'000), 6500ms);
+}
+
+TEST_F(ColdPromptPlacement, TakesTheIdleRankIfItCannotOvertakeLongerPrompts) {
+  EXPECT_LT(run_cold_prompt(/*long_token_count=*/40'000), 6500ms);
+}
+
+// The cache evicts the three short conversations before the prompt that they have overtaken.
+TEST_F(HistoryPlacement, OvertakenPromptIsFoundWhileItIsCached) {
+  start_cluster({.pod_count = 8,
+                 .ranks_per_pod = 1,
+                 .rank_pool_blocks = 1024,
+                 .worker_pool_blocks = 1024,
+                 .prefix_cache_tokens = 8500,
+                 .allows_history_transfer = false},
+                FaultExtent::kAnyNode);
+  for (int index = 1; index < 8; ++index) {
+    start_fault(
+        {.kind = FaultKind::kKill, .target = "pod/" + std::to_string(index), .duration = 25s});
+  }
+  simulation_->run_for(2s);
+  // The streams' delay keeps the turns off the decode worker.
+  for (int index = 0; index < 4; ++index) start_request(10, 1000);
+  for (const model::Token conversation : {1, 2, 3})
+    expect_completion(start_turn(conversation, 2000));
+  const Client& cold = start_turn(4, 4000);
+  simulation_->run_for(200ms);
+  for (const std::size_t token_count : {2100, 2200}) {
+    for (const model::Token conversation : {1, 2, 3}) {
+      expect_completion(start_turn(conversation, token_count));
+    }
+  }
+  ASSERT_FALSE(cold.has_output());
+  expect_completion(cold);
+  expect_completion(start_turn(5, 2500));
+  simulation_->run_for(20s);
+  restart_nodes("decode");
+  simulation_->run_for(5s);
+  EXPECT_LT(expect_completion(start_turn(4, 4100)), 500ms);
+}
+
 class HistoryCopy : public HistoryPlacement, public ::testing::WithParamInterface<FaultKind> {
  protected:
   /// Removes the two holders of a paused conversation in turn, and returns its next turn's time.
@@ -243,9 +316,10 @@ TEST_F(HistoryPlacement, RestartedPodGetsNewConversationsWithASharedSystemPrompt
   simulation_->run_for(200ms);
   run_first_turn();
   simulation_->run_for(5s);
-  std::set<std::string> pods;
-  for (int index = 0; index < 4; ++index) pods.insert(run_first_turn());
-  EXPECT_TRUE(pods.contains("pod/0"));
+  // Each turn compares one idle rank at random, so the expected count is 16.
+  std::multiset<std::string> pods;
+  for (int index = 0; index < 32; ++index) pods.insert(run_first_turn());
+  EXPECT_GE(pods.count("pod/0"), 8);
 }
 
 }  // namespace

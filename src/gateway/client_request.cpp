@@ -170,7 +170,7 @@ void ClientRequest::set_overdue(bool is_overdue, bool has_overdue_prefill) {
 
 void ClientRequest::update_overdue(TimePoint now) {
   if (!is_dispatched_) return;
-  const Handoff& handoff = *attempts_.back()->get_handoff();
+  const Handoff& handoff = attempts_.back()->get_handoff();
   // Overdue requests would tell the comparison baseline of a stall, which it must not detect.
   const bool is_overdue = now > handoff.get_predicted_end() && !context_.is_baseline;
   if (is_overdue && handoff.awaits_prefill()) {
@@ -243,8 +243,8 @@ void ClientRequest::update_attempts() {
       return start_attempt(route.value());
     case Action::Kind::kTimeOut:
       if (!may_be_admitted()) return refuse_request(causes::kAdmissionTimeout, {});
-      return fail_request(status.is_deadline_due ? causes::kDeadline : causes::kDecodeLost,
-                          has_begun() ? failure_message_ : "no output arrived by the deadline");
+      if (status.has_begun) return fail_request(causes::kDecodeLost, failure_message_);
+      return fail_request(causes::kDeadline, "no output arrived by the deadline");
     case Action::Kind::kFail:
       return fail_request(causes::kDecodeLost, failure_message_);
     case Action::Kind::kRefuse:
@@ -371,7 +371,7 @@ bool ClientRequest::try_redirect(DecodeAttempt& attempt) {
     placement.excluded_decode_ids.push_back(other->get_instance().get_id());
   }
   placement.fingerprint = attempt.get_instance().get_hello().fingerprint();
-  const auto choice = placement.select_decode(attempt.get_handoff()->get_prefill_instance());
+  const auto choice = placement.select_decode(attempt.get_handoff().get_prefill_instance());
   if (choice) send_to_decode(attempt, *choice);
   return choice.has_value();
 }
@@ -424,9 +424,9 @@ void ClientRequest::handle_arrival(DecodeAttempt& attempt, const proto::Report& 
                        from_microseconds(arrived.service_us());
   }
   // The further margin is for the way back from the engine, and for a step that is running.
-  attempt.get_handoff()->set_first_token_deadline(
+  attempt.get_handoff().set_first_token_deadline(
       get_first_token_deadline(from_microseconds(arrived.decode_us())) - timeouts::kDeliveryMargin);
-  attempt.get_handoff()->handle_decode_report(report);
+  attempt.get_handoff().handle_decode_report(report);
   update_entry();
   update_attempts();
 }
@@ -494,7 +494,7 @@ void ClientRequest::handle_overload(DecodeAttempt& attempt, Duration retry_delay
 
 void ClientRequest::handle_first_token(DecodeAttempt& attempt,
                                        const proto::Report::FirstToken& report) {
-  const Handoff& handoff = *attempt.get_handoff();
+  const Handoff& handoff = attempt.get_handoff();
   // The engine's own count is right only if it has computed the state in the first attempt.
   const bool replaces_count = report.used_transfer() || max_cached_tokens_;
   const std::size_t hit_count = report.used_transfer() ? handoff.get_delivered_cached_token_count()
@@ -522,8 +522,8 @@ void ClientRequest::handle_first_token(DecodeAttempt& attempt,
 }
 
 void ClientRequest::record_prefix_hit(const DecodeAttempt& attempt) {
-  if (attempt.is_generating() || !attempt.get_handoff()->may_have_computed()) return;
-  const std::size_t hit_count = attempt.get_handoff()->get_cached_token_count();
+  if (attempt.is_generating() || !attempt.get_handoff().may_have_computed()) return;
+  const std::size_t hit_count = attempt.get_handoff().get_cached_token_count();
   max_cached_tokens_ = std::min(hit_count, max_cached_tokens_.value_or(hit_count));
 }
 
@@ -616,11 +616,9 @@ ResponseVerdict ClientRequest::relay_stream(DecodeAttempt& attempt) {
   if (!gap_meter_->has_output()) {
     recorder_.record_first_token(attempt.get_dispatch().get_record(),
                                  max_cached_tokens_.value_or(0));
-  }
-  gap_meter_->record_output(get_time());
-  if (!placement_.fingerprint) {
     placement_.fingerprint = attempt.get_instance().get_hello().fingerprint();
   }
+  gap_meter_->record_output(get_time());
   if (has_progress && !attempt.get_parser().has_unrepeated_text()) {
     attempt.set_extended_output(!failures_.is_empty());
     clear_earlier_failures(attempt, {});
@@ -684,11 +682,10 @@ void ClientRequest::handle_internal_error(DecodeAttempt& attempt, const std::str
 void ClientRequest::handle_size_rejection(DecodeAttempt& attempt) {
   const Instance& instance = attempt.get_instance();
   undersized_ids_.insert(instance.get_id());
-  // A lost instance cannot be asked, but its last hello states its size.
-  const auto is_lost_and_undersized = [&](const Instance& other) {
-    return !other.is_usable() && has_at_most_memory_of(other, instance);
+  const auto is_undersized = [&](const Instance& other) {
+    return has_at_most_memory_of(other, instance);
   };
-  for (const Instance* other : context_.decode_pool.find_instances(is_lost_and_undersized)) {
+  for (const Instance* other : context_.decode_pool.find_instances(is_undersized)) {
     undersized_ids_.insert(other->get_id());
   }
   const std::vector<const Instance*> candidates = context_.decode_pool.find_instances(
@@ -728,9 +725,8 @@ void ClientRequest::handle_loss(DecodeAttempt& attempt, const std::string& detai
   record_failure(attempt, detail, may_be_cause && !attempt.was_hung());
   is_accepted_ |= attempt.is_assigned();
   placement_.exclude_decode(attempt.get_instance());
-  if (attempts_.size() == 1 && !attempt.is_replaceable()) {
-    return fail_request(causes::kDecodeLost, failure_message_);
-  }
+  // An attempt that has run a tool, or written output that none can continue, is the only live one.
+  if (!attempt.is_replaceable()) return fail_request(causes::kDecodeLost, failure_message_);
   record_prefix_hit(attempt);
   end_attempt(attempt, "lost");
   update_attempts();
@@ -763,8 +759,7 @@ bool ClientRequest::has_caused_crashes() const {
 }
 
 void ClientRequest::clear_earlier_failures(const DecodeAttempt& attempt, Duration min_run_time) {
-  if (!failures_.is_empty() &&
-      attempt.get_run_time() >= timeouts::kMinStableOutputTime + min_run_time) {
+  if (attempt.get_run_time() >= timeouts::kMinStableOutputTime + min_run_time) {
     failures_.clear_failures();
   }
 }
@@ -779,8 +774,8 @@ TimePoint ClientRequest::get_first_token_deadline(Duration decode_time) const {
 }
 
 void ClientRequest::send_keep_alive(TimePoint now) {
-  if (relay_.has_parsed_end()) return;
-  if (body_.is_streaming() && !response_.has_sent_status()) {
+  if (!body_.is_streaming() || relay_.has_parsed_end()) return;
+  if (!response_.has_sent_status()) {
     // The status costs later errors their own, so it waits for as long as proxies allow. An
     // engine's comment shows that its operator has set a shorter interval.
     const bool is_due = now - arrival_time_ >= timeouts::kMaxStatusDelay ||
@@ -788,7 +783,7 @@ void ClientRequest::send_keep_alive(TimePoint now) {
     if (!is_due || !(is_accepted_ || has_attempt(&DecodeAttempt::is_admitted))) return;
   }
   entry_->client_silence = {};
-  if (body_.is_streaming()) response_.write_comment();
+  response_.write_comment();
   lend_stream();
 }
 

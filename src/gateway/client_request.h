@@ -212,7 +212,7 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   /// Instances that answered with an error which another one may not give, such as 404 or 500. It
   /// counts against them once an instance has found the request valid.
   std::vector<std::pair<policy::InstanceId, TimePoint>> unconfirmed_errors_;
-  /// The instances that answered with status 413, and the lost ones that are no larger.
+  /// The instances that answered with status 413, and those whose hello states no more memory.
   std::set<policy::InstanceId> undersized_ids_;
   /// Whether the request counts in the `Context`'s counts of these names.
   bool is_dispatched_ = false;

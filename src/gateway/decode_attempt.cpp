@@ -44,25 +44,25 @@ void DecodeAttempt::start_prefill(const Route& route, DecodeAttempt* suspect) {
   // A request that will probably be refused or queued must cost no prefill.
   if (!route.prefill || !route.decode.has_room) return;
   if (suspect == nullptr || suspect->has_arrived() ||
-      suspect->get_handoff()->get_prefill_instance() == nullptr ||
+      suspect->get_handoff().get_prefill_instance() == nullptr ||
       suspect->handoff_->placement.fingerprint != handoff_->placement.fingerprint) {
-    return get_handoff()->start_prefill(*route.prefill);
+    return get_handoff().start_prefill(*route.prefill);
   }
   std::swap(handoff_, suspect->handoff_);
   std::swap(handoff_->owner, suspect->handoff_->owner);
-  suspect->get_handoff()->set_decode(*suspect->dispatch_);
+  suspect->get_handoff().set_decode(*suspect->dispatch_);
 }
 
 void DecodeAttempt::replace_handoff() {
   handoff_ = std::make_unique<OwnedHandoff>(*this, handoff_options_);
   handoff_->placement.fingerprint = get_instance().get_hello().fingerprint();
-  get_handoff()->set_decode(*dispatch_);
+  get_handoff().set_decode(*dispatch_);
 }
 
 void DecodeAttempt::send_request(const policy::Choice& choice, proto::Dispatch message) {
   Dispatch& dispatch = dispatch_.emplace(
       request_.context.runtime, request_.context.decode_pool,
-      request_.placement.create_decode_demand(get_handoff()->get_prefill_instance()), choice,
+      request_.placement.create_decode_demand(get_handoff().get_prefill_instance()), choice,
       [this](const proto::Report* report) { handle_report(report); });
   record_progress();
   report_kind_ = proto::Report::KIND_NOT_SET;
@@ -78,18 +78,22 @@ void DecodeAttempt::send_request(const policy::Choice& choice, proto::Dispatch m
         collect_progress();
         listener_.handle_response(*this);
       });
-  get_handoff()->set_decode(dispatch);
+  get_handoff().set_decode(dispatch);
 }
 
 void DecodeAttempt::handle_report(const proto::Report* report) {
   collect_progress();
-  report_kind_ = report != nullptr ? report->kind_case() : proto::Report::KIND_NOT_SET;
-  is_detached_ = report == nullptr || (is_detached_ && is_absent());
-  if (report != nullptr && report->has_phase()) {
+  if (report == nullptr) {
+    report_kind_ = proto::Report::KIND_NOT_SET;
+    is_detached_ = true;
+    return listener_.update_attempts();
+  }
+  report_kind_ = report->kind_case();
+  is_detached_ = is_detached_ && is_absent();
+  if (report->has_phase()) {
     absent_time_ = std::min(absent_time_, from_microseconds(report->phase().overdue_us()));
   }
   if (is_absent() && get_exchange().is_complete()) return listener_.handle_response(*this);
-  if (report == nullptr) return listener_.update_attempts();
   if (!is_generating()) return handle_pending_report(*report);
   if (report->has_arrived()) assign_further_sequence();
 }
@@ -106,18 +110,18 @@ void DecodeAttempt::handle_pending_report(const proto::Report& report) {
       request_.placement.min_decode_tokens = std::max<std::size_t>(
           request_.placement.min_decode_tokens, report.queued().required_tokens());
       // An offer would hold the memory of its prefill instance for the whole wait.
-      if (get_handoff()->get_prefill_instance() != nullptr) replace_handoff();
+      if (get_handoff().get_prefill_instance() != nullptr) replace_handoff();
       return;
     case proto::Report::kLate:
       // If all devices share the cause, a second attempt only adds work.
       is_late_ |= request_.placement.has_timely_decode(get_instance(),
-                                                       get_handoff()->get_first_token_deadline());
+                                                       get_handoff().get_first_token_deadline());
       return;
     case proto::Report::kFirstToken:
-      get_handoff()->handle_decode_report(report);
+      get_handoff().handle_decode_report(report);
       return listener_.handle_first_token(*this, report.first_token());
     default:
-      return get_handoff()->handle_decode_report(report);
+      return get_handoff().handle_decode_report(report);
   }
 }
 
@@ -148,13 +152,13 @@ void DecodeAttempt::handle_tick(std::uint64_t tick_index, Duration min_silence) 
   silence_ = std::max(silence_ + timeouts::kGatewayTickInterval, min_silence);
   hung_time_ += static_cast<int>(was_hung_) * timeouts::kGatewayTickInterval;
   count_time(absent_time_, is_absent());
-  count_time(time_since_arrival_, has_arrived() && !is_generating());
+  count_time(time_since_arrival_, has_arrived());
   Duration poll_interval = timeouts::kOutputPollInterval;
   if (handoff_) {
     poll_interval = timeouts::kPollInterval;
-    get_handoff()->check_prefill(is_due(tick_index, poll_interval));
+    get_handoff().check_prefill(is_due(tick_index, poll_interval));
     count_time(unexplained_time_, report_kind_ == proto::Report::kRunning &&
-                                      !get_handoff()->awaits_prefill() &&
+                                      !get_handoff().awaits_prefill() &&
                                       get_instance().get_load().wait_us() == 0);
   }
   if (is_due(tick_index, poll_interval) && silence_ >= timeouts::kPollInterval) {
@@ -238,9 +242,8 @@ DecodeAttempt::StreamProgress DecodeAttempt::read_stream(std::string& events) {
 ResponseVerdict DecodeAttempt::read_response() {
   const ResponseState state = get_response_state();
   record_progress();
-  const bool has_body = state.is_complete && state.error.empty();
   return classify_output(
-      has_body ? filter_response(get_response().body, parser_->get_cache_usage()) : OutputStatus{},
+      state.is_complete ? filter_response(get_response().body, parser_->get_cache_usage()) : OutputStatus{},
       state);
 }
 
@@ -257,19 +260,16 @@ DecodeAttempt::ApiHealth DecodeAttempt::probe_api() {
 
 AttemptState DecodeAttempt::get_state() const {
   if (!handoff_) return AttemptState::kGenerating;
-  if (get_handoff()->is_assigned()) return AttemptState::kAssigned;
-  if (get_handoff()->has_decode_arrival()) return AttemptState::kArrived;
+  if (get_handoff().is_assigned()) return AttemptState::kAssigned;
+  if (get_handoff().has_decode_arrival()) return AttemptState::kArrived;
   return is_queued_ ? AttemptState::kQueued : AttemptState::kDispatched;
 }
 
 AttemptStatus DecodeAttempt::get_status() const {
   AttemptStatus status{get_state(), get_health()};
   if (!is_generating()) {
-    if (has_arrived()) {
-      status.first_token_delay =
-          time_since_arrival_ +
-          std::max(get_handoff()->get_predicted_end() - get_time(), Duration{});
-    }
+    status.first_token_delay =
+        time_since_arrival_ + std::max(get_handoff().get_predicted_end() - get_time(), Duration{});
     return status;
   }
   // A hang begins before it is noticed. Its length counts twice, so that a lost instance does not
@@ -296,14 +296,13 @@ AttemptHealth DecodeAttempt::get_health() const {
 // A stream that would have to be generated again gains nothing by leaving early. Nor does one that
 // is due before its instance exits, and a handover could make that one late.
 bool DecodeAttempt::is_retiring() const {
-  const StreamHistory& history = parser_->get_history();
   const Instance& instance = get_instance();
   const bool may_outlast_drain =
       instance.get_load().is_draining() &&
       response_deadline_ >
           instance.get_drain_report_time() + request_.context.options.decode_drain_timeout;
   return (may_outlast_drain || hang_count_ >= kRetiringHangCount) &&
-         (!history.has_output() || history.is_resumable());
+         parser_->get_history().is_resumable();
 }
 
 bool DecodeAttempt::can_stay() const {
@@ -370,7 +369,7 @@ FailureHistory::Failure DecodeAttempt::describe_failure() const {
                                   dispatch_->get_pool_outage_count(), get_failure_kind()};
   if (failure.kind == FailureHistory::Kind::kSilence) return failure;
   if (handoff_) {
-    if (get_handoff()->is_assigned() && !get_handoff()->awaits_prefill())
+    if (get_handoff().is_assigned() && !get_handoff().awaits_prefill())
       failure.phase = Phase::kPrefill;
     failure.progress = (now - dispatch_->get_start_time()).count();
   } else if (!request_.body.is_streaming()) {

@@ -96,8 +96,8 @@ class DecodeAttempt {
   [[nodiscard]] bool has_keep_alive_comment() const {
     return get_response().status == 200 && get_response().body.starts_with(':');
   }
-  /// Whether the agent may have admitted the request.
   [[nodiscard]] bool is_queued() const { return get_state() == AttemptState::kQueued; }
+  /// Whether the agent may have admitted the request.
   [[nodiscard]] bool is_assigned() const { return get_state() >= AttemptState::kAssigned; }
   /// Whether the instance runs tools for the request. Such an attempt must be the only live one.
   [[nodiscard]] bool has_tools() const { return parser_->get_report().has_side_effects; }
@@ -114,8 +114,8 @@ class DecodeAttempt {
   [[nodiscard]] bool was_hung() const { return was_hung_; }
   /// False if it is hung because of a stall that began before it was sent.
   [[nodiscard]] bool may_have_caused_hang() const;
-  /// Null in `kGenerating`.
-  [[nodiscard]] Handoff* get_handoff() const { return handoff_ ? &handoff_->handoff : nullptr; }
+  /// Requires a state before `kGenerating`.
+  [[nodiscard]] Handoff& get_handoff() const { return handoff_->handoff; }
   [[nodiscard]] Dispatch& get_dispatch() { return *dispatch_; }
   [[nodiscard]] Instance& get_instance() const { return dispatch_->get_instance(); }
   [[nodiscard]] http::Exchange& get_exchange() const { return dispatch_->get_exchange(); }
@@ -186,7 +186,7 @@ class DecodeAttempt {
   Duration absent_time_{};
   /// How long it has lacked its first token, although no prefill, load or queue precedes that.
   Duration unexplained_time_{};
-  /// How long it has lacked its first token since its arrival.
+  /// The time since the agent reported the arrival.
   Duration time_since_arrival_{};
   /// The total time for which it has been hung since its first token.
   Duration hung_time_{};

@@ -44,7 +44,7 @@ struct AttemptStatus {
   /// Bounds on the time for which it has generated tokens. They are 0 before its first token.
   Duration min_run_time{};
   Duration max_run_time{};
-  /// The predicted time from its arrival to its first token. It is 0 outside that interval.
+  /// The time since its arrival plus the predicted rest of its prefill, or 0 after its first token.
   Duration first_token_delay{};
 };
 

@@ -1,5 +1,6 @@
 #include "gateway/forwarding.h"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
@@ -18,6 +19,11 @@ namespace json = boost::json;
 
 http::RequestError create_no_answer_error() {
   return {503, "no_decode_worker", "", "the instance did not answer"};
+}
+
+/// The OpenAI client escapes the slash of a model's name in a path.
+std::string decode_slashes(const std::string& path) {
+  return boost::ireplace_all_copy(path, "%2F", "/");
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): the parser has limited the depth.
@@ -220,7 +226,7 @@ class ModelListRequest final : public http::PendingResponse {
 
 ForwardedBody validate_forwarded_body(const http::Request& request) {
   if (constexpr std::string_view kPrefix = "/v1/models/"; request.path.starts_with(kPrefix)) {
-    return {request.path.substr(kPrefix.size())};
+    return {decode_slashes(request.path.substr(kPrefix.size()))};
   }
   if (request.method != "POST") return {};
   const json::object fields = parse_python_json(request.body).fields;
@@ -231,7 +237,7 @@ ForwardedBody validate_forwarded_body(const http::Request& request) {
 
 http::Request create_forwarded_request(const http::Request& request) {
   std::vector<http::Header> headers = select_forwarded_headers(request);
-  if (request.method != "POST") return {"GET", request.path, std::move(headers), ""};
+  if (request.method != "POST") return {"GET", decode_slashes(request.path), std::move(headers), ""};
   return {"POST", request.path, std::move(headers), request.body};
 }
 

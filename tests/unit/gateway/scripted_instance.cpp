@@ -120,6 +120,11 @@ ScriptedInstance::ScriptedInstance(simulation::World& owner, const FailureDomain
                     if (!model_list.empty()) responder.send_response({.body = model_list});
                     return std::make_unique<http::PendingResponse>();
                   });
+  api_->add_route("GET", "/v1/models/*", http::Access::kPublic,
+                  [this](const http::Request& request, http::Responder& responder) {
+                    responder.send_response({.body = request.path + " on " + domain.pod});
+                    return std::unique_ptr<http::PendingResponse>();
+                  });
   hello.set_connection_id(1);
   hello.set_fingerprint(fingerprint);
   hello.set_fails_aborted_requests(true);

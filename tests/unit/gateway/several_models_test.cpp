@@ -91,6 +91,13 @@ TEST_F(SeveralModels, ModelListHasEveryName) {
   EXPECT_TRUE(prefill_calls_.empty());
 }
 
+TEST_F(SeveralModels, NameInAPathMayHaveAnEscapedSlash) {
+  start_fleet(0, 0);
+  decoders_[3].publish_adapters({"org/tenant"});
+  EXPECT_EQ(send_request({"GET", "/v1/models/org%2Ftenant"}).get_response().body,
+            "/v1/models/org/tenant on decode/3");
+}
+
 TEST_F(SeveralModels, UnknownModelGetsTheAnswerOfAnInstance) {
   start_fleet(0, 0);
   const http::Exchange& exchange = request_model("c");

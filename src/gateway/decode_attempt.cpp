@@ -242,9 +242,10 @@ DecodeAttempt::StreamProgress DecodeAttempt::read_stream(std::string& events) {
 ResponseVerdict DecodeAttempt::read_response() {
   const ResponseState state = get_response_state();
   record_progress();
-  return classify_output(
-      state.is_complete ? filter_response(get_response().body, parser_->get_cache_usage()) : OutputStatus{},
-      state);
+  return classify_output(state.is_complete
+                             ? filter_response(get_response().body, parser_->get_cache_usage())
+                             : OutputStatus{},
+                         state);
 }
 
 DecodeAttempt::ApiHealth DecodeAttempt::probe_api() {

@@ -237,7 +237,8 @@ ForwardedBody validate_forwarded_body(const http::Request& request) {
 
 http::Request create_forwarded_request(const http::Request& request) {
   std::vector<http::Header> headers = select_forwarded_headers(request);
-  if (request.method != "POST") return {"GET", decode_slashes(request.path), std::move(headers), ""};
+  if (request.method != "POST")
+    return {"GET", decode_slashes(request.path), std::move(headers), ""};
   return {"POST", request.path, std::move(headers), request.body};
 }
 

@@ -5,7 +5,6 @@
 #include <boost/beast/core/string.hpp>
 #include <boost/json/monotonic_resource.hpp>
 #include <cstring>
-#include <mutex>
 
 #include "gateway/openai/python_json.h"
 #include "gateway/openai/request_headers.h"
@@ -97,22 +96,6 @@ bool is_batch(const json::object& fields) {
   const json::value* prompt = find_field(fields, "prompt");
   const json::array* elements = prompt == nullptr ? nullptr : prompt->if_array();
   return elements != nullptr && elements->size() > 1 && !elements->front().is_number();
-}
-
-/// Hold the result while the JSON values of `body` exist. They can take 35 times its size, so the
-/// relay threads together have those of only one dense body. Any other body takes no lock.
-std::unique_lock<std::mutex> lock_dense_body(std::string_view body) {
-  constexpr std::size_t kMaxUncountedBytes = std::size_t{1} << 20;
-  constexpr std::ptrdiff_t kMaxValueCount = std::ptrdiff_t{1} << 19;
-  static std::mutex mutex;
-  const auto may_precede_value = [](char byte) {
-    return byte == ',' || byte == '[' || byte == '{';
-  };
-  if (body.size() <= kMaxUncountedBytes ||
-      std::ranges::count_if(body, may_precede_value) <= kMaxValueCount) {
-    return {};
-  }
-  return std::unique_lock(mutex);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "gateway/openai/python_json.h"
 
+#include <algorithm>
 #include <charconv>
 
 #include "http/message.h"
@@ -67,6 +68,20 @@ http::JsonBody parse_python_json(std::string_view body, const boost::json::stora
     }
     return result;
   }
+}
+
+std::unique_lock<std::mutex> lock_dense_body(std::string_view body) {
+  constexpr std::size_t kMaxUncountedBytes = std::size_t{1} << 20;
+  constexpr std::ptrdiff_t kMaxValueCount = std::ptrdiff_t{1} << 19;
+  static std::mutex mutex;
+  const auto may_precede_value = [](char byte) {
+    return byte == ',' || byte == '[' || byte == '{';
+  };
+  if (body.size() <= kMaxUncountedBytes ||
+      std::ranges::count_if(body, may_precede_value) <= kMaxValueCount) {
+    return {};
+  }
+  return std::unique_lock(mutex);
 }
 
 }  // namespace kvhandoff::gateway

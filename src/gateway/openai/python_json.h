@@ -1,6 +1,8 @@
 // vLLM parses a body with Python's json module, which accepts more than standard JSON.
 #pragma once
 
+#include <mutex>
+
 #include "http/json_body.h"
 
 namespace kvhandoff::gateway {
@@ -11,5 +13,9 @@ namespace kvhandoff::gateway {
 [[nodiscard]] http::JsonBody parse_python_json(std::string_view body,
                                                const boost::json::storage_ptr& storage = {},
                                                std::size_t padding_bytes = 0);
+
+/// Hold the result while the JSON values of `body` exist. They can take 35 times its size, so the
+/// relay threads together have those of only one dense body. Any other body takes no lock.
+[[nodiscard]] std::unique_lock<std::mutex> lock_dense_body(std::string_view body);
 
 }  // namespace kvhandoff::gateway

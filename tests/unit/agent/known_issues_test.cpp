@@ -21,5 +21,13 @@ TEST_F(KnownIssueOfDecode, IdleEngineWithoutAProbeForgetsItsSlowSteps) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(step_interval_us, 90'000), "step_interval_us");
 }
 
+TEST_F(KnownIssueOfDecode, SlowReadOfAnAdapterCountsAsAStall) {
+  const PrefillChunk chunk{
+      assign_request(add_request(), {.host = std::nullopt}), 0, 10, {{"adapter", 10}}};
+  agent_->start_prefill_step({&chunk, 1});
+  world_.run_for(1500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(agent_->is_stalled()), "is_stalled");
+}
+
 }  // namespace
 }  // namespace kvhandoff::agent

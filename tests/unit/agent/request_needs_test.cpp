@@ -1,4 +1,6 @@
 // What a request itself needs: a slot for its adapter, time in the API server, and extra work.
+#include <gtest/gtest-spi.h>
+
 #include "kvhandoff/agent/decode_agent.h"
 #include "kvhandoff/agent/prefill_agent.h"
 #include "unit/agent/agent_fixture.h"
@@ -104,6 +106,16 @@ TEST_F(OwnTime, KnownExtraWorkCountsInTheQueueAndHidesNoSlowDevice) {
   agent_->remove_request(request_id, /*is_completed=*/false);
   for (int index = 0; index < 5; ++index)
     EXPECT_GT(compute_prompt(image_, 3500ms).lost_us(), 750'000);
+}
+
+using KnownIssueOfOwnTime = OwnTime;
+
+// Without `image_`, the same step is reported as late.
+TEST_F(KnownIssueOfOwnTime, HungStepWithANewKindOfExtraWorkIsNotReportedAsLate) {
+  const PrefillChunk chunk{add_prompt(image_), 0, 200, image_};
+  agent_->start_prefill_step({&chunk, 1});
+  world_.run_for(1500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(poll_load().step_delay_us(), 0), "step_delay_us");
 }
 
 }  // namespace

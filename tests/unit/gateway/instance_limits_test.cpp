@@ -1,4 +1,6 @@
 // Instances that differ in the requests that they can run.
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/scripted_fleet.h"
 
 namespace kvhandoff::gateway {
@@ -154,6 +156,23 @@ TEST_F(AdapterSlots, BusyAdapterLeavesASlotToARefusedOne) {
   exchanges_.clear();
   world_.run_for(61s);
   EXPECT_EQ(send_requests("a").size(), 2);
+}
+
+using KnownIssueOfAdapterSlots = AdapterSlots;
+
+// An instance's slot becomes free once its adapter gets no further request.
+TEST_F(KnownIssueOfAdapterSlots, BusyAdaptersKeepEverySlotFromAFurtherOne) {
+  run_adapter(decoders_[0], "a");
+  run_adapter(decoders_[1], "b");
+  bool is_served = false;
+  for (int round = 0; round < 20 && !is_served; ++round) {
+    is_served = !send_requests("c").empty();
+    if (send_requests("a").empty()) run_adapter(decoders_[0], "");
+    if (send_requests("b").empty()) run_adapter(decoders_[1], "");
+    exchanges_.clear();
+    world_.run_for(5s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
 }
 
 }  // namespace

@@ -43,5 +43,43 @@ TEST_F(KnownIssue, NewGatewayAsksOnlyFourInstancesForAPrefix) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status(), 400), "get_status");
 }
 
+// The first attempt has generated for 2 s and the second for 1.6 s when each falls silent.
+TEST_F(KnownIssue, AttemptThatHasHungLongerIsReplacedAlthoughItIsAhead) {
+  start_fleet(0, 3);
+  start_request();
+  run_healthy_instances(2s);
+  get_decode_call().instance.answers_polls = false;
+  run_healthy_instances(2s);
+  ASSERT_EQ(get_live_attempts().size(), 2);
+  get_decode_call().instance.answers_polls = false;
+  world_.run_for(600ms);
+  ASSERT_EQ(decode_calls_.size(), 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(decode_calls_[0].is_open()), "is_open");
+}
+
+TEST_F(KnownIssue, LastAttemptWaitsForTheOutagesOfTwoLostInstances) {
+  start_fleet(0, 3);
+  start_request();
+  for (const Duration run_time : {2s, 1s}) {
+    run_healthy_instances(run_time);
+    get_decode_call().instance.process.kill();
+    world_.run_for(100ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 3), "decode_calls_");
+  world_.run_for(300ms);
+  EXPECT_TRUE(finish_healthy_attempt());
+}
+
+TEST_F(KnownIssue, WholeBurstOfLongBodiesIsForwardedBeforeAnyAdmission) {
+  constexpr std::size_t kRequestCount = 32;
+  start_fleet(0, 1);
+  const std::string field = fmt::format(R"("user":"{}",)", std::string(1'000'000, 'a'));
+  for (std::size_t index = 0; index < kRequestCount; ++index) {
+    start_request({.token_count = 1, .extra_fields = field});
+  }
+  ASSERT_EQ(events_.count_events("request"), kRequestCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(decode_calls_.size(), kRequestCount), "decode_calls_");
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

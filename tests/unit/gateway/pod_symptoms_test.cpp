@@ -1,5 +1,6 @@
 #include "gateway/pod_symptoms.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace kvhandoff::gateway {
@@ -75,6 +76,17 @@ TEST_F(Symptoms, PodThatOftenHasThemIsImpairedOnceAMinuteUntilAReadmission) {
   EXPECT_FALSE(try_impair_pod("a"));
   advance_time(500ms);
   EXPECT_TRUE(try_impair_pod("a"));
+}
+
+using KnownIssueOfSymptoms = Symptoms;
+
+TEST_F(KnownIssueOfSymptoms, PodStaysImpairedAfterItsHandoffsAreOnTimeAgain) {
+  ASSERT_TRUE(try_impair_pod("a"));
+  for (int index = 0; index < 8; ++index) {
+    advance_time(50ms);
+    symptoms_.record_success(now_, "a");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(symptoms_.find_impairment_start("a")), "impairment");
 }
 
 }  // namespace

@@ -106,6 +106,30 @@ TEST_F(HedgedStream, MovesIfTheSecondAttemptIsFirst) {
   EXPECT_EQ(get_client_text(), "ax");
 }
 
+TEST_F(HedgedStream, KeepsItsSecondAttemptIfTheFirstSendsOnlyAComment) {
+  get_first_call().instance.answers_polls = false;
+  EngineCall& second = wait_for_second_attempt();
+  get_first_call().send_chunk(": keep-alive\n\n");
+  ASSERT_TRUE(second.is_open());
+  start_output(second, "a", 'x');
+  EXPECT_EQ(get_client_text(), "ax");
+}
+
+TEST_F(HedgedStream, StartsNoAttemptOnAnInstanceWithAnotherFingerprint) {
+  get_other_instance().hello.set_fingerprint("new");
+  reconnect_instance(get_other_instance());
+  stream_tokens(1, 0ms);
+  get_first_call().instance.answers_polls = false;
+  world_.run_for(1s);
+  EXPECT_EQ(decode_calls_.size(), 1);
+}
+
+TEST_F(HedgedStream, HasOneEventForItsFirstOutput) {
+  get_first_call().instance.answers_polls = false;
+  start_output(wait_for_second_attempt(), "a", 'x');
+  EXPECT_EQ(events_.count_events("first_output"), 1);
+}
+
 TEST_F(HedgedStream, OutlastsASecondAttemptWithAnotherPrompt) {
   get_first_call().instance.answers_polls = false;
   start_output(wait_for_second_attempt(), "z", 'x');

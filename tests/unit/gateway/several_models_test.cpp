@@ -1,4 +1,6 @@
 // One fleet with several models.
+#include <gtest/gtest-spi.h>
+
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
@@ -178,6 +180,20 @@ TEST_F(SeveralModels, AgentWithoutNamesJoinsTheModelOfItsFingerprint) {
     request_model(model);
     EXPECT_EQ(get_prefill_call().instance.hello.fingerprint(), model);
   }
+}
+
+using KnownIssueOfSeveralModels = SeveralModels;
+
+TEST_F(KnownIssueOfSeveralModels, AdapterThatOnlyAResolverKnowsGetsThe404OfAnotherModel) {
+  start_fleet(0, 0);
+  request_model("unlisted-adapter");
+  // Only the instances of the other model could resolve the name.
+  const std::string first_model = get_model(get_decode_call());
+  for (int index = 0; index < 2; ++index) {
+    if (get_model(get_decode_call()) == first_model) get_decode_call().send_response(404);
+  }
+  world_.run_for(200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_status(), 404), "get_status");
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ TEST_P(OversizedPrompt, Gets413AfterTheLossOfAWorkerOfTheSameSize) {
   const Client& client = start_request(65);
   wait_for_end(client);
   EXPECT_EQ(client.get_error_kind(), ErrorKind::kPromptTooLarge);
+  EXPECT_EQ(events_->count_events("dispatch"), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Fault, OversizedPrompt,

@@ -1,0 +1,55 @@
+// Tests of docs/known-issues.md for moved requests. Each expects its bug to fail one assertion.
+#include <gtest/gtest-spi.h>
+
+#include "unit/serving/cluster_fixture.h"
+
+namespace kvhandoff::simulation {
+namespace {
+
+using KnownIssueOfMoves = ClusterFixture;
+
+// Both responses take 4 s, and lose their worker after 3 s.
+TEST_F(KnownIssueOfMoves, ResponseThatIsNoStreamRestartsAndMissesItsDeadline) {
+  start_cluster({.worker_count = 2}, FaultExtent::kAnyNode);
+  const auto complete_after_kill = [this](bool is_streaming) {
+    const Client& client =
+        start_request({.max_tokens = 80, .timeout = 6s, .is_streaming = is_streaming});
+    const std::string worker = wait_for_admission().node;
+    simulation_->run_for(3s);
+    start_fault({.kind = FaultKind::kKill, .target = worker, .duration = 1s});
+    const Duration time = wait_for_end(client);
+    simulation_->run_for(5s);
+    return client.get_state() == Client::State::kCompleted && time < 3s;
+  };
+  ASSERT_TRUE(complete_after_kill(/*is_streaming=*/true));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(complete_after_kill(/*is_streaming=*/false)), "after_kill");
+}
+
+// The other worker has room 3 s after the kill, and the prefill takes 2 s.
+TEST_F(KnownIssueOfMoves, QueuedRequestStartsItsPrefillOnlyOnceItHasRoom) {
+  start_cluster({.worker_count = 2, .max_stream_count = 1}, FaultExtent::kAnyNode);
+  const Client& moved = start_request({.token_count = 2000, .max_tokens = 100});
+  const std::string worker = wait_for_admission().node;
+  simulation_->run_for(2500ms);
+  start_request({.token_count = 1, .max_tokens = 60});
+  wait_for_admission();
+  start_fault({.kind = FaultKind::kKill, .target = worker, .duration = 10s});
+  expect_completion(moved);
+  ASSERT_EQ(events_->count_events("enqueue"), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(moved.get_max_token_gap(), 4s), "token_gap");
+}
+
+// The stream would end on its worker 5 s into the drain.
+TEST_F(KnownIssueOfMoves, StreamInTheLastThirdOfADrainPausesForAPrefill) {
+  start_cluster({.worker_count = 2, .decode_drain_timeout = 6s}, FaultExtent::kAnyNode);
+  const Client& client = start_request({.token_count = 3000, .max_tokens = 110});
+  const std::string worker = wait_for_admission().node;
+  simulation_->run_for(3500ms);
+  ASSERT_TRUE(client.has_output());
+  start_fault({.kind = FaultKind::kDrain, .target = worker, .duration = 6s});
+  expect_completion(client);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(client.get_max_token_gap(), 800ms), "token_gap");
+}
+
+}  // namespace
+}  // namespace kvhandoff::simulation

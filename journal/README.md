@@ -107,6 +107,7 @@ Every tester, reviewer and developer in these files is a language model. The *ta
 - [Names that select what runs](request-identity.md)
 - [A request whose tools vLLM runs is not repeated](requests-with-side-effects.md)
 - [Second decode attempts](decode-hedging.md)
+- [The open bugs and the conditions of the request path](request-path-audit.md)
 - [Replaying a stream's tokens inside vLLM](stream-replay.md)
 - [A gateway on several cores](gateway-threads.md)
 - [What a gateway pays for the other gateways' turns](update-batches.md)

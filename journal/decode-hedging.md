@@ -110,7 +110,7 @@ change. The detection of silence and stalls moved into `DecodeAttempt` instead o
 ## Costs
 
 - The three remaining failures each cancelled a queued attempt for one that then was late. Keeping it until the other's first token
-  was rejected without a measurement: two queues with the same order would then admit every request twice.
+  was rejected without a measurement: two queues with the same order would then admit every request twice. [request-path-audit.md](request-path-audit.md) measures and fixes it.
 - A request that stalls engines stops three instead of two, because the comparison of run times is gone. `max_failed_attempts` can be 2.
 - A response that is no stream runs twice to its end after a drain, or after a pause that lets the second attempt overtake the first.
 - With vLLM, the expected end of a response comes from the memory that it reserves, so the choice of the second queue is rough.

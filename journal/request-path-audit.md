@@ -40,7 +40,9 @@ shortest mean of eight steps, once a single stream has shown one. An instance th
 - **The pause in the last third of a drain.** Without that rule, every long stream would move at the exit, when its history can no longer be loaded.
   Warming the successor's cache while the stream goes on would shorten the pause, but is a further rule and needs prefix caches.
 - **A non-streaming response that restarts too late.** In 30,000 failover seeds, 6,522 of 45,022 affected requests failed, and the oracle calls one
-  avoidable. To continue such a response, the gateway would have to request a stream and build each route's whole response from it.
+  avoidable. Of 15 such failures on real processes under random faults, 7 had no time left for a restart, 4 restarted and were late,
+  3 had a fault of their gateway, and 1 had a slowed device. To continue such a response, the gateway would have to request a stream and build each route's whole
+  response from it.
 - **Two faults in one request.** Seed 7856 replaces the attempt that has hung longer, which then resumes. Counting its hang once instead of twice
   gave 6,523 failures instead of 6,522, so it only moves the wrong guess. Seed 719692 waits 300 ms before the last attempt, which limits crashes.
 
@@ -54,11 +56,11 @@ The count is of `if`, `&&`, `||` and `?:` in the headers and sources, without co
 | Before this audit | 224 | 111 | 22 | 357 |
 | After it | 218 | 103 | 23 | 344 |
 
-The aim was 200. `classify_response` and `ClientResponse` have another 44. The growth came with keep-alive comments, tools, relay threads and drains.
+The aim was 200. `classify_response` and `ClientResponse` have another 44. The growth came mainly with relay threads (13), waiting instead of refusing (10), drains, metrics and the limits of instances.
 
 To find unnecessary conditions, the method of [serving-rule-audit.md](serving-rule-audit.md) made 545 mutants of these three classes. The gateway's
 tests, and up to 120 fleet tests of under 1.5 s for each mutant, failed for 415 of them. All 130 survivors were read. The removed conditions
 repeated another check or guarded an impossible state. The other survivors are shortcuts on the path of each token, or handle a real case that no short
-test has, such as a diverging attempt beside a live one. Four of those got a test. No rule had become unnecessary through hedging.
+test had, such as a diverging attempt beside a live one. Four of those got a test. No rule had become unnecessary through hedging.
 
 So 200 needs fewer behaviors, such as no 413 across unequal pools, no `timeout_too_short`, and no distinction between a request's and an instance's status 500.

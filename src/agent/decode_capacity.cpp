@@ -39,7 +39,7 @@ void DecodeCapacity::set_free_memory(Memory free_memory) {
   if (!total_memory_) total_memory_ = free_memory;
 }
 
-Memory DecodeCapacity::get_unreserved_memory() const {
+Memory DecodeCapacity::get_unclaimed_memory() const {
   const auto subtract = [](std::size_t free, std::size_t used) {
     return free - std::min(free, used);
   };
@@ -55,9 +55,9 @@ std::optional<std::string_view> DecodeCapacity::find_shortage(Memory required_me
       !adapters_.contains(adapter)) {
     return "adapters";
   }
-  const Memory unreserved = get_unreserved_memory();
-  if (stream_count_ > 0 && (required_memory.cache_tokens > unreserved.cache_tokens ||
-                            required_memory.staging_bytes > unreserved.staging_bytes)) {
+  const Memory unclaimed = get_unclaimed_memory();
+  if (stream_count_ > 0 && (required_memory.cache_tokens > unclaimed.cache_tokens ||
+                            required_memory.staging_bytes > unclaimed.staging_bytes)) {
     return "memory";
   }
   return std::nullopt;
@@ -66,7 +66,7 @@ std::optional<std::string_view> DecodeCapacity::find_shortage(Memory required_me
 bool DecodeCapacity::should_wait(std::size_t cache_tokens, std::span<const Holder> holders,
                                  Duration max_wait) const {
   std::size_t held_tokens = 0;
-  std::size_t free_tokens = get_unreserved_memory().cache_tokens;
+  std::size_t free_tokens = get_unclaimed_memory().cache_tokens;
   for (const Holder& holder : holders) {
     held_tokens += holder.cache_tokens;
     if (holder.remaining_time <= max_wait) free_tokens += holder.cache_tokens;

@@ -50,7 +50,7 @@ class DecodeCapacity {
   [[nodiscard]] std::size_t get_max_stream_count() const { return max_stream_count_; }
   /// The number of claims of each adapter that has any.
   [[nodiscard]] const std::map<std::string, std::size_t>& get_adapters() const { return adapters_; }
-  [[nodiscard]] Memory get_unreserved_memory() const;
+  [[nodiscard]] Memory get_unclaimed_memory() const;
   /// The first free memory that the engine has stated, which precedes all requests.
   [[nodiscard]] std::optional<Memory> get_total_memory() const { return total_memory_; }
 

@@ -137,11 +137,11 @@ bool DecodeCore::may_wait_for_room(const DecodeArrival& arrival,
   std::vector<DecodeCapacity::Holder> holders;
   for (const auto& [request_id, request] : requests_) {
     if (request.claim.stream_count == 0) continue;
-    const auto step_count = static_cast<double>(request.reserved_output_tokens);
+    const auto step_count = static_cast<double>(request.claimed_output_tokens);
     holders.push_back({request.state == State::kRunning
                            ? request.expected_end - now
                            : step_meter_.estimate_time(now, step_count),
-                       request.prompt_tokens + request.reserved_output_tokens});
+                       request.prompt_tokens + request.claimed_output_tokens});
   }
   return capacity_.should_wait(arrival.required_memory.cache_tokens, holders,
                                net::from_microseconds(dispatch.max_room_wait_us()));
@@ -194,7 +194,7 @@ void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
   const auto step_count = static_cast<double>(std::max(arrival.min_output_tokens, 1UL) - 1);
   request.decode_time = std::max(step_meter_.estimate_time(get_time(), step_count),
                                  policy::estimate_time(step_count, arrival.min_step_interval));
-  request.reserved_output_tokens =
+  request.claimed_output_tokens =
       std::max(arrival.required_memory.cache_tokens, arrival.prompt_tokens) - arrival.prompt_tokens;
   if (dispatch.max_wait_us() > 0) {
     // A refusal would make another instance compute the cached prefix.
@@ -477,7 +477,7 @@ void DecodeCore::record_first_token(RequestId request_id, std::size_t stored_tok
   end_pending(*request, State::kRunning);
   request->expected_end =
       get_time() +
-      step_meter_.estimate_time(get_time(), static_cast<double>(request->reserved_output_tokens));
+      step_meter_.estimate_time(get_time(), static_cast<double>(request->claimed_output_tokens));
   expected_ends_.insert(request->expected_end);
 }
 
@@ -785,7 +785,7 @@ void DecodeCore::write_load(proto::AgentMessage::Load& load) const {
   }
   load.set_is_full(stream_count >= capacity_.get_max_stream_count() || !queue_.empty());
   for (const auto& [name, count] : capacity_.get_adapters()) load.add_active_adapters(name);
-  load.set_free_tokens(capacity_.get_unreserved_memory().cache_tokens);
+  load.set_free_tokens(capacity_.get_unclaimed_memory().cache_tokens);
   load.set_step_interval_us(net::to_microseconds(step_meter_.estimate_time(get_time(), 1)));
 }
 

@@ -79,7 +79,7 @@ class DecodeCore final : public AgentCore {
     TimePoint first_token_deadline = TimePoint::max();
     Duration decode_time{};
     /// The output tokens for which its engine reserves memory.
-    std::size_t reserved_output_tokens = 0;
+    std::size_t claimed_output_tokens = 0;
     /// In kRunning, when it will have generated those.
     TimePoint expected_end{};
     /// The limit on its wait for local prefill, until it is admitted.

@@ -19,7 +19,7 @@ void UsageSample::add_pending_request(std::string_view host, double reserve_shar
 
 double UsageSample::get_share(const DecodeCapacity& capacity) const {
   const Memory total = capacity.get_total_memory().value_or(Memory{});
-  const Memory free = capacity.get_unreserved_memory();
+  const Memory free = capacity.get_unclaimed_memory();
   const std::size_t stream_count = capacity.get_stream_count();
   const double stream_share = static_cast<double>(stream_count) /
                               static_cast<double>(std::max(capacity.get_max_stream_count(), 1UL));

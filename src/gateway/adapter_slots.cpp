@@ -3,8 +3,9 @@
 namespace kvhandoff::gateway {
 namespace {
 
-/// A reservation outlasts the streams that hold its slot, and the refused client's next retries.
-constexpr Duration kReservationTime = std::chrono::seconds(60);
+/// A recorded shortage outlasts the streams that hold the slot, and the refused client's next
+/// retries.
+constexpr Duration kShortageLifetime = std::chrono::seconds(60);
 
 bool runs_adapter(const Instance& instance, const std::string& adapter) {
   return std::ranges::count(instance.get_load().active_adapters(), adapter) > 0;
@@ -34,16 +35,16 @@ bool AdapterShortages::record_refusal(TimePoint now, const InstancePool& pool,
   const std::vector<const Instance*> hosts = find_hosts(pool, adapter);
   const auto has_slot = [&](const Instance* host) { return has_adapter_slot(*host, adapter); };
   if (hosts.empty() || std::ranges::any_of(hosts, has_slot)) return false;
-  expiries_[adapter] = now + kReservationTime;
+  expiries_[adapter] = now + kShortageLifetime;
   return true;
 }
 
-std::vector<policy::InstanceId> AdapterShortages::find_reserved_ids(TimePoint now,
-                                                                    const InstancePool& pool,
-                                                                    const std::string& adapter) {
+std::vector<policy::InstanceId> AdapterShortages::find_yielded_ids(TimePoint now,
+                                                                   const InstancePool& pool,
+                                                                   const std::string& adapter) {
   std::erase_if(expiries_, [&](const auto& entry) { return entry.second <= now; });
   if (expiries_.empty() || !pool.has_adapter(adapter)) return {};
-  if (expiries_.contains(adapter)) expiries_[adapter] = now + kReservationTime;
+  if (expiries_.contains(adapter)) expiries_[adapter] = now + kShortageLifetime;
   std::vector<const Instance*> replicas;
   std::vector<policy::InstanceId> free_ids;
   std::set<std::string_view> active_adapters;

@@ -15,9 +15,9 @@ class AdapterShortages {
   /// Call it when a request for `adapter` is refused. Returns whether it has no slot anywhere.
   bool record_refusal(TimePoint now, const InstancePool& pool, const std::string& adapter);
   /// The instances that a request for `adapter` should leave to the recently refused adapters.
-  [[nodiscard]] std::vector<policy::InstanceId> find_reserved_ids(TimePoint now,
-                                                                  const InstancePool& pool,
-                                                                  const std::string& adapter);
+  [[nodiscard]] std::vector<policy::InstanceId> find_yielded_ids(TimePoint now,
+                                                                 const InstancePool& pool,
+                                                                 const std::string& adapter);
 
  private:
   std::map<std::string, TimePoint> expiries_;

@@ -52,7 +52,7 @@ http::RequestError create_overload_error(const serving::Cause& cause, Duration r
 
 ClientRequest::ClientRequest(ModelTable& models, CompletionInput& input, http::Responder& responder)
     : request_id_(input.get_request_id()),
-      body_reservation_(models.get_shared_state(), input.get_request()),
+      body_claim_(models.get_shared_state(), input.get_request()),
       body_(input.take_body(models.has_prefix_caches())),
       context_(models.select_context(body_.get_model(), body_.get_prefixes())),
       tracks_tokens_(body_.is_streaming() && body_.is_transferable() &&
@@ -850,7 +850,7 @@ void ClientRequest::finish_request(std::string_view outcome, const serving::Caus
               .request_id = request_id_,
               .reason = outcome,
               .detail = std::string(cause.name)};
-  if (attempt_sequence_.get_last_number() > 0) event.attempt = attempt_sequence_.get_last_number();
+  if (handoff_sequence_.get_last_number() > 0) event.attempt = handoff_sequence_.get_last_number();
   context_.options.on_event(event);
 }
 

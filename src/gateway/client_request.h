@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "gateway/body_reservation.h"
+#include "gateway/body_claim.h"
 #include "gateway/client_response.h"
 #include "gateway/completion_input.h"
 #include "gateway/decode_attempt.h"
@@ -17,7 +17,8 @@ namespace kvhandoff::gateway {
 /// One client's request. It owns admission and exactly-once delivery, for every engine. It may be
 /// held before its first attempt. From then on it executes the actions of `select_action`.
 ///
-/// - At most two attempts are live, on different instances, and only one if it runs tools.
+/// - An *attempt* is a `DecodeAttempt`. At most two are live, on different instances, and only one
+///   if the request runs tools.
 /// - An attempt that writes to the client ends the other one.
 /// - A request is refused only while no agent can have admitted it.
 class ClientRequest final : public http::PendingResponse, private DecodeAttempt::Listener {
@@ -33,7 +34,7 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   void send_keep_alive(TimePoint now);
   /// Starts one of `Context::held_requests`, or refuses it.
   void release_hold();
-  /// That of its uncached tokens, on an undisturbed device.
+  /// The prefill time of the request's uncached tokens, on an undisturbed device.
   [[nodiscard]] Duration get_prefill_time() const { return uncached_time_; }
   [[nodiscard]] std::size_t get_device_limit() const {
     return timeout_ ? context_.admission.get_device_limit(uncached_time_, *timeout_)
@@ -45,7 +46,7 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   void check_admission(std::optional<Route> route);
   /// Refuses the request, unless it can wait for one that computes the same prefix.
   void wait_for_prefix_or_refuse(const serving::Cause& cause, Duration retry_delay);
-  /// Keeps `Context::overdue_count` and `Context::overdue_prefill_count`.
+  /// Updates this request's share of `Context::overdue_count` and `overdue_prefill_count`.
   void set_overdue(bool is_overdue, bool has_overdue_prefill = false);
   void update_overdue(TimePoint now);
   [[nodiscard]] Duration get_max_hold_time() const { return (deadline_ - arrival_time_) / 2; }
@@ -70,12 +71,12 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   }
   /// Returns `placement_` without the instances of the live attempts.
   [[nodiscard]] Placement create_placement() const;
-  /// Returns nothing if no instance can take another attempt, or none may start.
+  /// Returns nothing if no instance can take another attempt, or no further attempt may start.
   [[nodiscard]] std::optional<Route> select_alternative(Alternative required);
   [[nodiscard]] Alternative rate_route(const std::optional<Route>& route) const;
   void start_attempt(const Route& route);
   void send_to_decode(DecodeAttempt& attempt, const policy::Choice& choice);
-  /// Sends an attempt that no instance has admitted to another one, so its handoff goes on.
+  /// Sends `attempt` to another instance, and keeps its handoff. No agent may have admitted it.
   [[nodiscard]] bool try_redirect(DecodeAttempt& attempt);
   /// `reason` is for the `hedge_end` event.
   void end_attempt(const DecodeAttempt& attempt, std::string_view reason);
@@ -91,7 +92,7 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   void handle_first_token(DecodeAttempt& attempt, const proto::Report::FirstToken& report) override;
   void handle_response(DecodeAttempt& attempt) override;
   void handle_verdict(DecodeAttempt& attempt, const ResponseVerdict& verdict);
-  /// These two send the attempt's new output to the client, and return what the rest means.
+  /// Both send the new output of `attempt` to the client, and return the verdict on its response.
   [[nodiscard]] ResponseVerdict relay_stream(DecodeAttempt& attempt);
   [[nodiscard]] ResponseVerdict relay_response(DecodeAttempt& attempt);
   /// Gives the stream to its relay thread, if a further event would only have to be written.
@@ -144,24 +145,25 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
 
   std::pmr::list<RequestEntry>::iterator entry_;
   const std::string request_id_;
-  const BodyReservation body_reservation_;
+  const BodyClaim body_claim_;
   EngineRequest body_;
   Context& context_;
-  /// See `StreamParser`. It is the same for all attempts.
+  /// The `tracks_tokens` argument of every attempt's `StreamParser`.
   const bool tracks_tokens_;
   /// The failures since an attempt last got further than its predecessors.
   FailureHistory failures_{context_.decode_pool, context_.options.max_failed_attempts};
-  /// Each attempt starts with a copy. It has a fingerprint once the client has output.
+  /// Each handoff starts with a copy. Once the client has output, the placement has the fingerprint
+  /// of its instance, so that no other model version continues the stream.
   Placement placement_;
-  AttemptSequence attempt_sequence_;
+  HandoffSequence handoff_sequence_;
   RequestRecorder recorder_{context_.runtime, context_.options, request_id_};
-  const RequestScope scope_{context_, request_id_, body_, placement_, attempt_sequence_, recorder_};
+  const RequestScope scope_{context_, request_id_, body_, placement_, handoff_sequence_, recorder_};
   ClientResponse response_;
   StreamRelay relay_;
   Lendable<telemetry::TokenGapMeter> gap_meter_{relay_, context_.options.metrics};
   /// The output that the client has received.
   Lendable<StreamHistory> history_{relay_};
-  /// The live ones, oldest first.
+  /// The live attempts, oldest first.
   boost::container::static_vector<std::unique_ptr<DecodeAttempt>, kMaxLiveAttemptCount> attempts_;
 
   const TimePoint arrival_time_;
@@ -170,20 +172,21 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   const bool is_retry_;
   /// The end of `timeout_`, or else of the default timeout for the first token. It never changes.
   TimePoint deadline_;
-  /// See `RequestStatus::idle_time`. It is counted in ticks.
+  /// `RequestStatus::idle_time`, which advances only at ticks.
   Duration idle_time_{};
   /// The longest wait in an instance's queue that admission allows this request.
   Duration max_wait_{};
   /// The prefill time on an undisturbed device: of the whole prompt, and of what its route lacks.
   Duration prefill_time_{};
   Duration uncached_time_{};
-  /// From its admission by the gateway until its first token.
+  /// Lets other requests wait for this prompt, from the gateway's admission until the first token.
   std::shared_ptr<PendingPrefixes::Prefix> computed_prefix_;
-  /// Set once it has had to wait for another request's prefix. It waits at most once.
+  /// Set once this request has waited for another request's prefix, which it does at most once.
   std::optional<std::weak_ptr<const PendingPrefixes::Prefix>> awaited_prefix_;
-  /// An attempt that starts later cannot give the client any output within its timeout.
+  /// An attempt that starts after this time cannot give the client any output within `timeout_`.
   TimePoint last_start_time_ = TimePoint::max();
-  /// The least response time that an agent has stated. It is 0 if one has refused to state it.
+  /// The least response time that an agent has stated. It is 0 once an agent has refused the
+  /// request, because that instance might have been faster.
   std::optional<Duration> min_response_time_;
   /// The request's position in `Context::held_requests`, while it is held.
   std::optional<std::list<ClientRequest*>::iterator> held_position_;
@@ -209,19 +212,21 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   Duration cancelled_delay_{};
   /// How many decode instances have refused the request since its latest attempt began.
   std::size_t refusal_count_ = 0;
-  /// Instances that answered with an error which another one may not give, such as 404 or 500. It
-  /// counts against them once an instance has found the request valid.
+  /// Instances that answered with an error which another one may not give, such as 404 or 500. The
+  /// errors count against them once an instance has found the request valid.
   std::vector<std::pair<policy::InstanceId, TimePoint>> unconfirmed_errors_;
   /// The instances that answered with status 413, and those whose hello states no more memory.
   std::set<policy::InstanceId> undersized_ids_;
-  /// Whether the request counts in the `Context`'s counts of these names.
+  /// Whether the request counts in `Context::dispatched_count`, `overdue_count` and
+  /// `overdue_prefill_count`.
   bool is_dispatched_ = false;
   bool is_overdue_ = false;
   bool has_overdue_prefill_ = false;
-  /// An attempt has had its first token, or was lost or hedged after its assignment. An accepted
-  /// request is never refused.
+  /// True once an attempt has had its first token, or was lost or hedged after its assignment. It
+  /// never returns to false, and an accepted request is never refused.
   bool is_accepted_ = false;
   bool has_had_first_token_ = false;
+  /// A request with media is sent again at most once, to repair an API server's media cache.
   bool has_resent_request_ = false;
   bool is_finished_ = false;
 };

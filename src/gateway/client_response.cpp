@@ -60,7 +60,7 @@ void ClientResponse::send_error(http::Response error) {
 void ClientResponse::add_headers(http::Response& response,
                                  std::optional<bool> used_transfer) const {
   response.headers.push_back({http::kRequestIdHeader, request_.id});
-  if (const std::string& pod = request_.attempts.get_first_pod(); !pod.empty()) {
+  if (const std::string& pod = request_.handoffs.get_first_pod(); !pod.empty()) {
     response.headers.push_back({"X-KV-Pod", pod});
   }
   if (used_transfer) response.headers.push_back({kPathHeader, get_path_name(*used_transfer)});

@@ -19,7 +19,7 @@ DecodeAttempt::OwnedHandoff::OwnedHandoff(DecodeAttempt& attempt, Handoff::Optio
     : owner(&attempt),
       placement(attempt.request_.placement),
       scope{attempt.request_.context,  attempt.request_.id,      attempt.request_.body, placement,
-            attempt.request_.attempts, attempt.request_.recorder},
+            attempt.request_.handoffs, attempt.request_.recorder},
       handoff(scope, [&] {
         options.on_overload = [this](Duration wait) {
           owner->listener_.handle_overload(*owner, wait);
@@ -69,7 +69,7 @@ void DecodeAttempt::send_request(const policy::Choice& choice, proto::Dispatch m
   is_queued_ = false;
   expects_room_ = choice.has_room;
   message.set_request_id(request_.id);
-  message.set_attempt(request_.attempts.get_last_number());
+  message.set_attempt(request_.handoffs.get_last_number());
   dispatch.start_record(request_.recorder, message);
   dispatch.send_request(
       request_.body.create_decode_request(dispatch.encode_message(std::move(message)),
@@ -128,7 +128,7 @@ void DecodeAttempt::handle_pending_report(const proto::Report& report) {
 void DecodeAttempt::assign_further_sequence() {
   proto::Assignment& assignment = dispatch_->add_assignment();
   assignment.set_first_token_timeout_us(net::to_microseconds(Duration::max()));
-  assignment.mutable_fallback()->set_attempt(request_.attempts.allocate_number());
+  assignment.mutable_fallback()->set_attempt(request_.handoffs.allocate_number());
   assignment.mutable_fallback()->set_cause(encode_cause(agent::SkipReason::kNotTransferable));
 }
 

@@ -7,7 +7,7 @@
 
 namespace kvhandoff::gateway {
 
-/// One handoff of a request, with its dispatch to a decode instance and its stream parser. It
+/// One run of a request on a decode instance: its dispatch, its handoff and its stream parser. It
 /// observes the instance and decides nothing for the request. Destroying it cancels the dispatch
 /// and the handoff.
 ///
@@ -40,13 +40,13 @@ class DecodeAttempt {
   };
   enum class ApiHealth { kUnknown, kHealthy, kFailed };
 
-  /// Its handoff has no prefill yet. `send_request` must follow. `response_deadline` is the end of
-  /// the client's timeout, or `TimePoint::max()`.
+  /// The new attempt's handoff has no prefill yet. `send_request` must follow. `response_deadline`
+  /// is the end of the client's timeout, or `TimePoint::max()`.
   DecodeAttempt(const RequestScope& request, Listener& listener, const Handoff::Options& options,
                 StreamRelay& relay, StreamParser parser, TimePoint response_deadline);
 
-  /// Starts the prefill of `route`, if any. It takes over that of `suspect` instead, if that has a
-  /// prefill which no decode agent knows of. `suspect` may be null.
+  /// Starts the prefill of `route`, if any. If `suspect` has a prefill that no decode agent knows
+  /// of, this attempt takes that prefill over instead. `suspect` may be null.
   void start_prefill(const Route& route, DecodeAttempt* suspect);
   /// Sends the request to the instance of `choice`, with its identity added to `message`. A further
   /// call leaves an instance that has not admitted the request, and keeps the handoff.
@@ -99,10 +99,10 @@ class DecodeAttempt {
   [[nodiscard]] bool is_queued() const { return get_state() == AttemptState::kQueued; }
   /// Whether the agent may have admitted the request.
   [[nodiscard]] bool is_assigned() const { return get_state() >= AttemptState::kAssigned; }
-  /// Whether the instance runs tools for the request. Such an attempt must be the only live one.
+  /// Whether the instance runs tools for the request. The attempt then is the only live one.
   [[nodiscard]] bool has_tools() const { return parser_->get_report().has_side_effects; }
-  /// Whether the instance may have run such a tool. An engine generates nothing before its
-  /// assignment, but the report of its first token can be lost.
+  /// Whether the instance may have run a tool for the request. An engine generates nothing before
+  /// its assignment, but the report of its first token can be lost.
   [[nodiscard]] bool may_have_side_effects() const { return has_tools() && is_assigned(); }
   /// Whether another attempt may follow this one, unless the agent has refused the request.
   [[nodiscard]] bool is_replaceable() const {
@@ -110,9 +110,9 @@ class DecodeAttempt {
   }
   /// Whether another attempt should take over its stream, even while it has output.
   [[nodiscard]] bool is_retiring() const;
-  /// Whether the last call of `detect_new_hang` found it hung, and no output has followed.
+  /// Whether the last call of `detect_new_hang` found the attempt hung, and no output has followed.
   [[nodiscard]] bool was_hung() const { return was_hung_; }
-  /// False if it is hung because of a stall that began before it was sent.
+  /// False if the attempt is hung because of a stall that began before its dispatch.
   [[nodiscard]] bool may_have_caused_hang() const;
   /// Requires a state before `kGenerating`.
   [[nodiscard]] Handoff& get_handoff() const { return handoff_->handoff; }
@@ -125,7 +125,7 @@ class DecodeAttempt {
   [[nodiscard]] bool expects_room() const { return expects_room_; }
   /// Whether the agent's latest report says that the engine does not have the request.
   [[nodiscard]] bool is_absent() const { return report_kind_ == proto::Report::kAbsent; }
-  /// The time since its first token, or 0 before it.
+  /// The time since the attempt's first token, or 0 before that token.
   [[nodiscard]] Duration get_run_time() const {
     return get_time() - std::min(get_time(), first_token_time_);
   }
@@ -162,7 +162,8 @@ class DecodeAttempt {
   [[nodiscard]] FailureHistory::Kind get_failure_kind() const;
   [[nodiscard]] bool is_silent() const;
   [[nodiscard]] bool is_stalled() const;
-  /// Whether it streams, and neither its hangs nor the end of a drain force it to move yet.
+  /// Whether the attempt generates, and neither its hangs nor the end of a drain force it to move
+  /// yet.
   [[nodiscard]] bool can_stay() const;
   /// How long the engine has lacked the request, beyond the time that its intake can need.
   [[nodiscard]] Duration get_intake_delay() const;
@@ -175,29 +176,29 @@ class DecodeAttempt {
   /// Set from `send_request` on.
   std::optional<Dispatch> dispatch_;
   std::unique_ptr<http::Exchange> api_probe_;
-  /// It refers to `dispatch_`, so it is destroyed first.
+  /// Null exactly in `kGenerating`. The handoff refers to `dispatch_`, so it is destroyed first.
   std::unique_ptr<OwnedHandoff> handoff_;
   StreamRelay& relay_;
   Lendable<StreamParser> parser_;
   TimePoint first_token_time_ = TimePoint::max();
-  /// These five are counted in ticks. The first is the time without output or a change of state.
+  /// The time without output or a change of state. It and the next four advance only at ticks.
   Duration silence_{};
   /// How long the agent has been reporting `absent`, without any output.
   Duration absent_time_{};
-  /// How long it has lacked its first token, although no prefill, load or queue precedes that.
+  /// How long the first token has been missing, although no prefill, load or queue precedes it.
   Duration unexplained_time_{};
   /// The time since the agent reported the arrival.
   Duration time_since_arrival_{};
-  /// The total time for which it has been hung since its first token.
+  /// The total time for which the attempt has been hung since its first token.
   Duration hung_time_{};
   std::size_t hang_count_ = 0;
   proto::Report::KindCase report_kind_ = proto::Report::KIND_NOT_SET;
-  /// Its control connection has ended, and nothing has shown since that the engine has it.
+  /// The control connection has ended, and nothing has shown since that the engine has the request.
   bool is_detached_ = false;
   bool expects_room_ = false;
   bool is_queued_ = false;
   bool is_admitted_ = false;
-  /// Its local prefill will miss the deadline, which another instance could meet.
+  /// The attempt's local prefill will miss the deadline, which another instance could meet.
   bool is_late_ = false;
   bool was_hung_ = false;
   bool has_recorded_error_ = false;

@@ -4,7 +4,7 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
-#include "gateway/body_reservation.h"
+#include "gateway/body_claim.h"
 #include "gateway/openai/engine_request.h"
 #include "gateway/openai/python_json.h"
 #include "gateway/openai/request_headers.h"
@@ -40,7 +40,7 @@ class ForwardedRequest final : public http::PendingResponse {
  public:
   ForwardedRequest(Context& context, const Instance& instance, http::Request request,
                    http::Responder& responder, const ForwardingOptions& options)
-      : body_reservation_(context.shared, request),
+      : body_claim_(context.shared, request),
         responder_(responder),
         pool_(instance.get_hello().is_prefill() ? context.prefill_pool : context.decode_pool),
         instance_id_(instance.get_id()),
@@ -136,7 +136,7 @@ class ForwardedRequest final : public http::PendingResponse {
     deadline_timer_->cancel();
   }
 
-  const BodyReservation body_reservation_;
+  const BodyClaim body_claim_;
   http::Responder& responder_;
   const InstancePool& pool_;
   const policy::InstanceId instance_id_;

@@ -65,13 +65,13 @@ Handoff::Handoff(const RequestScope& request, Options options)
     : request_(request),
       context_(request.context),
       options_(std::move(options)),
-      number_(request.attempts.allocate_number()),
+      number_(request.handoffs.allocate_number()),
       predicted_end_(get_time()) {}
 
 void Handoff::start_prefill(const policy::Choice& choice) {
   Prefill& prefill =
       prefill_.emplace(*this, choice, number_ + rescue_count_ * kSecondAttemptOffset);
-  request_.attempts.record_pod(prefill.domain.pod);
+  request_.handoffs.record_pod(prefill.domain.pod);
   predict_end(prefill.dispatch, choice.get_total_time());
   emit_proxy_event(rescue_count_ == 0 ? "dispatch" : "second_attempt");
   const bool is_urgent = request_.placement.demand.is_urgent;
@@ -106,7 +106,7 @@ void Handoff::set_decode(Dispatch& decode) {
   for (const SkipReason reason : {SkipReason::kShortPrefill, SkipReason::kNoHistory}) {
     if (prefill_ || !fallback_ || fallback_->cause() != agent::encode_cause(reason)) continue;
     // The prefill that was left has used the number.
-    if (!fallback_->pod().empty()) number_ = request_.attempts.allocate_number();
+    if (!fallback_->pod().empty()) number_ = request_.handoffs.allocate_number();
     fallback_.reset();
   }
   if (prefill_) prefill_->history.set_decode(decode);
@@ -359,7 +359,7 @@ void Handoff::handle_decode_arrival(const proto::Report::Arrived& arrived) {
     // The handoff omits tokens that only the previous decode instance has.
     prefill_.reset();
     fallback_.reset();
-    number_ = request_.attempts.allocate_number();
+    number_ = request_.handoffs.allocate_number();
     emit_dispatch_event();
   }
   if (prefill_ || fallback_) return send_assignment();
@@ -440,9 +440,9 @@ bool Handoff::has_slow_device() const {
 void Handoff::replace_prefill(const policy::Choice& choice) {
   ++replacement_count_;
   // No earlier handoff has used a number, so the replaced pod was the request's first.
-  if (request_.attempts.get_last_number() == replacement_count_)
-    request_.attempts.clear_first_pod();
-  number_ = request_.attempts.allocate_number();
+  if (request_.handoffs.get_last_number() == replacement_count_)
+    request_.handoffs.clear_first_pod();
+  number_ = request_.handoffs.allocate_number();
   start_prefill(choice);
   emit_dispatch_event();
 }

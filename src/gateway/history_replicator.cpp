@@ -53,7 +53,7 @@ class HistoryReplicator::Copy {
         body_(prompt.request, id_, /*hashes_prefixes=*/false),
         placement_(context, body_.get_model(), keys_, prompt.token_count),
         recorder_(context.runtime, context.options, id_),
-        scope_{context, id_, body_, placement_, attempts_, recorder_},
+        scope_{context, id_, body_, placement_, handoff_sequence_, recorder_},
         dispatch_(context.runtime, context.prefill_pool, placement_.demand, choice,
                   std::bind_front(&Copy::handle_report, this)),
         transfer_(scope_, hits_, dispatch_, choice, /*attempt=*/1) {
@@ -102,7 +102,7 @@ class HistoryReplicator::Copy {
   const PromptKeys keys_;
   const EngineRequest body_;
   Placement placement_;
-  AttemptSequence attempts_;
+  HandoffSequence handoff_sequence_;
   RequestRecorder recorder_;
   const RequestScope scope_;
   PrefixHits hits_;

@@ -44,7 +44,7 @@ bool Placement::try_exclude_limits(const Instance& decode) {
 std::vector<policy::InstanceId> Placement::find_unsuitable_decode_ids() const {
   const InstancePool& pool = context_.decode_pool;
   std::vector<policy::InstanceId> ids =
-      context_.adapter_shortages.find_reserved_ids(context_.runtime.get_time(), pool, model_);
+      context_.adapter_shortages.find_yielded_ids(context_.runtime.get_time(), pool, model_);
   if (!pool.has_several_limits()) return ids;
   for (const Instance* instance :
        pool.find_instances(std::bind_front(&Placement::exceeds_limits, this))) {

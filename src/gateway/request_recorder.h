@@ -28,7 +28,7 @@ class RequestRecorder {
   /// The result stays valid until it has an `end_time`.
   [[nodiscard]] DispatchRecord& add_dispatch(const Instance& instance,
                                              const proto::Dispatch& message);
-  /// The request leaves the prefill `attempt` on `domain`, for a second attempt or local prefill.
+  /// The request leaves handoff number `attempt` on `domain`, for another pod or local prefill.
   void record_rescue(std::uint32_t attempt, const FailureDomain& domain, std::string_view reason);
   /// Call it when the client's stream has output, or the engine of another response has a token.
   /// Only the first call counts.

@@ -6,9 +6,9 @@
 
 namespace kvhandoff::gateway {
 
-/// Numbers the attempts of one request, so that no two of them share a number in an event or a
-/// message. It also remembers the first prefill pod, for the header X-KV-Pod.
-class AttemptSequence {
+/// Numbers the handoffs of one request, so that no two of them share a number. Events and messages
+/// have that number as `attempt`. It also remembers the first prefill pod, for the header X-KV-Pod.
+class HandoffSequence {
  public:
   [[nodiscard]] std::uint32_t allocate_number() { return ++last_number_; }
   void record_pod(const std::string& pod) {
@@ -17,9 +17,9 @@ class AttemptSequence {
   /// Makes the next recorded pod the first one.
   void clear_first_pod() { first_pod_.clear(); }
 
-  /// 0 before the first attempt.
+  /// Returns 0 before the first handoff.
   [[nodiscard]] std::uint32_t get_last_number() const { return last_number_; }
-  /// Empty if the request has had no remote prefill.
+  /// Returns an empty name if the request has had no remote prefill.
   [[nodiscard]] const std::string& get_first_pod() const { return first_pod_; }
 
  private:
@@ -27,14 +27,14 @@ class AttemptSequence {
   std::string first_pod_;
 };
 
-/// Refers to the objects that an attempt uses, which outlive it. All attempts of a request share
-/// them, except `placement`.
+/// Refers to the objects that a request's decode attempts and handoffs use, which outlive them.
+/// Each handoff has its own `placement`, and shares the other objects.
 struct RequestScope {
   Context& context;
   const std::string& id;
   const EngineRequest& body;
   Placement& placement;
-  AttemptSequence& attempts;
+  HandoffSequence& handoffs;
   RequestRecorder& recorder;
 };
 

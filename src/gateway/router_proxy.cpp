@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "gateway/body_reservation.h"
+#include "gateway/body_claim.h"
 #include "gateway/forwarding.h"
 #include "gateway/handoff.h"
 #include "gateway/openai/python_json.h"
@@ -72,7 +72,7 @@ class ProxiedPrefill final : public http::PendingResponse {
  public:
   ProxiedPrefill(Context& context, const http::Request& request, const json::object& parameters,
                  http::Responder& responder)
-      : body_reservation_(context.shared, request),
+      : body_claim_(context.shared, request),
         responder_(responder),
         request_id_(http::read_request_id(request, context.runtime)),
         body_(request, request_id_, context.prefill_pool.has_prefix_caches(), parameters),
@@ -80,7 +80,7 @@ class ProxiedPrefill final : public http::PendingResponse {
         placement_(context, body_.get_model(), body_.get_prefixes(),
                    body_.get_estimated_token_count()),
         recorder_(context.runtime, context.options, request_id_),
-        scope_{context, request_id_, body_, placement_, attempts_, recorder_},
+        scope_{context, request_id_, body_, placement_, handoff_sequence_, recorder_},
         handoff_(scope_, {.max_wait = Duration::max(),
                           .first_token_deadline =
                               context.runtime.get_time() + context.options.default_timeout,
@@ -100,13 +100,13 @@ class ProxiedPrefill final : public http::PendingResponse {
                                                  : http::Response{.body = R"({"choices":[]})"});
   }
 
-  const BodyReservation body_reservation_;
+  const BodyClaim body_claim_;
   http::Responder& responder_;
   const std::string request_id_;
   const EngineRequest body_;
   FailureHistory failures_;
   Placement placement_;
-  AttemptSequence attempts_;
+  HandoffSequence handoff_sequence_;
   RequestRecorder recorder_;
   const RequestScope scope_;
   Handoff handoff_;

@@ -41,7 +41,8 @@ enum class AttemptHealth {
 struct AttemptStatus {
   AttemptState state = AttemptState::kDispatched;
   AttemptHealth health = AttemptHealth::kWorking;
-  /// Bounds on the time for which it has generated tokens. They are 0 before its first token.
+  /// Bounds on the time for which the attempt has generated tokens. They are 0 before its first
+  /// token.
   Duration min_run_time{};
   Duration max_run_time{};
   /// The time since its arrival plus the predicted rest of its prefill, or 0 after its first token.
@@ -62,7 +63,7 @@ enum class Alternative {
 };
 
 struct RequestStatus {
-  /// The live ones, oldest first.
+  /// The live attempts, oldest first.
   boost::container::static_vector<AttemptStatus, kMaxLiveAttemptCount> attempts{};
   /// The client has output, or the request has no timeout and has had a first token.
   bool has_begun = false;

@@ -329,6 +329,28 @@ TEST_F(SecondAttempt, NeverRunsBesideOneThatRunsTools) {
   }
 }
 
+TEST_F(SecondAttempt, ThatRepeatsOtherTextLeavesTheStreamToTheFirst) {
+  const auto send_text = [](EngineCall& call, char text) {
+    report_first_token(call,
+                       R"(arrived {generation_report: '{"prompt_token_count":100,"max_tokens":9,)"
+                       R"("model_digest":"m","is_repeatable":true,"is_resumable":false,)"
+                       R"("resumed_token_count":0}'})");
+    call.send_event(fmt::format(R"({{"choices":[{{"index":0,"text":"{}"}}]}})", text));
+  };
+  start_fleet(0, 2);
+  http::Exchange& exchange = start_request({.is_streaming = true});
+  EngineCall& first = get_decode_call();
+  send_text(first, 'a');
+  first.instance.answers_polls = false;
+  ASSERT_TRUE(world_.run_until([this] { return get_live_attempts().size() == 2; }, 1s));
+  send_text(get_decode_call(), 'x');
+  ASSERT_THAT(get_live_attempts(), testing::ElementsAre(&first));
+  exchange.get_response().body.clear();
+  send_text(first, 'b');
+  EXPECT_EQ(exchange.get_response().body, R"(data: {"choices":[{"index":0,"text":"b"}]})"
+                                          "\n\n");
+}
+
 TEST_F(SecondAttempt, ThatHasToQueueHoldsNoPrefill) {
   start_fleet(1, 2);
   start_generation();

@@ -7,10 +7,10 @@
 namespace kvhandoff::gateway {
 
 /// Counts a request's body against `GatewayOptions::max_total_body_bytes` while it exists.
-class BodyReservation {
+class BodyClaim {
  public:
   /// Throws `http::RequestError` if the body does not fit.
-  BodyReservation(SharedState& shared, const http::Request& request)
+  BodyClaim(SharedState& shared, const http::Request& request)
       : shared_(shared), byte_count_(request.body.size()) {
     if (shared.body_bytes + byte_count_ > shared.options.max_total_body_bytes) {
       throw http::RequestError(503, "too_many_uploads", "",
@@ -19,9 +19,9 @@ class BodyReservation {
     }
     shared.body_bytes += byte_count_;
   }
-  BodyReservation(const BodyReservation&) = delete;
-  BodyReservation& operator=(const BodyReservation&) = delete;
-  ~BodyReservation() { shared_.body_bytes -= byte_count_; }
+  BodyClaim(const BodyClaim&) = delete;
+  BodyClaim& operator=(const BodyClaim&) = delete;
+  ~BodyClaim() { shared_.body_bytes -= byte_count_; }
 
  private:
   SharedState& shared_;

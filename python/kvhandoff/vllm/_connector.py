@@ -139,6 +139,9 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
             setattr(self._engine_core, REPORT_METHOD, self.report_phases)
         self._identifier = RequestIdentifier(self._vllm_config)
         scheduler = SchedulerControl(self._scheduler)
+        scheduler.evict_unwritten_pages_at_preemption(
+            [group.page_tokens for group in workers[0].layout.groups]
+        )
         self._replays = ReplayScheduler(self._vllm_config, scheduler)
         instance = Instance(
             self._vllm_config,

@@ -12,6 +12,7 @@ from kvhandoff.vllm._configuration import list_connector_classes
 REQUIRED_MEMBERS = (
     "_handle_failed_recving",
     "_inflight_prefills",
+    "_preempt_request",
     "defer_block_free",
     "encoder_cache_mismatch_reqs",
     "has_unfinished_requests",
@@ -89,6 +90,26 @@ class SchedulerControl:
             set_paused(pause_state == PauseState.PAUSED_NEW)
 
         self._scheduler.set_pause_state = set_and_report_pause_state
+
+    def evict_unwritten_pages_at_preemption(self, page_sizes: list[int]) -> None:
+        """vLLM caches a page when it schedules the chunk that writes it. The priority policy can
+        then preempt that request in the same step, which would leave the page's old bytes cached.
+
+        `page_sizes` has the `page_tokens` of each cache group.
+        """
+        preempt_request, manager = (
+            self._scheduler._preempt_request,
+            self._scheduler.kv_cache_manager,
+        )
+
+        def evict_and_preempt_request(request: Request, *args: Any, **kwargs: Any) -> None:
+            groups = manager.get_block_ids(request.request_id)
+            for block_ids, page_tokens in zip(groups, page_sizes, strict=True):
+                # `num_computed_tokens` excludes the step that is being scheduled.
+                manager.evict_blocks(set(block_ids[request.num_computed_tokens // page_tokens :]))
+            preempt_request(request, *args, **kwargs)
+
+        self._scheduler._preempt_request = evict_and_preempt_request
 
     def enable_loads(self) -> None:
         """Sets what vLLM sets for a `kv_consumer` that recomputes after a failed load. Call it

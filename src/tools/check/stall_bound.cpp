@@ -1,6 +1,7 @@
 // A transfer with no byte progress for 2 s is abandoned and falls back.
 #include <algorithm>
 #include <array>
+#include <functional>
 
 #include "tools/check/rules.h"
 
@@ -54,40 +55,51 @@ double get_blocked_ms(const Evidence& evidence, const Load& load, const TimedFau
   return blocked.get_length_ms() - evidence.faults.get_paused_ms(load.start.node, blocked);
 }
 
-/// Whether the stripe that `prefill` starts may have owed the load no payload from `time_ms` on.
-bool may_be_complete(const Evidence& evidence, const Load& load, const EventRecord& prefill,
-                     double time_ms) {
+/// Whether the stripe that `prefill` starts may have delivered all its payload by `time_ms`.
+bool may_be_complete(const Load& load, const EventRecord& prefill, double time_ms) {
   if (load.events.select_events("offer").size() <=
       load.events.select_events("offer", prefill.node).size()) {
     return false;
   }
   // One stripe may have been complete, while the others progress or wait for prefill.
   const EventRecord* end = load.events.find_event("prefill_end", prefill.node);
-  if (end != nullptr && get_possible_interval(*end).begin_ms <= time_ms) return true;
-  const EventRecord* release = load.events.find_event("release", prefill.node);
-  return count_skipped_stripes(evidence, load.events) > 0 &&
-         (release == nullptr || release->reason == "unread");
+  return end != nullptr && get_possible_interval(*end).begin_ms <= time_ms;
 }
 
-/// The longest such time. This uses none of the consumer's figures, so it also finds a stall clock
-/// that never started.
+/// For how long `fault` stopped a stripe of the handoff `load` that owed it payload.
+double get_blocked_stripe_ms(const Evidence& evidence, const Load& load, const TimedFault& fault) {
+  double max_blocked_ms = 0;
+  std::vector<double> unread_blocked_ms;
+  for (const EventRecord* prefill : load.events.select_events("prefill_start")) {
+    if (may_be_complete(load, *prefill, fault.certain->begin_ms)) continue;
+    const double blocked_ms = get_blocked_ms(evidence, load, fault, prefill->node, *prefill);
+    const EventRecord* release = load.events.find_event("release", prefill->node);
+    if (release == nullptr || release->reason == "unread") {
+      unread_blocked_ms.push_back(blocked_ms);
+    } else {
+      max_blocked_ms = std::max(max_blocked_ms, blocked_ms);
+    }
+  }
+  // The record shows how many stripes the load skips, but not which of the unread ones.
+  const std::size_t skipped_count = count_skipped_stripes(evidence, load.events);
+  if (unread_blocked_ms.size() <= skipped_count) return max_blocked_ms;
+  std::ranges::sort(unread_blocked_ms, std::greater{});
+  return std::max(max_blocked_ms, unread_blocked_ms[skipped_count]);
+}
+
+/// The longest time for which any fault blocked `load`. This uses none of the consumer's figures,
+/// so it also finds a stall clock that never started.
 double get_max_blocked_ms(const Evidence& evidence, const Load& load) {
   double max_blocked_ms = 0;
-  const auto add_source = [&](const TimedFault& fault, std::string_view source,
-                              const EventRecord& due_event) {
-    max_blocked_ms =
-        std::max(max_blocked_ms, get_blocked_ms(evidence, load, fault, source, due_event));
-  };
   for (const TimedFault& fault : evidence.faults.get_faults()) {
     const std::optional<Interval> active = fault.certain;
     if (!active || !active->overlaps({load.start.time_ms, load.end->time_ms})) continue;
     // A history is computed already, so its payload is due from the start.
-    if (is_history_event(load.start)) add_source(fault, get_source_name(load.start), load.start);
-    for (const EventRecord* prefill : load.events.select_events("prefill_start")) {
-      if (!may_be_complete(evidence, load, *prefill, active->begin_ms)) {
-        add_source(fault, prefill->node, *prefill);
-      }
-    }
+    const double blocked_ms =
+        is_history_event(load.start)
+            ? get_blocked_ms(evidence, load, fault, get_source_name(load.start), load.start)
+            : get_blocked_stripe_ms(evidence, load, fault);
+    max_blocked_ms = std::max(max_blocked_ms, blocked_ms);
   }
   return max_blocked_ms;
 }

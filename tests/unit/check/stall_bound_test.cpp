@@ -97,6 +97,24 @@ TEST_F(UnreportedStallTest, AcceptsFreezeOfStripeThatMayBeComplete) {
   EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_not_detected"));
 }
 
+TEST_F(UnreportedStallTest, ExcusesOnlyAsManyFrozenStripesAsTheLoadSkips) {
+  record_.run.settings.prefix_cache_tokens = 1000;
+  record_.run.settings.block_bytes = 100;
+  get_event("transfer_start").rank.reset();
+  get_event("transfer_start").bytes = 100;
+  get_event("release").reason = "unread";
+  get_event("release").bytes = 0;
+  for (const char* name : {"offer", "prefill_start", "prefill_end", "release"}) {
+    EventRecord event = get_event(name);
+    event.node = "pod/0/rank/1";
+    add_event(event);
+  }
+  FaultRecord& freeze = add_fault("freeze_data", "pod/0/rank/0", 500);
+  EXPECT_THAT(list_violations(), IsEmpty());
+  freeze.target = "pod/0";
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_not_detected"));
+}
+
 TEST_F(StallBoundTest, RejectsLoadWithoutEndUnlessConsumerWasKilled) {
   add_fallback(1000, 1500);
   remove_events("abandon");

@@ -1,5 +1,6 @@
 // When overloaded, the system refuses with a retryable error instead of queueing past the deadline.
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -14,6 +15,10 @@ constexpr double kDeliveryMs = 250;
 /// A gateway gives up a request that `max_failed_attempts` instances have failed, because it may be
 /// the cause. This many suffice if it says that they crashed at the same point of the request.
 constexpr std::size_t kMaxRepeatedCrashCount = 2;
+/// The reasons of a `fallback` that the crash of a prefill instance can give. No other one counts
+/// towards `max_failed_attempts`.
+constexpr std::array<std::string_view, 4> kCrashReasons{"connection_failed", "pod_dead",
+                                                        "offer_unavailable", "prefill_refused"};
 
 /// When a fault can have cost `request` time or capacity. Fallbacks of earlier requests still
 /// occupy a worker after their fault has ended.
@@ -34,12 +39,12 @@ std::size_t count_faulted_dispatches(const Evidence& evidence, const RequestReco
       }));
 }
 
-/// Counts the pods with a fault whose handoff `request` gave up.
+/// Counts the pods with a fault whose handoff of `request` ended as it does after a crash.
 std::size_t count_faulted_pods(const Evidence& evidence, const RequestRecord& request,
                                const EventList& events) {
   std::set<std::string_view> pods;
   for (const EventRecord* fallback : events.select_events("fallback")) {
-    if (fallback->pod.empty()) continue;
+    if (fallback->pod.empty() || std::ranges::count(kCrashReasons, fallback->reason) == 0) continue;
     if (evidence.faults.has_node_fault(fallback->pod, get_exposure(request))) {
       pods.insert(fallback->pod);
     }

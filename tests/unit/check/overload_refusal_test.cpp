@@ -207,10 +207,15 @@ TEST_F(FailoverTest, CountsAFailedPodInTheBudgetOfTheRequest) {
   EventRecord fallback = get_event("admit");
   fallback.event = "fallback";
   fallback.pod = "pod/3";
+  fallback.reason = "connection_failed";
   add_event(fallback);
   EXPECT_THAT(list_violations(), Contains("overload_refusal: missing_failover"));
   add_fault("freeze_data", "pod/3/rank/0", 1000, 1100);
   EXPECT_THAT(list_violations(), testing::Not(Contains("overload_refusal: missing_failover")));
+  for (const char* reason : {"slow", "silent", "stalled", "pod_quarantined"}) {
+    get_event("fallback").reason = reason;
+    EXPECT_THAT(list_violations(), Contains("overload_refusal: missing_failover")) << reason;
+  }
 }
 
 TEST_F(FailoverTest, AcceptsFailureAtTheDeadlineOnlyIfTheRequestMoved) {

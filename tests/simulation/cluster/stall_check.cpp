@@ -45,6 +45,8 @@ class StallCheck final : public Check {
       handoffs_[key].offered_bytes += event.byte_count.value();
     } else if (event.name == "prefill_start") {
       handoffs_[key].stripes[&member.process->get_node()].is_computing = true;
+    } else if (event.name == "prefill_end") {
+      handoffs_[key].stripes[&member.process->get_node()].is_computed = true;
     } else if (event.name == "transfer_start") {
       Handoff& handoff = handoffs_[key];
       handoff.worker = member.process;
@@ -90,6 +92,7 @@ class StallCheck final : public Check {
   struct Stripe {
     const Process* rank = nullptr;
     bool is_computing = false;
+    bool is_computed = false;
     /// The load's first byte is published.
     bool has_started = false;
     bool is_complete = false;
@@ -146,14 +149,24 @@ class StallCheck final : public Check {
            !context_.world.get_network().can_deliver(node, worker.get_node(), Traffic::kData);
   }
 
+  /// The rank of a partial handoff first computes blocks that the worker skips. Consecutive blocks
+  /// belong to different ranks, so a stripe can be skipped only if the load has too few for all.
+  [[nodiscard]] bool is_payload_due(const Handoff& handoff, const Stripe& stripe) const {
+    if (stripe.has_started) return true;
+    if (handoff.loaded_bytes >= handoff.offered_bytes) return stripe.is_computing;
+    const Topology& topology = context_.fleet.get_topology();
+    const std::size_t stripe_count = topology.is_striped ? topology.ranks_per_pod : 1;
+    return stripe.is_computed &&
+           handoff.loaded_bytes > (stripe_count - 1) * topology.model.block_bytes;
+  }
+
   void check_handoff(const Key& key, Handoff& handoff) const {
     if (handoff.worker == nullptr) return;
     const TimePoint now = handoff.get_time();
     Duration stall = 0s;
     for (auto& [node, stripe] : handoff.stripes) {
       if (stripe.is_complete || stripe.rank == nullptr) continue;
-      if (stripe.has_started ||
-          (stripe.is_computing && handoff.loaded_bytes >= handoff.offered_bytes)) {
+      if (is_payload_due(handoff, stripe)) {
         stripe.due_time = stripe.due_time.value_or(now + kPublishInterval);
       } else if (is_blocked(*stripe.rank, *handoff.worker)) {
         stripe.due_time = stripe.due_time.value_or(now);

@@ -85,12 +85,15 @@ class FailoverCheck final : public Check {
     if (event.name == "refuse") attempt->refusal_reason = event.reason;
     if (event.name == "fallback") {
       attempt->local_prefill_time = now;
-      request.prefill_crash_count += std::ranges::count(kCrashReasons, event.reason);
+      if (std::ranges::count(kCrashReasons, event.reason) > 0) {
+        request.crashed_pods.push_back(event.domain.pod);
+      }
     }
     if (event.name == "second_attempt") attempt->local_prefill_time.reset();
     if (event.name == "transfer_end") attempt->transfer_end_time = now;
     if (event.name != "first_token") return;
     attempt->first_token_time = now;
+    request.crashed_pods.clear();
     add_cached_prompt(worker, request);
   }
 

@@ -115,9 +115,16 @@ Recoveries FailoverOracle::find_recoveries(const RequestRecord& request) const {
   const std::vector<Exposure> exposures = find_exposures(request);
   const Goal goal = create_goal(request, exposures);
   const Client& client = *request.client;
-  // A fallback reason alone proves no crash, so each one needs an injected fault.
-  const std::size_t prefill_crash_count =
-      std::min(request.prefill_crash_count, count_prefill_faults(goal));
+  // A fallback reason alone proves no crash, so each one needs an injected fault of its pod.
+  const auto is_in_crashed_pod = [&](const Member* member) {
+    return std::ranges::count(request.crashed_pods, member->domain.pod) > 0;
+  };
+  const std::size_t prefill_crash_count = std::min<std::size_t>(
+      request.crashed_pods.size(),
+      std::ranges::count_if(context_.faults.get_records(), [&](const FaultRecord& record) {
+        return overlaps_interval(record, client.get_start_time(), client.get_end_time()) &&
+               std::ranges::any_of(record.targets, is_in_crashed_pod);
+      }));
   // Devices that share CPUs have no minimum speed.
   if (topology_.shared_cpu_count > 0 ||
       exposures.size() + prefill_crash_count >= kMaxExposureCount ||
@@ -160,24 +167,27 @@ FailoverOracle::Goal FailoverOracle::create_goal(const RequestRecord& request,
           allowance + (needs_whole_response ? get_decode_time(client) : 0s)};
 }
 
-bool FailoverOracle::can_stay(const Goal& goal) const {
-  const Client& client = *goal.request.client;
+const AttemptRecord& FailoverOracle::find_kept_attempt(const Goal& goal) const {
   const auto& attempts = goal.request.attempts;
   // A stream can stay only with the attempt whose output its client has.
-  const AttemptRecord& attempt =
-      client.has_output()
-          ? *std::ranges::max_element(attempts, {}, &AttemptRecord::first_token_time)
-          : *goal.request.find_first_admission();
-  // A second attempt that has overtaken this one, and is in time, may replace it. To keep both for
-  // a later fault of the second would need knowledge of the future.
-  if (!client.has_output() && std::ranges::any_of(attempts, [&](const AttemptRecord& other) {
-        const TimePoint time = other.first_token_time.value_or(goal.deadline);
-        return &other != &attempt && time < attempt.first_token_time.value_or(goal.deadline) &&
-               time + goal.remaining_time <= goal.deadline &&
-               has_fault(*other.worker, time, goal.deadline);
-      })) {
-    return false;
+  if (goal.request.client->has_output()) {
+    return *std::ranges::max_element(attempts, {}, &AttemptRecord::first_token_time);
   }
+  // A second attempt that has overtaken the first, and is in time, may replace it. To keep both for
+  // a later fault of the second would need knowledge of the future.
+  const AttemptRecord& first = *goal.request.find_first_admission();
+  const auto second = std::ranges::find_if(attempts, [&](const AttemptRecord& other) {
+    const TimePoint time = other.first_token_time.value_or(goal.deadline);
+    return &other != &first && time < first.first_token_time.value_or(goal.deadline) &&
+           time + goal.remaining_time <= goal.deadline &&
+           has_fault(*other.worker, time, goal.deadline);
+  });
+  return second == attempts.end() ? first : *second;
+}
+
+bool FailoverOracle::can_stay(const Goal& goal) const {
+  const Client& client = *goal.request.client;
+  const AttemptRecord& attempt = find_kept_attempt(goal);
   const Member& worker = *attempt.worker;
   const TimePoint start_time =
       attempt.first_token_time.value_or(attempt.local_prefill_time.value_or(*attempt.admit_time));

@@ -29,8 +29,8 @@ struct RequestRecord {
   std::vector<AttemptRecord> attempts{};
   /// The gateway has ended it as the cause of two crashes.
   bool is_blamed_for_crashes = false;
-  /// How many of its handoffs have ended as they do when a prefill instance crashes.
-  std::size_t prefill_crash_count = 0;
+  /// The pod of each handoff since its last first token that has ended as it does after a crash.
+  std::vector<std::string> crashed_pods{};
 };
 
 /// A prompt that an engine has had in its prefix cache from `start_time` until `end_time`.
@@ -107,6 +107,8 @@ class FailoverOracle {
   [[nodiscard]] Goal create_goal(const RequestRecord& request,
                                  const std::vector<Exposure>& exposures) const;
   [[nodiscard]] bool can_stay(const Goal& goal) const;
+  /// The attempt with which `can_stay` lets the request stay.
+  [[nodiscard]] const AttemptRecord& find_kept_attempt(const Goal& goal) const;
   [[nodiscard]] std::optional<TimePoint> find_restart_time(
       const Client& client, const std::vector<Exposure>& exposures) const;
   [[nodiscard]] Recoveries find_restarts(const Goal& goal, TimePoint restart_time) const;

@@ -37,19 +37,25 @@ TEST_F(AcceptedRequest, MovesByAHandoffIfLocalPrefillWouldBeTooLate) {
   EXPECT_TRUE(client.has_used_transfer());
 }
 
-TEST_F(AcceptedRequest, IsNotPlacedOnADrainingWorkerWhileAnotherIsOnlyFull) {
-  start_cluster({.worker_count = 2, .max_stream_count = 2}, FaultExtent::kAnyNode);
+class DrainingWorker : public TrafficFixture, public ::testing::WithParamInterface<std::size_t> {};
+
+// The first stream moves to the other worker, and takes one of its slots.
+TEST_P(DrainingWorker, GetsNoRequestWhileAnotherIsOnlyFull) {
+  const std::size_t free_slot_count = GetParam();
+  start_cluster({.worker_count = 2, .max_stream_count = free_slot_count + 1},
+                FaultExtent::kAnyNode);
   const Client& first = start_request(10, 100);
   const std::string worker = wait_for_admission().node;
   start_fault({.kind = FaultKind::kDrain, .target = worker, .duration = 20s});
   simulation_->run_for(200ms);
   const TrafficResult result = wait_for_requests(send_requests(400ms, 100ms, 10, 100));
-  // The first stream has taken one slot of the other worker.
   expect_completion(first);
-  EXPECT_EQ(result.completed_count, 1);
-  EXPECT_EQ(result.refused_count, 3);
+  EXPECT_EQ(result.completed_count, free_slot_count);
+  EXPECT_EQ(result.refused_count, 4 - free_slot_count);
   EXPECT_EQ(std::ranges::count(events_->find_events("admit"), worker, &LoggedEvent::node), 1);
 }
+
+INSTANTIATE_TEST_SUITE_P(FreeSlots, DrainingWorker, ::testing::Values(1, 2));
 
 class HotPrefix : public TrafficFixture {
  protected:

@@ -1,10 +1,14 @@
 """Aborts, lost peers and hung engines."""
 
+import inspect
 import random
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
+from vllm.v1.worker.gpu.model_runner import GPUModelRunner
 
 import kvhandoff
 from handoffs import (
@@ -147,22 +151,50 @@ def test_hung_engine_core_shows_within_2_seconds(watched_prefill):
 
 
 @pytest.fixture
-def hanging_model_runner(monkeypatch):
-    """Gives each new engine a model runner that never gets as far as calling the connector."""
-    monkeypatch.setattr(Engine, "execute_model", lambda _engine, _output: None, raising=False)
+def resume_event(monkeypatch):
+    """Gives each new engine a model runner, which hangs after `prepare` until the event is set."""
+    event = threading.Event()
+
+    def execute_model(_engine, _scheduler_output, prepare=lambda: None):
+        prepare()
+        event.wait()
+
+    monkeypatch.setattr(Engine, "execute_model", execute_model, raising=False)
+    return event
 
 
-@pytest.mark.usefixtures("hanging_model_runner")
-def test_worker_that_hangs_before_it_calls_the_connector_shows_a_stall(watched_prefill):
+@pytest.mark.parametrize("handles_preemptions", [False, True])
+def test_worker_that_hangs_while_it_prepares_a_step_shows_a_stall(
+    resume_event, watched_prefill, handles_preemptions
+):
+    """Only vLLM's first model runner calls the connector before it prepares the inputs."""
     engine, statuses = watched_prefill
     engine.submit_request(PROMPT, 1, {"do_remote_decode": True})
-    engine.execute_model(engine.scheduler.schedule())
-    run_until(lambda: has_stalled(statuses), timeout=3)
+    output = engine.scheduler.schedule()
+    [(hooks, _)] = engine.ranks
+
+    def prepare():
+        if handles_preemptions:
+            hooks.kv_connector.handle_preemptions(output.kv_connector_metadata)
+
+    with ThreadPoolExecutor(1) as executor:
+        step = executor.submit(engine.execute_model, output, prepare)
+        try:
+            run_until(lambda: has_stalled(statuses), timeout=3)
+        finally:
+            resume_event.set()
+    step.result()
 
 
-@pytest.mark.usefixtures("hanging_model_runner")
-def test_dummy_step_is_no_pending_work(watched_prefill):
+def test_model_runner_of_vllm_is_a_caller_of_the_cache_registration():
+    """The connector finds the runner on that call stack. The tests above replace the runner."""
+    assert "get_kv_connector(" in inspect.getsource(GPUModelRunner.initialize_kv_cache)
+    assert list(inspect.signature(GPUModelRunner.execute_model).parameters)[1] == "scheduler_output"
+
+
+def test_dummy_step_is_no_pending_work(resume_event, watched_prefill):
     engine, statuses = watched_prefill
+    resume_event.set()
     engine.execute_model(SimpleNamespace(num_scheduled_tokens={"": 1}, kv_connector_metadata=None))
     time.sleep(2)
     assert not has_stalled(statuses)

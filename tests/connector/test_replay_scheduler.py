@@ -1,9 +1,11 @@
 """The engine core computes replayed tokens like a prompt, and returns only the further ones."""
 
+import importlib
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+import vllm
 from vllm.v1.request import RequestStatus
 
 from handoffs import create_prompt, run_until, run_until_empty
@@ -148,9 +150,10 @@ def test_replay_with_a_malformed_dispatch_fails(decode):
     assert (response.request.status, response.token_ids) == (RequestStatus.FINISHED_ERROR, [])
 
 
+@pytest.mark.skipif(vllm.__version_tuple__ >= (0, 36), reason="it has only the second model runner")
 @pytest.mark.parametrize("options", [{}, {"prompt_logprobs": 1}])
 def test_first_model_runner_gets_the_output_of_the_scheduler_once(gateway, monkeypatch, options):
-    batch_class = pytest.importorskip("vllm.v1.worker.gpu_input_batch").InputBatch
+    batch_class = importlib.import_module("vllm.v1.worker.gpu_input_batch").InputBatch
     monkeypatch.setattr(batch_class, "add_request", lambda _batch, _request: None)
     _replay_scheduler.install_model_runner_hook.__wrapped__()
     engine = gateway.start_engine("kv_consumer")

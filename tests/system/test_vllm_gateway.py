@@ -5,6 +5,7 @@ tests/unit/gateway covers its failure handling, and tests/vllm_fleet runs it wit
 
 import contextlib
 import http.server
+import importlib
 import json
 import signal
 import threading
@@ -69,9 +70,13 @@ def start_agent(native, engine):
     return agent
 
 
+@pytest.mark.heavy
 def test_gateway_finds_an_instance_and_drains(binary, engine, exit_stack, monkeypatch, tmp_path):
-    monkeypatch.syspath_prepend(binary.path.parents[1] / "python")
-    kvhandoff = pytest.importorskip("kvhandoff", reason="this build has no Python module")
+    package_directory = binary.path.parents[1] / "python"
+    if not (package_directory / "kvhandoff").is_dir():
+        pytest.skip("this build has no Python module")
+    monkeypatch.syspath_prepend(package_directory)
+    kvhandoff = importlib.import_module("kvhandoff")
     host = get_loopback_host(0)
     tracker_address, url = f"{host}:{TRACKER_PORT}", f"http://{host}:{GATEWAY_PORT}"
 

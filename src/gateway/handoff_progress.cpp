@@ -118,11 +118,15 @@ void HandoffProgress::record_load(TimePoint now, const proto::Report::Loading& r
 policy::HandoffForecast HandoffProgress::get_forecast(TimePoint now, Duration silence,
                                                       Duration step_delay) const {
   if (is_computed_) silence = step_delay = {};
-  // During a pause of the whole instance, the rate of its link says nothing.
-  const TimePoint link_end =
-      silence < timeouts::kPollInterval ? link_end_ : std::max(now, compute_end_);
   // A healthy data connection is silent between its pings.
-  silence = std::max(silence, link_silence_ - timeouts::kPingInterval);
+  const Duration link_silence = link_silence_ - timeouts::kPingInterval;
+  // The rate of a link says nothing during a pause of the whole instance. Nor does it during a
+  // short delay of the link, if the device has lost more time.
+  const bool has_link_rate =
+      silence < timeouts::kPollInterval &&
+      std::max(link_delay_, link_silence) >= std::min(device_delay_, kPersistentLinkDelay);
+  const TimePoint link_end = has_link_rate ? link_end_ : std::max(now, compute_end_);
+  silence = std::max(silence, link_silence);
   const bool is_silent = has_arrived_ && silence > timeouts::kPollInterval;
   const Duration future_delay = is_link_slow_ ? link_end - std::max(now, compute_end_) : Duration{};
   // An engine takes in no request during a step, so its agent cannot report that request's loss.

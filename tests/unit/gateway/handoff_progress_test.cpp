@@ -80,6 +80,17 @@ TEST_F(LinkForecast, DoesNotProjectAShortPauseOfTheInstanceWithinALongStep) {
   EXPECT_LT(progress_.get_forecast(kStart + 925ms, /*silence=*/125ms).remaining_time, 1s);
 }
 
+// A loader that has had no byte for a moment reports a rate of 0.
+TEST_F(LinkForecast, DoesNotProjectAShortSilenceOfTheLinkBecauseOfADelayOfTheDevice) {
+  proto::Report report;
+  report.mutable_computing()->set_lost_us(300'000);
+  report.mutable_computing()->set_remaining_us(200'000);
+  progress_.record_prefill_report(kStart + 1100ms, report);
+  report_load(1100ms, 0.8, {});
+  EXPECT_LT(report_load(1200ms, 0.8, 1h, 110ms).remaining_time, 1s);
+  EXPECT_GT(report_load(1300ms, 0.8, 1h, 210ms).remaining_time, 1min);
+}
+
 TEST_F(LinkForecast, RestartIsSoonerThanALinkThatHasBeenSilentFromTheStart) {
   EXPECT_GT(report_load(400ms, 0, {}, 350ms).remaining_time, 1100ms);
 }

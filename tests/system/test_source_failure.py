@@ -1,5 +1,7 @@
 """A dead, paused or frozen prefill pod, and its readmission."""
 
+import socket
+
 import pytest
 
 from support.client import create_prompt
@@ -9,6 +11,7 @@ from support.promises import (
     assert_no_verdict,
     assert_token_gaps,
 )
+from support.socket_queues import is_send_buffer_full, iterate_connections
 from support.thread_stop import stop_thread
 from support.waiting import get_time_ms, sleep_until, wait_until
 
@@ -167,7 +170,7 @@ def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(
     start_cluster, pause_monitor
 ):
     """https://github.com/sgl-project/sglang/pull/31144: a blocked send froze the decode worker."""
-    # Timeouts above the defaults leave time to fill the socket before it is closed.
+    # With these timeouts, the socket stays full for longer than the permitted token gap.
     cluster = start_cluster(
         ranks_per_pod=1,
         decode_workers=1,
@@ -176,31 +179,28 @@ def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(
         silence_timeout_ms=1500,
         heartbeat_timeout_ms=1500,
     )
-    # Each takes 390 kB on the wire, so 14 exceed Linux's largest default send buffer of 4 MiB.
+    pids = [cluster.get_processes()[target]["pid"] for target in ("gateway/0", "pod/0/rank/0")]
+    # Each takes 390 kB on the wire, so the first to pod/0 fills the limited buffer. The gateway
+    # could avoid the silent pod before it has filled Linux's default of 4 MiB.
     prompt = create_prompt(131_072)
     # Encoding them during the fault could take longer than the timeouts.
     options = {"prompt": prompt, "timeout_ms": 60_000}
     held = [cluster.start_completion(**options, withholds_last_byte=True) for _ in range(30)]
     stream = cluster.start_completion(max_tokens=60)
     stream.wait_for_tokens(1)
+    for connection in iterate_connections(*pids):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 32_768)
     fault_ms = cluster.inject_fault("pause", "pod/0")
     for completion in held:
         completion.send_last_byte()
 
     def is_socket_full():
-        # A flush would ask each node for its metrics, while the timeouts run.
-        dispatches = cluster.events.find_written("dispatch", fault_ms)
-        if sum(dispatch.get("pod") == "pod/0" for dispatch in dispatches) >= 14:
-            return True
         # A fallback would close the socket before it is full, unless it has had no pod.
-        fallbacks = cluster.events.find_written("fallback")
-        assert not [each for each in fallbacks if each["reason"] != "short_prefill"]
-        # Requests that only wait in the gateway fill no socket, and would overload the worker.
-        if len({dispatch["request_id"] for dispatch in dispatches}) >= len(held):
-            held.extend(cluster.start_completion(**options) for _ in range(2))
-        return False
+        for fallback in cluster.events.find_written("fallback"):
+            assert (fallback["reason"], fallback.get("pod")) == ("short_prefill", None), fallback
+        return any(map(is_send_buffer_full, iterate_connections(*pids)))
 
-    wait_until(is_socket_full, "14 dispatches to pod/0")
+    wait_until(is_socket_full, "a full socket to pod/0")
     verdict = cluster.events.wait_for("verdict", pod="pod/0", verdict="dead")
     cluster.assert_all_succeeded()
 

@@ -9,7 +9,7 @@ ACTIONS = ["kill", "restart", "pause", "partition", "freeze_data", "throttle_dat
 SETTINGS = {"pods": 4, "pods_per_host": 2, "ranks_per_pod": 2}
 
 
-def run_prefill_fault(cluster, action, target_kind):
+def run_prefill_fault(cluster, pause_monitor, action, target_kind):
     """The fault lasts until the affected request has ended, so its end cannot end that wait."""
     options = {"bytes_per_second": 20_000} if action == "throttle_data" else {}
     with cluster.generate_traffic():
@@ -18,7 +18,7 @@ def run_prefill_fault(cluster, action, target_kind):
         host_index = pod_index // SETTINGS["pods_per_host"]
         targets = {"rank": prefill["node"], "pod": prefill["pod"], "host": f"host/{host_index}"}
         fault_ms = cluster.inject_fault(action, targets[target_kind], **options)
-        assert_fell_back(cluster, completion, fault_ms)
+        assert_fell_back(cluster, completion, fault_ms, pause_monitor=pause_monitor)
         if action != "throttle_data":
             verdict = cluster.events.wait_for("verdict", pod=prefill["pod"])
             assert verdict["time_ms"] - fault_ms <= PROMISE_MS
@@ -38,15 +38,17 @@ def run_prefill_fault(cluster, action, target_kind):
 @pytest.mark.parametrize("target_kind", ["rank", "host"])
 @pytest.mark.parametrize("action", ACTIONS)
 def test_rank_or_host_fault_fails_no_request_and_ends_in_recovery(
-    start_cluster, action, target_kind
+    start_cluster, pause_monitor, action, target_kind
 ):
-    run_prefill_fault(start_cluster(**SETTINGS), action, target_kind)
+    run_prefill_fault(start_cluster(**SETTINGS), pause_monitor, action, target_kind)
 
 
 # test_source_failure.py restarts a pod on each transport.
 @pytest.mark.parametrize("action", [action for action in ACTIONS if action != "restart"])
-def test_pod_fault_fails_no_request_and_ends_in_recovery(start_cluster, action, transport):
-    run_prefill_fault(start_cluster(**SETTINGS, transport=transport), action, "pod")
+def test_pod_fault_fails_no_request_and_ends_in_recovery(
+    start_cluster, pause_monitor, action, transport
+):
+    run_prefill_fault(start_cluster(**SETTINGS, transport=transport), pause_monitor, action, "pod")
 
 
 def test_partition_from_one_decode_worker_does_not_evict_the_pod(start_cluster):

@@ -18,6 +18,8 @@ if TYPE_CHECKING:
 
 # The bound on both a transfer without progress and a transfer start after a verdict.
 PROMISE_MS = 2000
+# How often a gateway may move a second attempt to a rank that would finish sooner.
+MAX_MOVE_COUNT = 2
 RELEASE_PROOFS = {"unread", "acknowledged", "copied", "revoked", "detached"}
 
 
@@ -35,20 +37,35 @@ def assert_correct_output(cluster: Cluster, completion: Completion) -> None:
 
 
 def assert_fell_back(
-    cluster: Cluster, completion: Completion, fault_ms: float, limit_ms: float = PROMISE_MS
+    cluster: Cluster,
+    completion: Completion,
+    fault_ms: float,
+    limit_ms: float = PROMISE_MS,
+    pause_monitor: PauseMonitor | None = None,
 ) -> Event:
-    """The request fell back once, within `limit_ms` of `fault_ms`. Returns that `fallback`."""
+    """The request fell back once, within `limit_ms` of `fault_ms`. Returns that `fallback`.
+
+    A rank whose last step met a CPU pause reports a longer prefill time when a second attempt
+    arrives, and the gateway moves that attempt. Only a pause that `pause_monitor` has measured
+    permits such moves, and they count towards `limit_ms`.
+    """
     cluster.assert_succeeded(completion)
-    fallback = cluster.events.wait_for("fallback", request_id=completion.request_id)
-    first_token = cluster.events.wait_for("first_token", request_id=completion.request_id)
+    request_id = completion.request_id
+    cluster.events.wait_for("fallback", request_id=request_id)
+    first_token = cluster.events.wait_for("first_token", request_id=request_id)
+    fallback, *moves = cluster.events.find("fallback", request_id=request_id)
+    assert len(moves) <= MAX_MOVE_COUNT, moves
+    for move in moves:
+        assert move["reason"] == "prefill_refused", move
+        assert pause_monitor, move
+        assert pause_monitor.get_paused_ms(completion.sent_ms, move["time_ms"]) > 0, move
     if completion.path != "local_prefill":
-        (second_attempt,) = cluster.events.wait_for_count(
-            1, "second_attempt", request_id=completion.request_id
-        )
-        assert second_attempt["host"] != fallback["host"], second_attempt
-        assert first_token["attempt"] == second_attempt["attempt"] != fallback["attempt"]
-    assert cluster.events.find("fallback", request_id=completion.request_id) == [fallback]
-    assert 0 <= fallback["time_ms"] - fault_ms <= limit_ms, fallback
+        second_attempts = cluster.events.find("second_attempt", request_id=request_id)
+        assert len(second_attempts) == 1 + len(moves), second_attempts
+        assert fallback["host"] not in {each["host"] for each in second_attempts}, second_attempts
+        assert first_token["attempt"] == second_attempts[-1]["attempt"] != fallback["attempt"]
+    for event in (fallback, *moves):
+        assert 0 <= event["time_ms"] - fault_ms <= limit_ms, event
     return fallback
 
 

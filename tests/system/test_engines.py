@@ -10,8 +10,10 @@ PROTOCOLS = ["multiplexed", "http"]
 @pytest.mark.parametrize("protocol", PROTOCOLS)
 @pytest.mark.parametrize("sharding", ["single", "striped"])
 def test_stream_with_ignored_fields_resumes_from_a_transfer(start_cluster, protocol, sharding):
-    cluster = start_cluster(engine_protocol=protocol, sharding=sharding)
-    beginning = cluster.complete(max_tokens=3)
+    # A moved request takes the faster route. No CPU pause in the gateway's few samples of a handoff
+    # outweighs 1 s of local prefill on a fifth of a device.
+    cluster = start_cluster(engine_protocol=protocol, sharding=sharding, decode_step_us=40_000)
+    beginning = cluster.complete(token_count=2000, max_tokens=3)
     fields = beginning.body | {"max_tokens": 30, "stop": ["x"], "seed": 1}
     stream = cluster.start_completion(**fields, last_event_id=beginning.last_event_id)
     stream.wait_for_tokens(3)
@@ -80,14 +82,15 @@ def test_timed_devices_take_the_prefill_time_on_both_paths(start_cluster, kv_byt
     ("protocol", "sharding", "word"),
     [("multiplexed", "striped", "w" * 16), ("http", "single", "w")],
 )
-def test_stream_with_the_longest_prompt_is_offered_and_resumes(
+def test_stream_with_the_longest_prompt_resumes_from_a_transfer(
     start_cluster, protocol, sharding, word
 ):
     cluster = start_cluster(
-        # Parsing the body can take an engine longer than the default.
-        silence_timeout_ms=1700,
         kv_bytes_per_token=16,
         prefill_us_per_token=0.5,
+        # Parsing the body counts as lost time. Local prefill takes 2.6 s, so no rescue gains.
+        decode_step_us=40_000,
+        pods=1,
         engine_protocol=protocol,
         sharding=sharding,
     )
@@ -97,7 +100,8 @@ def test_stream_with_the_longest_prompt_is_offered_and_resumes(
     cluster.inject_fault("kill", cluster.get_decode_worker(stream))
 
     cluster.assert_succeeded(stream)
-    cluster.events.wait_for("offer", attempt=2)
+    assert stream.path == "transfer"
+    assert cluster.events.wait_for("first_token", attempt=2)["reason"] == "transfer"
     assert cluster.run_reference(stream.body) == stream.text
 
 

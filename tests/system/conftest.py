@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from support.cluster import Cluster
 from support.command import Binary, assert_no_sanitizer_report
 from support.launched_cluster import LaunchedCluster
 from support.pause_monitor import PauseMonitor
@@ -27,10 +28,22 @@ def pytest_addoption(parser):
         default=os.environ.get("KVHANDOFF_BINARY", DEFAULT_BINARY),
         help="the program under test (default: $KVHANDOFF_BINARY, or build/bin/kvhandoff)",
     )
+    parser.addoption(
+        "--gateway-threads",
+        type=int,
+        default=Cluster.default_gateway_threads,
+        help="`gateway_threads` of the tests that do not run with both 1 and 2 (default: 2)",
+    )
+    parser.addoption(
+        "--idle-machine",
+        action="store_true",
+        help="also overload CPU devices, which can fail if a hypervisor takes CPU time",
+    )
 
 
 def pytest_configure(config):
     """Gives each xdist worker its own CPUs, so that no cluster starves another one's compute."""
+    Cluster.default_gateway_threads = config.getoption("gateway_threads")
     if worker := getattr(config, "workerinput", None):
         worker_index = int(worker["workerid"].removeprefix("gw"))
         cpus = sorted(os.sched_getaffinity(0))
@@ -124,6 +137,20 @@ def shared_cluster(binary, tmp_path_factory):
 @pytest.fixture(params=TRANSPORTS)
 def transport(request):
     """Repeats a test for each transport. Its value is for the `transport` setting."""
+    return request.param
+
+
+@pytest.fixture(params=[1, 2], ids=["one_thread", "relay_threads"])
+def each_gateway_thread_count(request, monkeypatch):
+    """Repeats a test for both defaults: `up` on a small machine, and the command `gateway`."""
+    monkeypatch.setattr(Cluster, "default_gateway_threads", request.param)
+
+
+@pytest.fixture(params=[{}, {"device": "cpu"}], ids=["timed", "cpu"])
+def device_settings(request, pytestconfig):
+    """Repeats a test of overloaded CPUs for each kind of device."""
+    if request.param and not pytestconfig.getoption("idle_machine"):
+        pytest.skip("needs --idle-machine: a CPU device that loses CPU time is a known issue")
     return request.param
 
 

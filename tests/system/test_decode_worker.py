@@ -35,12 +35,14 @@ def test_requests_leave_a_worker_whose_compute_hangs_and_its_probes_fail(
 
 
 def test_no_accepted_request_is_late_while_other_programs_take_every_cpu(
-    start_cluster, pause_monitor, start_busy_loops
+    start_cluster, pause_monitor, start_busy_loops, device_settings
 ):
-    cluster = start_cluster(decode_step_us=20_000, prefill_us_per_token=300)
+    # Busy loops do not slow down timed devices. Their prefill time and faults stand for that.
+    cluster = start_cluster(
+        decode_step_us=20_000, **device_settings or {"prefill_us_per_token": 300}
+    )
     start_busy_loops()
-    # Busy loops do not slow down timed devices. The settings and these faults stand for that.
-    for pod in ("pod/0", "pod/1"):
+    for pod in () if device_settings else ("pod/0", "pod/1"):
         cluster.inject_fault("throttle_compute", pod, slowdown=10)
     # An idle worker measures its device once a second.
     start_ms = get_time_ms() + PROMISE_MS

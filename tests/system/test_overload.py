@@ -8,6 +8,8 @@ from support.deadlines import assert_finished_or_refused
 from support.promises import PROMISE_MS, assert_no_verdict
 from support.waiting import get_time_ms, sleep_until
 
+pytestmark = pytest.mark.usefixtures("each_gateway_thread_count")
+
 
 @pytest.mark.parametrize("is_encoded", [False, True], ids=["while_encoding", "encoded"])
 @pytest.mark.parametrize("is_pod_paused", [False, True], ids=["healthy", "pod_paused"])
@@ -33,8 +35,12 @@ def test_overload_gives_retryable_refusals_and_admitted_requests_meet_their_dead
     cluster.assert_promises()
 
 
-def test_overload_of_more_ranks_than_cpus_fails_no_accepted_request(start_cluster, pause_monitor):
-    cluster = start_cluster(pods=8, ranks_per_pod=4, decode_workers=8, kv_bytes_per_token=256)
+def test_overload_of_more_ranks_than_cpus_fails_no_accepted_request(
+    start_cluster, pause_monitor, device_settings
+):
+    cluster = start_cluster(
+        pods=8, ranks_per_pod=4, decode_workers=8, kv_bytes_per_token=256, **device_settings
+    )
     # 80 s of prefill with a 4 s deadline.
     burst = [cluster.start_completion(token_count=2000, timeout_ms=4000) for _ in range(400)]
 

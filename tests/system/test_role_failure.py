@@ -1,6 +1,5 @@
 """Failures of decode workers, gateways and trackers, and planned restarts."""
 
-import functools
 from collections import Counter
 
 import pytest
@@ -12,10 +11,7 @@ from support.waiting import get_time_ms, sleep_until, wait_until
 
 LOSS_ACTIONS = ["kill", "pause", "partition"]
 
-
-@pytest.fixture(params=[1, 2], ids=["one_thread", "relay_threads"])
-def start_cluster(start_cluster, request):
-    return functools.partial(start_cluster, gateway_threads=request.param)
+pytestmark = pytest.mark.usefixtures("each_gateway_thread_count")
 
 
 @pytest.mark.parametrize("action", [*LOSS_ACTIONS, "restart"])

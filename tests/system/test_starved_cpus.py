@@ -13,11 +13,16 @@ ONE_CPU_DEVICE = {"device": "cpu", "pods": 0, "decode_workers": 1}
 
 
 @pytest.mark.heavy
-def test_busy_loops_on_every_cpu_cause_no_failure_on_timed_devices(
-    start_cluster, pause_monitor, start_busy_loops
+def test_busy_loops_on_every_cpu_cause_no_failure(
+    start_cluster, pause_monitor, start_busy_loops, device_settings
 ):
     cluster = start_cluster(
-        pods=2, ranks_per_pod=2, decode_workers=2, kv_bytes_per_token=4096, prefill_us_per_token=50
+        pods=2,
+        ranks_per_pod=2,
+        decode_workers=2,
+        kv_bytes_per_token=4096,
+        prefill_us_per_token=50,
+        **device_settings,
     )
     cluster.complete()
     start_busy_loops()

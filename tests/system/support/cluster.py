@@ -42,11 +42,13 @@ def get_device_settings(settings: Mapping[str, Any]) -> dict[str, Any]:
 class Cluster(ABC):
     """Subclasses start the processes. A target is a process name such as "pod/0/rank/3"."""
 
+    # The command `gateway` has relay threads on two or more CPUs. `up` would have none on so few.
+    default_gateway_threads = 2
+
     def __init__(self, binary: Binary, run_directory: Path, settings: Mapping[str, Any]) -> None:
         self.binary = binary
         self.run_directory = run_directory
-        # A gateway on its own machine has relay threads. A test has too few CPUs for that default.
-        threads = {} if "config" in settings else {"gateway_threads": 2}
+        threads = {} if "config" in settings else {"gateway_threads": self.default_gateway_threads}
         settings = {**get_device_settings(settings), **threads, **settings}
         self.settings = {name: value for name, value in settings.items() if value is not None}
         sizes = self.settings.keys() & {"kv_bytes_per_token", "block_bytes"}

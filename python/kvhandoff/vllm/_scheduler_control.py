@@ -97,10 +97,8 @@ class SchedulerControl:
 
         `page_sizes` has the `page_tokens` of each cache group.
         """
-        preempt_request, manager = (
-            self._scheduler._preempt_request,
-            self._scheduler.kv_cache_manager,
-        )
+        preempt_request = self._scheduler._preempt_request
+        manager = self._scheduler.kv_cache_manager
 
         def evict_and_preempt_request(request: Request, *args: Any, **kwargs: Any) -> None:
             groups = manager.get_block_ids(request.request_id)

@@ -22,9 +22,9 @@ constexpr std::array kIdentifierKeys = {"id"sv,      "created"sv, "created_at"sv
 /// such as a tool's schema with a property `id`.
 constexpr std::array kStructureKeys = {"choices"sv, "delta"sv,  "tool_calls"sv, "response"sv,
                                        "message"sv, "output"sv, "item"sv,       "content_block"sv};
-/// These members describe an instance, its cache or its speed.
+/// These members describe an instance, its cache, its speed or its context length.
 constexpr std::array kUncomparedKeys = {"usage"sv, "system_fingerprint"sv, "metrics"sv,
-                                        "kv_transfer_params"sv};
+                                        "kv_transfer_params"sv, "max_output_tokens"sv};
 
 bool is_one_of(std::string_view key, const auto& keys) {
   return std::ranges::find(keys, key) != keys.end();

@@ -1,4 +1,4 @@
-// The gateway's side of a replay. tests/connector/test_replay.py has the engine's side.
+// The gateway's side of a replay. tests/connector/test_stream_replay.py has the engine's side.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -162,6 +162,14 @@ TEST_F(Replay, TwoCutsAtAnyEventsGiveTheStreamOfTheFirstAttempt) {
       }
     }
   }
+}
+
+// Without a limit from the client, vLLM states what its --max-model-len leaves.
+TEST_F(Replay, ResponseContinuesOnAnInstanceWithAnotherContextLength) {
+  Events events = create_response();
+  boost::replace_all(events[0].text, R"("metadata")", R"("max_output_tokens":@000,"metadata")");
+  ASSERT_EQ(start_attempt(events).send_events(3), State::kOpen);
+  EXPECT_EQ(start_attempt(events).send_events(), State::kComplete);
 }
 
 TEST_F(Replay, HasOnlyTheRecordsOfDeliveredEvents) {

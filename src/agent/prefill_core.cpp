@@ -99,6 +99,7 @@ void PrefillCore::finish_prefill_step() {
     job->chunk_slack = std::clamp(kMaxChunkDelay - 3 * step.time, {}, timeouts::kMaxChunkInterval);
     job->step_work += step.work;
     job->step_time += step.time;
+    if (job->is_background) background_time_ += step.time / std::ssize(step.chunks);
     if (job->is_cached_turn) {
       turn_share_ = get_turn_share() + count_work(chunk.begin_token, chunk.end_token) *
                                            meter_.get_base_unit_time() / kTurnShareHorizon;
@@ -201,6 +202,7 @@ PrefillCore::Job PrefillCore::create_job(const PrefillArrival& arrival,
           .extra_work = meter_.estimate_extra_work(arrival.extra_work),
           .is_urgent = dispatch.is_urgent(),
           .keeps_order = dispatch.keeps_order(),
+          .is_background = dispatch.connection_id() != 0 && dispatch.max_wait_us() == 0,
           .priority = arrival.priority,
           .max_delay = net::from_microseconds(dispatch.max_delay_us())};
   // Under overload, shorter prompts keep coming, so they may add only half of the wait limit.
@@ -312,7 +314,12 @@ void PrefillCore::write_hello(proto::AgentMessage::Hello& hello) const {
 }
 
 void PrefillCore::write_load(proto::AgentMessage::Load& load) const {
-  load.set_used_us(net::to_microseconds(meter_.get_busy_time(get_time())));
+  // An open step of a background job must not count until its end.
+  const Duration background_time =
+      background_time_ + (!queue_.empty() && queue_.front()->is_background
+                              ? meter_.get_step_age(get_time())
+                              : Duration{});
+  load.set_used_us(net::to_microseconds(meter_.get_busy_time(get_time()) - background_time));
   load.set_cached_turn_share(static_cast<float>(get_turn_share()));
   load.set_step_delay_us(net::to_microseconds(meter_.get_step_delay(get_time())));
   const Duration mean_service_time = get_queue_time() / std::max(std::ssize(queue_), 1L);

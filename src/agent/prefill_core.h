@@ -63,6 +63,8 @@ class PrefillCore final : public AgentCore {
     bool is_cached_turn = false;
     /// See `proto::Dispatch::keeps_order`.
     bool keeps_order = false;
+    /// Its gateway allows it no wait, as for a copy of a history. `Load::used_us` omits its steps.
+    bool is_background = false;
     std::int64_t priority = 0;
     /// How much longer other jobs may delay it; the part that only urgent jobs and cached turns may
     /// use; and the part that only urgent jobs may use.
@@ -177,6 +179,8 @@ class PrefillCore final : public AgentCore {
       {.prior_time_per_unit = options_.initial_unit_time.value_or(policy::kAssumedUnitTime),
        .horizon = timeouts::kSustainedSpeedHorizon}};
   bool has_computed_adapter_ = false;
+  /// The part of the finished steps' time that background jobs have taken.
+  Duration background_time_{};
   double turn_share_ = 0;
   TimePoint turn_share_time_ = get_time();
   std::vector<RequestId> cancellations_;

@@ -82,7 +82,8 @@ void Handoff::start_prefill(const policy::Choice& choice) {
   message.set_is_urgent(is_urgent);
   message.set_unit_seconds(context_.prefill_pool.get_selector().get_typical_unit_time().count());
   message.set_keeps_order(request_.placement.keeps_order());
-  message.set_max_wait_us(to_microseconds(is_urgent ? Duration::max() : options_.max_wait));
+  message.set_max_wait_us(
+      std::max<std::uint64_t>(to_microseconds(is_urgent ? Duration::max() : options_.max_wait), 1));
   // Cached turns wait behind a long prompt once they have used its share of this slack.
   const Duration slack = options_.first_token_deadline - prefill.progress.get_compute_end();
   message.set_max_delay_us(

@@ -61,6 +61,7 @@ class HistoryReplicator::Copy {
     message.set_request_id(id_);
     message.set_attempt(1);
     message.set_key(agent::generate_handoff_key(context.runtime));
+    // A `max_wait_us` of 0 keeps it out of the scaling signal.
     message.set_max_delay_us(net::to_microseconds(kCopyTimeout));
     transfer_.record_decode_arrival({});
     transfer_.prepare_dispatch(message);

@@ -65,5 +65,23 @@ TEST_F(ScalingTest, LocalPrefillWithoutPodsAsksForPrefillInstances) {
   EXPECT_EQ(get_gauge("required_instances", "decode"), 2);
 }
 
+// Otherwise each drain of a scale-down would raise the signal again.
+TEST_F(ScalingTest, CopiesOfHistoriesAreNoDemand) {
+  start_cluster(
+      {.pod_count = 4,
+       .ranks_per_pod = 1,
+       .worker_count = 2,
+       .gateway_count = 2,
+       .model = {.kv_bytes_per_token = 32, .block_bytes = 512, .prefill_us_per_token = 20'000},
+       .prefix_cache_tokens = 1'000'000},
+      FaultExtent::kAnyNode);
+  for (int index = 0; index < 20; ++index) expect_completion(start_request(160));
+  simulation_->run_for(35s);
+  start_fault({.kind = FaultKind::kDrain, .target = "pod/0", .duration = 20s});
+  simulation_->run_for(15s);
+  ASSERT_GE(events_->count_events("history_load_end", "loaded"), 3);
+  EXPECT_LT(get_gauge("demanded_instances", "prefill"), 0.001);
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

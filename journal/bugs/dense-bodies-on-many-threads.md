@@ -11,4 +11,4 @@ A limit on values would refuse bodies that earlier releases accept, and any usef
 **Cost.** A thread that waits for the lock relays no tokens meanwhile. The owner thread can wait too, for a proxied prefill or a history copy,
 and parses forwarded routes without the lock. Commas inside strings count, so a large CSV prompt takes it needlessly.
 
-The tester's script then gave 2,483 MiB, in one run. No test covers it, because the script needs 12 GiB.
+The tester's script then gave 2,483 MiB, in one run. `DenseBody.*` tests the lock.

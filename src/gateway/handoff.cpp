@@ -127,6 +127,10 @@ void Handoff::handle_prefill_report(const proto::Report* report) {
   if (report->has_refused()) {
     return handle_prefill_refusal(from_microseconds(report->refused().retry_us()));
   }
+  // The engine has aborted the request. Before its plan there is no load whose failure shows that.
+  if (report->has_absent() && prefill_->progress.has_arrived() && prefill_->history.awaits_plan()) {
+    return switch_source(SkipReason::kPrefillRefused, select_second_attempt());
+  }
   if (report->has_phase()) {
     record_phase(*report);
     prefill_->progress.record_own_time(get_time() -

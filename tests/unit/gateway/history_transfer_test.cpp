@@ -121,6 +121,26 @@ TEST_F(HistoryPlan, HolderLoadsOnlyTheAnswer) {
             "loads 4096-4192, hands off from 4200");
 }
 
+TEST_F(HistoryPlan, PrefillThatIsAbortedBeforeItsPlanIsReplaced) {
+  run_first_turn();
+  start_later_turn();
+  EngineCall& aborted = get_prefill_call();
+  report_arrival(aborted, 4096);
+  aborted.set_poll_answer("absent {}");
+  aborted.send_response(429);
+  report_arrival(get_decode_call(), 4200);
+  world_.run_for(100ms);
+  EXPECT_EQ(events_.count_events("rescue", "prefill_refused"), 1);
+  if (&get_prefill_call() != &aborted) {
+    report_arrival(get_prefill_call(), 0);
+    get_prefill_call().send_report(kPlanned);
+  }
+  ASSERT_EQ(get_decode_call().assignments.size(), 1);
+  get_decode_call().send_report("first_token {}");
+  get_decode_call().send_response(200, R"({"choices":[{"index":0,"text":"a"}]})");
+  EXPECT_EQ(get_status(), 200);
+}
+
 TEST_F(HistoryPlan, AfterAPodLossAnotherInstanceLoadsTheHistory) {
   start_load_on_cold_instance();
   EXPECT_EQ(describe_load(get_prefill_call(), get_decode_call()),

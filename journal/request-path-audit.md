@@ -45,6 +45,8 @@ shortest mean of eight steps, once a single stream has shown one. An instance th
   response from it.
 - **Two faults in one request.** Seed 7856 replaces the attempt that has hung longer, which then resumes. Counting its hang once instead of twice
   gave 6,523 failures instead of 6,522, so it only moves the wrong guess. Seed 719692 waits 300 ms before the last attempt, which limits crashes.
+- **A prefill that a pause has made late** counts as healthy again, so its queued second attempt does not move to an instance that gets room.
+  That was the one failure in seeds 900,001 to 920,000. Letting every agent report a late forecast, and not only a slow one, did not change it.
 
 ## Conditions
 

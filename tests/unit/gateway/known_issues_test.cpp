@@ -57,6 +57,29 @@ TEST_F(KnownIssue, AttemptThatHasHungLongerIsReplacedAlthoughItIsAhead) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(decode_calls_[0].is_open()), "is_open");
 }
 
+// The pause leaves the first attempt no time for its prefill, but it counts as healthy afterwards.
+TEST_F(KnownIssue, RequestThatAPauseHasMadeLateIgnoresAnInstanceThatGetsRoom) {
+  start_fleet(0, 3);
+  ScriptedInstance& spare = decoders_[2];
+  spare.load.set_is_full(true);
+  spare.send_message();
+  start_request({.is_streaming = true, .headers = {{"X-Request-Timeout-Ms", "3000"}}});
+  EngineCall& first = get_decode_call();
+  first.send_report("arrived {prompt_tokens: 100 service_us: 2500000}");
+  first.instance.answers_polls = false;
+  ASSERT_TRUE(world_.run_until([this] { return get_live_attempts().size() == 2; }, 1s));
+  get_decode_call().send_report("queued {}");
+  get_decode_call().set_poll_answer("queued {}");
+  world_.run_for(500ms);
+  first.instance.answers_polls = true;
+  world_.run_for(100ms);
+  spare.load.set_is_full(false);
+  spare.send_message();
+  world_.run_for(1s);
+  ASSERT_EQ(get_live_attempts().size(), 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(find_attempt_on(spare), nullptr), "spare");
+}
+
 TEST_F(KnownIssue, LastAttemptWaitsForTheOutagesOfTwoLostInstances) {
   start_fleet(0, 3);
   start_request();

@@ -233,6 +233,9 @@ bool Handoff::try_leave_prefill(SkipReason reason, Duration expected_delay) {
     drop_prefill(SkipReason::kShortPrefill);
     send_assignment();
   } else {
+    // An instance has accepted the request, so an estimate that proves wrong must not get it
+    // refused. The index also lists prefixes that are still being computed.
+    options_.max_wait = Duration::max();
     replace_prefill(*other);
   }
   return true;

@@ -59,6 +59,33 @@ TEST_F(SharedContext, WaitEndsWithTheRequestsThatComputeIt) {
   EXPECT_LT(result.max_response_time, 8s);
 }
 
+TEST_F(SharedContext, ParallelRequestsAtSeveralGatewaysAreNotRefused) {
+  start_cluster({.pod_count = 3,
+                 .worker_count = 3,
+                 .gateway_count = 4,
+                 .rank_pool_blocks = 1024,
+                 .worker_pool_blocks = 1024,
+                 .prefix_cache_tokens = 100'000});
+  for (std::size_t index = 0; index < 12; ++index) {
+    expect_completion(start_request({.gateway_index = index % 4}));
+  }
+  Clients clients;
+  for (model::Token context = 1000; context < 1008; ++context) {
+    for (std::size_t index = 0; index < 8; ++index) {
+      std::vector<model::Token> prompt(2940, index);
+      std::fill_n(prompt.begin(), 2900, context);
+      clients.push_back(&simulation_->start_request(
+          {.request_id = "parallel-" + std::to_string(clients.size()), .prompt = prompt},
+          index % 4));
+      simulation_->run_for(200us);
+    }
+    simulation_->run_for(10s);
+  }
+  const TrafficResult result = wait_for_requests(clients);
+  EXPECT_EQ(result.completed_count, clients.size());
+  EXPECT_LT(result.max_ttft, 4s);
+}
+
 class LargeRequest : public TrafficFixture {
  protected:
   /// Short requests hold about a third of each worker's cache at all times.

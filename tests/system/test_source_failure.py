@@ -165,6 +165,28 @@ def test_idle_rank_with_a_frozen_data_path_is_found_by_probes(start_cluster):
     assert_no_verdict(cluster, pod="pod/0")
 
 
+def limit_send_buffers(cluster, rank, options):
+    """Limits those of the gateway to `rank` to 64 KiB, and returns the pids of both.
+
+    A gateway can avoid a silent pod before it has filled Linux's default of 4 MiB. `options` give a
+    request with a large body.
+    """
+    pids = [cluster.get_processes()[target]["pid"] for target in ("gateway/0", rank)]
+    # The first two go to the agent and the API. Each relay thread opens one for a large body.
+    thread_count = cluster.settings["gateway_threads"]
+    connection_count = 2 + (thread_count if thread_count > 1 else 0)
+
+    def has_every_connection():
+        for completion in [cluster.start_completion(**options) for _ in range(3)]:
+            completion.wait_for_end()
+        return len(list(iterate_connections(*pids))) >= connection_count
+
+    wait_until(has_every_connection, f"{connection_count} connections to {rank}")
+    for connection in iterate_connections(*pids):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 32_768)
+    return pids
+
+
 @pytest.mark.heavy
 def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(
     start_cluster, pause_monitor
@@ -179,17 +201,14 @@ def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(
         silence_timeout_ms=1500,
         heartbeat_timeout_ms=1500,
     )
-    pids = [cluster.get_processes()[target]["pid"] for target in ("gateway/0", "pod/0/rank/0")]
-    # Each takes 390 kB on the wire, so the first to pod/0 fills the limited buffer. The gateway
-    # could avoid the silent pod before it has filled Linux's default of 4 MiB.
+    # Each takes over 390 kB on the wire, so the first to pod/0 fills a limited buffer.
     prompt = create_prompt(131_072)
     # Encoding them during the fault could take longer than the timeouts.
     options = {"prompt": prompt, "timeout_ms": 60_000}
+    pids = limit_send_buffers(cluster, "pod/0/rank/0", options)
     held = [cluster.start_completion(**options, withholds_last_byte=True) for _ in range(30)]
     stream = cluster.start_completion(max_tokens=60)
     stream.wait_for_tokens(1)
-    for connection in iterate_connections(*pids):
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 32_768)
     fault_ms = cluster.inject_fault("pause", "pod/0")
     for completion in held:
         completion.send_last_byte()

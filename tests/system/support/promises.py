@@ -45,9 +45,9 @@ def assert_fell_back(
 ) -> Event:
     """The request fell back once, within `limit_ms` of `fault_ms`. Returns that `fallback`.
 
-    A rank whose last step met a CPU pause reports a longer prefill time when a second attempt
-    arrives, and the gateway moves that attempt. Only a pause that `pause_monitor` has measured
-    permits such moves, and they count towards `limit_ms`.
+    A gateway moves a second attempt whose rank has met a CPU pause: at its arrival as
+    `prefill_refused`, or later as `slow`. Only a pause that `pause_monitor` has measured permits
+    such moves, and they count towards `limit_ms`.
     """
     cluster.assert_succeeded(completion)
     request_id = completion.request_id
@@ -56,7 +56,7 @@ def assert_fell_back(
     fallback, *moves = cluster.events.find("fallback", request_id=request_id)
     assert len(moves) <= MAX_MOVE_COUNT, moves
     for move in moves:
-        assert move["reason"] == "prefill_refused", move
+        assert move["reason"] in ("prefill_refused", "slow"), move
         assert pause_monitor, move
         assert pause_monitor.get_paused_ms(completion.sent_ms, move["time_ms"]) > 0, move
     if completion.path != "local_prefill":

@@ -14,6 +14,7 @@ HISTORY_TOKENS = 100 * BLOCK_TOKENS
 MESSAGE_TOKENS = 2000
 HISTORY_ATTEMPT_OFFSET = 1_000_000
 TIMEOUT_MS = 600_000
+MAX_FIRST_TURN_COUNT = 3
 SETTINGS = {
     "kv_bytes_per_token": KV_BYTES_PER_TOKEN,
     "block_bytes": BLOCK_TOKENS * KV_BYTES_PER_TOKEN,
@@ -33,8 +34,16 @@ def start_next_turn(cluster, turn, message_tokens=MESSAGE_TOKENS, **options):
 
 
 def complete_first_turn(cluster, token_count=HISTORY_TOKENS):
-    """Returns the turn, and the decode worker that caches it."""
-    turn = cluster.complete_by_transfer(token_count=token_count, timeout_ms=TIMEOUT_MS)
+    """Returns a turn that exactly one pod caches, and the decode worker that caches it.
+
+    After CPU pauses, a gateway can rescue a turn as slow, which a second pod then caches in part.
+    """
+    for _ in range(MAX_FIRST_TURN_COUNT):
+        turn = cluster.complete(token_count=token_count, timeout_ms=TIMEOUT_MS)
+        rescues = cluster.events.find("rescue", request_id=turn.request_id)
+        if not rescues or rescues[0]["reason"] != "slow":
+            break
+    assert (turn.path, rescues) == ("transfer", []), turn
     return turn, cluster.get_decode_worker(turn)
 
 

@@ -13,7 +13,8 @@ BLOCK_TOKENS = 64
 HISTORY_TOKENS = 100 * BLOCK_TOKENS
 MESSAGE_TOKENS = 2000
 HISTORY_ATTEMPT_OFFSET = 1_000_000
-TIMEOUT_MS = 600_000
+# A decode worker reserves the time for local prefill, which is 375 s for the longest prompt.
+TIMEOUT_MS = 6_000_000
 MAX_FIRST_TURN_COUNT = 3
 SETTINGS = {
     "kv_bytes_per_token": KV_BYTES_PER_TOKEN,

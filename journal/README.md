@@ -153,6 +153,7 @@ Every tester, reviewer and developer in these files is a language model. The *ta
 - [An independent check of the library alone](independent-check-library.md)
 - [The independent check of the cluster under external faults](independent-check-cluster.md)
 - [Independent check of the promises on the single serving path](independent-check-serving-path.md)
+- [The independent check of history loads, hedges and RDMA](final-check-fake.md)
 - [Independent review of the single serving path](independent-review-serving-path.md)
 - [An oracle for requests whose decode worker fails](failover-oracle.md)
 - [System tests on timed devices](system-tests-on-timed-devices.md)

@@ -98,9 +98,11 @@ class ViewlessWatcher {
     }
     watch_message_.set_tracker_group(options.trackers.front().tracker_group);
     for (const Address& address : options.trackers) {
-      clients_.emplace_back(*this, net::PersistentClientOptions{{address.host, address.port},
-                                                                options.secret,
-                                                                timeouts::kConsumerRenewInterval});
+      clients_.emplace_back(*this, net::PersistentClientOptions{
+                                       .address = {address.host, address.port},
+                                       .secret = options.secret,
+                                       .poll_interval = timeouts::kConsumerRenewInterval,
+                                       .first_message_timeout = timeouts::kHandshakeTimeout});
     }
     timer_.start();
   }

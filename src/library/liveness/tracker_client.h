@@ -20,7 +20,7 @@ namespace kvhandoff::liveness {
 class TrackerClient : public net::PersistentClient<proto::TrackerMessage> {
  public:
   TrackerClient(Runtime& runtime, const net::PersistentClientOptions& options)
-      : PersistentClient(runtime, remove_group(options)), group_(options.address.tracker_group) {}
+      : PersistentClient(runtime, adapt_options(options)), group_(options.address.tracker_group) {}
 
  protected:
   void send_first_message(proto::ClientMessage& message) {
@@ -57,8 +57,9 @@ class TrackerClient : public net::PersistentClient<proto::TrackerMessage> {
   virtual void discard_answers() = 0;
 
  private:
-  static net::PersistentClientOptions remove_group(net::PersistentClientOptions options) {
+  static net::PersistentClientOptions adapt_options(net::PersistentClientOptions options) {
     options.address.tracker_group = 0;
+    options.first_message_timeout = timeouts::kHandshakeTimeout;
     return options;
   }
 

@@ -285,6 +285,7 @@ bool Channel::write_next() {
                                                                : WriteMode::kMessage);
     write_error_ = result.error;
     output_offset_ += result.byte_count;
+    has_reached_host_ |= result.byte_count > 0;
     return !result.error && result.byte_count == bytes.size();
   }
   const std::span<const ConstBytes> buffers = std::span(payload_).subspan(payload_index_);

@@ -54,6 +54,8 @@ class Channel {
   void queue_encoded(std::string_view frames);
   void flush();
   [[nodiscard]] bool is_open() const { return stream_ != nullptr && handshake_.is_complete(); }
+  /// Whether the stream has taken a byte, which it does only after the peer's host has answered.
+  [[nodiscard]] bool has_reached_host() const { return has_reached_host_; }
 
  protected:
   /// The handshake has completed.
@@ -128,6 +130,7 @@ class Channel {
   std::size_t payload_index_ = 0;
   std::size_t payload_position_ = 0;
   WriteMode payload_mode_ = WriteMode::kCopyPayload;
+  bool has_reached_host_ = false;
   bool is_write_blocked_ = false;
   bool is_write_running_ = false;
   std::error_code write_error_;

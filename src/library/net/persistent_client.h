@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <utility>
@@ -18,6 +19,9 @@ struct PersistentClientOptions {
   /// How often the owner calls `poll`.
   Duration poll_interval{};
   EventSink on_event = ignore_event;
+  /// The least silence timeout of a connection that has reached the server's host, and awaits its
+  /// first message. The server is then merely slow, and a replacement would queue behind it.
+  Duration first_message_timeout{};
 };
 
 /// Keeps a control connection to one server, and replaces it when it closes or goes silent. It has
@@ -35,6 +39,9 @@ class PersistentClient {
   /// Drops the connection if nothing arrived for `silence_timeout`, and reconnects when due.
   void poll(Duration silence_timeout) {
     const Duration silence = clock_.measure_silence(runtime_.get_time());
+    if (connection_ && connection_->is_awaiting_server()) {
+      silence_timeout = std::max(silence_timeout, options_.first_message_timeout);
+    }
     if (connection_ && silence >= silence_timeout) {
       handle_close({CloseCause::kStreamEnd, "the connection went silent"});
     }
@@ -88,6 +95,10 @@ class PersistentClient {
               Side::kClient, client.options_.secret),
           client_(client) {}
 
+    [[nodiscard]] bool is_awaiting_server() const {
+      return this->has_reached_host() && !has_received_message_;
+    }
+
    private:
     void handle_open() override {
       client_.has_opened_ = true;
@@ -96,10 +107,14 @@ class PersistentClient {
       client_.handle_connect();
     }
     void handle_input() override { client_.reset_silence(); }
-    void handle_message(const Incoming& message) override { client_.handle_message(message); }
+    void handle_message(const Incoming& message) override {
+      has_received_message_ = true;
+      client_.handle_message(message);
+    }
     void handle_close(const CloseReason& reason) override { client_.handle_close(reason); }
 
     PersistentClient& client_;
+    bool has_received_message_ = false;
   };
 
   void connect() {

@@ -297,7 +297,7 @@ class TcpListener final : public Listener {
       FileDescriptor socket(::accept4(socket_.native_handle(), peer.data(), &peer_size,
                                       SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket.is_open()) {
-        if (errno == EAGAIN || errno == ECONNABORTED) break;
+        if (errno == EAGAIN || errno == ECONNABORTED) return wait_for_connections();
         // After EMFILE or ENOBUFS the socket stays readable, so waiting on it would spin.
         on_ready_.set([this] { accept_connections(); });
         retry_timer_.expires_after(kAcceptRetryDelay);
@@ -313,7 +313,10 @@ class TcpListener final : public Listener {
           peer.address().is_loopback() ? std::string() : deferred_algorithm_));
       if (on_accept.use_count() == 1) return;  // The handler destroyed this listener.
     }
-    wait_for_connections();
+    // A wait would queue the listener behind every ready socket. With thousands of those, each
+    // connection would reach the front of the backlog only after its client had replaced it.
+    on_ready_.set([this] { accept_connections(); });
+    asio::post(context_.io_context, on_ready_.make_handler());
   }
 
   TcpContext& context_;

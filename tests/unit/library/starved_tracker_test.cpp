@@ -1,6 +1,7 @@
 // Short pauses of a tracker neither delay its vote against a silent pod nor cause an early one.
 #include <fmt/format.h>
 
+#include "library/timeouts.h"
 #include "unit/library/testbed.h"
 
 namespace kvhandoff::simulation {
@@ -55,6 +56,22 @@ TEST_F(StarvedTracker, PausesAloneDeclareNoPodDead) {
   starve_trackers(6, 600ms, 50ms);
   ranks_[0].process.resume();
   EXPECT_FALSE(world_.run_until([&] { return is_dead("pod/0"); }, 2s));
+}
+
+class UnansweredConnection : public Testbed {};
+
+TEST_F(UnansweredConnection, KeepsItsPositionInATrackersBacklogUntilTheHandshakeTimeout) {
+  std::vector<std::unique_ptr<Stream>> streams;
+  const auto listener = world_.start_process("tracker").listen(
+      {}, Traffic::kControl, [&](auto stream) { streams.push_back(std::move(stream)); });
+  tracker_options_.trackers = {listener->get_address()};
+  start_rank();
+  const FleetWatcher watcher(world_.start_process("watcher"),
+                             {.trackers = tracker_options_.trackers});
+  world_.run_for(timeouts::kHandshakeTimeout - 100ms);
+  EXPECT_EQ(streams.size(), 2);
+  world_.run_for(1s);
+  EXPECT_EQ(streams.size(), 4);
 }
 
 /// The tracker is never idle.

@@ -154,6 +154,44 @@ TEST_F(EventLoopTest, ListenerAcceptsMoreConnectionsThanOneBatch) {
   }
 }
 
+TEST_F(EventLoopTest, ListenerEmptiesItsBacklogWithinOneRoundOverReadySockets) {
+  constexpr int kReadySocketCount = 512;
+  constexpr std::size_t kConnectionCount = 192;
+  const Signal accepted_all;
+  std::unique_ptr<Listener> listener;
+  std::vector<std::unique_ptr<Stream>> streams;
+  int wakeup_count = 0;
+  std::vector<int> wakeup_counts_at_accept;
+  std::function<void(Stream&)> count_wakeups = [&](Stream& stream) {
+    ++wakeup_count;
+    stream.wait_readable([&] { count_wakeups(stream); });
+  };
+  runtime_->run_and_wait([&] {
+    for (int index = 0; index < kReadySocketCount / 2; ++index) {
+      std::array<int, 2> sockets{};
+      ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
+      for (const int socket : sockets) {
+        ASSERT_EQ(::write(socket, "x", 1), 1);
+        count_wakeups(*streams.emplace_back(runtime_->adopt_socket(socket)));
+      }
+    }
+    listener = runtime_->listen({}, Traffic::kControl, [&](auto) {
+      wakeup_counts_at_accept.push_back(wakeup_count);
+      if (wakeup_counts_at_accept.size() == kConnectionCount) accepted_all.make_task()();
+    });
+    for (std::size_t index = 0; index < kConnectionCount; ++index) {
+      streams.push_back(runtime_->connect(listener->get_address(), Traffic::kControl));
+    }
+  });
+  EXPECT_TRUE(accepted_all.wait_for());
+  runtime_->run_and_wait([&] {
+    streams.clear();
+    listener.reset();
+  });
+  ASSERT_EQ(wakeup_counts_at_accept.size(), kConnectionCount);
+  EXPECT_LT(wakeup_counts_at_accept.back() - wakeup_counts_at_accept.front(), kReadySocketCount);
+}
+
 TEST_F(EventLoopTest, AcceptsAgainAfterDescriptorsRanOut) {
   const Signal accepted;
   std::unique_ptr<Listener> listener;

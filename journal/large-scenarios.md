@@ -43,12 +43,48 @@ Fault goodput was 12 of 13 for kills, 6 of 7 for pauses and 19 of 20 for drains,
 | Replaced pods that were still `unknown` at the end, of 32 | 25 | 28 |
 | Cores of ranks, decode workers, gateways, trackers | 9.0, 7.4, 4.6, 1.8 | 10.1, 7.8, 4.1, 1.7 |
 
-The last pods violate the recovery check, and we have not found why they were not admitted. The same scenario on 16 pods had no refusal, false verdict or violation.
+The last pods violate the recovery check, for the reason that the next section gives. The same scenario on 16 pods had no refusal, false verdict or violation.
 Memory is no limit: an engine process has 20 MiB, with its shared pages, and a gateway under 90.
 
-## What only several machines can answer
-- Do 100,000 streams keep their token gaps while a quarter of the hosts are cut off? Their 2 million tokens a second need about 60 cores.
-- Is the collapse above only that of shared CPUs? Three trackers with a core each must send every change to 2,848 watchers.
+## The collapse
+The trigger is a tracker without enough CPU time. It needs 0.55 to 0.8 cores here, and among 2,848 engine processes it waited for a CPU during
+all the rest of its time. That the fleet then never recovered was [a bug with three parts](bugs/starved-trackers-never-recover.md).
+Each row has three runs of `large_chat_turns.json` with seed 701 and 114,206 requests. No output was wrong, and no accepted request failed.
 
-For both, start the roles as in docs/operations.md with the scenario's settings, and follow "A cluster that bench did not start" in docs/bench.md.
+| Code | Trackers' CPUs | False verdicts | Violations | Fallbacks | Refused | Withheld CPU-seconds |
+|---|---|---|---|---|---|---|
+| 7201f8f | shared | 1,611; 1,161; 0 | 12; 21; 0 | 38,214; 56,170; 73 | 12,812; 11,389; 0 | 1; 6; 1 |
+| 7201f8f | their own | 0 | 0 | 44; 46; 55 | 526; 0; 0 | 1 |
+| Listener and clients fixed; a third run did not start | shared | 11; 16 | **29; 2,685** | 39,986; 39,512 | **30,546; 31,154** | 3; 15 |
+| Lazy statuses too | shared | 0 | 0 | 84; 92; 52 | **6,040; 6,901**; 0 | 18; 59; 11 |
+| The same | their own, but 0.14 of a core each for 6 s | **1; 2; 2** | 0 | 17,115; 16,997; 14,798 | 13,583; 6,850; 4,817 | 52; 24; 10 |
+
+In the last row every lease ended, none did once the trackers had had their CPUs back for 3 s, and each new pod was admitted within 0.4 s.
+We did not read the records of its five false verdicts. The refusals of the last two rows are all `gateway_hold`, on a machine that is 80 to 85% busy.
+
+**Each part by itself.** The clients of `measure_trackers.py` stood in for the same fleet, and a busy loop left each tracker 0.12 of a core for 8 s,
+then 0.35 for 16 s, and then 0.7. These are single runs on a busy machine.
+
+| | Backlog at 0.35 | Leases at 0.35 | Dead verdicts in one tracker's log |
+|---|---|---|---|
+| Before | 4,096 throughout | none returned | 272 |
+| The listener continues | 1,000 to 4,096, and up to 18,000 open sockets | few returned | 0 |
+| Clients wait 5 s too | empty within 2 s | the last lapse was after 10 s | 0 |
+
+**Wrong guesses.** We had blamed the parsing of each change in every engine, but the changes of a roll are cheap. The expensive change is the end of
+all leases: in a fleet of 264 pods, one pause of the trackers cost each rank 8.8 ms, mostly in `compute_status` and the allocator, and now costs 2.7 ms.
+Then we expected the first two fixes to be enough. They made one machine worse: leases now returned every 8 s, the ranks took 17 to 20 cores
+instead of 8 to recompute their views, and the trackers fell to 0.14 again.
+
+**Not built.** `up` could reserve CPUs for its trackers. That removes the trigger on one machine, but would have hidden the bug.
+The 2.7 ms that remain are mostly three snapshots, which a watcher could skip if it named its offset in the feed.
+
+## What only several machines can answer
+- Do 100,000 streams at 3,000 turns/s keep their token gaps through pod faults, the loss of a quarter of the hosts, and a rolling replacement?
+  Their 2 million tokens a second need about 60 cores, and the load generator 25 more.
+- Does anything of the collapse remain when no tracker shares its machine?
+- Does `large_agents.json` hold? Its streams and its turns each took over a third of 32 cores alone, and its preload takes ten minutes.
+- Does one gateway with 8 cores hold 15,000 streams over HTTP to the engines? That takes 30,000 descriptors, and our machine allows 20,000.
+
+For the first three, start the roles as in docs/operations.md with the scenario's settings, and follow "A cluster that bench did not start" in docs/bench.md.
 `bench --gateway` injects no fault, so the scenario's faults must be applied from outside and listed for `report`.

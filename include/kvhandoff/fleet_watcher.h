@@ -102,6 +102,9 @@ struct FleetCallbacks {
   /// Routers only. Whether this router can send requests to a listed consumer. It is asked every
   /// 100 ms until it returns true, and the consumer's `is_registered` waits for that.
   std::function<bool(const ConsumerInfo&)> is_consumer_usable;
+  /// The status of any pod may have changed. For a subscriber that follows a few pods with
+  /// `find_pod`: when the trackers' leases end or resume, `on_pod` runs for the whole fleet.
+  std::function<void()> on_change{};
 };
 
 /// Keeps a leased view of the fleet. Thread-safe. Do not destroy it inside one of its callbacks.

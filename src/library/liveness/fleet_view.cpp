@@ -91,24 +91,30 @@ const PodReport* FleetView::TrackerState::find_report(const std::string& pod) co
   return entry == reports.end() ? nullptr : &entry->second;
 }
 
-void FleetView::apply_report(std::size_t tracker_index, const PodReport& report) {
+void FleetView::apply_report(std::size_t tracker_index, PodReport report) {
   for (const PodReport::Rank& rank : report.ranks()) Address::parse(rank.data_address());
   TrackerState& tracker = trackers_[tracker_index];
+  const std::string pod = report.pod();
   if (report.state() == PodReport::REMOVED) {
-    tracker.reports.erase(report.pod());
+    tracker.reports.erase(pod);
   } else if (report.has_same_ranks()) {
-    const auto entry = tracker.reports.find(report.pod());
-    if (entry == tracker.reports.end() || tracker.unconfirmed_pods.contains(report.pod())) {
+    const auto entry = tracker.reports.find(pod);
+    if (entry == tracker.reports.end() || tracker.unconfirmed_pods.contains(pod)) {
       throw std::invalid_argument(
-          fmt::format("the first report of pod {:?} has has_same_ranks", report.pod()));
+          fmt::format("the first report of pod {:?} has has_same_ranks", pod));
     }
-    PodReport previous = std::exchange(entry->second, report);
-    entry->second.mutable_ranks()->Swap(previous.mutable_ranks());
+    report.mutable_ranks()->Swap(entry->second.mutable_ranks());
+    entry->second = std::move(report);
   } else {
-    tracker.reports[report.pod()] = report;
+    tracker.reports[pod] = std::move(report);
   }
-  tracker.unconfirmed_pods.erase(report.pod());
-  stale_pods_.insert(report.pod());
+  tracker.unconfirmed_pods.erase(pod);
+  mark_stale(pod);
+}
+
+void FleetView::mark_stale(const std::string& pod) {
+  has_changed_ = true;
+  if (!are_all_pods_stale_) stale_pods_.insert(pod);
 }
 
 void FleetView::renew_lease(std::size_t tracker_index, TimePoint request_time) {
@@ -127,18 +133,41 @@ void FleetView::record_disconnect(std::size_t tracker_index) {
 void FleetView::remove_unconfirmed_reports(TrackerState& tracker) {
   for (const std::string& pod : std::exchange(tracker.unconfirmed_pods, {})) {
     tracker.reports.erase(pod);
-    stale_pods_.insert(pod);
+    mark_stale(pod);
   }
 }
 
-std::vector<PodStatus> FleetView::update_statuses(TimePoint now) {
+bool FleetView::update_leases(TimePoint now) {
   for (TrackerState& tracker : trackers_) {
     const bool is_counted = tracker.has_answered(now, kLeaseDuration);
     if (!is_counted) remove_unconfirmed_reports(tracker);
     if (std::exchange(tracker.is_counted, is_counted) == is_counted) continue;
-    for (const TrackerState& other : trackers_) {
-      for (const auto& [pod, report] : other.reports) stale_pods_.insert(pod);
-    }
+    are_all_pods_stale_ = has_changed_ = true;
+  }
+  return std::exchange(has_changed_, false);
+}
+
+std::set<std::string> FleetView::list_reported_pods() const {
+  std::set<std::string> pods;
+  for (const TrackerState& tracker : trackers_) {
+    for (const auto& [pod, report] : tracker.reports) pods.insert(pod);
+  }
+  return pods;
+}
+
+std::vector<PodStatus> FleetView::compute_statuses() const {
+  std::vector<PodStatus> statuses;
+  for (const std::string& pod : list_reported_pods()) {
+    PodStatus status = compute_status(pod);
+    if (!status.ranks.empty()) statuses.push_back(std::move(status));
+  }
+  return statuses;
+}
+
+std::vector<PodStatus> FleetView::take_changes() {
+  if (std::exchange(are_all_pods_stale_, false)) {
+    stale_pods_ = list_reported_pods();
+    for (const auto& [pod, status] : statuses_) stale_pods_.insert(pod);
   }
   std::vector<PodStatus> changes;
   for (const std::string& pod : std::exchange(stale_pods_, {})) {
@@ -155,9 +184,9 @@ std::vector<PodStatus> FleetView::update_statuses(TimePoint now) {
   return changes;
 }
 
-const PodStatus* FleetView::find_status(const std::string& pod) const {
-  const auto entry = statuses_.find(pod);
-  return entry == statuses_.end() ? nullptr : &entry->second;
+void FleetView::discard_statuses() {
+  statuses_.clear();
+  are_all_pods_stale_ = true;
 }
 
 PodStatus FleetView::compute_status(const std::string& pod) const {

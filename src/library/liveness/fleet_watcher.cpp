@@ -26,11 +26,13 @@ class FleetWatcher::Impl : public liveness::GroupedViewClient {
 
 FleetWatcher::FleetWatcher(Runtime& runtime, FleetWatcherOptions options) : runtime_(runtime) {
   options = net::guard_event_sink(runtime, std::move(options));
+  liveness::ViewClient::VerdictHandler on_verdict;
   // The events of a watcher of decode pods would grow with the square of the fleet.
-  const EventSink on_event = options.watches_decode_pods ? ignore_event : options.on_event;
-  const auto on_verdict = [&runtime, on_event](const PodStatus& status) {
-    on_event(liveness::create_status_event("view", runtime.get_time(), status));
-  };
+  if (!options.watches_decode_pods) {
+    on_verdict = [&runtime, on_event = options.on_event](const PodStatus& status) {
+      on_event(liveness::create_status_event("view", runtime.get_time(), status));
+    };
+  }
   runtime_.run_and_wait([&] {
     impl_ =
         std::make_unique<Impl>(runtime, options, liveness::ViewClient::Owner::kWatcher, on_verdict);
@@ -50,17 +52,13 @@ std::vector<PodStatus> FleetWatcher::get_pods() const {
 }
 
 std::optional<PodStatus> FleetWatcher::find_pod(const std::string& pod) const {
-  return impl_->get_group(pod).read_view([&](const liveness::FleetView& view) {
-    const PodStatus* status = view.find_status(pod);
-    return status == nullptr ? std::nullopt : std::optional(*status);
-  });
+  PodStatus status = impl_->get_group(pod).read_view(
+      [&](const liveness::FleetView& view) { return view.compute_status(pod); });
+  return status.ranks.empty() ? std::nullopt : std::optional(std::move(status));
 }
 
 Verdict FleetWatcher::get_verdict(const std::string& pod) const {
-  return impl_->get_group(pod).read_view([&](const liveness::FleetView& view) {
-    const PodStatus* status = view.find_status(pod);
-    return status == nullptr ? Verdict::kUnknown : status->verdict;
-  });
+  return find_pod(pod).value_or(PodStatus{}).verdict;
 }
 
 bool FleetWatcher::has_lease(const std::string& pod, std::optional<Incarnation> incarnation) const {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <stdexcept>
 
 #include "library/liveness/tracker_groups.h"
@@ -35,7 +36,7 @@ FleetWatcher::Subscription GroupedViewClient::subscribe(FleetCallbacks callbacks
 std::vector<PodStatus> GroupedViewClient::get_pods() const {
   std::vector<PodStatus> pods;
   for (const auto& group : groups_) {
-    for (const auto& [name, status] : group->get_view().get_statuses()) pods.push_back(status);
+    std::ranges::move(group->get_pods(), std::back_inserter(pods));
   }
   std::ranges::sort(pods, {},
                     [](const PodStatus& pod) -> const std::string& { return pod.domain.pod; });

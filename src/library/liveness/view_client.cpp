@@ -118,14 +118,17 @@ class ViewClient::Client final : public TrackerClient {
   }
 
   void apply_reports(const proto::TrackerMessage& message) {
-    const auto apply_report = [&](const proto::TrackerMessage& entry) {
+    const auto apply_report = [&](proto::TrackerMessage entry) {
       if (!entry.has_pod_report()) throw std::invalid_argument("a batch entry is no pod report");
       // A pod with another list of trackers can register with the wrong group.
       if (!owner_.group_.has_member(entry.pod_report().pod())) return;
-      owner_.update_view(&FleetView::apply_report, tracker_index_, entry.pod_report());
+      owner_.update_view(&FleetView::apply_report, tracker_index_,
+                         std::move(*entry.mutable_pod_report()));
     };
     if (!message.has_batch()) return apply_report(message);
-    std::ranges::for_each(decompress_batch(message.batch()), apply_report);
+    for (proto::TrackerMessage& entry : decompress_batch(message.batch())) {
+      apply_report(std::move(entry));
+    }
   }
 
   void handle_lease(const proto::TrackerMessage::Lease& lease) {
@@ -203,6 +206,7 @@ FleetWatcher::Subscription ViewClient::subscribe(std::shared_ptr<const FleetCall
       subscriber.get(), [&runtime = runtime_, subscriber](void* /*pointer*/) {
         runtime.run_and_wait([&] { subscriber->is_active = false; });
       });
+  if (subscriber->callbacks->on_pod && !needs_statuses()) update_view(&FleetView::take_changes);
   subscribers_.push_back(subscriber);
   if (const auto& on_pod = subscriber->callbacks->on_pod) {
     for (const auto& [pod, status] : view_.get_statuses())
@@ -214,6 +218,13 @@ FleetWatcher::Subscription ViewClient::subscribe(std::shared_ptr<const FleetCall
     }
   }
   return subscription;
+}
+
+std::vector<PodStatus> ViewClient::get_pods() const {
+  if (!needs_statuses()) return view_.compute_statuses();
+  std::vector<PodStatus> pods;
+  for (const auto& [name, status] : view_.get_statuses()) pods.push_back(status);
+  return pods;
 }
 
 void ViewClient::report_pod(const std::string& pod) {
@@ -313,12 +324,28 @@ void ViewClient::notify_subscribers(Callback FleetCallbacks::*callback,
 }
 
 void ViewClient::publish_changes() {
-  for (const PodStatus& status : update_view(&FleetView::update_statuses, runtime_.get_time())) {
-    const std::string& pod = status.domain.pod;
-    if (std::exchange(last_verdicts_[pod], status.verdict) != status.verdict) on_verdict_(status);
-    if (status.ranks.empty()) last_verdicts_.erase(pod);
-    notify_subscribers(&FleetCallbacks::on_pod, status);
+  if (!update_view(&FleetView::update_leases, runtime_.get_time())) return;
+  if (!needs_statuses()) {
+    update_view(&FleetView::discard_statuses);
+  } else {
+    for (const PodStatus& status : update_view(&FleetView::take_changes)) {
+      if (on_verdict_) publish_verdict(status);
+      notify_subscribers(&FleetCallbacks::on_pod, status);
+    }
   }
+  notify_subscribers(&FleetCallbacks::on_change);
+}
+
+void ViewClient::publish_verdict(const PodStatus& status) {
+  const std::string& pod = status.domain.pod;
+  if (std::exchange(last_verdicts_[pod], status.verdict) != status.verdict) on_verdict_(status);
+  if (status.ranks.empty()) last_verdicts_.erase(pod);
+}
+
+bool ViewClient::needs_statuses() const {
+  return on_verdict_ || std::ranges::any_of(subscribers_, [](const auto& subscriber) {
+           return subscriber->is_active && subscriber->callbacks->on_pod;
+         });
 }
 
 bool ViewClient::needs_backlogs() const {

@@ -19,7 +19,7 @@ namespace kvhandoff::liveness {
 /// subscribers.
 class ViewClient {
  public:
-  /// Receives each status whose verdict differs from the one before.
+  /// Receives each status whose verdict differs from the one before. It may be empty.
   using VerdictHandler = std::function<void(const PodStatus&)>;
   enum class Owner { kWatcher, kTracker };
 
@@ -49,6 +49,8 @@ class ViewClient {
     return errors_.get_error().description();
   }
 
+  /// The listed pods of this group, sorted by name.
+  [[nodiscard]] std::vector<PodStatus> get_pods() const;
   [[nodiscard]] const FleetView& get_view() const { return view_; }
   /// Returns the result of `read` on the view. Unlike the rest of this class, it is thread-safe.
   template <typename Function>
@@ -69,13 +71,16 @@ class ViewClient {
   };
 
   template <typename Function, typename... Arguments>
-  auto update_view(Function update, const Arguments&... arguments) {
+  auto update_view(Function update, Arguments&&... arguments) {
     const std::lock_guard lock(view_mutex_);
-    return (view_.*update)(arguments...);
+    return (view_.*update)(std::forward<Arguments>(arguments)...);
   }
 
   void poll_trackers();
   void publish_changes();
+  void publish_verdict(const PodStatus& status);
+  /// Whether anything follows the status of every pod. Nothing does in a prefill rank.
+  [[nodiscard]] bool needs_statuses() const;
   [[nodiscard]] bool needs_backlogs() const;
   void publish_backlogs(const proto::TrackerMessage::Lease& lease);
   /// Moves the consumers that every subscriber can use from `consumers` to `renew`.

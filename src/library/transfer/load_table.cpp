@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <stdexcept>
 
 #include "library/assertion.h"
@@ -68,9 +69,8 @@ LoadTable::LoadTable(Runtime& runtime, LoaderOptions options)
       receivers_(runtime, options_.receive_runtimes, options_.connections_per_source,
                  create_receive_options()) {
   if (options_.fleet_watcher == nullptr) return;
-  subscription_ = options_.fleet_watcher->subscribe({.on_pod = [this](const PodStatus& status) {
-    runtime_.post(lifetime_.guard([this, status] { handle_pod_status(status); }));
-  }});
+  subscription_ = options_.fleet_watcher->subscribe(
+      {.on_change = [this] { runtime_.post(lifetime_.guard([this] { check_pods(); })); }});
 }
 
 ReceiveOptions LoadTable::create_receive_options() {
@@ -322,6 +322,15 @@ void LoadTable::handle_read_outcome(LoadId load_id, std::size_t stripe_index,
     update_reads(load, &ReceiveConnection::require_payload);
   }
   if (load.pending_read_count == 0) finish_load(load_id);
+}
+
+void LoadTable::check_pods() {
+  std::set<std::string> pods = suspicions_.list_pods();
+  for (const auto& [load_id, load] : loads_) pods.insert(load.ticket.domain.pod);
+  for (const std::string& pod : pods) {
+    handle_pod_status(
+        options_.fleet_watcher->find_pod(pod).value_or(PodStatus{.domain = {.pod = pod}}));
+  }
 }
 
 // A fault of the trackers alone can produce a verdict against every pod at once. So a verdict stops

@@ -68,6 +68,8 @@ class LoadTable {
   void handle_silence(LoadId load_id);
   void handle_columns(LoadId load_id, std::size_t column_count);
   void handle_read_outcome(LoadId load_id, std::size_t stripe_index, const ReadOutcome& outcome);
+  /// Applies the present status of each pod that has a load or is suspected.
+  void check_pods();
   void handle_pod_status(const PodStatus& status);
   /// This consumer has seen the failure too, so the loads under the verdict end now.
   void confirm_verdict(const std::string& pod);

@@ -48,6 +48,12 @@ bool SuspicionList::is_suspected(const FailureDomain& domain) {
   return true;
 }
 
+std::set<std::string> SuspicionList::list_pods() const {
+  std::set<std::string> pods;
+  for (const auto& [key, suspicion] : suspicions_) pods.insert(suspicion.domain.pod);
+  return pods;
+}
+
 void SuspicionList::observe_status(const PodStatus& status) {
   // By pod name, because a pod that moves can change its host too.
   const auto entry = std::ranges::find(suspicions_, status.domain.pod,

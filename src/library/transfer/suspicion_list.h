@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "kvhandoff/loader.h"
@@ -25,6 +26,7 @@ class SuspicionList {
                       const std::string& detail);
   /// A query also keeps the probes of a suspected domain running.
   [[nodiscard]] bool is_suspected(const FailureDomain& domain);
+  [[nodiscard]] std::set<std::string> list_pods() const;
   /// These two end a suspicion if they show that the pod has restarted or moved.
   void observe_status(const PodStatus& status);
   void observe_ticket(const Ticket& ticket);

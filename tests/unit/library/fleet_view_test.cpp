@@ -34,9 +34,12 @@ class FleetViewTest : public ::testing::Test {
     view_.renew_lease(tracker_index, request_time);
   }
   std::optional<PodStatus> get_status(TimePoint now = kStart) {
-    std::ignore = view_.update_statuses(now);
-    const PodStatus* status = view_.find_status("pod");
-    return status != nullptr ? std::optional(*status) : std::nullopt;
+    view_.update_leases(now);
+    std::ignore = view_.take_changes();
+    const auto entry = view_.get_statuses().find("pod");
+    if (entry == view_.get_statuses().end()) return std::nullopt;
+    EXPECT_EQ(entry->second, view_.compute_status("pod"));
+    return entry->second;
   }
   [[nodiscard]] bool has_lease(TimePoint now = kStart, Incarnation incarnation = 5) const {
     return view_.has_lease(now, "pod", incarnation);
@@ -119,10 +122,9 @@ TEST_F(FleetViewTest, RemovalByAMajorityIsReportedOnce) {
   apply_report(0, create_report(PodReport::REMOVED));
   ASSERT_TRUE(get_status());
   apply_report(1, create_report(PodReport::REMOVED));
-  EXPECT_THAT(view_.update_statuses(kStart),
-              ::testing::ElementsAre(PodStatus{.domain = {"host", "pod"}}));
+  EXPECT_THAT(view_.take_changes(), ::testing::ElementsAre(PodStatus{.domain = {"host", "pod"}}));
   apply_report(2, create_report(PodReport::DEAD, 5, 5));
-  EXPECT_THAT(view_.update_statuses(kStart), ::testing::IsEmpty());
+  EXPECT_THAT(view_.take_changes(), ::testing::IsEmpty());
 }
 
 TEST_F(FleetViewTest, MalformedReportChangesNothing) {

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "kvhandoff/event_loop.h"
+#include "library/net/forwarding_runtime.h"
 #include "unit/library/testbed.h"
 
 namespace kvhandoff::simulation {
@@ -40,6 +41,60 @@ TEST_F(Subscription, CanEndInsideItsOwnCallback) {
   start_rank();
   world_.run_for(1s);
   EXPECT_EQ(call_count, 1);
+}
+
+TEST_F(Subscription, WatcherOfDecodePodsStartsWithThePresentVerdicts) {
+  start_trackers();
+  Rank& rank = start_rank();
+  Consumer& consumer = start_consumer({}, {.watches_decode_pods = true});
+  std::vector<Verdict> verdicts;
+  const FleetCallbacks callbacks{
+      .on_pod = [&](const PodStatus& status) { verdicts.push_back(status.verdict); }};
+  world_.run_for(1s);
+  std::ignore = consumer.watcher->subscribe(callbacks);
+  rank.process.cut_power();
+  world_.run_for(3s);
+  std::ignore = consumer.watcher->subscribe(callbacks);
+  EXPECT_THAT(verdicts, ElementsAre(Verdict::kHealthy, Verdict::kDead));
+}
+
+class TaskCounter final : public net::ForwardingRuntime {
+ public:
+  using ForwardingRuntime::ForwardingRuntime;
+
+  void post(Task task) override {
+    ++task_count;
+    get_inner().post(std::move(task));
+  }
+  std::unique_ptr<Stream> connect(const Address& address, Traffic traffic) override {
+    return get_inner().connect(address, traffic);
+  }
+  std::unique_ptr<Listener> listen(const Address& address, Traffic traffic,
+                                   AcceptHandler on_accept) override {
+    return get_inner().listen(address, traffic, std::move(on_accept));
+  }
+
+  int task_count = 0;
+};
+
+TEST_F(Subscription, LoaderRunsNoTaskForEachPodWhenLeasesEndAndResume) {
+  constexpr int kPodCount = 32;
+  start_trackers();
+  for (int index = 0; index < kPodCount; ++index) {
+    start_rank({.domain = {"host/0", "pod/" + std::to_string(index)}});
+  }
+  Consumer& consumer = start_consumer({}, {.watches_decode_pods = true});
+  TaskCounter runtime(consumer.process);
+  const Loader loader(runtime, {.fleet_watcher = consumer.watcher.get()});
+  world_.run_for(2s);
+  runtime.task_count = 0;
+  set_partitioned(true, consumer.process);
+  ASSERT_TRUE(wait_for_verdict(consumer, "pod/0", Verdict::kUnknown, 2s));
+  set_partitioned(false, consumer.process);
+  ASSERT_TRUE(wait_for_verdict(consumer, "pod/0", Verdict::kHealthy, 3s));
+  world_.run_for(1s);
+  EXPECT_GT(runtime.task_count, 0);
+  EXPECT_LT(runtime.task_count, kPodCount);
 }
 
 TEST(SubscriptionOnThreads, DestructionWaitsForARunningCallback) {

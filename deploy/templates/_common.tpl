@@ -98,7 +98,7 @@ containers:
 - name: {{ .role }}
   image: {{ toJson .root.Values.image }}
   args:
-  {{- include "kvhandoff.items" (concat (list .role "--config=/etc/kvhandoff/settings.toml" "--log-level=warning") .args .values.args) }}
+  {{- include "kvhandoff.items" (concat (list .role "--config=/etc/kvhandoff/settings.toml" "--log-level=warning") .args (.values.args | default list)) }}
   {{- include "kvhandoff.environment" .values.env }}
   ports:
   {{- include "kvhandoff.items" .ports }}

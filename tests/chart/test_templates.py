@@ -163,8 +163,9 @@ def test_prometheus_labels_replace_the_default_ones():
     assert peer["podSelector"] == {"matchLabels": {"app": "metrics"}}
 
 
-def test_null_annotations_are_empty():
-    assert render_chart({"engines": {"common": {"podAnnotations": None}}}) == render_chart({})
+def test_null_annotations_and_arguments_are_empty():
+    values = {"engines": {"common": {"podAnnotations": None}}, "gateways": {"args": None}}
+    assert render_chart(values) == render_chart({})
 
 
 def test_fake_engines_scale_by_the_signal_of_their_model():

@@ -123,8 +123,9 @@ void OtlpExporter::send_batch() {
 
 void OtlpExporter::handle_response() {
   const unsigned status = exchange_->get_response().status;
-  const bool has_failed = !exchange_->get_error().empty();
-  if (!has_failed && !exchange_->is_complete()) return;
+  if (exchange_->get_error().empty() && !exchange_->is_complete()) return;
+  // The status states the outcome, even if the connection ends within the body.
+  const bool has_failed = status == 0;
   last_error_ = has_failed ? exchange_->get_error() : fmt::format("status {}", status);
   // These are the statuses that OTLP defines as retryable.
   if (has_failed || status == 429 || (status >= 502 && status <= 504)) {

@@ -73,7 +73,12 @@ class TracingTest : public ScriptedFleet {
     collector_->add_route("POST", "/v1/traces", http::Access::kPublic,
                           [this](const http::Request& request, http::Responder& responder) {
                             if (collector_status_ == 200) store_spans(request.body);
-                            responder.send_response({.status = collector_status_});
+                            if (breaks_response_) {
+                              responder.start_stream({.status = collector_status_});
+                              responder.break_stream("");
+                            } else {
+                              responder.send_response({.status = collector_status_});
+                            }
                             return nullptr;
                           });
   }
@@ -107,6 +112,7 @@ class TracingTest : public ScriptedFleet {
       http::start_server(world_.start_process("collector"), {.address = {.port = 4318}});
   telemetry::OtlpExporter exporter_{world_.start_process("exporter"), {.address = {.port = 4318}}};
   unsigned collector_status_ = 200;
+  bool breaks_response_ = false;
   std::vector<boost::json::value> spans_;
 };
 
@@ -174,6 +180,15 @@ TEST_F(TracingTest, ExporterRetriesUntilItsTimeoutAndBoundsItsQueue) {
   world_.run_for(2s);
   EXPECT_EQ(spans_.size(), telemetry::OtlpExporter::kMaxQueuedSpanCount);
   EXPECT_EQ(exporter_.get_dropped_span_count(), 2 + 5);
+}
+
+TEST_F(TracingTest, BatchIsSentOnceIfItsResponseEndsWithTheConnection) {
+  start_fleet(0, 1);
+  breaks_response_ = true;
+  exporter_.add_spans(std::vector<Span>(2));
+  world_.run_for(11s);
+  EXPECT_EQ(spans_.size(), 2);
+  EXPECT_EQ(exporter_.get_dropped_span_count(), 0);
 }
 
 }  // namespace

@@ -2,9 +2,9 @@
 #   docker build --tag kvhandoff .                       the program, for every role
 #   docker build --tag kvhandoff-vllm --target vllm .    vLLM's official image with the wheel
 ARG BASE_IMAGE=debian:12-slim
-ARG VLLM_IMAGE=vllm/vllm-openai:v0.33.0
-# Debian 12 with the Python version of VLLM_IMAGE.
-ARG WHEEL_BUILD_IMAGE=python:3.12-slim-bookworm
+ARG VLLM_IMAGE=vllm/vllm-openai:v0.36.0
+# Debian 12 with the Python version of VLLM_IMAGE: 3.14 for vLLM 0.36, and 3.12 for 0.33.
+ARG WHEEL_BUILD_IMAGE=python:3.14-slim-bookworm
 
 FROM ${WHEEL_BUILD_IMAGE} AS wheel
 WORKDIR /source

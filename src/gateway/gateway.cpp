@@ -63,9 +63,9 @@ class FleetGateway final : public Gateway {
 
   [[nodiscard]] std::vector<serving::Gauge> get_gauges() const override {
     using serving::create_gauge;
-    policy::UnitTime unit_time{};
+    Duration prefill_time{};
     for (const Context& context : models_.get_contexts()) {
-      unit_time = std::max(unit_time, context.prefill_pool.get_selector().get_typical_unit_time());
+      prefill_time = std::max(prefill_time, estimate_typical_prefill_time(context.prefill_pool));
     }
     std::vector<serving::Gauge> gauges{
         serving::create_open_requests_gauge(count_requests()),
@@ -82,7 +82,7 @@ class FleetGateway final : public Gateway {
         create_gauge("connected_workers", "Decode workers that take this gateway's requests.",
                      get_decode_instance_count()),
         {"estimated_prefill_seconds", "The measured prefill time of 1,000 tokens.",
-         1000 * unit_time.count()}};
+         std::chrono::duration<double>(prefill_time).count()}};
     for (const Context& context : models_.get_contexts()) {
       context.scaling.add_gauges(context.model_name, gauges);
     }

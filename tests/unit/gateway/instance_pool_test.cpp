@@ -25,6 +25,20 @@ TEST_F(Membership, LossOfADecodeInstanceIsReportedOnceWithItsCause) {
   EXPECT_LE(decoders_[2].connection_count, 5);
 }
 
+TEST_F(Membership, ReportedPrefillTimeIncludesTheStepsAndTheAttention) {
+  start_fleet(1, 1);
+  pods_[0].hello.set_step_work(100);
+  pods_[0].hello.set_step_tokens(256);
+  pods_[0].hello.set_attention_tokens(500);
+  reconnect_instance(pods_[0]);
+  // Four steps, and tokens that cost 2 units on average. A unit takes 1 ms.
+  EXPECT_EQ(gateway_->get_instances().front().prefill_ms, 2400);
+  EXPECT_THAT(gateway_->get_gauges(),
+              testing::Contains(testing::AllOf(
+                  testing::Field(&serving::Gauge::name, "estimated_prefill_seconds"),
+                  testing::Field(&serving::Gauge::value, testing::DoubleNear(2.4, 0.001)))));
+}
+
 TEST_F(Membership, StepGroupIsAvoidedWhileOneOfItsInstancesHasFailed) {
   start_fleet(3, 3);
   for (ScriptedInstance* instance : {&pods_[0], &pods_[1], &decoders_[0], &decoders_[1]}) {

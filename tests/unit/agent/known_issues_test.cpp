@@ -1,4 +1,4 @@
-// The README's known issues of agents. Each test expects the one assertion that its bug fails.
+// Tests of docs/known-issues.md for agents. Each expects its bug to fail one assertion.
 #include <gtest/gtest-spi.h>
 
 #include "unit/agent/decode_fixture.h"

@@ -1,4 +1,6 @@
 // Which instance computes which tokens of a conversation's later turn.
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/scripted_fleet.h"
 
 namespace kvhandoff::gateway {
@@ -139,6 +141,16 @@ TEST_F(HistoryPlan, PrefillThatIsAbortedBeforeItsPlanIsReplaced) {
   get_decode_call().send_report("first_token {}");
   get_decode_call().send_response(200, R"({"choices":[{"index":0,"text":"a"}]})");
   EXPECT_EQ(get_status(), 200);
+}
+
+using KnownIssueOfHistoryPlan = HistoryPlan;
+
+TEST_F(KnownIssueOfHistoryPlan, HolderMayWaitLongerForAnAnswerThanItsPrefillTakes) {
+  run_first_turn();
+  start_later_turn();
+  ASSERT_EQ(&get_prefill_call().instance, prefill_holder_);
+  const std::uint64_t plan_timeout_us = get_prefill_call().dispatch.plan_timeout_us();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(plan_timeout_us, 104'000), "plan_timeout_us");
 }
 
 TEST_F(HistoryPlan, AfterAPodLossAnotherInstanceLoadsTheHistory) {

@@ -80,9 +80,9 @@ class Conversation:
         self._messages.append({"role": "assistant", "content": parse_answer(self.chunks).text})
         return response.headers
 
-    def list_events(self, name):
-        events = self.fleet.read_events(self.start_ms)
-        return [e for e in events if e["event"] == name and e["request_id"] == self.request_id]
+    def list_events(self, name, id_suffix=""):
+        events, request_id = self.fleet.read_events(self.start_ms), self.request_id + id_suffix
+        return [e for e in events if e["event"] == name and e["request_id"] == request_id]
 
     def count_transferred_tokens(self, is_history):
         events = self.list_events("transfer_end")
@@ -142,6 +142,27 @@ def test_turn_after_the_loss_of_its_pod_loads_the_history(fleet, conversation, g
         assert_history_was_loaded(conversation, FIRST_MESSAGE_TOKENS)
         assert count_computed_tokens(survivors) - token_count < FIRST_MESSAGE_TOKENS
         conversation.assert_correct_answer(conversation.other_pod)
+
+
+def test_copy_of_an_idle_history_outlasts_both_of_its_first_holders(fleet, conversation):
+    # Only a history that takes over 2 s to compute gets a copy.
+    pod = conversation.find_engine(conversation.run_turn(FIRST_MESSAGE_TOKENS)["X-KV-Pod"])
+    [other_pod] = set(fleet.prefill_engines) - {pod}
+    decode = conversation.find_engine(conversation.list_events("admit")[-1]["node"])
+    survivors = [engine for engine in fleet.engines if engine not in (pod, decode)]
+    token_count = count_computed_tokens(survivors)
+    with apply_fault(fleet, pod, "kill"):
+        [end] = wait_until(
+            lambda: conversation.list_events("history_load_end", "-copy-1"), "the copy"
+        )
+        assert end["reason"] == "loaded"
+        assert end["node"].startswith(other_pod.name)
+        wait_until(lambda: count_computed_tokens(survivors) > token_count, "the copy's suffix")
+        with apply_fault(fleet, decode, "pause"):
+            assert conversation.run_turn()["X-KV-Path"] == "transfer"
+        max_token_count = LATER_MESSAGE_TOKENS + ANSWER_TOKENS + 4 * BLOCK_TOKENS
+        assert count_computed_tokens(survivors) - token_count <= max_token_count
+        conversation.assert_correct_answer(other_pod)
 
 
 @pytest.mark.parametrize("fault", ["pause", "kill"])

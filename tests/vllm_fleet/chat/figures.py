@@ -63,7 +63,11 @@ class TurnFigures:
         does not show its first instance, so any fault during its handoff counts."""
         is_unattributed = self.record["retry_count"] > 0 or not self.is_correct()
         faults = self.list_concurrent_faults()
-        return next((f for f in faults if is_unattributed or f["pod"] == self.record["pod"]), None)
+        return next((f for f in faults if is_unattributed or self.has_used_pod(f)), None)
+
+    def has_used_pod(self, fault: Record) -> bool:
+        replacement_ms = self.record.get("replaced_pods", {}).get(fault["pod"], -math.inf)
+        return bool(fault["pod"] == self.record["pod"] or fault["start_ms"] <= replacement_ms)
 
     def get_pair_key(self) -> tuple[object, ...]:
         """Equal for the same turn in trials that differ only in their faults."""
@@ -91,6 +95,13 @@ class TurnFigures:
         fault = self.find_fault()
         assert fault is not None
         return float(max(fault["start_ms"], self.record["sent_ms"]))
+
+    def get_departure_ms(self) -> float:
+        """Returns when the turn left the pod of its fault, or NaN if it stayed."""
+        fault = self.find_fault()
+        assert fault is not None
+        replaced_pods = self.record.get("replaced_pods", {})
+        return float(replaced_pods.get(fault["pod"], self.get_time_ms("fallback")))
 
     def get_extra_wait_ms(self) -> float:
         return self.get_decode_ttft_ms() - self.estimate_prefill_ms(self.cached_tokens)

@@ -121,7 +121,7 @@ def describe_faults(trials: Sequence[Record]) -> Row:
         "Added TTFT": format_times(added_times_ms),
         "Extra wait": format_times(turn.get_extra_wait_ms() for turn in affected),
         "Until the rescue": format_times(
-            turn.get_time_ms("fallback") - turn.get_exposure_ms() for turn in affected
+            turn.get_departure_ms() - turn.get_exposure_ms() for turn in affected
         ),
         "Bystanders' TTFT": format_times(t.get_ttft_ms() for t in turns if not t.find_fault()),
     }

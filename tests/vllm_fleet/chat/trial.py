@@ -114,7 +114,7 @@ def find_pod(fleet: Fleet, turn: Turn) -> str | None:
     return turn.stream.headers["X-KV-Pod"]
 
 
-def describe_turn(fleet: Fleet, turn: Turn, event_times_ms: dict[str, float]) -> Record:
+def describe_turn(fleet: Fleet, turn: Turn, events: Sequence[Record]) -> Record:
     stream = turn.stream
     # The first gap counts in the decode TTFT.
     gaps_ms = [later - earlier for earlier, later in pairwise(stream.token_times_ms[1:])]
@@ -132,18 +132,25 @@ def describe_turn(fleet: Fleet, turn: Turn, event_times_ms: dict[str, float]) ->
         "end_ms": stream.end_ms,
         "gap_p50_ms": get_percentile(gaps_ms, 50),
         "gap_p99_ms": get_percentile(gaps_ms, 99),
-        "event_times_ms": event_times_ms,
+        "event_times_ms": collect_event_times(events),
+        "replaced_pods": collect_replaced_pods(events),
     }
 
 
-def collect_event_times(events: Sequence[Record]) -> dict[str, dict[str, float]]:
+def collect_event_times(events: Sequence[Record]) -> dict[str, float]:
     """A request has the time of its last `transfer_end`, and of the first of any other event."""
-    times_ms: dict[str, dict[str, float]] = collections.defaultdict(dict)
-    for event in events:
-        request_times_ms = times_ms[event.get("request_id", "")]
-        if event["event"] == "transfer_end" or event["event"] not in request_times_ms:
-            request_times_ms[event["event"]] = event["time_ms"]
-    return times_ms
+    times_ms = {event["event"]: event["time_ms"] for event in reversed(events)}
+    return times_ms | {e["event"]: e["time_ms"] for e in events if e["event"] == "transfer_end"}
+
+
+def collect_replaced_pods(events: Sequence[Record]) -> dict[str, float]:
+    """Returns when a request left each pod before its admission. No header names those pods."""
+    dispatches = [event for event in events if event["event"] == "dispatch"]
+    return {
+        earlier["pod"]: later["time_ms"]
+        for earlier, later in pairwise(dispatches)
+        if earlier.get("pod") not in (None, later.get("pod"))
+    }
 
 
 @dataclass(frozen=True)
@@ -151,7 +158,7 @@ class UncheckedResult:
     figures: Record
     conversations: list[Conversation]
     turn_lists: list[list[Turn]]
-    event_times_ms: dict[str, dict[str, float]]
+    events_by_request_id: dict[str, list[Record]]
 
 
 def run_trial(trial: Trial, fleet: Fleet, variant_index: int) -> UncheckedResult:
@@ -188,7 +195,10 @@ def run_trial(trial: Trial, fleet: Fleet, variant_index: int) -> UncheckedResult
             figures["computed_tokens"] = count_computed_tokens(fleet) - initial_token_count
         events = fleet.read_events(start_ms)
     figures["exclusions"] = [e for e in events if e["event"] in ("verdict", "pod_degraded")]
-    return UncheckedResult(figures, conversations, turn_lists, collect_event_times(events))
+    events_by_request_id = collections.defaultdict(list)
+    for event in events:
+        events_by_request_id[event.get("request_id", "")].append(event)
+    return UncheckedResult(figures, conversations, turn_lists, events_by_request_id)
 
 
 def check_result(fleet: Fleet, result: UncheckedResult, reference: Reference) -> Record:
@@ -199,7 +209,7 @@ def check_result(fleet: Fleet, result: UncheckedResult, reference: Reference) ->
         {
             "application_index": conversation.application_index,
             "turns": [
-                describe_turn(fleet, turn, result.event_times_ms[turn.stream.request_id])
+                describe_turn(fleet, turn, result.events_by_request_id[turn.stream.request_id])
                 for turn in turns
             ],
         }

@@ -191,21 +191,21 @@ void Handoff::handle_history_failure() {
   predict_end(prefill_->dispatch, get_prefill_choice().get_total_time());
 }
 
-bool Handoff::try_leave_prefill(SkipReason reason, Duration expected_delay) {
+bool Handoff::try_leave_prefill(SkipReason reason, bool is_silent) {
   policy::Choice best = get_prefill_choice();
-  best.wait += expected_delay;
+  if (is_silent) best.wait += policy::kSuspectCost;
   if (is_proxied() || best.get_total_time() <= kMinGain) return false;
   best.wait -= kMinGain;
   const bool is_slow = has_slow_device();
   Placement others = create_placement();
-  others.demand.is_urgent |= is_slow || is_assigned_;
+  others.demand.is_urgent |= is_slow || is_silent || is_assigned_;
   others.excluded_prefill_ids.push_back(best.instance_id);
   if (is_slow) others.excluded_hosts.push_back(prefill_->domain.host);
   const bool has_attempts =
       (is_assigned_ ? move_count_ : replacement_count_) < kMaxReplacementCount;
   std::optional<policy::Choice> other = has_attempts ? others.select_prefill() : std::nullopt;
   // Until its plan, the instance can expect to load what any other one would.
-  const bool awaits_plan = prefill_->history.awaits_plan();
+  const bool awaits_plan = prefill_->history.awaits_plan() && !is_silent;
   if (other && awaits_plan && !is_slow) {
     best.service_time = std::min(best.service_time, other->service_time);
     best.wait += prefill_->eviction_time;
@@ -213,7 +213,7 @@ bool Handoff::try_leave_prefill(SkipReason reason, Duration expected_delay) {
   // A second attempt counts only its own time, and may use the reserve of its decode instance.
   const bool is_second_attempt = rescue_count_ > 0;
   if (other && other->get_total_time() + other->eviction_time +
-                       (is_second_attempt ? Duration{} : other->service_time / 2) >=
+                       (is_second_attempt || is_silent ? Duration{} : other->service_time / 2) >=
                    best.get_total_time()) {
     other.reset();
   }
@@ -224,7 +224,9 @@ bool Handoff::try_leave_prefill(SkipReason reason, Duration expected_delay) {
       !others.select_route({get_local_choice(), other.value_or(best)}, /*has_request=*/true)
            .prefill;
   if (!is_local && !other) return false;
-  if (is_slow) prefill_->dispatch.record_result(Outcome::kSlowDevice);
+  if (is_slow || is_silent) {
+    prefill_->dispatch.record_result(is_slow ? Outcome::kSlowDevice : Outcome::kLate);
+  }
   request_.placement.demand.is_urgent = others.demand.is_urgent;
   if (is_assigned_) {
     ++move_count_;
@@ -319,9 +321,9 @@ void Handoff::check_prefill(bool sends_poll) {
   } else if (instance.get_listing().is_stalled ||
              api_delay > context_.handoff_tolerance + timeouts::kApiStallTimeout) {
     rescue_request(FallbackReason::kStalled);
-  } else if (is_assigned_ && !prefill_->progress.has_arrived() && instance.has_overdue_poll() &&
-             try_leave_prefill(SkipReason::kPrefillRefused, policy::kSuspectCost)) {
-    // The second attempt had no progress to lose.
+  } else if (!prefill_->progress.has_arrived() && instance.has_overdue_poll() &&
+             try_leave_prefill(SkipReason::kPrefillRefused, /*is_silent=*/true)) {
+    // The prefill had no progress to lose.
   } else if (sends_poll &&
              get_time() - dispatch.get_start_time() >= timeouts::kGatewayTickInterval) {
     dispatch.send_poll();

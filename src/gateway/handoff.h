@@ -111,10 +111,11 @@ class Handoff {
   /// Whether the device of the prefill instance is much slower than a typical one at present.
   [[nodiscard]] bool has_slow_device() const;
 
-  /// Leaves the prefill instance if another plan is much sooner than its own forecast plus
-  /// `expected_delay`. Another gateway may have chosen it too, or it may lack the history. An
-  /// assigned handoff falls back with `reason`. Returns whether it has left.
-  bool try_leave_prefill(agent::SkipReason reason, Duration expected_delay = {});
+  /// Leaves the prefill instance if another plan is much sooner than its own forecast. Another
+  /// gateway may have chosen it too, or it may lack the history. With `is_silent`, that forecast
+  /// gets the cost of a suspect. An assigned handoff falls back with `reason`. Returns whether it
+  /// has left.
+  bool try_leave_prefill(agent::SkipReason reason, bool is_silent = false);
   /// Sends the request to another prefill instance before the decode agent knows of this one.
   void replace_prefill(const policy::Choice& choice);
   /// Gives up a remote prefill that has failed.

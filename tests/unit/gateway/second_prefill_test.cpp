@@ -1,4 +1,4 @@
-// A second attempt that its prefill instance cannot start soon.
+// A prefill that its instance cannot start soon.
 #include "unit/gateway/scripted_fleet.h"
 
 namespace kvhandoff::gateway {
@@ -51,6 +51,25 @@ TEST_F(SecondPrefill, LeavesAnInstanceThatHasNotAnsweredWithinTwoPolls) {
   world_.run_for(125ms);
   EXPECT_EQ(prefill_calls_.size(), 3);
   EXPECT_EQ(describe_assignment(), "handoff after prefill_refused");
+}
+
+using FirstPrefill = SecondPrefill;
+
+TEST_F(FirstPrefill, LeavesASilentInstanceAfterTwoPollsUnlessItHasArrived) {
+  start_fleet(2, 1);
+  for (const bool has_arrived : {true, false}) {
+    start_request({.token_count = 1000});
+    EngineCall& call = get_prefill_call();
+    if (has_arrived) report_arrival(call, {});
+    report_arrival(get_decode_call(), {}, 5s);
+    call.instance.answers_polls = false;
+    world_.run_for(175ms);
+    EXPECT_EQ(call.is_open(), has_arrived);
+    if (!has_arrived) report_arrival(get_prefill_call(), {});
+    EXPECT_EQ(describe_assignment(), "handoff");
+    call.instance.answers_polls = true;
+    world_.run_for(1s);
+  }
 }
 
 }  // namespace

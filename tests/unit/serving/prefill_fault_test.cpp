@@ -53,14 +53,25 @@ class PrefillFaultKind : public PrefillFault, public ::testing::WithParamInterfa
   }
 };
 
-TEST_P(PrefillFaultKind, BeforeTheRequestArrivesCausesASecondAttemptWithin400Milliseconds) {
+TEST_P(PrefillFaultKind, BeforeTheRequestArrivesMovesItOnceWithin400Milliseconds) {
   start_pods(2);
   const std::size_t dispatch_count = events_->count_events("dispatch");
   const Client& client = start_request(1000);
   simulation_->run_for(0s);
   const std::string pod = events_->find_events("dispatch").at(dispatch_count).event.domain.pod;
   start_fault({.kind = GetParam(), .target = pod, .duration = 8s});
-  expect_second_attempt(client, GetParam() == FaultKind::kKill ? 5ms : 400ms);
+  if (GetParam() != FaultKind::kPause && GetParam() != FaultKind::kPauseEngine) {
+    return expect_second_attempt(client, GetParam() == FaultKind::kKill ? 5ms : 400ms);
+  }
+  // With a silent agent, the request is placed again before its admission.
+  const TimePoint start_time = get_time();
+  expect_completion(client);
+  EXPECT_TRUE(client.has_used_transfer());
+  EXPECT_EQ(events_->count_events("second_attempt"), 0);
+  const std::vector<LoggedEvent> dispatches = events_->find_events("dispatch");
+  ASSERT_EQ(dispatches.size(), dispatch_count + 2);
+  EXPECT_NE(dispatches.back().event.domain.pod, pod);
+  EXPECT_LE(dispatches.back().time - start_time, 200ms);
 }
 
 TEST_P(PrefillFaultKind, LateInALongPromptLeavesThePaceOfOtherStreams) {

@@ -228,8 +228,8 @@ def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(
     # These timeouts leave only 500 ms of the bound.
     allowance_ms = pause_monitor.get_allowance_ms(fault_ms, verdict["time_ms"])
     assert verdict["time_ms"] - fault_ms <= PROMISE_MS + allowance_ms
-    assert cluster.events.wait_for_count(1, "fallback", pod="pod/0")
-    assert cluster.events.wait_for_count(1, "transfer_end", fault_ms, pod="pod/1")
+    blocked_id = cluster.events.wait_for("dispatch", fault_ms, pod="pod/0")["request_id"]
+    assert cluster.events.wait_for("transfer_end", request_id=blocked_id, pod="pod/1")
     assert_token_gaps(pause_monitor, stream, 500)
     assert_no_verdict(cluster, pod="pod/1")
 

@@ -28,9 +28,11 @@ struct AffectedRequest {
   }
   [[nodiscard]] double get_ttft_ms() const { return bench::get_ttft_ms(*history->request); }
   [[nodiscard]] double get_extra_wait_ms() const { return get_ttft_ms() - prefill_ms; }
-  /// `kNeverMs` if it did not fall back.
+  /// `kNeverMs` if it did not leave the pod. Before its admission, it leaves by a new dispatch.
   [[nodiscard]] double get_fallback_delay_ms() const {
-    return std::max(0.0, handoff->fallback_ms - std::max(episode->start_ms, handoff->assigned_ms));
+    const bool is_replaced = !handoff->was_admitted && handoff->end_ms < history->request->end_ms;
+    const double leave_ms = is_replaced ? handoff->end_ms : handoff->fallback_ms;
+    return std::max(0.0, leave_ms - std::max(episode->start_ms, handoff->assigned_ms));
   }
 };
 

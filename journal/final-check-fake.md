@@ -56,7 +56,7 @@ Each failed request had a timeout under 15 s. A repetition on 7d3ad2e, with 11,1
 
 Twenty further cases put responses of up to 20 s, and prompts of 200,000 tokens, under directed faults.
 All completed with the right text, except the four responses that outlasted a gateway's drain, which got `shutting_down`.
-Spans and `explain` agreed with the events of 1,096 requests under faults. Of 75 variants of a settings file and a scenario, none was misread.
+In a run of 1,096 requests under faults, the spans agreed with the responses, and `explain` printed the events of 40 sampled requests. Of 75 variants of a settings file and a scenario, none was misread.
 
 The check leaves out vLLM, CPU devices, large fleets and several machines. Promises 2 and 4, and the stall times, rest on the nodes' own events.
 Deadline and failover rules skip the requests whose gateway had a fault, and those that share an id.

@@ -11,12 +11,12 @@ using agent::SkipReason;
 using net::from_microseconds;
 using net::to_microseconds;
 
-/// Each rescue adds this to the attempt number, which keeps it apart from those of dispatches.
-constexpr std::uint32_t kSecondAttemptOffset = 10'000;
+/// Each rescue adds this to the handoff number, which keeps it apart from those of dispatches.
+constexpr std::uint32_t kRescueNumberOffset = 10'000;
 /// How often a prefill that has not failed is placed again, both before and after its assignment,
-/// and how many second attempts follow failures.
+/// and how many rescues follow failures.
 constexpr std::uint32_t kMaxReplacementCount = 2;
-constexpr std::uint32_t kMaxSecondAttemptCount = 2;
+constexpr std::uint32_t kMaxRescueCount = 2;
 /// A prefill that has not failed is replaced only by a plan that is this much sooner.
 constexpr Duration kMinGain = 2 * timeouts::kMaxQueueDrift;
 
@@ -49,13 +49,13 @@ bool may_be_crash(const FallbackCause& cause) {
 }  // namespace
 
 Handoff::Prefill::Prefill(Handoff& handoff, const policy::Choice& choice,
-                          std::uint32_t attempt_number)
+                          std::uint32_t handoff_number)
     : dispatch(handoff.context_.runtime, handoff.context_.prefill_pool,
                handoff.request_.placement.demand, choice,
                std::bind_front(&Handoff::handle_prefill_report, &handoff)),
-      history(handoff.request_, handoff.hits_, dispatch, choice, attempt_number),
+      history(handoff.request_, handoff.hits_, dispatch, choice, handoff_number),
       progress(handoff.get_time(), choice, handoff.context_.projection_delay),
-      number(attempt_number),
+      number(handoff_number),
       eviction_time(choice.eviction_time),
       start_index(handoff.context_.rescue_policy.get_outcome_count()),
       domain(dispatch.get_instance().get_listing().domain),
@@ -69,8 +69,7 @@ Handoff::Handoff(const RequestScope& request, Options options)
       predicted_end_(get_time()) {}
 
 void Handoff::start_prefill(const policy::Choice& choice) {
-  Prefill& prefill =
-      prefill_.emplace(*this, choice, number_ + rescue_count_ * kSecondAttemptOffset);
+  Prefill& prefill = prefill_.emplace(*this, choice, number_ + rescue_count_ * kRescueNumberOffset);
   request_.handoffs.record_pod(prefill.domain.pod);
   predict_end(prefill.dispatch, choice.get_total_time());
   emit_proxy_event(rescue_count_ == 0 ? "dispatch" : "second_attempt");
@@ -129,7 +128,7 @@ void Handoff::handle_prefill_report(const proto::Report* report) {
   }
   // The engine has aborted the request. Before its plan there is no load whose failure shows that.
   if (report->has_absent() && prefill_->progress.has_arrived() && prefill_->history.awaits_plan()) {
-    return switch_source(SkipReason::kPrefillRefused, select_second_attempt());
+    return switch_source(SkipReason::kPrefillRefused, select_rescue_prefill());
   }
   if (report->has_phase()) {
     record_phase(*report);
@@ -158,7 +157,7 @@ void Handoff::handle_prefill_report(const proto::Report* report) {
     prefill_->arrival = report->arrived();
     request_.placement.demand.token_count = report->arrived().prompt_tokens();
     hits_[get_prefill_instance()] = report->arrived().cached_tokens();
-    // A second attempt is assigned before it arrives, and a first one afterwards.
+    // A rescue is assigned before it arrives, and a first prefill afterwards.
     if (is_assigned_ == (rescue_count_ > 0) && try_leave_prefill(SkipReason::kPrefillRefused))
       return;
   }
@@ -201,26 +200,25 @@ bool Handoff::try_leave_prefill(SkipReason reason, bool is_silent) {
   others.demand.is_urgent |= is_slow || is_silent || is_assigned_;
   others.excluded_prefill_ids.push_back(best.instance_id);
   if (is_slow) others.excluded_hosts.push_back(prefill_->domain.host);
-  const bool has_attempts =
-      (is_assigned_ ? move_count_ : replacement_count_) < kMaxReplacementCount;
-  std::optional<policy::Choice> other = has_attempts ? others.select_prefill() : std::nullopt;
+  const bool can_replace = (is_assigned_ ? move_count_ : replacement_count_) < kMaxReplacementCount;
+  std::optional<policy::Choice> other = can_replace ? others.select_prefill() : std::nullopt;
   // Until its plan, the instance can expect to load what any other one would.
   const bool awaits_plan = prefill_->history.awaits_plan() && !is_silent;
   if (other && awaits_plan && !is_slow) {
     best.service_time = std::min(best.service_time, other->service_time);
     best.wait += prefill_->eviction_time;
   }
-  // A second attempt counts only its own time, and may use the reserve of its decode instance.
-  const bool is_second_attempt = rescue_count_ > 0;
+  // A rescue counts only its own time, and may use the reserve of its decode instance.
+  const bool is_rescue = rescue_count_ > 0;
   if (other && other->get_total_time() + other->eviction_time +
-                       (is_second_attempt || is_silent ? Duration{} : other->service_time / 2) >=
+                       (is_rescue || is_silent ? Duration{} : other->service_time / 2) >=
                    best.get_total_time()) {
     other.reset();
   }
   const bool is_local =
       local_choice_ && !awaits_plan &&
-      (is_second_attempt || (decode_arrival_.cached_tokens() > prefill_->arrival.cached_tokens() &&
-                             has_history(*local_choice_))) &&
+      (is_rescue || (decode_arrival_.cached_tokens() > prefill_->arrival.cached_tokens() &&
+                     has_history(*local_choice_))) &&
       !others.select_route({get_local_choice(), other.value_or(best)}, /*has_request=*/true)
            .prefill;
   if (!is_local && !other) return false;
@@ -230,7 +228,7 @@ bool Handoff::try_leave_prefill(SkipReason reason, bool is_silent) {
   request_.placement.demand.is_urgent = others.demand.is_urgent;
   if (is_assigned_) {
     ++move_count_;
-    start_second_attempt(reason, is_local ? std::nullopt : other);
+    start_rescue(reason, is_local ? std::nullopt : other);
   } else if (is_local) {
     drop_prefill(SkipReason::kShortPrefill);
     send_assignment();
@@ -260,11 +258,11 @@ void Handoff::handle_prefill_refusal(Duration wait) {
 void Handoff::handle_prefill_rejection() {
   request_.placement.record_rejection(prefill_->dispatch.get_instance());
   const bool is_first = rescue_count_ == 0 && !is_assigned_;
-  const bool has_attempts = is_first ? replacement_count_ < kMaxReplacementCount
-                                     : rescue_count_ - move_count_ < kMaxSecondAttemptCount;
-  const auto other = has_attempts ? create_placement().select_prefill() : std::nullopt;
+  const bool can_replace = is_first ? replacement_count_ < kMaxReplacementCount
+                                    : rescue_count_ - move_count_ < kMaxRescueCount;
+  const auto other = can_replace ? create_placement().select_prefill() : std::nullopt;
   if (other && is_first) return replace_prefill(*other);
-  start_second_attempt(SkipReason::kPrefillRefused, other);
+  start_rescue(SkipReason::kPrefillRefused, other);
 }
 
 void Handoff::handle_prefill_response() {
@@ -303,7 +301,7 @@ void Handoff::handle_prefill_response() {
                                      prefill_->dispatch.get_start_time());
   }
   if (status == 500) count_possible_crash();
-  switch_source(SkipReason::kPrefillRefused, select_second_attempt());
+  switch_source(SkipReason::kPrefillRefused, select_rescue_prefill());
 }
 
 void Handoff::check_prefill(bool sends_poll) {
@@ -461,7 +459,7 @@ void Handoff::rescue_request(const FallbackCause& cause) {
   if (!is_source_failure(cause)) return switch_source(cause, std::nullopt);
   prefill_->dispatch.record_result(Outcome::kError);
   if (may_be_crash(cause)) count_possible_crash();
-  switch_source(cause, select_second_attempt());
+  switch_source(cause, select_rescue_prefill());
 }
 
 policy::HandoffForecast Handoff::create_own_forecast() const {
@@ -507,7 +505,7 @@ void Handoff::rescue_if_slow() {
   }
   // When every link is slow, each rescue wastes what its link has carried so far.
   if (context_.prefill_pool.get_selector().are_most_failing()) return;
-  const std::optional<policy::Choice> choice = select_second_attempt();
+  const std::optional<policy::Choice> choice = select_rescue_prefill();
   if (!choice && is_proxied()) return;
   const Duration alternative_time = choice ? choice->get_total_time() + estimate_delivery_time()
                                            : get_local_choice().get_total_time();
@@ -531,8 +529,8 @@ void Handoff::cancel_slow_history() {
   });
 }
 
-std::optional<policy::Choice> Handoff::select_second_attempt() const {
-  if (context_.is_baseline || rescue_count_ - move_count_ >= kMaxSecondAttemptCount) {
+std::optional<policy::Choice> Handoff::select_rescue_prefill() const {
+  if (context_.is_baseline || rescue_count_ - move_count_ >= kMaxRescueCount) {
     return std::nullopt;
   }
   Placement placement = create_placement();
@@ -552,11 +550,11 @@ void Handoff::switch_source(const FallbackCause& cause,
     context_.shared.watcher->report_pod(prefill_->domain.pod);
   }
   request_.placement.excluded_hosts.push_back(prefill_->domain.host);
-  start_second_attempt(cause, choice);
+  start_rescue(cause, choice);
 }
 
-void Handoff::start_second_attempt(const FallbackCause& cause,
-                                   const std::optional<policy::Choice>& choice) {
+void Handoff::start_rescue(const FallbackCause& cause,
+                           const std::optional<policy::Choice>& choice) {
   request_.placement.demand.is_urgent = true;
   ++rescue_count_;
   emit_proxy_event("fallback", agent::to_string(cause));

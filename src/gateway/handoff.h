@@ -67,7 +67,7 @@ class Handoff {
  private:
   /// One remote prefill, and the transfer of its state.
   struct Prefill {
-    Prefill(Handoff& handoff, const policy::Choice& choice, std::uint32_t attempt_number);
+    Prefill(Handoff& handoff, const policy::Choice& choice, std::uint32_t handoff_number);
 
     /// Its prefix hit, or the history that it has loaded.
     [[nodiscard]] std::size_t get_cached_token_count() const {
@@ -128,12 +128,11 @@ class Handoff {
   void rescue_if_slow();
   void cancel_slow_history();
   /// Returns nothing if local prefill is the best alternative to `prefill_`.
-  [[nodiscard]] std::optional<policy::Choice> select_second_attempt() const;
+  [[nodiscard]] std::optional<policy::Choice> select_rescue_prefill() const;
   void switch_source(const agent::FallbackCause& cause,
                      const std::optional<policy::Choice>& choice);
   /// Replaces an assigned prefill with that of `choice`, or with local prefill.
-  void start_second_attempt(const agent::FallbackCause& cause,
-                            const std::optional<policy::Choice>& choice);
+  void start_rescue(const agent::FallbackCause& cause, const std::optional<policy::Choice>& choice);
   /// Ends `prefill_`, if any, and notes `cause` for the next assignment.
   void drop_prefill(const agent::FallbackCause& cause);
   /// Does nothing until the decode instance has the request, and a first prefill has started.
@@ -166,7 +165,8 @@ class Handoff {
   std::size_t delivered_cached_tokens_ = 0;
   std::optional<Prefill> prefill_;
   std::uint32_t replacement_count_ = 0;
-  /// The second attempts, and those of them that replaced a prefill which had not failed.
+  /// The rescues, and those of them that replaced a prefill which had not failed. Events call the
+  /// remote prefill of a rescue a `second_attempt`.
   std::uint32_t rescue_count_ = 0;
   std::uint32_t move_count_ = 0;
   /// Why the first prefill, or the one of the last assignment, is not used.

@@ -146,6 +146,22 @@ def test_replaced_files_matter_once_a_worker_may_read_them(cores, adapter, cause
     assert run_handoff(*cores, create_prompt(200, seed=1)).computed_token_count >= 200
 
 
+@pytest.mark.parametrize("directory_name", ["adapter", "other"])
+@pytest.mark.parametrize("is_added_again", [False, True])
+def test_request_with_load_inplace_replaces_the_adapter(
+    cores, adapter, tmp_path, directory_name, is_added_again
+):
+    """With that flag, a worker reads the request's files in each step that computes the request."""
+    prefill, directory = cores[0], tmp_path / directory_name
+    inputs = {"lora_request": LoRARequest("tenant", 1, str(directory), load_inplace=True)}
+    response = prefill.engine.submit_request(create_prompt(10, seed=1), 1, inputs=inputs)
+    if is_added_again:
+        prefill.load_adapter(adapter)
+    write_adapter(directory, 2.0, lora_alpha=16)
+    run_until(lambda: response.is_finished, prefill.engine)
+    assert run_handoff(*cores).computed_token_count >= len(PROMPT)
+
+
 def test_waiting_request_that_can_reload_the_previous_path(cores, adapter, tmp_path):
     prefill = cores[0]
     prefill.engine.submit_request(PROMPT, 1, inputs=prefill.inputs)

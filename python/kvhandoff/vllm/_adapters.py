@@ -1,7 +1,8 @@
 """Tracks which LoRA weights the workers hold, in the engine core process.
 
-A worker reads an adapter's files when the adapter is added, and again after it has evicted it. So
-the files at the time of a request do not identify the weights that compute that request.
+A worker reads an adapter's files when the adapter is added, after it has evicted it, and for a
+request with `load_inplace`. So the files at the time of a request do not identify the weights that
+compute that request.
 """
 
 import dataclasses
@@ -66,7 +67,7 @@ class AdapterVersion:
     digest: str | None
     # Not empty if the prefix cache may have blocks of another version under `cache_key`.
     cache_salt: str = ""
-    # Whether the workers have loaded it, and nobody has removed it since.
+    # Whether the workers have loaded it, and no removal or request can make them read it again.
     is_loaded: bool = False
     # Whether a request has this adapter's id and another path, from which a worker can reload it.
     has_other_path: bool = False
@@ -128,6 +129,8 @@ class AdapterRegistry:
         if adapter.lora_int_id not in self._versions:
             self._register_version(adapter.lora_int_id, read_adapter_version(adapter))
         version = self._versions[adapter.lora_int_id]
+        if adapter.load_inplace:
+            version.is_loaded = False
         if version.cache_key != get_cache_key(adapter):
             version.has_other_path = True
             return dataclasses.replace(version, digest=None)
@@ -142,12 +145,14 @@ class AdapterRegistry:
         return version.digest
 
     def _register_version(self, adapter_id: int, version: AdapterVersion) -> None:
-        version.has_other_path = any(
-            request.lora_request.lora_int_id == adapter_id
-            and get_cache_key(request.lora_request) != version.cache_key
+        adapters = [
+            request.lora_request
             for request in self._requests
-            if not request.is_finished()
-        )
+            if not request.is_finished() and request.lora_request.lora_int_id == adapter_id
+        ]
+        version.has_other_path = any(get_cache_key(each) != version.cache_key for each in adapters)
+        if any(each.load_inplace for each in adapters):
+            version.is_loaded = False
         if previous := self._versions.get(adapter_id):
             is_same = (previous.cache_key, previous.digest) == (version.cache_key, version.digest)
             if is_same and version.digest:

@@ -12,6 +12,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 from handoffs import assert_transferred, create_prompt, run_until, run_until_empty
 from scripted_gateway import ScriptedGateway
 from synthetic_engine import Engine, create_config
+from synthetic_layers import BLOCK_SIZE
 
 
 class SiblingConnector(KVConnectorBase_V1):
@@ -80,3 +81,55 @@ def test_instance_with_another_connector_announces_no_histories(gateway):
     hello = gateway.start_engine("kv_producer").control.hello
     assert not hello.can_offer_history
     assert not hello.can_load_history
+
+
+def run_step_with_failed_load(engine, monkeypatch, response):
+    """The sibling fails to load the first page of `response`, so the step writes no valid state."""
+
+    def count_matched_tokens(_, request, cached_token_count):
+        return 2 * BLOCK_SIZE if request is response.request else 0, False
+
+    def get_invalid_block_ids(_):
+        manager = engine.scheduler.kv_cache_manager
+        return {manager.get_block_ids(response.request.request_id)[0][0]}
+
+    with monkeypatch.context() as patch:
+        patch.setattr(SiblingConnector, "get_num_new_matched_tokens", count_matched_tokens)
+        patch.setattr(SiblingConnector, "get_block_ids_with_load_errors", get_invalid_block_ids)
+        patch.setattr(SiblingConnector, "get_external_cache_hit_sources", lambda *_: None)
+        patch.setattr(engine, "_run_attention", lambda *_: None)
+        engine.run_step()
+
+
+@pytest.mark.parametrize("is_asynchronous", [False, True])
+def test_request_that_is_aborted_after_a_failed_synchronous_load_leaves_no_cached_pages(
+    gateway, monkeypatch, is_asynchronous
+):
+    prefill = gateway.start_engine("kv_producer", is_asynchronous=is_asynchronous)
+    decode = gateway.start_engine("kv_consumer")
+    prompt = create_prompt(4 * BLOCK_SIZE + 1)
+    aborted = prefill.submit_request(prompt, 1)
+    run_step_with_failed_load(prefill, monkeypatch, aborted)
+    prefill.abort_request(aborted)
+    run_until_empty(prefill)
+    # With a valid first page, a prefix hit would reach the pages after the invalid one again.
+    prefill.submit_request(prompt[: BLOCK_SIZE + 1], 1)
+    run_until_empty(prefill)
+
+    source, request = gateway.start_handoff(prefill, decode, prompt)
+    run_until_empty(prefill, decode)
+    assert source.response.computed_token_count == len(prompt) - BLOCK_SIZE
+    assert_transferred(request.response)
+
+
+def test_request_that_shares_the_pages_of_a_failed_synchronous_load_computes_them_itself(
+    gateway, monkeypatch
+):
+    prefill = gateway.start_engine("kv_producer")
+    prompt = create_prompt(3 * BLOCK_SIZE + 1)
+    aborted = prefill.submit_request(prompt, 1)
+    sharing = prefill.submit_request(prompt + create_prompt(BLOCK_SIZE, seed=1), 1)
+    run_step_with_failed_load(prefill, monkeypatch, aborted)
+    prefill.abort_request(aborted)
+    run_until_empty(prefill)
+    assert sharing.has_expected_tokens()

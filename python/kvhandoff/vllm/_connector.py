@@ -142,6 +142,7 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
         scheduler.evict_unwritten_pages_at_preemption(
             [group.page_tokens for group in workers[0].layout.groups]
         )
+        scheduler.evict_pages_at_load_failure()
         self._replays = ReplayScheduler(self._vllm_config, scheduler)
         instance = Instance(
             self._vllm_config,

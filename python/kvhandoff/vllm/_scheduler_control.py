@@ -11,10 +11,12 @@ from kvhandoff.vllm._configuration import list_connector_classes
 
 REQUIRED_MEMBERS = (
     "_handle_failed_recving",
+    "_handle_invalid_blocks",
     "_inflight_prefills",
     "_preempt_request",
     "defer_block_free",
     "encoder_cache_mismatch_reqs",
+    "failed_recving_kv_req_ids",
     "has_unfinished_requests",
     "max_num_scheduled_tokens",
     "recompute_kv_load_failures",
@@ -108,6 +110,31 @@ class SchedulerControl:
             preempt_request(request, *args, **kwargs)
 
         self._scheduler._preempt_request = evict_and_preempt_request
+
+    def evict_pages_at_load_failure(self) -> None:
+        """vLLM caches the pages of another connector's synchronous load, and those computed from
+        them, before the load can fail. It evicts none if their request was aborted meanwhile, and
+        vLLM 0.33 none that it intends to recompute."""
+        scheduler, manager = self._scheduler, self._scheduler.kv_cache_manager
+        handle_invalid_blocks = scheduler._handle_invalid_blocks
+
+        def evict_and_handle_invalid_blocks(invalid_ids: set[int], *args: Any) -> set[str]:
+            blocks = manager.block_pool.blocks
+            if any(blocks[block_id].block_hash is not None for block_id in invalid_ids):
+                # A freed page has no reference to the pages that were computed from it.
+                manager.evict_blocks(set(range(len(blocks))))
+            failed_ids: set[str] = handle_invalid_blocks(invalid_ids, *args)
+            # vLLM 0.33 rewinds only one request that shares a page, which may never run again.
+            for request_id in failed_ids | scheduler.failed_recving_kv_req_ids:
+                request = self.get_request(request_id)
+                [block_ids] = manager.get_block_ids(request_id)
+                for index, block_id in enumerate(block_ids):
+                    if block_id in invalid_ids:
+                        valid_count = index * scheduler.block_size
+                        request.num_computed_tokens = min(request.num_computed_tokens, valid_count)
+            return failed_ids
+
+        scheduler._handle_invalid_blocks = evict_and_handle_invalid_blocks
 
     def enable_loads(self) -> None:
         """Sets what vLLM sets for a `kv_consumer` that recomputes after a failed load. Call it

@@ -1,4 +1,6 @@
 // Long prompts are not refused while the fleet has the capacity for them.
+#include <gtest/gtest-spi.h>
+
 #include "unit/serving/traffic_fixture.h"
 
 namespace kvhandoff::simulation {
@@ -84,6 +86,35 @@ TEST_F(SharedContext, ParallelRequestsAtSeveralGatewaysAreNotRefused) {
   const TrafficResult result = wait_for_requests(clients);
   EXPECT_EQ(result.completed_count, clients.size());
   EXPECT_LT(result.max_ttft, 4s);
+}
+
+using KnownIssueOfSharedContexts = SharedContext;
+
+// A gateway lets a request wait only for a prefix that one of its own requests computes.
+TEST_F(KnownIssueOfSharedContexts, RequestIsRefusedWhileAnotherGatewayComputesItsContext) {
+  start_cluster({.pod_count = 1,
+                 .ranks_per_pod = 1,
+                 .gateway_count = 2,
+                 .rank_pool_blocks = 1024,
+                 .worker_pool_blocks = 1024,
+                 .prefix_cache_tokens = 100'000});
+  for (std::size_t index = 0; index < 12; ++index) {
+    expect_completion(start_request({.gateway_index = index % 2}));
+  }
+  const auto count_refusals = [this](model::Token context, std::size_t gateway_count) {
+    Clients clients;
+    for (std::size_t index = 0; index < 8; ++index) {
+      std::vector<model::Token> prompt(5040, index);
+      std::fill_n(prompt.begin(), 5000, context);
+      clients.push_back(&simulation_->start_request(
+          {.request_id = std::to_string(context + index), .prompt = prompt},
+          index == 0 ? 0 : gateway_count - 1));
+      simulation_->run_for(200us);
+    }
+    return wait_for_requests(clients).refused_count;
+  };
+  ASSERT_EQ(count_refusals(1000, /*gateway_count=*/1), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_refusals(2000, /*gateway_count=*/2), 0), "refusals");
 }
 
 class LargeRequest : public TrafficFixture {

@@ -82,6 +82,10 @@ def describe_load(trials: Sequence[Record]) -> Row:
         "Turns/s": f"{len(turns) / duration_s:.2f}",
         "Good turns/s": f"{good_rate:.2f} ({min(rates):.2f}-{max(rates):.2f})",
         "Good": format_share(list(map(is_good, turns))),
+        "Extra wait within 500 ms; 1 s": "; ".join(
+            format_share([turn.get_extra_wait_ms() <= budget_ms for turn in turns])
+            for budget_ms in FAULT_BUDGETS_MS
+        ),
         "First turns' TTFT": format_times(t.get_ttft_ms() for t in turns if t.index == 0),
         "Later turns' TTFT": format_times(t.get_ttft_ms() for t in turns if t.index > 0),
         "Their decode TTFT": format_times(t.get_decode_ttft_ms() for t in turns if t.index > 0),
@@ -176,6 +180,7 @@ def print_summary(paths: Sequence[Path]) -> None:
     trials = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
     load_trials = [trial for trial in trials if trial["fault"] == "none"]
     fault_trials = [trial for trial in trials if trial["fault"] != "none"]
+    fault_trials += [trial | {"fault": "all kinds"} for trial in fault_trials]
     gateway_trials = [trial for trial in load_trials if not trial["setup"].startswith("stock")]
     print("Times are the median and the 99th percentile, in ms. A failed turn's TTFT is inf.")
     print_table(load_trials, ("rate", "setup"), describe_load)

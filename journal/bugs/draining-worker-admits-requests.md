@@ -8,6 +8,6 @@
 
 **Fix.** A new request goes to a draining instance only if no decode instance is available. Otherwise it gets 429.
 
-**Test.** `AcceptedRequest.IsNotPlacedOnADrainingWorkerWhileAnotherIsOnlyFull`.
+**Test.** `DrainingWorker.GetsNoRequestWhileAnotherIsOnlyFull`.
 
 **Cost.** At peak load, a short request that the draining worker could have finished is refused.

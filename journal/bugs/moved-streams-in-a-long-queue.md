@@ -8,7 +8,7 @@
 **Fix.** Without a client's timeout, the deadline of a response that has begun does not run while a working instance has its
 prefill. A silent or stalled instance is still left.
 
-**Test.** `DecodeLoss.MovedResponseWithoutATimeoutWaitsForALongPrefillQueue` failed before the fix. The tester's script now
+**Test.** `MovedResponseAfterALongQueue.*` failed before the fix. The tester's script now
 completes 40 of 40.
 
 **Cost.** The longest gap in that run was 78 s, on one CPU. Staying with the paused worker would have been faster, but the

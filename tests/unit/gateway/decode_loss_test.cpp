@@ -217,19 +217,36 @@ TEST_F(DecodeLoss, HostThatCancelledTheHandoffOfALostInstanceGetsTheNextAttempt)
   EXPECT_EQ(prefill_calls_.size(), 2);
 }
 
-TEST_F(DecodeLoss, MovedResponseWithoutATimeoutWaitsForALongPrefillQueue) {
-  start_fleet(1, 2);
-  start_generation();
-  get_decode_call().instance.process.kill();
-  world_.run_for(10ms);
-  get_prefill_call().send_report("arrived {prompt_tokens: 100 wait_us: 40000000}");
-  get_decode_call().send_report(kArrived);
-  world_.run_for(40s);
-  ASSERT_EQ(get_status(), 0);
-  get_prefill_call().send_report("computed {}");
-  // No instance is left to replace one that has everything, and gives no token.
-  world_.run_for(options_.default_timeout + timeouts::kLastResortTimeout + 1s);
+/// A response without a timeout has moved, and has waited for a long prefill queue. Its decode
+/// instance now has the whole state, but gives no token.
+class MovedResponseAfterALongQueue : public DecodeLoss {
+ protected:
+  void start_response(std::size_t decode_count) {
+    start_fleet(1, decode_count);
+    start_generation();
+    get_decode_call().instance.process.kill();
+    world_.run_for(10ms);
+    get_prefill_call().send_report("arrived {prompt_tokens: 100 wait_us: 40000000}");
+    get_decode_call().send_report(kArrived);
+    world_.run_for(40s);
+    ASSERT_EQ(get_status(), 0);
+    ASSERT_EQ(decode_calls_.size(), 2);
+    get_prefill_call().send_report("computed {}");
+  }
+};
+
+TEST_F(MovedResponseAfterALongQueue, WaitsForItsLastResortOnlyUntilTheTimeout) {
+  start_response(/*decode_count=*/2);
+  world_.run_for(timeouts::kLastResortTimeout - 1s);
+  EXPECT_EQ(get_status(), 0);
+  world_.run_for(options_.default_timeout + 2s);
   EXPECT_EQ(get_status(), 503);
+}
+
+TEST_F(MovedResponseAfterALongQueue, GetsASpareInstanceWithinTheDefaultTimeout) {
+  start_response(/*decode_count=*/3);
+  ASSERT_TRUE(world_.run_until([&] { return decode_calls_.size() == 3; }, 11s));
+  EXPECT_TRUE(finish_attempt(&decode_calls_[2]));
 }
 
 TEST_F(DecodeLoss, RequestWithoutOutputMovesToAnotherFingerprintButNotToALastResort) {

@@ -45,6 +45,7 @@ shortest mean of eight steps, once a single stream has shown one. An instance th
   response from it.
 - **Two faults in one request.** Seed 7856 replaces the attempt that has hung longer, which then resumes. Counting its hang once instead of twice
   gave 6,523 failures instead of 6,522, so it only moves the wrong guess. Seed 719692 waits 300 ms before the last attempt, which limits crashes.
+  Seed 1201424 moves to an instance whose device then hangs. It fails before this audit too, and has no scripted test.
 - **A prefill that a pause has made late** counts as healthy again, so its queued second attempt does not move to an instance that gets room.
   That was the one failure in seeds 900,001 to 920,000. Letting every agent report a late forecast, and not only a slow one, did not change it.
 
@@ -56,7 +57,7 @@ The count is of `if`, `&&`, `||` and `?:` in the headers and sources, without co
 |---|---|---|---|---|
 | After the hedging change | 186 | 101 | 21 | 308 |
 | Before this audit | 224 | 111 | 22 | 357 |
-| After it | 218 | 103 | 23 | 344 |
+| After it | 218 | 102 | 23 | 343 |
 
 The aim was 200. `classify_response` and `ClientResponse` have another 44. The growth came mainly with relay threads (13), waiting instead of refusing (10), drains, metrics and the limits of instances.
 

@@ -229,7 +229,14 @@ def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(
     allowance_ms = pause_monitor.get_allowance_ms(fault_ms, verdict["time_ms"])
     assert verdict["time_ms"] - fault_ms <= PROMISE_MS + allowance_ms
     blocked_id = cluster.events.wait_for("dispatch", fault_ms, pod="pod/0")["request_id"]
-    assert cluster.events.wait_for("transfer_end", request_id=blocked_id, pod="pod/1")
+
+    def has_left_paused_pod():
+        fallbacks = cluster.events.find_written("fallback", request_id=blocked_id, pod="pod/0")
+        dispatches = cluster.events.find_written("dispatch", request_id=blocked_id, pod="pod/1")
+        return fallbacks or dispatches
+
+    wait_until(has_left_paused_pod, "a fallback or a new dispatch of the blocked request")
+    assert cluster.events.wait_for_count(1, "transfer_end", fault_ms, pod="pod/1")
     assert_token_gaps(pause_monitor, stream, 500)
     assert_no_verdict(cluster, pod="pod/1")
 

@@ -683,12 +683,12 @@ bool DecodeCore::try_extend_load(Request& request) {
   if (!request.completion_deadline) {
     const auto received_bytes = static_cast<double>(progress->value.received_bytes);
     const auto missing_bytes = static_cast<double>(progress->value.total_bytes) - received_bytes;
+    // The reservation has a margin of at least a quarter, of which the load may use a part.
+    const Duration extension =
+        std::max(timeouts::kLoadCompletionTime, estimate_service_time(request) / 10);
     // At the load's mean rate.
-    if (missing_bytes * (now - request.load_start_time) >=
-        received_bytes * timeouts::kLoadCompletionTime) {
-      return false;
-    }
-    request.completion_deadline = now + timeouts::kLoadCompletionTime;
+    if (missing_bytes * (now - request.load_start_time) >= received_bytes * extension) return false;
+    request.completion_deadline = now + extension;
   }
   return now < *request.completion_deadline;
 }

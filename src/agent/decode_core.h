@@ -178,7 +178,7 @@ class DecodeCore final : public AgentCore {
   /// Whether the forecast of a miss has lasted. On a shared CPU, the speed of the last steps varies
   /// severalfold within 300 ms, and a move for such a spike discards work that was in time.
   [[nodiscard]] bool is_confirmed_late(const Request& request) const;
-  /// Whether a load that is late for its deadline gets `kLoadCompletionTime` more.
+  /// Whether a load that is late for its deadline is close enough to its end to get more time.
   [[nodiscard]] bool try_extend_load(Request& request);
   void record_progress();
   void set_stalled(bool is_stalled);

@@ -128,6 +128,7 @@ Every tester, reviewer and developer in these files is a language model. The *ta
 - [The connector accepted features whose answers nobody had compared](unverified-model-features.md). **Partly superseded** by [compared-architectures.md](compared-architectures.md).
 - [From a staged load's last byte to its first step](staged-loads.md)
 - [The first run of staging on a GPU](staging-on-a-gpu.md)
+- [The GPU path beside NIXL, Mooncake and a fused kernel](gpu-against-peers.md)
 - [How many published recipes the connector accepts](recipes.md)
 - [A wheel that loads next to PyTorch](wheel.md)
 - [The instance turns every abort into an error](aborts-fail-in-the-instance.md)

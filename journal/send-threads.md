@@ -44,4 +44,4 @@ Six connections and send threads did gain between namespaces: 47.8 (45.7-48.2) m
 
 We had expected the contiguous staging to bring the CPU time to 0.35 s per GB. It rose instead. On the same machine, a bare loop that splices and computes no checksum needs 0.30 s, and one that copies 0.50 s.
 In a profile on Zen 5, the two checksums took 16% of the I/O threads' time and the receiver's copy 11%. Most of the rest was the kernel's work for each packet, and wake-ups.
-Checksums on the GPU would remove the first share. A GPU was available only for [one final run](layer-order.md#on-a-gpu), so that kernel was not written.
+Checksums on the GPU would remove the first share. A GPU was available only for [one final run](layer-order.md#on-a-gpu), so that kernel was not written. [A later run](gpu-against-peers.md) measured a prototype of it.

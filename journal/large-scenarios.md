@@ -88,3 +88,9 @@ The 2.7 ms that remain are mostly three snapshots, which a watcher could skip if
 
 For the first three, start the roles as in docs/operations.md with the scenario's settings, and follow "A cluster that bench did not start" in docs/bench.md.
 `bench --gateway` injects no fault, so the scenario's faults must be applied from outside and listed for `report`.
+
+### A first attempt on 31 machines
+It had 156 vCPUs and one group of trackers, and answered nothing, because the machines' network is a tunnel with one thread on each. That carries 105,000 to 150,000
+packets a second. The trackers' and the ranks' tunnels were full from the start, with up to a fifth of their packets dropped, and round trips to a
+tracker of 0.3 s at the median and 2 s at p90. So there were thousands of false verdicts, most of them `dead`, and 80% of the requests were refused. We ended it after 100 s.
+The next attempt needs three groups of trackers and more machines, so that none has over 50,000 packets a second.

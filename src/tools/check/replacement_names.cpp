@@ -50,6 +50,9 @@ void map_names_to_targets(Record& record) {
       if (name->find(kSuffixStart) == std::string_view::npos) continue;
       *name = record.intern_string(parse_name(*name).target);
     }
+    if (event.event == "hedge_end") {
+      event.detail = record.intern_string(parse_name(event.detail).target);
+    }
   }
   for (RequestRecord& request : record.requests) request.pod = parse_name(request.pod).target;
   if (record.final_state) keep_latest_names(record.final_state->pods);

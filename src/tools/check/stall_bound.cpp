@@ -181,7 +181,8 @@ std::optional<Interval> find_start_wait(const Evidence& evidence, const EventRec
   for (const EventRecord* event :
        evidence.index.get_history(dispatch.request_id).events.get_events()) {
     const Interval time = get_possible_interval(*event);
-    const bool ends_wait = event->event == "dispatch" || event->event == "finish"
+    const bool ends_attempt = event->event == "hedge_end" && event->detail == dispatch.peer;
+    const bool ends_wait = ends_attempt || event->event == "dispatch" || event->event == "finish"
                                ? event > &dispatch
                                : event->attempt >= dispatch.attempt &&
                                      time.end_ms >= dispatch_time.begin_ms &&

@@ -209,6 +209,20 @@ TEST_F(StallBeforeLoadTest, AcceptsWaitThatAnotherDispatchEnds) {
   EXPECT_TRUE(is_exercised(Promise::kStallBound));
 }
 
+TEST_F(StallBeforeLoadTest, AcceptsWaitOfAnAttemptThatHasLostToAnother) {
+  add_partition("pod/0", "gateway/0");
+  EventRecord hedge_end = get_event("dispatch");
+  hedge_end.event = "hedge_end";
+  hedge_end.detail = "decode/1";
+  hedge_end.time_ms = 3250;
+  add_event(hedge_end);
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_before_load"));
+  get_event("hedge_end").detail = "decode/0";
+  EXPECT_THAT(list_violations(), IsEmpty());
+  get_event("hedge_end").time_ms = 3251;
+  EXPECT_THAT(list_violations(), ElementsAre("stall_bound: stall_before_load"));
+}
+
 TEST_F(StallBeforeLoadTest, AcceptsWaitWhileItsWorkerCannotFallBack) {
   add_partition("pod/0", "gateway/0");
   FaultRecord& pause = add_fault("pause", "decode/1", 900, 5900);

@@ -21,6 +21,16 @@ TEST_F(KnownIssueOfDecode, IdleEngineWithoutAProbeForgetsItsSlowSteps) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(step_interval_us, 90'000), "step_interval_us");
 }
 
+// vLLM states no step interval.
+TEST_F(KnownIssueOfDecode, NewEngineReservesNoTimeForItsOutput) {
+  start_agent(DecodeAgentOptions{create_options()});
+  std::ignore = agent_->add_request(
+      {.dispatch = create_dispatch(), .prompt_tokens = 10, .min_output_tokens = 500});
+  const proto::Report report = get_last_report();
+  ASSERT_TRUE(report.has_arrived());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(report.arrived().decode_us(), 0), "decode_us");
+}
+
 TEST_F(KnownIssueOfDecode, SlowReadOfAnAdapterCountsAsAStall) {
   const PrefillChunk chunk{
       assign_request(add_request(), {.host = std::nullopt}), 0, 10, {{"adapter", 10}}};

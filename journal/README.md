@@ -159,4 +159,4 @@ Every tester, reviewer and developer in these files is a language model. The *ta
 - [An oracle for requests whose decode worker fails](failover-oracle.md)
 - [System tests on timed devices](system-tests-on-timed-devices.md)
 - [The Helm chart](helm-chart.md)
-- [The large targets on one machine](large-scenarios.md)
+- [The large targets](large-scenarios.md)

@@ -1,8 +1,8 @@
-# The large targets on one machine
+# The large targets
 
 ## Problem
 Two targets exceed the original 64 pods: 256 pods with 100,000 chat streams at 3,000 turns/s, and 128 pods with 30,000 streams of long sessions.
-`large_chat.json` and `large_agents.json` state them, and **neither has run**. 30,000 streams took about 20 of 32 cores, and 3,000 turns/s on 2,848
+`large_chat.json` and `large_agents.json` state them, and neither fits on one machine. 30,000 streams took about 20 of 32 cores, and 3,000 turns/s on 2,848
 engine processes about 24, so each has a `_turns` variant with the whole fleet and turn rate, and short answers.
 All runs below have timed devices and at most 16 bytes for each token. Only those of 01c01e3 have the gateway's relay threads. `bench` checked every output.
 `scripts/summarize-scale-run.sh` prints their figures.
@@ -84,7 +84,7 @@ The 2.7 ms that remain are mostly three snapshots, which a watcher could skip if
   Their 2 million tokens a second need about 60 cores, and the load generator 25 more.
 - Does anything of the collapse remain when no tracker shares its machine?
 - Does `large_agents.json` hold? Its streams and its turns each took over a third of 32 cores alone, and its preload takes ten minutes.
-- Does one gateway with 8 cores hold 15,000 streams over HTTP to the engines? That takes 30,000 descriptors, and our machine allows 20,000.
+- Does one gateway with 8 cores hold 15,000 streams over HTTP to the engines? That takes 30,000 descriptors. All our machines allow 20,000, so it stays unmeasured.
 
 For the first three, start the roles as in docs/operations.md with the scenario's settings, and follow "A cluster that bench did not start" in docs/bench.md.
 `bench --gateway` injects no fault, so the scenario's faults must be applied from outside and listed for `report`.
@@ -94,3 +94,28 @@ It had 156 vCPUs and one group of trackers, and answered nothing, because the ma
 packets a second. The trackers' and the ranks' tunnels were full from the start, with up to a fifth of their packets dropped, and round trips to a
 tracker of 0.3 s at the median and 2 s at p90. So there were thousands of false verdicts, most of them `dead`, and 80% of the requests were refused. We ended it after 100 s.
 The next attempt needs three groups of trackers and more machines, so that none has over 50,000 packets a second.
+
+### Large chat on 57 machines
+**The target is missed.** One run of `large_chat.json` (c796755, seeds 800 to 815) had 203 vCPUs: 9 machines of 3 for three groups of trackers, 12 of 3 for the pods,
+20 of 3 for the decode workers, and 16 of 5 for the gateways. Each gateway shared its machine with a load generator, which sent only to it. So no conversation
+changed its gateway, and each of the 16 records was checked with the events of its own requests. nftables cut off three machines, which had a quarter of the pods.
+The hypervisor withheld a tenth of the CPU time, and at times three fifths of one gateway's machine, which served only 14% of its requests.
+
+| | Result |
+|---|---|
+| Requests: correct; refused; failed; wrong | 681,020; **339,054 (33%)**; 0; 0 |
+| Streams at most; during the roll | **87,264**; 51,000 to 75,000 |
+| Inter-token p99 of each gateway | **159 to 233 ms** |
+| Within 500 ms and 1 s added: kills; pauses; the partition; drains. Refusals are left out | 77 and 80 of 81; **6** and 17 of 18; **318** and 408 of 413; 943 and 965 of 967 |
+| False verdicts in one record; `dead` among them | **601; 145** |
+| Violations | 164, which are an error of the check |
+
+The gateways' machines were the limit: 4.1 busy cores and 0.6 withheld, of 5, with 95,000 packets a second in the tunnel. All but 358 refusals were `gateway_hold`.
+A machine of 40 decode workers had 74,000 packets a second, one of 170 ranks 25,000, and a tracker 30,000 to 35,000.
+
+**A tracker's restart causes false verdicts here.** 384 of the 601 came within 15 s of the three restarts, in every group. The ranks' machines and the other trackers then took up to
+0.9 more cores, for up to 20 s. We suppose that 170 ranks on three cores miss probes while each reads a snapshot, and that the further probes then fill the trackers' tunnels. We have no profile, and no run without the
+fixes above. Another 174 were on two machines, mostly while the hypervisor withheld up to a third of their time, and 33 followed the partition by 2 to 5 s. Each episode ended by itself, and the roll finished.
+
+**The violations** were all `stall_before_load`. A hedge had lost before its load began, and the rule counted its wait until the stream's end, so the partition of its pod fell into it.
+We read the gateways' events for 129 of them, and each attempt had ended within 750 ms. The rule now ends that wait at `hedge_end`. The records were not checked again.

@@ -131,3 +131,15 @@ Three groups took 5 to 9 s, and their trackers were 90% busy throughout. Two thi
 
 The two were not measured apart. **The target of 5 s is still missed.** A profile at a quarter of the size is flat, with 39% in writes, which on loopback include
 the receiver's work. Five groups did not start with either version: their clients saturated the other 17 cores.
+
+## After the fixes for an overload
+[Those fixes](bugs/starved-trackers-never-recover.md) admit all waiting clients at once. With 256 pods, 800 decode workers and history loads, on eight busy CPUs, three alternating runs
+of each gave a cold start of 2.5 to 3.0 s before and 2.4 to 2.7 s after. **A restart took 1.8 to 2.1 s before, and 2.2 to 2.4 s after.** No lease ended.
+
+At 640 pods we found no quiet machine: the hypervisor withheld 300 to 630 CPU-seconds in each run of about 95 s. These figures show only that a starved fleet of this size has no slack.
+
+| | Before, 3 groups with history loads | After | After, 1 group without |
+|---|---|---|---|
+| Cold start, s | over 20; 7.6; over 20 | 6.4; 6.3; over 20 | 12.5; 8.1; 5.8 |
+| Restart of one tracker, s | 5.9 | 5.2; 10.0 | 18.6; 9.0; 9.6 |
+| Restarts in which leases ended | 0 of 1 | **1 of 2** | 0 of 3 |

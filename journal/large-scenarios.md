@@ -119,3 +119,34 @@ fixes above. Another 174 were on two machines, mostly while the hypervisor withh
 
 **The violations** were all `stall_before_load`. A hedge had lost before its load began, and the rule counted its wait until the stream's end, so the partition of its pod fell into it.
 We read the gateways' events for 129 of them, and each attempt had ended within 750 ms. The rule now ends that wait at `hedge_end`. The records were not checked again.
+
+### Agents on 42 machines
+**It holds 30,000 streams through pod faults, and collapses in the roll.** One run of `large_agents.json` (c796755, seeds 800 to 811) had 150 vCPUs of the same kind: two groups of
+trackers, 12 machines of 3 for the pods, 12 of 3 for the decode workers, and 12 of 5 for as many gateways and their load generators. From the first fault on, the decode machines had
+2.2 busy cores and 0.4 withheld, and one gateway's machine lost half of its time. No output of 273,512 requests was wrong.
+
+| Sent at | Correct | Refused | Streams at most | False verdicts in one record |
+|---|---|---|---|---|
+| 600 to 680 s: 12 pods killed and 12 paused | 77,672 | 36 | 29,735 | 9 |
+| 680 to 700 s: the roll begins at 690 | 18,188 | 1,022 | 29,757 | **76** |
+| Later: each second, a pod and three decode workers are replaced | 50,000 | **88,594 (64%)** | 27,586, and then 10,000 to 15,000 | **581** |
+
+Of the requests in flight, 47 of 64 had at most 500 ms added in the kills, and 17 of 42 in the pauses. The inter-token p99 of each gateway was 187 to 265 ms.
+The refusals were 96% `gateway_hold`, and the fleet did not recover while the traffic lasted. One gateway's requests computed 2.4 tokens for each new one.
+
+**Promises were violated,** all after 680 s:
+
+| Rule | Count | What the records show |
+|---|---|---|
+| `stall_too_long` | 414 | 2.0 to 4.1 s without payload, and 2.3 s at the median. We suppose that a starved consumer's observed clock ran slow. |
+| `missing_fallback` | 159 | The one that we read came 506 ms after its `abandon`, where 500 are allowed. |
+| `accepted_request_failed`, `ended_past_deadline` | 5, 10 | 16 accepted requests failed in all. The one that we read lost its pod to a false verdict, and its local prefill had not begun 51 s later. |
+| `lost_response` | 379 | We stopped the fleet 75 s after the traffic, and these were still open. |
+| `loser_not_cancelled`, `missing_event` | 17, 30 | Not read. |
+
+**Some streams paused for over 100 s.** In one that we read, the decode worker went silent, false verdicts ended two handoffs of the hedge and silence a third, and the local prefill of 54,000 tokens took 47 s.
+We do not know why the first worker sent nothing meanwhile, although it got the cancellation at once.
+
+**The cause is open.** A roll moves every stream, and sends each 280 KB body again, which these machines had no room for. Late polls then start hedges, which add the same load, and late probes
+exclude healthy pods, whose long prompts go to local prefill. That is a reading of four requests, without a profile. The next run should have twice the CPUs or a slower roll, to tell
+overload from a defect, and a budget for hedges after silence is the first change to try.

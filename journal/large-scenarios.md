@@ -134,7 +134,7 @@ trackers, 12 machines of 3 for the pods, 12 of 3 for the decode workers, and 12 
 Of the requests in flight, 47 of 64 had at most 500 ms added in the kills, and 17 of 42 in the pauses. The inter-token p99 of each gateway was 187 to 265 ms.
 The refusals were 96% `gateway_hold`, and the fleet did not recover while the traffic lasted. One gateway's requests computed 2.4 tokens for each new one.
 
-**Promises were violated,** all after 680 s:
+**Promises were violated,** all after the roll began:
 
 | Rule | Count | What the records show |
 |---|---|---|

@@ -37,4 +37,4 @@ Each cell is one run on [the reduced fleet](conversation-overload.md#method), wh
 
 ## What is left
 
-No copy has run on vLLM, although its messages are those of any history load from a third instance. On real links, a gateway copies about one history in 1.6 s, so a fast roll outruns it.
+On vLLM, [one test](vllm-fault-phases.md#two-other-checks) has made a copy. On real links, a gateway copies about one history in 1.6 s, so a fast roll outruns it.

@@ -156,6 +156,7 @@ Every tester, reviewer and developer in these files is a language model. The *ta
 - [The independent check of the cluster under external faults](independent-check-cluster.md)
 - [Independent check of the promises on the single serving path](independent-check-serving-path.md)
 - [The independent check of history loads, hedges and RDMA](final-check-fake.md)
+- [The independent check of replays and history loads on real vLLM](final-check-vllm.md)
 - [Independent review of the single serving path](independent-review-serving-path.md)
 - [An oracle for requests whose decode worker fails](failover-oracle.md)
 - [System tests on timed devices](system-tests-on-timed-devices.md)

@@ -90,7 +90,7 @@ A controller read the signal from Prometheus every 10 s, and started or drained 
 
 No accepted request failed. All 14 alerts evaluated, and each of the 26 dashboard queries had data, except that of rescues and hedges.
 `KvhandoffOverloaded` stayed pending for about 270 s after a burst of refusals of 40 s, so a slightly larger burst would page after its end.
-Debian and conda-forge have no OTLP collector, so a small server parsed the spans with OTLP's schema. Each finished request had its root span and both of vLLM's.
+Debian and conda-forge have no OTLP collector, so a small server parsed the spans with OTLP's schema. During the first run, it had the root span and both of vLLM's for 917 of 933 completed requests. The exporter was then behind, through the last finding below.
 
 ## Findings
 

@@ -160,5 +160,6 @@ Every tester, reviewer and developer in these files is a language model. The *ta
 - [Independent review of the single serving path](independent-review-serving-path.md)
 - [An oracle for requests whose decode worker fails](failover-oracle.md)
 - [System tests on timed devices](system-tests-on-timed-devices.md)
+- [Restoring the weakened tests, and running them under stolen CPU time](restored-tests.md)
 - [The Helm chart](helm-chart.md)
 - [The large targets](large-scenarios.md)

@@ -57,9 +57,9 @@ The package, chart, RDMA, mutation and sanitizer suites did not run this way.
 | | Cause | Change |
 |---|---|---|
 | A | One pause in a gateway's only sample of a handoff made 15 ms of local prefill the faster route of a moved request. | The test's local prefill takes 1 s. |
-| B | A rank that had just met a pause reported a longer prefill, and the gateway moved the second attempt within 2 ms. | The fault matrix permits that after a measured pause, within the same 2 s. |
+| B | A rank that had just met a pause reported a longer prefill, and the gateway moved the second attempt within 2 ms. | The fault matrix permits one move after a measured pause, within the same 2 s. |
 | C | [A bug of the gateway](bugs/short-silence-ends-a-long-handoff.md). | Fixed in part. |
-| D | A history test's first turn was rescued as slow, so a second pod had part of its history. | The set-up takes a new prompt, at most twice. |
+| D | A history test's first turn was rescued as slow, so a second pod had part of its history. | After a measured pause, the set-up takes a new prompt, at most twice. |
 | E | A second attempt lost 250 ms, and was rescued. | As for B. b104c65 permitted it without a pause. |
 
 Repetitions of single tests, mostly with one CPU for each, found these:

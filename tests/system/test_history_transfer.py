@@ -34,7 +34,7 @@ def start_next_turn(cluster, turn, message_tokens=MESSAGE_TOKENS, **options):
     return cluster.start_completion(prompt=prompt, timeout_ms=TIMEOUT_MS, **options)
 
 
-def complete_first_turn(cluster, token_count=HISTORY_TOKENS):
+def complete_first_turn(cluster, pause_monitor, token_count=HISTORY_TOKENS):
     """Returns a turn that exactly one pod caches, and the decode worker that caches it.
 
     After CPU pauses, a gateway can rescue a turn as slow, which a second pod then caches in part.
@@ -44,6 +44,7 @@ def complete_first_turn(cluster, token_count=HISTORY_TOKENS):
         rescues = cluster.events.find("rescue", request_id=turn.request_id)
         if not rescues or rescues[0]["reason"] != "slow":
             break
+        assert pause_monitor.get_paused_ms(turn.sent_ms, rescues[0]["time_ms"]) > 0, rescues
     assert (turn.path, rescues) == ("transfer", []), turn
     return turn, cluster.get_decode_worker(turn)
 
@@ -88,9 +89,9 @@ def count_moved_bytes(cluster, turn, attempt):
 
 
 @for_each_sharding
-def test_turn_after_the_loss_of_its_pod_loads_its_history(start_cluster, sharding):
+def test_turn_after_the_loss_of_its_pod_loads_its_history(start_cluster, pause_monitor, sharding):
     cluster = start_cluster(**SETTINGS | sharding)
-    first_turn, worker = complete_first_turn(cluster)
+    first_turn, worker = complete_first_turn(cluster, pause_monitor)
     kill_holder(cluster, first_turn.pod)
 
     turn = start_next_turn(cluster, first_turn)
@@ -113,9 +114,9 @@ def test_turn_after_the_loss_of_its_pod_loads_its_history(start_cluster, shardin
 
 
 @for_each_sharding
-def test_second_attempt_loads_the_history(start_cluster, sharding):
+def test_second_attempt_loads_the_history(start_cluster, pause_monitor, sharding):
     cluster = start_cluster(**SETTINGS | sharding, pods=3, decode_workers=1)
-    first_turn, worker = complete_first_turn(cluster)
+    first_turn, worker = complete_first_turn(cluster, pause_monitor)
     # So the second attempt's pod lacks the history, wherever the gateway places the first.
     kill_holder(cluster, first_turn.pod)
     turn = start_next_turn(cluster, first_turn, 30_000 * cluster.settings["ranks_per_pod"])
@@ -129,10 +130,10 @@ def test_second_attempt_loads_the_history(start_cluster, sharding):
 
 
 @pytest.mark.parametrize("action", ["kill", "pause", "freeze_data", "corrupt_data", "partition"])
-def test_failure_of_the_source_during_a_load_keeps_the_output(start_cluster, action):
+def test_failure_of_the_source_during_a_load_keeps_the_output(start_cluster, pause_monitor, action):
     cluster = start_cluster(**SETTINGS)
     history_tokens = 40_000
-    first_turn, worker = complete_first_turn(cluster, history_tokens)
+    first_turn, worker = complete_first_turn(cluster, pause_monitor, history_tokens)
     kill_holder(cluster, first_turn.pod)
     # The load takes 3 s, which is still less than computing the history.
     bytes_per_second = history_tokens * KV_BYTES_PER_TOKEN // 3
@@ -156,9 +157,9 @@ def test_failure_of_the_source_during_a_load_keeps_the_output(start_cluster, act
 
 
 @for_each_sharding
-def test_draining_pod_offers_its_history(start_cluster, sharding):
+def test_draining_pod_offers_its_history(start_cluster, pause_monitor, sharding):
     cluster = start_cluster(**SETTINGS | sharding)
-    first_turn, worker = complete_first_turn(cluster)
+    first_turn, worker = complete_first_turn(cluster, pause_monitor)
     other_pod = "pod/1" if first_turn.pod == "pod/0" else "pod/0"
     for target in (worker, other_pod):
         kill_holder(cluster, target)
@@ -177,9 +178,9 @@ def test_draining_pod_offers_its_history(start_cluster, sharding):
     cluster.assert_promises()
 
 
-def test_draining_decode_worker_offers_its_history(start_cluster):
+def test_draining_decode_worker_offers_its_history(start_cluster, pause_monitor):
     cluster = start_cluster(**SETTINGS)
-    first_turn, worker = complete_first_turn(cluster)
+    first_turn, worker = complete_first_turn(cluster, pause_monitor)
     long_requests = []
 
     # A long response keeps the worker running during its drain. It shares no prefix with the
@@ -203,9 +204,9 @@ def test_draining_decode_worker_offers_its_history(start_cluster):
     cluster.assert_promises()
 
 
-def test_history_is_computed_again_if_its_transfer_is_off(start_cluster):
+def test_history_is_computed_again_if_its_transfer_is_off(start_cluster, pause_monitor):
     cluster = start_cluster(**SETTINGS, history_transfer="off", decode_workers=1)
-    first_turn, _ = complete_first_turn(cluster)
+    first_turn, _ = complete_first_turn(cluster, pause_monitor)
     kill_holder(cluster, first_turn.pod)
 
     turn = start_next_turn(cluster, first_turn, HISTORY_TOKENS)

@@ -201,7 +201,7 @@ def test_full_socket_to_a_paused_pod_delays_no_stream_or_other_transfer(
         silence_timeout_ms=1500,
         heartbeat_timeout_ms=1500,
         # The gateway can hold new requests until those timeouts end.
-        max_queue_wait_ms=60_000,
+        max_queue_wait_ms=3000,
     )
     # Each takes over 390 kB on the wire, so the first to pod/0 fills a limited buffer.
     prompt = create_prompt(131_072)

@@ -18,8 +18,6 @@ if TYPE_CHECKING:
 
 # The bound on both a transfer without progress and a transfer start after a verdict.
 PROMISE_MS = 2000
-# How often a gateway may move a second attempt to a rank that would finish sooner.
-MAX_MOVE_COUNT = 2
 RELEASE_PROOFS = {"unread", "acknowledged", "copied", "revoked", "detached"}
 
 
@@ -47,22 +45,22 @@ def assert_fell_back(
 
     A gateway moves a second attempt whose rank has met a CPU pause: at its arrival as
     `prefill_refused`, or later as `slow`. Only a pause that `pause_monitor` has measured permits
-    such moves, and they count towards `limit_ms`.
+    one such move, which counts towards `limit_ms`.
     """
     cluster.assert_succeeded(completion)
     request_id = completion.request_id
     cluster.events.wait_for("fallback", request_id=request_id)
     first_token = cluster.events.wait_for("first_token", request_id=request_id)
     fallback, *moves = cluster.events.find("fallback", request_id=request_id)
-    assert len(moves) <= MAX_MOVE_COUNT, moves
+    assert len(moves) <= 1, moves
     for move in moves:
         assert move["reason"] in ("prefill_refused", "slow"), move
         assert pause_monitor, move
         assert pause_monitor.get_paused_ms(completion.sent_ms, move["time_ms"]) > 0, move
+    second_attempts = cluster.events.find("second_attempt", request_id=request_id)
+    assert all(each["host"] != fallback["host"] for each in second_attempts), second_attempts
     if completion.path != "local_prefill":
-        second_attempts = cluster.events.find("second_attempt", request_id=request_id)
         assert len(second_attempts) == 1 + len(moves), second_attempts
-        assert fallback["host"] not in {each["host"] for each in second_attempts}, second_attempts
         assert first_token["attempt"] == second_attempts[-1]["attempt"] != fallback["attempt"]
     for event in (fallback, *moves):
         assert 0 <= event["time_ms"] - fault_ms <= limit_ms, event

@@ -50,7 +50,11 @@ Each run of the system tests had two CPUs for one test at a time, and took 22 to
 | System, one gateway thread | 4106 | The same | 0 of 458 |
 | Connector with vLLM 0.36, one CPU | 4107 | The same | 0 of 776 |
 | Python module, one CPU | 4108 | The same | 0 of 188 |
-| Nine unit suites, among them all with real sockets, one CPU | 4109 | 7201f8f | 0 of 627 |
+| Nine unit suites, one CPU | 4109 | 7201f8f | 0 of 627 |
+| System, two tests at once on four CPUs | 4110 | 3049e4f, with narrower allowances for B, D and E | 5 of the first 252 |
+
+A benchmark of the trackers saturated the CPUs of the last run too, by mistake, so it was stopped. Healthy pods were rescued as slow there, and in 2 of 69 tests
+beside that benchmark without stolen time. **So only two seeds have passed, not three,** and both before the allowances were narrowed and before some changes of placement.
 
 The package, chart, RDMA, mutation and sanitizer suites did not run this way.
 
@@ -67,11 +71,12 @@ Repetitions of single tests, mostly with one CPU for each, found these:
 | Test | Failed | Cause |
 |---|---|---|
 | The history tests | 3 of 26 | One refusal, because local prefill of the longest prompt needed 375 s of its timeout of 600 s, which is now 6,000 s. Two were rescues of the later turn: **the rest of C remains.** |
-| [The full socket](bugs/full-socket-test-counted-any-fallback.md) | 2 of 113, none in its set-up | One request waited longer than `max_queue_wait_ms` behind the test's long timeouts, so that is raised too. One got `decode_reserve` after a pause within a step of 13 ms: **that known issue remains.** |
+| [The full socket](bugs/full-socket-test-counted-any-fallback.md) | 2 of 133, none in its set-up | One request waited longer than `max_queue_wait_ms` behind the test's long timeouts, so that is raised too. One got `decode_reserve` after a pause within a step of 13 ms: **that known issue remains.** |
 | The longest prompt; ignored fields | 0 of 30; 0 of 72 | |
 | `test_paired_run_counts...[on]` | 0 of 99 | Not found. It needs an affected turn of the killed decode worker, and had as few as 3. |
 | `test_failover_stays_within_the_model` | 0 of 215 | Not found. |
 | `test_slow_steps_of_a_new_adapter...` | 0 of 60, with up to 60% stolen | Not found. By reading, a pause of 0.7 s in its second step would do it. |
+| `test_mock_llm_d_sidecar...[2-None]`, with real vLLM and not in CI | Not run | By reading, the second instance can finish its prefill before the test has seen the request and paused it. |
 
 ## Wrong guess
 Steps of 819 ms should have made the history tests immune, because a gateway tolerates a quarter of a step. They passed on one CPU, and were much worse on two:

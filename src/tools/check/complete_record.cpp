@@ -154,8 +154,11 @@ void check_requests(const Evidence& evidence, Findings& findings) {
     if (request.status != 200) continue;
     const std::string_view state_event = request.path == "transfer" ? "transfer_start" : "fallback";
     const Interval interval{request.sent_ms, request.end_ms};
+    // An admitted stream gets its status after a long wait even without a token.
+    const bool has_state = request.token_count > 0 || request.outcome == "completed";
     for (const std::string_view name :
          std::array<std::string_view, 3>{"request", "first_token", state_event}) {
+      if (!has_state && name != "request") continue;
       if (history.events.find_event(name) == nullptr &&
           !may_have_lost_event(evidence,
                                name == "request" ? evidence.list_gateways(history)

@@ -64,6 +64,13 @@ TEST_F(CompleteRecordTest, RequiresTheFirstTokenEventOfACancelledStream) {
   EXPECT_THAT(list_violations(), ElementsAre("complete_record: missing_event"));
 }
 
+TEST_F(CompleteRecordTest, RequiresNoFirstTokenEventOfAStreamThatGotOnlyItsStatus) {
+  remove_events("first_token");
+  get_request().outcome = "cancelled";
+  get_request().token_count = 0;
+  EXPECT_THAT(list_violations(), IsEmpty());
+}
+
 TEST_F(CompleteRecordTest, AcceptsEventThatKilledNodeCouldNotWrite) {
   remove_events("first_token");
   FaultRecord& kill = add_fault("kill", "decode/0", 9000);

@@ -31,6 +31,7 @@ Every tester, reviewer and developer in these files is a language model. The *ta
 - [A wrong history must change the fake model's text](fake-history-state.md)
 - [History loads inside vLLM](vllm-history-loads.md)
 - [Restoring the second copy of a history](history-copies.md)
+- [Caches that hold only a part of the sessions](partial-caches.md)
 - [The estimate of a route on real vLLM](route-estimate.md)
 - [Ten fault kinds on real vLLM, and the phases of their delay](vllm-fault-phases.md)
 - [The slowest requests in flight, with real step times](slowest-requests.md)

@@ -1,10 +1,87 @@
 # Where the time goes
 
+## The final runs: 7acf015
+
+The runs alternated with 7201f8f on a virtual machine with 32 cores, with default settings and the new seeds 1101, 1102 and 1103. No output was wrong in any run.
+Devices are timed and bytes are scaled, so only the rows with *real links* say anything about a network.
+
+    kvhandoff bench --scenario scenarios/NAME.json --seed SEED --output-dir out
+    kvhandoff bench --scenario scenarios/agents_pod_loss.json --seed SEED --no-faults --output-dir baseline
+    kvhandoff report out --baseline-report baseline/report.json
+
+### The brief's fleet
+
+Each run of `timed_fleet.json` was alone, and completed its 256,000 requests without a refusal, violation or false verdict.
+
+| Fault goodput, % | 7201f8f, by seed | 7acf015, by seed | 7acf015, pooled |
+|---|---|---|---|
+| Killed pod | 95.7; 97.0; 94.7 | 97.3; 94.1; 95.9 | 95.8 of 1,131 |
+| Silent kill | 96.6; 98.4; 97.8 | 98.0; 96.7; 97.0 | 97.2 of 899 |
+| Paused pod | 97.7; 97.1; 97.1 | 97.7; 97.9; 97.5 | 97.7 of 1,169 |
+| Partitioned host | 97.2; 97.3; 98.0 | 98.1; 97.4; 97.9 | 97.8 of 1,116 |
+| Frozen data path | 99.8; 99.8; 100.0 | 100.0; 100.0; 100.0 | 100.0 of 1,655 |
+| Slow link | 98.8; 98.6; 98.0 | 98.3; 98.0; 99.7 | 98.6 of 1,257 |
+| MTU black hole | 97.3; 32.3; 96.6 | 98.4; 98.0; 97.4 | 97.9 of 1,073 |
+| Slow compute | 98.1; 98.4; 97.6 | 97.2; 98.3; 98.4 | 98.0 of 1,027 |
+| Repeated pauses | 100.0; 99.4; 99.7 | 99.7; 99.4; 100.0 | 99.7 of 1,044 |
+| A quarter of the hosts | 96.6; 90.9; 97.2 | 97.2; 97.4; 96.5 | 97.0 of 1,311 |
+| Rescued misses: after a second fault, by local prefill, other | 49, 20, 11; 71, 40, 391; 59, 21, 10 | 36, 5, 11; 55, 7, 8; 36, 13, 11 | 127, 25, 30 |
+| CPU-seconds withheld | 3; **503**; 3 | 3; 3; 3 | |
+
+**Eight of ten kinds miss 99%, and no kind has changed beyond its noise.** 70% of the rescued misses were hit by a second fault, because this scenario kills or
+pauses a pod every 200 to 400 ms. On a quarter of the fleet, the local prefills were the longest prompts, whose 10 s timeout leaves no time for a second attempt
+and a further fallback.
+
+### Agents
+
+Five runs shared the machine. **With seeds 1101 and 1103, the hypervisor withheld 2,200 and 1,200 CPU-seconds, and those runs are void.** They refused 1 to 61% of
+the requests, even without a fault, and each had 36 to 172 false verdicts. With seed 1101, six requests failed and `check` reported 22 to 43 violations in each
+run; with seed 1103, one in the roll. Their records were not kept. Their session goodput for a lost pod was 23% and 80%.
+
+So each row has one run there. The further seeds ran on 6 CPUs of a busy guest, with development builds from 6d8299d on. None of these had a failed request, violation or false verdict.
+
+| Loss | Seed | Affected turns within 1 s | Median paired wait, ms | Other turns | Refused | Withheld, s |
+|---|---|---|---|---|---|---|
+| A pod, 7201f8f | 1101; 801 | 98.8% of 481; 98.2% of 437 | 8; 22 | 99.9% | 0; 1 | 23; 16 |
+| A pod | 1102; 801 | **98.7% of 452; 98.6% of 430** | 26; 94 | 99.9% | 0 | 44; 4 |
+| A decode worker | 1102 | 100% of 375 | 15 | 99.9% | 0 | 44 |
+| A quarter of the pods | 1102; 801 | 96.5% of 433; 96.8% of 493 | 48; 65 | 99.9% | 0 | 44; 27 |
+| Every node in turn | 1102; 901 | 98.0% of 2,545; 98.1% of 2,648. Of all turns, 99.6%; 99.7% | 80; 120 | 99.8%; 99.9% | 11; 1 | 44; 9 |
+| Real links, a pod | 1102; 904 | **95.6% of 431; 94.5% of 436** | **107; 137** | 99.6% | 0 | 36; 6 |
+| Real links, a decode worker | 1102; 904 | **87.7% of 413; 84.6% of 369** | **177; 148** | 99.7%; 99.6% | 0 | 36; 2 |
+| Partial caches, a pod | 905 | **48% of 379** | **1,185** | 97.6% | 40 | 2 |
+| Partial caches, a decode worker | 905 | **94.9% of 410** | 45 | 98.7% | 10 | 2 |
+
+*Real links* limit each node to 25 GB/s at 128 KiB a token, in the baseline too. *Partial caches* have 1,200,000 tokens; [partial-caches.md](partial-caches.md) explains both.
+The roll's one refusal with seed 901 reached a gateway before it was ready; the 11 were not examined.
+
+| Without a fault | This code | Strict affinity |
+|---|---|---|
+| `agents_cold_start` at half size, seed 903: timely turns of 9,457 | 9,440 | 9,251 |
+| `agents_small_caches`, the same | **7,917** | 7,929 |
+| `chat_conversations`, seeds 1101 and 1102: computed over new tokens | **1.055; 1.058** | |
+
+| A pod's loss, seed 1102: median; mean; slowest, in ms | All 22,147 turns | The affected turns |
+|---|---|---|
+| **TTFT** | 242; 384; 2,287 | 289; 461; 7,092 |
+| Its limit | 142; 281; 1,439 | 161; 274; 3,679 |
+| Attempts that failed, with their detection | 0; 1; 75 | 0; 47; 2,296 |
+| History load | 8; 21; 50 | 33; 42; 20 |
+| Queue for a device | 10; 41; 524 | 0; 46; 1,054 |
+| Prefill, with the steps that interrupt it | 153; 295; 1,593 | 175; 295; 3,685 |
+| The other phases: mean | 26 | 31 |
+
+The five runs shared the CPUs, which probably explains why loads and the other phases took longer than in the next section. A kill was detected after a median of 28 ms,
+45 of the 46 requests in flight had at most 500 ms added, and a restarted pod served a transfer after a median of 337 ms.
+Ranks computed for 63% of the time, and decode devices spent 1.3% on prefill.
+
+**The limit is still the lost progress of a long prefill:** nearly all misses after the loss of pods were first turns whose attempt a kill had discarded.
+
 ## Agents on a new seed: 227d107
 
 These are three runs of the next section's commands with `--seed 801`, each beside its own baseline on the other 16 cores. The load is 61%.
 None of the six had a wrong output, failed request, violation or false verdict. **Run 3 and the baseline of run 2 each refused one of 25,252 requests.**
-Their records were not kept, so the cause is unknown. The hypervisor withheld 8, 2 and 2 CPU-seconds.
+Their records were not kept; a later run showed [the cause](bugs/refusals-beside-idle-ranks.md). The hypervisor withheld 8, 2 and 2 CPU-seconds.
 The limit and the units are as in the next section, and these runs too say nothing about a real network.
 
 | Median; mean; slowest | Run 1 | Run 2 | Run 3 |

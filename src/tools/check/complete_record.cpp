@@ -156,9 +156,9 @@ void check_requests(const Evidence& evidence, Findings& findings) {
     const Interval interval{request.sent_ms, request.end_ms};
     // An admitted stream gets its status after a long wait even without a token.
     const bool has_state = request.token_count > 0 || request.outcome == "completed";
+    using Names = std::vector<std::string_view>;
     for (const std::string_view name :
-         std::array<std::string_view, 3>{"request", "first_token", state_event}) {
-      if (!has_state && name != "request") continue;
+         has_state ? Names{"request", "first_token", state_event} : Names{"request", "admit"}) {
       if (history.events.find_event(name) == nullptr &&
           !may_have_lost_event(evidence,
                                name == "request" ? evidence.list_gateways(history)

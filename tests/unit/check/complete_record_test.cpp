@@ -69,6 +69,9 @@ TEST_F(CompleteRecordTest, RequiresNoFirstTokenEventOfAStreamThatGotOnlyItsStatu
   get_request().outcome = "cancelled";
   get_request().token_count = 0;
   EXPECT_THAT(list_violations(), IsEmpty());
+  remove_events("admit");
+  remove_events("decode_end");
+  EXPECT_THAT(list_violations(), Contains("complete_record: missing_event"));
 }
 
 TEST_F(CompleteRecordTest, AcceptsEventThatKilledNodeCouldNotWrite) {

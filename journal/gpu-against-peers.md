@@ -38,7 +38,7 @@ It reaches 52 to 69% of the faster bare loop with the same four connections.
 The prototype saves 4.5 ms of a 51 ms prompt, and about half of the CPU time. That would meet the target of 5 ms. It would not meet 0.35 CPU-seconds per GB,
 because the bare loop alone needs 0.38 on this machine. Its gain is not the kernel's alone: it also has no framing, acknowledgements, leases or Python.
 
-**The kernel is not built,** although these figures favour it. It changes what a checksum covers, and its fault tests need repeated runs on a GPU, which we could not get.
+**The kernel is not built,** although these figures favour it. It changes what a checksum covers, and its fault tests need repeated runs on a GPU, which we did not have at hand.
 Between hosts the link comes first: 300 MiB take 25 ms at 100 Gbit/s, which hides behind the prefill either way.
 
 ## Wrong guesses

@@ -44,3 +44,7 @@ Between hosts the link comes first: 300 MiB take 25 ms at 100 Gbit/s, which hide
 ## Wrong guesses
 - We had estimated 22 to 45 GB/s for TCP on 4 to 8 connections. It is 13 to 22.
 - We had expected splicing to beat copying. On this Xeon it saves CPU time, and is slower.
+
+## Host memory, for comparison
+docs/benchmarks.md has a series of `compare_peers.py` on idle CPUs, with f2e48db. An earlier one shared two of its eight CPUs with a test that took 30% of their time.
+With 2 MiB pages, kvhandoff, NIXL and Mooncake then moved 14.1, 9.5 and 12.0 GB/s, or 2.78, 1.80 and 1.75 GB per CPU-second. With 64 KiB pages, they moved 12.1, 8.9 and 5.0, or 2.24, 1.43 and 0.82.

@@ -3,7 +3,7 @@
 ## Problem
 
 The rules for rescues, outliers and placement had been tuned in the simulator and on loopback. We ran them with
-8 gateways on 24 machines, and with 32 on 144. [Benchmarks](../docs/benchmarks.md#real-machines-and-long-runs) has the
+8 gateways on 24 machines, and with 32 on 144. docs/benchmarks.md of commit 7201f8f has the
 set-ups and the results, and [an earlier entry](real-machines.md) those of 0.2.0. Six copies of the small fleet ran
 at once, so variants below ran on different machines and seeds.
 

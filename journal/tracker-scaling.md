@@ -143,3 +143,8 @@ At 640 pods we found no quiet machine: the hypervisor withheld 300 to 630 CPU-se
 | Cold start, s | over 20; 7.6; over 20 | 6.4; 6.3; over 20 | 12.5; 8.1; 5.8 |
 | Restart of one tracker, s | 5.9 | 5.2; 10.0 | 18.6; 9.0; 9.6 |
 | Restarts in which leases ended | 0 of 1 | **1 of 2** | 0 of 3 |
+
+Later runs of f2e48db had 22 vCPUs, four of which lost 30% of their time to another test. With two groups, three runs started in 2.3 to 2.5 s and restarted a tracker in 2.1 to 2.9 s, and no lease ended.
+**With three groups and history loads, none of three runs had started after 20 s.** Neither had two runs of 7201f8f, so the fixes are not the cause.
+The trackers stayed at 0.97 cores and sent 37 to 59 GB, so a start without slack still repeats its work.
+On 28 idle vCPUs, the same fleet started in 4.1, 4.5 and 4.0 s with 4.3 GB, and restarted a tracker in 3.2, 3.9 and 3.5 s. No lease ended.

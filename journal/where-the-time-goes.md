@@ -9,7 +9,7 @@ Devices are timed and bytes are scaled, so only the rows with *real links* say a
     kvhandoff bench --scenario scenarios/agents_pod_loss.json --seed SEED --no-faults --output-dir baseline
     kvhandoff report out --baseline-report baseline/report.json
 
-### The brief's fleet
+### The target fleet
 
 Each run of `timed_fleet.json` was alone, and completed its 256,000 requests without a refusal, violation or false verdict.
 

@@ -1,6 +1,6 @@
 """Measures whether a cluster amplifies a disturbance. It prints one line of JSON for each case.
 
-The fleet's cases need 32 cores. docs/benchmarks.md describes the cases and has their figures.
+The fleet's cases need 32 cores. journal/overdue-limit.md has figures of the overload cases.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """Replays the conversations of compare.py on 64 fake pods behind 8 gateways, and kills a host.
 
-It needs 8 CPUs, and no vLLM. docs/benchmarks.md has its results.
+It needs 8 CPUs, and no vLLM.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Derives each turn's figures from the record of a trial. docs/benchmarks.md defines them."""
+"""Derives each turn's figures from the record of a trial. docs/bench.md defines the terms."""
 
 import math
 from collections.abc import Iterator

@@ -26,6 +26,8 @@ def test_router_gets_a_handoff_while_a_pod_runs_and_none_after_it_dies(start_rol
     cluster.start_decode_worker(1, api_port=DECODE_API_PORT)
     cluster.start_gateway(1, proxy_port=proxy_port)
     cluster.wait_until_ready("pod/0")
+    # The router names decode/1, which loads only once it has a lease for the pod.
+    cluster.events.wait_for("view", node="decode/1", pod="pod/0", verdict="healthy")
     expected_gauges = {"kvhandoff_prefill_instances": 1, "kvhandoff_connected_workers": 2}
     wait_until(
         lambda: expected_gauges.items() <= cluster.get_metrics("gateway/1").items(), "the instances"

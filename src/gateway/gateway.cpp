@@ -39,12 +39,11 @@ class FleetGateway final : public Gateway {
                          std::bind_front(&FleetGateway::forward_to_decode, this, runs_model));
       }
     };
-    add_forwarded_routes("GET",
-                         std::array{"/v1/models", "/v1/models/*", "/version", "/tokenizer_info",
-                                    "/ping", "/inference/v1/render_fingerprint"},
-                         /*runs_model=*/false);
-    server.add_route("GET", "/health_generate", http::Access::kPublic,
-                     std::bind_front(&FleetGateway::forward_to_decode, this, /*runs_model=*/false));
+    add_forwarded_routes(
+        "GET",
+        std::array{"/v1/models", "/v1/models/*", "/version", "/tokenizer_info", "/ping",
+                   "/health_generate", "/inference/v1/render_fingerprint"},
+        /*runs_model=*/false);
     add_forwarded_routes("POST", kRenderingPaths, /*runs_model=*/false);
     add_forwarded_routes("POST", kExecutionPaths, /*runs_model=*/true);
     // Clients of vLLM call it before their first request.

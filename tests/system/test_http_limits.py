@@ -68,11 +68,11 @@ def test_clients_that_stop_sending_or_reading_harm_no_other(shared_cluster):
 
 def test_api_key_protects_all_but_the_health_routes(start_cluster, secret_file):
     cluster = start_cluster(api_key_file=secret_file)
-    paths = ["/healthz", "/readyz", "/metrics", "/v1/models"]
+    paths = ["/health", "/healthz", "/readyz", "/metrics", "/v1/models", "/health_generate"]
     statuses = [fetch_text(cluster.gateways[0] + path)[0] for path in paths]
     body = b'{"prompt":"a","max_tokens":1}'
 
-    assert statuses == [200, 200, 401, 401]
+    assert statuses == [200, 200, 200, 401, 401, 401]
     assert post_bytes(cluster, body)[0].status == 401
     cluster.events.assert_absent("request")
     authorization = {"Authorization": f"Bearer {secret_file.read_text()}"}

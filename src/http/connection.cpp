@@ -104,6 +104,7 @@ void Connection::parse_input(std::string_view input) {
 void Connection::parse_request(std::string_view& input) {
   if (!reader_) {
     reader_.emplace(context_.options.max_header_bytes, context_.options.max_body_bytes);
+    reader_->get_request()->start_time = context_.runtime.get_time();
     start_request_timeout(context_.options.header_timeout, "header");
   }
   if (!reader_->is_header_done()) {

@@ -5,6 +5,7 @@
 #include <bit>
 #include <boost/endian/conversion.hpp>
 #include <boost/json/parser.hpp>
+#include <charconv>
 #include <tuple>
 
 #include "http/request_fields.h"
@@ -22,6 +23,7 @@ constexpr std::string_view kWhitespace = " \t\r\n";
 constexpr std::size_t kMinSimdBodyBytes = 2048;
 constexpr std::size_t kWordBytes = 8;
 constexpr std::size_t kBlockBytes = 64;
+constexpr std::size_t kMaxDigitCount = 10;
 /// Multiplying a byte by this repeats it in each byte of a word.
 constexpr std::uint64_t kEachByte = 0x0101010101010101;
 
@@ -57,6 +59,22 @@ std::optional<std::uint32_t> parse_digits(const char* digits, std::size_t digit_
   word = (word * 10 + (word >> 8U)) & 0x00FF00FF00FF00FF;
   word = (word * 100 + (word >> 16U)) & 0x0000FFFF0000FFFF;
   return static_cast<std::uint32_t>(word * 10'000 + (word >> 32U));
+}
+
+/// Writes `value` in decimal, and returns the end of its digits. It may overwrite `kMaxDigitCount`
+/// bytes. Token ids differ in length at random, so a branch on the length would be mispredicted.
+char* write_digits(std::uint32_t value, char* output) {
+  if (value >= 100'000'000) return std::to_chars(output, output + kMaxDigitCount, value).ptr;
+  // Each step splits numbers of 8, 4 and 2 digits. The products divide by 100 and by 10.
+  std::uint64_t word = value / 10'000 | std::uint64_t{value % 10'000} << 32U;
+  const std::uint64_t hundreds = (word * 10'486 >> 20U) & 0x0000007F0000007F;
+  word = hundreds | (word - 100 * hundreds) << 16U;
+  const std::uint64_t tens = (word * 103 >> 10U) & 0x000F000F000F000F;
+  word = tens | (word - 10 * tens) << 8U;
+  const auto zero_count = static_cast<unsigned>(std::countr_zero(word | 1ULL << 56U)) / 8;
+  boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(output),
+                                  (word | '0' * kEachByte) >> 8 * zero_count);
+  return output + kWordBytes - zero_count;
 }
 
 bool consume_character(std::string_view& text, char character) {
@@ -144,6 +162,27 @@ std::optional<std::vector<std::uint32_t>> consume_token_ids(std::string_view& te
   }
   text = rest.substr(end_offset + 1);
   return token_ids;
+}
+
+void append_token_ids(std::span<const std::uint32_t> token_ids, std::string& text) {
+  constexpr std::size_t kBatchSize = 512;
+  const std::size_t max_id_bytes =
+      token_ids.empty() ? 0 : std::to_string(std::ranges::max(token_ids)).size() + 1;
+  text.reserve(text.size() + token_ids.size() * max_id_bytes + kBlockBytes);
+  text += '[';
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init)
+  std::array<char, kBatchSize*(kMaxDigitCount + 1)> buffer;
+  for (std::size_t begin = 0; begin < token_ids.size(); begin += kBatchSize) {
+    char* end = buffer.data();
+    for (const std::uint32_t token_id :
+         token_ids.subspan(begin, std::min(kBatchSize, token_ids.size() - begin))) {
+      end = write_digits(token_id, end);
+      *end++ = ',';
+    }
+    text.append(buffer.data(), end);
+  }
+  if (!token_ids.empty()) text.pop_back();
+  text += ']';
 }
 
 }  // namespace kvhandoff::http

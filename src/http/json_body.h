@@ -4,6 +4,7 @@
 #include <boost/json/object.hpp>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -34,5 +35,8 @@ inline constexpr std::size_t kJsonPaddingBytes = 64;
 /// space before each, removes it from `text` and returns its elements. Any other value needs the
 /// general parser.
 [[nodiscard]] std::optional<std::vector<std::uint32_t>> consume_token_ids(std::string_view& text);
+
+/// Appends `token_ids` to `text` as a JSON array.
+void append_token_ids(std::span<const std::uint32_t> token_ids, std::string& text);
 
 }  // namespace kvhandoff::http

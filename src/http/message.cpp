@@ -3,6 +3,7 @@
 #include <boost/beast/core/string.hpp>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
+#include <utility>
 
 namespace kvhandoff::http {
 namespace {
@@ -18,6 +19,16 @@ const char* get_error_type(unsigned status) {
 SharedText share_text(std::string text) {
   const auto owner = std::make_shared<const std::string>(std::move(text));
   return {owner, *owner};
+}
+
+void Request::append_body(const SharedText& part) {
+  constexpr std::size_t kMinSharedBytes = std::size_t{16} << 10;
+  if (part.text.size() < kMinSharedBytes) {
+    body += part.text;
+    return;
+  }
+  body_prefix.push_back(share_text(std::exchange(body, {})));
+  body_prefix.push_back(part);
 }
 
 SharedText Request::share_body() const {

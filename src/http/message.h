@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "kvhandoff/types.h"
+
 namespace kvhandoff {
 class Runtime;
 }  // namespace kvhandoff
@@ -42,7 +44,11 @@ struct Request {
   /// A `Server` sets it to the one of `ServerOptions::relay_threads` that has the connection. A
   /// client from `create_relayed_client` runs the exchange there. Null means the caller's thread.
   Runtime* relay_thread = nullptr;
+  /// A `Server` sets it to the time at which it read the request's first byte.
+  TimePoint start_time{};
 
+  /// Copies a short `part` to `body`, and shares a long one, which needs an owner.
+  void append_body(const SharedText& part);
   [[nodiscard]] SharedText share_body() const;
   /// Includes `body_prefix`.
   [[nodiscard]] std::size_t count_body_bytes() const;

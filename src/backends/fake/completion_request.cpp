@@ -210,11 +210,27 @@ void split_resumed_tokens(const json::value& count, CompletionRequest& request) 
   prompt.resize(prompt.size() - *token_count);
 }
 
-void read_transfer_parameters(const json::object& parameters, CompletionRequest& request) {
+/// A gateway starts the body of a resumed chat with its token ids. Parses those without a JSON
+/// value for each, and leaves an empty array. `body` then refers to `storage`.
+Tokens remove_resumed_prompt(std::string_view& body, std::string& storage) {
+  constexpr std::string_view kPrefix = R"({"kv_transfer_params":{"prompt_token_ids":)";
+  if (!body.starts_with(kPrefix)) return {};
+  std::string_view suffix = body.substr(kPrefix.size());
+  std::optional<Tokens> tokens = http::consume_token_ids(suffix);
+  if (!tokens) return {};
+  body = storage.append(kPrefix).append("[]").append(suffix);
+  return std::move(*tokens);
+}
+
+void read_transfer_parameters(const json::object& parameters, Tokens resumed_prompt,
+                              CompletionRequest& request) {
   const std::string path(kTransferPath);
   const json::value* ids = find_field(parameters, "prompt_token_ids");
   if (ids != nullptr && request.kind == CompletionKind::kChat) {
-    request.prompts.front() = read_prompt(*ids, path + "prompt_token_ids");
+    const std::string field = path + "prompt_token_ids";
+    request.prompts.front() = *ids == json::array()
+                                  ? validate_token_ids(std::move(resumed_prompt), field)
+                                  : read_prompt(*ids, field);
   }
   if (const json::value* count = find_field(parameters, kResumedCountParameter)) {
     split_resumed_tokens(*count, request);
@@ -231,6 +247,8 @@ void read_transfer_parameters(const json::object& parameters, CompletionRequest&
 CompletionRequest parse_completion_request(std::string_view body,
                                            std::optional<CompletionKind> kind,
                                            std::span<const std::string_view> model_names) {
+  std::string shortened_body;
+  Tokens resumed_prompt = remove_resumed_prompt(body, shortened_body);
   json::monotonic_resource memory;
   http::JsonBody parsed = http::parse_json_body(body, &memory);
   const json::object& fields = parsed.fields;
@@ -250,7 +268,8 @@ CompletionRequest parse_completion_request(std::string_view body,
       .returns_token_ids = read_boolean(fields, "", "return_token_ids").value_or(false),
       .is_prompt_tokenized = is_prompt_tokenized};
   if (const json::value* parameters = find_field(fields, "kv_transfer_params")) {
-    read_transfer_parameters(require_object(*parameters, "kv_transfer_params"), request);
+    read_transfer_parameters(require_object(*parameters, "kv_transfer_params"),
+                             std::move(resumed_prompt), request);
   }
   for (std::size_t index = 0; index < request.prompts.size(); ++index) {
     check_prompt_length(request.prompts[index].size(), request.prompts.size() > 1

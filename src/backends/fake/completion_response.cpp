@@ -1,6 +1,5 @@
 #include "backends/fake/completion_response.h"
 
-#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <boost/json/serialize.hpp>
@@ -8,6 +7,7 @@
 
 #include "backends/fake/event_id.h"
 #include "backends/fake/tokenizer.h"
+#include "http/json_body.h"
 
 namespace kvhandoff::model {
 namespace {
@@ -44,21 +44,6 @@ std::string format_usage(const CompletionRequest& request) {
                                       {"total_tokens", prompt_count + completion_count}});
 }
 
-std::string format_prompt_member(std::span<const Token> prompt,
-                                 std::span<const Token> resumed_tokens) {
-  static_assert(kVocabularySize <= 1'000'000, "a token and its comma take at most 7 bytes");
-  std::string member = R"("prompt_token_ids":[)";
-  const std::size_t ids_offset = member.size();
-  member.append((prompt.size() + resumed_tokens.size()) * 7 + 1, ',');
-  char* end = member.data() + ids_offset;
-  for (const std::span<const Token> tokens : {prompt, resumed_tokens}) {
-    for (const Token token : tokens) end = fmt::format_to(end, FMT_COMPILE("{}"), token) + 1;
-  }
-  member.resize(end - 1 - member.data());
-  member += "],";
-  return member;
-}
-
 }  // namespace
 
 CompletionResponse::CompletionResponse(http::Responder& responder, const CompletionRequest& request,
@@ -76,10 +61,18 @@ CompletionResponse::CompletionResponse(http::Responder& responder, const Complet
       includes_event_ids_(request.includes_event_ids && request.prompts.size() == 1),
       returns_token_ids_(request.returns_token_ids),
       is_role_pending_(request.resumed_tokens.empty()) {
-  for (const std::vector<Token>& prompt : request.prompts) {
-    prompt_members_.push_back(
-        returns_token_ids_ ? format_prompt_member(prompt, request.resumed_tokens) : "");
-  }
+  if (!returns_token_ids_) return;
+  unsent_prompts_ = request.prompts;
+  std::vector<Token>& first_prompt = unsent_prompts_.front();
+  first_prompt.insert(first_prompt.end(), request.resumed_tokens.begin(),
+                      request.resumed_tokens.end());
+}
+
+void CompletionResponse::append_prompt_member(std::size_t choice_index, std::string& text) {
+  if (unsent_prompts_.empty()) return;
+  http::append_token_ids(unsent_prompts_[choice_index], text += R"("prompt_token_ids":)");
+  text += ',';
+  if (choice_index + 1 == unsent_prompts_.size()) unsent_prompts_.clear();
 }
 
 bool CompletionResponse::write_step(std::span<const Decoder> decoders) {
@@ -103,22 +96,22 @@ bool CompletionResponse::write_step(std::span<const Decoder> decoders) {
 // A chat has `prompt_token_ids` in the object, and a text has it in each choice.
 void CompletionResponse::append_token_event(std::size_t choice_index, Token token,
                                             std::string& events) {
-  const std::string prompt_member = std::exchange(prompt_members_[choice_index], {});
-  events.reserve(events.size() + prompt_member.size() + kEventBytes);
+  events.reserve(events.size() + kEventBytes);
   if (includes_event_ids_) {
     append_event_id(next_index_, stream_digest_, events += "id: ");
     events += '\n';
   }
   events.append("data: ").append(object_prefix_);
   if (is_chat_) {
-    events.append(prompt_member).append(R"("choices":[{"index":0,"delta":{)");
+    append_prompt_member(choice_index, events);
+    events += R"("choices":[{"index":0,"delta":{)";
     if (std::exchange(is_role_pending_, false)) events += R"("role":"assistant",)";
     append_token_text(token, events += R"("content":")");
     events += R"("},)";
   } else {
     append_integer(choice_index, events += R"("choices":[{"index":)");
     append_token_text(token, events += R"(,"text":")");
-    events.append(R"(",)").append(prompt_member);
+    append_prompt_member(choice_index, events += R"(",)");
   }
   events +=
       next_index_ + 1 == end_index_ ? R"("finish_reason":"length")" : R"("finish_reason":null)";
@@ -143,10 +136,13 @@ void CompletionResponse::write_events(std::string events, bool is_last) {
 }
 
 void CompletionResponse::send_completion(std::span<const Decoder> decoders) {
-  std::vector<std::string> choices;
-  for (const Decoder& decoder : decoders) {
+  std::string body = object_prefix_;
+  if (is_chat_) append_prompt_member(0, body);
+  body += R"("choices":[)";
+  for (std::size_t choice_index = 0; choice_index < decoders.size(); ++choice_index) {
+    const Decoder& decoder = decoders[choice_index];
     json::object choice{
-        {"index", choices.size()}, {"logprobs", nullptr}, {"finish_reason", "length"}};
+        {"index", choice_index}, {"logprobs", nullptr}, {"finish_reason", "length"}};
     const std::string text = generate_text(decoder, begin_index_, end_index_);
     if (is_chat_) {
       choice["message"] = json::object{{"role", "assistant"}, {"content", text}};
@@ -159,13 +155,11 @@ void CompletionResponse::send_completion(std::span<const Decoder> decoders) {
         token_ids.emplace_back(decoder.get_token(index));
       }
     }
-    choices.push_back(
-        json::serialize(choice).insert(1, is_chat_ ? "" : prompt_members_[choices.size()]));
+    append_prompt_member(choice_index, body += choice_index == 0 ? "{" : ",{");
+    body.append(json::serialize(choice), 1);
   }
-  responder_.send_response(
-      {.body =
-           fmt::format(R"({}{}"choices":[{}],"usage":{}}})", object_prefix_,
-                       is_chat_ ? prompt_members_.front() : "", fmt::join(choices, ","), usage_)});
+  body.append(R"(],"usage":)").append(usage_) += '}';
+  responder_.send_response({.body = std::move(body)});
 }
 
 void CompletionResponse::send_transfer_parameters(const json::object& parameters) {

@@ -24,13 +24,14 @@ class CompletionResponse {
   void prefetch_state() const {
     __builtin_prefetch(&responder_);
     http::prefetch_memory(object_prefix_.data());
-    __builtin_prefetch(prompt_members_.data());
   }
   /// Ends the response without output, as a prefill instance does.
   void send_transfer_parameters(const boost::json::object& parameters);
   void send_error(const http::RequestError& error);
 
  private:
+  /// Appends `prompt_token_ids` and a comma, if that member is due. Choices come in order.
+  void append_prompt_member(std::size_t choice_index, std::string& text);
   /// Builds no JSON value, as this runs for every token.
   void append_token_event(std::size_t choice_index, Token token, std::string& events);
   void write_events(std::string events, bool is_last);
@@ -40,8 +41,9 @@ class CompletionResponse {
   /// The JSON text that starts every object of the response, up to its last comma.
   std::string object_prefix_;
   std::string usage_;
-  /// For each choice, the member `prompt_token_ids` and a comma, if it is requested and not sent.
-  std::vector<std::string> prompt_members_;
+  /// One for each choice, if they are requested and not sent. They are formatted with the first
+  /// output, so that an attempt which is refused or cancelled does not pay for that.
+  std::vector<std::vector<Token>> unsent_prompts_;
   Digest stream_digest_;
   std::uint32_t begin_index_;
   std::uint32_t next_index_;

@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/beast/core/string.hpp>
 #include <boost/json/monotonic_resource.hpp>
+#include <boost/json/serialize.hpp>
 #include <cstring>
 
 #include "gateway/openai/python_json.h"
@@ -20,6 +21,21 @@ using namespace std::string_view_literals;
 
 /// The gateway's own thread sends a shorter body for less than it takes to wake a relay thread.
 constexpr std::size_t kMinRelayedBodyBytes = std::size_t{64} << 10;
+/// About 300 members. Each request to an engine copies the index, which can exceed the body.
+constexpr std::size_t kMaxMemberIndexBytes = std::size_t{20} << 10;
+/// The members that a request to an engine may lack, or have with another value.
+constexpr std::array kEditedFields = {kTransferParameters,
+                                      kEncoderTransferParameters,
+                                      "max_completion_tokens"sv,
+                                      "max_output_tokens"sv,
+                                      "max_tokens"sv,
+                                      "messages"sv,
+                                      "min_tokens"sv,
+                                      "prompt"sv,
+                                      "return_token_ids"sv,
+                                      "store"sv,
+                                      "stream"sv,
+                                      "stream_options"sv};
 /// For these fields 0 is a value, and not the same as null.
 constexpr std::array kFieldsWithZeroValue = {"logprobs"sv, "prompt_logprobs"sv, "seed"sv};
 constexpr std::array kFalseStrings = {"0"sv, "f"sv, "false"sv, "n"sv, "no"sv, "off"sv};
@@ -133,14 +149,15 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
                              bool hashes_prefixes, json::object router_parameters)
     : path_(request.path),
       headers_(select_forwarded_headers(request)),
-      body_(request.share_body()),
       relay_thread_(request.relay_thread),
-      router_parameters_(std::move(router_parameters)) {
-  const std::unique_lock lock = lock_dense_body(body_.text);
-  json::monotonic_resource memory(body_.text.size() + body_.text.size() / 4);
-  const bool is_shared = body_.text.data() == request.body.data();
+      router_parameters_(std::move(router_parameters)),
+      body_bytes_(request.body.size()) {
+  const http::SharedText body = request.share_body();
+  const std::unique_lock lock = lock_dense_body(body.text);
+  json::monotonic_resource memory(body.text.size() + body.text.size() / 4);
+  const bool is_shared = body.text.data() == request.body.data();
   const http::JsonBody parsed = parse_python_json(
-      body_.text, &memory, is_shared ? request.body.capacity() - request.body.size() : 0);
+      body.text, &memory, is_shared ? request.body.capacity() - request.body.size() : 0);
   inspect_fields(parsed.fields);
   model_ = select_model(request, parsed.fields);
   estimated_token_count_ += parsed.prompt_token_ids.size();
@@ -153,7 +170,8 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
   if (const auto id = select_id_header(request, parsed.fields, request_id)) {
     headers_.push_back({http::kRequestIdHeader, std::string(*id)});
   }
-  members_.emplace(parsed);
+  members_.emplace(parsed, body.owner);
+  if (members_->count_index_bytes() > kMaxMemberIndexBytes) merge_members();
   if (!router_parameters_.empty()) {
     router_parameters_["is_proxied"] = true;
     return;
@@ -161,6 +179,11 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
   // Like kv_transfer_params, which `create_request` replaces, it makes an engine connect to an
   // address of the client's choice.
   members_->remove_member(kEncoderTransferParameters);
+}
+
+void EngineRequest::merge_members() {
+  members_->merge_members(kEditedFields);
+  body_bytes_ = members_->count_text_bytes();
 }
 
 void EngineRequest::inspect_fields(const json::object& fields) {
@@ -204,11 +227,15 @@ void EngineRequest::inspect_fields(const json::object& fields) {
 
 void EngineRequest::set_resume_point(const ResumePoint& point) {
   const GenerationReport& report = point.expected_report;
-  json::array prompt(point.token_ids.begin(), point.token_ids.end());
-  if (path_ == kChatPath) {
-    chat_token_ids_ = std::move(prompt);
-  } else {
-    members_->set_member("prompt", prompt);
+  if (!generated_token_count_) {
+    members_->remove_member("prompt");
+    if (path_ == kChatPath) members_->set_member("messages", json::array());
+    merge_members();
+  }
+  if (generated_token_count_ != report.resumed_token_count) {
+    std::string prompt;
+    http::append_token_ids(point.token_ids, prompt);
+    resumed_prompt_ = http::share_text(std::move(prompt));
   }
   estimated_token_count_ = point.token_ids.size();
   members_->remove_member("max_completion_tokens");
@@ -254,13 +281,24 @@ std::string EngineRequest::format_error_event(const http::Response& error) const
 }
 
 http::Request EngineRequest::create_request(JsonMembers members, json::object parameters) const {
-  // The engine uses these ids instead of rendering `messages`.
-  if (!chat_token_ids_.empty()) parameters["prompt_token_ids"] = chat_token_ids_;
   if (generated_token_count_) parameters["generated_token_count"] = *generated_token_count_;
   parameters.insert(router_parameters_.begin(), router_parameters_.end());
-  members.set_member(kTransferParameters, parameters);
-  http::Request request{.method = "POST", .path = path_, .headers = headers_};
-  members.write_body(body_.owner, request);
+  http::Request request{.method = "POST", .path = path_, .headers = headers_, .body = "{"};
+  if (generated_token_count_ && path_ == kChatPath) {
+    // The engine uses these ids instead of `messages`, and parses them fastest at the start.
+    request.body.append(R"("kv_transfer_params":{"prompt_token_ids":)");
+    request.append_body(resumed_prompt_);
+    request.body += json::serialize(parameters).replace(0, 1, ",") + ',';
+    members.remove_member(kTransferParameters);
+  } else {
+    if (generated_token_count_) {
+      request.body.append(R"("prompt":)");
+      request.append_body(resumed_prompt_);
+      request.body += ',';
+    }
+    members.set_member(kTransferParameters, parameters);
+  }
+  members.append_members(request);
   if (request.count_body_bytes() >= kMinRelayedBodyBytes) request.relay_thread = relay_thread_;
   return request;
 }

@@ -62,9 +62,13 @@ class EngineRequest {
   [[nodiscard]] bool is_transferable() const { return is_transferable_; }
   [[nodiscard]] bool returns_token_ids() const { return returns_token_ids_; }
   [[nodiscard]] bool needs_abort_check() const { return needs_abort_check_; }
+  /// The memory that grows with the body, or with the prompt of a resumed stream.
+  [[nodiscard]] std::size_t count_bytes() const {
+    return body_bytes_ + resumed_prompt_.text.size();
+  }
 
   void clear_prefixes() { prefixes_ = {}; }
-  /// Makes the next requests resume a stream.
+  /// Makes the next requests resume a stream, and frees the client's prompt.
   void set_resume_point(const ResumePoint& point);
 
   /// Asks for one token. `dispatch` is for the instance's agent.
@@ -81,17 +85,16 @@ class EngineRequest {
   [[nodiscard]] bool has_named_events() const {
     return path_ == kResponsesPath || path_ == kMessagesPath;
   }
+  void merge_members();
   void inspect_fields(const boost::json::object& fields);
   [[nodiscard]] http::Request create_request(JsonMembers members,
                                              boost::json::object parameters) const;
 
   std::string path_;
   std::vector<http::Header> headers_;
-  http::SharedText body_;
   /// That of the client's connection, or null.
   Runtime* relay_thread_;
   boost::json::object router_parameters_;
-  /// Refers to `body_`.
   std::optional<JsonMembers> members_;
   std::string model_;
   std::size_t estimated_token_count_ = 0;
@@ -104,10 +107,12 @@ class EngineRequest {
   bool is_replayable_ = false;
   bool returns_token_ids_ = false;
   bool needs_abort_check_ = false;
+  /// The memory of the client's body, or of what `members_` has kept of it.
+  std::size_t body_bytes_ = 0;
   /// The output tokens at the end of the prompt. Empty unless the stream is resumed.
   std::optional<std::size_t> generated_token_count_;
-  /// The prompt of a resumed chat. Empty otherwise.
-  boost::json::array chat_token_ids_;
+  /// The prompt of a resumed stream as a JSON array. It replaces the client's prompt.
+  http::SharedText resumed_prompt_;
 };
 
 }  // namespace kvhandoff::gateway

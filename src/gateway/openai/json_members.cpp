@@ -1,5 +1,6 @@
 #include "gateway/openai/json_members.h"
 
+#include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <utility>
 
@@ -7,11 +8,9 @@ namespace kvhandoff::gateway {
 
 namespace json = boost::json;
 
-constexpr std::size_t kMinSharedBytes = std::size_t{16} << 10;
-
-JsonMembers::JsonMembers(const http::JsonBody& body) {
+JsonMembers::JsonMembers(const http::JsonBody& body, const std::shared_ptr<const void>& owner) {
   members_.reserve(body.members.size());
-  for (const auto& [key, text] : body.members) members_.push_back({key, text});
+  for (const auto& [key, text] : body.members) members_.push_back({key, {owner, text}});
 }
 
 void JsonMembers::remove_member(std::string_view key) {
@@ -21,38 +20,58 @@ void JsonMembers::remove_member(std::string_view key) {
 void JsonMembers::set_member(std::string_view key, const json::value& value) {
   remove_member(key);
   members_.push_back(
-      {.key = std::string(key), .new_text = json::serialize(key) + ':' + json::serialize(value)});
+      {std::string(key), http::share_text(json::serialize(key) + ':' + json::serialize(value))});
+}
+
+void JsonMembers::merge_members(std::span<const std::string_view> editable_keys) {
+  std::vector<const Member*> last_members(editable_keys.size());
+  std::string merged_text;
+  merged_text.reserve(count_text_bytes());
+  for (const Member& member : members_) {
+    if (const auto key = std::ranges::find(editable_keys, member.key); key != editable_keys.end()) {
+      last_members[key - editable_keys.begin()] = &member;
+    } else {
+      merged_text.append(merged_text.empty() ? "" : ",").append(member.text.text);
+    }
+  }
+  merged_text.shrink_to_fit();
+  std::vector<Member> members;
+  if (!merged_text.empty()) members.push_back({"", http::share_text(std::move(merged_text))});
+  for (const Member* member : last_members) {
+    if (member == nullptr) continue;
+    members.push_back({member->key, http::share_text(std::string(member->text.text))});
+  }
+  members_ = std::move(members);
+}
+
+std::size_t JsonMembers::count_index_bytes() const {
+  std::size_t byte_count = 0;
+  for (const Member& member : members_) byte_count += sizeof(member) + member.key.size();
+  return byte_count;
+}
+
+std::size_t JsonMembers::count_text_bytes() const {
+  std::size_t byte_count = 0;
+  for (const Member& member : members_) byte_count += member.text.text.size() + 1;
+  return byte_count;
 }
 
 std::string JsonMembers::serialize() const {
-  http::Request request;
-  write_body(nullptr, request);
-  return std::move(request.body);
-}
-
-void JsonMembers::write_body(const std::shared_ptr<const void>& owner,
-                             http::Request& request) const {
-  const auto is_shared = [&](const Member& member) {
-    return owner && member.original_text.size() >= kMinSharedBytes;
-  };
-  std::size_t byte_count = 2;
+  std::string text = "{";
+  text.reserve(count_text_bytes() + 2);
   for (const Member& member : members_) {
-    byte_count +=
-        (is_shared(member) ? 0 : member.original_text.size()) + member.new_text.size() + 1;
-  }
-  std::string& text = request.body;
-  text.reserve(byte_count);
-  text += '{';
-  for (const Member& member : members_) {
-    if (&member != &members_.front()) text += ',';
-    if (is_shared(member)) {
-      request.body_prefix.push_back(http::share_text(std::exchange(text, {})));
-      request.body_prefix.push_back({owner, member.original_text});
-    } else {
-      text.append(member.original_text).append(member.new_text);
-    }
+    text.append(&member == &members_.front() ? "" : ",").append(member.text.text);
   }
   text += '}';
+  return text;
+}
+
+void JsonMembers::append_members(http::Request& request) const {
+  for (const Member& member : members_) {
+    if (&member != &members_.front()) request.body += ',';
+    request.append_body(member.text);
+  }
+  request.body += '}';
 }
 
 }  // namespace kvhandoff::gateway

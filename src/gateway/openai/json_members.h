@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/json/value.hpp>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,24 +17,31 @@ namespace kvhandoff::gateway {
 class JsonMembers {
  public:
   /// `text` is a valid JSON object. It must outlive this object and its copies.
-  explicit JsonMembers(std::string_view text) : JsonMembers(http::parse_json_body(text)) {}
-  explicit JsonMembers(const http::JsonBody& body);
+  explicit JsonMembers(std::string_view text) : JsonMembers(http::parse_json_body(text), nullptr) {}
+  /// `owner` keeps the parsed text valid.
+  JsonMembers(const http::JsonBody& body, const std::shared_ptr<const void>& owner);
 
   /// Removes every member called `key`, however that name is escaped.
   void remove_member(std::string_view key);
   void set_member(std::string_view key, const boost::json::value& value);
+  /// Copies the members' text, so that the parsed text can be freed. It keeps the last member for
+  /// each of `editable_keys`, and merges the members with any other key, which can then no longer
+  /// be removed or set.
+  void merge_members(std::span<const std::string_view> editable_keys);
+
+  /// The memory of the members, without their text.
+  [[nodiscard]] std::size_t count_index_bytes() const;
+  [[nodiscard]] std::size_t count_text_bytes() const;
   [[nodiscard]] std::string serialize() const;
-  /// Serializes into the empty body of `request`, which refers to the long original members
-  /// instead of copying them. `owner` keeps the parsed text valid.
-  void write_body(const std::shared_ptr<const void>& owner, http::Request& request) const;
+  /// Appends the members and the closing brace to the body of `request`, which ends with the
+  /// opening brace or a comma. `request` shares the long members instead of copying them.
+  void append_members(http::Request& request) const;
 
  private:
   struct Member {
     std::string key;
     /// The name, colon and value.
-    std::string_view original_text{};
-    /// Stands in for `original_text` if `set_member` added the member.
-    std::string new_text{};
+    http::SharedText text;
   };
 
   std::vector<Member> members_;

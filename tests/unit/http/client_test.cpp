@@ -157,6 +157,28 @@ TEST_P(ClientTest, ABacklogOfLargeRequestsFailsNoExchange) {
   for (const auto& exchange : exchanges) EXPECT_EQ(exchange->get_error(), "");
 }
 
+TEST(RequestStartTime, IsThatOfItsFirstByte) {
+  simulation::World world;
+  simulation::Process& process = world.start_process("server");
+  const auto server = start_server(process, {});
+  Duration upload_time{};
+  server->add_route("POST", "/", Access::kPublic,
+                    [&](const Request& request, Responder& responder) {
+                      upload_time = process.get_time() - request.start_time;
+                      responder.send_response({});
+                      return nullptr;
+                    });
+  const auto stream =
+      world.start_process("client").connect(server->get_address(), Traffic::kControl);
+  for (const std::string_view part : {"P", "OST / HTTP/1.1\r\nContent-Length: 1\r\n\r\n", "a"}) {
+    world.run_for(1s);
+    const ConstBytes bytes = std::as_bytes(std::span(part));
+    ASSERT_EQ(stream->write_some({&bytes, 1}, WriteMode::kMessage).byte_count, part.size());
+  }
+  world.run_for(1s);
+  EXPECT_EQ(upload_time, 2s);
+}
+
 TEST_P(ClientTest, RequiresACommonSecret) {
   for (const char* secret : {"", kOtherSecret}) {
     replace_client(secret);

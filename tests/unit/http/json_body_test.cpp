@@ -113,6 +113,19 @@ TEST(JsonBody, LongBodyHasTheSameResultAndErrors) {
   }
 }
 
+TEST(JsonBody, FormatsTokenIdsOfEveryLength) {
+  std::vector<std::uint32_t> token_ids{UINT32_MAX};
+  for (std::uint32_t power = 1; power <= 100'000'000; power *= 10) {
+    token_ids.insert(token_ids.end(), {power - 1, power, power * 10});
+  }
+  for (std::uint32_t digits = 0; digits < 10'000; ++digits) token_ids.push_back(digits * 10'001);
+  for (const std::span ids : {std::span(token_ids), std::span(token_ids).first(0)}) {
+    std::string text = "a";
+    append_token_ids(ids, text);
+    EXPECT_EQ(text, 'a' + json::serialize(json::array(ids.begin(), ids.end())));
+  }
+}
+
 TEST(JsonBody, CreatesNoValueForATokenId) {
   const JsonBody body = parse_json_body(R"({"prompt":[3,4]})");
   EXPECT_THAT(body.prompt_token_ids, testing::ElementsAre(3, 4));

@@ -117,6 +117,9 @@ struct LoadResult {
   BlockList blocks;
   /// Explains `fallback_reason` for a log. May be empty.
   std::string detail{};
+  /// The load failed because the loader's own thread did not run for a while. The failure is then
+  /// no evidence against the source.
+  bool is_consumer_fault = false;
 };
 
 using LoadId = std::uint64_t;

@@ -60,6 +60,13 @@ struct PacketCounts {
   bool is_final = true;
 };
 
+/// The input of a stream that has arrived and has not been read.
+struct UnreadInput {
+  std::size_t byte_count = 0;
+  /// The time since the latest byte arrived, whether or not that has been read.
+  Duration age{};
+};
+
 /// A reliable, ordered, non-blocking byte stream. Use it on the runtime's thread only. Destroying
 /// it closes it and drops its pending tasks, which is also allowed inside one of those tasks.
 class Stream {
@@ -97,6 +104,8 @@ class Stream {
   virtual void abort_connection() {}
   /// Empty while a retransmission is unacknowledged. A transport without such counts returns zeros.
   [[nodiscard]] virtual std::optional<PacketCounts> get_packet_counts() { return PacketCounts{}; }
+  /// A transport that cannot tell returns zeros.
+  [[nodiscard]] virtual UnreadInput get_unread_input() { return {}; }
   /// Whether the peer reads borrowed payload by address. Detaching the pages does not protect such
   /// a reader, so a source never lends it any.
   [[nodiscard]] virtual bool is_one_sided() const = 0;
@@ -147,7 +156,8 @@ class Runtime {
   /// Fills `output` with unguessable bytes.
   virtual void fill_random(MutableBytes output) = 0;
   /// Queues `task`, never running it inline. Tasks from one thread run in order. It takes no lock,
-  /// so a preempted low-priority caller cannot block the loop.
+  /// so a preempted low-priority caller cannot block the loop. Timers and sockets overtake a
+  /// backlog of tasks, so bulk work that is posted in small parts delays no heartbeat.
   virtual void post(Task task) = 0;
   /// Runs `task` on the runtime's thread, inline if that is the caller's, and waits for it.
   /// Rethrows its exception.

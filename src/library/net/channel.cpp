@@ -111,6 +111,7 @@ void Channel::read_input() {
     }
     if (result.byte_count == 0) return wait_for_input(/*is_drained=*/true);
 
+    input_offset_ += result.byte_count;
     handle_input();
     const std::size_t payload_bytes = std::min(result.byte_count, payload_capacity);
     if (payload_bytes > 0 && !consume_payload(payload_bytes)) return;
@@ -119,6 +120,17 @@ void Channel::read_input() {
     awaited_payload_bytes_ = 0;
   }
   wait_for_input(/*is_drained=*/false);
+}
+
+bool Channel::read_input_until(std::uint64_t end_offset) {
+  const auto observer = lifetime_.observe();
+  while (input_offset_ < end_offset) {
+    const std::uint64_t previous_offset = input_offset_;
+    read_input();
+    if (observer.expired() || !stream_) return false;
+    if (input_offset_ == previous_offset) break;
+  }
+  return true;
 }
 
 void Channel::wait_for_input(bool is_drained) {

@@ -86,6 +86,11 @@ class Channel {
   [[nodiscard]] Stream& get_stream() const { return *stream_; }
   /// How much payload the channel chose to let accumulate before the current read.
   [[nodiscard]] std::size_t get_awaited_payload_bytes() const { return awaited_payload_bytes_; }
+  /// The total of all reads, the current one included.
+  [[nodiscard]] std::uint64_t get_input_offset() const { return input_offset_; }
+  /// Handles input now, until `end_offset` is reached or none is left. Returns false if the channel
+  /// was closed or destroyed. A handler must not call it.
+  [[nodiscard]] bool read_input_until(std::uint64_t end_offset);
   /// These close the stream and run `handle_close`, so the caller must not touch the channel again.
   void close(const CloseReason& reason);
   void reject(std::string description);
@@ -116,6 +121,7 @@ class Channel {
   std::unique_ptr<Timer> handshake_timer_;
 
   std::vector<std::byte> partial_frame_;
+  std::uint64_t input_offset_ = 0;
   bool has_had_payload_ = false;
   std::size_t unread_payload_bytes_ = 0;
   std::size_t awaited_payload_bytes_ = 0;

@@ -301,8 +301,11 @@ void LoadTable::handle_read_outcome(LoadId load_id, std::size_t stripe_index,
                                     const ReadOutcome& outcome) {
   Load& load = loads_.at(load_id);
   load.last_progress = std::max(load.last_progress, outcome.stall_clock.get_last_progress());
+  // A complete read has not stalled while its outcome waited for this thread.
+  const TimePoint end_time =
+      outcome.failure ? runtime_.get_time() : outcome.stall_clock.get_last_progress();
   load.longest_stall =
-      std::max(load.longest_stall, outcome.stall_clock.get_longest_stall(runtime_.get_time()));
+      std::max(load.longest_stall, outcome.stall_clock.get_longest_stall(end_time));
   KVHANDOFF_ASSERT(load.pending_read_count > 0);
   --load.pending_read_count;
   receivers_.remove_read(load.ticket, stripe_index);
@@ -314,7 +317,10 @@ void LoadTable::handle_read_outcome(LoadId load_id, std::size_t stripe_index,
       report_failure(load.ticket.domain, stripe.address, *outcome.failure, outcome.detail,
                      stripe.rank);
     }
-    if (!load.failure) load.detail = outcome.detail;
+    if (!load.failure) {
+      load.detail = outcome.detail;
+      load.is_consumer_fault = outcome.is_consumer_fault;
+    }
     cancel_load(load_id, is_explained ? FallbackReason::kPodDead : *outcome.failure);
   } else {
     // The load as a whole has started, so a stripe whose rank is still queueing now counts as
@@ -389,7 +395,8 @@ void LoadTable::finish_load(LoadId load_id) {
   net::run_callback(runtime_, load.on_done,
                     LoadResult{.fallback_reason = load.failure,
                                .blocks = std::move(load.destination),
-                               .detail = std::move(load.detail)});
+                               .detail = std::move(load.detail),
+                               .is_consumer_fault = load.is_consumer_fault});
 }
 
 void LoadTable::update_reads(const Load& load, const ReadUpdate& update) {

@@ -54,6 +54,7 @@ class LoadTable {
     std::optional<FallbackReason> verdict;
     std::optional<FallbackReason> failure;
     std::string detail;
+    bool is_consumer_fault = false;
     TimePoint last_progress;
     Duration longest_stall{};
   };

@@ -59,7 +59,7 @@ ReceiveConnection::ReceiveConnection(Runtime& runtime, const Address& address,
       last_resume_time_(TimePoint::min()),
       monitor_(options.silence_timeout),
       silence_timer_(runtime, timeouts::kReadCheckInterval,
-                     std::bind_front(&ReceiveConnection::check_progress, this)),
+                     [this](Duration /*silence*/) { check_progress(); }),
       idle_timer_(runtime.create_timer()) {}
 
 void ReceiveConnection::start_read(ReadId read_id, ReadRequest request) {
@@ -142,6 +142,16 @@ void ReceiveConnection::end_read(ReadId read_id, ReadOutcome outcome) {
   // Otherwise the next check would wake this thread only to do the same.
   if (reads_.empty() && !outcome.failure) start_idle_timer();
   outcome.stall_clock = read.stall_clock;
+  // During a pause, the full socket stops the source, which then withdraws the read or disconnects.
+  outcome.is_consumer_fault = !outcome.is_evidence &&
+                              (outcome.failure == FallbackReason::kStalled ||
+                               outcome.failure == FallbackReason::kOfferUnavailable ||
+                               outcome.failure == FallbackReason::kConnectionFailed) &&
+                              was_recently_paused(get_runtime().get_time());
+  if (outcome.is_consumer_fault && !read.request.is_probe) {
+    outcome.detail =
+        fmt::format("the consumer did not run for {} ms", net::to_milliseconds(last_pause_time_));
+  }
   read.request.on_done(outcome);
 }
 
@@ -329,7 +339,7 @@ void ReceiveConnection::verify_rdma_chunk(const RdmaReceiver::Chunk& chunk) {
   computed_checksums_.clear();
   Read& read = reads_.at(chunk.read_id);
   read.announced_bytes -= chunk.byte_count;
-  verify_payload(read, chunk.byte_count);
+  verify_payload(read, chunk.byte_count, get_runtime().get_time());
 }
 
 void ReceiveConnection::get_payload_buffers(std::size_t max_bytes,
@@ -352,7 +362,9 @@ void ReceiveConnection::handle_payload(std::size_t byte_count) {
   chunk_remaining_bytes_ -= byte_count;
   if (rdma_receiver_) rdma_receiver_->record_tcp_payload(byte_count);
   if (const auto entry = reads_.find(chunk_read_id_); entry != reads_.end()) {
-    verify_payload(entry->second, byte_count);
+    const bool is_delayed = get_input_offset() <= delayed_input_end_;
+    verify_payload(entry->second, byte_count,
+                   is_delayed ? delayed_input_time_ : get_runtime().get_time());
   } else {
     chunk_late_bytes_ += byte_count;
   }
@@ -361,8 +373,7 @@ void ReceiveConnection::handle_payload(std::size_t byte_count) {
   if (!chunk_defers_acknowledge_ || !reads_.contains(chunk_read_id_)) send_acknowledge(false);
 }
 
-void ReceiveConnection::verify_payload(Read& read, std::size_t byte_count) {
-  const TimePoint now = get_runtime().get_time();
+void ReceiveConnection::verify_payload(Read& read, std::size_t byte_count, TimePoint arrival_time) {
   const std::size_t end = read.checksummer.get_offset() + byte_count;
   read.checksummer.advance_to(end, computed_checksums_);
   if (chunk_remaining_bytes_ == 0 && computed_checksums_ != expected_checksums_) {
@@ -370,8 +381,8 @@ void ReceiveConnection::verify_payload(Read& read, std::size_t byte_count) {
                     {.failure = FallbackReason::kChecksumMismatch, .is_evidence = true});
   }
   // After a pause of this process, the socket can be read before the overdue timer runs.
-  if (is_stalled(read, now)) return abandon_read(chunk_read_id_, FallbackReason::kStalled);
-  read.stall_clock.record_progress(now);
+  if (is_stalled(read, arrival_time)) return abandon_read(chunk_read_id_, FallbackReason::kStalled);
+  read.stall_clock.record_progress(arrival_time);
   if (read.get_remaining_bytes() == 0) return end_read(chunk_read_id_, {});
   // The checksums of a chunk are compared only at its end.
   if (chunk_remaining_bytes_ == 0) report_columns(read);
@@ -397,7 +408,11 @@ void ReceiveConnection::start_idle_timer() {
   idle_timer_->start(std::max(options_.idle_timeout, min_timeout), [this] { close({}); });
 }
 
-void ReceiveConnection::check_progress(Duration input_silence) {
+void ReceiveConnection::check_progress() {
+  if (!reads_.empty()) record_activity(get_runtime().get_time());
+  // Bytes that have waited for this thread are progress, so they are read before any judgement.
+  if (!read_input_until(delayed_input_end_)) return;
+  const Duration input_silence = silence_timer_.get_silence();
   if (reads_.empty()) {
     // A broken connection would stay open if each of its reads were cancelled before the timeout.
     const bool is_unresponsive =
@@ -445,9 +460,15 @@ void ReceiveConnection::check_progress(Duration input_silence) {
 }
 
 void ReceiveConnection::record_activity(TimePoint now) {
-  if (now - std::exchange(last_activity_time_, now) >= options_.silence_timeout) {
+  const Duration gap = now - std::exchange(last_activity_time_, now);
+  if (gap >= options_.silence_timeout) {
     last_resume_time_ = now;
+    last_pause_time_ = gap;
   }
+  if (gap < 2 * timeouts::kReadCheckInterval || !is_open()) return;
+  const UnreadInput input = get_stream().get_unread_input();
+  delayed_input_end_ = get_input_offset() + input.byte_count;
+  delayed_input_time_ = get_runtime().get_time() - input.age;
 }
 
 bool ReceiveConnection::was_recently_paused(TimePoint now) const {

@@ -23,6 +23,8 @@ struct ReadOutcome {
   std::optional<FallbackReason> failure;
   /// Whether the failure says that the source's data path is broken.
   bool is_evidence = false;
+  /// As in `LoadResult`.
+  bool is_consumer_fault = false;
   std::string detail;
   StallClock stall_clock;
 };
@@ -162,12 +164,13 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   void handle_rdma_chunk(const proto::SourceMessage::Chunk& chunk);
   void record_rdma_progress(ReadId read_id, std::size_t byte_count);
   void verify_rdma_chunk(const RdmaReceiver::Chunk& chunk);
-  void verify_payload(Read& read, std::size_t byte_count);
+  void verify_payload(Read& read, std::size_t byte_count, TimePoint arrival_time);
   void end_read(ReadId read_id, ReadOutcome outcome);
   void send_acknowledge(bool requests_pong);
   void start_idle_timer();
-  void check_progress(Duration input_silence);
+  void check_progress();
   /// While there are reads, a gap of `silence_timeout` between two calls is a pause of this thread.
+  /// After a gap that delays a check, it also records the input that has waited meanwhile.
   void record_activity(TimePoint now);
   /// Whether such a pause ended within the last `stall_timeout`.
   [[nodiscard]] bool was_recently_paused(TimePoint now) const;
@@ -201,6 +204,10 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   TimePoint last_activity_time_;
   /// When this thread last resumed after a long pause, which is no evidence against the source.
   TimePoint last_resume_time_;
+  Duration last_pause_time_{};
+  /// The input up to this offset waited for this thread, and had arrived by that time.
+  std::uint64_t delayed_input_end_ = 0;
+  TimePoint delayed_input_time_;
   LinkMonitor monitor_;
   FallbackReason close_failure_ = FallbackReason::kConnectionFailed;
   net::SilenceTimer silence_timer_;

@@ -131,6 +131,10 @@ class TcpStream final : public Stream {
     return read_packet_counts(get_socket());
   }
 
+  [[nodiscard]] UnreadInput get_unread_input() override {
+    return measure_unread_input(get_socket());
+  }
+
   [[nodiscard]] bool is_one_sided() const override { return false; }
 
   [[nodiscard]] std::string prepare_revocation() override {

@@ -82,6 +82,10 @@ class FaultLink : public std::enable_shared_from_this<FaultLink> {
   [[nodiscard]] std::optional<PacketCounts> get_packet_counts() const {
     return inner_ ? inner_->get_packet_counts() : std::nullopt;
   }
+  /// Bytes that a fault has held count as arriving when they are read.
+  [[nodiscard]] UnreadInput get_unread_input() const {
+    return inner_ && !read_wait_.is_blocked_by_fault ? inner_->get_unread_input() : UnreadInput{};
+  }
   [[nodiscard]] bool is_one_sided() const { return inner_ && inner_->is_one_sided(); }
   /// A held link needs no interception: without its announcements, the RDMA link stops too.
   [[nodiscard]] bool intercepts_payload() const {

@@ -31,6 +31,7 @@ class FaultStream final : public Stream {
   [[nodiscard]] std::optional<PacketCounts> get_packet_counts() override {
     return link_->get_packet_counts();
   }
+  [[nodiscard]] UnreadInput get_unread_input() override { return link_->get_unread_input(); }
   [[nodiscard]] bool is_one_sided() const override { return link_->is_one_sided(); }
   [[nodiscard]] bool intercepts_payload() const override { return link_->intercepts_payload(); }
 

@@ -53,6 +53,10 @@ class Connection::SideStream final : public Stream {
   [[nodiscard]] std::optional<PacketCounts> get_packet_counts() override {
     return connection_->get_outbound(side_).get_packet_counts();
   }
+  [[nodiscard]] UnreadInput get_unread_input() override {
+    return connection_->get_inbound(side_).get_unread_input(
+        connection_->ends_.at(side_).executor->get_time());
+  }
   [[nodiscard]] bool is_one_sided() const override {
     return connection_->traffic_ == Traffic::kData &&
            connection_->network_.get_options().is_one_sided;

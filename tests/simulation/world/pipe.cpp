@@ -126,6 +126,7 @@ void Pipe::deliver_bytes() {
     due_offset = arrival.end_offset;
   }
   TimePoint next_time = now;
+  if (due_offset > arrived_offset_) last_arrival_time_ = now;
   arrived_offset_ += limit_delivery(due_offset - arrived_offset_, next_time);
   while (!arrivals_.empty() && arrivals_.front().time <= now &&
          arrivals_.front().end_offset <= arrived_offset_) {

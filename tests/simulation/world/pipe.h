@@ -32,6 +32,10 @@ class Pipe {
     return {arrival_count_, loss_count_, arrivals_.empty()};
   }
 
+  [[nodiscard]] UnreadInput get_unread_input(TimePoint now) const {
+    return {is_discarded_ ? 0 : arrived_offset_ - read_offset_, now - last_arrival_time_};
+  }
+
   /// Returns how many bytes it accepted.
   std::size_t write_bytes(std::span<const ConstBytes> buffers, WriteMode mode, TimePoint send_time);
   std::size_t read_bytes(std::span<const MutableBytes> buffers);
@@ -89,6 +93,7 @@ class Pipe {
   std::uint64_t read_offset_ = 0;
   std::uint64_t arrived_offset_ = 0;
   std::uint64_t write_offset_ = 0;
+  TimePoint last_arrival_time_;
   std::deque<Arrival> arrivals_;
   std::deque<Payload> payloads_;
   std::uint32_t arrival_count_ = 0;

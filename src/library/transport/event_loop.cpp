@@ -30,6 +30,8 @@ namespace {
 
 namespace asio = boost::asio;
 
+constexpr Duration kMinTaskTimeSlice = std::chrono::milliseconds(2);
+
 class LoopTimer final : public Timer {
  public:
   explicit LoopTimer(asio::io_context& io_context) : io_context_(io_context), timer_(io_context) {}
@@ -182,8 +184,15 @@ class EventLoop final : public Runtime {
     tasks_.discard_tasks();
   }
 
+  /// A backlog of tasks yields to the sockets and timers. It then gets as much time as they have
+  /// taken, because their handlers could otherwise post tasks faster than those run.
   void run_tasks() {
-    tasks_.run_tasks([this] { report_exception(); });
+    const TimePoint now = get_time();
+    const Duration time_slice = std::max(kMinTaskTimeSlice, now - yield_time_.value_or(now));
+    yield_time_.reset();
+    if (tasks_.run_tasks(now + time_slice, [this] { report_exception(); })) return;
+    yield_time_ = get_time();
+    schedule_tasks();
   }
 
   /// Call it in a catch block.
@@ -196,7 +205,7 @@ class EventLoop final : public Runtime {
   void wait_for_wakeup() {
     wakeup_.async_read_some(asio::buffer(&wakeup_count_, sizeof(wakeup_count_)),
                             [this](const boost::system::error_code&, std::size_t) {
-                              run_tasks();
+                              if (!are_tasks_scheduled_) run_tasks();
                               wait_for_wakeup();
                             });
   }
@@ -225,6 +234,8 @@ class EventLoop final : public Runtime {
   eventfd_t wakeup_count_ = 0;
   TaskQueue tasks_;
   bool are_tasks_scheduled_ = false;
+  /// Set while tasks remain from the last time slice.
+  std::optional<TimePoint> yield_time_;
   /// The threads of these two post to this loop, so they follow the members that `post` uses.
   std::optional<SendThreads> send_threads_;
   std::optional<rdma::Context> rdma_context_;

@@ -25,22 +25,26 @@ class TaskQueue {
   }
 
   /// Runs the tasks that are queued now, oldest first. Those that they push wait for the next call.
-  /// If a task throws, `handle_exception` runs in the catch block and the batch continues.
-  void run_tasks(const Task& handle_exception) {
-    for (Node* next = take_batch(); next != nullptr;) {
-      const std::unique_ptr<Node> node(std::exchange(next, next->next));
+  /// After the first task that ends past `deadline`, it returns false if others remain. If a task
+  /// throws, `handle_exception` runs in the catch block and the batch continues.
+  [[nodiscard]] bool run_tasks(TimePoint deadline, const Task& handle_exception) {
+    append_batch();
+    while (oldest_ != nullptr) {
+      const std::unique_ptr<Node> node(std::exchange(oldest_, oldest_->next));
       try {
         node->task();
       } catch (...) {
         handle_exception();
       }
+      if (oldest_ != nullptr && std::chrono::steady_clock::now() >= deadline) return false;
     }
+    return true;
   }
 
   /// Destroys every task, including those that the destructors push.
   void discard_tasks() {
-    while (Node* next = take_batch()) {
-      while (next != nullptr) delete std::exchange(next, next->next);
+    for (append_batch(); oldest_ != nullptr; append_batch()) {
+      delete std::exchange(oldest_, oldest_->next);
     }
   }
 
@@ -50,17 +54,24 @@ class TaskQueue {
     Node* next;
   };
 
-  /// Empties the stack and returns its nodes in push order.
-  Node* take_batch() {
-    Node* oldest = nullptr;
-    for (Node* node = newest_.exchange(nullptr, std::memory_order_acquire); node != nullptr;) {
-      Node* const older = std::exchange(node->next, oldest);
-      oldest = std::exchange(node, older);
+  /// Moves the nodes of the stack to the end of the list, in push order.
+  void append_batch() {
+    Node* const last = newest_.exchange(nullptr, std::memory_order_acquire);
+    if (last == nullptr) return;
+    Node* first = nullptr;
+    for (Node* node = last; node != nullptr;) {
+      Node* const older = std::exchange(node->next, first);
+      first = std::exchange(node, older);
     }
-    return oldest;
+    (oldest_ == nullptr ? oldest_ : last_->next) = first;
+    last_ = last;
   }
 
+  /// The top of the producers' stack.
   std::atomic<Node*> newest_ = nullptr;
+  /// The consumer's list. `last_` is valid unless `oldest_` is null.
+  Node* oldest_ = nullptr;
+  Node* last_ = nullptr;
 };
 
 }  // namespace kvhandoff::transport

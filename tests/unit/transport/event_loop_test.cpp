@@ -78,6 +78,36 @@ TEST_F(EventLoopTest, RunsPostedTasksBeforeItIsDestroyed) {
   EXPECT_EQ(run_count, 1000);
 }
 
+TEST_F(EventLoopTest, TimerOvertakesABacklogOfTasks) {
+  constexpr int kTaskCount = 200;
+  int run_count = 0;
+  int run_count_at_expiry = kTaskCount;
+  runtime_->run_and_wait([&] {
+    for (int index = 0; index < kTaskCount; ++index) {
+      runtime_->post([&, index] {
+        if (index == 0) timer_->start(1us, [&] { run_count_at_expiry = run_count; });
+        std::this_thread::sleep_for(1ms);
+        run_count += run_count == index ? 1 : 0;
+      });
+    }
+  });
+  runtime_->run_and_wait([] {});
+  EXPECT_EQ(run_count, kTaskCount);
+  EXPECT_LT(run_count_at_expiry, kTaskCount);
+}
+
+TEST_F(EventLoopTest, StreamReportsItsUnreadInput) {
+  Connection connection(*runtime_, *runtime_);
+  const std::vector<std::byte> bytes = make_pattern(1000);
+  ASSERT_EQ(connection.client->write(bytes, WriteMode::kMessage).byte_count, bytes.size());
+  UnreadInput input;
+  EXPECT_TRUE(wait_until([&] {
+    runtime_->run_and_wait([&] { input = connection.server->get_stream()->get_unread_input(); });
+    return input.age >= 50ms;
+  }));
+  EXPECT_EQ(input.byte_count, bytes.size());
+}
+
 TEST_F(EventLoopTest, RepostingTaskStarvesNeitherTimersNorSockets) {
   bool should_stop = false;
   const Signal stopped;

@@ -75,8 +75,6 @@ def start_engine(method, model, tmp_path, resources, monkeypatch):
         arguments = {"speculative_config": speculation | (changes or {})}
         config = create_config(model, role, extra_config, max_model_len=max_model_len, **arguments)
         engine = DraftingEngine(config, **options)
-        # Otherwise vLLM pads a loaded request's first step with proposals.
-        engine.scheduler.num_spec_tokens = 0
         resources.callback(engine.close)
         return engine
 

@@ -143,6 +143,8 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
             [group.page_tokens for group in workers[0].layout.groups]
         )
         scheduler.evict_pages_at_load_failure()
+        scheduler.schedule_streams_first()
+        scheduler.disable_proposal_padding()
         self._replays = ReplayScheduler(self._vllm_config, scheduler)
         instance = Instance(
             self._vllm_config,
@@ -275,6 +277,10 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
         self._nodes = self._worker.nodes
         if uses_first_model_runner(config):
             install_model_runner_hook()
+            if runner := find_caller("input_batch"):
+                from kvhandoff.vllm._first_model_runner import isolate_rows
+
+                isolate_rows(runner)
         watch_step_start(find_caller("execute_model"), self._worker.prepare_step)
         watch_unreported_layers(config, find_model(), self._worker.finish_layer)
         watch_encoder_layers(find_model(), self._worker.finish_layer)

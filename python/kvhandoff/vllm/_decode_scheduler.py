@@ -264,8 +264,7 @@ class DecodeScheduler:
 
     def _reserve_step_tokens(self, output: SchedulerOutput, prefills: list[Decode]) -> None:
         """vLLM looks at waiting requests only if the running ones leave some of a step's tokens.
-        Otherwise no load would start, and no loaded request would run, during a local prefill.
-        A stream that has started behind that prefill needs its tokens in every later step too."""
+        Otherwise no load would start, and no loaded request would run, during a local prefill."""
         waiting_count = sum(
             each.state != State.LOCAL and not each.has_first_token
             for each in self._order.entries.values()
@@ -275,8 +274,8 @@ class DecodeScheduler:
         )
         stream_count = sum(each.has_first_token for each in self._order.entries.values())
         min_token_count = stream_count * (1 + self._instance.config.num_speculative_tokens)
-        stream_token_count = max(stream_token_count if waiting_count > 0 else 0, min_token_count)
-        self._instance.scheduler.reserve_step_tokens(self, stream_token_count + waiting_count)
+        token_count = max(stream_token_count, min_token_count) + waiting_count
+        self._instance.scheduler.reserve_step_tokens(self, token_count if waiting_count else 0)
 
     def _record_progress(self, requests: list[Request]) -> None:
         """The requests before a handoff end eventually, but any number can overtake it."""

@@ -1,5 +1,6 @@
 """The operations on vLLM's scheduler for which the connector interface has no hook."""
 
+import operator
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -15,11 +16,14 @@ REQUIRED_MEMBERS = (
     "_inflight_prefills",
     "_preempt_request",
     "defer_block_free",
+    "dynamic_sd_lookup",
     "encoder_cache_mismatch_reqs",
     "failed_recving_kv_req_ids",
     "has_unfinished_requests",
     "max_num_scheduled_tokens",
+    "num_spec_tokens",
     "recompute_kv_load_failures",
+    "running",
     "set_pause_state",
     "structured_output_manager",
 )
@@ -135,6 +139,30 @@ class SchedulerControl:
             return failed_ids
 
         scheduler._handle_invalid_blocks = evict_and_handle_invalid_blocks
+
+    def schedule_streams_first(self) -> None:
+        """vLLM gives a step's tokens to the running requests in the order in which they started.
+        With loads and paused prefills, streams start behind unfinished prompts, which would leave
+        them no token, or only a part of their proposals."""
+        scheduler, schedule = self._scheduler, self._scheduler.schedule
+
+        def sort_and_schedule(*args: Any, **kwargs: Any) -> Any:
+            scheduler.running.sort(key=operator.attrgetter("is_prefill_chunk"))
+            return schedule(*args, **kwargs)
+
+        scheduler.schedule = sort_and_schedule
+
+    def disable_proposal_padding(self) -> None:
+        """With speculation, vLLM adds placeholder proposals to a request that starts with one token
+        left, as after a load. The rejection sampler would then select its first token, with other
+        random numbers and logits processors than after a prefill.
+
+        vLLM pads nothing if it has a table of the proposal count for each batch size.
+        """
+        scheduler = self._scheduler
+        if scheduler.dynamic_sd_lookup is None:
+            max_batch_size = scheduler.scheduler_config.max_num_seqs
+            scheduler.dynamic_sd_lookup = [scheduler.num_spec_tokens] * (max_batch_size + 1)
 
     def enable_loads(self) -> None:
         """Sets what vLLM sets for a `kv_consumer` that recomputes after a failed load. Call it

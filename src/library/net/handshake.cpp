@@ -17,12 +17,12 @@ const unsigned char* get_bytes(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
 
-/// Returns the lines of `text` that are not empty.
+/// Returns the lines of `text` that are neither empty nor comments.
 std::vector<std::string_view> split_lines(std::string_view text) {
   std::vector<std::string_view> lines;
   while (!text.empty()) {
     const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
-    if (!line.empty()) lines.push_back(line);
+    if (!line.empty() && !is_comment(line)) lines.push_back(line);
     text.remove_prefix(std::min(line.size() + 1, text.size()));
   }
   return lines;
@@ -51,20 +51,43 @@ std::vector<std::string> compute_proofs(std::string_view secret, std::string_vie
   return proofs;
 }
 
+bool has_valid_proof(std::string_view secret, std::string_view transcript,
+                     const std::vector<std::string_view>& proofs) {
+  return std::ranges::any_of(compute_proofs(secret, transcript), [&](const std::string& expected) {
+    return std::ranges::any_of(proofs, [&](std::string_view proof) {
+      return proof.size() == expected.size() &&
+             sodium_memcmp(proof.data(), expected.data(), expected.size()) == 0;
+    });
+  });
+}
+
+bool is_comment(std::string_view line) {
+  // The set has the bytes of a UTF-8 byte order mark and of a no-break space.
+  line.remove_prefix(std::min(line.find_first_not_of(" \t\xEF\xBB\xBF\xC2\xA0"), line.size()));
+  // A generated secret can start with "//" or ";", but it has no spaces.
+  return line.starts_with('#') || ((line.starts_with("//") || line.starts_with(';')) &&
+                                   line.find_first_of(" \t") != std::string_view::npos);
+}
+
 void validate_secret(std::string_view secret) {
   if (secret.empty()) return;
+  // `is_comment` would not recognize the comments of such a file.
+  if (secret.starts_with("\xFF\xFE") || secret.starts_with("\xFE\xFF")) {
+    throw std::invalid_argument("the cluster secret is UTF-16 text, expected UTF-8");
+  }
   const std::vector<std::string_view> lines = split_lines(secret);
   if (lines.empty() || lines.size() > kMaxSecretCount) {
     throw std::invalid_argument(
-        fmt::format("the cluster secret has {} lines, expected 1 to {} with one secret on each",
+        fmt::format("the cluster secret has {} lines besides comments, expected 1 to {} with one "
+                    "secret on each; a line that starts with # is a comment",
                     lines.size(), kMaxSecretCount));
   }
-  for (std::size_t index = 0; index < lines.size(); ++index) {
-    if (lines[index].size() >= kMinSecretBytes) continue;
+  for (const std::string_view line : lines) {
+    if (line.size() >= kMinSecretBytes) continue;
     throw std::invalid_argument(fmt::format(
         "line {} of the cluster secret has {} bytes, expected at least {}; `openssl rand -hex 32` "
         "generates a secret",
-        index + 1, lines[index].size(), kMinSecretBytes));
+        std::count(secret.data(), line.data(), '\n') + 1, line.size(), kMinSecretBytes));
   }
 }
 
@@ -127,12 +150,7 @@ Handshake::Step Handshake::handle_greeting(const proto::Handshake& message) {
 bool Handshake::select_secret(std::string_view transcript,
                               const std::vector<std::string_view>& proofs) {
   for (const std::string_view secret : split_lines(secret_)) {
-    const std::string expected = compute_proof(secret, transcript);
-    const auto is_expected = [&](std::string_view proof) {
-      return proof.size() == expected.size() &&
-             sodium_memcmp(proof.data(), expected.data(), expected.size()) == 0;
-    };
-    if (std::ranges::any_of(proofs, is_expected)) {
+    if (has_valid_proof(secret, transcript, proofs)) {
       secret_ = std::string(secret);
       return true;
     }

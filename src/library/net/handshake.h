@@ -15,13 +15,20 @@ enum class Side { kClient, kServer };
 inline constexpr std::size_t kMinSecretBytes = 16;
 inline constexpr std::size_t kMaxSecretCount = 4;
 
+/// Whether a line of a secret or of an API key file is a comment, and so no credential.
+[[nodiscard]] bool is_comment(std::string_view line);
+
 /// Throws std::invalid_argument unless `secret` is empty, or holds between 1 and `kMaxSecretCount`
-/// secrets of at least `kMinSecretBytes`, one on each line.
+/// secrets of at least `kMinSecretBytes`, one on each line. Comment lines are skipped.
 void validate_secret(std::string_view secret);
 
 /// The HMAC-SHA-256 of `transcript` under each line of `secret`.
 [[nodiscard]] std::vector<std::string> compute_proofs(std::string_view secret,
                                                       std::string_view transcript);
+
+/// Whether one of `proofs` is among the results of `compute_proofs`.
+[[nodiscard]] bool has_valid_proof(std::string_view secret, std::string_view transcript,
+                                   const std::vector<std::string_view>& proofs);
 
 /// Checks the protocol version and, with secrets, proves to each side that the other holds one of
 /// the same secrets:

@@ -8,6 +8,7 @@
 #include <stdexcept>
 #include <vector>
 
+#include "library/net/handshake.h"
 #include "os/files.h"
 
 namespace kvhandoff::cluster {
@@ -48,7 +49,7 @@ std::vector<std::string> read_api_keys(const std::string& path) {
   for (const std::string& key : keys) {
     // No client would send a key with a control character. A comment must not become a key.
     const bool may_be_comment =
-        keys.size() > 1 && (key.starts_with('#') || key.find_first_of(" \t") != std::string::npos);
+        net::is_comment(key) || (keys.size() > 1 && key.find_first_of(" \t") != std::string::npos);
     if (!may_be_comment && key.find_first_of(std::string_view("\r\0", 2)) == std::string::npos) {
       continue;
     }

@@ -123,6 +123,8 @@ TEST_F(SettingsFileTest, ApiKeyThatNoClientCanSendIsAnError) {
       {"first\rsecond", "one line"},
       {std::string("\xFF\xFEk\0", 4), "one line"},
       {"\xEF\xBB\xBFkey", "byte order mark"},
+      {"# The key of the gateways\r\n", "comment"},
+      {"// The key of the gateways", "comment"},
       {"#old\nfirst\n", "comment"},
       {"first\nsecond # new\n", "comment"}};
   for (const auto& [content, message] : cases) {

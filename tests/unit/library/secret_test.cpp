@@ -64,5 +64,31 @@ TEST_F(Secret, NodesConnectIfTheyHaveOneSecretInCommon) {
   }
 }
 
+TEST_F(Secret, CommentLineIsNoSecret) {
+  const auto get_error = [&](const std::string& client_secret, const std::string& server_secret) {
+    net::validate_secret(client_secret);
+    const net::Handshake client(process_, net::Side::kClient, client_secret);
+    net::Handshake server(process_, net::Side::kServer, server_secret);
+    return server.handle_message(client.create_greeting()).error;
+  };
+  for (const std::string comment :
+       {"# The secret of the fleet\n", "#0123456789abcdef0123\r\n", " \t# An indented comment\r",
+        "\xEF\xBB\xBF# After a byte order mark\n", "// The secret of the fleet\n",
+        "; The secret of the fleet\n", "#\n"}) {
+    EXPECT_THAT(get_error(comment + kOld, comment + kNew), HasSubstr("different")) << comment;
+    EXPECT_EQ(get_error(comment + kNew, kNew), "") << comment;
+    EXPECT_THAT([&] { net::validate_secret(comment); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr("comment")));
+  }
+  EXPECT_EQ(get_error("//0123456789abcdef+base64=", "//0123456789abcdef+base64="), "");
+}
+
+TEST_F(Secret, Utf16TextIsRefused) {
+  std::string text = "\xFF\xFE";
+  for (const char character : "# The secret of the fleet\r\n" + kNew) text += {character, '\0'};
+  EXPECT_THAT([&] { net::validate_secret(text); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("UTF-16")));
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

@@ -44,7 +44,8 @@ inline constexpr Duration kMaxStallTimeout = std::chrono::minutes(10);
 struct LoaderOptions {
   /// Applies the trackers' verdicts and leases. It outlives the loader. Give it the loader's
   /// runtime, which saves a thread. Without a watcher, the loader works from its own evidence, as
-  /// it does for a pod before any verdict.
+  /// it does for a pod before any verdict. With one, it connects only to addresses that the
+  /// trackers list, and a ticket with any other falls back with `kNoLease`.
   FleetWatcher* fleet_watcher = nullptr;
   std::string secret;
   /// A ticket whose source has another `SourceOptions::fingerprint` is not loaded.

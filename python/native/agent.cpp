@@ -11,17 +11,25 @@ using agent::AcceptedPrefill, agent::Agent, agent::AgentOptions, agent::Command,
     agent::PrefillChunk, agent::RequestId;
 
 using HandoffState = std::tuple<py::bytes, std::uint32_t, py::bytes, std::vector<SourceEndpoint>,
-                                py::bytes, std::size_t, std::size_t>;
+                                py::bytes, std::size_t, std::size_t, std::vector<py::bytes>>;
 
 HandoffState get_handoff_state(const Handoff& self) {
-  return {self.request_id,         self.attempt,     self.key,      self.endpoints,
-          self.layout_description, self.begin_token, self.end_token};
+  return {self.request_id,
+          self.attempt,
+          self.key,
+          self.endpoints,
+          self.layout_description,
+          self.begin_token,
+          self.end_token,
+          {self.address_proofs.begin(), self.address_proofs.end()}};
 }
 
 Handoff create_handoff(const HandoffState& state) {
-  const auto& [request_id, attempt, key, endpoints, layout_description, begin_token, end_token] =
-      state;
-  return {request_id, attempt, key, endpoints, layout_description, begin_token, end_token};
+  const auto& [request_id, attempt, key, endpoints, layout_description, begin_token, end_token,
+               address_proofs] = state;
+  return {
+      request_id,         attempt,     key,       endpoints,
+      layout_description, begin_token, end_token, {address_proofs.begin(), address_proofs.end()}};
 }
 
 using ExtraWorkList = std::vector<agent::ExtraWork>;

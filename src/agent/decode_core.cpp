@@ -48,6 +48,7 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
   }
   std::optional<Handoff> handoff;
   if (dispatch.has_sources()) {
+    verify_address_proofs(dispatch, options_.secret);
     handoff = decode_handoff(dispatch.request_id(), dispatch.attempt(), dispatch.key(),
                              dispatch.sources());
   }

@@ -25,6 +25,7 @@ PrefillCore::PrefillCore(Runtime& runtime, PrefillAgentOptions options)
       endpoints_(std::move(options.endpoints)),
       can_interleave_(options.can_interleave) {
   set_sources(endpoints_, options.layout_description);
+  address_proofs_ = compute_address_proofs(sources_, options_.secret);
   loss_meter_.emplace();
 }
 
@@ -221,9 +222,12 @@ void PrefillCore::start_pace(Job& job) const {
 }
 
 Handoff PrefillCore::create_handoff(const proto::Dispatch& dispatch) {
-  return {dispatch.request_id(), dispatch.attempt(),
-          dispatch.connection_id() != 0 ? dispatch.key() : generate_handoff_key(runtime_),
-          endpoints_, sources_.layout_description()};
+  return {.request_id = dispatch.request_id(),
+          .attempt = dispatch.attempt(),
+          .key = dispatch.connection_id() != 0 ? dispatch.key() : generate_handoff_key(runtime_),
+          .endpoints = endpoints_,
+          .layout_description = sources_.layout_description(),
+          .address_proofs = address_proofs_};
 }
 
 bool PrefillCore::can_interrupt(const Job& job, double work) const {

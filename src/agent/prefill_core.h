@@ -169,6 +169,7 @@ class PrefillCore final : public AgentCore {
   void answer_poll(std::span<const RequestId> request_ids) override;
 
   const std::vector<SourceEndpoint> endpoints_;
+  std::vector<std::string> address_proofs_;
   const bool can_interleave_;
   std::unordered_map<RequestId, Job> jobs_;
   Queue queue_;

@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "agent/timeouts.h"
+#include "library/net/handshake.h"
 #include "library/net/random.h"
 #include "library/net/units.h"
 
@@ -17,6 +18,14 @@ constexpr std::array kSkipNames{"no_pod",        "prefill_refused", "not_transfe
                                 "short_prefill", "deadline",        "no_history"};
 constexpr std::uint32_t kFirstSkipValue = 1000;
 constexpr int kBase64Variant = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
+
+std::string get_address_transcript(const proto::SourceSet& sources) {
+  std::string transcript = "source addresses";
+  for (const proto::SourceSet::Endpoint& entry : sources.endpoints()) {
+    transcript += fmt::format(" {}:{}", entry.address().size(), entry.address());
+  }
+  return transcript;
+}
 
 }  // namespace
 
@@ -108,6 +117,23 @@ void validate_sources(const proto::SourceSet& sources) {
   std::ignore = decode_handoff("", 0, "key", sources);
 }
 
+std::vector<std::string> compute_address_proofs(const proto::SourceSet& sources,
+                                                std::string_view secret) {
+  return net::compute_proofs(secret, get_address_transcript(sources));
+}
+
+void verify_address_proofs(const proto::Dispatch& dispatch, std::string_view secret) {
+  const auto& proofs = dispatch.address_proofs();
+  if (secret.empty() || net::has_valid_proof(secret, get_address_transcript(dispatch.sources()),
+                                             {proofs.begin(), proofs.end()})) {
+    return;
+  }
+  throw std::invalid_argument(fmt::format(
+      "kv_transfer_params.{} has addresses that no prefill instance has signed with this "
+      "instance's secret",
+      kDispatchParameter));
+}
+
 void validate_history(const proto::History& history) {
   if (history.key().empty()) throw std::invalid_argument("a history has no key");
   if (history.begin_token() >= history.end_token()) {
@@ -147,6 +173,7 @@ std::string Handoff::to_dispatch(policy::UnitTime unit_time) const {
   dispatch.set_attempt(attempt);
   dispatch.set_key(key);
   *dispatch.mutable_sources() = encode_sources(endpoints, layout_description);
+  dispatch.mutable_address_proofs()->Add(address_proofs.begin(), address_proofs.end());
   return encode_dispatch(dispatch);
 }
 

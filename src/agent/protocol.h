@@ -48,6 +48,12 @@ using FallbackCause = std::variant<FallbackReason, SkipReason>;
                                      const std::string& key, const proto::SourceSet& sources);
 /// Throws std::invalid_argument if `decode_handoff` would reject `sources`.
 void validate_sources(const proto::SourceSet& sources);
+/// The values of `Dispatch.address_proofs`.
+[[nodiscard]] std::vector<std::string> compute_address_proofs(const proto::SourceSet& sources,
+                                                              std::string_view secret);
+/// Throws std::invalid_argument unless `secret` is empty or authenticates the addresses in
+/// `dispatch.sources()`.
+void verify_address_proofs(const proto::Dispatch& dispatch, std::string_view secret);
 /// Throws std::invalid_argument unless `history` has a key and at least one token.
 void validate_history(const proto::History& history);
 /// Throws as `decode_handoff` and `validate_history` do.

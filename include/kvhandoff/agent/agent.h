@@ -128,6 +128,9 @@ struct Handoff {
   std::size_t begin_token = 0;
   /// The end of a history, which is inside the prompt. 0 in a handoff to a decode instance.
   std::size_t end_token = 0;
+  /// Set by a `PrefillAgent` with a secret. With them, `to_dispatch` proves to a decode agent that
+  /// the addresses of `endpoints` belong to the fleet.
+  std::vector<std::string> address_proofs{};
 
   [[nodiscard]] bool is_history() const { return end_token != 0; }
 

@@ -67,7 +67,7 @@ LoadTable::LoadTable(Runtime& runtime, LoaderOptions options)
       options_(std::move(options)),
       suspicions_(runtime, options_, create_receive_options()),
       receivers_(runtime, options_.receive_runtimes, options_.connections_per_source,
-                 create_receive_options()) {
+                 create_receive_options(), options_.fleet_watcher) {
   if (options_.fleet_watcher == nullptr) return;
   subscription_ = options_.fleet_watcher->subscribe(
       {.on_change = [this] { runtime_.post(lifetime_.guard([this] { check_pods(); })); }});
@@ -119,7 +119,12 @@ std::optional<FallbackReason> LoadTable::check_ticket(const Ticket& ticket) {
   suspicions_.observe_ticket(ticket);
   const Incarnation incarnation =
       std::ranges::min(ticket.stripes, {}, &TicketStripe::incarnation).incarnation;
-  return check_domain(ticket.domain, incarnation == 0 ? std::nullopt : std::optional(incarnation));
+  const bool is_listed = std::ranges::all_of(ticket.stripes, [&](const TicketStripe& stripe) {
+    return receivers_.may_connect(ticket.domain, stripe.address);
+  });
+  const std::optional<FallbackReason> refusal =
+      check_domain(ticket.domain, incarnation == 0 ? std::nullopt : std::optional(incarnation));
+  return refusal || is_listed ? refusal : FallbackReason::kNoLease;
 }
 
 Incarnation LoadTable::get_incarnation(const Ticket& ticket) const {
@@ -139,6 +144,7 @@ void LoadTable::report_failure(const FailureDomain& domain, const Address& data_
     if (status ? !is_evidence_current(*status, data_address) : watcher->has_quorum()) return;
     watcher->report_pod(domain.pod);
   }
+  if (!receivers_.may_connect(domain, data_address)) return;
   suspicions_.suspect_domain(domain, data_address, rank, reason, detail);
 }
 

@@ -7,8 +7,10 @@
 namespace kvhandoff::transfer {
 
 ReceiverGroup::ReceiverGroup(Runtime& runtime, const std::vector<Runtime*>& receive_runtimes,
-                             std::size_t connections_per_source, const ReceiveOptions& options)
-    : connections_per_source_(
+                             std::size_t connections_per_source, const ReceiveOptions& options,
+                             const FleetWatcher* watcher)
+    : address_filter_(runtime, watcher),
+      connections_per_source_(
           std::min(connections_per_source, std::max<std::size_t>(receive_runtimes.size(), 1))),
       hold_timer_(runtime, timeouts::kHoldInterval, [this] { renew_holds(); }) {
   for (Runtime* shard_runtime :
@@ -89,6 +91,7 @@ void ReceiverGroup::decline_stripe(const Ticket& ticket, std::size_t stripe_inde
 
 void ReceiverGroup::send_notice(const Ticket& ticket, std::size_t stripe_index,
                                 proto::ConsumerMessage message) {
+  if (!may_connect(ticket.domain, ticket.stripes[stripe_index].address)) return;
   post_task(ticket, stripe_index,
             [message = std::move(message)](Receiver& receiver, const Address& address) {
               receiver.get_connection(address).send_notice(message);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "library/net/periodic_timer.h"
+#include "library/transfer/address_filter.h"
 #include "library/transfer/receiver.h"
 
 namespace kvhandoff::transfer {
@@ -16,8 +17,13 @@ class ReceiverGroup {
   using ReceiverTask = std::function<void(Receiver&, const Address&)>;
 
   ReceiverGroup(Runtime& runtime, const std::vector<Runtime*>& receive_runtimes,
-                std::size_t connections_per_source, const ReceiveOptions& options);
+                std::size_t connections_per_source, const ReceiveOptions& options,
+                const FleetWatcher* watcher = nullptr);
 
+  /// As `AddressFilter::is_allowed`. No hold or decline goes to any other address.
+  [[nodiscard]] bool may_connect(const FailureDomain& domain, const Address& address) {
+    return address_filter_.is_allowed(domain.pod, address);
+  }
   /// Stops all I/O. Later tasks are dropped.
   void shut_down();
   /// Assigns the stripe to the connection of its source that has the fewest assigned bytes. Until
@@ -63,6 +69,7 @@ class ReceiverGroup {
   void send_holds(const Ticket& ticket);
   void renew_holds();
 
+  AddressFilter address_filter_;
   std::vector<Shard> shards_;
   std::size_t connections_per_source_;
   /// Empty with one connection for each source.

@@ -29,9 +29,9 @@ It removes every request that a step does not compute, fills the gaps with the l
 
 | Holder | Key | Result |
 |---|---|---|
-| `ThinkingBudgetStateHolder` | row | **Wrong** after a move into a gap, after a return, and with speculation in a step without proposals. Replaced |
+| `ThinkingBudgetStateHolder` | row | **Wrong** after a move into a gap, after a return, and with speculation after a discarded chunk. Replaced |
 | Seeded generators | request, and row | They survive. **Rewinding** after a chunk **crashed** a CPU. Unfinished prompts now draw nothing |
-| `temperature`, `top_k`, `top_p` | row | They survive. On a CPU, **their copies for proposals were uninitialized**. Replaced |
+| `temperature`, `top_k`, `top_p` | row | They survive. On a CPU, **their copies for proposals were uninitialized**, and **`top_k` crashed** a step without proposals. Replaced |
 | Penalties, `allowed_token_ids`, `bad_words`, token ids | row | Moved or rebuilt from the request |
 | The processors of `min_p`, `logit_bias` and `min_tokens` | row | Moved, or rebuilt from the request's output |
 | Log probabilities, prompt log probabilities, M-RoPE positions, encoder outputs | request | Not affected. The first two are in the differential test; the others by reading |
@@ -56,7 +56,7 @@ The scheduler's two changes apply to this runner too.
 
 | Option | Result |
 |---|---|
-| Remove the budget from prefill requests, and clear a removed row | It leaves the restart after a return, and the wrong row with speculation |
+| Remove the budget from prefill requests, and clear a removed row | It leaves the restart after a return, and the effect of chunks |
 | Compute the budget from the tokens, as the second runner does | It would differ from a plain instance, whose holder recognizes only the whole end phrase |
 | **One of vLLM's holders for each request** | Each sees the calls that it would see alone, so its other quirks stay those of a plain instance |
 
@@ -77,6 +77,7 @@ With speculation, a seeded text depends on which tokens were proposed. If the ca
 
 ## Wrong guesses
 
-- A budget's state seemed to advance with each discarded chunk, so the first fix hid it during prefills. No test failed without that:
-  a holder that is alone repeats its update without effect.
+- The first test runner used the rejection sampler only in steps with proposals, but vLLM uses it in every step. That made the shared holder
+  seem to force tokens into the wrong row, and hid both the effect of discarded chunks on a budget and the crash with `top_k`.
+  The differential test's first run on real engines showed the crash.
 - Random traffic with cancellations did not show the inherited budget, because a new request usually filled the gap. The test now pairs the rows.

@@ -11,6 +11,7 @@ import torch
 from vllm.v1.attention.backends.utils import reorder_batch_to_split_decodes_and_prefills
 from vllm.v1.outputs import DraftTokenIds
 from vllm.v1.sample import rejection_sampler
+from vllm.v1.sample.ops import topk_topp_sampler
 from vllm.v1.worker import gpu_model_runner
 from vllm.v1.worker.cpu_model_runner import CPUModelRunner
 
@@ -45,7 +46,7 @@ def verify_proposals(
     for row, (proposal, rows) in enumerate(
         zip(draft_token_ids.split(counts), logits.split(counts), strict=True)
     ):
-        if generator := metadata.generators.get(row):
+        if len(rows) and (generator := metadata.generators.get(row)):
             rows = rows - torch.empty_like(rows).exponential_(generator=generator).log()
         token_ids = [*rows.argmax(dim=1).tolist(), int(bonus_ids[row])]
         for index, token_id in enumerate(token_ids):
@@ -90,9 +91,9 @@ class Runner(CPUModelRunner):
             logits += (compute_logits(token_ids[:length]) for length in lengths)
         self.input_ids.np[: len(inputs)] = inputs
         input_ends = numpy.cumsum(self.token_counts)
-        metadata = (
-            self._calc_spec_decode_metadata(proposal_counts, input_ends) if proposals else None
-        )
+        metadata = None
+        if self.speculative_config:
+            metadata = self._calc_spec_decode_metadata(proposal_counts, input_ends)
         sampled = self._sample(torch.stack(logits), metadata)
         _, _, _, token_ids, *_ = self._bookkeeping_sync(output, sampled, None, torch.empty(0), 0)
         return {
@@ -149,6 +150,7 @@ def replace_kernels(monkeypatch):
     monkeypatch.setattr(rejection_sampler, "rejection_sample", verify_proposals)
     # The CPU kernel leaves its output unchanged too, unless that is int64.
     monkeypatch.setattr(rejection_sampler, "_expand", mock.Mock())
-    # This restores the function after the test, because the connector replaces it.
-    name = "expand_batch_to_tokens"
-    monkeypatch.setattr(rejection_sampler, name, getattr(rejection_sampler, name))
+    # This restores the functions after the test, because the connector replaces them.
+    for name in ("expand_batch_to_tokens", "apply_top_k_top_p"):
+        monkeypatch.setattr(rejection_sampler, name, getattr(rejection_sampler, name))
+    monkeypatch.setattr(topk_topp_sampler, "HAS_TRITON", False)

@@ -7,11 +7,14 @@ journal/batch-state.md lists the state of each row. Only vLLM 0.33 can import th
 
 import functools
 import itertools
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import torch
 from vllm.v1.sample import rejection_sampler
 from vllm.v1.sample.logits_processor import BatchUpdate
+from vllm.v1.sample.ops import topk_topp_sampler
 from vllm.v1.sample.thinking_budget_state import ThinkingBudgetStateHolder
 
 # The attribute of vLLM's `CachedRequestState` that has its sampling parameters and their holder.
@@ -23,23 +26,22 @@ class ThinkingBudgets:
     of only that request and lasts as long as it.
 
     The shared holder gives a removed row's state to the row that replaces it, and restarts the
-    state of a request that returns. With speculation, it forces every end token into row 0 if the
-    step has no proposals.
+    state of a request that returns.
     """
 
     def __init__(self, runner: Any) -> None:
-        self._holders_by_row: dict[int, ThinkingBudgetStateHolder] = {}
+        self.holders_by_row: dict[int, ThinkingBudgetStateHolder] = {}
         self._runner = runner
 
     def has_tracked_requests(self) -> bool:
-        return bool(self._holders_by_row)
+        return bool(self.holders_by_row)
 
     def sync_batch(self, _update: BatchUpdate) -> None:
-        self._holders_by_row.clear()
+        self.holders_by_row.clear()
         for request_id, row in self._runner.input_batch.req_id_to_index.items():
             request = self._runner.requests[request_id]
             if request.sampling_params.thinking_token_budget is not None:
-                self._holders_by_row[row] = self._get_or_create_holder(request)
+                self.holders_by_row[row] = self._get_or_create_holder(request)
 
     def update_state(
         self,
@@ -47,22 +49,19 @@ class ThinkingBudgets:
         spec_token_ids: list[list[int]],
         repeat_indices: None = None,
     ) -> None:
-        for row, holder in self._holders_by_row.items():
+        for row, holder in self.holders_by_row.items():
             holder.update_state([output_token_ids[row]], [spec_token_ids[row]])
 
     def apply_to_logits(
         self, logits: torch.Tensor, predict_bonus_token: bool, spec_token_ids: list[list[int]]
     ) -> torch.Tensor:
-        """A step with proposals makes two calls: with `predict_bonus_token` and one row of `logits`
-        for each request, and then with one row for each proposed token."""
-        has_proposal_rows = not predict_bonus_token and any(spec_token_ids)
+        """With speculation, each step makes two calls: with `predict_bonus_token` and one row of
+        `logits` for each request, and then with one row for each proposed token."""
+        has_proposal_rows = not predict_bonus_token and self._runner.num_spec_tokens > 0
         offsets = list(itertools.accumulate(map(len, spec_token_ids), initial=0))
-        for row, holder in self._holders_by_row.items():
-            proposal = spec_token_ids[row]
+        for row, holder in self.holders_by_row.items():
             begin, end = offsets[row : row + 2] if has_proposal_rows else (row, row + 1)
-            if begin < end:
-                is_bonus = predict_bonus_token and bool(proposal)
-                holder.apply_to_logits(logits[begin:end], is_bonus, [proposal])
+            holder.apply_to_logits(logits[begin:end], predict_bonus_token, [spec_token_ids[row]])
         return logits
 
     def _get_or_create_holder(self, request: Any) -> ThinkingBudgetStateHolder:
@@ -96,22 +95,38 @@ def expand_batch_to_tokens(
     return values.repeat_interleave(counts, output_size=token_count)
 
 
+def apply_top_k_top_p(logits: torch.Tensor, *args: Any) -> torch.Tensor:
+    """Without Triton, `top_k` would crash the engine in a step that has no proposals."""
+    return topk_topp_sampler.apply_top_k_top_p(logits, *args) if len(logits) else logits
+
+
+@contextmanager
+def hide_rows(states_by_row: dict[int, Any], is_hidden: Sequence[bool]) -> Iterator[None]:
+    hidden_states = {row: states_by_row.pop(row) for row in list(states_by_row) if is_hidden[row]}
+    yield
+    states_by_row.update(hidden_states)
+
+
 def isolate_rows(runner: Any) -> None:
     """Call it before the first step of `runner`, once its `input_batch` is final."""
-    batch, sample_tokens = runner.input_batch, runner.sample_tokens
+    batch, budgets, sample_tokens = (
+        runner.input_batch,
+        ThinkingBudgets(runner),
+        runner.sample_tokens,
+    )
 
     @functools.wraps(sample_tokens)
     def sample_without_advancing_prefills(*args: Any, **kwargs: Any) -> Any:
-        """vLLM samples and discards a token after each chunk of a prompt. It then rewinds the
-        request's seeded generator, which crashes it on a CPU."""
-        is_discarded, generators = runner.discard_request_mask.np, batch.generators
-        hidden = {row: generators.pop(row) for row in list(generators) if is_discarded[row]}
-        output = sample_tokens(*args, **kwargs)
-        generators.update(hidden)
-        return output
+        """vLLM samples and discards a token after each chunk of a prompt. With speculation, a
+        budget would count that as its first forced token. vLLM also rewinds the request's seeded
+        generator, which crashes it on a CPU."""
+        mask = runner.discard_request_mask.np
+        with hide_rows(batch.generators, mask), hide_rows(budgets.holders_by_row, mask):
+            return sample_tokens(*args, **kwargs)
 
     runner.sample_tokens = sample_without_advancing_prefills
     if batch.thinking_budget_state_holder is not None:
-        batch.thinking_budget_state_holder = ThinkingBudgets(runner)
+        batch.thinking_budget_state_holder = budgets
     if runner.device.type == "cpu":
         rejection_sampler.expand_batch_to_tokens = expand_batch_to_tokens
+        rejection_sampler.apply_top_k_top_p = apply_top_k_top_p

@@ -581,9 +581,14 @@ void DecodeCore::end_pending(Request& request, State state) {
 
 void DecodeCore::answer_poll(std::span<const RequestId> request_ids) {
   update_late_prefills();
+  const std::map<RequestId, double> local_work = sum_local_work(schedule_, get_time());
   for (const RequestId request_id : request_ids) {
     const Request& request = requests_.at(request_id);
     proto::Report& report = add_report(request.origin);
+    if (const auto work = local_work.find(request_id); work != local_work.end()) {
+      report.set_local_prefill_us(
+          net::to_microseconds(policy::estimate_time(work->second, meter_.get_base_unit_time())));
+    }
     report.set_is_admitted(request.admitted_attempt.has_value());
     const CommandQueue::Progress* progress = commands_.find_progress(request_id);
     if (request.state == State::kAborted) {

@@ -23,6 +23,19 @@ bool needs_speed_sample(const policy::ReservationSchedule& schedule, TimePoint n
   return has_late_handoff && has_deadline_at_risk;
 }
 
+std::map<RequestId, double> sum_local_work(const policy::ReservationSchedule& schedule,
+                                           TimePoint now) {
+  std::map<RequestId, double> work_by_id;
+  if (schedule.get_local_backlog() == Duration::zero()) return work_by_id;
+  double work = 0;
+  schedule.visit_reservations(now, [&](const policy::ReservationSchedule::Slot& slot) {
+    if (slot.group_index != 0) return;
+    work += slot.reservation.prefill_time / kReferenceUnitTime;
+    work_by_id[slot.id] = work;
+  });
+  return work_by_id;
+}
+
 std::set<RequestId> find_late_prefills(const policy::ReservationSchedule& schedule,
                                        const DeviceMeter& meter, TimePoint now) {
   std::set<RequestId> late_ids;

@@ -108,6 +108,8 @@ inline constexpr Duration kLateResponseTimeout = milliseconds(350);
 /// prefill of that one would start within `kMaxHedgeWait`.
 inline constexpr Duration kMinHedgeInterval = seconds(1);
 inline constexpr Duration kMaxHedgeWait = milliseconds(500);
+/// A second attempt that is still live after this long was needed, and returns its token.
+inline constexpr Duration kUsefulHedgeTime = seconds(1);
 /// An agent aborts a running request whose gateway has been silent for this long. It cannot tell a
 /// lost gateway from its own isolation, during which the gateway waits for it.
 inline constexpr Duration kDetachedRequestTimeout = kLastResortTimeout + seconds(4);

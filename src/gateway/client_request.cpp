@@ -88,13 +88,15 @@ ClientRequest::ClientRequest(ModelTable& models, CompletionInput& input, http::R
     decode_time = policy::estimate_time(static_cast<double>(body_.get_max_tokens()),
                                         from_microseconds(decode.get_load().step_interval_us()));
   }
-  deadline_ = arrival_time_ + timeout_.value_or(get_default_timeout());
+  // The upload of a client that has set no timeout may take any time.
+  const TimePoint start_time = timeout_ ? input.get_request().start_time : arrival_time_;
+  deadline_ = start_time + timeout_.value_or(get_default_timeout());
   context_.options.on_event(
       {.name = "request",
        .time = arrival_time_,
        .request_id = request_id_,
        .detail = recorder_.describe_trace(),
-       .deadline = arrival_time_ + timeout_.value_or(get_default_timeout() + decode_time)});
+       .deadline = start_time + timeout_.value_or(get_default_timeout() + decode_time)});
   entry_ = context_.requests.insert(context_.requests.end(), {*this});
   if (relay_.get_thread() != nullptr) entry_->relay = &relay_;
   check_admission(route);
@@ -189,7 +191,7 @@ void ClientRequest::check_progress(TimePoint now, std::uint64_t tick_index) {
   idle_time_ += timeouts::kGatewayTickInterval;
   for (const auto& attempt : attempts_) {
     attempt->handle_tick(tick_index, entry_->output_silence);
-    if (attempt->was_hung() || attempt->get_state() == AttemptState::kDispatched) continue;
+    if (attempt->was_hung() || !attempt->has_arrived()) continue;
     idle_time_ = {};
     if (!body_.is_streaming()) clear_earlier_failures(*attempt, max_failed_run_time_);
   }
@@ -222,13 +224,16 @@ void ClientRequest::update_attempts() {
   std::optional<Route> route;
   if (required && !retry_time_ &&
       (required != last_search_.first || get_time() >= last_search_.second)) {
-    last_search_ = {required, get_time() + timeouts::kPollInterval};
-    route = select_alternative(*required);
+    status.alternative.reset();
+    if (try_acquire_turn()) {
+      last_search_ = {required, get_time() + timeouts::kPollInterval};
+      route = select_alternative(*required);
+      status.alternative = rate_route(route);
+    }
   }
-  status.alternative = rate_route(route);
   const auto [kind, index] = select_action(status);
   if (index) {
-    cancelled_delay_ = status.attempts[*index].first_token_delay;
+    cancelled_delay_ = status.attempts[*index].output_delay;
     end_attempt(*attempts_[*index], "cancelled");
   }
   switch (kind) {
@@ -240,6 +245,7 @@ void ClientRequest::update_attempts() {
       if (required >= Alternative::kReady) {
         next_hedge_time_ = get_time() + timeouts::kMinHedgeInterval;
       }
+      context_.recovery_queue.record_start(placement_.demand.token_count);
       return start_attempt(route.value());
     case Action::Kind::kTimeOut:
       if (!may_be_admitted()) return refuse_request(causes::kAdmissionTimeout, {});
@@ -316,6 +322,12 @@ Alternative ClientRequest::rate_route(const std::optional<Route>& route) const {
              : Alternative::kReady;
 }
 
+// Admission bounds the first attempts.
+bool ClientRequest::try_acquire_turn() {
+  return (attempts_.empty() && !is_accepted_) ||
+         context_.recovery_queue.try_acquire(recovery_entry_, {!attempts_.empty(), -idle_time_});
+}
+
 void ClientRequest::start_attempt(const Route& route) {
   is_accepted_ = may_be_admitted();
   placement_.demand.is_urgent |= is_accepted_;
@@ -326,11 +338,12 @@ void ClientRequest::start_attempt(const Route& route) {
                                .request_id = request_id_,
                                .reason = to_string(suspect->get_health()),
                                .peer = suspect->get_instance().get_listing().domain.pod});
-    suspect->record_hedge();
+    if (suspect->get_health() == AttemptHealth::kSlow) suspect->record_error();
     record_prefix_hit(*suspect);
   }
   if (const std::optional<ResumePoint> point = history_->get_resume_point()) {
     body_.set_resume_point(*point);
+    update_body_claim();
     placement_.demand.token_count = body_.get_estimated_token_count();
   }
   refusal_count_ = 0;
@@ -340,6 +353,7 @@ void ClientRequest::start_attempt(const Route& route) {
       Handoff::Options{.max_wait = max_wait_, .first_token_deadline = get_first_token_deadline({})},
       relay_, StreamParser(*history_, tracks_tokens_, body_.returns_token_ids()),
       timeout_ ? deadline_ : TimePoint::max()));
+  if (suspect != nullptr) attempt.take_token();
   attempt.start_prefill(route, suspect);
   send_to_decode(attempt, route.decode);
 }
@@ -380,6 +394,7 @@ void ClientRequest::end_attempt(const DecodeAttempt& attempt, std::string_view r
   const std::string name = attempt.get_instance().get_listing().domain.pod;
   attempts_.erase(std::ranges::find(attempts_, &attempt, &std::unique_ptr<DecodeAttempt>::get));
   for (const auto& other : attempts_) {
+    other->return_token();
     context_.options.on_event({.name = "hedge_end",
                                .time = get_time(),
                                .request_id = request_id_,
@@ -511,6 +526,7 @@ void ClientRequest::handle_first_token(DecodeAttempt& attempt,
   }
   if (const auto prefix = std::exchange(computed_prefix_, nullptr)) prefix->is_computed = true;
   context_.admission.record_first_token(get_time(), get_time() - handoff.get_predicted_end());
+  context_.recovery_budget.record_success();
   placement_.excluded_decode_ids.clear();
   refusal_count_ = 0;
   failures_.clear_prefill_crashes();
@@ -533,10 +549,13 @@ void ClientRequest::handle_response(DecodeAttempt& attempt) {
   http::prefetch_memory(&response_.get_responder());
   relay_.clear_parsed_end();
   // Each event of a retiring attempt would outdate its successor. The events stay in the response,
-  // and reach the client if the successor becomes suspect, or the response ends first.
-  if (attempts_.size() > 1 && history_->has_output() && attempt.is_retiring() &&
+  // and reach the client if the successor becomes suspect or is cancelled, or the response ends.
+  if (attempts_.size() > 1 && attempt.get_health() == AttemptHealth::kRetiring &&
       attempts_.back()->get_health() == AttemptHealth::kWorking &&
-      !attempt.get_exchange().is_complete() && attempt.get_exchange().get_error().empty()) {
+      !attempt.get_exchange().is_complete()) {
+    if (const std::string error = attempt.get_exchange().get_error(); !error.empty()) {
+      return handle_loss(attempt, error);
+    }
     entry_->output_silence = {};
     return attempt.record_progress();
   }
@@ -617,6 +636,7 @@ ResponseVerdict ClientRequest::relay_stream(DecodeAttempt& attempt) {
     recorder_.record_first_token(attempt.get_dispatch().get_record(),
                                  max_cached_tokens_.value_or(0));
     placement_.fingerprint = attempt.get_instance().get_hello().fingerprint();
+    update_body_claim();
   }
   gap_meter_->record_output(get_time());
   if (has_progress && !attempt.get_parser().has_unrepeated_text()) {
@@ -841,6 +861,7 @@ void ClientRequest::finish_request(std::string_view outcome, const serving::Caus
   }
   computed_prefix_.reset();
   attempts_.clear();
+  recovery_entry_.unlink();
   update_entry();
   if (held_position_) context_.held_requests.erase(*std::exchange(held_position_, std::nullopt));
   context_.requests.erase(entry_);

@@ -20,6 +20,7 @@ namespace kvhandoff::gateway {
 /// - An *attempt* is a `DecodeAttempt`. At most two are live, on different instances, and only one
 ///   if the request runs tools.
 /// - An attempt that writes to the client ends the other one.
+/// - Every attempt beside another one, or after an admission, passes the `RecoveryQueue`.
 /// - A request is refused only while no agent can have admitted it.
 class ClientRequest final : public http::PendingResponse, private DecodeAttempt::Listener {
  public:
@@ -74,6 +75,8 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   /// Returns nothing if no instance can take another attempt, or no further attempt may start.
   [[nodiscard]] std::optional<Route> select_alternative(Alternative required);
   [[nodiscard]] Alternative rate_route(const std::optional<Route>& route) const;
+  /// Returns whether the request may search for a further attempt now.
+  [[nodiscard]] bool try_acquire_turn();
   void start_attempt(const Route& route);
   void send_to_decode(DecodeAttempt& attempt, const policy::Choice& choice);
   /// Sends `attempt` to another instance, and keeps its handoff. No agent may have admitted it.
@@ -84,6 +87,9 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   void retry_attempt(const DecodeAttempt& attempt);
   /// Call it after each change of `attempts_`, or of the state of one.
   void update_entry();
+  void update_body_claim() {
+    body_claim_.set_byte_count(body_.count_bytes() + history_->count_token_bytes());
+  }
 
   // The reports and the response of one attempt.
   void handle_arrival(DecodeAttempt& attempt, const proto::Report& report) override;
@@ -145,7 +151,7 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
 
   std::pmr::list<RequestEntry>::iterator entry_;
   const std::string request_id_;
-  const BodyClaim body_claim_;
+  BodyClaim body_claim_;
   EngineRequest body_;
   Context& context_;
   /// The `tracks_tokens` argument of every attempt's `StreamParser`.
@@ -170,7 +176,8 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   /// The client's timeout, for the whole response.
   const std::optional<Duration> timeout_;
   const bool is_retry_;
-  /// The end of `timeout_`, or else of the default timeout for the first token. It never changes.
+  /// The end of `timeout_`, which counts from the request's first byte, or else of the default
+  /// timeout for the first token. It never changes.
   TimePoint deadline_;
   /// `RequestStatus::idle_time`, which advances only at ticks.
   Duration idle_time_{};
@@ -205,9 +212,10 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   std::optional<TimePoint> retry_time_;
   /// What the latest search for an alternative required, and when it may be repeated.
   std::pair<std::optional<Alternative>, TimePoint> last_search_;
+  RecoveryQueue::Entry recovery_entry_{[this] { update_attempts(); }};
   /// No alternative is `kReady` before this time.
   TimePoint next_hedge_time_ = TimePoint::min();
-  /// The `AttemptStatus::first_token_delay` of the last attempt that `select_action` cancelled. It
+  /// The `AttemptStatus::output_delay` of the last attempt that `select_action` cancelled. It
   /// is a lower bound for the estimate of the next one.
   Duration cancelled_delay_{};
   /// How many decode instances have refused the request since its latest attempt began.

@@ -10,6 +10,7 @@
 #include "gateway/instance_pool.h"
 #include "gateway/link_jitter.h"
 #include "gateway/pending_prefixes.h"
+#include "gateway/recovery_queue.h"
 #include "gateway/route_times.h"
 #include "gateway/scaling_monitor.h"
 #include "kvhandoff/policy/admission_controller.h"
@@ -106,6 +107,8 @@ struct Context {
       std::max(options.silence_timeout, defaults::kSilenceTimeout) + timeouts::kPollInterval};
   policy::AdmissionController admission{{options.max_queue_wait, options.silence_timeout / 4}};
   policy::RescuePolicy rescue_policy{handoff_tolerance};
+  RecoveryBudget recovery_budget{};
+  RecoveryQueue recovery_queue{runtime, recovery_budget};
   ScalingMonitor scaling{prefill_pool, decode_pool};
   LinkJitter link_jitter{};
   FailedLinks failed_links{};

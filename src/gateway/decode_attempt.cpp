@@ -8,10 +8,8 @@ namespace {
 using net::from_microseconds;
 using VerdictKind = ResponseVerdict::Kind;
 
-/// An instance that pauses repeatedly would otherwise cancel each second attempt as it resumes.
-constexpr std::size_t kRetiringHangCount = 2;
-/// In the last third of a drain, streams move whatever that takes, and so not all at its exit.
-constexpr double kStayingDrainShare = 2.0 / 3;
+/// A handoff competes with a local prefill only if it ends this much sooner.
+constexpr Duration kMinHandoffGain = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -114,14 +112,23 @@ void DecodeAttempt::handle_pending_report(const proto::Report& report) {
       return;
     case proto::Report::kLate:
       // If all devices share the cause, a second attempt only adds work.
-      is_late_ |= request_.placement.has_timely_decode(get_instance(),
-                                                       get_handoff().get_first_token_deadline());
+      if (request_.placement.has_timely_decode(get_instance(),
+                                               get_handoff().get_first_token_deadline())) {
+        prefill_health_ = AttemptHealth::kSlow;
+      }
       return;
     case proto::Report::kFirstToken:
       get_handoff().handle_decode_report(report);
       return listener_.handle_first_token(*this, report.first_token());
     default:
-      return get_handoff().handle_decode_report(report);
+      get_handoff().handle_decode_report(report);
+      if (prefill_health_ == AttemptHealth::kWorking && request_.body.is_transferable() &&
+          request_.placement.has_timely_handoff(
+              get_instance(), from_microseconds(report.local_prefill_us()) - kMinHandoffGain)) {
+        prefill_health_ = AttemptHealth::kBacklogged;
+        // The next request must see what this one adds to the queue of its prefill instance.
+        listener_.update_attempts();
+      }
   }
 }
 
@@ -137,7 +144,7 @@ void DecodeAttempt::start_generation(bool used_transfer, std::optional<CacheUsag
   used_transfer_ = used_transfer;
   record_progress();
   hung_time_ = unexplained_time_ = {};
-  is_late_ = false;
+  prefill_health_ = AttemptHealth::kWorking;
   parser_->set_cache_usage(cache_usage);
   handoff_.reset();
   dispatch_->end_prefill();
@@ -152,7 +159,7 @@ void DecodeAttempt::handle_tick(std::uint64_t tick_index, Duration min_silence) 
   silence_ = std::max(silence_ + timeouts::kGatewayTickInterval, min_silence);
   hung_time_ += static_cast<int>(was_hung_) * timeouts::kGatewayTickInterval;
   count_time(absent_time_, is_absent());
-  count_time(time_since_arrival_, has_arrived());
+  if (get_time() - start_time_ >= timeouts::kUsefulHedgeTime && !was_hung_) return_token();
   Duration poll_interval = timeouts::kOutputPollInterval;
   if (handoff_) {
     poll_interval = timeouts::kPollInterval;
@@ -168,18 +175,16 @@ void DecodeAttempt::handle_tick(std::uint64_t tick_index, Duration min_silence) 
 
 bool DecodeAttempt::detect_new_hang() {
   const bool was_hung = std::exchange(was_hung_, is_hung(get_health()));
-  const bool is_new_hang = was_hung_ && !was_hung;
-  hang_count_ += static_cast<std::size_t>(is_new_hang);
-  return is_new_hang;
+  return was_hung_ && !was_hung;
 }
 
-// The delay is expected to last as long again.
-void DecodeAttempt::record_hedge() {
-  const Duration delay = get_intake_delay();
-  if (get_health() == AttemptHealth::kSlow &&
-      (is_late_ || request_.context.rescue_policy.try_rescue({delay, delay}, {}))) {
-    record_error();
-  }
+void DecodeAttempt::take_token() {
+  has_token_ = true;
+  request_.context.recovery_budget.take_token();
+}
+
+void DecodeAttempt::return_token() {
+  if (std::exchange(has_token_, false)) request_.context.recovery_budget.return_token();
 }
 
 void DecodeAttempt::record_error() {
@@ -267,10 +272,11 @@ AttemptState DecodeAttempt::get_state() const {
 }
 
 AttemptStatus DecodeAttempt::get_status() const {
-  AttemptStatus status{get_state(), get_health()};
+  AttemptStatus status{
+      .state = get_state(), .health = get_health(), .output_delay = get_time() - start_time_};
   if (!is_generating()) {
-    status.first_token_delay =
-        time_since_arrival_ + std::max(get_handoff().get_predicted_end() - get_time(), Duration{});
+    status.output_delay =
+        std::max(status.output_delay, get_handoff().get_predicted_end() - start_time_);
     return status;
   }
   // A hang begins before it is noticed. Its length counts twice, so that a lost instance does not
@@ -289,27 +295,20 @@ AttemptHealth DecodeAttempt::get_health() const {
   if (get_instance().get_load().is_draining() && !parser_->get_history().has_output()) {
     return kDraining;
   }
-  if (is_retiring()) return can_stay() ? kStreamingInDrain : kRetiring;
+  if (is_retiring()) return kRetiring;
+  // The delay is expected to last as long again.
   const Duration delay = has_arrived() ? Duration{} : get_intake_delay();
-  return is_late_ || request_.context.rescue_policy.may_rescue({delay, delay}) ? kSlow : kWorking;
+  return request_.context.rescue_policy.may_rescue({delay, delay}) ? kSlow : prefill_health_;
 }
 
 // A stream that would have to be generated again gains nothing by leaving early. Nor does one that
 // is due before its instance exits, and a handover could make that one late.
 bool DecodeAttempt::is_retiring() const {
   const Instance& instance = get_instance();
-  const bool may_outlast_drain =
-      instance.get_load().is_draining() &&
-      response_deadline_ >
-          instance.get_drain_report_time() + request_.context.options.decode_drain_timeout;
-  return (may_outlast_drain || hang_count_ >= kRetiringHangCount) &&
+  return instance.get_load().is_draining() &&
+         response_deadline_ >
+             instance.get_drain_report_time() + request_.context.options.decode_drain_timeout &&
          parser_->get_history().is_resumable();
-}
-
-bool DecodeAttempt::can_stay() const {
-  return is_generating() && hang_count_ < kRetiringHangCount &&
-         get_time() - get_instance().get_drain_report_time() <
-             kStayingDrainShare * request_.context.options.decode_drain_timeout;
 }
 
 // Before the first token, the end of the connection usually is that of the engine's process. A new

@@ -63,8 +63,10 @@ class DecodeAttempt {
     silence_ = absent_time_ = {};
     is_detached_ = was_hung_ = false;
   }
-  /// Uses the budget of `policy::RescuePolicy`, if the attempt is slow to arrive.
-  void record_hedge();
+  /// Takes a token of the `RecoveryBudget`, because another attempt is live.
+  void take_token();
+  /// Returns that token, if the attempt still has it. The attempt has proved useful.
+  void return_token();
   /// Counts the attempt against its instance in the outlier detector, at most once.
   void record_error();
 
@@ -108,8 +110,6 @@ class DecodeAttempt {
   [[nodiscard]] bool is_replaceable() const {
     return !may_have_side_effects() && parser_->get_history().can_continue();
   }
-  /// Whether another attempt should take over its stream, even while it has output.
-  [[nodiscard]] bool is_retiring() const;
   /// Whether the last call of `detect_new_hang` found the attempt hung, and no output has followed.
   [[nodiscard]] bool was_hung() const { return was_hung_; }
   /// False if the attempt is hung because of a stall that began before its dispatch.
@@ -160,11 +160,10 @@ class DecodeAttempt {
 
   [[nodiscard]] ResponseState get_response_state() const;
   [[nodiscard]] FailureHistory::Kind get_failure_kind() const;
+  /// Whether another attempt should take over its stream, even while it has output.
+  [[nodiscard]] bool is_retiring() const;
   [[nodiscard]] bool is_silent() const;
   [[nodiscard]] bool is_stalled() const;
-  /// Whether the attempt generates, and neither its hangs nor the end of a drain force it to move
-  /// yet.
-  [[nodiscard]] bool can_stay() const;
   /// How long the engine has lacked the request, beyond the time that its intake can need.
   [[nodiscard]] Duration get_intake_delay() const;
   [[nodiscard]] TimePoint get_time() const { return request_.context.runtime.get_time(); }
@@ -173,6 +172,7 @@ class DecodeAttempt {
   const RequestScope& request_;
   const Handoff::Options handoff_options_;
   const TimePoint response_deadline_;
+  const TimePoint start_time_ = get_time();
   /// Set from `send_request` on.
   std::optional<Dispatch> dispatch_;
   std::unique_ptr<http::Exchange> api_probe_;
@@ -181,25 +181,23 @@ class DecodeAttempt {
   StreamRelay& relay_;
   Lendable<StreamParser> parser_;
   TimePoint first_token_time_ = TimePoint::max();
-  /// The time without output or a change of state. It and the next four advance only at ticks.
+  /// The time without output or a change of state. It and the next three advance only at ticks.
   Duration silence_{};
   /// How long the agent has been reporting `absent`, without any output.
   Duration absent_time_{};
   /// How long the first token has been missing, although no prefill, load or queue precedes it.
   Duration unexplained_time_{};
-  /// The time since the agent reported the arrival.
-  Duration time_since_arrival_{};
   /// The total time for which the attempt has been hung since its first token.
   Duration hung_time_{};
-  std::size_t hang_count_ = 0;
+  /// What the agent's forecasts of its local prefill have shown, until the first token.
+  AttemptHealth prefill_health_ = AttemptHealth::kWorking;
   proto::Report::KindCase report_kind_ = proto::Report::KIND_NOT_SET;
   /// The control connection has ended, and nothing has shown since that the engine has the request.
   bool is_detached_ = false;
   bool expects_room_ = false;
   bool is_queued_ = false;
   bool is_admitted_ = false;
-  /// The attempt's local prefill will miss the deadline, which another instance could meet.
-  bool is_late_ = false;
+  bool has_token_ = false;
   bool was_hung_ = false;
   bool has_recorded_error_ = false;
   bool used_transfer_ = false;

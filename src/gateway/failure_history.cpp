@@ -9,6 +9,9 @@ namespace {
 
 /// Bounds the failures, including those that harm no instance, such as resets.
 constexpr std::size_t kMaxAttemptCount = 10;
+/// An engine that has crashed is gone within this time. A false verdict or a dropped offer looks
+/// like a crash until then.
+constexpr Duration kMaxExitTime = std::chrono::seconds(2);
 /// Two run times are equal if they differ by at most the longer one divided by this.
 constexpr std::int64_t kRunTimeToleranceDivisor = 10;
 constexpr Duration kMinRunTimeTolerance = std::chrono::milliseconds(50);
@@ -19,7 +22,34 @@ bool needs_outage(FailureHistory::Kind kind) {
   return kind == kConnectionLoss || kind == kUnavailable || kind == kApiError;
 }
 
+bool has_outage_since(const InstancePool& pool, policy::InstanceId instance_id,
+                      std::uint64_t outage_count) {
+  const Instance* instance = pool.find_instance(instance_id);
+  return instance == nullptr || instance->get_outage_count() > outage_count;
+}
+
 }  // namespace
+
+void FailureHistory::add_failure(const Failure& failure) {
+  if (failure.kind == Kind::kSilence && !failures_.empty() &&
+      failures_.back().kind == Kind::kSilence &&
+      failures_.back().instance_id == failure.instance_id) {
+    return;
+  }
+  failures_.push_back(failure);
+}
+
+void FailureHistory::add_prefill_crash(const InstancePool& pool, policy::InstanceId instance_id,
+                                       std::uint64_t outage_count) {
+  prefill_crashes_.push_back({&pool, instance_id, outage_count, pool.get_time()});
+}
+
+std::size_t FailureHistory::count_prefill_crashes() const {
+  return std::ranges::count_if(prefill_crashes_, [](const PrefillCrash& crash) {
+    return crash.pool->get_time() - crash.time < kMaxExitTime ||
+           has_outage_since(*crash.pool, crash.instance_id, crash.outage_count);
+  });
+}
 
 bool FailureHistory::awaits_outages() const {
   return has_repeated_point() || (count_possible_failures() + 1 >= max_failure_count_ &&
@@ -33,7 +63,7 @@ bool FailureHistory::is_exhausted() const {
 
 // It cannot wait for the outages that confirm a failure.
 bool FailureHistory::allows_remote_prefill() const {
-  return prefill_crash_count_ == 0 || count_possible_failures() + 1 < max_failure_count_;
+  return count_prefill_crashes() == 0 || count_possible_failures() + 1 < max_failure_count_;
 }
 
 bool FailureHistory::has_lasting_failure(policy::InstanceId instance_id,
@@ -84,14 +114,13 @@ bool FailureHistory::shares_blame_with(const FailureHistory& other) const {
 }
 
 bool FailureHistory::has_outage(const Failure& failure) const {
-  const Instance* instance = pool_.find_instance(failure.instance_id);
-  return instance == nullptr || instance->get_outage_count() > failure.outage_count;
+  return has_outage_since(pool_, failure.instance_id, failure.outage_count);
 }
 
 std::size_t FailureHistory::count_confirmed_failures() const {
   // A dying instance can fail several attempts before its one outage.
   std::set<std::pair<policy::InstanceId, std::uint64_t>> outages;
-  std::size_t other_count = prefill_crash_count_;
+  std::size_t other_count = count_prefill_crashes();
   for (const Failure& failure : failures_) {
     if (failure.kind == Kind::kSilence) continue;
     if (has_outage(failure)) {
@@ -104,7 +133,7 @@ std::size_t FailureHistory::count_confirmed_failures() const {
 }
 
 std::size_t FailureHistory::count_possible_failures() const {
-  return prefill_crash_count_ + failures_.size() -
+  return count_prefill_crashes() + failures_.size() -
          std::ranges::count(failures_, Kind::kSilence, &Failure::kind);
 }
 

@@ -50,12 +50,15 @@ class FailureHistory {
   FailureHistory(const InstancePool& pool, std::size_t max_failure_count)
       : pool_(pool), max_failure_count_(max_failure_count) {}
 
-  void add_failure(const Failure& failure) { failures_.push_back(failure); }
+  /// Successive silences of one instance count once.
+  void add_failure(const Failure& failure);
   void clear_failures() { failures_.clear(); }
-  /// Records that a prefill instance may have crashed while it had the prompt to compute.
-  void add_prefill_crash() { ++prefill_crash_count_; }
+  /// Records that a prefill instance may have crashed while it had the prompt to compute. That
+  /// stops counting if no outage of the instance follows. `pool` must outlive this object.
+  void add_prefill_crash(const InstancePool& pool, policy::InstanceId instance_id,
+                         std::uint64_t outage_count);
   /// Call it when an instance has computed the prompt.
-  void clear_prefill_crashes() { prefill_crash_count_ = 0; }
+  void clear_prefill_crashes() { prefill_crashes_.clear(); }
 
   /// False once only the last attempt of the budget is left, which local prefill needs.
   [[nodiscard]] bool allows_remote_prefill() const;
@@ -79,6 +82,15 @@ class FailureHistory {
   [[nodiscard]] bool shares_blame_with(const FailureHistory& other) const;
 
  private:
+  struct PrefillCrash {
+    const InstancePool* pool = nullptr;
+    policy::InstanceId instance_id = 0;
+    /// `Instance::get_outage_count` at the dispatch.
+    std::uint64_t outage_count = 0;
+    TimePoint time;
+  };
+
+  [[nodiscard]] std::size_t count_prefill_crashes() const;
   [[nodiscard]] bool has_outage(const Failure& failure) const;
   /// Omits silences, and the failures that need an outage and have none. An outage counts once.
   [[nodiscard]] std::size_t count_confirmed_failures() const;
@@ -89,7 +101,7 @@ class FailureHistory {
   const InstancePool& pool_;
   const std::size_t max_failure_count_;
   std::vector<Failure> failures_;
-  std::size_t prefill_crash_count_ = 0;
+  std::vector<PrefillCrash> prefill_crashes_;
 };
 
 }  // namespace kvhandoff::gateway

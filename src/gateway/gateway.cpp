@@ -225,6 +225,9 @@ class FleetGateway final : public Gateway {
 
     const TimePoint now = shared_.runtime.get_time();
     context.scaling.handle_tick(now);
+    context.recovery_budget.set_load(context.requests.size(),
+                                     context.decode_pool.get_instance_count());
+    context.recovery_budget.advance_time(timeouts::kGatewayTickInterval);
     for (auto next = context.requests.begin(); next != context.requests.end();) {
       RequestEntry& entry = *next++;
       entry.output_silence += timeouts::kGatewayTickInterval;
@@ -234,6 +237,7 @@ class FleetGateway final : public Gateway {
       if (!entry.is_flowing()) entry.request.check_progress(now, tick_index_);
     }
     if (!context.held_requests.empty()) context.schedule_release();
+    context.recovery_queue.handle_tick();
     context.history_replicator.handle_tick();
   }
 

@@ -437,7 +437,9 @@ void Handoff::record_link_failure() const {
 void Handoff::count_possible_crash() {
   // An engine can crash before its agent has reported the request's arrival.
   if (!prefill_->dispatch.get_exchange().is_refused() && !prefill_->progress.is_computed()) {
-    request_.placement.failures->add_prefill_crash();
+    request_.placement.failures->add_prefill_crash(context_.prefill_pool,
+                                                   get_prefill_instance()->get_id(),
+                                                   prefill_->dispatch.get_outage_count());
   }
 }
 

@@ -96,6 +96,7 @@ class HistoryReplicator::Copy {
       hits_[&dispatch_.get_instance()] = arrival_.cached_tokens();
     }
     transfer_.record_prefill_report(*report);
+    if (report->has_computed()) scope_.context.recovery_budget.return_token();
     if (report->planned().is_loading()) dispatch_.publish_prefixes(keys_, arrival_, true);
   }
 
@@ -143,7 +144,9 @@ void HistoryReplicator::handle_tick() {
   copies_.remove_if([&](Copy& copy) { return !copy.check_progress(now); });
   if (context_.shared.exit_time) return;
   for (std::size_t count = std::min(kChecksPerTick, prompts_.size());
-       count > 0 && copies_.size() < kMaxOpenCopyCount && now >= next_start_time_; --count) {
+       count > 0 && copies_.size() < kMaxOpenCopyCount && now >= next_start_time_ &&
+       context_.recovery_queue.has_spare_token();
+       --count) {
     if (next_checked_ == prompts_.end()) next_checked_ = prompts_.begin();
     const auto prompt = next_checked_++;
     if (now >= prompt->next_copy_time && !check_holders(*prompt)) remove_prompt(prompt);
@@ -189,6 +192,7 @@ bool HistoryReplicator::check_holders(Prompt& prompt) {
   prompt.outage_count = count_outages();
   const policy::LoadCost cost = context_.route_times.history_load.estimate_cost(now);
   next_start_time_ = now + kLoadTimesPerCopy * cost.estimate_load_time(prompt.token_count);
+  context_.recovery_budget.take_token();
   copies_.emplace_back(context_, prompt,
                        fmt::format("{}-copy-{}", prompt.request_id, ++copy_count_), *choice);
   return true;

@@ -49,6 +49,9 @@ class InstancePool {
     const auto entry = instances_by_id_.find(instance_id);
     return entry == instances_by_id_.end() ? nullptr : entry->second;
   }
+  [[nodiscard]] TimePoint get_time() const { return runtime_.get_time(); }
+  /// Includes the unusable ones.
+  [[nodiscard]] std::size_t get_instance_count() const { return instances_.size(); }
   /// The sum of `Instance::get_outage_count`, forgotten instances included.
   [[nodiscard]] std::uint64_t get_outage_count() const { return outage_count_; }
   /// Returns the error for a request that no instance can take. It names a failed API, if any.

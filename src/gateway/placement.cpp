@@ -135,6 +135,16 @@ bool Placement::has_timely_decode(const Instance& current, TimePoint deadline) c
          context_.runtime.get_time() + choice->get_total_time() * 3 / 2 <= deadline;
 }
 
+bool Placement::has_timely_handoff(const Instance& current, Duration timeout) const {
+  if (timeout <= Duration::zero()) return false;
+  Placement others = *this;
+  others.demand.is_urgent = true;
+  others.excluded_decode_ids.push_back(current.get_id());
+  const std::optional<Route> route = others.select_any_route(/*is_transferable=*/true);
+  return route && route->prefill && route->decode.has_room &&
+         is_decode_available(route->decode.instance_id) && estimate_time(*route) * 3 / 2 <= timeout;
+}
+
 bool Placement::is_decode_available(policy::InstanceId instance_id) const {
   const Instance* instance = context_.decode_pool.find_instance(instance_id);
   return instance != nullptr && instance->get_availability() == policy::Availability::kAvailable;

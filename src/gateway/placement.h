@@ -58,6 +58,8 @@ class Placement {
   /// Whether an instance other than `current` has room, and could prefill the request by
   /// `deadline`.
   [[nodiscard]] bool has_timely_decode(const Instance& current, TimePoint deadline) const;
+  /// Whether a handoff to an instance other than `current` would end within `timeout`.
+  [[nodiscard]] bool has_timely_handoff(const Instance& current, Duration timeout) const;
   /// Selects both instances. A request that is not `is_transferable` gets local prefill.
   [[nodiscard]] std::optional<Route> select_any_route(bool is_transferable) const;
   /// As `select_any_route`, but the decode instance may be full. An accepted request queues there.

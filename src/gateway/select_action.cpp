@@ -17,16 +17,13 @@ struct HealthPolicy {
   std::optional<Alternative> to_hedge{};
   /// For an attempt in place of this one.
   std::optional<Alternative> to_replace{};
-  /// The longest `AttemptStatus::first_token_delay` of an attempt beside this one.
-  Duration max_hedge_delay = Duration::max();
 };
 
-/// By `AttemptHealth`. An attempt that still makes progress is hedged only where nothing waits, or
-/// within the budget for slow ones. So hedges cannot lengthen the queues that cause them.
+/// By `AttemptHealth`. The `RecoveryBudget` bounds the attempts of all rows together.
 constexpr std::array<HealthPolicy, 8> kPolicies{{{"working"},
                                                  {"slow", kBusy},
-                                                 {"retiring", kFast, kFast, kMaxHandoverTime},
-                                                 {"retiring", kReady, kReady},
+                                                 {"backlogged", kBusy, kBusy},
+                                                 {"retiring", kFast, kFast},
                                                  {"draining", kBusy, kBusy},
                                                  {"queued", kBusy, kReady},
                                                  {"silent", kBusy, kBusy},
@@ -46,12 +43,16 @@ bool is_ahead(const AttemptStatus& attempt, const AttemptStatus& other, bool has
 }
 
 std::optional<std::size_t> find_loser(const RequestStatus& status) {
+  if (status.attempts.size() == kMaxLiveAttemptCount &&
+      status.attempts[0].health == AttemptHealth::kRetiring &&
+      status.attempts[1].output_delay > kMaxHandoverTime) {
+    return 1;
+  }
   for (std::size_t index = 0; index < status.attempts.size(); ++index) {
     const AttemptStatus& attempt = status.attempts[index];
     const AttemptStatus& other = status.attempts[status.attempts.size() - 1 - index];
     if (other.health == AttemptHealth::kWorking && is_ahead(other, attempt, status.has_begun))
       return index;
-    if (attempt.first_token_delay > get_policy(other.health).max_hedge_delay) return index;
     // It would only take the room of a request that can be in time.
     if (attempt.state == AttemptState::kQueued && status.is_start_too_late) return index;
   }
@@ -67,14 +68,12 @@ std::optional<std::size_t> find_replaced_attempt(const RequestStatus& status) {
   return static_cast<std::size_t>(get_progress(1) <= get_progress(0));
 }
 
-bool has_timed_out(const RequestStatus& status) {
-  if (!status.has_begun) return status.is_deadline_due;
-  // A response that has begun is late rather than cut, unless no instance works on it.
-  const bool is_late_and_hung =
-      status.is_deadline_due &&
-      std::ranges::all_of(status.attempts, is_hung, &AttemptStatus::health);
-  return status.idle_time >=
-         (is_late_and_hung ? timeouts::kLateResponseTimeout : timeouts::kLastResortTimeout);
+/// A response that has begun is late rather than cut, unless no instance works on it.
+bool is_late_and_idle(const RequestStatus& status) {
+  return status.is_deadline_due && status.idle_time >= timeouts::kLateResponseTimeout &&
+         std::ranges::all_of(status.attempts, [](const AttemptStatus& attempt) {
+           return attempt.health >= AttemptHealth::kQueued;
+         });
 }
 
 }  // namespace
@@ -100,9 +99,14 @@ std::optional<Alternative> find_required_alternative(const RequestStatus& status
 Action select_action(const RequestStatus& status) {
   using enum Action::Kind;
   if (const std::optional<std::size_t> index = find_loser(status)) return {kCancel, index};
-  if (has_timed_out(status)) return {kTimeOut};
+  if (status.has_begun ? status.idle_time >= timeouts::kLastResortTimeout
+                       : status.is_deadline_due) {
+    return {kTimeOut};
+  }
+  if (!status.alternative) return {kWait};
   const std::optional<Alternative> required = find_required_alternative(status);
   if (required && status.alternative >= required) return {kStart, find_replaced_attempt(status)};
+  if (is_late_and_idle(status)) return {kTimeOut};
   if (!status.attempts.empty()) return {kWait};
   if (status.is_exhausted) return {kFail};
   return {status.can_wait ? kWait : kRefuse};

@@ -12,17 +12,18 @@ namespace kvhandoff::gateway {
 
 /// How many attempts of one request can be live. They are on different instances.
 inline constexpr std::size_t kMaxLiveAttemptCount = 2;
-/// How long a stream that could stay on its draining instance waits for its successor's prefill.
+/// The longest that the output of a working instance waits for a successor.
 inline constexpr Duration kMaxHandoverTime = std::chrono::milliseconds(750);
 
-/// Every value but `kWorking` makes an attempt *suspect*, and the last two make it *hung*.
+/// Every value but `kWorking` makes an attempt *suspect*. With the last three its instance does no
+/// work for it, and the last two make it *hung*.
 enum class AttemptHealth {
   kWorking,
   /// The engine is slow to take the request in, or its local prefill will miss the deadline.
   kSlow,
-  /// It streams from a draining instance, on which it may still end.
-  kStreamingInDrain,
-  /// It makes progress, but its instance will soon exit during a stream, or has hung it repeatedly.
+  /// A handoff would end much sooner than its local prefill.
+  kBacklogged,
+  /// It streams from a draining instance, which may exit before the stream ends.
   kRetiring,
   /// Its instance drains, and the client has no output, so the exit would discard all its work.
   kDraining,
@@ -45,8 +46,8 @@ struct AttemptStatus {
   /// token.
   Duration min_run_time{};
   Duration max_run_time{};
-  /// The time since its arrival plus the predicted rest of its prefill, or 0 after its first token.
-  Duration first_token_delay{};
+  /// The time since its start, plus the predicted rest of its prefill.
+  Duration output_delay{};
 };
 
 /// The best instance on which another attempt could start now, in ascending order.
@@ -69,7 +70,7 @@ struct RequestStatus {
   bool has_begun = false;
   /// After `has_begun`, only the client's own timeout counts.
   bool is_deadline_due = false;
-  /// How long no engine has had the request without being hung.
+  /// How long no engine has had the request, unless it was hung or queued there.
   Duration idle_time{};
   /// False if the request is to be refused when no instance can take it.
   bool can_wait = true;
@@ -77,7 +78,8 @@ struct RequestStatus {
   bool is_exhausted = false;
   /// An attempt that has yet to start its prefill cannot give the client any output in time.
   bool is_start_too_late = false;
-  Alternative alternative = Alternative::kNone;
+  /// Nothing while the `RecoveryQueue` defers the search.
+  std::optional<Alternative> alternative = Alternative::kNone;
 };
 
 struct Action {

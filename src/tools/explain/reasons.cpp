@@ -50,9 +50,10 @@ const Descriptions& get_hedge_descriptions() {
       {"silent", "the instance does not answer"},
       {"stalled", "the instance answers, but its engine makes no progress"},
       {"slow", "the attempt is late, and another instance may end sooner"},
+      {"backlogged", "a handoff would end much sooner than the attempt's local prefill"},
       {"queued", "the attempt waits for room"},
       {"draining", "the instance may exit before the response ends"},
-      {"retiring", "the instance drains or hangs repeatedly, so the stream leaves it"}};
+      {"retiring", "the instance drains, so the stream leaves it"}};
   return kDescriptions;
 }
 

@@ -83,6 +83,13 @@ class HedgedStream : public FailoverFixture {
     for (ScriptedInstance& instance : decoders_) set_paused(instance, true);
     EXPECT_FALSE(abort_attempt(R"("code":503)"));
   }
+  /// Kills the first instance, and lets the other one queue the stream.
+  void wait_in_queue() {
+    get_first_call().instance.process.kill();
+    EngineCall& queued = wait_for_second_attempt();
+    queued.send_report("queued {}");
+    queued.set_poll_answer("queued {}");
+  }
   void start_drain() {
     get_first_call().instance.load.set_is_draining(true);
     get_first_call().instance.send_message();
@@ -138,25 +145,27 @@ TEST_F(HedgedStream, OutlastsASecondAttemptWithAnotherPrompt) {
   EXPECT_FALSE(exchanges_[0]->is_complete());
 }
 
-TEST_F(HedgedStream, LeavesAnInstanceAtItsSecondPauseAlthoughItResumesFirst) {
+TEST_F(HedgedStream, DeliversEachTokenOfAnInstanceThatResumesFromRepeatedPauses) {
   ScriptedInstance& instance = get_first_call().instance;
-  for (const char text : {'b', 'c'}) {
+  std::string expected_text = "a";
+  for (const char text : {'b', 'c', 'd'}) {
     instance.answers_polls = false;
-    wait_for_second_attempt();
+    const EngineCall& second = wait_for_second_attempt();
     instance.answers_polls = true;
     send_token(get_first_call(), text);
-    world_.run_for(text == 'b' ? 1s : 150ms);
+    EXPECT_EQ(get_client_text(), expected_text += text);
+    EXPECT_FALSE(second.is_open());
+    world_.run_for(150ms);
   }
-  start_output(get_decode_call(), "ab", 'x');
-  EXPECT_EQ(get_client_text(), "abx");
-  EXPECT_FALSE(get_first_call().is_open());
+  stream_tokens(4, 500ms);
+  EXPECT_EQ(decode_calls_.size(), 4);
 }
 
 TEST_F(HedgedStream, LeavesADrainingInstanceAtOnceWhileItsTokensFlow) {
   start_drain();
   world_.run_for(25ms);
   ASSERT_EQ(decode_calls_.size(), 2);
-  for (int index = 0; index < 90; ++index) {
+  for (int index = 0; index < 35; ++index) {
     send_token(get_first_call(), 'b');
     world_.run_for(20ms);
     if (index == 0) decode_calls_[1].set_poll_answer("running {}");
@@ -214,19 +223,48 @@ TEST_F(HedgedStream, WaitsOnceAndBrieflyForASuccessorThatIsSlowerThanPredicted) 
   EXPECT_EQ(decode_calls_.size(), 2);
 }
 
-TEST_F(HedgedStream, MakesALongHandoverOnlyNearTheEndOfTheDrain) {
+TEST_F(HedgedStream, StaysUntilTheExitOfADrainingInstanceIfItsHandoverWouldBeLong) {
   get_other_instance().load.set_unit_seconds(1);
   publish_wait(get_other_instance(), 100ms);
   get_first_call().instance.load.set_unit_seconds(1);
   get_first_call().instance.send_message();
   stream_tokens(4, 500ms);
   start_drain();
-  stream_tokens(39, 500ms);
+  stream_tokens(60, 500ms);
   EXPECT_EQ(decode_calls_.size(), 1);
-  stream_tokens(1, 700ms);
-  ASSERT_EQ(decode_calls_.size(), 2);
-  report_arrival(decode_calls_[1], 45, 45s);
+  EXPECT_EQ(get_client_text(), "a" + std::string(64, 'b'));
+  get_first_call().instance.process.kill();
+  report_arrival(wait_for_second_attempt(), 65, 45s);
   EXPECT_TRUE(decode_calls_[1].is_open());
+}
+
+TEST_F(HedgedStream, WaitsBrieflyForASuccessorThatHasAFirstTokenButNoOutput) {
+  start_drain();
+  EngineCall& second = wait_for_second_attempt();
+  report_arrival(second, 1);
+  second.send_report("first_token {}");
+  stream_tokens(17, 50ms);
+  EXPECT_EQ(get_client_text(), "a" + std::string(17, 'b'));
+  EXPECT_FALSE(second.is_open());
+}
+
+TEST_F(HedgedStream, KeepsItsSuccessorIfTheDrainingInstanceExitsDuringTheHandover) {
+  start_drain();
+  EngineCall& second = wait_for_second_attempt();
+  stream_tokens(2, 50ms);
+  get_first_call().instance.process.kill();
+  world_.run_for(50ms);
+  start_output(second, "a", 'x');
+  EXPECT_EQ(get_client_text(), "ax");
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+TEST_F(HedgedStream, FailsAfterAMinuteInAQueue) {
+  wait_in_queue();
+  world_.run_for(59s);
+  ASSERT_FALSE(exchanges_[0]->is_complete());
+  world_.run_for(2s);
+  EXPECT_THAT(exchanges_[0]->get_response().body, testing::HasSubstr("generation_failed"));
 }
 
 TEST_F(HedgedStream, OutlastsMoreErrorEventsOfPausedEnginesThanItsBudgetOfFailures) {
@@ -300,6 +338,14 @@ TEST_F(HedgedStreamWithTimeout, StaysOnADrainingInstanceThatExitsAfterItsDeadlin
   EXPECT_EQ(get_client_text(), "a" + std::string(50, 'b'));
 }
 
+TEST_F(HedgedStreamWithTimeout, FailsByItsDeadlineInAQueue) {
+  wait_in_queue();
+  world_.run_for(28s);
+  ASSERT_FALSE(exchanges_[0]->is_complete());
+  world_.run_for(1s);
+  EXPECT_THAT(exchanges_[0]->get_response().body, testing::HasSubstr("generation_failed"));
+}
+
 TEST_F(HedgedStreamWithTimeout, LeavesAnInstanceThatHangsDuringItsDrain) {
   start_drain();
   get_first_call().instance.answers_polls = false;
@@ -360,7 +406,7 @@ TEST_F(SecondAttempt, ThatHasToQueueHoldsNoPrefill) {
   get_decode_call().send_report("queued {}");
   EXPECT_FALSE(get_prefill_call().is_open());
   get_decode_call().set_poll_answer("queued {}");
-  world_.run_for(2min);
+  world_.run_for(59s);
   ASSERT_EQ(get_status(), 0);
   get_decode_call().set_poll_answer("running {}");
   get_decode_call().send_report("arrived {prompt_tokens: 100 service_us: 3000000}");

@@ -19,7 +19,7 @@ AttemptStatus create_running_attempt(AttemptHealth health, Duration run_time) {
 std::vector<AttemptStatus> list_attempts() {
   std::vector<AttemptStatus> attempts;
   for (const AttemptHealth health :
-       {kWorking, kSlow, kRetiring, kDraining, kQueued, kSilent, kStalled}) {
+       {kWorking, kSlow, kBacklogged, kRetiring, kDraining, kQueued, kSilent, kStalled}) {
     for (const State state :
          {State::kDispatched, State::kQueued, State::kArrived, State::kAssigned})
       attempts.push_back({state, health});
@@ -31,7 +31,7 @@ std::vector<AttemptStatus> list_attempts() {
 
 TEST(SelectAction, SuspicionOfAnOnlyAttemptCancelsNothing) {
   for (const AttemptStatus& attempt : list_attempts()) {
-    EXPECT_EQ(select_action({.attempts = {attempt}, .alternative = kReady}),
+    EXPECT_EQ(select_action({.attempts = {attempt}, .alternative = kFast}),
               Action{attempt.health == kWorking ? kWait : kStart});
     EXPECT_EQ(select_action({.attempts = {attempt}, .alternative = kLastResort}), Action{kWait});
   }
@@ -40,7 +40,7 @@ TEST(SelectAction, SuspicionOfAnOnlyAttemptCancelsNothing) {
 TEST(SelectAction, NeverStartsAThirdAttemptOrCancelsTheMoreAdvancedOne) {
   for (const AttemptStatus& first : list_attempts()) {
     for (const AttemptStatus& second : list_attempts()) {
-      const RequestStatus status{.attempts = {first, second}, .alternative = kReady};
+      const RequestStatus status{.attempts = {first, second}, .alternative = kFast};
       const Action action = select_action(status);
       ASSERT_EQ(action.index.has_value(), action.kind != kWait);
       if (!action.index) continue;
@@ -68,19 +68,19 @@ TEST(SelectAction, StreamWithOutputLeavesOnlyForAReadyInstance) {
             Action{kWait});
 }
 
-TEST(SelectAction, StreamThatCanStayAcceptsOnlyAShortHandover) {
-  RequestStatus status{.attempts = {create_running_attempt(kStreamingInDrain, 5s)},
+TEST(SelectAction, StreamAcceptsOnlyAShortHandover) {
+  RequestStatus status{.attempts = {create_running_attempt(kRetiring, 5s)},
                        .has_begun = true,
                        .alternative = kReady};
   EXPECT_EQ(select_action(status), Action{kWait});
   status.alternative = kFast;
   EXPECT_EQ(select_action(status), Action{kStart});
   status.attempts[0].max_run_time = Duration::max();
-  status.attempts.push_back({.state = State::kAssigned, .first_token_delay = kMaxHandoverTime});
+  status.attempts.push_back({.state = State::kAssigned, .output_delay = kMaxHandoverTime});
   EXPECT_EQ(select_action(status), Action{kWait});
-  status.attempts[1].first_token_delay += 1ms;
+  status.attempts[1].output_delay += 1ms;
   EXPECT_EQ(select_action(status), (Action{kCancel, 1}));
-  status.attempts[0].health = kRetiring;
+  status.attempts[0].health = kSilent;
   EXPECT_EQ(select_action(status), Action{kWait});
 }
 
@@ -137,6 +137,20 @@ TEST(SelectAction, DeadlineEndsABegunResponseOnlyWhileNoInstanceWorksOnIt) {
   status.is_deadline_due = false;
   EXPECT_EQ(select_action(status), Action{kWait});
   status.idle_time = 1min;
+  EXPECT_EQ(select_action(status), Action{kTimeOut});
+}
+
+TEST(SelectAction, LateStreamTakesAnAlternativeBeforeItsTimeout) {
+  const AttemptStatus silent = create_running_attempt(kSilent, 5s);
+  RequestStatus status{.attempts = {silent, {State::kDispatched, kSilent}},
+                       .has_begun = true,
+                       .is_deadline_due = true,
+                       .idle_time = 1s,
+                       .alternative = kBusy};
+  EXPECT_EQ(select_action(status), (Action{kStart, 1}));
+  status.alternative = std::nullopt;
+  EXPECT_EQ(select_action(status), Action{kWait});
+  status.alternative = kNone;
   EXPECT_EQ(select_action(status), Action{kTimeOut});
 }
 

@@ -39,17 +39,5 @@ TEST_F(KnownIssueOfMoves, QueuedRequestStartsItsPrefillOnlyOnceItHasRoom) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(moved.get_max_token_gap(), 4s), "token_gap");
 }
 
-// The stream would end on its worker 5 s into the drain.
-TEST_F(KnownIssueOfMoves, StreamInTheLastThirdOfADrainPausesForAPrefill) {
-  start_cluster({.worker_count = 2, .decode_drain_timeout = 6s}, FaultExtent::kAnyNode);
-  const Client& client = start_request({.token_count = 3000, .max_tokens = 110});
-  const std::string worker = wait_for_admission().node;
-  simulation_->run_for(3500ms);
-  ASSERT_TRUE(client.has_output());
-  start_fault({.kind = FaultKind::kDrain, .target = worker, .duration = 6s});
-  expect_completion(client);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(client.get_max_token_gap(), 800ms), "token_gap");
-}
-
 }  // namespace
 }  // namespace kvhandoff::simulation

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "kvhandoff/types.h"
+
+namespace kvhandoff::gateway {
+
+/// A token bucket for speculative work: second attempts beside a live one, and history copies. Work
+/// that proves useful returns its token, and never more. So wasted work is bounded by the capacity,
+/// a share of the successes and a small constant rate, and cannot cause more of itself.
+///
+/// It does no I/O and reads no clock. See journal/recovery-budget.md.
+class RecoveryBudget {
+ public:
+  static constexpr double kMinCapacity = 32;
+  static constexpr double kTokensPerSuccess = 0.1;
+  static constexpr double kTokensPerSecond = 2;
+
+  /// The capacity covers the requests of one busy instance, or of a tenth of the instances.
+  void set_load(std::size_t request_count, std::size_t instance_count);
+  void advance_time(Duration interval);
+  /// Call it at each first token.
+  void record_success() { add_tokens(kTokensPerSuccess); }
+
+  [[nodiscard]] bool has_token() const { return spent_ + 1 <= capacity_; }
+  void take_token() { ++spent_; }
+  void return_token() { add_tokens(1); }
+
+ private:
+  void add_tokens(double count);
+
+  double capacity_ = kMinCapacity;
+  double spent_ = 0;
+};
+
+}  // namespace kvhandoff::gateway

@@ -16,6 +16,9 @@ namespace {
 
 namespace json = boost::json;
 
+/// Tells an instance that no error of this request will invite a retry, so that it may run tools.
+constexpr const char* kNoRetryHeader = "X-KV-No-Retry";
+
 /// Remembers the role of each API address that the router uses. The pools forget a lost instance,
 /// but the router keeps it.
 class AddressRoles {
@@ -134,9 +137,10 @@ std::unique_ptr<http::PendingResponse> forward_to_host(const json::object* field
       throw create_abort_check_error();
     }
     // No agent reports a proxied request, so the proxy cannot know whether the instance has a tool.
-    return forward_request(
-        context, instance, std::move(forwarded), responder,
-        {.may_run_tools = fields != nullptr && has_hosted_tool(request.path, *fields)});
+    const bool may_run_tools = fields != nullptr && has_hosted_tool(request.path, *fields);
+    if (may_run_tools) forwarded.headers.push_back({kNoRetryHeader, "1"});
+    return forward_request(context, instance, std::move(forwarded), responder,
+                           {.may_run_tools = may_run_tools});
   }
   throw http::RequestError(502, "unknown_instance", "Host",
                            fmt::format("no registered instance has the api_address {:?}", host));

@@ -11,6 +11,7 @@ import pytest
 from mcp.server.mcpserver import MCPServer
 from vllm.v1.engine import FinishReason
 
+from agent_protocol import REPOSITORY
 from api_server import TIMEOUT_S, ApiServer, serve_app, write_tokenizer
 from synthetic_engine import write_model
 
@@ -38,6 +39,7 @@ TOOL_REQUEST = {
     "tools": [{"type": "code_interpreter", "container": {"type": "auto"}}],
     "kv_transfer_params": {"kvhandoff": "dispatch"},
 }
+ROUTER_PARAMETERS = {"kvhandoff": "handoff", "do_remote_prefill": True}
 TOOL_CALL = '<tool_call>{"name": "code_interpreter", "arguments": {"code": "1"}}</tool_call>'
 
 
@@ -82,9 +84,11 @@ def tool_server(server, tool_calls, monkeypatch):
     return server
 
 
-def post_request(server, path, body):
+def post_request(server, path, body, headers=None):
     body = {"model": "model"} | body
-    return httpx.post(server.url + path, json=body, timeout=TIMEOUT_S, trust_env=False)
+    return httpx.post(
+        server.url + path, json=body, headers=headers, timeout=TIMEOUT_S, trust_env=False
+    )
 
 
 def has_error(response):
@@ -243,6 +247,36 @@ def test_failure_after_a_tool_call_is_not_retried(tool_server, tool_calls, reaso
     ):
         client.responses.create(model="model", extra_body=TOOL_REQUEST)
     assert (tool_calls, error.value.status_code) == (["1"], 424)
+
+
+@pytest.mark.parametrize("is_streaming", [False, True])
+@pytest.mark.parametrize("parameters", [None, ROUTER_PARAMETERS])
+def test_tool_request_that_bypasses_the_proxy_is_refused(
+    tool_server, tool_calls, parameters, is_streaming
+):
+    tool_server.set_scripts((TOOL_CALL, STOP), ("text", STOP))
+    body = TOOL_REQUEST | {"kv_transfer_params": parameters, "stream": is_streaming}
+    response = post_request(tool_server, "/v1/responses", body)
+    assert (response.status_code, tool_calls) == (400, [])
+    # With such a request, vLLM lets the connector release the handoff.
+    assert all(request.abort_immediately for request in tool_server.core.requests)
+    assert "NO_PROXY" in response.json()["error"]["message"]
+
+
+@pytest.mark.parametrize("parameters", [None, ROUTER_PARAMETERS])
+def test_tool_runs_for_the_proxy(tool_server, tool_calls, parameters):
+    header = "X-KV-No-Retry"
+    assert f'"{header}"' in (REPOSITORY / "src/gateway/router_proxy.cpp").read_text()
+    tool_server.set_scripts((TOOL_CALL, STOP), ("text", STOP))
+    body = TOOL_REQUEST | {"kv_transfer_params": parameters}
+    response = post_request(tool_server, "/v1/responses", body, {header: "1"})
+    assert (response.status_code, tool_calls) == (200, ["1"])
+
+
+def test_request_without_a_server_tool_needs_no_proxy(tool_server):
+    tool_server.set_scripts(("text", STOP))
+    body = {"input": "Hello", "tools": [{"type": "web_search_preview"}]}
+    assert post_request(tool_server, "/v1/responses", body).status_code == 200
 
 
 def test_prefill_runs_no_tool(tool_server, tool_calls):

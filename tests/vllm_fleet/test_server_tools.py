@@ -95,6 +95,23 @@ def test_request_waits_for_an_instance_that_pauses_during_the_call(fleet, gatewa
     assert calls == ["1"]
 
 
+@pytest.mark.parametrize("uses_proxy", [False, True])
+def test_tool_runs_behind_another_router_only_with_the_proxy(fleet, tool_server, uses_proxy):
+    """Without the proxy, the router would answer a crash with 502, which the client retries."""
+    pytest.importorskip("vllm_router")
+    (calls := tool_server[1]).clear()
+    with (
+        fleet.run_proxy(1) as proxy_url,
+        fleet.run_router(["--disable-retries"], proxy_url if uses_proxy else "") as url,
+    ):
+        if uses_proxy:
+            assert create_tool_response(url).output[0].type == "mcp_call"
+        else:
+            with pytest.raises(openai.BadRequestError, match="NO_PROXY"):
+                create_tool_response(url)
+    assert calls == ["1"] * uses_proxy
+
+
 @pytest.mark.parametrize("fault", ["abort", "kill"])
 def test_tool_does_not_run_again_after_a_fault(fleet, gateway_url, tool_server, fault):
     (calls := tool_server[1]).clear()

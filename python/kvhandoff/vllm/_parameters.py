@@ -48,6 +48,14 @@ def get_raw_parameters(sampling_params: SamplingParams) -> dict[str, Any]:
     return parameters if isinstance(parameters, dict) else {}
 
 
+def is_gateway_dispatch(parameters: dict[str, Any]) -> bool:
+    """`parameters` is a result of `get_raw_parameters`."""
+    try:
+        return TransferParameters.model_validate(parameters).is_from_gateway()
+    except ValidationError:
+        return False
+
+
 def parse_parameters(request: Request) -> TransferParameters:
     """Returns the defaults for invalid parameters, so that `request` is served locally."""
     try:

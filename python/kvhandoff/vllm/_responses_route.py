@@ -1,6 +1,7 @@
 """Hooks for /v1/responses, the only route on which vLLM's API server runs tools itself."""
 
 import contextlib
+import contextvars
 import functools
 import logging
 from collections.abc import AsyncGenerator, Callable
@@ -8,21 +9,55 @@ from http import HTTPStatus
 from typing import Any, NoReturn
 
 from openai.types.responses import ResponseErrorEvent
+from starlette.requests import Request
 from vllm.entrypoints.openai.responses.serving import OpenAIServingResponses
 from vllm.entrypoints.serve.exception_handling.error_response import create_error_response
-from vllm.exceptions import GenerationError, GracefulHTTPError
+from vllm.exceptions import GenerationError, GracefulHTTPError, VLLMValidationError
 from vllm.sampling_params import SamplingParams
 
-from kvhandoff.vllm._parameters import get_raw_parameters
+from kvhandoff.vllm._parameters import get_raw_parameters, is_gateway_dispatch
 
 logger = logging.getLogger("vllm.kvhandoff")
+
+# kNoRetryHeader in src/gateway/router_proxy.cpp
+NO_RETRY_HEADER = "X-KV-No-Retry"
+has_no_retry_header = contextvars.ContextVar("kvhandoff_has_no_retry_header", default=False)
+
+
+def check_retry_protection(parameters: dict[str, Any]) -> None:
+    """Raises an error unless a gateway or its proxy has sent the request. If this instance is lost,
+    they answer with status 424, whereas any other hop gives an error that clients retry."""
+    if not has_no_retry_header.get() and not is_gateway_dispatch(parameters):
+        raise VLLMValidationError(
+            "This instance runs tools only for requests from a kvhandoff gateway or its proxy, "
+            "because a retry after a failure would repeat them. Behind another router, set its "
+            "HTTP_PROXY to the --proxy-port of a gateway of this release, and remove the instance "
+            "from NO_PROXY.",
+            parameter="tools",
+        )
+
+
+async def prevent_retries(turns: AsyncGenerator[Any], context: Any) -> AsyncGenerator[Any]:
+    try:
+        async with contextlib.aclosing(turns):
+            async for update in turns:
+                yield update
+    except Exception as error:
+        details = create_error_response(error).error
+        if not getattr(context, "called_tools", None) or details.code == HTTPStatus.BAD_REQUEST:
+            raise
+        # Routers and client libraries retry after status 429 or 5xx by themselves.
+        raise GracefulHTTPError(
+            f"The request failed after a tool call, which a retry repeats: {details.message}",
+            HTTPStatus.FAILED_DEPENDENCY,
+        ) from error
 
 
 def add_tool_guard(generate_turns: Callable[..., Any]) -> Callable[..., Any]:
     """Keeps a request's tools from running in a prefill, or again in a retry."""
 
     @functools.wraps(generate_turns)
-    async def generate_guarded_turns(
+    def generate_guarded_turns(
         handler: OpenAIServingResponses,
         *,
         sampling_params: SamplingParams,
@@ -34,6 +69,7 @@ def add_tool_guard(generate_turns: Callable[..., Any]) -> Callable[..., Any]:
         if parameters.get("do_remote_decode"):
             max_tool_calls = 0
         if getattr(context, "available_tools", None) and max_tool_calls != 0:
+            check_retry_protection(parameters)
             parameters["has_side_effects"] = True
         turns = generate_turns(
             handler,
@@ -42,21 +78,20 @@ def add_tool_guard(generate_turns: Callable[..., Any]) -> Callable[..., Any]:
             max_tool_calls=max_tool_calls,
             **kwargs,
         )
-        try:
-            async with contextlib.aclosing(turns):
-                async for update in turns:
-                    yield update
-        except Exception as error:
-            details = create_error_response(error).error
-            if not getattr(context, "called_tools", None) or details.code == HTTPStatus.BAD_REQUEST:
-                raise
-            # Routers and client libraries retry after status 429 or 5xx by themselves.
-            raise GracefulHTTPError(
-                f"The request failed after a tool call, which a retry repeats: {details.message}",
-                HTTPStatus.FAILED_DEPENDENCY,
-            ) from error
+        return prevent_retries(turns, context)
 
     return generate_guarded_turns
+
+
+def add_header_check(create_responses: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(create_responses)
+    async def create_responses_with_header(
+        handler: OpenAIServingResponses, request: Any, raw_request: Request | None = None
+    ) -> Any:
+        has_no_retry_header.set(raw_request is not None and NO_RETRY_HEADER in raw_request.headers)
+        return await create_responses(handler, request, raw_request)
+
+    return create_responses_with_header
 
 
 def find_original_error(error: Exception) -> Exception:
@@ -153,7 +188,7 @@ def add_error_reports(create_responses: Callable[..., Any]) -> Callable[..., Any
 def install_responses_hooks() -> None:
     handler = OpenAIServingResponses
     handler._generate_with_builtin_tools = add_tool_guard(handler._generate_with_builtin_tools)
-    handler.create_responses = add_error_reports(handler.create_responses)
+    handler.create_responses = add_error_reports(add_header_check(handler.create_responses))
     handler.responses_stream_generator = add_error_event(handler.responses_stream_generator)
     handler._run_background_request = add_failure_status(handler._run_background_request)
     handler.responses_background_stream_generator = add_end_after_error(

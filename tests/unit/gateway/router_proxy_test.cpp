@@ -205,6 +205,11 @@ TEST_F(RouterProxy, LostRequestWithAHostedToolGetsAStatusThatNoClientRetries) {
   };
   http::Exchange& hosted = send_with_tool("code_interpreter");
   http::Exchange& function = send_with_tool("function");
+  const auto has_no_retry_header = [](const EngineCall& call) {
+    return http::Request{.headers = call.headers}.find_header("X-KV-No-Retry").has_value();
+  };
+  EXPECT_TRUE(has_no_retry_header(decode_calls_.at(0)));
+  EXPECT_FALSE(has_no_retry_header(decode_calls_.at(1)));
   decoders_[0].stop_api();
   world_.run_for(100ms);
   EXPECT_EQ(hosted.get_response().status, 424);

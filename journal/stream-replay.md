@@ -17,7 +17,7 @@ The next instance gets the original request, and takes the old tokens as that re
 | `replay_log.cpp`, in the gateway | Stores the records as opaque text, and one digest of all delivered events. An identifier enters that digest as its index, and is replaced in the text of later events. |
 
 So the new parsers receive the same calls as the old ones, and the digest checks that they gave the same results. The records begin with a
-digest of the prompt, the media and the sampling defaults. An instance that finds another digest, or any invalid record, sends no line.
+[digest of the request](replay-digest.md). An instance that finds another digest, or any invalid record, sends no line.
 The gateway then compares the stream as a repetition, or tries another instance.
 
 | Option | Result |
@@ -34,8 +34,8 @@ A choice that has already ended still goes to the engine, for one token that is 
 reports stay those of any request. Tokens without an event, such as hidden reasoning, are sampled again: the client has seen nothing that depends on them.
 
 **Not replayed.** The first model runner restarts a seed's generator, and on the CPU it crashes on a seed with a chunked prefill.
-The second runner [is exact](vllm-0.36.md). Prompt log probabilities fail an assertion in vLLM's scheduler. A thinking budget
-restarts its forced end text. A prefix hit beyond the prompt fails another assertion, so a replayed request has no prefill statistics.
+The second runner [is exact](vllm-0.36.md). Prompt log probabilities fail an assertion in vLLM's scheduler.
+A prefix hit beyond the prompt fails another assertion, so a replayed request has no prefill statistics.
 
 ## Measurements
 

@@ -3,8 +3,14 @@
 import json
 
 import pytest
+from vllm import SamplingParams
+from vllm.config import MultiModalConfig
+from vllm.v1.request import Request
 
-from test_content_digest import EngineCore, write_adapter
+from kvhandoff.vllm._generation import create_generation_report
+from kvhandoff.vllm._identity import RequestIdentifier
+from synthetic_engine import create_config
+from test_content_digest import EngineCore, create_image, write_adapter
 
 PROMPT = list(range(1, 20))
 
@@ -58,6 +64,22 @@ def test_adapter_counts_by_its_content(gateway, tmp_path):
     (tmp_path / "0" / "adapter_model.safetensors").write_bytes(b"truncated")
     core.load_adapter(tmp_path / "0")
     assert not fetch_report()["model_digest"]
+
+
+def test_media_count_by_their_content(model):
+    config = create_config(model, "kv_consumer")
+    config.model_config.multimodal_config = MultiModalConfig()
+
+    def compute_model_digest(image):
+        request = Request("id", PROMPT, SamplingParams(), None, mm_features=[image])
+        identifier = RequestIdentifier(config)
+        identifier.add_request(request)
+        return create_generation_report(request, "fingerprint", identifier).model_digest
+
+    # vLLM derives the identifier from the model's path.
+    images = create_image("a", 1.0), create_image("b", 1.0), create_image("a", 2.0)
+    digests = list(map(compute_model_digest, images))
+    assert digests[0] == digests[1] != digests[2]
 
 
 def test_report_has_the_side_effects_that_the_api_server_announces(get_report):

@@ -63,6 +63,16 @@ def test_validation_digest_changes_only_with_what_validation_reads(
     assert len(set(digests)) == len(digests)
 
 
+def test_validation_digest_changes_with_what_prevents_a_replay(model):
+    variants = [
+        {},
+        {"logprobs_mode": "raw_logits"},
+        {"override_generation_config": {"presence_penalty": 1}},
+    ]
+    configs = [create_config(model, "kv_consumer", **arguments) for arguments in variants]
+    assert len(set(map(compute_validation_digest, configs))) == len(variants)
+
+
 def test_request_for_an_adapter_without_a_slot_is_refused(gateway, start_lora_engine, tmp_path):
     engine = start_lora_engine("kv_consumer")
 

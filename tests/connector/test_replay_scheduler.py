@@ -123,6 +123,29 @@ def test_seeded_replay_needs_a_stateless_sampler(
     finish_replay(start_local_replay(gateway, engine))
 
 
+@pytest.mark.parametrize(
+    ("method", "budget", "is_first_runner", "is_replayed"),
+    [
+        ("standard", None, True, True),
+        ("synthetic", None, False, False),
+        ("standard", 5, True, False),
+        ("standard", 5, False, True),
+    ],
+)
+def test_replay_needs_speculation_without_state(
+    gateway, monkeypatch, method, budget, is_first_runner, is_replayed
+):
+    engine = gateway.start_engine(
+        "kv_consumer", arguments={"speculative_config": NGRAM_SPECULATION}
+    )
+    monkeypatch.setattr(engine.config.speculative_config, "rejection_sample_method", method)
+    config_class = type(engine.config)
+    monkeypatch.setattr(config_class, "use_v2_model_runner", not is_first_runner, raising=False)
+    request = start_local_replay(gateway, engine, thinking_token_budget=budget)
+    run_until(lambda: request.response.is_finished, engine)
+    assert request.response.token_ids == (OUTPUT[REPLAYED_COUNT:] if is_replayed else [])
+
+
 def test_grammar_gets_each_token_and_may_reject_one(gateway):
     engine = gateway.start_engine("kv_consumer")
     request = start_local_replay(gateway, engine)

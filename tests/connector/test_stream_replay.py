@@ -3,11 +3,14 @@
 import contextlib
 import json
 import math
+import operator
 import re
 
 import httpx
 import numpy
 import pytest
+from vllm.config import ReasoningConfig, WatermarkConfig
+from vllm.sampling_params import SamplingParams
 from vllm.v1.engine import EngineCoreOutput, FinishReason
 from vllm.v1.outputs import LogprobsLists
 
@@ -170,9 +173,111 @@ def test_records_of_another_prompt_or_other_defaults_are_not_replayed(server, fi
     assert_not_replayed(server, fetch_events(server, CHAT_PATH, SHORT_CHAT | fields, records))
 
 
+def assert_replayed(server, path, body, records):
+    events = fetch_events(server, path, body, records)
+    parameters = get_parameters(server.core.requests[0])
+    assert parameters["replayed_token_ids"] == list_token_ids(records)[0]
+    return events
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"presence_penalty": 1.5},
+        {"frequency_penalty": 1.5},
+        {"stop_token_ids": [3]},
+        {"structured_outputs": {"regex": "a+"}},
+        {"vllm_xargs": {"a": 1}},
+    ],
+    ids=str,
+)
+def test_records_of_other_resolved_parameters_are_not_replayed(server, fields):
+    records = join_records(fetch_events(server, CHAT_PATH, SHORT_CHAT)[:3])
+    assert_not_replayed(server, fetch_events(server, CHAT_PATH, SHORT_CHAT | fields, records))
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "value"),
+    [
+        ("config.model_config", "logprobs_mode", "raw_logits"),
+        ("config", "reasoning_config", ReasoningConfig(reasoning_end_str="Now.</think>")),
+        ("config.structured_outputs_config", "reasoning_parser", "qwen3"),
+        ("config.structured_outputs_config", "disable_any_whitespace", True),
+        ("config", "watermark_config", WatermarkConfig(key=1)),
+        ("engine.input_processor", "generation_config_fields", {"eos_token_id": [3]}),
+    ],
+)
+def test_records_of_other_server_settings_are_not_replayed(server, monkeypatch, owner, name, value):
+    body = SHORT_CHAT | {"temperature": 0}
+    records = join_records(fetch_events(server, CHAT_PATH, body)[:3])
+    assert_replayed(server, CHAT_PATH, body | {"cache_salt": "a"}, records)
+    monkeypatch.setattr(operator.attrgetter(owner)(server), name, value)
+    assert_not_replayed(server, fetch_events(server, CHAT_PATH, body, records))
+
+
+def test_records_of_the_previous_format_are_not_replayed(server):
+    records = '"0123456789abcdef01234567",1,2'
+    assert_not_replayed(server, fetch_events(server, CHAT_PATH, SHORT_CHAT, records))
+
+
+def record_response(server, max_tokens):
+    """Returns the records of 3 tokens. The server's limit has the same effect as the client's."""
+    body = {"input": "Hello", "max_output_tokens": max_tokens}
+    events = fetch_events(server, "/v1/responses", body)
+    records = ""
+    for each, _ in events:
+        if len(list_token_ids(records or "0").get(0, ())) >= 3:
+            break
+        records += each or ""
+    return records
+
+
+def test_replay_keeps_the_token_limit_of_the_first_instance(server):
+    records = record_response(server, 12)
+    *_, (_, text) = assert_replayed(server, "/v1/responses", {"input": "Hello"}, records)
+    assert '"max_output_tokens":12,' in text
+    assert server.core.requests[0].sampling_params.max_tokens == 12
+
+
+def test_replay_fails_at_a_lower_token_limit(server):
+    records = record_response(server, 100)
+    body = {"input": "Hello", "max_output_tokens": 12}
+    *_, (_, text) = assert_replayed(server, "/v1/responses", body, records)
+    assert "began with max_tokens = 100, but this instance allows only 12" in text
+
+
+def test_replay_that_ends_before_a_lower_token_limit_completes(server):
+    records = record_response(server, 100)
+    body = {"input": "Hello", "max_output_tokens": 90}
+    *_, (_, text) = assert_replayed(server, "/v1/responses", body, records)
+    assert text.startswith("event: response.completed")
+    assert '"max_output_tokens":100,' in text
+
+
+class StatefulProcessor:
+    pass
+
+
+class StatelessProcessor:
+    supports_replay = True
+
+
+def test_each_logits_processor_must_support_replays(server, monkeypatch):
+    names = [f"{__name__}:StatelessProcessor"]
+    monkeypatch.setattr(server.config.model_config, "logits_processors", names)
+    monkeypatch.setattr(SamplingParams, "verify", lambda *_, **__: None)
+    records = join_records(fetch_events(server, CHAT_PATH, SHORT_CHAT)[:3])
+    assert_replayed(server, CHAT_PATH, SHORT_CHAT, records)
+
+    names.append(f"{__name__}:StatefulProcessor")
+    assert_not_replayed(server, fetch_events(server, CHAT_PATH, SHORT_CHAT))
+
+
 def test_stop_string_that_was_not_recorded_is_an_error(server):
-    records = join_records(fetch_events(server, CHAT_PATH, SHORT_CHAT)[:-3])
-    events = fetch_events(server, CHAT_PATH, SHORT_CHAT | {"stop": ["é"]}, records)
+    body = SHORT_CHAT | {"stop": ["é"]}
+    header = join_records(fetch_events(server, CHAT_PATH, body)).partition(",")[0]
+    chunks = join_records(fetch_events(server, CHAT_PATH, SHORT_CHAT)[:-3]).partition(",")[2]
+    events = fetch_events(server, CHAT_PATH, body, f"{header},{chunks}")
     assert '"error":{' in events[0][1]
     assert not server.engine.output_processor.has_unfinished_requests()
 

@@ -36,6 +36,8 @@ if HAS_FIRST_MODEL_RUNNER:
     SCRIPT_FLAG = "--logits-processors=replay_plugins:ScriptProcessor"
 
     class ScriptProcessor(AdapterLogitsProcessor):
+        supports_replay = True
+
         def is_argmax_invariant(self):
             return False
 

@@ -90,8 +90,11 @@ def install_api_server_hooks() -> None:
         if not has_connector(vllm_config):
             initialize(engine, vllm_config, *args, **kwargs)
             return
+        from kvhandoff.vllm._replay_digest import hash_vocabulary
+
         install_request_hooks()
         initialize(engine, vllm_config, *args, **kwargs)
         reporter.client = getattr(engine, "engine_core", None)
+        hash_vocabulary(engine.renderer)  # The first stream would block the event loop for it.
 
     AsyncLLM.__init__ = initialize_with_hooks

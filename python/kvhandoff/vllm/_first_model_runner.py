@@ -17,6 +17,8 @@ from vllm.v1.sample.logits_processor import BatchUpdate
 from vllm.v1.sample.ops import topk_topp_sampler
 from vllm.v1.sample.thinking_budget_state import ThinkingBudgetStateHolder
 
+from kvhandoff.vllm._replay_budget import restore_budget_state
+
 # The attribute of vLLM's `CachedRequestState` that has its sampling parameters and their holder.
 BUDGET_ATTRIBUTE = "kvhandoff_thinking_budget"
 
@@ -77,6 +79,7 @@ class ThinkingBudgets:
             )
             row = (0, sampling, request.prompt_token_ids, request.output_token_ids)
             holder.sync_batch(BatchUpdate(batch_size=1, removed=[], added=[row], moved=[]))
+            restore_budget_state(holder, request.output_token_ids)
             setattr(request, BUDGET_ATTRIBUTE, (sampling, holder))
         return holder
 

@@ -19,11 +19,14 @@ from kvhandoff.vllm._hashing import hash_value
 ARGUMENTS_VARIABLE = "KVHANDOFF_FRONTEND_ARGUMENTS"
 # In the order of `CorsOptions`.
 CORS_ARGUMENTS = ("allowed_origins", "allowed_methods", "allowed_headers", "allow_credentials")
-# They decide whether a request is valid.
+# They decide whether a request is valid, or which prompt and grammar it has.
 VALIDATION_ARGUMENTS = (
     "chat_template",
+    "chat_template_content_format",
+    "default_chat_template_kwargs",
     "enable_auto_tool_choice",
     "enable_prompt_token_ids",
+    "exclude_tools_when_tool_choice_none",
     "reasoning_effort_map",
     "tool_call_parser",
     "tool_strict_level",

@@ -5,6 +5,7 @@ import hashlib
 
 from vllm.v1.request import Request
 
+from kvhandoff.vllm._identity import RequestIdentifier
 from kvhandoff.vllm._parameters import parse_parameters
 
 
@@ -24,18 +25,19 @@ class GenerationReport:
 
 
 def create_generation_report(
-    request: Request, fingerprint: str, adapter_digest: str | None
+    request: Request, fingerprint: str, identifier: RequestIdentifier
 ) -> GenerationReport:
-    """Describes `request` with the server's defaults applied.
-
-    `adapter_digest` is that of `RequestIdentifier.compute_weights_digest`.
-    """
+    """Describes `request` with the server's defaults applied."""
     sampling = request.sampling_params
-    model_digest = hashlib.sha256(f"{fingerprint}/{adapter_digest}".encode()).hexdigest()
+    digest = identifier.compute_weights_digest(request)
+    if digest is not None and request.mm_features:
+        # An API server lacks the tensors of cached media, and its hashes include the model's path.
+        digest = identifier.compute_digest(request).hex()
+    model_digest = hashlib.sha256(f"{fingerprint}/{digest}".encode()).hexdigest()
     return GenerationReport(
         prompt_token_count=request.num_prompt_tokens,
         max_tokens=request.max_tokens,
-        model_digest="" if adapter_digest is None else model_digest,
+        model_digest="" if digest is None else model_digest,
         is_repeatable=sampling is not None
         and (sampling.temperature == 0 or sampling.seed is not None),
         has_side_effects=parse_parameters(request).has_side_effects,

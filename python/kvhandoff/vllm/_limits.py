@@ -8,6 +8,7 @@ from vllm.config import VllmConfig
 from kvhandoff import _native
 from kvhandoff.vllm._frontend import VALIDATION_ARGUMENTS, read_arguments
 from kvhandoff.vllm._hashing import hash_value
+from kvhandoff.vllm._replay_digest import describe_sampler
 
 # The fields that vLLM's validation reads, for each part of its configuration.
 MODEL_FIELDS = (
@@ -38,6 +39,8 @@ def read_fields(source: object, names: tuple[str, ...]) -> list[str]:
 
 
 def compute_validation_digest(config: VllmConfig) -> int:
+    """Instances with equal digests accept the same requests, and can replay each other's streams.
+    A gateway uses it only to select the instances that it asks."""
     media_config, arguments = config.model_config.multimodal_config, read_arguments()
     variables = tuple(name for name in sorted(dir(envs)) if name.startswith(VARIABLE_PREFIXES))
     factors = [
@@ -50,6 +53,9 @@ def compute_validation_digest(config: VllmConfig) -> int:
         read_fields(config.speculative_config, ("method",)),
         read_fields(envs, variables),
         [arguments.get(name) for name in VALIDATION_ARGUMENTS],
+        describe_sampler(config),
+        config.model_config.get_diff_sampling_param(),
+        config.model_config.try_get_generation_config().get("eos_token_id"),
     ]
     return int(hash_value(factors)[:16], 16)
 

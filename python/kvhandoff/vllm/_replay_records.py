@@ -1,8 +1,8 @@
 """The text in which an API server describes a stream's tokens, so that another one can replay them.
 
 The text is a JSON array without its brackets. A gateway stores it without interpreting it. Its
-first element is the request's digest. Each further one is a record of one `RequestOutput`, exactly
-as the route received it, because the results of vLLM's parsers depend on the chunk boundaries.
+first element is a `Header`. Each further one is a record of one `RequestOutput`, exactly as the
+route received it, because the results of vLLM's parsers depend on the chunk boundaries.
 """
 
 import json
@@ -10,21 +10,9 @@ from collections.abc import Sequence
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
-from blake3 import blake3
-from vllm.config import VllmConfig
 from vllm.logprobs import Logprob
-from vllm.multimodal.inputs import MultiModalFeatureSpec
 from vllm.outputs import CompletionOutput
-from vllm.sampling_params import SamplingType
-from vllm.v1.engine import EngineCoreRequest
 
-from kvhandoff.vllm._hashing import hash_value
-
-# It is part of the digest, so an instance replays only the records of its own format.
-FORMAT_VERSION = 1
-DIGEST_BYTES = 12
-# A server's generation config can set these.
-SAMPLING_DEFAULTS = ("temperature", "top_p", "top_k", "min_p", "repetition_penalty")
 # No instance replays a text that has this element.
 INVALID_RECORD = ",null"
 
@@ -33,6 +21,13 @@ Index = Annotated[int, msgspec.Meta(ge=0)]
 Candidates = Annotated[
     list[tuple[Index, float, int | None, str | None]], msgspec.Meta(min_length=1)
 ]
+
+
+class Header(NamedTuple):
+    """Describes the request on the instance that began its stream."""
+
+    digest: str
+    max_tokens: int
 
 
 class Chunk(NamedTuple):
@@ -51,27 +46,16 @@ class Chunk(NamedTuple):
         ]
 
 
-def hash_media(config: VllmConfig, feature: MultiModalFeatureSpec) -> object:
-    """Without any cache, vLLM names media by a counter, and always passes on their tensors."""
-    has_cache = config.model_config.multimodal_config.mm_processor_cache_gb > 0
-    if has_cache or config.cache_config.enable_prefix_caching or not feature.data:
-        return feature.mm_hash
-    return hash_value(feature.data.get_data())
+def format_header(header: Header) -> str:
+    return f'"{header.digest}:{header.max_tokens}"'
 
 
-def compute_request_digest(config: VllmConfig, request: EngineCoreRequest) -> str:
-    """Covers what two servers can derive differently from one request body."""
-    media = [hash_media(config, feature) for feature in request.mm_features or ()]
-    defaults = [getattr(request.sampling_params, name) for name in SAMPLING_DEFAULTS]
-    if request.sampling_params.sampling_type == SamplingType.RANDOM_SEED:
-        # These select the random numbers that a seed gives.
-        defaults += [config.device_config.device_type, config.model_config.use_fp64_gumbel]
-    content = msgspec.msgpack.encode((FORMAT_VERSION, request.prompt_token_ids, media, defaults))
-    return blake3(content).hexdigest(DIGEST_BYTES)
-
-
-def format_digest(digest: str) -> str:
-    return f'"{digest}"'
+def parse_header(text: str) -> Header:
+    """Raises ValueError if `text` is malformed."""
+    digest, separator, max_tokens = text.partition(":")
+    if not separator:
+        raise ValueError("the records are from another release of kvhandoff")
+    return Header(digest, int(max_tokens))
 
 
 def list_chunk_fields(output: CompletionOutput) -> list[object]:
@@ -97,14 +81,15 @@ def format_record(outputs: Sequence[CompletionOutput]) -> str:
     return "," + json.dumps(list(map(list_chunk_fields, outputs)), separators=(",", ":"))
 
 
-def parse_records(text: str) -> tuple[object, list[list[Chunk]]]:
-    """Returns the digest and the records. Raises ValueError if `text` is malformed."""
+def parse_records(text: str) -> tuple[Header, list[list[Chunk]]]:
+    """Raises ValueError if `text` is malformed."""
     try:
         # Unlike msgspec, the json module keeps an infinite log probability.
-        digest, *elements = json.loads(f"[{text}]")
+        first, *elements = json.loads(f"[{text}]")
     except RecursionError as error:
         raise ValueError("the records are nested too deeply") from error
     records = msgspec.convert(
         elements, list[Index | Annotated[list[Chunk], msgspec.Meta(min_length=1)]]
     )
-    return digest, [[Chunk(0, [each])] if isinstance(each, int) else each for each in records]
+    header = parse_header(msgspec.convert(first, str))
+    return header, [[Chunk(0, [each])] if isinstance(each, int) else each for each in records]

@@ -22,6 +22,7 @@ logger = logging.getLogger("vllm.kvhandoff")
 
 # An agent measures a chunk with this request id, and counts it towards no prompt.
 NO_AGENT_ID = 0
+LOSSLESS_METHODS = ("standard", "block")
 
 
 def uses_first_model_runner(config: VllmConfig) -> bool:
@@ -37,10 +38,22 @@ def has_stateless_sampler(config: VllmConfig) -> bool:
     return not uses_first_model_runner(config) and config.speculative_config is None
 
 
+def has_exact_speculation(config: VllmConfig, sampling: SamplingParams) -> bool:
+    """Whether the distribution of each token is independent of the earlier proposals."""
+    if (speculation := config.speculative_config) is None:
+        return True
+    # The first model runner advances a budget's state by each step's proposals.
+    has_budget_state = sampling.thinking_token_budget is not None and uses_first_model_runner(
+        config
+    )
+    return speculation.rejection_sample_method in LOSSLESS_METHODS and not has_budget_state
+
+
 def can_restore_output(config: VllmConfig, sampling: SamplingParams) -> bool:
     """Whether output tokens are all of a request's state in the engine core and the workers."""
     return (
         (sampling.sampling_type != SamplingType.RANDOM_SEED or has_stateless_sampler(config))
+        and has_exact_speculation(config, sampling)
         # vLLM's scheduler fails an assertion if a step that samples nothing returns these.
         and sampling.prompt_logprobs is None
         and sampling.prompt_logprob_token_ids is None

@@ -105,8 +105,7 @@ class Instance:
 
     def describe_generation(self, request: Request) -> str:
         """Returns the request's `GenerationReport` as JSON."""
-        digest = self.identifier.compute_weights_digest(request)
-        report = create_generation_report(request, self.nodes.fingerprint, digest)
+        report = create_generation_report(request, self.nodes.fingerprint, self.identifier)
         return json.dumps(asdict(report))
 
     def get_priority(self, request: Request) -> int:

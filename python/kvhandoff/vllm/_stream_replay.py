@@ -13,14 +13,16 @@ import contextlib
 import contextvars
 import copy
 import functools
+import importlib.metadata
 import logging
+import pkgutil
 from collections.abc import AsyncGenerator, Callable
 from typing import Any
 
 from pydantic import ValidationError
 from starlette.responses import StreamingResponse
 from vllm.config import VllmConfig
-from vllm.exceptions import GenerationError
+from vllm.exceptions import GenerationError, RetryableRequestError
 from vllm.outputs import CompletionOutput, RequestOutput
 from vllm.sampling_params import RequestOutputKind, SamplingParams
 from vllm.v1.engine import EngineCoreRequest
@@ -28,11 +30,12 @@ from vllm.v1.engine.async_llm import AsyncLLM
 from vllm.v1.engine.output_processor import OutputProcessor, RequestOutputCollector, RequestState
 
 from kvhandoff.vllm._parameters import TransferParameters, get_raw_parameters
+from kvhandoff.vllm._replay_digest import compute_request_digest
 from kvhandoff.vllm._replay_records import (
     INVALID_RECORD,
     Chunk,
-    compute_request_digest,
-    format_digest,
+    Header,
+    format_header,
     format_record,
     parse_records,
 )
@@ -46,6 +49,17 @@ TOKENS_PARAMETER = "replayed_token_ids"
 FIELD_PREFIX = "replay: "
 # A replay lets the other requests of the event loop run after this many outputs.
 MAX_CONSECUTIVE_OUTPUTS = 16
+# vLLM loads the logits processors of these entry points without any flag.
+PROCESSOR_GROUP = "vllm.logits_processors"
+
+
+@functools.cache
+def can_restore_processors(*names: str | type) -> bool:
+    """Whether each custom logits processor declares that it keeps no state beyond the prompt and
+    the output. `names` has those of --logits-processors."""
+    classes = [each.load() for each in importlib.metadata.entry_points(group=PROCESSOR_GROUP)]
+    classes += [pkgutil.resolve_name(each) if isinstance(each, str) else each for each in names]
+    return all(getattr(each, "supports_replay", False) for each in classes)
 
 
 def is_replayable(config: VllmConfig, request: EngineCoreRequest) -> bool:
@@ -56,13 +70,8 @@ def is_replayable(config: VllmConfig, request: EngineCoreRequest) -> bool:
         and sampling.output_kind == RequestOutputKind.DELTA
         and request.prompt_embeds is None
         and not config.model_config.return_sampling_mask
+        and can_restore_processors(*config.model_config.logits_processors or ())
     )
-
-
-def is_inside_reasoning_end(config: VllmConfig, token_ids: list[int]) -> bool:
-    """The first model runner would force that text from its start, at a `thinking_token_budget`."""
-    end_ids = (config.reasoning_config and config.reasoning_config.reasoning_end_token_ids) or []
-    return any(token_ids[-count:] == end_ids[:count] for count in range(1, len(end_ids)))
 
 
 def check_sequence(config: VllmConfig, sampling: SamplingParams, chunks: list[Chunk]) -> None:
@@ -79,8 +88,6 @@ def check_sequence(config: VllmConfig, sampling: SamplingParams, chunks: list[Ch
         return
     if len(token_ids) >= sampling.max_tokens:
         raise ValueError(f"an open sequence has max_tokens = {sampling.max_tokens} tokens")
-    if sampling.thinking_token_budget is not None and is_inside_reasoning_end(config, token_ids):
-        raise ValueError("a sequence ends inside the text that ends its reasoning")
 
 
 def detokenize_chunk(state: RequestState, chunk: Chunk) -> CompletionOutput | None:
@@ -128,10 +135,15 @@ class Backlog:
 class Replay:
     """The recorded outputs of one request. Raises ValueError if `text` does not describe it."""
 
-    def __init__(self, config: VllmConfig, request: EngineCoreRequest, count: int, text: str):
-        digest, self._records = parse_records(text)
-        if digest != compute_request_digest(config, request):
-            raise ValueError("this instance has another prompt or other sampling defaults")
+    def __init__(
+        self, config: VllmConfig, request: EngineCoreRequest, digest: str, count: int, text: str
+    ):
+        header, self._records = parse_records(text)
+        if header.digest != digest:
+            raise ValueError("this instance has another prompt, sampling parameter or setting")
+        self.max_tokens = header.max_tokens
+        sampling = copy.copy(request.sampling_params)
+        self._own_max_tokens = sampling.max_tokens = min(sampling.max_tokens, header.max_tokens)
         self._sequence_count = count
         self._chunks_by_index: dict[int, list[Chunk]] = {index: [] for index in range(count)}
         for chunk in (chunk for record in self._records for chunk in record):
@@ -139,7 +151,7 @@ class Replay:
                 raise ValueError(f"the index {chunk.sequence_index} is not below n = {count}")
             self._chunks_by_index[chunk.sequence_index].append(chunk)
         for chunks in self._chunks_by_index.values():
-            check_sequence(config, request.sampling_params, chunks)
+            check_sequence(config, sampling, chunks)
         self._outputs_by_index: dict[int, list[CompletionOutput | None]] = {}
         self._finished_indices: set[int] = set()
         self._backlog: Backlog | None = None
@@ -152,6 +164,7 @@ class Replay:
         self._outputs_by_index[index] = [detokenize_chunk(state, chunk) for chunk in chunks]
         # The sequences of a request can share their parameters.
         sampling = request.sampling_params = copy.copy(request.sampling_params)
+        sampling.max_tokens = self._own_max_tokens
         if chunks and chunks[-1].finish_reason:
             # A gateway reads no stream before its agent has reported a token. This one is dropped.
             sampling.min_tokens, sampling.max_tokens = 0, 1
@@ -184,6 +197,16 @@ class Replay:
             each for each in output.outputs if each.index not in self._finished_indices
         ]
 
+    def check_token_limit(self, output: RequestOutput) -> None:
+        """Raises an error, which moves the stream again, if `output` ends at a limit below that
+        of the first instance."""
+        is_at_limit = any(each.finish_reason == "length" for each in output.outputs)
+        if is_at_limit and self._own_max_tokens < self.max_tokens:
+            raise RetryableRequestError(
+                f"The stream began with max_tokens = {self.max_tokens}, but this instance allows "
+                f"only {self._own_max_tokens}."
+            )
+
     def release_output(self) -> None:
         assert self._backlog is not None, "restore_sequence was not called"
         self._backlog.release_output()
@@ -195,7 +218,7 @@ class Stream:
     def __init__(self) -> None:
         self.call_count = 0
         # Set from that call until its first sequence is added.
-        self.pending_arguments: tuple[VllmConfig, int, str] | None = None
+        self.pending_arguments: tuple[AsyncLLM, SamplingParams, str] | None = None
         self.replay: Replay | None = None
         self.is_recording = False
         # None if the next event needs no line.
@@ -205,18 +228,29 @@ class Stream:
         if self.is_recording:
             self.unsent_records = (self.unsent_records or "") + text
 
+    def start_recording(
+        self, request: EngineCoreRequest, engine: AsyncLLM, sampling: SamplingParams, text: str
+    ) -> None:
+        """`sampling` has the route's parameters, of which `request` has a resolved copy."""
+        config = engine.vllm_config
+        if not is_replayable(config, request):
+            return
+        digest = compute_request_digest(config, engine.renderer, request)
+        try:
+            self.replay = Replay(config, request, digest, sampling.n, text) if text else None
+        except ValueError as error:
+            logger.warning("Not replaying %r: %s", request.request_id, error)
+            return
+        self.is_recording = True
+        if self.replay:
+            sampling.max_tokens = self.replay.max_tokens  # The last event of a response has it.
+        header = Header(digest, request.sampling_params.max_tokens)
+        self.add_records("" if text else format_header(header))
+
     def add_sequence(self, state: RequestState, request: EngineCoreRequest) -> None:
-        if self.pending_arguments:
-            (config, sequence_count, text), self.pending_arguments = self.pending_arguments, None
-            if not is_replayable(config, request):
-                return
-            try:
-                self.replay = Replay(config, request, sequence_count, text) if text else None
-            except ValueError as error:
-                logger.warning("Not replaying %r: %s", request.request_id, error)
-                return
-            self.is_recording = True
-            self.add_records("" if text else format_digest(compute_request_digest(config, request)))
+        if arguments := self.pending_arguments:
+            self.pending_arguments = None
+            self.start_recording(request, *arguments)
         if self.replay and self.call_count == 1:
             self.replay.restore_sequence(state, request)
 
@@ -233,6 +267,7 @@ class Stream:
                         return
                     is_first = False
                 replay.remove_finished_sequences(output)
+                replay.check_token_limit(output)
             if output.outputs:
                 self.add_records(format_record(output.outputs))
             yield output
@@ -268,7 +303,7 @@ def add_replay(generate: Callable[..., Any]) -> Callable[..., Any]:
                 stream.pending_arguments = None
                 stream.add_records(INVALID_RECORD)
             elif text is not None:
-                stream.pending_arguments = engine.vllm_config, sampling_params.n, text
+                stream.pending_arguments = engine, sampling_params, text
                 outputs = stream.record_outputs(source)
         async with contextlib.aclosing(source), contextlib.aclosing(outputs):
             async for output in outputs:

@@ -46,9 +46,13 @@ void Dispatch::record_report(const proto::Report& report) {
     set_retraction_end(ended.wait_us(), ended.service_us());
     if (!ended.has_cause()) retraction_end_ = TimePoint::min();
   }
+  // After the first token, only a pause of the output causes a poll, and so a report.
+  bool is_api_overdue = !needs_cancellation_;
   if (report.has_absent() && runtime_.get_time() - start_time_ >= timeouts::kMaxIntakeTime) {
     instance_.request_api_probe();
+    is_api_overdue = true;
   }
+  if (is_api_overdue && exchange_) exchange_->check_connection();
 }
 
 void Dispatch::set_retraction_end(std::uint64_t wait_us, std::uint64_t service_us) {
@@ -68,7 +72,7 @@ Dispatch::~Dispatch() {
     if (exchange_ && !may_be_running_) exchange_->abort_connection();
   }
   end_prefill();
-  instance_.close_dispatch(id_);
+  instance_.close_dispatch(id_, may_be_running_ && exchange_ && !exchange_->is_complete());
 }
 
 std::string Dispatch::encode_message(proto::Dispatch message) const {

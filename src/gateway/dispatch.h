@@ -72,8 +72,8 @@ class Dispatch {
   /// False after `end_prefill`.
   bool needs_cancellation_ = true;
   std::unique_ptr<http::Exchange> exchange_;
-  /// It has an assignment and no refusal. After its first token, only an orderly close cancels it:
-  /// the agent ignores the cancellation, and a lost reset is not sent again.
+  /// It has an assignment and no refusal. After its first token, the agent ignores a
+  /// cancellation, so only an orderly close ends it at once: a lost reset is not sent again.
   bool may_be_running_ = false;
   /// The last published key. A cancellation before `retraction_end_` takes that publication back.
   std::uint64_t published_key_ = 0;

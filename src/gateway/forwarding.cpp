@@ -229,6 +229,7 @@ ForwardedBody validate_forwarded_body(const http::Request& request) {
     return {decode_slashes(request.path.substr(kPrefix.size()))};
   }
   if (request.method != "POST") return {};
+  const std::unique_lock lock = lock_dense_body(request.body);
   const json::object fields = parse_python_json(request.body).fields;
   reject_transfer_parameters(fields);
   return {std::string(select_model(request, fields)),
@@ -239,7 +240,9 @@ http::Request create_forwarded_request(const http::Request& request) {
   std::vector<http::Header> headers = select_forwarded_headers(request);
   if (request.method != "POST")
     return {"GET", decode_slashes(request.path), std::move(headers), ""};
-  return {"POST", request.path, std::move(headers), request.body};
+  http::Request forwarded{"POST", request.path, std::move(headers), ""};
+  forwarded.append_body(request.share_body());
+  return forwarded;
 }
 
 std::unique_ptr<http::PendingResponse> forward_request(Context& context, const Instance& instance,

@@ -37,6 +37,10 @@ class FleetGateway final : public Gateway {
       for (const char* path : paths) {
         server.add_route(method, path, http::Access::kRequiresApiKey,
                          std::bind_front(&FleetGateway::forward_to_decode, this, runs_model));
+        server.add_preparer(path, [this, runs_model](const http::Request& request) {
+          return std::bind_front(&FleetGateway::forward_validated_request, this, runs_model,
+                                 validate_forwarded_body(request));
+        });
       }
     };
     add_forwarded_routes(
@@ -190,11 +194,18 @@ class FleetGateway final : public Gateway {
   std::unique_ptr<http::PendingResponse> forward_to_decode(bool runs_model,
                                                            const http::Request& request,
                                                            http::Responder& responder) {
+    return forward_validated_request(runs_model, validate_forwarded_body(request), request,
+                                     responder);
+  }
+
+  std::unique_ptr<http::PendingResponse> forward_validated_request(bool runs_model,
+                                                                   const ForwardedBody& body,
+                                                                   const http::Request& request,
+                                                                   http::Responder& responder) {
     if (request.path == "/v1/models") {
       return list_models(models_, create_forwarded_request(request), responder);
     }
     const policy::PromptPrefixes prefixes;
-    const ForwardedBody body = validate_forwarded_body(request);
     Context& context = request.method != "POST" && body.model.empty()
                            ? models_.get_default_context()
                            : models_.select_context(body.model);

@@ -42,6 +42,8 @@ struct GatewayOptions {
   /// From this many updates of prefill instances a second, the gateway takes them in batches. For
   /// decode instances a quarter suffices.
   std::size_t max_direct_update_rate = 2000;
+  /// That of the gateway's server, or null. The connections to instances count against it.
+  std::shared_ptr<http::DescriptorBudget> descriptors{};
   EventSink on_event = ignore_event;
   /// These two may be null. They must outlive the gateway.
   telemetry::RequestMetrics* metrics = nullptr;

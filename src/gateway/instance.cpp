@@ -21,6 +21,10 @@ constexpr Duration kMaxResetTime = timeouts::kReconnectInterval + timeouts::kPol
 static_assert(kMaxResetTime + timeouts::kGatewayTickInterval < defaults::kSilenceTimeout,
               "a request that waits for the silence timeout sees the outage");
 
+/// By then a cancellation has usually arrived through the API, and the agent has nothing to abort.
+constexpr std::uint64_t kAbortDelayTicks =
+    std::chrono::milliseconds(500) / timeouts::kGatewayTickInterval;
+
 std::span<const std::uint64_t> to_span(const google::protobuf::RepeatedField<std::uint64_t>& keys) {
   return {keys.data(), static_cast<std::size_t>(keys.size())};
 }
@@ -35,7 +39,9 @@ Instance::Instance(InstancePool& pool, policy::InstanceId id, const std::string&
       address_(address),
       address_hash_(std::hash<std::string>{}(address)),
       last_dispatch_id_(net::generate_random<std::uint64_t>(pool.runtime_) >> 16U),
-      poll_tick_(pool.tick_index_) {}
+      poll_tick_(pool.tick_index_) {
+  if (pool.options_.descriptors) descriptors_ = pool.options_.descriptors->claim_own(2);
+}
 
 bool Instance::is_silent() const {
   return get_silence() >= pool_.poll_timeout_;
@@ -96,10 +102,12 @@ std::uint64_t Instance::open_dispatch(ReportHandler on_report) {
   return last_dispatch_id_;
 }
 
-void Instance::close_dispatch(std::uint64_t dispatch_id) {
+void Instance::close_dispatch(std::uint64_t dispatch_id, bool may_be_running) {
   dispatches_.erase(dispatch_id);
-  if (!has_hello_ || dispatch_id <= last_detached_id_ || is_silent())
-    abandoned_ids_.push_back(dispatch_id);
+  const bool is_detached = !has_hello_ || dispatch_id <= last_detached_id_ || is_silent();
+  if (!is_detached && !may_be_running) return;
+  abandoned_ids_.emplace(is_detached ? 0 : pool_.tick_index_ + kAbortDelayTicks, dispatch_id);
+  pool_.request_check(*this);
 }
 
 proto::GatewayMessage& Instance::get_output() {
@@ -193,11 +201,13 @@ void Instance::handle_hello(const proto::AgentMessage::Hello& hello) {
     if (hello.is_prefill() || hello.can_offer_history()) agent::validate_sources(hello.sources());
     const Address address = Address::parse(hello.api_address());
     api_ = http::create_relayed_client(
-        pool_.runtime_, [address, secret = options.secret,
-                         is_multiplexed = hello.is_multiplexed()](Runtime& runtime) {
+        pool_.runtime_,
+        [address, secret = options.secret,
+         is_multiplexed = hello.is_multiplexed()](Runtime& runtime) {
           return is_multiplexed ? http::create_multiplexed_client(runtime, address, secret)
                                 : http::create_client(runtime, address, secret);
-        });
+        },
+        hello.is_multiplexed() ? options.descriptors : nullptr);
   } catch (const std::invalid_argument& error) {
     return pool_.report_bad_address(error);
   }
@@ -250,8 +260,8 @@ void Instance::notify_dispatch(std::uint64_t dispatch_id, const proto::Report* r
 }
 
 void Instance::report_detached_dispatches() {
-  for (const std::uint64_t dispatch_id : std::exchange(abandoned_ids_, {})) {
-    get_output().add_abandoned_ids(dispatch_id);
+  while (!abandoned_ids_.empty() && abandoned_ids_.begin()->first <= pool_.tick_index_) {
+    get_output().add_abandoned_ids(abandoned_ids_.extract(abandoned_ids_.begin()).mapped());
   }
   time_since_retention_ += timeouts::kGatewayTickInterval;
   if (time_since_retention_ < timeouts::kGatewayCheckInterval) return;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "gateway/api_monitor.h"
+#include "http/descriptor_budget.h"
 #include "kvhandoff/agent.pb.h"
 #include "kvhandoff/policy/instance_selector.h"
 #include "library/net/persistent_client.h"
@@ -84,7 +85,9 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
 
   /// Returns the dispatch id.
   [[nodiscard]] std::uint64_t open_dispatch(ReportHandler on_report);
-  void close_dispatch(std::uint64_t dispatch_id);
+  /// If the request `may_be_running`, the agent is later told to abort it, because the API
+  /// connection that carries its cancellation may be lost.
+  void close_dispatch(std::uint64_t dispatch_id, bool may_be_running);
   /// The message that goes to the agent at the end of this turn of the event loop.
   [[nodiscard]] proto::GatewayMessage& get_output();
   void send_poll();
@@ -133,6 +136,8 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   TimePoint drain_report_time_;
   std::set<std::string> adapters_;
   policy::Availability availability_ = policy::Availability::kUnavailable;
+  /// For the control connection, and the API connection of the gateway's own thread.
+  http::DescriptorBudget::Claim descriptors_;
   std::unique_ptr<http::Client> api_;
   ApiMonitor api_monitor_{[this] { handle_api_change(); }};
   std::uint64_t outage_count_ = 0;
@@ -143,8 +148,8 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   /// The dispatches up to this one began on an earlier connection.
   std::uint64_t last_detached_id_ = 0;
   Duration time_since_retention_{};
-  /// The dispatches that have ended without their connection, until the agent is told.
-  std::vector<std::uint64_t> abandoned_ids_;
+  /// The dispatches that have ended but may still run, by the tick from which the agent is told.
+  std::multimap<std::uint64_t, std::uint64_t> abandoned_ids_;
   std::optional<proto::GatewayMessage> output_;
   /// Empty while the instance is connected and has answered its polls.
   std::optional<Duration> silence_ = Duration{};

@@ -49,7 +49,8 @@ void Query::check_instance() {
     instance->send_poll();
     instance->request_api_probe();
     // A body may be what occupies the API server, and it would occupy the next one too.
-    if (instance->get_api_state() == ApiMonitor::State::kResponsive || !request_.body.empty())
+    if (instance->get_api_state() == ApiMonitor::State::kResponsive ||
+        request_.count_body_bytes() > 0)
       return;
   }
   try_next_instance();

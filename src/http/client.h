@@ -32,6 +32,9 @@ class Exchange {
   /// Call it just before the destruction, if the server also learns of the cancellation in another
   /// way. See `Stream::abort_connection`.
   virtual void abort_connection() {}
+  /// Call it if the server is known to run, but the response has paused. If a shared connection has
+  /// lost its path while a new one works, all its exchanges then fail. It never reports inline.
+  virtual void check_connection() {}
   /// Whether input accumulates in a socket of its own while the thread is busy.
   [[nodiscard]] virtual bool has_own_connection() const { return false; }
   /// What `on_progress` will touch. The exchange starts to load it before it reads.
@@ -59,7 +62,8 @@ class Client {
 /// `secret` is empty, each request has `kClusterKeyHeader`.
 [[nodiscard]] std::unique_ptr<Client> create_client(Runtime& runtime, Address address,
                                                     std::string_view secret = {});
-/// Carries all exchanges on one authenticated connection, which it opens when it has none.
+/// Carries all exchanges on one authenticated connection, which it opens when it has none. A
+/// request that is cancelled before its turn is not sent.
 [[nodiscard]] std::unique_ptr<Client> create_multiplexed_client(Runtime& runtime, Address address,
                                                                 std::string secret);
 

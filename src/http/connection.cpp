@@ -15,6 +15,8 @@ constexpr std::size_t kMaxPipelinedBytes = std::size_t{256} << 10;
 /// A body with so many received bytes continues in the `UploadQueue`, with larger reads.
 constexpr std::size_t kMinUploadBytes = std::size_t{16} << 10;
 constexpr std::size_t kSmallReadBytes = 2 * kMinUploadBytes;
+/// A stream keeps a buffer up to this size between its events.
+constexpr std::size_t kMaxRetainedOutputBytes = std::size_t{16} << 10;
 /// Bounds the partial writes to a blocked socket, each of which moves the rest of the backlog.
 constexpr int kWriteAttemptsPerTimeout = 8;
 
@@ -77,7 +79,7 @@ std::size_t Connection::read_input(std::size_t max_byte_count) {
     return result.byte_count;
   }
   const std::string_view input(context_.read_buffer.data(), result.byte_count);
-  const std::size_t earlier_body_bytes = counted_body_bytes_;
+  const std::size_t earlier_body_bytes = body_claim_.get_byte_count();
   if (state_ == State::kReading) {
     parse_input(input);
   } else if (input_.append(input).size() > kMaxPipelinedBytes && state_ != State::kFlushing) {
@@ -114,11 +116,8 @@ void Connection::parse_request(std::string_view& input) {
     if (state_ != State::kReading) return;
   }
   reader_->consume(input);
-  if (reader_->is_done()) {
-    run_handler();
-  } else {
-    limit_total_body_bytes();
-  }
+  claim_body();
+  if (reader_->is_done()) run_handler();
 }
 
 void Connection::route_request() {
@@ -155,10 +154,10 @@ void Connection::run_handler() {
   }
   request->relay_thread = &context_.runtime;
   const auto preparer = server.preparers.find(request->path);
-  pending_response_ = server.relayed_requests->relay_request(preparer != server.preparers.end()
-                                                                 ? preparer->second(*request)
-                                                                 : Handler(std::cref(*handler_)),
-                                                             request, *this);
+  pending_response_ = server.relayed_requests->relay_request(
+      preparer != server.preparers.end() ? preparer->second(*request)
+                                         : Handler(std::cref(*handler_)),
+      request, body_claim_.take_bytes(), *this);
 }
 
 void Connection::set_request_open(bool is_open) {
@@ -169,19 +168,20 @@ void Connection::set_request_open(bool is_open) {
   if (is_open) server.retry_delay.record_request(context_.runtime.get_time());
 }
 
-void Connection::limit_total_body_bytes() {
+void Connection::claim_body() {
   const std::size_t body_bytes = reader_->get_received_body_bytes();
-  const std::size_t new_bytes = body_bytes - std::exchange(counted_body_bytes_, body_bytes);
-  if ((context_.server.total_body_bytes += new_bytes) > context_.options.max_total_body_bytes) {
-    throw RequestError(503, "too_many_uploads", "",
-                       fmt::format("the partly received request bodies exceed {} bytes in total",
-                                   context_.options.max_total_body_bytes));
+  if (body_bytes == 0) return;
+  // The last part of a body has cost its memory already, so it counts only against later requests.
+  if (!reader_->is_done()) body_claim_.set_byte_count(body_bytes);
+  if (*context_.server.memory_total > context_.options.max_total_body_bytes) {
+    throw create_memory_error(context_.options.max_total_body_bytes);
   }
+  body_claim_.set_byte_count(body_bytes);
 }
 
 void Connection::release_reader() {
   reader_.reset();
-  context_.server.total_body_bytes -= std::exchange(counted_body_bytes_, 0);
+  body_claim_.set_byte_count(0);
   if (input_.empty()) input_.shrink_to_fit();
 }
 
@@ -210,6 +210,7 @@ void Connection::start_stream(const Response& response) {
 void Connection::write_chunk(std::string_view data) {
   if (state_ != State::kResponding) return;
   append_body(data);
+  if (is_write_blocked_) claim_output();
   const ServerOptions& options = context_.options;
   if (output_.size() <= options.max_stalled_output_bytes) {
     context_.flush_queue.add_entry(*this);
@@ -296,7 +297,22 @@ void Connection::end_response() {
   state_ = State::kFlushing;
   leave_queue();
   flush_output();
-  if (state_ == State::kFlushing && !output_.empty()) close_after(context_.options.idle_timeout);
+  claim_output();
+  if (state_ == State::kFlushing && !output_.empty()) wait_for_last_reads();
+}
+
+void Connection::wait_for_last_reads() {
+  timer_->start(context_.options.idle_timeout / kWriteAttemptsPerTimeout, [this] {
+    write_output();
+    if (state_ != State::kFlushing) return;
+    const Duration silence = context_.runtime.get_time() - write_block_time_;
+    silence >= context_.options.idle_timeout ? abort_response() : wait_for_last_reads();
+  });
+}
+
+void Connection::claim_output() {
+  if (output_.empty() && output_.capacity() > kMaxRetainedOutputBytes) output_.shrink_to_fit();
+  output_claim_.set_byte_count(output_.empty() ? 0 : output_.capacity());
 }
 
 void Connection::flush_output() {
@@ -311,6 +327,7 @@ void Connection::write_output() {
     return;
   }
   output_.erase(0, result.byte_count);
+  claim_output();
   if (is_write_blocked_) {
     if (result.byte_count > 0) write_block_time_ = context_.runtime.get_time();
   } else if (!output_.empty()) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "http/flush_queue.h"
+#include "http/memory_claim.h"
 #include "http/relayed_response.h"
 #include "http/request_reader.h"
 #include "http/response_format.h"
@@ -38,7 +39,7 @@ struct ServerState {
   std::atomic<bool> allows_keep_alive = true;
   std::atomic<bool> is_draining = false;
   std::atomic<bool> is_stopping = false;
-  std::atomic<std::size_t> total_body_bytes = 0;
+  const MemoryTotal memory_total = create_memory_total();
   /// Guards the two members after it. No token takes it.
   std::mutex mutex{};
   RetryDelay retry_delay;
@@ -102,7 +103,7 @@ class Connection final : public Responder, public FlushQueue::Entry {
   void route_request();
   void run_handler();
   void set_request_open(bool is_open);
-  void limit_total_body_bytes();
+  void claim_body();
   void release_reader();
   void start_request_timeout(Duration timeout, const char* part);
 
@@ -111,7 +112,9 @@ class Connection final : public Responder, public FlushQueue::Entry {
   void end_response();
   void flush_output() override;
   void write_output();
+  void claim_output();
   void close_if_too_slow();
+  void wait_for_last_reads();
   void finish_request();
   void continue_lingering();
   void close_after(Duration delay);
@@ -127,13 +130,15 @@ class Connection final : public Responder, public FlushQueue::Entry {
   bool is_request_open_ = false;
   bool is_request_complete_ = false;
   bool keeps_alive_ = false;
+  /// For the output that the socket has not taken.
+  MemoryClaim output_claim_{context_.server.memory_total};
   std::unique_ptr<Timer> timer_;
   TimePoint linger_deadline_;
   /// When the socket last took only a part of `output_`.
   TimePoint write_block_time_;
   std::string input_;
   std::optional<RequestReader> reader_;
-  std::size_t counted_body_bytes_ = 0;
+  MemoryClaim body_claim_{context_.server.memory_total};
   /// 0 unless the latest input went through the `UploadQueue`.
   std::uint64_t upload_id_ = 0;
   const Handler* handler_ = nullptr;

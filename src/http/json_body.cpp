@@ -103,7 +103,9 @@ bool parse_members(std::string_view text, JsonBody& body) {
     const std::optional<json::value> key = consume_value();
     if (!key || !key->is_string() || !consume_character(text, ':')) return false;
     const std::string_view name = key->get_string();
-    auto token_ids = name == "prompt" ? consume_token_ids(text) : std::nullopt;
+    auto token_ids = name == "prompt" || name == "tokens" || name == "token_ids"
+                         ? consume_token_ids(text)
+                         : std::nullopt;
     std::optional<json::value> value = token_ids ? json::array() : consume_value();
     if (!value) return false;
     if (name == "prompt") {

@@ -18,7 +18,8 @@ struct JsonBody {
   };
 
   boost::json::object fields;
-  /// The elements of `prompt` if that is an array of token ids. `fields` then has an empty array.
+  /// The elements of `prompt` if that is an array of token ids. `fields` then has an empty array,
+  /// as it may for token ids in `tokens` and `token_ids`, which only an engine reads.
   std::vector<std::uint32_t> prompt_token_ids{};
   std::vector<Member> members{};
 };

@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
 #include <boost/container/flat_map.hpp>
+#include <map>
 
 #include "http/client.h"
+#include "http/flow_check.h"
 #include "http/multiplexed_frames.h"
 #include "http/prefetch.h"
 
@@ -14,9 +16,6 @@ constexpr Duration kMaxIdleTime = std::chrono::seconds(60);
 /// A connection is suspect if a caller gives up after it has been silent for this long. A path can
 /// lose one flow alone, and a needless replacement costs only a handshake.
 constexpr Duration kMinSuspectSilence = std::chrono::milliseconds(200);
-/// Further requests use another connection, because a channel whose output reaches
-/// `net::kMaxOutputBytes` closes, and fails all its exchanges.
-constexpr std::uint64_t kMaxUnconfirmedBytes = net::kMaxOutputBytes / 4;
 
 class MultiplexedExchange;
 
@@ -24,32 +23,28 @@ class MultiplexedExchange;
 class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
                                public std::enable_shared_from_this<ClientConnection> {
  public:
-  ClientConnection(Runtime& runtime, const Address& address, const std::string& secret)
+  ClientConnection(Runtime& runtime, Address address, std::string secret)
       : MessageChannel(runtime, runtime.connect(address, Traffic::kControl), net::Side::kClient,
-                       secret) {}
+                       secret),
+        address_(std::move(address)),
+        secret_(std::move(secret)),
+        write_timer_(runtime.create_timer()) {}
 
   [[nodiscard]] bool is_usable() const {
-    return !is_closed_ && !is_suspect_ && sent_bytes_ - confirmed_bytes_ < kMaxUnconfirmedBytes &&
-           (!exchanges_.empty() || get_runtime().get_time() - last_end_time_ < kMaxIdleTime);
+    return !is_closed_ &&
+           (has_exchanges() || get_runtime().get_time() - last_end_time_ < kMaxIdleTime);
   }
-
-  [[nodiscard]] std::uint64_t get_sent_bytes() const { return sent_bytes_; }
+  /// Its open exchanges go on, and new ones should use another connection.
+  [[nodiscard]] bool is_suspect() const {
+    return is_suspect_ || (flow_check_ && flow_check_->has_other_flow());
+  }
+  [[nodiscard]] bool has_exchanges() const { return !exchanges_.empty(); }
 
   /// Returns the id of the exchange.
-  std::uint64_t send_request(const Request& request, MultiplexedExchange& exchange) {
-    proto::RequestFrame frame;
-    frame.set_exchange_id(++last_exchange_id_);
-    frame.set_method(request.method);
-    frame.set_path(request.path);
-    encode_headers(request.headers, frame);
-    for (const SharedText& part : request.body_prefix) {
-      queue_frames(*this, frame, part.text, /*is_end=*/false);
-    }
-    queue_frames(*this, frame, request.body, /*is_end=*/true);
-    flush();
-    sent_bytes_ += request.count_body_bytes();
-    if (!unanswered_time_) unanswered_time_ = get_runtime().get_time();
-    exchanges_.emplace(last_exchange_id_, &exchange);
+  std::uint64_t send_request(Request request, MultiplexedExchange& exchange) {
+    if (!has_exchanges()) silence_start_time_ = get_runtime().get_time();
+    exchanges_.emplace(++last_exchange_id_, &exchange);
+    queue_request(std::move(request));
     return last_exchange_id_;
   }
 
@@ -59,45 +54,122 @@ class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
     is_suspect_ |= unanswered_time_ && last_end_time_ - *unanswered_time_ >= kMinSuspectSilence;
     proto::RequestFrame frame;
     frame.set_exchange_id(exchange_id);
-    frame.set_is_cancelled(true);
+    if (const auto unsent = unsent_requests_.extract(exchange_id)) {
+      if (!unsent.mapped().has_started) return;
+      frame.set_is_end(true);
+    } else {
+      frame.set_is_cancelled(true);
+    }
     send(frame);
   }
 
+  void check_flow() {
+    if (flow_check_ || !has_exchanges() ||
+        get_runtime().get_time() - silence_start_time_ < kMinSuspectSilence) {
+      return;
+    }
+    // A request without a route gets an answer at once.
+    ++last_exchange_id_;
+    queue_request({});
+    flow_check_.emplace(get_runtime(), address_, secret_, silence_start_time_, [this] {
+      close({.description = "the connection delivers nothing, although a new one works"});
+    });
+  }
+
  private:
+  struct UnsentRequest {
+    Request request;
+    /// That of the next part of `request.body_prefix`, and the bytes that are sent of that part.
+    std::size_t part_index = 0;
+    std::size_t part_offset = 0;
+    bool has_started = false;
+  };
+
   bool remove_exchange(std::uint64_t exchange_id) {
     if (exchanges_.erase(exchange_id) == 0) return false;
     last_end_time_ = get_runtime().get_time();
+    if (!has_exchanges()) flow_check_.reset();
     return true;
   }
 
+  void queue_request(Request request) {
+    if (!unanswered_time_) unanswered_time_ = get_runtime().get_time();
+    unsent_requests_.emplace(last_exchange_id_, UnsentRequest{std::move(request)});
+    if (unsent_requests_.size() == 1) write_requests();
+  }
+
+  void write_requests() {
+    proto::RequestFrame frame;
+    for (int frame_count = 0; !unsent_requests_.empty(); ++frame_count) {
+      if (count_unsent_bytes() >= kMaxFrameDataBytes) flush();
+      if (count_unsent_bytes() >= kMaxFrameDataBytes) return;
+      if (frame_count == kMaxBodyFramesPerPass) {
+        write_timer_->start({}, [this] { write_requests(); });
+        break;
+      }
+      frame.Clear();
+      frame.set_exchange_id(unsent_requests_.begin()->first);
+      fill_frame(unsent_requests_.begin()->second, frame);
+      queue(frame);
+      if (frame.is_end()) unsent_requests_.erase(unsent_requests_.begin());
+    }
+    flush();
+  }
+
+  static void fill_frame(UnsentRequest& unsent, proto::RequestFrame& frame) {
+    const Request& request = unsent.request;
+    const bool is_last_part = unsent.part_index == request.body_prefix.size();
+    std::string_view data =
+        is_last_part ? request.body : request.body_prefix[unsent.part_index].text;
+    data.remove_prefix(unsent.part_offset);
+    move_frame_data(data, frame);
+    unsent.has_started = true;
+    unsent.part_offset = data.empty() ? 0 : unsent.part_offset + frame.data().size();
+    if (data.empty()) ++unsent.part_index;
+    if (!data.empty() || !is_last_part) return;
+    frame.set_is_end(true);
+    frame.set_method(request.method);
+    frame.set_path(request.path);
+    encode_headers(request.headers, frame);
+  }
+
+  void handle_open() override { write_requests(); }
+  void handle_output_space() override { write_requests(); }
+  void handle_input() override {
+    silence_start_time_ = get_runtime().get_time();
+    flow_check_.reset();
+  }
   void handle_message(const proto::ResponseFrame& frame) override;
   void handle_close(const net::CloseReason& reason) override;
 
   boost::container::flat_map<std::uint64_t, MultiplexedExchange*> exchanges_;
   std::uint64_t last_exchange_id_ = 0;
   TimePoint last_end_time_;
-  /// The bytes of all request bodies, and of those up to the latest request with an answer.
-  std::uint64_t sent_bytes_ = 0;
-  std::uint64_t confirmed_bytes_ = 0;
-  /// That of the first request since the last input.
+  /// That of the first request since the last message.
   std::optional<TimePoint> unanswered_time_;
-  /// Its open exchanges go on, and new ones use another connection.
+  /// That of the last input, or of a later request without any open exchange.
+  TimePoint silence_start_time_;
   bool is_suspect_ = false;
   bool is_closed_ = false;
+  std::optional<FlowCheck> flow_check_;
+  const Address address_;
+  const std::string secret_;
+  /// By exchange id. Only the first can have started.
+  std::map<std::uint64_t, UnsentRequest> unsent_requests_;
+  const std::unique_ptr<Timer> write_timer_;
 };
 
 class MultiplexedExchange final : public Exchange {
  public:
-  MultiplexedExchange(std::shared_ptr<ClientConnection> connection, const Request& request,
+  MultiplexedExchange(std::shared_ptr<ClientConnection> connection, Request request,
                       Task on_progress)
       : connection_(std::move(connection)),
         on_progress_(std::move(on_progress)),
-        exchange_id_(connection_->send_request(request, *this)),
-        request_end_offset_(connection_->get_sent_bytes()) {}
+        exchange_id_(connection_->send_request(std::move(request), *this)) {}
   ~MultiplexedExchange() override { connection_->cancel_exchange(exchange_id_); }
 
   [[nodiscard]] bool has_connected() const override { return connection_->is_open(); }
-  [[nodiscard]] std::uint64_t get_request_end_offset() const { return request_end_offset_; }
+  void check_connection() override { connection_->check_flow(); }
 
   void handle_frame(const proto::ResponseFrame& frame) {
     if (response_.status == 0) {
@@ -133,15 +205,14 @@ class MultiplexedExchange final : public Exchange {
   std::shared_ptr<ClientConnection> connection_;
   Task on_progress_;
   std::uint64_t exchange_id_;
-  std::uint64_t request_end_offset_;
 };
 
 void ClientConnection::handle_message(const proto::ResponseFrame& frame) {
   unanswered_time_.reset();
+  is_suspect_ = false;
   const auto entry = exchanges_.find(frame.exchange_id());
   if (entry == exchanges_.end()) return;
   MultiplexedExchange& exchange = *entry->second;
-  confirmed_bytes_ = std::max(confirmed_bytes_, exchange.get_request_end_offset());
   // The frames of a decode step are in the order of their ids.
   if (exchanges_.end() - entry > 2) prefetch_memory(entry[2].second, sizeof(exchange));
   if (exchanges_.end() - entry > 1) entry[1].second->get_prefetch_list().prefetch_ranges();
@@ -152,6 +223,8 @@ void ClientConnection::handle_message(const proto::ResponseFrame& frame) {
 void ClientConnection::handle_close(const net::CloseReason& reason) {
   const std::shared_ptr<ClientConnection> owner = shared_from_this();
   is_closed_ = true;
+  flow_check_.reset();
+  unsent_requests_.clear();
   while (!exchanges_.empty()) {
     exchanges_.begin()->second->fail_exchange(reason.description, reason.is_refused);
   }
@@ -163,17 +236,28 @@ class MultiplexedClient final : public Client {
       : runtime_(runtime), address_(std::move(address)), secret_(std::move(secret)) {}
 
   std::unique_ptr<Exchange> start_exchange(Request request, Task on_progress) override {
-    if (!connection_ || !connection_->is_usable()) {
+    if (needs_new_connection()) {
+      if (connection_ && connection_->has_exchanges()) previous_connection_ = connection_;
       connection_ = std::make_shared<ClientConnection>(runtime_, address_, secret_);
     }
-    return std::make_unique<MultiplexedExchange>(connection_, request, std::move(on_progress));
+    return std::make_unique<MultiplexedExchange>(connection_, std::move(request),
+                                                 std::move(on_progress));
   }
 
  private:
+  [[nodiscard]] bool needs_new_connection() const {
+    if (!connection_ || !connection_->is_usable()) return true;
+    if (!connection_->is_suspect()) return false;
+    // A slow server would otherwise collect a connection for each cancellation.
+    const std::shared_ptr<ClientConnection> previous = previous_connection_.lock();
+    return !connection_->has_exchanges() || !previous || !previous->has_exchanges();
+  }
+
   Runtime& runtime_;
   Address address_;
   std::string secret_;
   std::shared_ptr<ClientConnection> connection_;
+  std::weak_ptr<ClientConnection> previous_connection_;
 };
 
 }  // namespace

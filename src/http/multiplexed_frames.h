@@ -24,16 +24,17 @@ template <typename Frame>
   return headers;
 }
 
-/// Queues `data` in as many copies of `frame` as it needs. Only the last one can have `is_end`.
+/// The most data in one frame. A body is queued in a channel only while that has less unsent, so
+/// other frames overtake its rest, and no body can fill the channel.
+inline constexpr std::size_t kMaxFrameDataBytes = std::size_t{60} << 10;
+/// What one connection writes of bodies in one pass of the event loop.
+inline constexpr int kMaxBodyFramesPerPass = 16;
+
+/// Moves the next part of `data` to `frame`.
 template <typename Frame>
-void queue_frames(net::Channel& channel, Frame& frame, std::string_view data, bool is_end) {
-  do {
-    const std::string_view part = data.substr(0, net::kMaxMessageBytes / 4);
-    data.remove_prefix(part.size());
-    frame.mutable_data()->assign(part);
-    frame.set_is_end(is_end && data.empty());
-    channel.queue(frame);
-  } while (!data.empty());
+void move_frame_data(std::string_view& data, Frame& frame) {
+  frame.mutable_data()->assign(data.substr(0, kMaxFrameDataBytes));
+  data.remove_prefix(frame.data().size());
 }
 
 }  // namespace kvhandoff::http

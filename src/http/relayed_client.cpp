@@ -45,6 +45,12 @@ class ExchangeChannel : public std::enable_shared_from_this<ExchangeChannel> {
     });
   }
 
+  void check_connection() {
+    relay_thread_.post([self = shared_from_this()] {
+      if (self->exchange_) self->exchange_->check_connection();
+    });
+  }
+
   [[nodiscard]] ExchangeUpdate take_update() {
     const std::scoped_lock lock(mutex_);
     is_update_posted_ = false;
@@ -164,8 +170,10 @@ namespace {
 
 class RelayedExchange final : public Exchange {
  public:
-  RelayedExchange(Runtime& owner, Runtime& relay_thread, Task on_progress)
-      : channel_(
+  RelayedExchange(Runtime& owner, Runtime& relay_thread, Task on_progress,
+                  DescriptorBudget::Claim descriptor)
+      : descriptor_(std::move(descriptor)),
+        channel_(
             std::make_shared<ExchangeChannel>(owner, relay_thread, [this] { apply_update(); })),
         on_progress_(std::move(on_progress)) {}
   ~RelayedExchange() override {
@@ -175,6 +183,7 @@ class RelayedExchange final : public Exchange {
 
   [[nodiscard]] bool has_connected() const override { return response_.status != 0; }
   void abort_connection() override { aborts_connection_ = true; }
+  void check_connection() override { channel_->check_connection(); }
   [[nodiscard]] bool has_ended() const { return is_complete_ || !error_.empty(); }
   [[nodiscard]] const std::shared_ptr<ExchangeChannel>& get_channel() const { return channel_; }
 
@@ -197,6 +206,8 @@ class RelayedExchange final : public Exchange {
     on_progress();
   }
 
+  /// The connection lasts as long as any exchange, even without its client.
+  const DescriptorBudget::Claim descriptor_;
   const std::shared_ptr<ExchangeChannel> channel_;
   const Task on_progress_;
   bool aborts_connection_ = false;
@@ -206,24 +217,26 @@ class RelayedClient final : public Client {
  public:
   using Factory = std::function<std::unique_ptr<Client>(Runtime&)>;
 
-  RelayedClient(Runtime& runtime, Factory create_client)
+  RelayedClient(Runtime& runtime, Factory create_client,
+                std::shared_ptr<DescriptorBudget> descriptors)
       : runtime_(runtime),
+        descriptors_(std::move(descriptors)),
         create_client_(std::move(create_client)),
         own_client_(create_client_(runtime)) {}
   ~RelayedClient() override {
-    for (const auto& [relay_thread, client] : thread_clients_) {
-      relay_thread->post([client = client] { client->reset(); });
+    for (const ThreadClient& entry : thread_clients_) {
+      entry.thread->post([client = entry.client] { client->reset(); });
     }
   }
 
   std::unique_ptr<Exchange> start_exchange(Request request, Task on_progress) override {
-    if (request.relay_thread == nullptr) {
+    const ThreadClient* entry = request.relay_thread ? find_client(*request.relay_thread) : nullptr;
+    if (entry == nullptr)
       return own_client_->start_exchange(std::move(request), std::move(on_progress));
-    }
     Runtime& relay_thread = *request.relay_thread;
-    auto exchange =
-        std::make_unique<RelayedExchange>(runtime_, relay_thread, std::move(on_progress));
-    relay_thread.post([client = get_client(relay_thread), channel = exchange->get_channel(),
+    auto exchange = std::make_unique<RelayedExchange>(runtime_, relay_thread,
+                                                      std::move(on_progress), entry->descriptor);
+    relay_thread.post([client = entry->client, channel = exchange->get_channel(),
                        request = std::move(request)]() mutable {
       channel->start_exchange(**client, std::move(request));
     });
@@ -231,32 +244,39 @@ class RelayedClient final : public Client {
   }
 
  private:
-  /// Only its relay thread touches the inner pointer.
-  using ThreadClient = std::shared_ptr<std::unique_ptr<Client>>;
+  struct ThreadClient {
+    Runtime* thread = nullptr;
+    DescriptorBudget::Claim descriptor;
+    /// Only `thread` touches the inner pointer.
+    std::shared_ptr<std::unique_ptr<Client>> client = std::make_shared<std::unique_ptr<Client>>();
+  };
 
-  ThreadClient get_client(Runtime& relay_thread) {
-    for (const auto& [thread, client] : thread_clients_) {
-      if (thread == &relay_thread) return client;
-    }
-    ThreadClient client = std::make_shared<std::unique_ptr<Client>>();
-    relay_thread.post([client, &relay_thread, create_client = create_client_] {
-      *client = create_client(relay_thread);
-    });
-    thread_clients_.emplace_back(&relay_thread, client);
-    return client;
+  /// Returns null if the thread has no client, and there is no descriptor for one.
+  const ThreadClient* find_client(Runtime& relay_thread) {
+    const auto existing = std::ranges::find(thread_clients_, &relay_thread, &ThreadClient::thread);
+    if (existing != thread_clients_.end()) return &*existing;
+    DescriptorBudget::Claim descriptor =
+        descriptors_ ? descriptors_->try_claim_optional() : nullptr;
+    if (descriptors_ && !descriptor) return nullptr;
+    thread_clients_.push_back({&relay_thread, std::move(descriptor)});
+    relay_thread.post([client = thread_clients_.back().client, &relay_thread,
+                       create_client = create_client_] { *client = create_client(relay_thread); });
+    return &thread_clients_.back();
   }
 
   Runtime& runtime_;
+  const std::shared_ptr<DescriptorBudget> descriptors_;
   const Factory create_client_;
   const std::unique_ptr<Client> own_client_;
-  std::vector<std::pair<Runtime*, ThreadClient>> thread_clients_;
+  std::vector<ThreadClient> thread_clients_;
 };
 
 }  // namespace
 
 std::unique_ptr<Client> create_relayed_client(
-    Runtime& runtime, std::function<std::unique_ptr<Client>(Runtime&)> create_client) {
-  return std::make_unique<RelayedClient>(runtime, std::move(create_client));
+    Runtime& runtime, std::function<std::unique_ptr<Client>(Runtime&)> create_client,
+    std::shared_ptr<DescriptorBudget> descriptors) {
+  return std::make_unique<RelayedClient>(runtime, std::move(create_client), std::move(descriptors));
 }
 
 void StreamLoan::start(Exchange& exchange, Responder& responder, StreamFilter& filter) {

@@ -9,8 +9,12 @@ namespace kvhandoff::http {
 /// Runs each exchange on `Request::relay_thread`, through a client that `create_client` creates on
 /// that thread. The caller still sees the exchange change only on `runtime`, before `on_progress`.
 /// The relay threads outlive the client and its exchanges, and then run their posted tasks.
+///
+/// Pass `descriptors` if each such client keeps a connection. If the budget has no descriptor for
+/// that of another relay thread, the exchange runs on `runtime`.
 [[nodiscard]] std::unique_ptr<Client> create_relayed_client(
-    Runtime& runtime, std::function<std::unique_ptr<Client>(Runtime&)> create_client);
+    Runtime& runtime, std::function<std::unique_ptr<Client>(Runtime&)> create_client,
+    std::shared_ptr<DescriptorBudget> descriptors = {});
 
 /// Turns the body of an exchange into the chunks of a response.
 class StreamFilter {

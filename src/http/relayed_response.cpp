@@ -34,10 +34,12 @@ void RelayedResponder::break_stream(std::string_view data) {
 }
 
 std::unique_ptr<PendingResponse> RelayedRequests::relay_request(
-    Handler handler, std::shared_ptr<const Request> request, Responder& responder) {
+    Handler handler, std::shared_ptr<const Request> request, MemoryClaim claim,
+    Responder& responder) {
   const auto channel = std::make_shared<ResponseChannel>(ResponseChannel{&responder});
   runtime_.post([self = shared_from_this(), handler = std::move(handler),
                  request = std::move(request),
+                 claim = std::make_shared<MemoryClaim>(std::move(claim)),
                  channel] { self->run_handler(handler, *request, channel); });
   return create_pending_response([self = shared_from_this(), channel] {
     channel->responder = nullptr;

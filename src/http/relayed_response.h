@@ -5,6 +5,7 @@
 #include <list>
 #include <unordered_map>
 
+#include "http/memory_claim.h"
 #include "http/server.h"
 
 namespace kvhandoff::http {
@@ -55,9 +56,10 @@ class RelayedRequests : public std::enable_shared_from_this<RelayedRequests> {
   explicit RelayedRequests(Runtime& runtime) : runtime_(runtime) {}
 
   /// Call it on `request->relay_thread`, instead of `handler`. The result stands for the handler's
-  /// own `PendingResponse`.
+  /// own `PendingResponse`. `claim` lasts until the handler has run.
   [[nodiscard]] std::unique_ptr<PendingResponse> relay_request(
-      Handler handler, std::shared_ptr<const Request> request, Responder& responder);
+      Handler handler, std::shared_ptr<const Request> request, MemoryClaim claim,
+      Responder& responder);
   /// Destroys each `PendingResponse`, and ignores all later requests.
   void stop_handlers();
 

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <list>
@@ -14,27 +13,23 @@
 namespace kvhandoff::http {
 namespace {
 
-/// Descriptors that are left for the node's own connections and files.
-constexpr rlim_t kMaxReservedDescriptors = 2048;
-/// How many connections over the limit may stay open while their clients read the refusal.
-constexpr std::size_t kMaxRefusedConnections = 64;
+/// Those of an event loop.
+constexpr std::size_t kDescriptorsPerThread = 4;
 constexpr Duration kLimitWarningInterval = std::chrono::seconds(10);
-
-std::size_t derive_max_connection_count() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur - std::min(limit.rlim_cur / 4, kMaxReservedDescriptors);
-}
 
 /// The connections of one thread. Use it on that thread.
 class ConnectionGroup {
  public:
-  /// `on_close` runs after the destruction of a connection.
-  ConnectionGroup(Runtime& runtime, ServerState& server, const Task& on_close)
-      : context_{runtime, server, [this, on_close](Connection& closed) {
-                   connections_.erase(positions_.extract(&closed).mapped());
-                   on_close();
-                 }} {}
+  /// `on_close` runs for each connection that is destroyed.
+  ConnectionGroup(Runtime& runtime, ServerState& server, Task on_close)
+      : on_close_(std::move(on_close)), context_{runtime, server, [this](Connection& closed) {
+                                                   connections_.erase(
+                                                       positions_.extract(&closed).mapped());
+                                                   on_close_();
+                                                 }} {}
+  ~ConnectionGroup() {
+    for (std::size_t index = 0; index < connections_.size(); ++index) on_close_();
+  }
 
   /// If `refusal` is set, it is the response. The connection then closes at once unless `lingers`.
   void add_connection(std::unique_ptr<Stream> stream, const std::optional<Response>& refusal,
@@ -51,6 +46,7 @@ class ConnectionGroup {
   }
 
  private:
+  const Task on_close_;
   ServerContext context_;
   /// In the order of their acceptance, so that a simulation closes them in a repeatable order.
   std::list<std::unique_ptr<Connection>> connections_;
@@ -77,10 +73,10 @@ class ListeningServer final : public Server {
                                     ? nullptr
                                     : std::make_shared<RelayedRequests>(runtime),
             .retry_delay = RetryDelay(net::generate_random<std::uint64_t>(runtime))}),
-        max_connection_count_(options.max_connection_count != 0
-                                  ? options.max_connection_count
-                                  : derive_max_connection_count() /
-                                        options.descriptors_per_connection),
+        descriptors_(options.descriptors ? options.descriptors
+                                         : std::make_shared<DescriptorBudget>()),
+        thread_descriptors_(
+            descriptors_->claim_own(kDescriptorsPerThread * options.relay_threads.size())),
         listener_(runtime.listen(
             options.address, Traffic::kControl,
             [this](std::unique_ptr<Stream> stream) { accept_connection(std::move(stream)); })),
@@ -125,7 +121,7 @@ class ListeningServer final : public Server {
   [[nodiscard]] ServerStatistics get_statistics() const override {
     ServerStatistics statistics = state_->access_statistics(std::identity());
     statistics.connection_count = count_connections();
-    statistics.max_connection_count = max_connection_count_;
+    statistics.max_connection_count = get_connection_limit();
     return statistics;
   }
 
@@ -136,10 +132,19 @@ class ListeningServer final : public Server {
 
   void add_thread(Runtime& runtime) {
     const auto thread = threads_.emplace_back(new ConnectionThread{state_, runtime});
-    run_on(*thread, [thread] {
-      thread->group.emplace(thread->runtime, *thread->server,
-                            [&count = thread->connection_count] { --count; });
+    run_on(*thread, [thread, descriptors = descriptors_] {
+      thread->group.emplace(thread->runtime, *thread->server, [&thread = *thread, descriptors] {
+        descriptors->remove_client_descriptors(thread.server->options.descriptors_per_connection);
+        --thread.connection_count;
+      });
     });
+  }
+
+  [[nodiscard]] std::size_t get_connection_limit() const {
+    const ServerOptions& options = state_->options;
+    return options.max_connection_count != 0
+               ? options.max_connection_count
+               : descriptors_->get_client_limit() / options.descriptors_per_connection;
   }
 
   [[nodiscard]] std::size_t count_connections() const {
@@ -156,10 +161,14 @@ class ListeningServer final : public Server {
       return;  // The connection has been closed, and the listener must go on.
     }
     if (socket >= 0) stream.reset();
-    const std::size_t count = count_connections();
+    // It includes the connections of other servers with the same budget.
+    const std::size_t descriptor_count = state_->options.descriptors_per_connection;
+    const std::size_t count = descriptors_->get_client_count() / descriptor_count;
+    const std::size_t limit = get_connection_limit();
+    descriptors_->add_client_descriptors(descriptor_count);
     std::optional<Response> refusal;
-    if (count >= max_connection_count_) refusal = refuse_connection();
-    const bool lingers = count < max_connection_count_ + kMaxRefusedConnections;
+    if (count >= limit) refusal = refuse_connection();
+    const bool lingers = count < limit + descriptors_->get_refusal_limit();
     const auto thread = *std::ranges::min_element(
         threads_, {}, [](const auto& each) { return each->connection_count.load(); });
     ++thread->connection_count;
@@ -175,7 +184,7 @@ class ListeningServer final : public Server {
     const std::string message = fmt::format(
         "the server has reached its limit of {} connections; the default limit follows from its "
         "RLIMIT_NOFILE (ulimit -n)",
-        max_connection_count_);
+        get_connection_limit());
     if (const TimePoint now = runtime_.get_time(); now >= next_warning_time_) {
       next_warning_time_ = now + kLimitWarningInterval;
       spdlog::warn("connection_limit detail={:?}", message);
@@ -185,7 +194,8 @@ class ListeningServer final : public Server {
 
   Runtime& runtime_;
   const std::shared_ptr<ServerState> state_;
-  const std::size_t max_connection_count_;
+  const std::shared_ptr<DescriptorBudget> descriptors_;
+  const DescriptorBudget::Claim thread_descriptors_;
   std::vector<std::shared_ptr<ConnectionThread>> threads_;
   std::unique_ptr<Listener> listener_;
   Address address_;

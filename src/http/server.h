@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "http/descriptor_budget.h"
 #include "http/message.h"
 #include "http/prefetch.h"
 #include "kvhandoff/runtime.h"
@@ -20,7 +21,8 @@ struct ServerOptions {
   std::string secret{};
   std::size_t max_header_bytes = std::size_t{16} << 10;
   std::size_t max_body_bytes = std::size_t{4} << 20;
-  /// For the partly received bodies of all connections together.
+  /// For all connections together: the bodies that are partly received or wait for their handler,
+  /// and the output that clients have not read. Beyond it, a request with a body gets status 503.
   std::size_t max_total_body_bytes = std::size_t{1} << 30;
   /// The streamed output that may wait for one client, beyond the socket's own buffer. One event
   /// can be larger than a socket takes at once, so the first limit applies only to a client that
@@ -28,15 +30,17 @@ struct ServerOptions {
   std::size_t max_stalled_output_bytes = std::size_t{256} << 10;
   std::size_t max_buffered_output_bytes = std::size_t{32} << 20;
   Duration write_timeout = std::chrono::seconds(5);
-  /// 0 derives it from the soft RLIMIT_NOFILE, so raise that limit before creating the server.
+  /// 0 derives it from `descriptors`.
   std::size_t max_connection_count = 0;
   /// How many descriptors one connection can need, with those that its handler opens.
   std::size_t descriptors_per_connection = 1;
+  /// If it is null, the server has a budget of its own, so raise RLIMIT_NOFILE before creating it.
+  std::shared_ptr<DescriptorBudget> descriptors{};
   /// From the first byte of a request to the end of its header.
   Duration header_timeout = std::chrono::seconds(10);
   /// From the end of the header to the end of the body.
   Duration body_timeout = std::chrono::seconds(30);
-  /// Between requests, and for a client to read the remainder of a finished response.
+  /// Between requests, and between a client's reads of the remainder of a finished response.
   Duration idle_timeout = std::chrono::seconds(120);
   /// If not empty, these runtimes have the connections. Handlers still run on the server's own.
   /// They outlive the server, and then run their posted tasks.
@@ -138,8 +142,8 @@ class Server : public RequestServer {
 /// Throws std::system_error if the address cannot be bound.
 [[nodiscard]] std::unique_ptr<Server> start_server(Runtime& runtime, const ServerOptions& options);
 /// Serves the clients from `create_multiplexed_client`. Of `options`, only `address`, `secret`,
-/// `max_body_bytes` and `idle_timeout` apply. Throws as `start_server` does, and
-/// std::invalid_argument if the address requires a secret.
+/// `max_body_bytes`, `max_total_body_bytes` and `idle_timeout` apply. Throws as `start_server`
+/// does, and std::invalid_argument if the address requires a secret.
 [[nodiscard]] std::unique_ptr<RequestServer> start_multiplexed_server(Runtime& runtime,
                                                                       const ServerOptions& options);
 

@@ -134,6 +134,7 @@ bool Channel::read_input_until(std::uint64_t end_offset) {
 }
 
 void Channel::wait_for_input(bool is_drained) {
+  is_input_drained_ = is_drained;
   awaited_payload_bytes_ = is_drained ? std::min(unread_payload_bytes_, kMaxReadWatermarkBytes) : 0;
   stream_->set_read_watermark(awaited_payload_bytes_);
   stream_->wait_readable([this] { read_input(); });
@@ -273,7 +274,8 @@ void Channel::wait_for_space() {
     is_write_blocked_ = false;
     const bool had_pending_payload = has_pending_payload();
     flush();
-    if (had_pending_payload && !has_pending_payload()) handle_payload_written();
+    if (!had_pending_payload) return handle_output_space();
+    if (!has_pending_payload()) handle_payload_written();
   });
 }
 

@@ -70,6 +70,8 @@ class Channel {
   virtual void handle_payload(std::size_t /*byte_count*/) {}
   /// A payload that `send_with_payload` could not write at once has been written.
   virtual void handle_payload_written() {}
+  /// The stream has taken further output after it had been full. No payload was pending.
+  virtual void handle_output_space() {}
   /// Precedes `handle_close`. Unless it keeps `stream`, that closes the connection.
   virtual void handle_stream_release(std::unique_ptr<Stream> /*stream*/) {}
   /// The channel is closed and no other handler runs afterwards.
@@ -81,6 +83,12 @@ class Channel {
   [[nodiscard]] bool has_pending_payload() const { return payload_index_ < payload_.size(); }
   /// Another thread writes the pending payload, so the peer may have received all of it.
   [[nodiscard]] bool is_write_running() const { return is_write_running_; }
+  /// The bytes of the queued messages that the stream has not taken.
+  [[nodiscard]] std::size_t count_unsent_bytes() const {
+    return early_output_.size() + output_.size() - output_offset_;
+  }
+  /// False if the latest reads ended at their limit for one turn of the event loop.
+  [[nodiscard]] bool is_input_drained() const { return is_input_drained_; }
   [[nodiscard]] bool is_one_sided() const { return is_one_sided_; }
   /// Requires an open channel. The caller neither reads nor writes it.
   [[nodiscard]] Stream& get_stream() const { return *stream_; }
@@ -123,6 +131,7 @@ class Channel {
   std::vector<std::byte> partial_frame_;
   std::uint64_t input_offset_ = 0;
   bool has_had_payload_ = false;
+  bool is_input_drained_ = true;
   std::size_t unread_payload_bytes_ = 0;
   std::size_t awaited_payload_bytes_ = 0;
   std::vector<MutableBytes> read_buffers_;

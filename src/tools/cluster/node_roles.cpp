@@ -162,9 +162,10 @@ class GatewayService final : public Service {
     gateway_->add_routes(*server_);
     node.add_admin_routes(*server_, *this);
     if (const std::uint16_t port = node.get_options().proxy_port; port != 0) {
-      proxy_server_ = http::start_server(
-          runtime,
-          {.address = {"127.0.0.1", port}, .max_body_bytes = server_options.max_body_bytes});
+      proxy_server_ = http::start_server(runtime, {.address = {"127.0.0.1", port},
+                                                   .max_body_bytes = server_options.max_body_bytes,
+                                                   .descriptors_per_connection = 2,
+                                                   .descriptors = server_options.descriptors});
       gateway_->add_proxy_routes(*proxy_server_);
     }
   }
@@ -281,6 +282,7 @@ void run_gateway(NodeOptions options, Backend backend) {
   http::ServerOptions server{.address = {settings.listen_host, settings.port},
                              .api_keys = read_gateway_api_keys(settings),
                              .max_body_bytes = model::kMaxBodyBytes};
+  gateway.descriptors = server.descriptors = std::make_shared<http::DescriptorBudget>();
   if (backend == Backend::kFake) {
     if (settings.list_model_names().size() == 1) {
       gateway.fingerprint = settings.get_model_options().get_fingerprint();

@@ -147,7 +147,7 @@ void Connection::attempt_handshake() {
 
 bool Connection::is_port_blocked() const {
   const std::uint16_t blocked_port = ends_[kServer].node->link_conditions.blocked_port;
-  return blocked_port != 0 && blocked_port == address_.port;
+  return is_lost_ || (blocked_port != 0 && blocked_port == address_.port);
 }
 
 bool Connection::is_open_at(const Node& node) const {

@@ -38,6 +38,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// The process on `node` is gone. Its peer learns of it only if `node` still has power.
   void abort_process(const Node& node);
   void retry_delivery();
+  /// If its server has `port`, it delivers nothing from now on, as after the loss of a NAT entry.
+  void lose_flow(std::uint16_t port) { is_lost_ |= address_.port == port; }
   /// In each direction.
   void lose_next_writes();
 
@@ -76,6 +78,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::array<End, 2> ends_;
   VirtualTimer handshake_timer_;
   bool is_established_ = false;
+  bool is_lost_ = false;
 };
 
 }  // namespace kvhandoff::simulation

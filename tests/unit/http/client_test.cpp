@@ -157,6 +157,21 @@ TEST_P(ClientTest, ABacklogOfLargeRequestsFailsNoExchange) {
   for (const auto& exchange : exchanges) EXPECT_EQ(exchange->get_error(), "");
 }
 
+TEST_P(ClientTest, AResponseBeyondTheOutputLimitOfAChannelDelaysNoOtherStream) {
+  const auto bystander = send_request("/stream", "a");
+  const auto large = send_request("/stream", "b");
+  std::string data(80 << 20, 'c');
+  data.back() = 'd';
+  streams.at("b")->end_stream(data);
+  streams.at("a")->write_chunk("e");
+  ASSERT_TRUE(world.run_until([&] { return bystander->get_response().body == "ae"; }, 1s));
+  EXPECT_LT(large->get_response().body.size(), 2 << 20);
+  world.run_for(5s);
+  EXPECT_TRUE(large->is_complete());
+  EXPECT_TRUE(large->get_response().body == 'b' + data);
+  EXPECT_EQ(bystander->get_error(), "");
+}
+
 TEST(RequestStartTime, IsThatOfItsFirstByte) {
   simulation::World world;
   simulation::Process& process = world.start_process("server");

@@ -1,6 +1,7 @@
 // A proxy with relay threads, on real sockets. ThreadSanitizer checks that no loan is shared.
 #include <fmt/format.h>
 
+#include <future>
 #include <list>
 #include <sstream>
 #include <thread>
@@ -173,6 +174,43 @@ TEST_F(RelayThreads, ConnectionsAreSpreadAndPreparedOnTheirThreads) {
   EXPECT_EQ(fetch_response(format_post("/thread", "invalid")).status, 400);
   runtime->run_and_wait([this] { server->stop_accepting(); });
   EXPECT_TRUE(wait_until([this] { return server->get_statistics().connection_count == 0; }));
+}
+
+class QueuedBodies : public ServerFixture {
+ protected:
+  std::unique_ptr<Runtime> relay_thread_ = start_event_loop();
+  std::promise<void> first_body_arrival_;
+};
+
+TEST_F(QueuedBodies, CountAgainstTheMemoryLimitUntilTheirHandlerHasRun) {
+  start({.max_total_body_bytes = 100, .relay_threads = {relay_thread_.get()}}, [&](Server& routes) {
+    routes.add_route("POST", "/", Access::kPublic, nullptr);
+    routes.add_preparer("/", [this](const Request& request) -> Handler {
+      if (request.body.size() > 100) first_body_arrival_.set_value();
+      return [](const Request& /*request*/, Responder& responder) {
+        responder.send_response({});
+        return nullptr;
+      };
+    });
+  });
+  TestClient first(address);
+  TestClient second(address);
+  ASSERT_TRUE(wait_until([this] { return server->get_statistics().connection_count == 2; }));
+  // The server's thread is busy meanwhile.
+  runtime->run_and_wait([&] {
+    first.send_bytes(format_post("/", std::string(101, 'a')));
+    first_body_arrival_.get_future().wait();
+    second.send_bytes(format_post("/", "a"));
+    for (int count = 0; count < 10'000 && server->get_statistics().open_request_count < 2 &&
+                        server->get_statistics().response_counts_by_status.empty();
+         ++count) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+  });
+  EXPECT_EQ(second.read_response().status, 503);
+  EXPECT_EQ(first.read_response().status, 200);
+  runtime->run_and_wait([] {});
+  EXPECT_EQ(fetch_response(format_post("/", "a")).status, 200);
 }
 
 }  // namespace

@@ -54,13 +54,13 @@ def test_record_with_unmerged_events_keeps_them_after_another_run(binary, tmp_pa
     exit_stack.callback(process.wait)
     exit_stack.callback(process.kill)
     wait_until(lambda: "processes were ready" in log_path.read_text(), "the cluster", 120)
-    with (output / "cluster" / "events" / "tracker-0.jsonl").open("a") as event_file:
+    [event_path] = output.glob("new-record-*/cluster/events/tracker-0.jsonl")
+    with event_path.open("a") as event_file:
         event_file.write("not JSON\n")
     assert process.wait(120) == 2
     binary.run("bench", check=False, scenario=write_scenario(tmp_path, 1000), output_dir=output)
 
     [record] = output.glob("new-record-*")
-    event_path = record / "node-events" / "tracker-0.jsonl"
     event_path.write_text(event_path.read_text().replace("not JSON\n", ""))
     result = binary.run("report", record, check=False, events=event_path.parent)
     assert result.returncode in (0, 1), result.stderr

@@ -145,7 +145,7 @@ def test_running_bench_keeps_the_earlier_record_and_excludes_others(binary, reco
     process.terminate()
     wait_for_exit(process)
     assert read_files(record) == files
-    assert [path.name for path in record.iterdir() if path.is_dir()] == ["cluster"]
+    assert [path.name for path in record.iterdir() if path.is_dir()] == []
 
 
 def test_finished_bench_replaces_the_earlier_record_and_reports(binary, record, tmp_path):
@@ -174,7 +174,8 @@ def test_file_that_appears_during_a_run_is_kept_and_so_is_the_run(tmp_path, star
 def test_earlier_record_stays_if_the_events_cannot_be_merged(record, start_bench):
     files = read_files(record)
     process = start_bench(record, 5000)
-    with (record / "cluster" / "events" / "tracker-0.jsonl").open("a") as event_file:
+    [event_path] = record.glob("*/cluster/events/tracker-0.jsonl")
+    with event_path.open("a") as event_file:
         event_file.write("not JSON\n")
     assert process.wait(120) == 2
     assert read_files(record) == files
@@ -242,3 +243,23 @@ def test_up_whose_directory_was_moved_leaves_the_next_one_alone(binary, start_cl
     wait_for_exit(old_cluster.launcher)
     assert read_files(old_cluster.run_directory) == files
     assert not (moved_directory / "cluster.json").exists()
+
+
+@pytest.mark.parametrize(
+    ("name", "text"), [("cluster.json", '{"pods": 64}'), ("node-settings.toml", "pods = 64\n")]
+)
+def test_up_keeps_a_users_file_where_a_cluster_has_run(binary, start_cluster, name, text):
+    cluster = start_cluster(**SETTINGS)
+    cluster.stop()
+    run_directory = cluster.run_directory
+    (run_directory / name).write_text(text)
+    assert_refused(binary, run_directory, f"{name} is not from", "up", run_dir=run_directory, port=0)
+
+
+def test_up_replaces_the_state_of_a_killed_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(**SETTINGS)
+    # The next cluster of `start_cluster` has this directory.
+    (run_directory := tmp_path / "run1").mkdir()
+    for name in ("cluster.json", "node-settings.toml", "launcher.lock"):
+        shutil.copy(cluster.run_directory / name, run_directory)
+    assert start_cluster(**SETTINGS).run_directory == run_directory

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/json/parse.hpp>
+#include <cmath>
 
 #include "tools/bench/files.h"
 #include "tools/bench/json_fields.h"
@@ -34,6 +36,7 @@ void read_prefill_times(const std::filesystem::path& directory, Baseline& baseli
     throw std::invalid_argument(fmt::format(
         "the run in {} has faults; make the baseline with --no-faults", directory.string()));
   }
+  baseline.zero_unix_ms = record.run.zero_unix_ms;
   for (const RequestHistory& history : build_request_histories(record)) {
     if (history.result != Result::kSucceeded || !history.computed_token_count) continue;
     baseline.prefill_times_ms_by_line[history.request->line] =
@@ -60,6 +63,34 @@ Baseline read_baseline(const std::filesystem::path& report_file, std::uint64_t r
     read_prefill_times(directory, baseline);
   }
   return baseline;
+}
+
+std::optional<Baseline> read_paired_baseline(const OutputDirectory& directory,
+                                             std::uint64_t request_count) {
+  const std::filesystem::path report_file = directory.get_replaceable_path("report.json");
+  if (!exists(report_file)) return std::nullopt;
+  boost::json::error_code error;
+  // A damaged report has no figures to lose.
+  const boost::json::value report = boost::json::parse(os::read_file(report_file, SIZE_MAX), error);
+  const auto find_value = [&](std::string_view pointer) {
+    const boost::json::value* value = report.find_pointer(pointer, error);
+    return value != nullptr && !value->is_null() ? value : nullptr;
+  };
+  const boost::json::value* zero = find_value(fmt::format("/{}", kBaselineZeroKey));
+  // Earlier versions did not name the baseline.
+  if (zero == nullptr && find_value("/sessions/baseline") == nullptr) return std::nullopt;
+  const std::filesystem::path baseline_file =
+      directory.get_path() / kBaselineDirectoryName / "report.json";
+  if (exists(baseline_file)) {
+    Baseline baseline = read_baseline(baseline_file, request_count);
+    if (zero == nullptr || std::abs(zero->to_number<double>() - baseline.zero_unix_ms) < 1) {
+      return baseline;
+    }
+  }
+  throw std::invalid_argument(fmt::format(
+      "{} has figures from a baseline, which would be lost; pass that --baseline-report again, or "
+      "remove this file",
+      report_file.string()));
 }
 
 }  // namespace kvhandoff::bench

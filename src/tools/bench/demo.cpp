@@ -4,8 +4,7 @@
 
 #include "os/files.h"
 #include "tools/bench/json_fields.h"
-#include "tools/bench/local_run.h"
-#include "tools/bench/report.h"
+#include "tools/bench/staged_run.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -46,13 +45,12 @@ bool run_demo(std::filesystem::path output_directory) {
     output_directory =
         os::create_unique_directory(std::filesystem::temp_directory_path() / "kvhandoff-demo-");
   }
-  const OutputDirectory directory(output_directory);
-  const Scenario scenario = build_scenario(parse_json(kScenario), {});
-  const check::Record record = run_local_scenario(scenario, directory);
-  const Report report = write_reports(record, directory, std::nullopt);
+  const RunResult result =
+      run_and_report(build_scenario(parse_json(kScenario), {}), {output_directory});
+  const Report& report = result.report;
   if (report.violation_count > 0) fmt::print("\n{}", format_summary(report));
   fmt::print("\n{}Report: {}\n", describe_outcome(report.figures),
-             std::filesystem::absolute(output_directory / "report.html").string());
+             std::filesystem::absolute(result.record_directory / "report.html").string());
   return report.violation_count == 0 && report.figures.at("failed") == 0;
 }
 

@@ -12,6 +12,7 @@
 #include "tools/bench/json_format.h"
 #include "tools/bench/load_generator.h"
 #include "tools/bench/node_sampling.h"
+#include "tools/bench/output_directory.h"
 #include "tools/bench/progress.h"
 #include "tools/bench/record_writer.h"
 #include "tools/cluster/credentials.h"
@@ -46,29 +47,14 @@ void warn_about_descriptor_limit(const Scenario& scenario) {
       gateway_stream_count, file_limit));
 }
 
-void move_event_files(const std::vector<std::filesystem::path>& files,
-                      const std::filesystem::path& directory) {
-  try {
-    std::filesystem::create_directory(directory);
-    for (const std::filesystem::path& file : files) {
-      if (exists(file)) std::filesystem::rename(file, directory / file.filename());
-    }
-    print_progress(fmt::format("The nodes' event files are in {}", directory.string()));
-  } catch (const std::filesystem::filesystem_error& error) {
-    print_progress(
-        fmt::format("warning: save cluster/events before another run: {}", error.what()));
-  }
-}
-
 /// The part of a run in which the cluster exists.
 class LocalRun {
  public:
-  LocalRun(const Scenario& scenario, const std::filesystem::path& directory,
-           const std::filesystem::path& run_directory)
+  LocalRun(const Scenario& scenario, const std::filesystem::path& directory)
       : scenario_(scenario),
         directory_(directory),
         launcher_({.settings = scenario.settings,
-                   .run_directory = run_directory,
+                   .run_directory = directory / kClusterDirectoryName,
                    .enable_fault_injection = true}) {}
 
   /// Writes every file of the record but requests.jsonl and events.jsonl, and returns the nodes'
@@ -178,10 +164,9 @@ class LocalRun {
 
 }  // namespace
 
-check::Record run_local_scenario(const Scenario& scenario,
-                                 const OutputDirectory& output_directory) {
+std::vector<std::filesystem::path> run_local_scenario(const Scenario& scenario,
+                                                      const std::filesystem::path& directory) {
   warn_about_descriptor_limit(scenario);
-  StagedRecord staged_record(output_directory);
   const cluster::Settings& settings = scenario.settings;
   const LoadPlan plan{
       .trace = scenario.trace,
@@ -191,33 +176,22 @@ check::Record run_local_scenario(const Scenario& scenario,
       .gateway_count = settings.gateways,
       .gateway_outages = list_gateway_outages(scenario.faults, settings),
       .api_key = cluster::select_client_key(cluster::read_gateway_api_keys(settings)),
-      .output_directory = staged_record.get_path()};
+      .output_directory = directory};
   LoadGenerator load(plan);
-  // This precedes the launcher, which removes the previous run's logs and event files.
-  reserve_record_space(staged_record.get_path(), scenario);
-  reserve_sample_space(staged_record.get_path(), scenario, cluster::list_nodes(settings).size());
+  reserve_record_space(directory, scenario);
+  reserve_sample_space(directory, scenario, cluster::list_nodes(settings).size());
   std::vector<std::filesystem::path> event_files;
   {
     const os::ScopedSignalMask interrupt_guard = defer_interrupts();
     print_progress(fmt::format("Starting {} pods of {} ranks and {} decode workers", settings.pods,
                                settings.ranks_per_pod, settings.decode_workers));
-    event_files =
-        LocalRun(scenario, staged_record.get_path(), output_directory.get_path() / "cluster")
-            .run_scenario(load);
+    event_files = LocalRun(scenario, directory).run_scenario(load);
   }
   print_progress("Checking every output against the reference model");
   write_requests(plan, settings.get_model_options(), load.get_responses());
-  check::Record record;
-  try {
-    staged_record.commit([&](const std::filesystem::path& event_path) {
-      record = check::merge_event_files(staged_record.get_path(), event_files, event_path);
-    });
-  } catch (const std::runtime_error&) {
-    // The next run would remove them from cluster/.
-    move_event_files(event_files, staged_record.get_path() / "node-events");
-    throw;
-  }
-  return record;
+  // With this file the record is readable, even if its events cannot be merged.
+  os::replace_file(directory / "events.jsonl", "");
+  return event_files;
 }
 
 }  // namespace kvhandoff::bench

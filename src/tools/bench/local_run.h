@@ -1,14 +1,16 @@
 #pragma once
 
-#include "tools/bench/output_directory.h"
+#include <filesystem>
+#include <vector>
+
 #include "tools/bench/scenario.h"
-#include "tools/check/record.h"
 
 namespace kvhandoff::bench {
 
 /// Starts the scenario's cluster, sends its traffic, injects its faults, stops the cluster and
-/// writes the record. Call it while the process has one thread. Throws `Interrupted` on SIGINT.
-[[nodiscard]] check::Record run_local_scenario(const Scenario& scenario,
-                                               const OutputDirectory& output_directory);
+/// writes a record without events into the empty `directory`. Returns the nodes' event files. Call
+/// it while the process has one thread. Throws `Interrupted` on SIGINT.
+[[nodiscard]] std::vector<std::filesystem::path> run_local_scenario(
+    const Scenario& scenario, const std::filesystem::path& directory);
 
 }  // namespace kvhandoff::bench

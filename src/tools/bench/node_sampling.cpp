@@ -100,6 +100,7 @@ FinalState fetch_final_state(std::span<const cluster::NodeInfo> nodes, std::uint
     std::optional<json::object> entry = sample_node(*live_nodes[index], clock);
     if (!status || !entry) continue;
     if (!copy_drain_gauges(*status, block_bytes, *entry)) state.is_drained = false;
+    if (status->lost_event_count > 0) (*entry)["lost_event_count"] = status->lost_event_count;
     entries.push_back(*std::move(entry));
     // Gateways come last in `nodes`, so the view of one of them is kept if any answered.
     if (status->is_ready && !status->pods.empty()) verdicts = list_verdicts(status->pods);

@@ -13,6 +13,7 @@
 #include "os/signal_mask.h"
 #include "tools/bench/progress.h"
 #include "tools/bench/token_gaps.h"
+#include "tools/cluster/run_directory.h"
 
 namespace kvhandoff::bench {
 namespace {
@@ -20,6 +21,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kStagingPrefix = "new-record-";
+/// Within the staging directory, during a commit.
+constexpr std::string_view kEarlierDirectoryName = "earlier-record";
 constexpr std::size_t kInspectedBytes = std::size_t{1} << 20;
 
 /// The content tells a record's file from a user's file of the same name.
@@ -72,10 +75,15 @@ bool is_replaceable(const fs::path& path, const RecordFile& file) {
          (file.forbidden_text.empty() || !contains_text(file.forbidden_text));
 }
 
-/// Frees the disk space that `bench` reserved in `record_directory` and did not use.
+}  // namespace
+
 void release_reserved_space(const fs::path& record_directory) {
   for (const fs::directory_entry& entry : fs::directory_iterator(record_directory)) {
-    if (entry.is_symlink() || !entry.is_regular_file()) continue;
+    if (entry.is_symlink()) continue;
+    if (entry.is_directory() && entry.path().filename() == kBaselineDirectoryName) {
+      release_reserved_space(entry);
+    }
+    if (!entry.is_regular_file()) continue;
     const std::string stem = entry.path().stem();
     if (os::is_replacement_path(entry) &&
         std::ranges::count(get_record_files(), stem, &RecordFile::name) > 0) {
@@ -86,8 +94,6 @@ void release_reserved_space(const fs::path& record_directory) {
     }
   }
 }
-
-}  // namespace
 
 OutputDirectory::OutputDirectory(fs::path path) : path_(std::move(path)) {
   fs::create_directories(path_);
@@ -111,7 +117,8 @@ fs::path OutputDirectory::get_replaceable_path(std::string_view file_name) const
   return path;
 }
 
-StagedRecord::StagedRecord(const OutputDirectory& directory) : directory_(directory) {
+StagedRecord::StagedRecord(const OutputDirectory& directory, RecordParts parts)
+    : directory_(directory), parts_(parts) {
   require_replaceable_files();
   for (const fs::directory_entry& entry : fs::directory_iterator(directory_.get_path())) {
     if (!entry.is_symlink() && entry.is_directory() &&
@@ -129,38 +136,81 @@ StagedRecord::StagedRecord(const OutputDirectory& directory) : directory_(direct
 
 StagedRecord::~StagedRecord() {
   std::error_code ignored;
-  if (!is_complete_) fs::remove_all(path_, ignored);
+  if (!is_kept_) fs::remove_all(path_, ignored);
 }
 
-void StagedRecord::require_replaceable_files() const {
+std::vector<fs::path> StagedRecord::list_files(const fs::path& root) const {
+  std::vector<fs::path> paths;
+  const auto add_record = [&](const fs::path& record_directory) {
+    if (parts_.has_cluster) {
+      for (const fs::path& path :
+           cluster::list_launcher_files(record_directory / kClusterDirectoryName)) {
+        paths.push_back(path.lexically_relative(root));
+      }
+    }
+    for (const RecordFile& file : get_record_files()) {
+      const fs::path path = record_directory / file.name;
+      if (fs::exists(path)) paths.push_back(path.lexically_relative(root));
+    }
+  };
+  if (parts_.has_baseline) add_record(root / kBaselineDirectoryName);
+  add_record(root);
+  return paths;
+}
+
+void StagedRecord::require_replaceable_files() {
+  const fs::path baseline_path = directory_.get_path() / kBaselineDirectoryName;
+  if (parts_.has_baseline && !baseline_directory_ && fs::exists(baseline_path)) {
+    baseline_directory_.emplace(baseline_path);
+  }
   for (const RecordFile& file : get_record_files()) {
     std::ignore = directory_.get_replaceable_path(file.name);
+    if (baseline_directory_) std::ignore = baseline_directory_->get_replaceable_path(file.name);
+  }
+  std::ignore = list_files(directory_.get_path());
+}
+
+// The directory may have a user's files too, so each file moves by itself. Nothing is deleted until
+// all have moved, and the directory has no run.json in between.
+void StagedRecord::exchange_files() const {
+  const fs::path& root = directory_.get_path();
+  std::vector<std::pair<fs::path, fs::path>> moves;
+  for (const fs::path& name : list_files(root)) {
+    moves.emplace_back(root / name, path_ / kEarlierDirectoryName / name);
+  }
+  std::ranges::reverse(moves);
+  for (const fs::path& name : list_files(path_)) {
+    if (fs::is_regular_file(path_ / name)) os::sync_file(path_ / name);
+    moves.emplace_back(path_ / name, root / name);
+  }
+  for (const auto& [source, target] : moves) fs::create_directories(target.parent_path());
+  for (std::size_t index = 0; index < moves.size(); ++index) {
+    try {
+      fs::rename(moves[index].first, moves[index].second);
+    } catch (const fs::filesystem_error&) {
+      while (index-- > 0) fs::rename(moves[index].second, moves[index].first);
+      throw;
+    }
   }
 }
 
-void StagedRecord::commit(const std::function<void(const fs::path&)>& write_events) {
-  // Between the first and the last rename, the directory has neither record.
+bool StagedRecord::commit(const std::function<bool()>& finish_record) {
   const os::ScopedSignalMask signal_mask(os::get_asynchronous_signals());
-  is_complete_ = true;
+  keep_files();
   try {
-    os::replace_file(path_ / "events.jsonl", "");
     release_reserved_space(path_);
-    os::write_replacement(path_ / "events.jsonl", write_events);
-    for (const fs::directory_entry& entry : fs::directory_iterator(path_)) os::sync_file(entry);
+    const bool is_complete = finish_record();
     require_replaceable_files();
+    if (!is_complete && fs::exists(directory_.get_path() / get_record_files().back().name)) {
+      return false;
+    }
+    exchange_files();
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         fmt::format("{}. This run's record is in {}", error.what(), path_.string()));
   }
-  fs::remove(directory_.get_path() / get_record_files().back().name);
-  for (const RecordFile& file : get_record_files()) {
-    if (fs::exists(path_ / file.name)) {
-      fs::rename(path_ / file.name, directory_.get_path() / file.name);
-    } else {
-      fs::remove(directory_.get_path() / file.name);
-    }
-  }
-  fs::remove(path_);
+  fs::remove_all(path_);
+  return true;
 }
 
 }  // namespace kvhandoff::bench

@@ -4,11 +4,19 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string_view>
+#include <vector>
 
 #include "os/file_descriptor.h"
 
 namespace kvhandoff::bench {
+
+inline constexpr std::string_view kClusterDirectoryName = "cluster";
+inline constexpr std::string_view kBaselineDirectoryName = "no-faults";
+
+/// Frees the disk space that `bench` reserved in `record_directory` and did not use.
+void release_reserved_space(const std::filesystem::path& record_directory);
 
 /// Holds the directory's lock.
 class OutputDirectory {
@@ -26,28 +34,45 @@ class OutputDirectory {
   os::FileDescriptor lock_;
 };
 
+/// What a new record has besides its own files. It replaces only these parts of the earlier one.
+struct RecordParts {
+  bool has_cluster = false;
+  /// A further record with a cluster.
+  bool has_baseline = false;
+};
+
 /// A new record, which is written into a subdirectory while the earlier one stays readable.
 class StagedRecord {
  public:
-  /// Throws as `get_replaceable_path` does for any file of a record.
-  explicit StagedRecord(const OutputDirectory& directory);
-  /// Discards the new record unless `commit` was called.
+  /// Throws std::runtime_error if `commit` would overwrite a file that no run wrote.
+  explicit StagedRecord(const OutputDirectory& directory, RecordParts parts = {});
+  /// Discards the new record unless `commit` or `keep_files` was called.
   ~StagedRecord();
   StagedRecord(const StagedRecord&) = delete;
   StagedRecord& operator=(const StagedRecord&) = delete;
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-  /// Calls `write_events` with the path of the new events.jsonl, and then replaces the earlier
-  /// record and its reports. If that call throws, or a foreign file has appeared in the meantime,
-  /// it keeps both records and throws std::runtime_error. Signals wait until it returns.
-  void commit(const std::function<void(const std::filesystem::path&)>& write_events);
+  void keep_files() { is_kept_ = true; }
+  /// Calls `finish_record`, which writes the remaining files and returns whether the new record is
+  /// complete. Then replaces all parts of the earlier record, and returns true. An incomplete
+  /// record stays in `get_path()` if there is an earlier one. On any error both records stay, and
+  /// it throws std::runtime_error. Signals wait until it returns.
+  bool commit(const std::function<bool()>& finish_record);
 
  private:
-  void require_replaceable_files() const;
+  /// The existing files of `parts_`, relative to `root`, with its run.json last. Throws if a
+  /// launcher runs there.
+  [[nodiscard]] std::vector<std::filesystem::path> list_files(
+      const std::filesystem::path& root) const;
+  void require_replaceable_files();
+  void exchange_files() const;
 
   const OutputDirectory& directory_;
+  RecordParts parts_;
+  /// Holds the lock of the earlier baseline.
+  std::optional<OutputDirectory> baseline_directory_;
   std::filesystem::path path_;
-  bool is_complete_ = false;
+  bool is_kept_ = false;
 };
 
 }  // namespace kvhandoff::bench

@@ -63,14 +63,13 @@ Address parse_gateway_url(std::string_view url) {
   return Address::parse(url);
 }
 
-check::Record run_remote_scenario(const Scenario& scenario, std::span<const Address> gateways,
-                                  const OutputDirectory& output_directory) {
+void run_remote_scenario(const Scenario& scenario, std::span<const Address> gateways,
+                         const std::filesystem::path& directory) {
   if (!scenario.faults.empty()) {
     throw std::invalid_argument(
         "the scenario has faults, which cannot be injected through --gateway; pass --no-faults, "
         "inject them yourself and give their times to `kvhandoff report --faults`");
   }
-  StagedRecord staged_record(output_directory);
   // The nodes' event files may also hold the requests of other runs.
   const LoadPlan plan{
       .trace = scenario.trace,
@@ -80,9 +79,9 @@ check::Record run_remote_scenario(const Scenario& scenario, std::span<const Addr
       .gateway_count = gateways.size(),
       .request_id_prefix = fmt::format("run-{:08x}-", std::random_device()()),
       .api_key = cluster::select_client_key(cluster::read_gateway_api_keys(scenario.settings)),
-      .output_directory = staged_record.get_path()};
+      .output_directory = directory};
   LoadGenerator load(plan);
-  reserve_record_space(staged_record.get_path(), scenario);
+  reserve_record_space(directory, scenario);
   RunTimes times{.clock = load.start(gateways)};
   {
     const os::ScopedSignalMask interrupt_guard = defer_interrupts();
@@ -91,17 +90,15 @@ check::Record run_remote_scenario(const Scenario& scenario, std::span<const Addr
     times.steal_seconds = read_steal_seconds() - start_steal_seconds;
   }
   times.end_ms = times.clock.get_now_ms() + kRemoteDrainMs;
-  write_run_info(staged_record.get_path(), scenario, times, load.get_responses());
-  write_faults(staged_record.get_path(), {}, scenario.settings);
+  write_run_info(directory, scenario, times, load.get_responses());
+  write_faults(directory, {}, scenario.settings);
   print_progress("Checking every output against the reference model");
   write_requests(plan, scenario.settings.get_model_options(), load.get_responses());
-  staged_record.commit(
-      [](const std::filesystem::path& event_path) { os::replace_file(event_path, ""); });
-  return check::read_record(output_directory.get_path());
+  os::replace_file(directory / "events.jsonl", "");
 }
 
-void import_external_faults(const OutputDirectory& output_directory,
-                            const std::filesystem::path& fault_file) {
+ExternalFaults read_external_faults(const OutputDirectory& output_directory,
+                                    const std::filesystem::path& fault_file) {
   const std::filesystem::path& directory = output_directory.get_path();
   const std::filesystem::path recorded_file = output_directory.get_replaceable_path("faults.jsonl");
   // Only a local run has these files, but it is kept if it cannot write one of them.
@@ -129,7 +126,7 @@ void import_external_faults(const OutputDirectory& output_directory,
   std::stable_sort(faults.begin(), faults.end(), [](const auto& left, const auto& right) {
     return left.start_ms < right.start_ms;
   });
-  write_faults(directory, faults, settings);
+  return {std::move(faults), std::move(settings)};
 }
 
 std::vector<std::filesystem::path> list_event_files(std::span<const std::filesystem::path> paths) {

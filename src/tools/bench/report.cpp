@@ -79,10 +79,15 @@ Report write_reports(const check::Record& record, const OutputDirectory& directo
   report.violation_count = report.check_result
                                ? result.violations.size()
                                : figures.at("wrong_output").to_number<std::uint64_t>();
+  report.is_complete = report.check_result
+                           ? std::ranges::count(result.violations, check::Promise::kCompleteRecord,
+                                                &check::Violation::promise) == 0
+                           : figures.at("succeeded") != 0;
   figures["false_verdict_count"] = result.false_verdicts.size();
   figures["promise_violation_count"] = report.violation_count;
   figures["promises_checked"] = report.check_result.has_value();
   figures["degradations"] = list_degradations(record);
+  figures[kBaselineZeroKey] = baseline ? json::value(baseline->zero_unix_ms) : nullptr;
   figures["ready_ms"] = record.run.ready_ms;
   append_fields(compute_fault_figures(analysis, baseline), figures);
   const std::vector<PairedTurn> turns = list_paired_turns(analysis, baseline);
@@ -99,8 +104,9 @@ Report write_reports(const check::Record& record, const OutputDirectory& directo
   append_fields(describe_check_result(result), figures);
   figures["timeline"] = compute_timeline(analysis);
 
+  const std::filesystem::path html_path = directory.get_replaceable_path("report.html");
   write_json_file(directory.get_replaceable_path("report.json"), figures);
-  write_file(directory.get_replaceable_path("report.html"),
+  write_file(html_path,
              [&](std::ostream& file) { file << render_html_report(analysis, figures, turns); });
   return report;
 }

@@ -16,6 +16,10 @@ struct Report {
   /// Empty if the record has no events, so that only the outputs could be checked.
   std::optional<check::CheckResult> check_result;
   std::uint64_t violation_count = 0;
+  /// Whether `complete_record` held or, without events, any request succeeded.
+  bool is_complete = false;
+
+  [[nodiscard]] bool has_passed() const { return is_complete && violation_count == 0; }
 };
 
 /// Checks the record, and writes report.json and report.html into its directory.

@@ -302,6 +302,15 @@ void check_nodes(const Evidence& evidence, Findings& findings) {
     findings.add_violation("missing_final_state", evidence.record.run.end_ms,
                            "the run has samples, but no final state");
   }
+  if (!evidence.record.final_state) return;
+  for (const NodeSample& node : evidence.record.final_state->nodes) {
+    if (node.lost_event_count == 0) continue;
+    findings.add_violation(
+        "lost_events", node.time_ms,
+        fmt::format("{} could not write {} events, as on a full or slow disk, so other violations "
+                    "may be false",
+                    node.node, node.lost_event_count));
+  }
 }
 
 std::string describe_clocks(const Record& record) {

@@ -37,7 +37,7 @@ BOOST_DESCRIBE_STRUCT(FaultRecord, (),
                        end_ms, pods, error))
 BOOST_DESCRIBE_STRUCT(NodeSample, (),
                       (time_ms, node, pid, cpu_seconds, rss_bytes, descriptor_count,
-                       pool_used_bytes, open_request_count))
+                       pool_used_bytes, open_request_count, lost_event_count))
 BOOST_DESCRIBE_STRUCT(PodState, (), (pod, verdict))
 BOOST_DESCRIBE_STRUCT(FinalState, (), (time_ms, nodes, pods))
 
@@ -279,6 +279,11 @@ Record read_record(const fs::path& directory) {
   sort_events(record.events);
   map_names_to_targets(record);
   return record;
+}
+
+std::uint64_t count_planned_requests(const fs::path& directory) {
+  const Record record = read_record_without_events(directory);
+  return record.requests.size() + record.run.unsent_count;
 }
 
 Record read_event_files(const std::vector<fs::path>& event_files, const EventFilter& filter) {

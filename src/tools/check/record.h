@@ -141,6 +141,7 @@ struct NodeSample {
   std::uint64_t descriptor_count = 0;
   std::optional<std::uint64_t> pool_used_bytes;
   std::optional<std::uint64_t> open_request_count;
+  std::uint64_t lost_event_count = 0;
 };
 
 struct PodState {
@@ -188,6 +189,9 @@ class Record {
 /// std::runtime_error that names the file, the line and the field. In the result, a replacement has
 /// the name of its target: see `map_names_to_targets`.
 [[nodiscard]] Record read_record(const std::filesystem::path& directory);
+
+/// The requests of a run's directory, sent or not. Throws as `read_record` does.
+[[nodiscard]] std::uint64_t count_planned_requests(const std::filesystem::path& directory);
 
 using EventFilter = std::function<bool(const EventRecord&)>;
 

@@ -11,11 +11,10 @@
 #include "os/limits.h"
 #include "tools/bench/demo.h"
 #include "tools/bench/files.h"
-#include "tools/bench/local_run.h"
 #include "tools/bench/progress.h"
 #include "tools/bench/record_writer.h"
 #include "tools/bench/remote_run.h"
-#include "tools/bench/report.h"
+#include "tools/bench/staged_run.h"
 #include "tools/cli/settings_flags.h"
 
 namespace kvhandoff::cli {
@@ -25,7 +24,6 @@ namespace fs = std::filesystem;
 
 /// As a shell reports a process that a signal ended.
 constexpr int kSignalExitCodeBase = 128;
-constexpr const char* kBaselineDirectoryName = "no-faults";
 
 struct BenchOptions {
   fs::path scenario_file;
@@ -91,75 +89,55 @@ std::optional<bench::Baseline> load_baseline(const fs::path& file, std::uint64_t
   return bench::read_baseline(file, request_count);
 }
 
-/// Returns whether the run passed.
-bool publish_reports(const check::Record& record, const bench::OutputDirectory& directory,
-                     const std::optional<bench::Baseline>& baseline) {
-  const bench::Report report = bench::write_reports(record, directory, baseline);
-  fmt::print("{}Report: {}\n", bench::format_summary(report),
-             (directory.get_path() / "report.html").string());
-  // Without events only outputs are checked, and a run without any output has shown nothing.
-  const bool is_untested = !report.check_result && report.figures.at("succeeded") == 0;
-  return report.violation_count == 0 && !is_untested;
-}
-
-/// Runs `scenario` without its faults into a subdirectory, and then with them. Returns whether both
-/// runs passed.
-bool run_paired_scenario(const bench::Scenario& scenario, const fs::path& output_directory) {
-  if (scenario.faults.empty()) {
-    throw std::invalid_argument("--paired needs a scenario with faults or random_faults");
-  }
-  const bench::OutputDirectory directory(output_directory);
-  const bench::OutputDirectory baseline_directory(output_directory / kBaselineDirectoryName);
-  bench::Scenario baseline_scenario = scenario;
-  baseline_scenario.faults.clear();
-  bench::print_progress("Run 1 of 2: without faults");
-  const bool has_baseline_passed =
-      publish_reports(bench::run_local_scenario(baseline_scenario, baseline_directory),
-                      baseline_directory, std::nullopt);
-  const bench::Baseline baseline =
-      bench::read_baseline(baseline_directory.get_path() / "report.json", scenario.trace.size());
-  // The load generator's processes inherit this buffer.
-  std::ignore = std::fflush(stdout);
-  bench::print_progress("\nRun 2 of 2: with faults");
-  return publish_reports(bench::run_local_scenario(scenario, directory), directory, baseline) &&
-         has_baseline_passed;
+void print_summary(const bench::Report& report, const fs::path& directory) {
+  fmt::print("{}Report: {}\n", bench::format_summary(report), (directory / "report.html").string());
 }
 
 void run_bench(const BenchOptions& options) {
   // A reader of the progress lines that goes away, such as `head`, must not end the run.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   const bench::Scenario scenario = load_scenario(options);
-  if (options.is_paired) {
-    if (!run_paired_scenario(scenario, options.output_directory)) throw CLI::RuntimeError(1);
-    return;
+  if (options.is_paired && scenario.faults.empty()) {
+    throw std::invalid_argument("--paired needs a scenario with faults or random_faults");
   }
-  const auto baseline =
-      load_baseline(options.baseline_file, scenario.trace.size(), options.output_directory);
-  std::vector<Address> gateways;
-  gateways.reserve(options.gateway_urls.size());
+  bench::RunOptions run_options{
+      .output_directory = options.output_directory,
+      .baseline =
+          load_baseline(options.baseline_file, scenario.trace.size(), options.output_directory),
+      .is_paired = options.is_paired};
   for (const std::string& url : options.gateway_urls) {
-    gateways.push_back(bench::parse_gateway_url(url));
+    run_options.gateways.push_back(bench::parse_gateway_url(url));
   }
-  const bench::OutputDirectory directory(options.output_directory);
-  const check::Record record = gateways.empty()
-                                   ? bench::run_local_scenario(scenario, directory)
-                                   : bench::run_remote_scenario(scenario, gateways, directory);
-  if (!publish_reports(record, directory, baseline)) throw CLI::RuntimeError(1);
+  const bench::RunResult result = bench::run_and_report(scenario, run_options);
+  print_summary(result.report, result.record_directory);
+  if (!result.report.has_passed() ||
+      (result.baseline_report && !result.baseline_report->has_passed())) {
+    throw CLI::RuntimeError(1);
+  }
 }
 
 void run_report(const ReportOptions& options) {
   const bench::OutputDirectory directory(options.directory);
-  if (!options.fault_file.empty()) bench::import_external_faults(directory, options.fault_file);
-  const check::Record record =
-      options.event_paths.empty()
-          ? check::read_record(options.directory)
-          : bench::import_events(directory, bench::list_event_files(options.event_paths));
-  const auto baseline = load_baseline(
-      options.baseline_file, record.requests.size() + record.run.unsent_count, options.directory);
-  // As for `check`, a record without events is incomplete.
-  if (!publish_reports(record, directory, baseline) || record.events.empty()) {
-    throw CLI::RuntimeError(1);
+  // Every input is read before the first file is replaced.
+  std::ignore = directory.get_replaceable_path("report.json");
+  std::ignore = directory.get_replaceable_path("report.html");
+  std::optional<bench::ExternalFaults> faults;
+  if (!options.fault_file.empty()) faults = read_external_faults(directory, options.fault_file);
+  const std::uint64_t request_count = check::count_planned_requests(options.directory);
+  const auto baseline =
+      options.baseline_file.empty()
+          ? read_paired_baseline(directory, request_count)
+          : load_baseline(options.baseline_file, request_count, options.directory);
+  std::optional<check::Record> record;
+  if (!options.event_paths.empty()) {
+    record = bench::import_events(directory, bench::list_event_files(options.event_paths));
   }
+  if (faults) bench::write_faults(options.directory, faults->faults, faults->settings);
+  if (faults || !record) record = check::read_record(options.directory);
+  const bench::Report report = bench::write_reports(*record, directory, baseline);
+  print_summary(report, options.directory);
+  // As for `check`, a record without events is incomplete.
+  if (!report.has_passed() || record->events.empty()) throw CLI::RuntimeError(1);
 }
 
 void add_baseline_flag(CLI::App& command, fs::path& file) {

@@ -14,6 +14,7 @@
 #include <stdexcept>
 
 #include "os/files.h"
+#include "tools/cluster/run_directory.h"
 
 namespace kvhandoff::cluster {
 namespace {
@@ -22,7 +23,6 @@ namespace asio = boost::asio;
 using Protocol = asio::local::stream_protocol;
 using boost::system::error_code;
 
-constexpr std::string_view kSocketFileName = "control.sock";
 constexpr std::size_t kMaxLineBytes = 4096;
 constexpr auto kReplyTimeout = std::chrono::seconds(30);
 constexpr std::string_view kPhaseKey = "phase_of";
@@ -31,7 +31,7 @@ constexpr std::array<std::string_view, 3> kPhaseNames = {"down", "started", "rea
 
 /// A socket path has at most 107 bytes, so it names the directory by a descriptor.
 Protocol::endpoint get_endpoint(const os::FileDescriptor& directory) {
-  return {(os::get_descriptor_path(directory) / kSocketFileName).string()};
+  return {(os::get_descriptor_path(directory) / kControlSocketFileName).string()};
 }
 
 std::string send_request(const std::filesystem::path& run_directory,
@@ -63,7 +63,7 @@ class ControlServer::Impl {
   Impl(asio::io_context& context, const std::filesystem::path& run_directory,
        std::function<void(const Fault&)> on_fault,
        std::function<TargetPhase(const Target&)> get_phase)
-      : path_(run_directory / kSocketFileName),
+      : path_(run_directory / kControlSocketFileName),
         on_fault_(std::move(on_fault)),
         get_phase_(std::move(get_phase)),
         acceptor_(context, Protocol()) {

@@ -167,6 +167,7 @@ void Node::add_admin_routes(http::Server& server, const Service& service) {
   server.add_get_route("/status", http::Access::kRequiresApiKey, [this, &service] {
     NodeStatus status = get_status(options_.name, service);
     status.peers = list_peers();
+    status.lost_event_count = telemetry_.get_lost_event_count();
     return http::Response{.body = boost::json::serialize(status.to_json())};
   });
 }

@@ -110,6 +110,9 @@ NodeStatus NodeStatus::from_json(const json::object& object) {
   if (const json::value* peers = object.if_contains("peers")) {
     for (const json::value& peer : peers->as_array()) status.peers.push_back(parse_peer(peer));
   }
+  if (const json::value* count = object.if_contains("lost_event_count")) {
+    status.lost_event_count = count->to_number<std::uint64_t>();
+  }
   return status;
 }
 
@@ -137,7 +140,8 @@ json::object NodeStatus::to_json() const {
           {"pods", std::move(pod_array)},
           {"degraded_pods", json::value_from(degraded_pods)},
           {"instances", json::value_from(instances)},
-          {"peers", std::move(peer_array)}};
+          {"peers", std::move(peer_array)},
+          {"lost_event_count", lost_event_count}};
 }
 
 PodSummary summarize_pod(const PodStatus& pod) {

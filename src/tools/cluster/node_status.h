@@ -37,6 +37,7 @@ struct NodeStatus {
   std::vector<serving::InstanceStatus> instances;
   /// Decode workers with the RDMA transport only: their sources.
   std::vector<PeerTransport> peers;
+  std::uint64_t lost_event_count = 0;
 
   /// Throws std::exception if `object` has another shape.
   static NodeStatus from_json(const boost::json::object& object);

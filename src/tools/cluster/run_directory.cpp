@@ -7,6 +7,7 @@
 #include <boost/json.hpp>
 #include <regex>
 #include <stdexcept>
+#include <tuple>
 
 #include "os/files.h"
 
@@ -42,16 +43,33 @@ std::vector<fs::path> list_node_files(const fs::path& run_directory) {
   return paths;
 }
 
-/// Without a lock file no launcher has run in the directory, so every file in it is the user's.
-void reject_foreign_files(const fs::path& run_directory) {
-  std::vector<fs::path> paths = list_node_files(run_directory);
-  paths.insert(paths.end(), {run_directory / kClusterFileName, run_directory / kSettingsFileName});
-  std::erase_if(paths, [](const fs::path& path) { return !fs::exists(path); });
-  if (paths.empty() || fs::exists(run_directory / kLockFileName)) return;
+/// Whether the file has each of `required_texts`, and no comment line.
+bool has_launcher_content(const fs::path& path,
+                          std::initializer_list<std::string_view> required_texts) {
+  if (!fs::is_regular_file(path)) return false;
+  const std::string text = '\n' + os::read_file(path);
+  const auto contains_text = [&](std::string_view part) {
+    return text.find(part) != std::string::npos;
+  };
+  return std::ranges::all_of(required_texts, contains_text) && !contains_text("\n#");
+}
+
+/// Users give their own files the first two names too. Every version has written these fields.
+bool is_launcher_file(const fs::path& path) {
+  if (path.filename() == kClusterFileName) {
+    return has_launcher_content(path, {R"({"gateways":[)", R"("processes":[)", R"("settings":{)"});
+  }
+  if (path.filename() == kSettingsFileName) {
+    return has_launcher_content(
+        path, {"\ngateways = ", "\nlisten_host = ", "\npods_per_host = ", "\ntrackers = "});
+  }
+  return path.filename() == kControlSocketFileName ? fs::is_socket(path)
+                                                   : fs::is_regular_file(path);
+}
+
+[[noreturn]] void throw_directory_in_use(const fs::path& run_directory) {
   throw std::runtime_error(
-      fmt::format("{} is not from an earlier cluster, and would be overwritten; move it out of the "
-                  "run directory",
-                  paths.front().string()));
+      fmt::format("the run directory {} is in use by another cluster", run_directory.string()));
 }
 
 bool is_locked(const fs::path& run_directory) {
@@ -136,18 +154,34 @@ fs::path get_log_file(const fs::path& run_directory, const Target& node) {
   return run_directory / "logs" / (get_file_stem(node.widen_to_pod()) + ".log");
 }
 
+std::vector<fs::path> list_launcher_files(const fs::path& run_directory) {
+  if (is_locked(run_directory)) throw_directory_in_use(run_directory);
+  std::vector<fs::path> paths = list_node_files(run_directory);
+  for (const std::string_view name : {kClusterFileName, kSettingsFileName, kFaultTableFileName,
+                                      kControlSocketFileName, kLockFileName}) {
+    if (fs::exists(run_directory / name)) paths.push_back(run_directory / name);
+  }
+  // Without a lock file no launcher has run in the directory, so every file in it is the user's.
+  const bool has_lock_file = fs::exists(run_directory / kLockFileName);
+  for (const fs::path& path : paths) {
+    if (has_lock_file && is_launcher_file(path)) continue;
+    throw std::runtime_error(fmt::format(
+        "{} is not from an earlier cluster, and would be overwritten; move it out of the run "
+        "directory",
+        path.string()));
+  }
+  return paths;
+}
+
 os::FileDescriptor claim_run_directory(const fs::path& run_directory) {
   fs::create_directories(run_directory);
-  reject_foreign_files(run_directory);
+  std::ignore = list_launcher_files(run_directory);
   os::FileDescriptor file = os::open_file(run_directory / kLockFileName, O_RDWR | O_CREAT);
   struct flock lock {
     .l_type = F_WRLCK
   };
   const int result = ::fcntl(file.get(), F_OFD_SETLK, &lock);
-  if (result < 0 && errno == EAGAIN) {
-    throw std::runtime_error(
-        fmt::format("the run directory {} is in use by another cluster", run_directory.string()));
-  }
+  if (result < 0 && errno == EAGAIN) throw_directory_in_use(run_directory);
   os::check_system_call(result, "cannot lock the run directory");
   fs::remove(run_directory / kClusterFileName);
   return file;

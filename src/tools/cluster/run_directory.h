@@ -14,6 +14,7 @@ namespace kvhandoff::cluster {
 inline constexpr std::string_view kClusterFileName = "cluster.json";
 inline constexpr std::string_view kSettingsFileName = "node-settings.toml";
 inline constexpr std::string_view kFaultTableFileName = "fault-table.bin";
+inline constexpr std::string_view kControlSocketFileName = "control.sock";
 
 struct NodeInfo {
   Target target;
@@ -54,8 +55,11 @@ struct ClusterState {
 [[nodiscard]] std::filesystem::path get_log_file(const std::filesystem::path& run_directory,
                                                  const Target& node);
 
-/// Creates `run_directory`, and returns a lock on it. Throws std::runtime_error if another launcher
-/// holds that lock, or if a launcher would overwrite a file that no launcher wrote.
+/// The files that earlier launchers have left in `run_directory`. Throws std::runtime_error if a
+/// launcher runs there, or if one would overwrite a file that no launcher wrote.
+[[nodiscard]] std::vector<std::filesystem::path> list_launcher_files(
+    const std::filesystem::path& run_directory);
+/// Creates `run_directory`, and returns a lock on it. Throws as `list_launcher_files` does.
 [[nodiscard]] os::FileDescriptor claim_run_directory(const std::filesystem::path& run_directory);
 /// Removes the logs and event files of an earlier run from a claimed directory.
 void remove_node_files(const std::filesystem::path& run_directory);

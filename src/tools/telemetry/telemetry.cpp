@@ -127,6 +127,10 @@ struct Telemetry::Outputs {
     metrics.record_event(event);
   }
 
+  [[nodiscard]] std::uint64_t get_lost_event_count() const {
+    return event_file ? event_file->get_lost_line_count() : 0;
+  }
+
   [[nodiscard]] std::string format_metrics(const http::Server& server, const serving::Role& role,
                                            const std::vector<PeerTransport>& peers) const {
     Families families = metrics.collect_families();
@@ -142,8 +146,7 @@ struct Telemetry::Outputs {
     add_counter(families, "kvhandoff_dropped_log_lines_total",
                 "Log lines dropped because standard error blocked.", log.get_dropped_line_count());
     add_counter(families, "kvhandoff_lost_events_total",
-                "Events that could not be written to the event file.",
-                event_file ? event_file->get_lost_line_count() : 0);
+                "Events that could not be written to the event file.", get_lost_event_count());
     if (span_export) {
       add_counter(families, "kvhandoff_dropped_spans_total",
                   "Spans that the collector did not get.",
@@ -169,6 +172,10 @@ Telemetry::~Telemetry() = default;
 
 EventSink Telemetry::get_event_sink() {
   return [this](const Event& event) { outputs_->record_event(event); };
+}
+
+std::uint64_t Telemetry::get_lost_event_count() const {
+  return outputs_->get_lost_event_count();
 }
 
 RequestMetrics& Telemetry::add_request_metrics() {

@@ -39,6 +39,8 @@ class Telemetry {
 
   /// The result is thread-safe.
   [[nodiscard]] EventSink get_event_sink();
+  /// How many events could not be written to the event file.
+  [[nodiscard]] std::uint64_t get_lost_event_count() const;
   /// Adds a gateway's metrics to /metrics. Call it once, before `add_admin_routes`.
   [[nodiscard]] RequestMetrics& add_request_metrics();
   /// Starts a thread that exports spans, as the OTEL_* environment variables say. Returns null if

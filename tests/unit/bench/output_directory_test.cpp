@@ -24,9 +24,9 @@ void expect_signal_after_commit(int signal_number) {
     was_record_complete = ::access(run_file.c_str(), F_OK) == 0 ? 1 : 0;
   });
   was_record_complete = 0;
-  record.commit([&](const std::filesystem::path& event_path) {
-    os::replace_file(event_path, "");
+  record.commit([&] {
     EXPECT_EQ(std::raise(signal_number), 0);
+    return true;
   });
   std::ignore = std::signal(signal_number, previous_handler);
   EXPECT_EQ(was_record_complete, 1);
@@ -58,6 +58,25 @@ TEST(StagedRecordTest, FreesOnlyTheSpaceThatAKilledRunHasReserved) {
 
 TEST(StagedRecordTest, HangupDuringTheCommitTakesEffectAfterIt) {
   expect_signal_after_commit(SIGHUP);
+}
+
+TEST(StagedRecordTest, FailedMoveRestoresTheEarlierRecord) {
+  const TemporaryDirectory temporary;
+  const OutputDirectory directory(temporary.get_path());
+  os::replace_file(directory.get_path() / "run.json", "");
+  StagedRecord record(directory, {.has_cluster = true});
+  std::filesystem::create_directories(record.get_path() / "cluster");
+  std::filesystem::create_directories(directory.get_path() / "cluster");
+  os::replace_file(record.get_path() / "cluster/launcher.lock", "");
+  os::replace_file(record.get_path() / "run.json", "new");
+  // A directory cannot replace a symbolic link.
+  std::filesystem::create_directory(record.get_path() / "samples.jsonl");
+  std::filesystem::create_symlink("absent", directory.get_path() / "samples.jsonl");
+
+  EXPECT_THROW(record.commit([] { return true; }), std::runtime_error);
+  EXPECT_EQ(os::read_file(directory.get_path() / "run.json"), "");
+  EXPECT_TRUE(std::filesystem::is_empty(directory.get_path() / "cluster"));
+  EXPECT_EQ(os::read_file(record.get_path() / "run.json"), "new");
 }
 
 }  // namespace

@@ -107,6 +107,27 @@ volumes:
 {{- end }}
 {{- end }}
 
+{{/*
+The running replica count of an autoscaled Deployment, or nothing if the manifest can omit it. A
+count in the manifest is stale in a rollback, but Kubernetes resets a removed one to 1. So once a
+manifest has had a count, it stays until server-side apply has given the field to the autoscaler.
+It takes `root` and `component`.
+*/}}
+{{- define "kvhandoff.retainedReplicas" -}}
+{{- $namespace := .root.Release.Namespace }}
+{{- $name := printf "kvhandoff-%s" .component }}
+{{- with lookup "apps/v1" "Deployment" $namespace $name }}
+{{- $hasCount := or (hasKey (.metadata.annotations | default dict) "kvhandoff/retains-replicas")
+      (not (lookup "keda.sh/v1alpha1" "ScaledObject" $namespace $name)) }}
+{{- range .metadata.managedFields }}
+{{- if and (eq .manager "helm") (eq .operation "Apply") }}
+{{- $hasCount = hasKey (index .fieldsV1 "f:spec") "f:replicas" }}
+{{- end }}
+{{- end }}
+{{- if $hasCount }}{{ .spec.replicas }}{{ end }}
+{{- end }}
+{{- end }}
+
 {{/* One Deployment for each model. It takes `root` and `role`. */}}
 {{- define "kvhandoff.engineDeployments" -}}
 {{- $root := .root }}
@@ -114,13 +135,18 @@ volumes:
 {{- range include "kvhandoff.engines" $root | fromJsonArray }}
 {{- if eq .role $.role }}
 {{- $arguments := dict "root" $root "component" .component "values" . "readsSettings" $isFake }}
+{{- $retainedReplicas := and .autoscaling.enabled (include "kvhandoff.retainedReplicas" $arguments) }}
 ---
 apiVersion: apps/v1
 kind: Deployment
+{{- if $retainedReplicas }}
+metadata: {name: kvhandoff-{{ .component }}, annotations: {kvhandoff/retains-replicas: "true"}}
+{{- else }}
 metadata: {name: kvhandoff-{{ .component }}}
+{{- end }}
 spec:
-  {{- if not .autoscaling.enabled }}
-  replicas: {{ .replicas }}
+  {{- if or $retainedReplicas (not .autoscaling.enabled) }}
+  replicas: {{ $retainedReplicas | default .replicas }}
   {{- end }}
   minReadySeconds: 5
   {{- if $isFake }}

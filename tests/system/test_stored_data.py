@@ -253,7 +253,9 @@ def test_up_keeps_a_users_file_where_a_cluster_has_run(binary, start_cluster, na
     cluster.stop()
     run_directory = cluster.run_directory
     (run_directory / name).write_text(text)
-    assert_refused(binary, run_directory, f"{name} is not from", "up", run_dir=run_directory, port=0)
+    assert_refused(
+        binary, run_directory, f"{name} is not from", "up", run_dir=run_directory, port=0
+    )
 
 
 def test_up_replaces_the_state_of_a_killed_cluster(start_cluster, tmp_path):

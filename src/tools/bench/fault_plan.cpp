@@ -6,6 +6,7 @@
 #include <array>
 #include <limits>
 #include <random>
+#include <set>
 #include <stdexcept>
 
 namespace kvhandoff::bench {
@@ -212,19 +213,22 @@ void append_random_fault(std::string_view action, const std::string& target, dou
   }
 }
 
-/// Whether applying `later` ends `earlier`.
-bool is_ended_by(const Fault& earlier, const Fault& later, const cluster::Settings& settings) {
-  const cluster::NodeRange target = cluster::get_node_range(settings, earlier.target);
+/// Whether applying `later` ends `earlier`, which still affects `node_indices`. Removes the nodes
+/// that `later` restarts from them.
+bool is_ended_by(const Fault& earlier, const Fault& later, const cluster::Settings& settings,
+                 std::set<std::uint32_t>& node_indices) {
   if (later.action == FaultAction::kHeal) {
     const cluster::NodeRange healed = cluster::get_node_range(settings, later.target);
     return !cluster::is_terminating(earlier.action) &&
-           (healed.overlaps(target) ||
+           (healed.overlaps(cluster::get_node_range(settings, earlier.target)) ||
             (earlier.peer && healed.overlaps(cluster::get_node_range(settings, *earlier.peer))));
   }
   if (!cluster::is_restart(later.action) || cluster::is_cooperative(earlier.action)) return false;
   const cluster::NodeRange restarted =
       cluster::get_node_range(settings, later.target.widen_to_pod());
-  return restarted.begin <= target.begin && target.end <= restarted.end;
+  node_indices.erase(node_indices.lower_bound(restarted.begin),
+                     node_indices.lower_bound(restarted.end));
+  return node_indices.empty();
 }
 
 }  // namespace
@@ -277,9 +281,12 @@ std::optional<double> find_fault_end_ms(std::span<const AppliedFault> faults, st
   if (applied.fault.duration) {
     end_ms = applied.applied_ms + static_cast<double>(applied.fault.duration->count());
   }
+  std::set<std::uint32_t> node_indices;
+  const cluster::NodeRange target = cluster::get_node_range(settings, applied.fault.target);
+  for (auto node = target.begin; node < target.end; ++node) node_indices.insert(node);
   for (const AppliedFault& later : faults.subspan(index + 1)) {
     if (end_ms && later.applied_ms >= *end_ms) break;
-    if (later.error.empty() && is_ended_by(applied.fault, later.fault, settings)) {
+    if (later.error.empty() && is_ended_by(applied.fault, later.fault, settings, node_indices)) {
       return later.applied_ms;
     }
   }

@@ -25,10 +25,14 @@ json::object describe_check_result(const check::CheckResult& result) {
     const auto violation_count = std::count_if(
         result.violations.begin(), result.violations.end(),
         [&](const check::Violation& violation) { return violation.promise == coverage.promise; });
+    json::object skipped_counts;
+    for (const auto& [description, count] : coverage.exemptions)
+      skipped_counts[description] = count;
     promises.push_back(json::object{{"promise", to_string(coverage.promise)},
                                     {"exercised", coverage.is_exercised},
                                     {"violation_count", violation_count},
-                                    {"summary", coverage.summary}});
+                                    {"summary", coverage.summary},
+                                    {"skipped", skipped_counts}});
   }
   json::array violations;
   for (const check::Violation& violation : result.violations) {

@@ -93,8 +93,8 @@ void check_mismatch(const Evidence& evidence, const EventRecord& abandon, Findin
     return fault.action == "corrupt_data" && (evidence.faults.affects_node(fault, start->pod) ||
                                               evidence.faults.affects_node(fault, start->node));
   };
-  if (evidence.faults.has_fault(load, corrupts_load)) return;
-  findings.add_violation(
+  findings.add_violation_unless(
+      evidence.faults.has_fault(load, corrupts_load) ? "requests whose data a fault corrupted" : "",
       "unexplained_checksum_mismatch", abandon,
       fmt::format("a block from {} failed its checksum without a corrupt_data fault", start->pod));
 }
@@ -126,6 +126,8 @@ void check_used_state(const Evidence& evidence, const EventRecord& use, std::str
   if ((lacks_end && !may_have_lost_end) || std::ranges::any_of(ends, is_late)) {
     findings.add_violation("unverified_state_used", use,
                            fmt::format("{} used a transfer before its transfer_end event", user));
+  } else if (may_have_lost_end) {
+    findings.add_exemption(kLostEvent, use.request_id);
   }
 }
 
@@ -150,7 +152,7 @@ Coverage check_buffer_safety(const Evidence& evidence, Findings& findings) {
   }
   std::uint64_t late_byte_count = 0;
   for (const EventRecord* late : index.get_events("late_bytes")) {
-    late_byte_count += late->bytes.value_or(0);
+    if (late->time_ms >= 0) late_byte_count += late->bytes.value_or(0);
   }
   return {.is_exercised = unacknowledged_count > 0 || late_byte_count > 0,
           .summary = fmt::format("{} releases, {} with bytes in flight, {} late bytes discarded",

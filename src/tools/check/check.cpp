@@ -61,6 +61,7 @@ CheckResult check_record(const Record& record) {
     Findings findings(promise, result.violations);
     result.coverage.push_back(get_entry(promise).check(evidence, findings));
     result.coverage.back().promise = promise;
+    result.coverage.back().exemptions = findings.list_exemptions();
   }
   std::ranges::stable_sort(result.violations, {}, [](const Violation& violation) {
     return std::tie(violation.promise, violation.rule, violation.time_ms);
@@ -77,6 +78,9 @@ std::string format_result(const CheckResult& result, std::size_t max_violations_
     const std::string_view status = coverage.is_exercised ? "held" : "not exercised";
     text += fmt::format("{:<20}{:<15}{}\n", to_string(coverage.promise),
                         is_violated ? "VIOLATED" : status, coverage.summary);
+    for (const Exemption& exemption : coverage.exemptions) {
+      text += fmt::format("{:<35}skipped {} {}\n", "", exemption.count, exemption.description);
+    }
   }
 
   std::map<std::pair<Promise, std::string_view>, std::vector<std::string>> lines_by_rule;

@@ -41,6 +41,13 @@ struct Violation {
   std::string message;
 };
 
+/// What a promise's rules left unjudged for one cause.
+struct Exemption {
+  /// Such as "requests whose gateway was paused".
+  std::string_view description;
+  std::size_t count = 0;
+};
+
 /// What a run did to test one promise.
 struct Coverage {
   Promise promise;
@@ -48,6 +55,7 @@ struct Coverage {
   bool is_exercised = false;
   /// Counts and worst cases, such as "3 dead verdicts".
   std::string summary;
+  std::vector<Exemption> exemptions{};
 };
 
 /// A `dead` or `quarantined` verdict that no fault justifies. It breaks no promise.
@@ -70,7 +78,8 @@ struct CheckResult {
 
 [[nodiscard]] CheckResult check_record(const Record& record);
 
-/// The report for a terminal: a line for each promise, and the first violations of each rule.
+/// The report for a terminal: a line for each promise and exemption, and the first violations of
+/// each rule.
 [[nodiscard]] std::string format_result(const CheckResult& result,
                                         std::size_t max_violations_per_rule = 3);
 

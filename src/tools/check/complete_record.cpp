@@ -159,14 +159,15 @@ void check_requests(const Evidence& evidence, Findings& findings) {
     using Names = std::vector<std::string_view>;
     for (const std::string_view name :
          has_state ? Names{"request", "first_token", state_event} : Names{"request", "admit"}) {
-      if (history.events.find_event(name) == nullptr &&
-          !may_have_lost_event(evidence,
-                               name == "request" ? evidence.list_gateways(history)
-                                                 : list_workers(evidence, history, interval),
-                               interval)) {
-        findings.add_violation("missing_event", request,
-                               fmt::format("the client got status 200 without a {} event", name));
-      }
+      if (history.events.find_event(name) != nullptr) continue;
+      const bool may_be_lost =
+          may_have_lost_event(evidence,
+                              name == "request" ? evidence.list_gateways(history)
+                                                : list_workers(evidence, history, interval),
+                              interval);
+      findings.add_violation_unless(
+          may_be_lost ? kLostEvent : "", "missing_event", request,
+          fmt::format("the client got status 200 without a {} event", name));
     }
   }
 }
@@ -211,12 +212,10 @@ void check_predecessors(const Evidence& evidence, Findings& findings) {
       if (predecessor == "dispatch" && has_dispatch(evidence, *event)) continue;
       // A process that wrote the later event has also written the earlier one, if it was its own.
       const bool is_from_rank = predecessor == "prefill_start" || name == "transfer_start";
-      if ((is_from_rank || predecessor == "dispatch") &&
-          may_have_lost_predecessor(evidence, *event, !is_from_rank)) {
-        continue;
-      }
-      findings.add_violation("missing_event", *event,
-                             fmt::format("{} has no {} event", name, predecessor));
+      const bool may_be_lost = (is_from_rank || predecessor == "dispatch") &&
+                               may_have_lost_predecessor(evidence, *event, !is_from_rank);
+      findings.add_violation_unless(may_be_lost ? kLostEvent : "", "missing_event", *event,
+                                    fmt::format("{} has no {} event", name, predecessor));
     }
   }
 }
@@ -233,12 +232,12 @@ void check_history_predecessors(const Evidence& evidence, Findings& findings) {
       const std::string writer = name == "transfer_end" && predecessor == "offer"
                                      ? get_source_name(*event)
                                      : fmt::format("{}/rank/0", pod);
-      if (writer == event->node ||
-          !may_have_lost_event(evidence, {writer},
-                               {-kForever, get_possible_interval(*event).end_ms})) {
-        findings.add_violation("missing_event", *event,
-                               fmt::format("{} has no {} event", name, predecessor));
-      }
+      const bool may_be_lost =
+          writer != event->node &&
+          may_have_lost_event(evidence, {writer},
+                              {-kForever, get_possible_interval(*event).end_ms});
+      findings.add_violation_unless(may_be_lost ? kLostEvent : "", "missing_event", *event,
+                                    fmt::format("{} has no {} event", name, predecessor));
     }
   }
 }

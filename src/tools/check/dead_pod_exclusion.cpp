@@ -93,18 +93,26 @@ double check_transfer_starts(const Evidence& evidence, const DeclarationsByPod& 
 }
 
 /// Whether a verdict on `pod` is required: the trackers had admitted it, and most had no fault.
-bool is_verdict_due(const Evidence& evidence, const TimedFault& fault, std::string_view pod) {
+bool is_verdict_due(const Evidence& evidence, const TimedFault& fault, std::string_view pod,
+                    Findings& findings) {
   const std::optional<Interval> outage = get_outage(evidence, fault, pod);
   const Interval detection{fault.applied_ms, fault.applied_ms + kPromiseBoundMs};
-  if (!outage || !outage->contains(detection) || detection.end_ms > evidence.record.run.end_ms ||
-      !evidence.faults.has_tracker_majority(detection.widen(kPromiseBoundMs, 0))) {
+  if (!outage || !outage->contains(detection) || detection.end_ms > evidence.record.run.end_ms) {
     return false;
   }
   // A pod that left after a drain is no longer tracked.
-  return !evidence.faults.has_fault(detection.widen(kPromiseBoundMs, 0), [&](const auto& other) {
+  const auto drains_pod = [&](const TimedFault& other) {
     return has_action(other, {"drain", "graceful_restart"}) &&
            evidence.faults.affects_node(other, pod);
-  });
+  };
+  const Interval exposure = detection.widen(kPromiseBoundMs, 0);
+  if (evidence.faults.has_tracker_majority(exposure) &&
+      !evidence.faults.has_fault(exposure, drains_pod)) {
+    return true;
+  }
+  findings.add_exemption("outages of a pod during its drain or faults of most trackers",
+                         fmt::format("{} {}", pod, fault.start_ms));
+  return false;
 }
 
 /// The time of the last `readmit` of `pod` that certainly preceded `time_ms`.
@@ -163,7 +171,7 @@ void check_verdicts_arrive(const Evidence& evidence, const DeclarationsByPod& de
                            Findings& findings) {
   for (const TimedFault& fault : evidence.faults.get_faults()) {
     for (const std::string& pod : list_sources(evidence, fault)) {
-      if (!is_verdict_due(evidence, fault, pod)) continue;
+      if (!is_verdict_due(evidence, fault, pod, findings)) continue;
       // A verdict from before the fault counts if the pod has not been admitted since.
       const Interval expected{get_last_admission_ms(evidence, pod, fault.start_ms),
                               find_outage_start_ms(evidence, fault, pod) + kPromiseBoundMs};
@@ -191,8 +199,10 @@ Coverage check_dead_pod_exclusion(const Evidence& evidence, Findings& findings) 
   std::size_t verdict_count = 0;
   bool is_exercised = false;
   for (const auto& [pod, pod_declarations] : declarations) {
-    verdict_count += pod_declarations.size();
     for (const Declaration& declaration : pod_declarations) {
+      // The event files of a running cluster also have its earlier verdicts.
+      if (declaration.latest_ms < 0) continue;
+      ++verdict_count;
       is_exercised |=
           !admits.empty() && admits.back()->time_ms > declaration.latest_ms + kPromiseBoundMs;
     }

@@ -27,11 +27,11 @@ void check_output(const RequestRecord& request, Findings& findings) {
 void check_response(const Evidence& evidence, const RequestRecord& request, Findings& findings) {
   const EventList& events = evidence.index.get_history(request.request_id).events;
   const bool is_unanswered = request.outcome == "disconnected" || request.outcome == "timed_out";
-  if (is_unanswered && events.find_event("admit") != nullptr &&
-      !evidence.has_gateway_fault(request)) {
-    findings.add_violation("lost_response", request,
-                           fmt::format("it was accepted, and ended as {} after {} tokens: {}",
-                                       request.outcome, request.token_count, request.error));
+  if (is_unanswered && events.find_event("admit") != nullptr) {
+    findings.add_violation_unless(
+        evidence.find_connection_exemption(request), "lost_response", request,
+        fmt::format("it was accepted, and ended as {} after {} tokens: {}", request.outcome,
+                    request.token_count, request.error));
   }
   const std::vector<const EventRecord*> finishes = events.select_events("finish");
   if (request.outcome == "completed" && finishes.size() == 1 &&
@@ -55,11 +55,10 @@ void check_single_end(const Evidence& evidence, std::string_view begin_name,
                              fmt::format("{} has {} {} events", begin_name, end_count, end_name));
     } else if (end_count < begin_count && history.client != nullptr) {
       const double open_ms = std::max(0.0, history.client->end_ms - begin->time_ms);
-      if (evidence.was_drained_after(*begin) ||
-          evidence.has_outlived(*begin, open_ms + kCleanupMs)) {
-        findings.add_violation("never_finished", *begin,
-                               fmt::format("{} has no {} event", begin_name, end_name));
-      }
+      const bool is_due =
+          evidence.was_drained_after(*begin) || evidence.has_outlived(*begin, open_ms + kCleanupMs);
+      findings.add_violation_unless(is_due ? "" : kNodeEnded, "never_finished", *begin,
+                                    fmt::format("{} has no {} event", begin_name, end_name));
     }
   }
 }
@@ -81,17 +80,16 @@ void check_second_attempts(const Evidence& evidence, Findings& findings) {
   for (const EventRecord* end : evidence.index.select_unambiguous_events("hedge_end")) {
     const EventList& events = evidence.index.get_history(end->request_id).events;
     const Interval cleanup = get_possible_interval(*end).widen(kPromiseBoundMs, kCleanupMs);
-    if (evidence.faults.has_node_fault(end->detail, cleanup) ||
-        evidence.faults.has_node_fault(end->node, cleanup)) {
-      continue;
-    }
+    const bool has_fault = evidence.faults.has_node_fault(end->detail, cleanup) ||
+                           evidence.faults.has_node_fault(end->node, cleanup);
     for (const EventRecord* admit : events.select_events("admit", end->detail)) {
       const EventRecord* decode_end =
           evidence.index.get_attempt(*admit).find_event("decode_end", end->detail);
       if (decode_end != nullptr && get_possible_interval(*admit).end_ms < end->time_ms &&
           get_possible_interval(*decode_end).begin_ms > cleanup.end_ms) {
-        findings.add_violation("loser_not_cancelled", *decode_end,
-                               "it ran on after its gateway had chosen the other attempt");
+        findings.add_violation_unless(has_fault ? "requests whose cancellation met a fault" : "",
+                                      "loser_not_cancelled", *decode_end,
+                                      "it ran on after its gateway had chosen the other attempt");
       }
     }
   }

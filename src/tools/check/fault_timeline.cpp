@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <map>
 #include <set>
 
 namespace kvhandoff::check {
@@ -14,6 +15,10 @@ constexpr std::string_view kPodPrefix = "pod/";
 constexpr double kResumeDelayMs = 100;
 /// `end_ms` may be taken this long after a fault was undone.
 constexpr double kUndoMs = 100;
+
+bool is_ended_by_restart(const FaultRecord& fault) {
+  return fault.action == "kill" || fault.action == "drain" || fault.action == "pause";
+}
 
 }  // namespace
 
@@ -43,8 +48,47 @@ FaultTimeline::FaultTimeline(const Record& record) : settings_(record.run.settin
     if (event.event == "node_start") node_starts.push_back(&event);
   }
   for (const FaultRecord& fault : record.faults) {
-    if (fault.action != "heal") faults_.push_back(compute_intervals(fault, node_starts));
+    if (fault.action == "heal") continue;
+    for (const FaultRecord& part : split_fault(fault, node_starts)) {
+      faults_.push_back(compute_intervals(part, node_starts));
+    }
   }
+}
+
+std::vector<FaultRecord> FaultTimeline::split_fault(
+    const FaultRecord& record, const std::vector<const EventRecord*>& node_starts) const {
+  if (!is_ended_by_restart(record) ||
+      (record.target != "all" && !record.target.starts_with("host/"))) {
+    return {record};
+  }
+  std::set<std::string_view> targets;
+  if (record.target != "all") targets.insert(record.pods.begin(), record.pods.end());
+  for (const EventRecord* start : node_starts) {
+    const std::string_view pod = get_pod_name(start->node);
+    if (is_inside(start->node, record.target)) targets.insert(pod.empty() ? start->node : pod);
+  }
+  std::vector<FaultRecord> parts;
+  for (const std::string_view target : targets) {
+    FaultRecord& part = parts.emplace_back(record);
+    part.target = target;
+    std::erase_if(part.pods, [&](const std::string& pod) { return pod != target; });
+  }
+  return parts;
+}
+
+double FaultTimeline::find_restart_ms(const TimedFault& fault,
+                                      const std::vector<const EventRecord*>& node_starts) const {
+  std::map<std::string_view, double> restart_times_ms;
+  for (const EventRecord* start : node_starts) {
+    if (!affects_node(fault, start->node)) continue;
+    double& restart_ms = restart_times_ms.try_emplace(start->node, kForever).first->second;
+    const Interval time = get_possible_interval(*start);
+    if (time.begin_ms > fault.applied_ms) restart_ms = std::min(restart_ms, time.end_ms);
+  }
+  if (restart_times_ms.empty()) return kForever;
+  return std::ranges::max_element(restart_times_ms, {},
+                                  [](const auto& entry) { return entry.second; })
+      ->second;
 }
 
 // The recorded end is when the launcher acted. New processes start later than that after a drain,
@@ -66,6 +110,11 @@ TimedFault FaultTimeline::compute_intervals(
     if (ends_process || fault.action == "pause") {
       certain.end_ms = std::min(certain.end_ms, get_possible_interval(*start).begin_ms);
     }
+  }
+  // A process that starts just after `drain` may be the one that got the signal.
+  if (is_ended_by_restart(fault) &&
+      (fault.action != "drain" || !fault.end_ms || is_imported(fault))) {
+    fault.possible.end_ms = std::min(fault.possible.end_ms, find_restart_ms(fault, node_starts));
   }
   if (fault.error.empty() && certain.get_length_ms() > 0) fault.certain = certain;
   return fault;

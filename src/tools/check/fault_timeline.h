@@ -52,7 +52,7 @@ class FaultTimeline {
 
   explicit FaultTimeline(const Record& record);
 
-  /// Without `heal`, which only ends other faults.
+  /// Without `heal`, which only ends other faults, and after `split_fault`.
   [[nodiscard]] const std::vector<TimedFault>& get_faults() const { return faults_; }
 
   /// "host/1" for a pod of that host or one of its processes, and empty for any other name.
@@ -78,6 +78,12 @@ class FaultTimeline {
   [[nodiscard]] bool has_tracker_majority(Interval interval) const;
 
  private:
+  /// Each pod or other node of a host or of "all" can restart by itself, and so gets its own fault.
+  [[nodiscard]] std::vector<FaultRecord> split_fault(
+      const FaultRecord& record, const std::vector<const EventRecord*>& node_starts) const;
+  /// When every process that `fault` affects had certainly started again, or else `kForever`.
+  [[nodiscard]] double find_restart_ms(const TimedFault& fault,
+                                       const std::vector<const EventRecord*>& node_starts) const;
   [[nodiscard]] TimedFault compute_intervals(
       const FaultRecord& record, const std::vector<const EventRecord*>& node_starts) const;
 

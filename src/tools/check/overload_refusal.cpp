@@ -20,6 +20,8 @@ constexpr std::size_t kMaxRepeatedCrashCount = 2;
 constexpr std::array<std::string_view, 4> kCrashReasons{"connection_failed", "pod_dead",
                                                         "offer_unavailable", "prefill_refused"};
 
+constexpr std::string_view kWorkerFault = "requests whose decode worker had a fault";
+
 /// When a fault can have cost `request` time or capacity. Fallbacks of earlier requests still
 /// occupy a worker after their fault has ended.
 Interval get_exposure(const RequestRecord& request) {
@@ -120,13 +122,14 @@ bool stayed_on_lost_worker(const Evidence& evidence, const RequestRecord& reques
          });
 }
 
-/// A failed request whose worker had a fault must have moved, or have run out of time.
-void check_failover(const Evidence& evidence, const RequestRecord& request, const EventList& events,
+/// A failed request whose worker had a fault must have moved, or have run out of time. Returns
+/// whether it has added a violation.
+bool check_failover(const Evidence& evidence, const RequestRecord& request, const EventList& events,
                     Findings& findings) {
   // The record does not show whether vLLM gave the proof that a stream needs to move.
   const bool may_be_unmovable =
       request.status == 200 && !evidence.record.run.settings.is_fake_model();
-  if (may_be_unmovable) return;
+  if (may_be_unmovable) return false;
   const bool has_repeated_crash = std::ranges::count(events.select_events("finish"),
                                                      "repeated_crash", &EventRecord::detail) > 0;
   const std::size_t worker_count = count_faulted_dispatches(evidence, request, events);
@@ -135,15 +138,16 @@ void check_failover(const Evidence& evidence, const RequestRecord& request, cons
                              worker_count + count_faulted_pods(evidence, request, events) <
                                  evidence.record.run.settings.max_failed_attempts;
   if (!gave_up_early && !stayed_on_lost_worker(evidence, request, find_last_placement(events))) {
-    return;
+    return false;
   }
   for (const auto& [worker, serving_ms] : list_serving_workers(evidence, request)) {
     if (!is_spare_worker(evidence, request, events, worker, serving_ms)) continue;
     findings.add_violation("missing_failover", request,
                            fmt::format("{} had room and no fault, but the request has {}", worker,
                                        describe_response(request)));
-    return;
+    return true;
   }
+  return false;
 }
 
 /// Admission reserves for the loss of any one host, with all of its pods.
@@ -158,7 +162,8 @@ bool has_several_host_faults(const Evidence& evidence, const RequestRecord& requ
   return hosts.size() > 1;
 }
 
-void check_retryable(const RequestRecord& request, bool is_accepted, Findings& findings) {
+void check_retryable(const Evidence& evidence, const RequestRecord& request, bool is_accepted,
+                     Findings& findings) {
   // After the first token the status is 200, and the client resumes with Last-Event-ID.
   const bool has_started = request.status == 200;
   const bool is_retryable = request.outcome == "refused" && request.retry_after_s;
@@ -169,42 +174,77 @@ void check_retryable(const RequestRecord& request, bool is_accepted, Findings& f
   // `exactly_once` reports an accepted request that got no answer.
   const bool is_lost = is_accepted && request.status == 0;
   if (has_started || is_retryable || is_invalid || is_lost) return;
-  findings.add_violation(
-      "not_retryable", request,
+  findings.add_violation_unless(
+      evidence.find_connection_exemption(request), "not_retryable", request,
       fmt::format("expected 429 or 503 with Retry-After, got {}", describe_response(request)));
 }
 
-void check_request(const Evidence& evidence, const RequestRecord& request, Findings& findings) {
-  if (evidence.has_gateway_fault(request)) return;
-  const EventList& events = evidence.index.get_history(request.request_id).events;
-  const bool is_accepted = events.find_event("admit") != nullptr;
-  const bool has_lost_hosts = has_several_host_faults(evidence, request);
-  const bool is_exempt = has_lost_hosts || count_faulted_dispatches(evidence, request, events) > 0;
+/// Whether `request` failed at its deadline, and its gateway was paused so late that it could not
+/// make up for the pause.
+bool has_expired_in_pause(const Evidence& evidence, const RequestRecord& request) {
+  const double paused_ms =
+      evidence.get_gateway_paused_ms(request, {request.sent_ms, request.end_ms});
+  const Interval last_part{request.deadline_ms - paused_ms - kPromiseBoundMs, request.end_ms};
+  return paused_ms > 0 && request.end_ms >= request.deadline_ms - kDeliveryMs &&
+         evidence.get_gateway_paused_ms(request, last_part) > 0;
+}
 
-  if (request.outcome != "cancelled") check_retryable(request, is_accepted, findings);
-  const bool has_failed =
-      request.outcome == "failed" || request.outcome == "refused" || request.outcome == "rejected";
-  if (is_accepted && has_failed && !is_exempt) {
-    findings.add_violation(
-        "accepted_request_failed", request,
-        fmt::format("its worker had no fault and at most one host failed, but it has {}",
-                    describe_response(request)));
-  } else if (is_accepted && has_failed && !has_lost_hosts) {
-    check_failover(evidence, request, events, findings);
+void check_failure(const Evidence& evidence, const RequestRecord& request, const EventList& events,
+                   std::string_view exemption, Findings& findings) {
+  if (exemption != kGatewayOutage && has_expired_in_pause(evidence, request)) {
+    exemption = kGatewayPause;
   }
+  if (exemption == kWorkerFault && check_failover(evidence, request, events, findings)) return;
+  findings.add_violation_unless(
+      exemption, "accepted_request_failed", request,
+      fmt::format("its worker had no fault and at most one host failed, but it has {}",
+                  describe_response(request)));
+}
 
-  // A stream is never cut, so after an exempt failure it may end late. It may not start late.
+/// A stream is never cut, so with an `exemption` it may end late. It may not start late.
+void check_deadline(const Evidence& evidence, const RequestRecord& request,
+                    std::string_view exemption, Findings& findings) {
   const double deadline_ms = request.deadline_ms + request.send_lag_ms;
+  const auto is_explained_by_pause = [&](double time_ms) {
+    return time_ms - evidence.get_gateway_paused_ms(request, {request.sent_ms, time_ms}) <=
+           deadline_ms + kDeliveryMs;
+  };
   const double response_ms = request.first_token_ms.value_or(request.end_ms);
   if (response_ms > deadline_ms + kDeliveryMs) {
-    findings.add_violation("queued_past_deadline", request,
-                           fmt::format("nothing arrived until {:.0f} ms after the deadline ({})",
-                                       response_ms - deadline_ms, describe_response(request)));
-  } else if (request.end_ms > deadline_ms + kDeliveryMs && !is_exempt) {
-    findings.add_violation("ended_past_deadline", request,
-                           fmt::format("it ended {:.0f} ms after the deadline ({})",
-                                       request.end_ms - deadline_ms, describe_response(request)));
+    const std::string_view pause = is_explained_by_pause(response_ms) ? kGatewayPause : "";
+    const std::string_view connection = evidence.find_connection_exemption(request);
+    findings.add_violation_unless(
+        connection.empty() ? pause : connection, "queued_past_deadline", request,
+        fmt::format("nothing arrived until {:.0f} ms after the deadline ({})",
+                    response_ms - deadline_ms, describe_response(request)));
+    if (pause.empty()) return;
   }
+  if (request.end_ms <= deadline_ms + kDeliveryMs) return;
+  if (exemption.empty()) exemption = evidence.find_connection_exemption(request);
+  if (exemption.empty() && is_explained_by_pause(request.end_ms)) exemption = kGatewayPause;
+  findings.add_violation_unless(
+      exemption, "ended_past_deadline", request,
+      fmt::format("it ended {:.0f} ms after the deadline ({})", request.end_ms - deadline_ms,
+                  describe_response(request)));
+}
+
+/// The exemption under which an accepted request may fail or end late, or empty.
+std::string_view find_exemption(const Evidence& evidence, const RequestRecord& request,
+                                const EventList& events) {
+  if (evidence.has_gateway_outage(request)) return kGatewayOutage;
+  if (has_several_host_faults(evidence, request)) return "requests during faults of several hosts";
+  return count_faulted_dispatches(evidence, request, events) > 0 ? kWorkerFault : "";
+}
+
+void check_request(const Evidence& evidence, const RequestRecord& request, Findings& findings) {
+  const EventList& events = evidence.index.get_history(request.request_id).events;
+  const bool is_accepted = events.find_event("admit") != nullptr;
+  const std::string_view exemption = find_exemption(evidence, request, events);
+  if (request.outcome != "cancelled") check_retryable(evidence, request, is_accepted, findings);
+  const bool has_failed =
+      request.outcome == "failed" || request.outcome == "refused" || request.outcome == "rejected";
+  if (is_accepted && has_failed) check_failure(evidence, request, events, exemption, findings);
+  check_deadline(evidence, request, exemption, findings);
 }
 
 }  // namespace
@@ -214,7 +254,7 @@ Coverage check_overload_refusal(const Evidence& evidence, Findings& findings) {
   double max_wait_ms = 0;
   for (const RequestRecord& request : evidence.record.requests) {
     check_request(evidence, request, findings);
-    if (request.outcome != "refused") continue;
+    if (request.outcome != "refused" || evidence.has_gateway_outage(request)) continue;
     ++refused_count;
     max_wait_ms = std::max(max_wait_ms, request.end_ms - request.sent_ms);
   }

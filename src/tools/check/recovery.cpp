@@ -23,7 +23,10 @@ void check_final_nodes(const Evidence& evidence, const FinalState& state, Findin
   for (const std::string& node : evidence.list_nodes()) {
     const auto entry = samples.find(node);
     if (entry == samples.end()) {
-      if (evidence.faults.has_node_fault(node, end)) continue;
+      if (evidence.faults.has_node_fault(node, end)) {
+        findings.add_exemption("nodes that had a fault at the end", node);
+        continue;
+      }
       findings.add_violation("node_lost", state.time_ms,
                              fmt::format("{} did not answer after the drain", node));
       continue;
@@ -39,9 +42,9 @@ void check_final_nodes(const Evidence& evidence, const FinalState& state, Findin
 
 void check_offers_released(const Evidence& evidence, Findings& findings) {
   for (const EventRecord* offer : evidence.index.select_unambiguous_events("offer")) {
-    if (evidence.index.get_attempt(*offer).find_event("release", offer->node) == nullptr &&
-        evidence.was_drained_after(*offer)) {
-      findings.add_violation("offer_never_released", *offer, "offer has no release event");
+    if (evidence.index.get_attempt(*offer).find_event("release", offer->node) == nullptr) {
+      findings.add_violation_unless(evidence.was_drained_after(*offer) ? "" : kNodeEnded,
+                                    "offer_never_released", *offer, "offer has no release event");
     }
   }
 }
@@ -54,7 +57,10 @@ std::optional<double> get_recovery_ms(const Evidence& evidence, std::string_view
     const bool is_on_host =
         evidence.faults.get_host_name(fault.target) == evidence.faults.get_host_name(pod);
     if (!evidence.faults.affects_node(fault, pod) && !(is_host_scope && is_on_host)) continue;
-    fault_end_ms = std::max(fault_end_ms.value_or(-kForever), fault.possible.end_ms);
+    // The listed duration of an imported fault may include the time to load a model.
+    const double listed_end_ms = is_imported(fault) ? fault.end_ms.value_or(-kForever) : -kForever;
+    fault_end_ms =
+        std::max({fault_end_ms.value_or(-kForever), fault.possible.end_ms, listed_end_ms});
   }
   if (!fault_end_ms) return std::nullopt;
   std::map<std::string_view, int> vote_counts;
@@ -132,7 +138,12 @@ Coverage check_recovery(const Evidence& evidence, Findings& findings) {
   for (std::uint32_t index = 0; index < evidence.record.run.settings.pods; ++index) {
     const std::string pod = fmt::format("pod/{}", index);
     const std::optional<double> recovery_ms = get_recovery_ms(evidence, pod);
-    if (recovery_ms && check_pod_serves(evidence, pod, *recovery_ms, findings)) ++recovered_count;
+    if (!recovery_ms) continue;
+    if (check_pod_serves(evidence, pod, *recovery_ms, findings)) {
+      ++recovered_count;
+    } else {
+      findings.add_exemption("pods with too little traffic after their last fault", pod);
+    }
   }
   return {.is_exercised = state || recovered_count > 0,
           .summary = fmt::format("{} nodes drained, {} recovered pods observed under traffic",

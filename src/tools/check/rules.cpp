@@ -55,11 +55,35 @@ std::vector<std::string> Evidence::list_gateways(const RequestHistory& request) 
   return gateways;
 }
 
-bool Evidence::has_gateway_fault(const RequestRecord& request) const {
+bool Evidence::has_gateway_outage(const RequestRecord& request) const {
   const Interval exposure{request.sent_ms - kPromiseBoundMs, request.end_ms};
   return std::ranges::any_of(
-      list_gateways(index.get_history(request.request_id)),
-      [&](const std::string& gateway) { return faults.has_node_fault(gateway, exposure); });
+      list_gateways(index.get_history(request.request_id)), [&](const std::string& gateway) {
+        return faults.was_terminated(gateway, exposure) ||
+               faults.has_fault(exposure, [&](const TimedFault& fault) {
+                 // A partition with a peer leaves the clients' connections alone.
+                 return fault.peer.empty() && faults.affects_node(fault, gateway) &&
+                        has_action(fault, {"drain", "graceful_restart", "partition",
+                                           "reset_connections", "drop_large_packets"});
+               });
+      });
+}
+
+double Evidence::get_gateway_paused_ms(const RequestRecord& request, Interval interval) const {
+  double paused_ms = 0;
+  for (const std::string& gateway : list_gateways(index.get_history(request.request_id))) {
+    paused_ms = std::max(paused_ms, faults.get_paused_ms(gateway, interval));
+  }
+  return paused_ms;
+}
+
+std::string_view Evidence::find_connection_exemption(const RequestRecord& request) const {
+  if (has_gateway_outage(request)) return kGatewayOutage;
+  // A client times out only after its deadline.
+  const Interval silence{std::min(request.deadline_ms, request.end_ms), request.end_ms};
+  return request.outcome == "timed_out" && get_gateway_paused_ms(request, silence) > 0
+             ? kGatewayPause
+             : "";
 }
 
 std::vector<std::string> list_node_names(std::string_view prefix, std::uint32_t count) {
@@ -118,6 +142,15 @@ void Findings::add_violation(std::string_view rule, const EventRecord& event,
 void Findings::add_violation(std::string_view rule, const RequestRecord& request,
                              std::string_view problem) {
   add_violation(rule, request.end_ms, fmt::format("request {}: {}", request.request_id, problem));
+}
+
+std::vector<Exemption> Findings::list_exemptions() const {
+  std::vector<Exemption> exemptions;
+  exemptions.reserve(exempt_subjects_.size());
+  for (const auto& [description, subjects] : exempt_subjects_) {
+    exemptions.push_back({description, subjects.size()});
+  }
+  return exemptions;
 }
 
 }  // namespace kvhandoff::check

@@ -29,8 +29,13 @@ struct Evidence {
   [[nodiscard]] bool may_be_outdated(const EventRecord& event) const;
   /// The gateway that received `request`, or all that may have if the record does not show it.
   [[nodiscard]] std::vector<std::string> list_gateways(const RequestHistory& request) const;
-  /// Whether a fault affected the gateway of `request` while it was open or shortly before.
-  [[nodiscard]] bool has_gateway_fault(const RequestRecord& request) const;
+  /// Whether the client may have been unable to reach the gateway of `request`, or to stay
+  /// connected to it, while `request` was open or shortly before.
+  [[nodiscard]] bool has_gateway_outage(const RequestRecord& request) const;
+  /// For how much of `interval` the gateway of `request` may have been paused.
+  [[nodiscard]] double get_gateway_paused_ms(const RequestRecord& request, Interval interval) const;
+  /// The exemption under which `request` may end without an answer, or empty.
+  [[nodiscard]] std::string_view find_connection_exemption(const RequestRecord& request) const;
   /// The ranks, decode workers, gateways and trackers that the settings imply.
   [[nodiscard]] std::vector<std::string> list_nodes() const;
 
@@ -41,7 +46,13 @@ struct Evidence {
   std::map<std::uint32_t, std::set<std::string_view>> gateways_by_url_index;
 };
 
-/// Collects the violations of one promise.
+inline constexpr std::string_view kGatewayOutage = "requests whose gateway was down or cut off";
+inline constexpr std::string_view kNodeEnded =
+    "requests that were open on a node when it or the record ended";
+inline constexpr std::string_view kLostEvent = "requests whose events a killed node may have lost";
+inline constexpr std::string_view kGatewayPause = "requests whose gateway was paused";
+
+/// Collects the violations and the exemptions of one promise.
 class Findings {
  public:
   Findings(Promise promise, std::vector<Violation>& violations)
@@ -51,8 +62,22 @@ class Findings {
   void add_violation(std::string_view rule, double time_ms, std::string message);
   void add_violation(std::string_view rule, const EventRecord& event, std::string_view problem);
   void add_violation(std::string_view rule, const RequestRecord& request, std::string_view problem);
+  /// A rule was not applied to `subject`, such as a request id, or it would have failed.
+  /// `exemption` is a literal that names the subjects and the cause.
+  void add_exemption(std::string_view exemption, std::string_view subject) {
+    exempt_subjects_[exemption].emplace(subject);
+  }
+  /// Adds the violation unless there is an `exemption`.
+  template <typename Subject>
+  void add_violation_unless(std::string_view exemption, std::string_view rule,
+                            const Subject& subject, std::string_view problem) {
+    exemption.empty() ? add_violation(rule, subject, problem)
+                      : add_exemption(exemption, subject.request_id);
+  }
+  [[nodiscard]] std::vector<Exemption> list_exemptions() const;
 
  private:
+  std::map<std::string_view, std::set<std::string>> exempt_subjects_;
   Promise promise_;
   std::vector<Violation>& violations_;
 };
@@ -69,7 +94,7 @@ class Findings {
 [[nodiscard]] std::vector<const EventRecord*> list_verdict_events(const Evidence& evidence);
 [[nodiscard]] std::vector<FalseVerdict> find_false_verdicts(const Evidence& evidence);
 
-// Each returns its coverage without the `promise` member.
+// Each returns its coverage without the members `promise` and `exemptions`.
 Coverage check_exactly_once(const Evidence& evidence, Findings& findings);
 Coverage check_dead_pod_exclusion(const Evidence& evidence, Findings& findings);
 Coverage check_stall_bound(const Evidence& evidence, Findings& findings);

@@ -13,6 +13,7 @@ namespace {
 constexpr double kInFlightMs = 250;
 /// How long a decode worker may take from an abandon to its fallback.
 constexpr double kFallbackMs = 500;
+constexpr std::string_view kFallbackFault = "requests whose fallback a further fault prevented";
 
 struct Load {
   const EventList& events;
@@ -128,11 +129,11 @@ void check_open_load(const Evidence& evidence, const Load& load, Findings& findi
   const EventRecord* history_end =
       evidence.index.get_attempt(load.start).find_event("history_load_end");
   if (history_end != nullptr) due_ms = history_end->time_ms;
-  if (evidence.was_drained_after(load.start) ||
-      evidence.has_outlived(load.start, due_ms - load.start.time_ms + kPromiseBoundMs)) {
-    findings.add_violation("load_never_ended", load.start,
-                           "transfer_start has no transfer_end or abandon event");
-  }
+  const bool is_due =
+      evidence.was_drained_after(load.start) ||
+      evidence.has_outlived(load.start, due_ms - load.start.time_ms + kPromiseBoundMs);
+  findings.add_violation_unless(is_due ? "" : kNodeEnded, "load_never_ended", load.start,
+                                "transfer_start has no transfer_end or abandon event");
 }
 
 /// vLLM ends a cancelled request only between steps, which have no time limit. So the gateway's
@@ -156,7 +157,7 @@ void check_fallback(const Evidence& evidence, const Load& load, Findings& findin
           return (kills_target(fault) || has_action(fault, {"pause", "partition"})) &&
                  evidence.faults.affects_node(fault, load.start.node);
         })) {
-      return;
+      return findings.add_exemption(kFallbackFault, load.start.request_id);
     }
     next = evidence.index.get_attempt(load.start).find_event("history_load_end");
   } else if (next == nullptr) {
@@ -169,6 +170,8 @@ void check_fallback(const Evidence& evidence, const Load& load, Findings& findin
     findings.add_violation("missing_fallback", *load.end,
                            fmt::format("no fallback within {} ms of the abandon (reason {})",
                                        kFallbackMs, load.end->reason));
+  } else if (next == nullptr) {
+    findings.add_exemption(kNodeEnded, load.start.request_id);
   }
 }
 
@@ -196,7 +199,8 @@ std::optional<Interval> find_start_wait(const Evidence& evidence, const EventRec
 
 /// For how long a fault blocked the rank of `dispatch` before the load started. The loader's stall
 /// clock does not run yet in that time.
-double get_blocked_start_ms(const Evidence& evidence, const EventRecord& dispatch) {
+double get_blocked_start_ms(const Evidence& evidence, const EventRecord& dispatch,
+                            Findings& findings) {
   const FaultTimeline& faults = evidence.faults;
   const std::optional<Interval> wait = find_start_wait(evidence, dispatch);
   if (!wait || wait->get_length_ms() <= kInFlightMs) return 0;
@@ -208,7 +212,6 @@ double get_blocked_start_ms(const Evidence& evidence, const EventRecord& dispatc
     return !is_link_to_pod &&
            (faults.affects_node(fault, dispatch.node) || faults.affects_node(fault, dispatch.peer));
   };
-  if (faults.has_fault(*wait, prevents_fallback)) return 0;
   const std::string rank = fmt::format("{}/rank/{}", dispatch.pod, dispatch.rank.value_or(0));
   double max_blocked_ms = 0;
   for (const TimedFault& fault : faults.get_faults()) {
@@ -220,7 +223,9 @@ double get_blocked_start_ms(const Evidence& evidence, const EventRecord& dispatc
         std::max(max_blocked_ms, std::min(fault.certain->end_ms, wait->end_ms) -
                                      std::max(fault.certain->begin_ms, wait->begin_ms));
   }
-  return max_blocked_ms;
+  if (!faults.has_fault(*wait, prevents_fallback)) return max_blocked_ms;
+  if (max_blocked_ms > kInFlightMs) findings.add_exemption(kFallbackFault, dispatch.request_id);
+  return 0;
 }
 
 /// Returns the number of handoffs that a fault blocked before their load started.
@@ -228,7 +233,7 @@ std::size_t check_load_starts(const Evidence& evidence, Findings& findings) {
   std::size_t blocked_count = 0;
   for (const EventRecord* dispatch : evidence.index.select_unambiguous_events("dispatch")) {
     if (dispatch->pod.empty()) continue;
-    const double blocked_ms = get_blocked_start_ms(evidence, *dispatch);
+    const double blocked_ms = get_blocked_start_ms(evidence, *dispatch, findings);
     if (blocked_ms > kInFlightMs) ++blocked_count;
     if (blocked_ms < kPromiseBoundMs + kInFlightMs) continue;
     findings.add_violation(

@@ -90,6 +90,17 @@ TEST(ScenarioTest, AFaultEndsWithItsDurationOrALaterRestartOrHeal) {
   EXPECT_THAT(end_times_ms, ElementsAre(10, 20, 7, std::nullopt, 10, 20));
 }
 
+TEST(ScenarioTest, AFaultOfAHostEndsWithTheRestartOfItsLastPod) {
+  const Scenario scenario = parse_scenario(R"({"pods": 4, "pods_per_host": 2, "faults": [
+      {"at_ms": 1, "action": "kill", "target": "host/0"},
+      {"at_ms": 2, "action": "restart", "target": "pod/1"},
+      {"at_ms": 3, "action": "restart", "target": "pod/2"},
+      {"at_ms": 4, "action": "restart", "target": "pod/0"}]})");
+  std::vector<AppliedFault> faults;
+  for (const auto& [at_ms, fault] : scenario.faults) faults.push_back({fault, at_ms, at_ms});
+  EXPECT_EQ(find_fault_end_ms(faults, 0, scenario.settings), 4);
+}
+
 TEST(ScenarioTest, ClientsAvoidADrainingGatewayUntilItsSuccessorHasStarted) {
   const Scenario scenario = parse_scenario(R"({"shutdown_delay_ms": 4000,
       "faults": [{"at_ms": 100, "action": "graceful_restart", "target": "gateway/0"}]})");

@@ -112,6 +112,7 @@ function renderPromiseTables() {
     Promise: (row) => row.promise,
     Result: (row) => (row.violation_count ? "violated" : row.exercised ? "held" : "not exercised"),
     Evidence: (row) => row.summary,
+    Skipped: (row) => Object.entries(row.skipped).map(([cause, count]) => `${count} ${cause}`).join("; ") || "–",
   });
 }
 

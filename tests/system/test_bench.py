@@ -185,7 +185,8 @@ def test_wrong_outputs_exit_with_1(binary, tmp_path, start_cluster):
 def test_no_process_outlives_bench(binary, tmp_path, exit_stack, signal_number):
     fault = {"at_ms": 0, "action": "pause", "target": "pod/0"}
     process = start_bench(binary, tmp_path, exit_stack, create_scenario(60_000, [fault]))
-    nodes = json.loads((tmp_path / "output/cluster/cluster.json").read_text())["processes"]
+    [state_path] = tmp_path.glob("output/new-record-*/cluster/cluster.json")
+    nodes = json.loads(state_path.read_text())["processes"]
     children = subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(process.pid)], text=True)
     pids = {node["pid"] for node in nodes} | set(map(int, children.split()))
     process.send_signal(signal_number)

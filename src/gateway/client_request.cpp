@@ -211,6 +211,9 @@ void ClientRequest::update_attempts() {
                      attempt->may_have_caused_hang());
     }
   }
+  if (attempts_.empty() && placement_.is_divergence_final()) {
+    return fail_request(causes::kDiverged, failure_message_);
+  }
   if (retry_time_ && get_time() >= *retry_time_) {
     retry_time_.reset();
     if (has_caused_crashes()) {
@@ -429,7 +432,7 @@ void ClientRequest::handle_arrival(DecodeAttempt& attempt, const proto::Report& 
   placement_.demand.token_count = arrived.prompt_tokens();
   if (!may_be_admitted() && !check_response_time(attempt, arrived)) return;
   const OutputStatus& status = attempt.get_parser().record_report(arrived.generation_report());
-  if (status.state != OutputStatus::State::kOpen) return handle_loss(attempt, status.detail);
+  if (status.state != OutputStatus::State::kOpen) return handle_divergence(attempt, status.detail);
   // The other attempt cannot have run a tool, or this one would not have started.
   if (attempt.has_tools() && attempts_.size() > 1) {
     end_attempt(get_other_attempt(attempt), "cancelled");
@@ -611,13 +614,7 @@ void ClientRequest::handle_verdict(DecodeAttempt& attempt, const ResponseVerdict
     case VerdictKind::kInternalErrorEvent:
       return handle_internal_error(attempt, verdict.detail);
     case VerdictKind::kDiverged:
-      if (attempts_.size() == 1) {
-        return fail_request(
-            causes::kDiverged,
-            fmt::format("the stream moved to the decode instance {}, but {}",
-                        attempt.get_instance().get_listing().domain.pod, verdict.detail));
-      }
-      [[fallthrough]];
+      return handle_divergence(attempt, verdict.detail);
     case VerdictKind::kLost:
       return handle_loss(attempt, verdict.detail, verdict.may_be_cause);
   }
@@ -635,7 +632,7 @@ ResponseVerdict ClientRequest::relay_stream(DecodeAttempt& attempt) {
   if (!gap_meter_->has_output()) {
     recorder_.record_first_token(attempt.get_dispatch().get_record(),
                                  max_cached_tokens_.value_or(0));
-    placement_.fingerprint = attempt.get_instance().get_hello().fingerprint();
+    placement_.record_origin(attempt.get_instance(), attempt.get_parser().get_report().max_tokens);
     update_body_claim();
   }
   gap_meter_->record_output(get_time());
@@ -747,6 +744,17 @@ void ClientRequest::handle_loss(DecodeAttempt& attempt, const std::string& detai
   placement_.exclude_decode(attempt.get_instance());
   // An attempt that has run a tool, or written output that none can continue, is the only live one.
   if (!attempt.is_replaceable()) return fail_request(causes::kDecodeLost, failure_message_);
+  record_prefix_hit(attempt);
+  end_attempt(attempt, "lost");
+  update_attempts();
+}
+
+// Other settings or rounding are no fault of the instance, and the request has not harmed it.
+void ClientRequest::handle_divergence(DecodeAttempt& attempt, const std::string& detail) {
+  failure_message_ = fmt::format("the stream moved to the decode instance {}, but {}",
+                                 attempt.get_instance().get_listing().domain.pod, detail);
+  if (!attempt.is_replaceable()) return fail_request(causes::kDiverged, failure_message_);
+  placement_.record_divergence(attempt.get_instance());
   record_prefix_hit(attempt);
   end_attempt(attempt, "lost");
   update_attempts();

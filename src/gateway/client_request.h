@@ -120,6 +120,8 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   // Failures, the deadline and the end.
   /// `may_be_cause` is false if the request cannot have made the instance fail.
   void handle_loss(DecodeAttempt& attempt, const std::string& detail, bool may_be_cause = true);
+  /// `attempt` cannot continue the stream, but another instance may.
+  void handle_divergence(DecodeAttempt& attempt, const std::string& detail);
   /// Counts a hang or a loss against the request's budget, and against the instance.
   void record_failure(DecodeAttempt& attempt, std::string_view detail, bool may_be_cause);
   /// Whether this request is the only one that explains two crashes.

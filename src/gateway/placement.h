@@ -74,6 +74,14 @@ class Placement {
   void record_rejection(const Instance& instance);
   /// Does that for a decode instance, if one with other limits remains.
   [[nodiscard]] bool try_exclude_limits(const Instance& decode);
+  /// Call it at a stream's first output. From then on, `select_decode` requires the fingerprint of
+  /// `decode`, and prefers its configuration, or else an instance that allows `max_tokens`.
+  void record_origin(const Instance& decode, std::size_t max_tokens);
+  /// Omits `decode`, which has not repeated the stream's output. If its configuration is not that
+  /// of the origin, all instances with that configuration are omitted.
+  void record_divergence(const Instance& decode);
+  /// Whether an instance has diverged, and no other one remains to be asked.
+  [[nodiscard]] bool is_divergence_final() const;
   /// Restricts the decode instances to those with `Hello::fails_aborted_requests`. Throws
   /// `http::RequestError` if some are usable, but no known one has it.
   void require_abort_check();
@@ -169,9 +177,10 @@ class Placement {
   /// It relies on an estimate, so such an instance is only avoided. Its API has the last word.
   [[nodiscard]] bool exceeds_limits(const Instance& instance) const;
   [[nodiscard]] bool is_rejected_by(const Instance& instance) const;
+  [[nodiscard]] bool may_continue_on(const Instance& decode) const;
   /// Whether it has no stream, or no slot for the request's adapter.
   [[nodiscard]] bool is_full(const Instance& decode) const;
-  /// Those that `exceeds_limits` or `AdapterShortages` advises against.
+  /// Those that `exceeds_limits`, `record_origin` or `AdapterShortages` advises against.
   [[nodiscard]] std::vector<policy::InstanceId> find_unsuitable_decode_ids() const;
 
   Context& context_;
@@ -182,6 +191,9 @@ class Placement {
   std::vector<policy::InstanceId> avoided_decode_ids_;
   /// `Hello::is_prefill` and `Limits::validation_digest`.
   std::vector<std::pair<bool, std::uint64_t>> rejections_;
+  /// The `Limits::validation_digest` of the instance that began the stream.
+  std::optional<std::uint64_t> origin_digest_;
+  std::vector<policy::InstanceId> diverged_ids_;
   bool needs_abort_check_ = false;
 };
 

@@ -3,6 +3,16 @@
 #include "gateway/placement.h"
 
 namespace kvhandoff::gateway {
+namespace {
+
+/// Each divergence costs a prefill, and that of a repetition can cost the whole output.
+constexpr std::size_t kMaxDivergenceCount = 10;
+
+std::uint64_t get_validation_digest(const Instance& instance) {
+  return instance.get_hello().limits().validation_digest();
+}
+
+}  // namespace
 
 bool Placement::exceeds_limits(const Instance& instance) const {
   const proto::AgentMessage::Limits& limits = instance.get_hello().limits();
@@ -20,6 +30,10 @@ bool Placement::is_full(const Instance& decode) const {
 
 bool Placement::is_rejected_by(const Instance& instance) const {
   const proto::AgentMessage::Hello& hello = instance.get_hello();
+  if (!hello.is_prefill() && (diverged_ids_.size() >= kMaxDivergenceCount ||
+                              std::ranges::count(diverged_ids_, instance.get_id()) > 0)) {
+    return true;
+  }
   return std::ranges::count(rejections_,
                             std::pair(hello.is_prefill(), hello.limits().validation_digest())) > 0;
 }
@@ -33,12 +47,35 @@ bool Placement::try_exclude_limits(const Instance& decode) {
   if (!context_.decode_pool.has_several_limits()) return false;
   record_rejection(decode);
   const auto may_accept = [this](const Instance& other) {
-    return other.is_usable() && can_decode(other) &&
-           (!fingerprint || other.get_hello().fingerprint() == fingerprint);
+    return other.is_usable() && may_continue_on(other);
   };
   if (!context_.decode_pool.find_instances(may_accept).empty()) return true;
   rejections_.pop_back();
   return false;
+}
+
+void Placement::record_origin(const Instance& decode, std::size_t max_tokens) {
+  fingerprint = decode.get_hello().fingerprint();
+  origin_digest_ = get_validation_digest(decode);
+  max_output_tokens = std::max(max_output_tokens, max_tokens);
+}
+
+void Placement::record_divergence(const Instance& decode) {
+  diverged_ids_.push_back(decode.get_id());
+  if (get_validation_digest(decode) != origin_digest_) record_rejection(decode);
+}
+
+bool Placement::may_continue_on(const Instance& decode) const {
+  return can_decode(decode) && (!fingerprint || decode.get_hello().fingerprint() == fingerprint);
+}
+
+// A listed instance may only be pausing.
+bool Placement::is_divergence_final() const {
+  const auto is_candidate = [this](const Instance& other) {
+    return (other.is_usable() || other.get_listing().is_listed) && may_continue_on(other) &&
+           !other.is_refused() && other.get_api_state() != ApiMonitor::State::kUnreachable;
+  };
+  return !diverged_ids_.empty() && context_.decode_pool.find_instances(is_candidate).empty();
 }
 
 std::vector<policy::InstanceId> Placement::find_unsuitable_decode_ids() const {
@@ -46,8 +83,16 @@ std::vector<policy::InstanceId> Placement::find_unsuitable_decode_ids() const {
   std::vector<policy::InstanceId> ids =
       context_.adapter_shortages.find_yielded_ids(context_.runtime.get_time(), pool, model_);
   if (!pool.has_several_limits()) return ids;
-  for (const Instance* instance :
-       pool.find_instances(std::bind_front(&Placement::exceeds_limits, this))) {
+  const auto is_peer_of_origin = [this](const Instance& other) {
+    return get_validation_digest(other) == origin_digest_ && may_continue_on(other) &&
+           other.get_availability() == policy::Availability::kAvailable &&
+           std::ranges::count(excluded_decode_ids, other.get_id()) == 0;
+  };
+  const bool has_peer = origin_digest_ && !pool.find_instances(is_peer_of_origin).empty();
+  const auto is_unsuitable = [&](const Instance& other) {
+    return has_peer ? get_validation_digest(other) != origin_digest_ : exceeds_limits(other);
+  };
+  for (const Instance* instance : pool.find_instances(is_unsuitable)) {
     ids.push_back(instance->get_id());
   }
   return ids;

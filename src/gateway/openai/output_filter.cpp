@@ -301,7 +301,7 @@ void StreamParser::consume_replay_records(std::string_view& event) {
 
 bool StreamParser::read_event(json::object& event, std::string_view& data, bool follows_token) {
   if (follows_token && !cursor_.check_replay()) {
-    status_ = {State::kEngineFailed, "it did not confirm the replay of the stream"};
+    status_ = {State::kDiverged, "it did not confirm the replay of the stream"};
     return false;
   }
   const ReplayCursor::EventKind kind = cursor_.read_event(event, data);
@@ -517,6 +517,12 @@ bool StreamParser::record_finish_reason(std::int64_t index, const json::object& 
     if (const json::value* value = find_field(choice, key)) text += key + json::serialize(*value);
   }
   if (text.empty()) return false;
+  const std::optional<GenerationReport>& expected = cursor_.get_expected_report();
+  if (is_repetition() && get_report().max_tokens < expected->max_tokens &&
+      find_string_field(&choice, "finish_reason") == "length") {
+    status_ = {State::kDiverged, "it has a lower token limit than the stream began with"};
+    return false;
+  }
   // With this terminator, no text is a prefix of another one.
   text += '\n';
   const std::optional<std::string_view> new_text =

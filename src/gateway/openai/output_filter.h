@@ -19,7 +19,8 @@ struct OutputStatus {
     kEngineFailed,
     /// The engine found the request invalid. `detail` is its error object.
     kRejected,
-    /// The attempt has not repeated what the client has. Rounding can cause that without a fault.
+    /// The attempt has not repeated what the client has. Rounding or other settings can cause that
+    /// without a fault.
     kDiverged,
   };
 

@@ -13,6 +13,8 @@ using testing::HasSubstr;
 using testing::Not;
 
 constexpr const char* kRoleChunk = R"({"choices":[{"delta":{"role":"assistant","content":""}}]})";
+/// After this time, the gateway knows that the first instance cannot continue a stream either.
+constexpr Duration kApiProbeTime = 100ms;
 
 class MovedStream : public ScriptedFleet {
  protected:
@@ -154,6 +156,7 @@ TEST_F(MovedStream, EndsWithAnErrorIfTheRepetitionDiffers) {
   lose_first_attempt();
   start_output();
   get_decode_call().send_event(format_chunk("axyz"));
+  world_.run_for(kApiProbeTime);
   expect_error_event();
   EXPECT_THAT(get_body(), Not(HasSubstr("yz")));
 }
@@ -295,8 +298,8 @@ class FinishedChoice : public MovedStream {
     get_decode_call().send_report("first_token {}");
   }
   /// The client has "ab" and the finish reason of choice 0, and "x" of choice 1.
-  void lose_batch_attempt() {
-    start_fleet(0, 3);
+  void lose_batch_attempt(int decode_count = 2) {
+    start_fleet(0, decode_count);
     start_request({.is_streaming = true});
     start_batch_output();
     send_choice(1, "x");
@@ -305,6 +308,7 @@ class FinishedChoice : public MovedStream {
     first_output_ = get_body();
   }
   void expect_only_error_event() {
+    world_.run_for(kApiProbeTime);
     expect_error_event();
     EXPECT_THAT(get_body().substr(first_output_.size()), Not(HasSubstr("choices")));
   }
@@ -313,7 +317,7 @@ class FinishedChoice : public MovedStream {
 };
 
 TEST_F(FinishedChoice, ReachesTheClientOnceAcrossTwoMoves) {
-  lose_batch_attempt();
+  lose_batch_attempt(/*decode_count=*/3);
   ASSERT_EQ(decode_calls_.size(), 2);
   start_batch_output();
   send_choice(0, "a");

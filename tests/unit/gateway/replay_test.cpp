@@ -231,7 +231,7 @@ TEST_F(Replay, SampledStreamNeverContinuesWithoutAConfirmation) {
     const std::string old_output = output_;
     Attempt second = start_attempt(events);
     second.sends_records = false;
-    EXPECT_EQ(second.send_events(), State::kEngineFailed);
+    EXPECT_EQ(second.send_events(), State::kDiverged);
     EXPECT_EQ(output_, old_output);
     EXPECT_EQ(start_attempt(events).send_events(), State::kComplete);
   }

@@ -15,6 +15,7 @@ from vllm.outputs import RequestOutput
 from vllm.sampling_params import SamplingParams
 from vllm.v1.engine.async_llm import AsyncLLM
 
+from kvhandoff.vllm._merged_outputs import install_merge_hook
 from kvhandoff.vllm._parameters import get_raw_parameters
 from kvhandoff.vllm._phases import install_phase_hooks, reporter, set_current_request
 
@@ -76,6 +77,7 @@ def install_request_hooks() -> None:
     install_replay_hooks()
     install_responses_hooks()
     install_phase_hooks()
+    install_merge_hook()
 
 
 @functools.cache

@@ -71,6 +71,19 @@ The scheduler's two changes apply to this runner too.
 
 **Streams.** A larger reservation cannot work, because vLLM's only limit applies to each prompt. Sorting restores the order of a plain instance.
 
+## The differential test
+
+tests/vllm_fleet/test_differential.py draws 100 requests with random features, and gets each one's answer alone from an instance without the
+connector. Twelve clients then send each three times through a gateway, and cancel some: without a fault, with cut connections, and with pauses.
+Whole responses are compared, with their log probabilities. `DIFFERENTIAL_SEED` selects other requests. With speculation, the reference has a
+worker that avoids the two defects of the CPU's rejection sampler by other means than the connector does.
+
+Its first runs found [the crash with `top_k`](bugs/top-k-with-speculation.md) and
+[lost prompt log probabilities](bugs/prompt-logprobs-of-a-later-sequence.md), and showed the budgets that replays lost.
+
+It does not compare `reasoning_tokens`. vLLM's parser counts no token whose chunk has no text, such as a part of a character, so the count
+depends on which chunks the API server merged. It differed by one in both directions, in about 2% of the responses.
+
 ## What remains
 
 With speculation, a seeded text depends on which tokens were proposed. If the cache is full, vLLM drops proposals, as on a plain instance.

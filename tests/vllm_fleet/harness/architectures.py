@@ -74,18 +74,23 @@ class RandomModel:
     environment: dict[str, str] = field(default_factory=dict)
 
 
-def write_processor(directory: Path, media: Media) -> Fields:
-    """Returns the fields of the configuration that have token ids."""
+def create_tokenizer(special_tokens: dict[str, str]) -> Any:
+    """Text has a token for each byte. The other tokens have the text "w" and their id."""
     names = sorted(pre_tokenizers.ByteLevel.alphabet())
     names += (f"w{index}" for index in range(len(names), FIRST_SPECIAL_ID))
     backend = Tokenizer(models.BPE({name: index for index, name in enumerate(names)}, []))
     backend.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
     backend.decoder = decoders.ByteLevel()
-    tokenizer = transformers.PreTrainedTokenizerFast(
+    return transformers.PreTrainedTokenizerFast(
         tokenizer_object=backend,
-        extra_special_tokens=media.tokens,
+        extra_special_tokens=special_tokens,
         **{f"{name}_token": f"<{name}>" for name in ("bos", "eos", "pad")},
     )
+
+
+def write_processor(directory: Path, media: Media) -> Fields:
+    """Returns the fields of the configuration that have token ids."""
+    tokenizer = create_tokenizer(media.tokens)
     arguments = {
         name: getattr(transformers, value[0])(**value[1]) if isinstance(value, tuple) else value
         for name, value in media.processor_fields.items()

@@ -58,6 +58,7 @@ void ApiMonitor::handle_probe_progress() {
 }
 
 void ApiMonitor::finish_probe(State state, std::string failure) {
+  is_refused_ = probe_ && probe_->is_refused();
   probe_.reset();
   probe_time_ = state == State::kResponsive ? std::nullopt : std::optional(Duration{});
   backoff_time_ = kMinProbeInterval;

@@ -31,6 +31,8 @@ class ApiMonitor {
   void handle_tick();
 
   [[nodiscard]] State get_state() const { return state_; }
+  /// Whether nothing listened at the last probe. Only that shows that the API server has exited.
+  [[nodiscard]] bool is_refused() const { return is_refused_; }
   /// Whether `handle_tick` has anything to do.
   [[nodiscard]] bool needs_ticks() const { return probe_time_ || backoff_time_ > Duration::zero(); }
   [[nodiscard]] bool is_probing() const { return probe_time_.has_value(); }
@@ -50,6 +52,7 @@ class ApiMonitor {
   /// Until it is zero, `request_probe` does nothing.
   Duration backoff_time_{};
   State state_ = State::kResponsive;
+  bool is_refused_ = false;
   std::string failure_;
 };
 

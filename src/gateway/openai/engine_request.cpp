@@ -11,6 +11,7 @@
 #include "gateway/openai/request_headers.h"
 #include "http/request_fields.h"
 #include "kvhandoff/agent/agent.h"
+#include "library/assertion.h"
 
 namespace kvhandoff::gateway {
 namespace {
@@ -232,7 +233,7 @@ void EngineRequest::set_resume_point(const ResumePoint& point) {
     if (path_ == kChatPath) members_->set_member("messages", json::array());
     merge_members();
   }
-  if (generated_token_count_ != report.resumed_token_count) {
+  if (!resumed_prompt_.owner || generated_token_count_ != report.resumed_token_count) {
     std::string prompt;
     http::append_token_ids(point.token_ids, prompt);
     resumed_prompt_ = http::share_text(std::move(prompt));
@@ -281,6 +282,7 @@ std::string EngineRequest::format_error_event(const http::Response& error) const
 }
 
 http::Request EngineRequest::create_request(JsonMembers members, json::object parameters) const {
+  KVHANDOFF_ASSERT(!generated_token_count_ || resumed_prompt_.owner);
   if (generated_token_count_) parameters["generated_token_count"] = *generated_token_count_;
   parameters.insert(router_parameters_.begin(), router_parameters_.end());
   http::Request request{.method = "POST", .path = path_, .headers = headers_, .body = "{"};

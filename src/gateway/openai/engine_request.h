@@ -70,6 +70,8 @@ class EngineRequest {
   void clear_prefixes() { prefixes_ = {}; }
   /// Makes the next requests resume a stream, and frees the client's prompt.
   void set_resume_point(const ResumePoint& point);
+  /// Call it when a resumed stream has passed that point. Further requests need a new one.
+  void release_resumed_prompt() { resumed_prompt_ = {}; }
 
   /// Asks for one token. `dispatch` is for the instance's agent.
   [[nodiscard]] http::Request create_prefill_request(std::string_view dispatch) const;

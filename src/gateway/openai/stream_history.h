@@ -34,6 +34,10 @@ struct ResumePoint {
 class StreamHistory {
  public:
   void record_tokens(std::span<const Token> token_ids) {
+    // Most of the ids are the prompt's, so doubling the capacity would waste as much again.
+    if (token_ids_.size() == token_ids_.capacity()) {
+      token_ids_.reserve(token_ids_.size() + token_ids_.size() / 8 + 64);
+    }
     token_ids_.insert(token_ids_.end(), token_ids.begin(), token_ids.end());
   }
   /// Records the `created` field of the first chunk.
@@ -48,7 +52,7 @@ class StreamHistory {
   [[nodiscard]] std::size_t count_output_tokens() const {
     return token_ids_.size() - prompt_token_count_;
   }
-  [[nodiscard]] std::size_t count_token_bytes() const { return token_ids_.size() * sizeof(Token); }
+  [[nodiscard]] std::size_t count_token_bytes() const { return token_ids_.capacity() * sizeof(Token); }
   [[nodiscard]] const boost::json::value& get_creation_time() const { return creation_time_; }
   /// Whether another attempt could produce the rest of the stream.
   [[nodiscard]] bool can_continue() const;

@@ -113,6 +113,21 @@ TEST_F(ApiReachability, DecodeApiThatIsBlockedLaterIsExcludedUntilItAnswers) {
   EXPECT_TRUE(gateway_->is_ready());
 }
 
+TEST_F(ApiReachability, PortsThatResetConnectionsCountAsNoCrashOfTheRequest) {
+  start_fleet(0, 4);
+  start_request();
+  get_decode_call().send_report(kArrived);
+  get_decode_call().send_report("first_token {}");
+  std::vector<std::unique_ptr<Listener>> listeners;
+  for (ScriptedInstance& instance : decoders_) {
+    instance.stop_api();
+    listeners.push_back(instance.process.listen(Address::parse(instance.hello.api_address()),
+                                                Traffic::kControl, [](std::unique_ptr<Stream>) {}));
+  }
+  world_.run_for(5s);
+  EXPECT_EQ(exchanges_.back()->get_response().body, "");
+}
+
 TEST_F(ApiReachability, HungApiExcludesAPrefillInstanceAndMakesADecodeInstanceTheLastResort) {
   start_fleet(1, 1);
   start_separate_api(pods_[0]).pause();

@@ -51,6 +51,11 @@ TEST(RequestMemory, ResumedStreamReplacesItsPromptWithOneSharedText) {
     parameters.erase("prompt_token_ids");
     EXPECT_EQ(parameters, json::parse(R"({"kvhandoff":"b","generated_token_count":2})"));
     EXPECT_EQ(fields.at("max_tokens"), 5);
+
+    request.release_resumed_prompt();
+    EXPECT_LT(request.count_bytes(), 100);
+    request.set_resume_point({token_ids, {.max_tokens = 5, .resumed_token_count = 2}});
+    EXPECT_TRUE(join_body(request.create_decode_request("b", true, "")) == join_body(decode));
   }
 }
 

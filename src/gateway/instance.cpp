@@ -306,8 +306,8 @@ std::uint64_t Instance::compute_check_tick() const {
 }
 
 void Instance::count_outages() {
-  const bool is_gone = is_refused() || api_monitor_.is_refused() ||
-                       (!has_hello_ && get_silence() >= kMaxResetTime);
+  const bool is_gone =
+      is_refused() || api_monitor_.is_refused() || (!has_hello_ && get_silence() >= kMaxResetTime);
   if (!is_gone) {
     is_in_outage_ &= !has_hello_;
   } else if (!std::exchange(is_in_outage_, true)) {

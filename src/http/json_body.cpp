@@ -6,6 +6,7 @@
 #include <boost/endian/conversion.hpp>
 #include <boost/json/parser.hpp>
 #include <charconv>
+#include <cstring>
 #include <tuple>
 
 #include "http/request_fields.h"
@@ -164,6 +165,22 @@ std::optional<std::vector<std::uint32_t>> consume_token_ids(std::string_view& te
   }
   text = rest.substr(end_offset + 1);
   return token_ids;
+}
+
+std::string remove_token_ids(std::string_view text) {
+  // In a string, a backslash would precede the quote.
+  constexpr std::string_view kMemberStart = R"(token_ids":)";
+  std::string result;
+  while (const void* match =
+             ::memmem(text.data(), text.size(), kMemberStart.data(), kMemberStart.size())) {
+    const std::string_view prefix(text.data(),
+                                  static_cast<const char*>(match) + kMemberStart.size());
+    result += prefix;
+    text.remove_prefix(prefix.size());
+    if (consume_token_ids(text)) result += "[]";
+  }
+  result += text;
+  return result;
 }
 
 void append_token_ids(std::span<const std::uint32_t> token_ids, std::string& text) {

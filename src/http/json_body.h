@@ -37,6 +37,10 @@ inline constexpr std::size_t kJsonPaddingBytes = 64;
 /// general parser.
 [[nodiscard]] std::optional<std::vector<std::uint32_t>> consume_token_ids(std::string_view& text);
 
+/// Returns the JSON `text` with an empty array for the token ids of each member whose name ends
+/// with `token_ids`. The result is valid JSON if and only if `text` is, and far cheaper to parse.
+[[nodiscard]] std::string remove_token_ids(std::string_view text);
+
 /// Appends `token_ids` to `text` as a JSON array.
 void append_token_ids(std::span<const std::uint32_t> token_ids, std::string& text);
 

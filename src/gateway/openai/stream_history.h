@@ -52,7 +52,9 @@ class StreamHistory {
   [[nodiscard]] std::size_t count_output_tokens() const {
     return token_ids_.size() - prompt_token_count_;
   }
-  [[nodiscard]] std::size_t count_token_bytes() const { return token_ids_.capacity() * sizeof(Token); }
+  [[nodiscard]] std::size_t count_token_bytes() const {
+    return token_ids_.capacity() * sizeof(Token);
+  }
   [[nodiscard]] const boost::json::value& get_creation_time() const { return creation_time_; }
   /// Whether another attempt could produce the rest of the stream.
   [[nodiscard]] bool can_continue() const;

@@ -126,6 +126,13 @@ TEST(JsonBody, FormatsTokenIdsOfEveryLength) {
   }
 }
 
+TEST(JsonBody, RemovesTokenIdsButNoTextThatResemblesThem) {
+  EXPECT_EQ(remove_token_ids(R"({"prompt_token_ids":[1,2],"a":"\"token_ids\":[3]",)"
+                             R"("b":[{"token_ids":[4]},{"token_ids":null},{"token_ids":[05]}]})"),
+            R"({"prompt_token_ids":[],"a":"\"token_ids\":[3]",)"
+            R"("b":[{"token_ids":[]},{"token_ids":null},{"token_ids":[05]}]})");
+}
+
 TEST(JsonBody, CreatesNoValueForATokenId) {
   const JsonBody body = parse_json_body(R"({"prompt":[3,4]})");
   EXPECT_THAT(body.prompt_token_ids, testing::ElementsAre(3, 4));

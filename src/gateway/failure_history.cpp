@@ -22,12 +22,6 @@ bool needs_outage(FailureHistory::Kind kind) {
   return kind == kConnectionLoss || kind == kUnavailable || kind == kApiError;
 }
 
-bool has_outage_since(const InstancePool& pool, policy::InstanceId instance_id,
-                      std::uint64_t outage_count) {
-  const Instance* instance = pool.find_instance(instance_id);
-  return instance == nullptr || instance->get_outage_count() > outage_count;
-}
-
 }  // namespace
 
 void FailureHistory::add_failure(const Failure& failure) {
@@ -41,13 +35,19 @@ void FailureHistory::add_failure(const Failure& failure) {
 
 void FailureHistory::add_prefill_crash(const InstancePool& pool, policy::InstanceId instance_id,
                                        std::uint64_t outage_count) {
+  if (pool.get_instance(instance_id).get_load().is_draining()) return;
   prefill_crashes_.push_back({&pool, instance_id, outage_count, pool.get_time()});
+}
+
+bool FailureHistory::PrefillCrash::is_confirmed() const {
+  const Instance* instance = pool->find_instance(instance_id);
+  return instance == nullptr || (instance->get_outage_count() > outage_count &&
+                                 pool->was_excluded_since(instance_id, time - kMaxExitTime));
 }
 
 std::size_t FailureHistory::count_prefill_crashes() const {
   return std::ranges::count_if(prefill_crashes_, [](const PrefillCrash& crash) {
-    return crash.pool->get_time() - crash.time < kMaxExitTime ||
-           has_outage_since(*crash.pool, crash.instance_id, crash.outage_count);
+    return crash.pool->get_time() - crash.time < kMaxExitTime || crash.is_confirmed();
   });
 }
 
@@ -114,13 +114,14 @@ bool FailureHistory::shares_blame_with(const FailureHistory& other) const {
 }
 
 bool FailureHistory::has_outage(const Failure& failure) const {
-  return has_outage_since(pool_, failure.instance_id, failure.outage_count);
+  const Instance* instance = pool_.find_instance(failure.instance_id);
+  return instance == nullptr || instance->get_outage_count() > failure.outage_count;
 }
 
 std::size_t FailureHistory::count_confirmed_failures() const {
   // A dying instance can fail several attempts before its one outage.
   std::set<std::pair<policy::InstanceId, std::uint64_t>> outages;
-  std::size_t other_count = count_prefill_crashes();
+  std::size_t other_count = std::ranges::count_if(prefill_crashes_, &PrefillCrash::is_confirmed);
   for (const Failure& failure : failures_) {
     if (failure.kind == Kind::kSilence) continue;
     if (has_outage(failure)) {

@@ -53,8 +53,9 @@ class FailureHistory {
   /// Successive silences of one instance count once.
   void add_failure(const Failure& failure);
   void clear_failures() { failures_.clear(); }
-  /// Records that a prefill instance may have crashed while it had the prompt to compute. That
-  /// stops counting if no outage of the instance follows. `pool` must outlive this object.
+  /// Records that a prefill instance may have crashed while it had the prompt to compute, unless it
+  /// drains. Only its outage and a verdict of the trackers together confirm that, because either
+  /// alone can come from the network. `pool` must outlive this object.
   void add_prefill_crash(const InstancePool& pool, policy::InstanceId instance_id,
                          std::uint64_t outage_count);
   /// Call it when an instance has computed the prompt.
@@ -88,8 +89,11 @@ class FailureHistory {
     /// `Instance::get_outage_count` at the dispatch.
     std::uint64_t outage_count = 0;
     TimePoint time;
+
+    [[nodiscard]] bool is_confirmed() const;
   };
 
+  /// Counts those that are confirmed, or too recent for that.
   [[nodiscard]] std::size_t count_prefill_crashes() const;
   [[nodiscard]] bool has_outage(const Failure& failure) const;
   /// Omits silences, and the failures that need an outage and have none. An outage counts once.

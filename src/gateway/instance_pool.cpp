@@ -93,6 +93,7 @@ void InstancePool::set_listing(const std::string& address, const Instance::Listi
   }
   const bool was_excluded = std::exchange(entry->second->listing_, listing).is_excluded;
   entry->second->listing_.is_excluded |= was_excluded && !listing.is_healthy;
+  if (listing.is_excluded) exclusion_times_[entry->second->id_] = get_time();
   if (was_excluded && listing.is_healthy) {
     selector_.get_outlier_detector().record_readmission(runtime_.get_time(), listing.domain);
     symptoms_.record_readmission(runtime_.get_time(), listing.domain.pod);
@@ -168,6 +169,7 @@ void InstancePool::check_instances(bool has_quorum) {
     }
     selector_.remove_instance(instance.id_);
     instances_by_id_.erase(instance.id_);
+    exclusion_times_.erase(instance.id_);
     relay_.remove_instance(instance);
     checks_.erase({instance.check_tick_, instance.id_});
     instances_.erase(entry);

@@ -50,6 +50,11 @@ class InstancePool {
     return entry == instances_by_id_.end() ? nullptr : entry->second;
   }
   [[nodiscard]] TimePoint get_time() const { return runtime_.get_time(); }
+  /// Whether the trackers have excluded the pod of a known instance at or after `time`.
+  [[nodiscard]] bool was_excluded_since(policy::InstanceId instance_id, TimePoint time) const {
+    const auto entry = exclusion_times_.find(instance_id);
+    return entry != exclusion_times_.end() && entry->second >= time;
+  }
   /// Includes the unusable ones.
   [[nodiscard]] std::size_t get_instance_count() const { return instances_.size(); }
   /// The sum of `Instance::get_outage_count`, forgotten instances included.
@@ -150,6 +155,7 @@ class InstancePool {
   std::map<std::pair<std::uint64_t, policy::InstanceId>, InstanceMap::iterator> checks_;
   std::uint64_t tick_index_ = 0;
   std::unordered_map<policy::InstanceId, Instance*> instances_by_id_;
+  std::unordered_map<policy::InstanceId, TimePoint> exclusion_times_;
   /// The listed consumers of each service address, oldest first. A successor may be listed before
   /// its predecessor is removed, and a misconfigured consumer may advertise another's address.
   std::map<std::string, std::vector<ConsumerInfo>> consumers_by_address_;

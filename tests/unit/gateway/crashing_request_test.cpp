@@ -210,6 +210,46 @@ TEST_F(CrashingPrefill, StopsThreeInstancesOfBothRolesTogether) {
   EXPECT_EQ(prefill_calls_.size(), 2);
 }
 
+TEST_F(CrashingPrefill, ResetsOfPrefillConnectionsAreNoCrashes) {
+  start_fleet(6, 3);
+  start_request();
+  report_decode_arrival();
+  for (int index = 0; index < 2; ++index) {
+    get_prefill_call().send_report(kArrived);
+    get_prefill_call().instance.close_control_connection();
+    world_.run_for(100ms);
+  }
+  crash_instance();
+  expect_completion();
+}
+
+TEST_F(CrashingPrefill, ExitsOfDrainingPodsAreNoCrashes) {
+  start_fleet(6, 3);
+  start_request();
+  report_decode_arrival();
+  for (int index = 0; index < 2; ++index) {
+    get_prefill_call().instance.load.set_is_draining(true);
+    crash_prefill_instance();
+  }
+  EXPECT_EQ(prefill_calls_.size(), 3);
+  crash_instance();
+  expect_completion();
+}
+
+TEST_F(CrashingPrefill, DroppedOffersForbidRemotePrefillOnlyBriefly) {
+  start_fleet(6, 3);
+  start_request();
+  report_decode_arrival();
+  for (int index = 0; index < 2; ++index) {
+    get_prefill_call().send_report(kArrived);
+    fail_load(FallbackReason::kOfferUnavailable);
+  }
+  ASSERT_EQ(prefill_calls_.size(), 2);
+  get_decode_call().set_poll_answer("running {} local_prefill_us: 9000000");
+  world_.run_for(2100ms);
+  EXPECT_EQ(prefill_calls_.size(), 3);
+}
+
 TEST_F(CrashingPrefill, KeepsTheLastAttemptOfItsBudgetForLocalPrefill) {
   start_fleet(6, 3);
   start_request();

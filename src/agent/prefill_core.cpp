@@ -119,7 +119,6 @@ void PrefillCore::finish_prefill_step() {
 }
 
 std::vector<RequestId> PrefillCore::get_prefill_order(std::size_t max_count) const {
-  std::vector<RequestId> order;
   const Duration open_time = meter_.estimate_confirmed_time(get_time(), meter_.count_open_work());
   const bool is_turn_next =
       !queue_.empty() && queue_.front()->is_cached_turn && !queue_.front()->is_urgent;
@@ -137,20 +136,39 @@ std::vector<RequestId> PrefillCore::get_prefill_order(std::size_t max_count) con
                (has_slack ? job.chunk_slack : Duration{}) >
            job.next_chunk_deadline;
   };
-  for (const bool is_first_pass : {true, false}) {
-    double max_work_ahead = 0;
-    for (const Job* job : queue_) {
-      if (order.size() == max_count) break;
-      // A job that has waited for its plan can be ahead of one that has started.
-      const bool goes_first = needs_chunk(*job) || !can_interrupt(*job, max_work_ahead);
-      max_work_ahead = std::max(max_work_ahead, job->remaining_work);
-      if (job->submitted_end < job->prompt_tokens && goes_first == is_first_pass && !job->plan &&
-          commands_.is_taken(job->id)) {
-        order.push_back(job->id);
-      }
+  // The jobs that are due go first, and the one whose load would stall soonest leads them.
+  const bool can_start = can_start_job();
+  std::vector<std::pair<std::pair<bool, TimePoint>, RequestId>> jobs;
+  double max_work_ahead = 0;
+  for (const Job* job : queue_) {
+    // A job that has waited for its plan can be ahead of one that has started.
+    const bool is_due = needs_chunk(*job) || !can_interrupt(*job, max_work_ahead);
+    max_work_ahead = std::max(max_work_ahead, job->remaining_work);
+    if (job->submitted_end < job->prompt_tokens && !job->plan && commands_.is_taken(job->id)) {
+      jobs.push_back({{!can_start && !job->has_started(),
+                       is_due ? job->next_chunk_deadline : TimePoint::max()},
+                      job->id});
     }
   }
+  std::ranges::stable_sort(jobs, {}, [](const auto& entry) { return entry.first; });
+  std::vector<RequestId> order;
+  for (std::size_t index = 0; index < std::min(jobs.size(), max_count); ++index)
+    order.push_back(jobs[index].second);
   return order;
+}
+
+// A due job can wait for two steps of each other one: one that is open, and one that is due
+// earlier.
+bool PrefillCore::can_start_job() const {
+  double started_count = 0;
+  double max_chunk_work = 0;
+  for (const Job* job : queue_) {
+    if (job->has_started() && job->submitted_end < job->prompt_tokens) ++started_count;
+    max_chunk_work = std::max(max_chunk_work, job->chunk_work);
+  }
+  return started_count < 2 ||
+         policy::estimate_time(2 * started_count * max_chunk_work, meter_.get_base_unit_time()) <=
+             timeouts::kMaxPayloadGap;
 }
 
 Duration PrefillCore::get_queue_time() const {

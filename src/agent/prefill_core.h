@@ -43,6 +43,11 @@ class PrefillCore final : public AgentCore {
   };
 
   struct Job {
+    /// Whether its load gets payload, and so can stall.
+    [[nodiscard]] bool has_started() const {
+      return submitted_end > 0 || next_chunk_deadline != TimePoint::max();
+    }
+
     RequestId id = 0;
     Origin origin{};
     std::size_t prompt_tokens = 0;
@@ -137,6 +142,8 @@ class PrefillCore final : public AgentCore {
 
   /// Whether a step of a job with `work` left fits between two chunks of `job` without a stall.
   [[nodiscard]] bool can_interrupt(const Job& job, double work) const;
+  /// Whether the steps of one more job fit between those of the jobs that have started.
+  [[nodiscard]] bool can_start_job() const;
   [[nodiscard]] bool can_delay(const Job& job, Duration delay, double work = 0) const;
   /// An urgent job overtakes the others from the back, until one cannot wait any longer. Any other
   /// job overtakes only those of a lower priority, and much longer ones of its own.

@@ -242,6 +242,30 @@ TEST_F(Prefill, OvertakenJobGetsAChunkBeforeItsLoadWouldStall) {
   EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(1, urgent_id));
 }
 
+TEST_F(Prefill, NestedOvertakingLeavesNoStartedJobWithoutPayloadForLong) {
+  struct Progress {
+    std::size_t end_token = 0;
+    TimePoint time;
+  };
+  std::map<RequestId, Progress> started_jobs;
+  std::size_t token_count = 1'000'000;
+  for (int step = 0; step < 40; ++step) {
+    if (step % 2 == 0 && token_count > 20'000) {
+      add_job({.token_count = token_count /= 2, .max_delay = 1h});
+      token_count -= 1000;
+    }
+    const RequestId id = agent_->get_prefill_order(1).at(0);
+    Progress& progress = started_jobs[id];
+    run_step({id, progress.end_token, progress.end_token + 450}, 450ms);
+    progress = {progress.end_token + 450, world_.get_time()};
+    poll_dispatch(id);
+    for (const auto& [other_id, other] : started_jobs) {
+      ASSERT_LE(world_.get_time() - other.time, 1500ms - 450ms) << "job " << other_id;
+    }
+  }
+  EXPECT_GT(started_jobs.size(), 1);
+}
+
 TEST_F(Prefill, CachedTurnsDelayAChunkLongerAndAreReported) {
   const RequestId cold_id = add_job({.token_count = 20'000});
   run_step({cold_id, 0, 200}, 200ms);

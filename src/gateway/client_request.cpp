@@ -494,7 +494,10 @@ void ClientRequest::handle_refusal(DecodeAttempt& attempt, Duration retry_delay)
   // A slow instance stays empty and so is asked first, but says nothing about the others.
   refusal_count_ += static_cast<std::size_t>(!context_.decode_pool.has_slow_device(instance));
   // An instance without room was chosen only because no other seemed to have any.
-  if (refusal_count_ < kMaxRefusalCount && attempt.expects_room() && try_redirect(attempt)) return;
+  if (refusal_count_ < kMaxRefusalCount && attempt.expects_room() &&
+      context_.recovery_budget.has_spare_token() && try_redirect(attempt)) {
+    return attempt.take_token();
+  }
   const std::optional<policy::Choice> other = create_placement().select_other_fingerprint(instance);
   if (!other) return handle_overload(attempt, retry_delay);
   end_attempt(attempt, "refused");

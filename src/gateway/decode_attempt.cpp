@@ -142,6 +142,7 @@ void DecodeAttempt::assign_further_sequence() {
 void DecodeAttempt::start_generation(bool used_transfer, std::optional<CacheUsage> cache_usage) {
   first_token_time_ = get_time();
   used_transfer_ = used_transfer;
+  return_token();
   record_progress();
   hung_time_ = unexplained_time_ = {};
   prefill_health_ = AttemptHealth::kWorking;
@@ -159,7 +160,7 @@ void DecodeAttempt::handle_tick(std::uint64_t tick_index, Duration min_silence) 
   silence_ = std::max(silence_ + timeouts::kGatewayTickInterval, min_silence);
   hung_time_ += static_cast<int>(was_hung_) * timeouts::kGatewayTickInterval;
   count_time(absent_time_, is_absent());
-  if (get_time() - start_time_ >= timeouts::kUsefulHedgeTime && !was_hung_) return_token();
+  if (is_admitted_ && get_time() - timeouts::kUsefulHedgeTime >= token_time_) return_token();
   Duration poll_interval = timeouts::kOutputPollInterval;
   if (handoff_) {
     poll_interval = timeouts::kPollInterval;
@@ -179,12 +180,13 @@ bool DecodeAttempt::detect_new_hang() {
 }
 
 void DecodeAttempt::take_token() {
-  has_token_ = true;
+  token_time_ = get_time();
   request_.context.recovery_budget.take_token();
 }
 
 void DecodeAttempt::return_token() {
-  if (std::exchange(has_token_, false)) request_.context.recovery_budget.return_token();
+  if (std::exchange(token_time_, TimePoint::max()) != TimePoint::max())
+    request_.context.recovery_budget.return_token();
 }
 
 void DecodeAttempt::record_error() {

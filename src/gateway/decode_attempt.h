@@ -63,7 +63,8 @@ class DecodeAttempt {
     silence_ = absent_time_ = {};
     is_detached_ = was_hung_ = false;
   }
-  /// Takes a token of the `RecoveryBudget`, because another attempt is live.
+  /// Takes a token of the `RecoveryBudget`, because another attempt is live or an instance has
+  /// refused it.
   void take_token();
   /// Returns that token, if the attempt still has it. The attempt has proved useful.
   void return_token();
@@ -181,6 +182,8 @@ class DecodeAttempt {
   StreamRelay& relay_;
   Lendable<StreamParser> parser_;
   TimePoint first_token_time_ = TimePoint::max();
+  /// When it took the token of the `RecoveryBudget` that it holds.
+  TimePoint token_time_ = TimePoint::max();
   /// The time without output or a change of state. It and the next three advance only at ticks.
   Duration silence_{};
   /// How long the agent has been reporting `absent`, without any output.
@@ -197,7 +200,6 @@ class DecodeAttempt {
   bool expects_room_ = false;
   bool is_queued_ = false;
   bool is_admitted_ = false;
-  bool has_token_ = false;
   bool was_hung_ = false;
   bool has_recorded_error_ = false;
   bool used_transfer_ = false;

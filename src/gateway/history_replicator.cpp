@@ -145,7 +145,7 @@ void HistoryReplicator::handle_tick() {
   if (context_.shared.exit_time) return;
   for (std::size_t count = std::min(kChecksPerTick, prompts_.size());
        count > 0 && copies_.size() < kMaxOpenCopyCount && now >= next_start_time_ &&
-       context_.recovery_queue.has_spare_token();
+       context_.recovery_budget.has_spare_token();
        --count) {
     if (next_checked_ == prompts_.end()) next_checked_ = prompts_.begin();
     const auto prompt = next_checked_++;

@@ -4,9 +4,10 @@
 
 namespace kvhandoff::gateway {
 
-/// A token bucket for speculative work: second attempts beside a live one, and history copies. Work
-/// that proves useful returns its token, and never more. So wasted work is bounded by the capacity,
-/// a share of the successes and a small constant rate, and cannot cause more of itself.
+/// A token bucket for speculative work: a second attempt beside a live one, a further dispatch
+/// after a refusal, and a history copy. Work that proves useful returns its token, and never more.
+/// So wasted work is bounded by the capacity, a share of the successes and a small constant rate,
+/// and cannot cause more of itself.
 ///
 /// It does no I/O and reads no clock. See journal/recovery-budget.md.
 class RecoveryBudget {
@@ -22,6 +23,8 @@ class RecoveryBudget {
   void record_success() { add_tokens(kTokensPerSuccess); }
 
   [[nodiscard]] bool has_token() const { return spent_ + 1 <= capacity_; }
+  /// For work that no accepted request waits for. It leaves half of the capacity to failovers.
+  [[nodiscard]] bool has_spare_token() const { return spent_ + 1 <= capacity_ / 2; }
   void take_token() { ++spent_; }
   void return_token() { add_tokens(1); }
 

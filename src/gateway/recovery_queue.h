@@ -50,8 +50,6 @@ class RecoveryQueue {
   [[nodiscard]] bool try_acquire(Entry& entry, Priority priority);
   /// Call it when a search has led to an attempt.
   void record_start(std::size_t token_count) { pass_work_ += token_count; }
-  /// Whether work that no request waits for may take a token.
-  [[nodiscard]] bool has_spare_token() const { return entries_.empty() && budget_.has_token(); }
   /// Call it at each tick, because the budget may have grown.
   void handle_tick();
 

@@ -18,11 +18,12 @@ if(KVHANDOFF_BUILD_CLUSTER)
   add_test(NAME simulation_group_seeds COMMAND simulate --scenario groups --seeds 200 --jobs 2)
   add_test(NAME simulation_thread_seeds COMMAND simulate --scenario threads --seeds 300 --jobs 2)
   add_test(NAME simulation_batch_seeds COMMAND simulate --scenario batches --seeds 200 --jobs 2)
+  add_test(NAME simulation_overload_seeds COMMAND simulate --scenario overload --seeds 20 --jobs 2)
   add_test(NAME simulation_scale COMMAND simulate --scale 0.25)
   set_tests_properties(simulation_seeds simulation_failover_seeds simulation_history_seeds
                        simulation_group_seeds simulation_thread_seeds simulation_batch_seeds
-                       simulation_scale PROPERTIES LABELS serving)
+                       simulation_overload_seeds simulation_scale PROPERTIES LABELS serving)
   set_tests_properties(simulation_seeds simulation_failover_seeds simulation_history_seeds
                        simulation_group_seeds simulation_thread_seeds simulation_batch_seeds
-                       PROPERTIES PROCESSORS 2)
+                       simulation_overload_seeds PROPERTIES PROCESSORS 2)
 endif()

@@ -17,7 +17,8 @@ namespace {
 const std::map<std::string, ScenarioGenerator> kGenerators{
     {"general", generate_scenario},          {"failover", generate_failover_scenario},
     {"history", generate_history_scenario},  {"groups", generate_grouped_scenario},
-    {"threads", generate_threaded_scenario}, {"batches", generate_batching_scenario}};
+    {"threads", generate_threaded_scenario}, {"batches", generate_batching_scenario},
+    {"overload", generate_overload_scenario}};
 
 struct Options {
   std::uint64_t first_seed = 1;
@@ -108,6 +109,7 @@ int main(int argc, char** argv) {
   app.add_option("--scenario", options.scenario_kind,
                  "general: any fault of any node; failover: tight deadlines and decode faults; "
                  "history: conversations, and faults during the loads of their histories; "
+                 "overload: busy decode workers, whose throughput must return after a disturbance; "
                  "batches: general and history, with updates that gateways relay; "
                  "groups: general and history, with several groups of trackers")
       ->check(CLI::IsMember(simulation::kGenerators));

@@ -166,6 +166,9 @@ void Fleet::restart_member(Member& member, RestartMode mode) {
     conditions.lookup_delay = old_node->host_conditions.lookup_delay;
     conditions.fails_lookups = old_node->host_conditions.fails_lookups;
   }
+  if (member.kind == RoleKind::kWorker) {
+    member.process->get_node().host_conditions.cpu_slowdown = topology_.worker_cpu_slowdown;
+  }
   observer_.on_start(member);
   create_role(member);
 }

@@ -47,6 +47,8 @@ struct Topology {
   Duration api_start_delay{};
   /// If not 0, all devices share this many CPUs.
   int shared_cpu_count = 0;
+  /// `HostConditions::cpu_slowdown` of each decode worker.
+  double worker_cpu_slowdown = 1;
   Duration max_queue_wait = gateway::GatewayOptions{}.max_queue_wait;
   Duration default_timeout = gateway::GatewayOptions{}.default_timeout;
   Duration decode_drain_timeout = gateway::GatewayOptions{}.decode_drain_timeout;

@@ -44,6 +44,20 @@ struct LoadFault {
   Fault fault;
 };
 
+/// For `duration`, the I/O of every decode worker takes `slowdown` times as long.
+struct CpuShortage {
+  Duration start_offset{};
+  Duration duration{};
+  double slowdown = 1;
+};
+
+/// Two intervals of equal traffic, before and after a disturbance.
+struct ThroughputWindows {
+  Duration before_offset{};
+  Duration after_offset{};
+  Duration duration{};
+};
+
 struct Scenario {
   Topology topology;
   NetworkOptions network;
@@ -54,6 +68,9 @@ struct Scenario {
   std::vector<PlannedFault> faults;
   /// By the index of the load in the run. These may end after `duration`.
   std::map<std::size_t, LoadFault> load_faults;
+  std::optional<CpuShortage> cpu_shortage;
+  /// If set, clients must get at least 90% as many tokens in the second one.
+  std::optional<ThroughputWindows> throughput_windows;
 };
 
 /// Any traffic, with any fault of any node.
@@ -62,6 +79,8 @@ struct Scenario {
 [[nodiscard]] Scenario generate_failover_scenario(std::uint64_t seed);
 /// Conversations whose turns load their histories, with any fault, also in the middle of a load.
 [[nodiscard]] Scenario generate_history_scenario(std::uint64_t seed);
+/// Long prompts at a high rate, on decode workers whose I/O costs CPU time, with one disturbance.
+[[nodiscard]] Scenario generate_overload_scenario(std::uint64_t seed);
 /// That of `generate_scenario` or `generate_history_scenario`, with two or three groups of
 /// trackers.
 [[nodiscard]] Scenario generate_grouped_scenario(std::uint64_t seed);

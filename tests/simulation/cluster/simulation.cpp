@@ -269,8 +269,43 @@ void Simulation::check_recovery() {
   check_service_is_normal();
 }
 
+void Simulation::schedule_cpu_shortage(const CpuShortage& shortage) {
+  const auto schedule_slowdown = [this](Duration offset, double slowdown) {
+    world_.schedule_task(offset, [=, this] {
+      write_trace("CPU", fmt::format("decode workers are {} times as slow", slowdown));
+      for (const Member* worker : fleet_.get_members(RoleKind::kWorker)) {
+        worker->process->get_node().host_conditions.cpu_slowdown =
+            slowdown * fleet_.get_topology().worker_cpu_slowdown;
+      }
+    });
+  };
+  schedule_slowdown(shortage.start_offset, shortage.slowdown);
+  schedule_slowdown(shortage.start_offset + shortage.duration, 1);
+}
+
+void Simulation::schedule_throughput_check(const ThroughputWindows& windows) {
+  const auto totals = std::make_shared<std::vector<std::uint64_t>>();
+  for (const Duration offset : {windows.before_offset, windows.before_offset + windows.duration,
+                                windows.after_offset, windows.after_offset + windows.duration}) {
+    world_.schedule_task(offset, [this, totals] {
+      std::uint64_t& total = totals->emplace_back();
+      for (const Client& client : clients_) total += client.get_next_token_index();
+      if (totals->size() < 4) return;
+      const std::uint64_t before_count = totals->at(1) - totals->at(0);
+      const std::uint64_t after_count = totals->at(3) - totals->at(2);
+      write_trace("THROUGHPUT",
+                  fmt::format("{} tokens before, and {} after", before_count, after_count));
+      if (10 * after_count >= 9 * before_count && before_count > 0) return;
+      report_violation(fmt::format("throughput: {} tokens after the disturbance, and {} before it",
+                                   after_count, before_count));
+    });
+  }
+}
+
 void Simulation::run_scenario(const Scenario& scenario) {
   trace_zero_ = world_.get_time();
+  if (scenario.cpu_shortage) schedule_cpu_shortage(*scenario.cpu_shortage);
+  if (scenario.throughput_windows) schedule_throughput_check(*scenario.throughput_windows);
   for (const PlannedRequest& planned : scenario.requests) {
     world_.schedule_task(planned.start_offset, [this, &planned] {
       Client& client = start_request(planned.request, planned.gateway_index);

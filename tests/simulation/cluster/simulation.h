@@ -55,6 +55,8 @@ class Simulation {
   void require_within(Duration timeout, const std::function<std::string()>& find_problem);
   /// Starts a request of a few tokens on the next gateway.
   const Client& start_probe();
+  void schedule_cpu_shortage(const CpuShortage& shortage);
+  void schedule_throughput_check(const ThroughputWindows& windows);
   void require_ends(Duration timeout);
   void check_outcomes();
   void check_pods_serve();

@@ -30,7 +30,8 @@ class StallCheck final : public Check {
   }
 
   void observe_event(const Member& member, const Event& event) override {
-    if (!event.attempt) return;
+    // A worker whose thread has seconds of work queued cannot check its loads in time.
+    if (!event.attempt || context_.fleet.get_topology().worker_cpu_slowdown > 1) return;
     const Key key = create_key(event.request_id, *event.attempt, member.process);
     if (event.longest_stall) {
       check_reported_stall(member, event, *event.longest_stall, load_start_times_[key]);

@@ -208,7 +208,7 @@ IoResult Connection::read_bytes(Side side, std::span<const MutableBytes> buffers
   Pipe& inbound = get_inbound(side);
   const std::size_t byte_count = inbound.read_bytes(buffers);
   report_bytes(end.observer.get(), &StreamObserver::observe_read, buffers, byte_count);
-  end.executor->charge_cpu_time(network_.get_options().cpu_costs.get_read_time(byte_count));
+  end.charge_cpu_time(network_.get_options().cpu_costs.get_read_time(byte_count));
   if (byte_count > 0) {
     wake_side(get_other_side(side));
   } else if (inbound.has_ended()) {
@@ -226,7 +226,7 @@ IoResult Connection::write_bytes(Side side, std::span<const ConstBytes> buffers,
   if (side == kClient && !is_established_) return {};
   const std::size_t byte_count = end.outbound->write_bytes(buffers, mode, end.executor->get_time());
   report_bytes(end.observer.get(), &StreamObserver::observe_write, buffers, byte_count);
-  end.executor->charge_cpu_time(network_.get_options().cpu_costs.get_write_time(byte_count));
+  end.charge_cpu_time(network_.get_options().cpu_costs.get_write_time(byte_count));
   return {.byte_count = byte_count};
 }
 

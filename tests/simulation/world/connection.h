@@ -46,6 +46,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   class SideStream;
   struct End {
+    void charge_cpu_time(Duration time) const {
+      executor->charge_cpu_time(
+          std::chrono::round<Duration>(time * node->host_conditions.cpu_slowdown));
+    }
+
     Node* node = nullptr;
     Executor* executor = nullptr;
     bool is_open = false;

@@ -36,6 +36,8 @@ struct HostConditions {
   Duration lookup_delay{};
   /// A lookup fails after `lookup_delay`.
   bool fails_lookups = false;
+  /// The `CpuCosts` of its processes are this many times as high.
+  double cpu_slowdown = 1;
   /// Compute takes this many times as long.
   int compute_slowdown = 1;
   /// Each kernel takes at least this long, even one without a stated cost.

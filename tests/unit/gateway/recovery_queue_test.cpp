@@ -42,6 +42,12 @@ TEST(RecoveryBudget, IsRefilledBySuccessesAndTimeUpToItsCapacity) {
   EXPECT_EQ(take_all_tokens(budget), 32);
 }
 
+TEST(RecoveryBudget, KeepsHalfOfItsCapacityForFailovers) {
+  RecoveryBudget budget;
+  while (budget.has_spare_token()) budget.take_token();
+  EXPECT_EQ(take_all_tokens(budget), 16);
+}
+
 class RecoveryQueueTest : public testing::Test {
  protected:
   /// Asks for a turn as a request does, and adds `name` to `started_` when it gets one.
@@ -92,7 +98,6 @@ TEST_F(RecoveryQueueTest, GivesATokenToTheLongestPauseAndNeedsNoneForALostAttemp
     world_.run_for({});
     results.push_back(started_);
     budget_.return_token();
-    EXPECT_EQ(queue_.has_spare_token(), index == 3);
     queue_.handle_tick();
   }
   EXPECT_THAT(results, ElementsAre("x", "xl", "xls", "xlsh"));

@@ -59,12 +59,21 @@ void Sender::remove_reference(PartId part_id) {
   released_parts_.push_back(part_id);
 }
 
+void Sender::finish_part(PartId part_id) {
+  OfferedPart& part = parts_.at(part_id);
+  part.phase = Phase::kFinished;
+  part.offers.clear();
+  remove_reference(part_id);
+}
+
 std::size_t Sender::start_part(PartId part_id) {
   return net::call_on(runtime_, [&] {
-    if (!std::exchange(parts_.at(part_id).is_pending, false)) {
+    OfferedPart& part = parts_.at(part_id);
+    if (part.phase != Phase::kPending) {
       throw std::invalid_argument("part_id is already started or cancelled");
     }
-    return parts_.at(part_id).group_index;
+    part.phase = Phase::kStarted;
+    return part.group_index;
   });
 }
 
@@ -89,13 +98,15 @@ void Sender::publish_layers(PartId part_id, std::span<const std::int64_t> host_p
   ShardOffers offers;
   runtime_.run_and_wait([&] {
     OfferedPart& part = parts_.at(part_id);
+    if (part.phase != Phase::kStarted) {
+      throw std::invalid_argument("part_id is not started, or all its layers are published");
+    }
     shards = part.shards;
     // The engine may have skipped the copy of a cancelled part.
     if (!is_cancelled(part_id)) offers = part.offers;
     if (layer_count != kAllLayers) return;
     // An offer is not released while it has a handle, so `offers` keeps the part's pages from now.
-    part.offers.clear();
-    remove_reference(part_id);
+    finish_part(part_id);
   });
   for (std::size_t index = 0; index < offers.size(); ++index) {
     ShardOffer& shard_offer = *offers[index];
@@ -129,9 +140,7 @@ void Sender::cancel_offers(agent::RequestId request_id) {
     for (auto entry = parts_.lower_bound({request_id, 0}); entry != end;) {
       auto& [part_id, part] = *entry++;
       cancel_part(part_id);
-      if (!std::exchange(part.is_pending, false)) continue;
-      part.offers.clear();
-      remove_reference(part_id);
+      if (part.phase == Phase::kPending) finish_part(part_id);
     }
   });
 }

@@ -36,7 +36,8 @@ class Sender {
                                                     std::size_t end_layer) const;
   /// The first `layer_count` layers of the started part are final in `host_pages`. The calls for
   /// one part come from one thread, with the same pages, and the last has `kAllLayers`. Throws
-  /// std::invalid_argument if `host_pages` does not have the part's size.
+  /// std::invalid_argument if `host_pages` does not have the part's size, if the part is not
+  /// started, or after that last call.
   void publish_layers(PartId part_id, std::span<const std::int64_t> host_pages,
                       std::size_t layer_count);
   /// The same as `publish_layers` with `kAllLayers`.
@@ -57,6 +58,8 @@ class Sender {
     bool is_attached = false;
   };
   using ShardOffers = std::vector<std::shared_ptr<ShardOffer>>;
+  /// The engine's use of a part. Its reference ends with the change to `kFinished`.
+  enum class Phase { kPending, kStarted, kFinished };
   /// It has no offers if other ranks send all of its shards.
   struct OfferedPart {
     std::size_t group_index = 0;
@@ -67,10 +70,10 @@ class Sender {
     std::size_t cancelled_count = 0;
     /// The unreleased offers, and one for the engine.
     std::size_t reference_count = 1;
-    /// Neither `start_part` nor `cancel_offers` was called.
-    bool is_pending = true;
+    Phase phase = Phase::kPending;
   };
 
+  void finish_part(PartId part_id);
   void remove_reference(PartId part_id);
 
   Runtime& runtime_;

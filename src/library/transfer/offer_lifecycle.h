@@ -16,6 +16,9 @@ enum class ReleaseProof { kUnread, kAcknowledged, kCopied, kRevoked, kDetached }
 struct SendState {
   std::size_t sent_bytes = 0;
   std::size_t acknowledged_bytes = 0;
+  /// The consumer has cancelled the read, so its acknowledgements include discarded bytes. Its
+  /// `Cancel` precedes the acknowledgement of the first one.
+  bool is_abandoned = false;
   /// The stream may still reference the bytes that are not acknowledged.
   bool is_borrowed = false;
   /// Detaching the pages would leave such a reference with the old contents.

@@ -242,8 +242,9 @@ void OfferTable::release_if_proven(const Capability& capability) {
   options_.on_event(event);
   blocks = {};
   if (entry->callbacks.on_released) {
-    queue_callback([on_released = std::move(entry->callbacks.on_released),
-                    delivered = state->acknowledged_bytes == ticket.layout.total_bytes] {
+    const bool delivered =
+        !state->is_abandoned && state->acknowledged_bytes == ticket.layout.total_bytes;
+    queue_callback([on_released = std::move(entry->callbacks.on_released), delivered] {
       on_released(delivered);
     });
   }

@@ -45,7 +45,11 @@ void SendConnection::handle_input() {
 void SendConnection::handle_message(const proto::ConsumerMessage& message) {
   if (message.has_acknowledge()) return handle_acknowledge(message.acknowledge());
   if (message.has_rdma()) return handle_rdma_message(message.rdma());
-  if (message.has_cancel()) stop_send(message.cancel().read_id());
+  if (message.has_cancel()) {
+    const auto entry = sends_.find(message.cancel().read_id());
+    if (entry != sends_.end()) entry->second.state.is_abandoned = true;
+    stop_send(message.cancel().read_id());
+  }
   // A connection that only holds offers, or whose reads precede their offers, is not idle.
   if (sends_.empty()) schedule_check();
   if (!message.has_read() && !message.has_probe()) return callbacks_.on_request(*this, message);

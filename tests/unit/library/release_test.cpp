@@ -151,5 +151,28 @@ TEST_F(OneSidedRelease, PooledBlocksAreCopiedAndReleasedDespiteAPausedReader) {
   resume_consumer(offer);
 }
 
+TEST_F(Release, OfferWhoseBytesWereDiscardedIsNotDelivered) {
+  ASSERT_EQ(transfer_request(rank_, consumer_), std::nullopt);
+  const TestOffer& offer = rank_.publish_offer();
+  rank_.process.pause();
+  const TestLoad& load = consumer_.start_load(offer.ticket);
+  world_.run_for(10ms);
+  consumer_.loader->cancel_load(load.id);
+  world_.run_for(10ms);
+  rank_.process.resume();
+  world_.run_for(100ms);
+  ASSERT_GT(events_.count_events("late_bytes"), 0);
+  EXPECT_THAT(offer.releases, ElementsAre(false));
+}
+
+TEST_F(Release, OfferWhoseLastBlockFailsItsChecksumIsNotDelivered) {
+  const TestOffer& offer = rank_.publish_offer(kLayout, wrap_caller_memory());
+  caller_memory_.back() ^= std::byte{1};
+  const TestLoad& load = consumer_.start_load(offer.ticket);
+  world_.run_for(100ms);
+  ASSERT_EQ(load.fallback_reason, FallbackReason::kChecksumMismatch);
+  EXPECT_THAT(offer.releases, ElementsAre(false));
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

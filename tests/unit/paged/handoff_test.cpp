@@ -327,5 +327,28 @@ TEST_F(PagedHandoff, RanksCanBeDestroyedDuringALoad) {
   expect_released_parts(kPartCount);
 }
 
+TEST_F(PagedHandoff, CallsOutOfOrderThrowAndReturnNoReadablePart) {
+  start_senders(1);
+  start_receivers(1);
+  run_for(10ms);
+  receivers_.front().process.pause();
+  Sender& sender = *senders_.front().sender;
+  const Part part = Layout::from_description(prompt_.handoff.layout_description)
+                        .split_prompt(prompt_.token_count)
+                        .front();
+  const std::vector<std::int64_t> pages = list_pages(part.begin, part.end);
+
+  EXPECT_THROW(sender.publish_part({kRequestId, 0}, pages), std::invalid_argument);
+  EXPECT_THROW(sender.publish_layers({kRequestId, 0}, pages, 1), std::invalid_argument);
+  publish_parts(1);
+  run_for(10ms);
+  EXPECT_THROW(sender.publish_part({kRequestId, 0}, pages), std::invalid_argument);
+  run_for(10ms);
+  EXPECT_EQ(senders_.front().released_part_count, 0);
+  receivers_.front().process.resume();
+  run_for(10ms);
+  EXPECT_EQ(senders_.front().released_part_count, 1);
+}
+
 }  // namespace
 }  // namespace kvhandoff::paged

@@ -13,6 +13,7 @@ import vllm.config.model
 from vllm.model_executor.models import ModelRegistry
 
 from handoffs import Relay
+from kvhandoff.vllm._nodes import NodeContext
 from scripted_gateway import ScriptedGateway
 from synthetic_engine import Engine, create_config, write_model
 
@@ -81,7 +82,15 @@ def decode(start_engine):
 
 
 @pytest.fixture
-def gateway(start_engine, resources):
+def gateway(start_engine, resources, request, monkeypatch):
+    if "relay" in request.fixturenames:
+        # A loader with a watcher refuses the relay's address, which the tracker does not list.
+        create_options = NodeContext.create_loader_options
+        monkeypatch.setattr(
+            NodeContext,
+            "create_loader_options",
+            lambda context, watcher, runtimes: create_options(context, None, runtimes),
+        )
     return ScriptedGateway(start_engine, resources)
 
 

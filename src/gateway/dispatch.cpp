@@ -98,7 +98,8 @@ proto::Assignment& Dispatch::add_assignment() {
 
 void Dispatch::send_poll() {
   instance_.send_poll();
-  instance_.get_output().add_polled_ids(id_);
+  // An agent that is behind would have to answer each repetition, and so fall further behind.
+  if (!instance_.has_overdue_poll()) instance_.get_output().add_polled_ids(id_);
 }
 
 void Dispatch::publish_prefixes(const PromptKeys& keys, const proto::Report::Arrived& arrived,

@@ -15,12 +15,13 @@ void RecoveryBudget::set_load(std::size_t request_count, std::size_t instance_co
   const double share = std::max(
       kBusyInstanceFactor / std::max(static_cast<double>(instance_count), 1.0), kMinRequestShare);
   capacity_ = std::max(share * static_cast<double>(request_count), kMinCapacity);
-  // Requests that have ended leave no debt beyond an empty bucket.
-  spent_ = std::min(spent_, capacity_);
+  // Requests that have ended leave no debt beyond the overdraft.
+  spent_ = std::min(spent_, 2 * capacity_);
 }
 
 void RecoveryBudget::advance_time(Duration interval) {
-  add_tokens(kTokensPerSecond * std::chrono::duration<double>(interval).count());
+  const double rate = spent_ > capacity_ ? kOverdraftTokensPerSecond : kTokensPerSecond;
+  add_tokens(rate * std::chrono::duration<double>(interval).count());
 }
 
 void RecoveryBudget::add_tokens(double count) {

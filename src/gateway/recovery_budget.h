@@ -14,7 +14,11 @@ class RecoveryBudget {
  public:
   static constexpr double kMinCapacity = 32;
   static constexpr double kTokensPerSuccess = 0.1;
-  static constexpr double kTokensPerSecond = 2;
+  static constexpr double kTokensPerSecond = 0.25;
+  /// A pause of this length rarely ends by itself. Its request may overdraw the budget by one
+  /// capacity, and an overdraft is repaid faster.
+  static constexpr Duration kLongPause = std::chrono::seconds(1);
+  static constexpr double kOverdraftTokensPerSecond = 2;
 
   /// The capacity covers the requests of one busy instance, or of a tenth of the instances.
   void set_load(std::size_t request_count, std::size_t instance_count);
@@ -22,7 +26,10 @@ class RecoveryBudget {
   /// Call it at each first token.
   void record_success() { add_tokens(kTokensPerSuccess); }
 
-  [[nodiscard]] bool has_token() const { return spent_ + 1 <= capacity_; }
+  /// For a request on which no instance has worked for `pause`.
+  [[nodiscard]] bool has_token(Duration pause = {}) const {
+    return spent_ + 1 <= (pause >= kLongPause ? 2 : 1) * capacity_;
+  }
   /// For work that no accepted request waits for. It leaves half of the capacity to failovers.
   [[nodiscard]] bool has_spare_token() const { return spent_ + 1 <= capacity_ / 2; }
   void take_token() { ++spent_; }

@@ -55,7 +55,8 @@ class RecoveryQueue {
 
  private:
   [[nodiscard]] bool may_start(const Priority& priority) const {
-    return pass_work_ < kMaxPassWork && (!priority.is_speculative || budget_.has_token());
+    return pass_work_ < kMaxPassWork &&
+           (!priority.is_speculative || budget_.has_token(-priority.negated_pause));
   }
   /// Starts the next pass once the event loop has served its ready sockets.
   void schedule_pass();

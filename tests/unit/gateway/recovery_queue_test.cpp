@@ -13,9 +13,9 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
-std::size_t take_all_tokens(RecoveryBudget& budget) {
+std::size_t take_all_tokens(RecoveryBudget& budget, Duration pause = {}) {
   std::size_t count = 0;
-  for (; budget.has_token(); ++count) budget.take_token();
+  for (; budget.has_token(pause); ++count) budget.take_token();
   return count;
 }
 
@@ -35,11 +35,20 @@ TEST(RecoveryBudget, IsRefilledBySuccessesAndTimeUpToItsCapacity) {
   take_all_tokens(budget);
   for (int index = 0; index < 35; ++index) budget.record_success();
   EXPECT_EQ(take_all_tokens(budget), 3);
-  budget.advance_time(2s);
+  budget.advance_time(16s);
   EXPECT_EQ(take_all_tokens(budget), 4);
   budget.advance_time(1h);
   budget.return_token();
   EXPECT_EQ(take_all_tokens(budget), 32);
+}
+
+TEST(RecoveryBudget, LetsALongPauseOverdrawItAndRepaysThatFaster) {
+  RecoveryBudget budget;
+  take_all_tokens(budget);
+  EXPECT_EQ(take_all_tokens(budget, 1s), 32);
+  budget.advance_time(2s);
+  EXPECT_FALSE(budget.has_token(900ms));
+  EXPECT_EQ(take_all_tokens(budget, 1s), 4);
 }
 
 TEST(RecoveryBudget, KeepsHalfOfItsCapacityForFailovers) {
@@ -90,8 +99,8 @@ TEST_F(RecoveryQueueTest, LetsOtherTasksRunBetweenLongMoves) {
 TEST_F(RecoveryQueueTest, GivesATokenToTheLongestPauseAndNeedsNoneForALostAttempt) {
   take_all_tokens(budget_);
   add_request('h', {true, {}});
-  add_request('s', {true, -1s});
-  add_request('l', {true, -5s});
+  add_request('s', {true, -100ms});
+  add_request('l', {true, -500ms});
   add_request('x', {});
   std::vector<std::string> results;
   for (int index = 0; index < 4; ++index) {
@@ -105,8 +114,8 @@ TEST_F(RecoveryQueueTest, GivesATokenToTheLongestPauseAndNeedsNoneForALostAttemp
 
 TEST_F(RecoveryQueueTest, ForgetsADestroyedEntry) {
   take_all_tokens(budget_);
-  add_request('a', {true, -2s});
-  add_request('b', {true, -1s});
+  add_request('a', {true, -200ms});
+  add_request('b', {true, -100ms});
   requests_.pop_front();
   budget_.return_token();
   world_.run_for({});

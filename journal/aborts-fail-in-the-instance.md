@@ -64,3 +64,11 @@ The same tests pass with vLLM 0.36.0.
 for a beam search and on the Cohere route, so the gateway serves both again. A beam search is forwarded, because vLLM
 [drops its dispatch](bugs/beam-search-never-accepted.md). The audio routes read from the same method, but have not been
 run with the check, and stay unserved.
+
+## Without a gateway or the proxy
+
+With another router alone, nothing refuses an instance that lacks the check. An instance of 0.3.0 can only be upgraded. The Rust frontend was read
+again, and still not run. In vLLM 0.33 it has no `/v1/responses`. In 0.36 an aborted response has the status `cancelled`, but its stream ends with the
+event `response.completed`, and an aborted message has no `stop_reason`. So the abort is stated, but a client must look for it. That frontend loads no
+plugin. The engine core could send an error in place of the aborts of a shutdown or a pause, though not of `/abort_requests`, which the frontend
+answers itself. That was not built: a router would pass a prefill's error to its client, and the change could not be run.

@@ -212,7 +212,7 @@ void ClientRequest::update_attempts() {
     }
   }
   if (attempts_.empty() && placement_.is_divergence_final()) {
-    return fail_request(causes::kDiverged, failure_message_);
+    return fail_request(causes::kDiverged, failure_message_ + "; no other instance continues it");
   }
   if (retry_time_ && get_time() >= *retry_time_) {
     retry_time_.reset();

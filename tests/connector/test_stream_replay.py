@@ -5,16 +5,18 @@ import json
 import math
 import operator
 import re
+import time
 
 import httpx
 import numpy
 import pytest
 from vllm.config import ReasoningConfig, WatermarkConfig
+from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
 from vllm.sampling_params import SamplingParams
 from vllm.v1.engine import EngineCoreOutput, FinishReason
 from vllm.v1.outputs import LogprobsLists
 
-from api_server import TIMEOUT_S, ApiServer, ScriptedCore, write_tokenizer
+from api_server import CHAT_TEMPLATE, TIMEOUT_S, ApiServer, ScriptedCore, write_tokenizer
 from synthetic_engine import VOCABULARY_SIZE, write_model
 
 TEXT = 'é<b 京<tool_call>{"name": "go", "arguments": {"n": 1}}</tool_call>'
@@ -26,6 +28,7 @@ REQUESTS = {
     "chat": (CHAT_PATH, CHAT | {"tools": [{"type": "function", "function": FUNCTION}]}),
     "logprobs": (CHAT_PATH, SHORT_CHAT | {"logprobs": True, "top_logprobs": 1}),
     "stop": (CHAT_PATH, CHAT | {"stop": ["<b x", "京<t"]}),
+    "echo": (CHAT_PATH, SHORT_CHAT | {"echo": True}),
     "choices": (CHAT_PATH, SHORT_CHAT | {"n": 3}),
     "completion": ("/v1/completions", {"prompt": "Hello", "echo": True, "stream_interval": 4}),
     "responses": ("/v1/responses", {"input": "Hello", "tools": [FUNCTION | {"type": "function"}]}),
@@ -77,6 +80,7 @@ def server(tmp_path_factory):
     model = write_model(tmp_path_factory.mktemp("replay") / "model")
     write_tokenizer(model)
     flags = ["--enable-auto-tool-choice", "--tool-call-parser", "hermes"]
+    flags += ["--chat-template", "{{ strftime_now('%Y%j') }}" + CHAT_TEMPLATE]
     with contextlib.ExitStack() as resources:
         yield ApiServer(model, flags, resources, ContinuingCore)
 
@@ -213,6 +217,37 @@ def test_records_of_other_server_settings_are_not_replayed(server, monkeypatch, 
     assert_replayed(server, CHAT_PATH, body | {"cache_salt": "a"}, records)
     monkeypatch.setattr(operator.attrgetter(owner)(server), name, value)
     assert_not_replayed(server, fetch_events(server, CHAT_PATH, body, records))
+
+
+@pytest.fixture
+def set_time_zone(monkeypatch):
+    def set_zone(name):
+        monkeypatch.setenv("TZ", name)
+        time.tzset()
+
+    yield set_zone
+    monkeypatch.undo()
+    time.tzset()
+
+
+@pytest.mark.parametrize("name", ["chat", "responses", "messages"])
+def test_replay_has_the_date_of_the_first_instance(server, set_time_zone, name):
+    set_time_zone("WEST+12")
+    records = join_records(fetch_events(server, *REQUESTS[name])[:6])
+    prompt = server.core.requests[0].prompt_token_ids
+    set_time_zone("EAST-12")
+    fetch_events(server, *REQUESTS[name])
+    assert server.core.requests[0].prompt_token_ids != prompt
+    assert_replayed(server, *REQUESTS[name], records)
+    assert server.core.requests[0].prompt_token_ids == prompt
+
+
+def test_chat_with_echo_has_prompt_logprobs_only_without_streaming(server):
+    assert join_records(fetch_events(server, *REQUESTS["echo"]))
+    sampling = server.core.requests[0].sampling_params
+    assert (sampling.prompt_logprobs, sampling.skip_reading_prefix_cache) == (None, False)
+    request = ChatCompletionRequest(**REQUESTS["echo"][1] | {"stream_options": None})
+    assert request.to_sampling_params(1, {}).prompt_logprobs == 0
 
 
 def test_records_of_the_previous_format_are_not_replayed(server):

@@ -13,6 +13,8 @@ import msgspec
 from vllm.logprobs import Logprob
 from vllm.outputs import CompletionOutput
 
+# The key of `kv_transfer_params` in which a gateway sends the text.
+RECORDS_PARAMETER = "replay"
 # No instance replays a text that has this element.
 INVALID_RECORD = ",null"
 
@@ -28,6 +30,8 @@ class Header(NamedTuple):
 
     digest: str
     max_tokens: int
+    # The local time of the chat template, in ISO format. Empty on a route without a template.
+    prompt_time: str
 
 
 class Chunk(NamedTuple):
@@ -47,15 +51,16 @@ class Chunk(NamedTuple):
 
 
 def format_header(header: Header) -> str:
-    return f'"{header.digest}:{header.max_tokens}"'
+    """The result has no comma."""
+    return json.dumps(" ".join(map(str, header)))
 
 
 def parse_header(text: str) -> Header:
-    """Raises ValueError if `text` is malformed."""
-    digest, separator, max_tokens = text.partition(":")
-    if not separator:
+    """Raises ValueError unless the records `text` start with a valid header."""
+    fields = msgspec.json.decode(text.partition(",")[0], type=str).split(" ")
+    if len(fields) != len(Header._fields):
         raise ValueError("the records are from another release of kvhandoff")
-    return Header(digest, int(max_tokens))
+    return Header(fields[0], int(fields[1]), fields[2])
 
 
 def list_chunk_fields(output: CompletionOutput) -> list[object]:
@@ -81,15 +86,14 @@ def format_record(outputs: Sequence[CompletionOutput]) -> str:
     return "," + json.dumps(list(map(list_chunk_fields, outputs)), separators=(",", ":"))
 
 
-def parse_records(text: str) -> tuple[Header, list[list[Chunk]]]:
-    """Raises ValueError if `text` is malformed."""
+def parse_records(text: str) -> list[list[Chunk]]:
+    """Returns the records after the header. Raises ValueError if `text` is malformed."""
     try:
         # Unlike msgspec, the json module keeps an infinite log probability.
-        first, *elements = json.loads(f"[{text}]")
+        _, *elements = json.loads(f"[{text}]")
     except RecursionError as error:
         raise ValueError("the records are nested too deeply") from error
     records = msgspec.convert(
         elements, list[Index | Annotated[list[Chunk], msgspec.Meta(min_length=1)]]
     )
-    header = parse_header(msgspec.convert(first, str))
-    return header, [[Chunk(0, [each])] if isinstance(each, int) else each for each in records]
+    return [[Chunk(0, [each])] if isinstance(each, int) else each for each in records]

@@ -31,19 +31,21 @@ from vllm.v1.engine.output_processor import OutputProcessor, RequestOutputCollec
 
 from kvhandoff.vllm._parameters import TransferParameters, get_raw_parameters
 from kvhandoff.vllm._replay_digest import compute_request_digest
+from kvhandoff.vllm._replay_prompt import TIME_PARAMETER, install_prompt_hooks
 from kvhandoff.vllm._replay_records import (
     INVALID_RECORD,
+    RECORDS_PARAMETER,
     Chunk,
     Header,
     format_header,
     format_record,
+    parse_header,
     parse_records,
 )
 from kvhandoff.vllm._replay_scheduler import can_restore_output
 
 logger = logging.getLogger("vllm.kvhandoff")
 
-RECORDS_PARAMETER = "replay"
 TOKENS_PARAMETER = "replayed_token_ids"
 # kReplayFieldPrefix in src/gateway/openai/replay_log.h
 FIELD_PREFIX = "replay: "
@@ -138,7 +140,7 @@ class Replay:
     def __init__(
         self, config: VllmConfig, request: EngineCoreRequest, digest: str, count: int, text: str
     ):
-        header, self._records = parse_records(text)
+        header, self._records = parse_header(text), parse_records(text)
         if header.digest != digest:
             raise ValueError("this instance has another prompt, sampling parameter or setting")
         self.max_tokens = header.max_tokens
@@ -244,7 +246,8 @@ class Stream:
         self.is_recording = True
         if self.replay:
             sampling.max_tokens = self.replay.max_tokens  # The last event of a response has it.
-        header = Header(digest, request.sampling_params.max_tokens)
+        prompt_time = get_raw_parameters(sampling).get(TIME_PARAMETER, "")
+        header = Header(digest, request.sampling_params.max_tokens, prompt_time)
         self.add_records("" if text else format_header(header))
 
     def add_sequence(self, state: RequestState, request: EngineCoreRequest) -> None:
@@ -348,6 +351,7 @@ def add_record_lines(stream_response: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def install_replay_hooks() -> None:
+    install_prompt_hooks()
     AsyncLLM.generate = add_replay(AsyncLLM.generate)
     OutputProcessor.add_request = add_sequence_hook(OutputProcessor.add_request)
     StreamingResponse.stream_response = add_record_lines(StreamingResponse.stream_response)

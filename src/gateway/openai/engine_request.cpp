@@ -212,8 +212,7 @@ void EngineRequest::inspect_fields(const json::object& fields) {
       is_set(fields, "prompt_logprobs") || (is_set(fields, "echo") && is_set(fields, "logprobs"));
   is_transferable_ = is_one_sequence && !needs_prompt_logits && !is_set(fields, "prompt_embeds");
   // The engine decides on the sampling parameters, but its plugin does not see these fields.
-  is_replayable_ = is_streaming_ && !is_batch(fields) && !has_hosted_tool(path_, fields) &&
-                   !is_true(fields, "return_weight_versions");
+  is_replayable_ = is_streaming_ && !is_batch(fields) && !is_true(fields, "return_weight_versions");
 
   for (const char* key : {"logprobs", "top_logprobs", "prompt_logprobs"}) {
     // -1 asks for the whole vocabulary, and becomes the largest value.

@@ -49,9 +49,10 @@ StreamCursor::StreamCursor(StreamHistory& history)
 bool StreamCursor::record_report(const GenerationReport& report) {
   report_ = report;
   if (!expected_report_) return true;
-  has_expected_report_ = mode_ == Mode::kResumption
-                             ? report == *expected_report_
-                             : report.model_digest == expected_report_->model_digest;
+  has_expected_report_ =
+      mode_ == Mode::kResumption
+          ? report == *expected_report_
+          : report.model_digest == expected_report_->model_digest && !report.has_side_effects;
   return has_expected_report_;
 }
 

@@ -126,7 +126,7 @@ class StreamCursor {
   [[nodiscard]] std::string_view get_replay_records() const { return history_.replay_log_.records; }
   [[nodiscard]] const GenerationReport& get_report() const { return report_; }
   /// Empty unless the attempt continues the stream. Only a resumed one must match more than
-  /// `model_digest`.
+  /// `model_digest`, and none may run tools.
   [[nodiscard]] const std::optional<GenerationReport>& get_expected_report() const {
     return expected_report_;
   }

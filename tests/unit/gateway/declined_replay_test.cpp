@@ -127,6 +127,18 @@ TEST_P(DeclinedStream, FailsOnceEachInstanceHasDeclined) {
 
 INSTANTIATE_TEST_SUITE_P(IsRepeatable, DeclinedStream, testing::Bool());
 
+TEST_F(DeclinedReplay, InstanceThatWouldRunToolsGetsNoAssignment) {
+  start_stream({1, 2, 3});
+  set_full(decoders_.back(), true);
+  lose_first_instance();
+  get_decode_call().send_report(
+      R"(arrived {prompt_tokens: 100 generation_report: '{"prompt_token_count":100,)"
+      R"("max_tokens":900,"model_digest":"model","is_repeatable":false,"is_resumable":false,)"
+      R"("resumed_token_count":0,"has_side_effects":true}'})");
+  EXPECT_THAT(decode_calls_.at(1).assignments, testing::IsEmpty());
+  expect_replay_on_last_instance();
+}
+
 TEST_F(DeclinedReplay, AtMostTenInstancesAreAsked) {
   start_stream(std::vector<std::uint64_t>(13, 1));
   lose_first_instance();

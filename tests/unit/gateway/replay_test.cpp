@@ -363,9 +363,13 @@ TEST(ReplayRequest, HasOnlyTheRecordsOfTheGateway) {
   }
 }
 
-TEST(ReplayRequest, ExcludesHostedToolsBatchesAndWeightVersions) {
-  EXPECT_EQ(get_replay_parameter(kResponsesPath, R"("stream":true,"tools":[{"type":"mcp"}])"),
-            nullptr);
+// Only the instance knows whether it runs the tool, and then it records nothing.
+TEST(ReplayRequest, HasTheRecordsWhateverToolsItLists) {
+  EXPECT_EQ(get_replay_parameter(kResponsesPath, R"("stream":true,"tools":[{"type":"shell"}])"),
+            R"("digest",1)");
+}
+
+TEST(ReplayRequest, ExcludesBatchesAndWeightVersions) {
   EXPECT_EQ(get_replay_parameter(kCompletionsPath, R"("stream":true,"prompt":["a","b"])"), nullptr);
   EXPECT_EQ(get_replay_parameter(kChatPath, R"("stream":true,"return_weight_versions":true)"),
             nullptr);

@@ -17,7 +17,7 @@ constexpr std::size_t kMinUploadBytes = std::size_t{16} << 10;
 constexpr std::size_t kSmallReadBytes = 2 * kMinUploadBytes;
 /// A stream keeps a buffer up to this size between its events.
 constexpr std::size_t kMaxRetainedOutputBytes = std::size_t{16} << 10;
-/// Bounds the partial writes to a blocked socket, each of which moves the rest of the backlog.
+/// Bounds the writes to a blocked socket.
 constexpr int kWriteAttemptsPerTimeout = 8;
 
 }  // namespace
@@ -212,7 +212,7 @@ void Connection::write_chunk(std::string_view data) {
   append_body(data);
   if (is_write_blocked_) claim_output();
   const ServerOptions& options = context_.options;
-  if (output_.size() <= options.max_stalled_output_bytes) {
+  if (count_unwritten_bytes() <= options.max_stalled_output_bytes) {
     context_.flush_queue.add_entry(*this);
   } else if (!is_write_blocked_) {
     flush_output();
@@ -241,7 +241,7 @@ void Connection::close_if_too_slow() {
   // A socket reports that it is writable only when a third of its buffer is free, so only a write
   // shows that a slow client reads.
   if (now - write_block_time_ >= options.write_timeout / kWriteAttemptsPerTimeout) write_output();
-  if (state_ == State::kResponding && (output_.size() > options.max_buffered_output_bytes ||
+  if (state_ == State::kResponding && (count_unwritten_bytes() > options.max_buffered_output_bytes ||
                                        now - write_block_time_ >= options.write_timeout)) {
     context_.server.access_statistics(
         [](ServerStatistics& statistics) { ++statistics.slow_client_count; });
@@ -320,13 +320,15 @@ void Connection::flush_output() {
 }
 
 void Connection::write_output() {
-  const ConstBytes buffer = std::as_bytes(std::span(output_));
+  const ConstBytes buffer = std::as_bytes(std::span(output_)).subspan(output_offset_);
   const IoResult result = stream_->write_some({&buffer, 1}, WriteMode::kMessage);
   if (result.error) {
     abort_response();
     return;
   }
-  output_.erase(0, result.byte_count);
+  output_offset_ += result.byte_count;
+  // Moving the rest of a long response after each write would take quadratic time.
+  if (output_offset_ >= count_unwritten_bytes()) output_.erase(0, std::exchange(output_offset_, 0));
   claim_output();
   if (is_write_blocked_) {
     if (result.byte_count > 0) write_block_time_ = context_.runtime.get_time();

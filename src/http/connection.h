@@ -112,6 +112,7 @@ class Connection final : public Responder, public FlushQueue::Entry {
   void end_response();
   void flush_output() override;
   void write_output();
+  [[nodiscard]] std::size_t count_unwritten_bytes() const { return output_.size() - output_offset_; }
   void claim_output();
   void close_if_too_slow();
   void wait_for_last_reads();
@@ -122,7 +123,9 @@ class Connection final : public Responder, public FlushQueue::Entry {
 
   ServerContext& context_;
   std::unique_ptr<Stream> stream_;
+  /// It is empty once all of it is written.
   std::string output_;
+  std::size_t output_offset_ = 0;
   State state_ = State::kReading;
   Framing framing_ = Framing::kContentLength;
   bool is_write_blocked_ = false;

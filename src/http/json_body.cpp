@@ -164,6 +164,8 @@ std::optional<std::vector<std::uint32_t>> consume_token_ids(std::string_view& te
     list.remove_prefix(begin);
   }
   text = rest.substr(end_offset + 1);
+  // A stream keeps its prompt's ids for as long as it runs.
+  if (token_ids.capacity() > token_ids.size() + token_ids.size() / 8) token_ids.shrink_to_fit();
   return token_ids;
 }
 

@@ -18,4 +18,6 @@ repeated prompt is also the gateway's proof that the engine continues from the c
 **Cost.** The limit for open requests now counts 4 bytes for each token of a stream that can move. It is 3 GiB instead of 2, which is about
 1.6 GiB of such bodies at 5 bytes a token. An accepted request may exceed it during a move; new ones are then refused.
 
-**Test.** `RequestMemory.ResumedStreamReplacesItsPromptWithOneSharedText`. MOVE_RESULT
+**Test.** `RequestMemory.ResumedStreamReplacesItsPromptWithOneSharedText`.
+With paced moves, and before the formatted prompt was freed, the tester's roll peaked at 3.6 GiB for 1,137 MiB of bodies, with a longest
+gap of 0.6 s. After the loss of half of the workers the longest gap was 1.3 s, and no lease was lost.

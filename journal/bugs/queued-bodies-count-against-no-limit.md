@@ -12,4 +12,13 @@ bodies, without JSON values for their token ids, and the request to the engine s
 
 **Test.** `QueuedBodies.*` and `ResourceLimits.UnreadResponsesCountAgainstTheMemoryLimit`. The tester's script now keeps 0.17 GiB.
 
-MEMORY_RESULT
+**Measured** once, on 3 CPUs, with 200 decode workers and 16 threads. The budget is 6,144 MiB. Each phase keeps the streams open.
+
+| Phase | Peak RSS, MiB |
+|---|---|
+| 616 chats of 550,000 tokens fill the limit for open requests; 104 more get 503 | 3,053 |
+| 50 workers are killed | 3,121 |
+| 48 clients upload 31 MiB of text, then token ids, then many members | 4,555 |
+| They upload 31 MiB with 16 million values | 5,469 |
+
+No stream ended. An earlier build with `RLIMIT_DATA` at 6 GiB also kept its streams, but that limit counts untouched pages, so some uploads got 500.

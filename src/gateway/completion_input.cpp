@@ -1,5 +1,6 @@
 #include "gateway/completion_input.h"
 
+#include "gateway/openai/python_json.h"
 #include "http/request_fields.h"
 
 namespace kvhandoff::gateway {
@@ -10,6 +11,7 @@ CompletionInput::CompletionInput(const http::Request& request, const GatewayOpti
 
 void CompletionInput::parse_body() {
   try {
+    const DenseBodyLock lock = lock_dense_body_or_refuse(request_.body);
     is_beam_search_ = is_beam_search();
     if (!*is_beam_search_) body_.emplace(request_, request_id_, /*hashes_prefixes=*/true);
   } catch (const http::RequestError&) {

@@ -229,7 +229,7 @@ ForwardedBody validate_forwarded_body(const http::Request& request) {
     return {decode_slashes(request.path.substr(kPrefix.size()))};
   }
   if (request.method != "POST") return {};
-  const std::unique_lock lock = lock_dense_body(request.body);
+  const DenseBodyLock lock = lock_dense_body_or_refuse(request.body);
   const json::object fields = parse_python_json(request.body).fields;
   reject_transfer_parameters(fields);
   return {std::string(select_model(request, fields)),

@@ -241,8 +241,9 @@ void Connection::close_if_too_slow() {
   // A socket reports that it is writable only when a third of its buffer is free, so only a write
   // shows that a slow client reads.
   if (now - write_block_time_ >= options.write_timeout / kWriteAttemptsPerTimeout) write_output();
-  if (state_ == State::kResponding && (count_unwritten_bytes() > options.max_buffered_output_bytes ||
-                                       now - write_block_time_ >= options.write_timeout)) {
+  if (state_ == State::kResponding &&
+      (count_unwritten_bytes() > options.max_buffered_output_bytes ||
+       now - write_block_time_ >= options.write_timeout)) {
     context_.server.access_statistics(
         [](ServerStatistics& statistics) { ++statistics.slow_client_count; });
     abort_response();

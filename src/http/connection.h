@@ -112,7 +112,9 @@ class Connection final : public Responder, public FlushQueue::Entry {
   void end_response();
   void flush_output() override;
   void write_output();
-  [[nodiscard]] std::size_t count_unwritten_bytes() const { return output_.size() - output_offset_; }
+  [[nodiscard]] std::size_t count_unwritten_bytes() const {
+    return output_.size() - output_offset_;
+  }
   void claim_output();
   void close_if_too_slow();
   void wait_for_last_reads();

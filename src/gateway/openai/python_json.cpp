@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kReplacementEscape = "\\ufffd";
+/// Several prompts of a million token ids take less.
+constexpr std::chrono::milliseconds kMaxLockWait{100};
 constexpr unsigned kHighSurrogateBase = 0xD800;
 constexpr unsigned kLowSurrogateBase = 0xDC00;
 
@@ -52,6 +54,21 @@ std::string replace_extensions(std::string_view body) {
   return result;
 }
 
+bool is_dense(std::string_view body) {
+  constexpr std::size_t kMaxUncountedBytes = std::size_t{1} << 20;
+  constexpr std::ptrdiff_t kMaxValueCount = std::ptrdiff_t{1} << 19;
+  const auto may_precede_value = [](char byte) {
+    return byte == ',' || byte == '[' || byte == '{';
+  };
+  return body.size() > kMaxUncountedBytes &&
+         std::ranges::count_if(body, may_precede_value) > kMaxValueCount;
+}
+
+std::recursive_timed_mutex& get_dense_body_mutex() {
+  static std::recursive_timed_mutex mutex;
+  return mutex;
+}
+
 }  // namespace
 
 http::JsonBody parse_python_json(std::string_view body, const boost::json::storage_ptr& storage,
@@ -70,18 +87,17 @@ http::JsonBody parse_python_json(std::string_view body, const boost::json::stora
   }
 }
 
-std::unique_lock<std::mutex> lock_dense_body(std::string_view body) {
-  constexpr std::size_t kMaxUncountedBytes = std::size_t{1} << 20;
-  constexpr std::ptrdiff_t kMaxValueCount = std::ptrdiff_t{1} << 19;
-  static std::mutex mutex;
-  const auto may_precede_value = [](char byte) {
-    return byte == ',' || byte == '[' || byte == '{';
-  };
-  if (body.size() <= kMaxUncountedBytes ||
-      std::ranges::count_if(body, may_precede_value) <= kMaxValueCount) {
-    return {};
-  }
-  return std::unique_lock(mutex);
+DenseBodyLock lock_dense_body(std::string_view body) {
+  return is_dense(body) ? DenseBodyLock(get_dense_body_mutex()) : DenseBodyLock();
+}
+
+DenseBodyLock lock_dense_body_or_refuse(std::string_view body) {
+  if (!is_dense(body)) return {};
+  // ThreadSanitizer does not intercept a wait on the steady clock.
+  DenseBodyLock lock(get_dense_body_mutex(), std::chrono::system_clock::now() + kMaxLockWait);
+  if (lock) return lock;
+  throw http::RequestError(503, "too_many_uploads", "",
+                           "the gateway is parsing another body with very many JSON values");
 }
 
 }  // namespace kvhandoff::gateway

@@ -14,8 +14,13 @@ namespace kvhandoff::gateway {
                                                const boost::json::storage_ptr& storage = {},
                                                std::size_t padding_bytes = 0);
 
+using DenseBodyLock = std::unique_lock<std::recursive_timed_mutex>;
+
 /// Hold the result while the JSON values of `body` exist. They can take 35 times its size, so the
 /// relay threads together have those of only one dense body. Any other body takes no lock.
-[[nodiscard]] std::unique_lock<std::mutex> lock_dense_body(std::string_view body);
+[[nodiscard]] DenseBodyLock lock_dense_body(std::string_view body);
+/// The same for a new request on a relay thread, whose streams pause while it waits. Throws
+/// `http::RequestError` if other bodies keep the lock for long.
+[[nodiscard]] DenseBodyLock lock_dense_body_or_refuse(std::string_view body);
 
 }  // namespace kvhandoff::gateway

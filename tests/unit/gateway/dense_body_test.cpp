@@ -5,8 +5,11 @@
 #include <boost/json/static_resource.hpp>
 #include <future>
 
+#include "gateway/completion_input.h"
+#include "gateway/forwarding.h"
 #include "gateway/openai/engine_request.h"
 #include "gateway/openai/python_json.h"
+#include "simulation/world/world.h"
 
 namespace kvhandoff::gateway {
 namespace {
@@ -35,6 +38,22 @@ TEST(DenseBody, WaitsForAnotherDenseBodyWhileOtherBodiesAreParsed) {
   lock.unlock();
   parse.get();
   EXPECT_FALSE(search.get());
+}
+
+TEST(DenseBody, IsRefusedIfItWouldBlockARelayThreadForLong) {
+  const http::Request dense = create_request(',');
+  simulation::World world;
+  const GatewayOptions options;
+  CompletionInput input(dense, options, world.start_process("gateway"));
+  std::unique_lock lock = lock_dense_body(dense.body);
+  auto preparation = std::async(std::launch::async, [&] {
+    input.parse_body();
+    std::ignore = validate_forwarded_body(dense);
+  });
+  EXPECT_EQ(preparation.wait_for(10s), std::future_status::ready);
+  lock.unlock();
+  EXPECT_THROW(preparation.get(), http::RequestError);
+  EXPECT_THROW(std::ignore = input.take_body(false), http::RequestError);
 }
 
 // A fake engine parses each body this way, on the thread that answers its gateways.

@@ -7,7 +7,8 @@ vllmImage: kvhandoff-vllm
 imagePullSecrets: []
 # An existing Secret with the keys `secret` and `api-key`.
 secretName: kvhandoff
-# The longest answer that a drain must not cut. A pod exits as soon as its requests end or move.
+# The longest answer that a drain must not cut, up to 3600. A pod exits as soon as its requests end
+# or move.
 drainSeconds: 1800
 # Keys of docs/cli.md, for the trackers, the gateways and the fake model.
 settings:

@@ -31,6 +31,8 @@ secret_file = "/run/secrets/kvhandoff/secret"
 api_key_file = "/run/secrets/kvhandoff/api-key"
 drain_timeout_ms = {{ mul .Values.drainSeconds 1000 }}
 {{- range $key, $value := .Values.settings }}
+{{- /* YAML reads the choices `on` and `off` as booleans. */}}
+{{- if kindIs "bool" $value }}{{ $value = $value | ternary "on" "off" }}{{ end }}
 {{ $key }} = {{ toJson $value }}
 {{- end }}
 {{- end }}

@@ -1,5 +1,7 @@
 {{- $isFake := eq .Values.backend "fake" }}
 {{- $fakeModel := .Values.settings.models | default "fake-model" | splitList "," | first }}
+{{- /* A striped pod is one instance. */}}
+{{- $fakePrefillInstances := eq (toString .Values.settings.sharding) "striped" | ternary 1 .Values.settings.ranks_per_pod }}
 {{- range include "kvhandoff.engines" . | fromJsonArray }}
 {{- if .autoscaling.enabled }}
 ---
@@ -23,7 +25,7 @@ spec:
       metadata:
         serverAddress: {{ toJson $.Values.monitoring.prometheus.url }}
         query: {{ printf "max(kvhandoff_required_instances{namespace=%q,role=%q,model=%q})" $.Release.Namespace .role ($isFake | ternary $fakeModel .model.servedName) | toJson }}
-        threshold: "{{ and $isFake (eq .role "prefill") | ternary $.Values.settings.ranks_per_pod .autoscaling.instancesPerPod }}"
+        threshold: "{{ and $isFake (eq .role "prefill") | ternary $fakePrefillInstances .autoscaling.instancesPerPod }}"
         # Without a result, the count stays instead of falling to the minimum.
         ignoreNullValues: "false"
 {{- end }}

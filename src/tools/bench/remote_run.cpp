@@ -41,7 +41,8 @@ using RotationKey = std::tuple<std::filesystem::path, std::int64_t, std::string>
 
 /// Empty unless `path` has the name of an event file, or one that a rotation gives it.
 std::optional<RotationKey> parse_event_file_name(const std::filesystem::path& path) {
-  static const std::regex pattern(R"((.+\.jsonl)(?:\.(\d{1,9})|(-\d[\d-]*))?(?:\.gz)?)");
+  static const std::regex pattern(
+      R"((.+\.jsonl)(?:\.(\d{1,9})|([-._]\d[\d._-]*))?(?:\.(?:gz|bz2|lz4|xz|zst))?)");
   const std::string name = path.filename();
   std::smatch match;
   if (!std::regex_match(name, match, pattern)) return std::nullopt;

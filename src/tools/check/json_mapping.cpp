@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <istream>
 #include <memory>
+#include <set>
 #include <system_error>
 #include <vector>
 
@@ -21,6 +22,13 @@ class InputFileBuffer final : public std::streambuf {
       : file_(::gzopen(path.c_str(), "rbe"), &::gzclose) {
     if (!file_)
       throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
+    // zlib would pass these formats through as text.
+    const std::set<std::filesystem::path> extensions{".bz2", ".lz4", ".xz", ".zst"};
+    if (extensions.contains(path.extension())) {
+      throw std::runtime_error(
+          fmt::format("cannot read {}: gzip is the only supported compression; decompress it first",
+                      path.string()));
+    }
   }
 
  private:

@@ -32,6 +32,7 @@ constexpr auto kExitTimeout = std::chrono::milliseconds(500);
 constexpr std::chrono::nanoseconds kBatchDelay = std::chrono::milliseconds(10);
 /// A delay of 0 would disarm the timer.
 constexpr std::chrono::nanoseconds kMinDelay{1};
+constexpr int kRotationCheckIntervalMs = 500;
 /// With O_NONBLOCK, opening a FIFO that has no reader fails instead of blocking.
 constexpr int kOpenFlags = O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK | O_CLOEXEC;
 constexpr unsigned kFileMode = 0644;
@@ -100,6 +101,12 @@ class LineWriter::Output {
       pending_text_.erase(0, write_text(pending_text_));
     }
     return static_cast<std::uint64_t>(std::ranges::count(lines, '\n'));
+  }
+
+  /// The longest wait for a line, or -1. The successor of a rotated file needs its header even if
+  /// no line follows.
+  [[nodiscard]] int get_idle_timeout_ms() const {
+    return header_line_.empty() || path_.empty() ? -1 : kRotationCheckIntervalMs;
   }
 
  private:
@@ -180,9 +187,12 @@ struct LineWriter::Queue {
         is_last_batch = is_closed;
       }
       if (const std::uint64_t count = output.write_lines(batch)) record_loss(count, errno);
-      // After an interrupted read, the next batch is merely early or empty.
-      std::uint64_t expiry_count = 0;
-      if (!is_last_batch) std::ignore = ::read(timer.get(), &expiry_count, sizeof(expiry_count));
+      // After an interrupted wait, the next batch is merely early or empty.
+      pollfd request{.fd = timer.get(), .events = POLLIN};
+      if (!is_last_batch && ::poll(&request, 1, output.get_idle_timeout_ms()) > 0) {
+        std::uint64_t expiry_count = 0;
+        std::ignore = ::read(timer.get(), &expiry_count, sizeof(expiry_count));
+      }
     }
     const std::lock_guard lock(mutex);
     is_finished = true;

@@ -53,8 +53,9 @@ TEST(RunningClusterTest, DetectionTimeIgnoresATrackerWithAWrongClock) {
 TEST(RunningClusterTest, RotatedEventFilesAreListedOldestFirst) {
   const TemporaryDirectory directory;
   std::vector<std::filesystem::path> expected_files;
-  for (const char* name : {"a.jsonl.10.gz", "a.jsonl.2.gz", "a.jsonl.1", "a.jsonl",
-                           "b.jsonl-20270108.gz", "b.jsonl-20270109", "b.jsonl"}) {
+  for (const char* name :
+       {"a.jsonl.10.gz", "a.jsonl.2.gz", "a.jsonl.1", "a.jsonl", "b.jsonl-20270108.gz",
+        "b.jsonl-20270109", "b.jsonl", "c.jsonl.2027-01-08.xz", "c.jsonl.2027-01-09", "c.jsonl"}) {
     expected_files.push_back(std::filesystem::canonical(directory.get_path()) / name);
     std::ofstream(expected_files.back()) << '\n';
   }

@@ -40,5 +40,17 @@ TEST(LineWriterTest, FileThatIsTruncatedDuringABatchGetsTheHeaderAgain) {
   }
 }
 
+TEST(LineWriterTest, SuccessorOfARotatedFileGetsTheHeaderWithoutAFurtherLine) {
+  const TemporaryDirectory directory;
+  const fs::path path = directory.get_path() / "events.jsonl";
+  const LineWriter writer(path, "header\n");
+  const auto has_header = [&] { return fs::exists(path) && os::read_file(path) == "header\n"; };
+  ASSERT_TRUE(wait_until(has_header));
+  fs::rename(path, directory.get_path() / "events.jsonl.1");
+  ASSERT_TRUE(wait_until(has_header));
+  fs::resize_file(path, 0);
+  EXPECT_TRUE(wait_until(has_header));
+}
+
 }  // namespace
 }  // namespace kvhandoff::telemetry

@@ -164,7 +164,7 @@ void filter_kinds(JsonFields& options, std::string_view key,
   for (const std::string& name : names) {
     if (known_names.contains(name)) continue;
     options.throw_error(
-        key, fmt::format("has \"{}\"; the values are {}", name, fmt::join(known_names, ", ")));
+        key, fmt::format("has {:?}; the values are {}", name, fmt::join(known_names, ", ")));
   }
   if (names.empty()) return;
   std::erase_if(kinds, [&](const RandomFaultKind& kind) {

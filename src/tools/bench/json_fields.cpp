@@ -143,7 +143,8 @@ json::object JsonFields::get_unread_fields() const {
 void JsonFields::reject_unread_fields() const {
   const json::object unread = get_unread_fields();
   if (unread.empty()) return;
-  throw_error(unread.begin()->key(),
+  const std::string quoted_key = fmt::format("{:?}", std::string_view(unread.begin()->key()));
+  throw_error(std::string_view(quoted_key).substr(1, quoted_key.size() - 2),
               fmt::format("is not a known key; the keys are {}", fmt::join(read_keys_, ", ")));
 }
 

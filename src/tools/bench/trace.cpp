@@ -112,7 +112,7 @@ class JsonTraceReader {
     is_bailian_ = is_bailian;
     TraceRequest request{.line = line};
     sessions_.read_timing(fields, request);
-    const Range length_range{is_bailian ? 0.0 : 1.0, kMaxRecordedLength};
+    const Range length_range{0, kMaxRecordedLength};
     const std::uint64_t input_length = fields.get_integer("input_length", length_range);
     set_lengths(request, input_length, fields.get_integer("output_length", length_range), options_);
     request.hash_ids = read_hash_ids(fields);

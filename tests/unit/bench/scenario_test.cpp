@@ -115,6 +115,8 @@ TEST(ScenarioTest, ErrorsNameTheKey) {
       {R"({"podz": 2})", "podz"},
       {R"({"pods": -1})", "pods"},
       {R"({"traffic": {"rate": 2}})", "traffic.rate is not a known key"},
+      {R"({"traffic": {"\u001b[2J": 2}})", R"(traffic.\x1b[2J is not a known key)"},
+      {R"({"random_faults": {"roles": ["\u001b[2J"]}})", R"(roles has "\x1b[2J")"},
       {R"({"traffic": {"phases": [{}]}})", "traffic.phases[0].duration_ms is missing"},
       {R"({"traffic": {"bursts": {"factor": 0}}})", "traffic.bursts.factor must be"},
       {R"({"traffic": {"mean_input_length": 9, "max_input_length": 8}})", "mean_input_length is 9"},

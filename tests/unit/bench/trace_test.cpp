@@ -21,6 +21,11 @@ TEST(TraceTest, ReadsFieldsAndDefaultsTheTimeout) {
   EXPECT_EQ(parse_trace(kFirstLine + "\n" + kSecondLine, {}), expected);
 }
 
+TEST(TraceTest, LengthOfZeroCountsAsOne) {
+  EXPECT_EQ(parse_trace(R"({"timestamp": 0, "input_length": 0, "output_length": 0})", {}),
+            parse_trace(R"({"timestamp": 0, "input_length": 1, "output_length": 1})", {}));
+}
+
 TEST(TraceTest, AcceptsByteOrderMarkCrlfBlankLinesAndExtraFields) {
   std::string second_line = kSecondLine;
   second_line.insert(1, R"("user": {"name": "a"}, )");
@@ -55,7 +60,7 @@ TEST(TraceTest, ErrorsNameTheLineAndField) {
       {R"({"timestamp": -1, "input_length": 1, "output_length": 1})", "line 2: timestamp must be"},
       {R"({"timestamp": 1, "input_length": "7", "output_length": 1})", "line 2: input_length must"},
       {R"({"timestamp": 1, "input_length": 1.5, "output_length": 1})", "an integer, got 1.5"},
-      {R"({"timestamp": 1, "input_length": 1, "output_length": 0})", "line 2: output_length must"},
+      {R"({"timestamp": 1, "input_length": 1, "output_length": -1})", "line 2: output_length must"},
       {R"({"timestamp": 1, "input_length": 1048577, "output_length": 1})", "limit of 1048576"},
       {R"({"timestamp": 1, "input_length": 1, "output_length": 32769})", "limit of 32768"},
       {R"({"timestamp": 1, "input_length": 1, "output_length": 1, "hash_ids": ["a"]})", "hash_ids"},

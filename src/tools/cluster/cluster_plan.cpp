@@ -40,6 +40,12 @@ ClusterPlan::ClusterPlan(LauncherOptions options)
     throw std::invalid_argument(fmt::format("decode_workers ({}) must be at least the {} models",
                                             options_.settings.decode_workers, count));
   }
+  // Beside the pods of other models, a decode worker that matches none does not become ready.
+  if (const std::size_t count = options_.settings.list_model_names().size();
+      options_.settings.pods > 0 && count > options_.settings.pods) {
+    throw std::invalid_argument(fmt::format("pods ({}) must be 0, or at least the {} models",
+                                            options_.settings.pods, count));
+  }
   const std::vector<Target> targets = list_nodes(options_.settings);
   os::raise_descriptor_limit(kDescriptorsPerNode * targets.size() + kSpareDescriptorCount);
   reserved_sockets_.resize(targets.size());
@@ -113,6 +119,8 @@ Address ClusterPlan::reserve_port(std::uint32_t node_index, const Address& addre
       nodes_[node_index].target.kind == Kind::kTracker && !nodes_[node_index].service_address;
   (is_tracker_name ? tracker_name_sockets_ : reserved_sockets_[node_index])
       .push_back(std::move(reservation.socket));
+  if (reservation.lock.is_open())
+    reserved_sockets_[node_index].push_back(std::move(reservation.lock));
   fault_table_.set_port_owner(reservation.address.port, node_index);
   return reservation.address;
 }

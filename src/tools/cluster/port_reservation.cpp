@@ -5,6 +5,7 @@
 #include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/local/stream_protocol.hpp>
 #include <system_error>
 
 #include "os/files.h"
@@ -45,6 +46,18 @@ int bind_spare_port(const os::FileDescriptor& socket, tcp::endpoint endpoint) {
   return result;
 }
 
+/// Binds an abstract Unix socket that is named after `address`. Two reservations of one port do not
+/// conflict by themselves, because both have SO_REUSEADDR and neither listens.
+os::FileDescriptor lock_address(const Address& address, const std::string& description) {
+  os::FileDescriptor socket(os::check_system_call(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0),
+                                                  "cannot open a socket"));
+  const boost::asio::local::stream_protocol::endpoint name(
+      fmt::format("{}kvhandoff/port/{}", '\0', address.to_string()));
+  os::check_system_call(::bind(socket.get(), name.data(), static_cast<socklen_t>(name.size())),
+                        description);
+  return socket;
+}
+
 }  // namespace
 
 PortReservation bind_port(const Address& address) {
@@ -64,7 +77,9 @@ PortReservation bind_port(const Address& address) {
   os::check_system_call(result, description);
   os::check_system_call(::getsockname(socket.get(), endpoint.data(), &size), description);
   allow_address_reuse(socket);
-  return {std::move(socket), {.host = endpoint.address().to_string(), .port = endpoint.port()}};
+  const Address bound_address{.host = endpoint.address().to_string(), .port = endpoint.port()};
+  return {std::move(socket), bound_address,
+          address.port != 0 ? lock_address(bound_address, description) : os::FileDescriptor()};
 }
 
 }  // namespace kvhandoff::cluster

@@ -10,6 +10,8 @@ namespace kvhandoff::cluster {
 struct PortReservation {
   os::FileDescriptor socket;
   Address address;
+  /// Open for a fixed port. It makes another reservation of `address` fail.
+  os::FileDescriptor lock;
 };
 
 /// `address` has port 0 for a free one. Throws std::system_error.

@@ -193,8 +193,10 @@ bool HistoryReplicator::check_holders(Prompt& prompt) {
   const policy::LoadCost cost = context_.route_times.history_load.estimate_cost(now);
   next_start_time_ = now + kLoadTimesPerCopy * cost.estimate_load_time(prompt.token_count);
   context_.recovery_budget.take_token();
+  const std::string suffix = fmt::format("-copy-{}", ++copy_count_);
   copies_.emplace_back(context_, prompt,
-                       fmt::format("{}-copy-{}", prompt.request_id, ++copy_count_), *choice);
+                       prompt.request_id.substr(0, kMaxRequestIdBytes - suffix.size()) + suffix,
+                       *choice);
   return true;
 }
 

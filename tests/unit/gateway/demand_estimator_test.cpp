@@ -1,5 +1,6 @@
 #include "gateway/demand_estimator.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace kvhandoff::gateway {
@@ -51,6 +52,14 @@ TEST_F(DemandEstimatorTest, SlowNoiseAroundAThresholdChangesTheCountOnce) {
   for (const double used_seconds : {8.3, 7.7, 8.3, 7.7}) {
     EXPECT_EQ(add_samples(200, used_seconds), 12);
   }
+}
+
+using KnownIssueOfScaling = DemandEstimatorTest;
+
+TEST_F(KnownIssueOfScaling, LowDemandRequiresFewerInstancesThanOneHostHas) {
+  constexpr std::size_t kHostInstanceCount = 8;
+  const std::size_t required_count = add_samples(30, 1.5, 0, kHostInstanceCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(required_count, kHostInstanceCount), "required_count");
 }
 
 }  // namespace

@@ -57,6 +57,8 @@ struct State {
   std::map<std::uint32_t, ibv_mr> regions;
   std::uint32_t last_handle = 0;
   std::atomic<int> context_count = 0;
+  /// When the fabric can deliver its next message.
+  std::chrono::steady_clock::time_point idle_time;
   std::jthread thread;
 };
 
@@ -109,6 +111,10 @@ void deliver_message(MockQueuePair& sender) {
     const std::span<char> bytes = translate_segment(sender, segment);
     message.insert(message.end(), bytes.begin(), bytes.end());
   }
+  const std::chrono::duration<double> wire_time(static_cast<double>(message.size()) /
+                                                state->fabric.bytes_per_second);
+  state->idle_time = std::chrono::steady_clock::now() +
+                     std::chrono::duration_cast<std::chrono::nanoseconds>(wire_time);
   if (state->fabric.corrupts_payload && !message.empty())
     message[0] = static_cast<char>(~message[0]);
   std::size_t offset = 0;
@@ -125,7 +131,7 @@ void deliver_message(MockQueuePair& sender) {
 
 void move_messages() {
   const std::scoped_lock lock(state->mutex);
-  if (state->fabric.drops_packets) return;
+  if (state->fabric.drops_packets || std::chrono::steady_clock::now() < state->idle_time) return;
   for (auto& [number, sender] : state->queue_pairs) {
     if (sender.delivered_count < sender.sends.size()) deliver_message(sender);
     for (; sender.delivered_count > 0 && !state->fabric.drops_acknowledgements;

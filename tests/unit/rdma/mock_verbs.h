@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <cmath>
 #include <cstddef>
 #include <functional>
 
@@ -29,6 +30,8 @@ class MockFabric {
   std::atomic<bool> drops_acknowledgements = false;
   /// Inverts the first byte of each message.
   std::atomic<bool> corrupts_payload = false;
+  /// The rate of the fabric.
+  std::atomic<double> bytes_per_second = INFINITY;
   std::atomic<std::size_t> max_region_bytes = SIZE_MAX;
   std::atomic<int> max_segment_count = 30;
 };

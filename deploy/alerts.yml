@@ -31,24 +31,30 @@ groups:
           description: Add them. The count includes headroom and the reserve for a lost host.
 
       - alert: KvhandoffNoDecodeWorker
-        expr: kvhandoff_connected_workers == 0
+        expr: >-
+          kvhandoff_available_instances{role="decode"} == 0
+          or on (instance) kvhandoff_connected_workers == 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Gateway {{ $labels.instance }} reaches no decode worker."
-          description: Check its network, its trackers and its secret.
+          summary: "Gateway {{ $labels.instance }} reaches no decode worker{{ with $labels.model }} of {{ . }}{{ end }}."
+          description: >-
+            Check the workers, and the gateway's network, trackers and secret. A model that was removed
+            without a drain counts as down until the gateway restarts.
 
       - alert: KvhandoffTrackerMajorityLost
         # A tracker that has left service discovery has no `up` series. So the size of the set comes
-        # from the nodes' tracker lists, or, if no node is scraped, from the last day.
+        # from the nodes' tracker lists, or, if no node is scraped, from the last day. Only the
+        # gateways know the groups.
         expr: >-
           (sum(up{job="kvhandoff-tracker"}) or vector(0))
           <= (max(kvhandoff_configured_trackers > 0)
               or max_over_time(count(up{job="kvhandoff-tracker"})[1d:1m])) / 2
+          or max(kvhandoff_tracker_majority) == 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: No majority of trackers is up, so every request is prefilled locally.
+          summary: The trackers, or one of their groups, have no majority, so their pods get no request.
           description: Restart them. They keep no state.
 
       - alert: KvhandoffPodExcluded
@@ -67,7 +73,8 @@ groups:
           description: Check its device and its link.
 
       - alert: KvhandoffNodeNotReady
-        expr: kvhandoff_ready == 0
+        # A node that drains is not ready either.
+        expr: kvhandoff_ready == 0 unless kvhandoff_open_requests > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

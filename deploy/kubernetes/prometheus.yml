@@ -1,14 +1,13 @@
 # The scrape jobs that alerts.yml expects. Prometheus needs permission to list the pods of the
-# namespace, and the key `api-key` of the Secret `kvhandoff` at the path below.
+# namespace.
 rule_files: [alerts.yml]
 scrape_configs:
   - job_name: kvhandoff-gateway
     kubernetes_sd_configs: [{role: pod, namespaces: {names: [kvhandoff]}}]
-    authorization: {credentials_file: /run/secrets/kvhandoff/api-key}
     relabel_configs:
       - source_labels: [__meta_kubernetes_pod_label_app_kubernetes_io_component,
                         __meta_kubernetes_pod_container_port_name]
-        regex: gateway;http
+        regex: gateway;admin
         action: keep
   - job_name: kvhandoff-tracker
     kubernetes_sd_configs: [{role: pod, namespaces: {names: [kvhandoff]}}]

@@ -1,7 +1,8 @@
 {{- if .Values.monitoring.enabled }}
 {{- $labels := toJson .Values.monitoring.labels }}
 {{- $components := dict "gateway" (toJson (list "gateway")) "tracker" (include "kvhandoff.trackerComponents" .) }}
-{{- $ports := dict "gateway" (list "http") "tracker" (list "admin") "prefill" (list "http") "decode" (list "http") }}
+{{- /* A gateway's admin port needs no API key, and stays open during a drain. */}}
+{{- $ports := dict "gateway" (list "admin") "tracker" (list "admin") "prefill" (list "http") "decode" (list "http") }}
 {{- range list "prefill" "decode" }}
 {{- $_ := set $components . (include "kvhandoff.engineComponents" (dict "root" $ "roles" (list .))) }}
 {{- end }}
@@ -27,9 +28,6 @@ spec:
     - port: {{ . }}
       # The alerts and the dashboard expect these job names.
       relabelings: [{targetLabel: job, replacement: kvhandoff-{{ $role }}}]
-      {{- if eq $role "gateway" }}
-      authorization: {credentials: {name: {{ toJson $.Values.secretName }}, key: api-key}}
-      {{- end }}
     {{- end }}
 {{- end }}
 ---

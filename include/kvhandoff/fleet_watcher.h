@@ -133,6 +133,8 @@ class FleetWatcher {
                                std::optional<Incarnation> incarnation = std::nullopt) const;
   /// Whether a majority of the trackers, or of one of their groups, answered recently.
   [[nodiscard]] bool has_quorum() const;
+  /// Whether a majority of every group did. Otherwise pods and consumers may be missing.
+  [[nodiscard]] bool has_all_quorums() const;
   /// Whether a majority of the trackers has accepted this process and reports no registration
   /// error, and every router with `is_consumer_usable` has confirmed its advertisement, if any. A
   /// later loss of trackers or routers does not change it.

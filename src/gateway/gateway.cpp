@@ -84,6 +84,8 @@ class FleetGateway final : public Gateway {
                      get_prefill_instance_count()),
         create_gauge("connected_workers", "Decode workers that take this gateway's requests.",
                      get_decode_instance_count()),
+        create_gauge("tracker_majority", "1 if a majority of each tracker group answers.",
+                     shared_.watcher->has_all_quorums() ? 1 : 0),
         {"estimated_prefill_seconds", "The measured prefill time of 1,000 tokens.",
          std::chrono::duration<double>(prefill_time).count()}};
     for (const Context& context : models_.get_contexts()) {
@@ -224,7 +226,8 @@ class FleetGateway final : public Gateway {
     if (!has_found_fleet_ || is_due(tick_index_, std::chrono::seconds(1))) {
       cors_policy_.update_options(models_);
     }
-    has_found_fleet_ = has_found_fleet_ || (has_quorum && !models_.has_pending_instances());
+    has_found_fleet_ = has_found_fleet_ ||
+                       (shared_.watcher->has_all_quorums() && !models_.has_pending_instances());
     ++tick_index_;
     for (Context& context : models_.get_contexts()) check_context(context, has_quorum);
   }
@@ -258,8 +261,8 @@ class FleetGateway final : public Gateway {
   CorsPolicy cors_policy_;
   net::PeriodicTimer tick_timer_;
   std::uint64_t tick_index_ = 0;
-  /// Without a majority of the trackers no pod is healthy, and without the instances' hellos a
-  /// model is unknown. A later loss of either affects every gateway, so it does not reset this.
+  /// Without a majority of each tracker group, or without the instances' hellos, a
+  /// model can be unknown. A later loss of either affects every gateway, so it does not reset this.
   bool has_found_fleet_ = false;
   bool is_draining_ = false;
 };

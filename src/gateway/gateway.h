@@ -21,6 +21,8 @@ struct GatewayOptions {
   std::string secret;
   /// If not empty, only instances with this fingerprint are used.
   std::string fingerprint{};
+  /// The fleet's models, if it is known to have several. Each counts even without an instance.
+  std::vector<std::string> model_names{};
   /// `kConnection` is the comparison baseline, which waits 30 s for a silent prefill instance.
   FailureScope failure_scope = FailureScope::kPod;
   /// The longest predicted wait for prefill that is accepted under sustained load.

@@ -25,6 +25,11 @@ bool have_common_name(const std::vector<Context*>& contexts) {
   });
 }
 
+http::RequestError create_missing_model_error() {
+  return {400, "missing_model", "model",
+          "model is required, because this fleet serves several; see /v1/models"};
+}
+
 GroupLoad measure_load(const Context& context, const policy::PromptPrefixes& prefixes) {
   const std::size_t instance_count = context.decode_pool.get_selector().count_available_instances();
   GroupLoad load{.is_available = instance_count > 0,
@@ -61,7 +66,9 @@ ModelTable::ModelTable(Runtime& runtime, GatewayOptions options)
 
 Context& ModelTable::select_context(const std::string& model,
                                     const policy::PromptPrefixes& prefixes) {
-  if (contexts_.size() == 1) return contexts_.front();
+  const std::vector<std::string>& configured_names = shared_.options.model_names;
+  if (contexts_.size() == 1 && configured_names.empty()) return contexts_.front();
+  if (model.empty() && !configured_names.empty()) throw create_missing_model_error();
   std::vector<Context*> candidates;
   for (Context& context : contexts_) {
     if (serves_name(context, model.empty() ? context.model_name : model)) {
@@ -69,16 +76,18 @@ Context& ModelTable::select_context(const std::string& model,
     }
   }
   if (candidates.empty()) {
+    // The context of a model that is down refuses the request with 503.
+    const auto known = std::ranges::find(contexts_, model, &Context::model_name);
+    if ((known != contexts_.end() && !known->scaling.is_model_removed()) ||
+        std::ranges::count(configured_names, model) > 0) {
+      return get_named_context(model);
+    }
     if (!has_pending_instances()) return get_default_context();
     throw http::RequestError(503, "no_decode_worker", "model",
                              fmt::format("no connected instance serves the model {:?} yet", model));
   }
   if (candidates.size() == 1) return *candidates.front();
-  if (model.empty() && !have_common_name(candidates)) {
-    throw http::RequestError(
-        400, "missing_model", "model",
-        "model is required, because this fleet serves several; see /v1/models");
-  }
+  if (model.empty() && !have_common_name(candidates)) throw create_missing_model_error();
   std::vector<GroupLoad> loads;
   loads.reserve(candidates.size());
   for (const Context* context : candidates) loads.push_back(measure_load(*context, prefixes));
@@ -105,6 +114,12 @@ Context& ModelTable::add_context(const std::string& model_name) {
   context.prefill_pool.claim_instance = context.decode_pool.claim_instance =
       std::bind_front(&ModelTable::claim_instance, this, &context);
   return context;
+}
+
+Context& ModelTable::get_named_context(const std::string& model_name) {
+  if (contexts_.front().model_name.empty()) contexts_.front().model_name = model_name;
+  const auto entry = std::ranges::find(contexts_, model_name, &Context::model_name);
+  return entry != contexts_.end() ? *entry : add_context(model_name);
 }
 
 ModelTable::Listing& ModelTable::get_listing(const ListingKey& key,
@@ -147,10 +162,7 @@ bool ModelTable::claim_instance(Context* context, const std::string& address,
     runtime_.post(lifetime_.guard([this, moved_key, target] { move_listing(moved_key, *target); }));
   };
   if (!hello.model_names().empty()) {
-    const std::string& name = hello.model_names(0);
-    if (context->model_name.empty()) context->model_name = name;
-    const auto entry = std::ranges::find(contexts_, name, &Context::model_name);
-    target = entry != contexts_.end() ? &*entry : &add_context(name);
+    target = &get_named_context(hello.model_names(0));
     // A dead pod sends no hello, and must not count as a loss of another model.
     if (contexts_by_fingerprint_.emplace(hello.fingerprint(), target).second) {
       for (const auto& [other_key, other] : listings_) {

@@ -16,9 +16,10 @@ class ModelTable {
  public:
   ModelTable(Runtime& runtime, GatewayOptions options);
 
-  /// The context for a request that names `model`: a served name, an adapter, or nothing. An
-  /// unknown name gets a context whose instances will reject or resolve it. Throws
-  /// `http::RequestError` if `model` is empty and ambiguous, or may belong to a pending instance.
+  /// The context for a request that names `model`: a served name, an adapter, or nothing. A
+  /// model that is down gets its own, and an unknown name one whose instances will reject or
+  /// resolve it. Throws `http::RequestError` if `model` is empty and ambiguous, or may belong to a
+  /// pending instance.
   [[nodiscard]] Context& select_context(const std::string& model,
                                         const policy::PromptPrefixes& prefixes = {});
   /// A context with a usable decode instance, if there is one.
@@ -58,6 +59,8 @@ class ModelTable {
   };
 
   Context& add_context(const std::string& model_name);
+  /// Names the first context, or adds one, if none has `model_name`.
+  Context& get_named_context(const std::string& model_name);
   Listing& get_listing(const ListingKey& key, const std::string& fingerprint);
   void update_pod(const PodStatus& status);
   void update_consumer(const ConsumerInfo& consumer, bool is_listed);

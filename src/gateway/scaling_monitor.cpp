@@ -58,6 +58,10 @@ void ScalingMonitor::handle_tick(TimePoint now) {
   const Duration duration = now - *last_sample_time_;
   if (duration < DemandEstimator::kSampleInterval) return;
   last_sample_time_ = now;
+  if (decode_pool_.get_instance_count() > 0) {
+    const auto is_staying = [](const Instance& each) { return !each.get_load().is_draining(); };
+    is_decode_draining_ = decode_pool_.find_instances(is_staying).empty();
+  }
   Counters increase;
   DemandEstimator::Sample prefill = prefill_.read_pool(prefill_pool_, duration, increase);
   DemandEstimator::Sample decode = decode_.read_pool(decode_pool_, duration, increase);
@@ -87,6 +91,7 @@ void ScalingMonitor::share_refusals() {
 
 void ScalingMonitor::add_gauges(const std::string& model_name,
                                 std::vector<serving::Gauge>& gauges) const {
+  if (is_model_removed()) return;
   const auto add_role = [&](const char* role, const InstancePool& pool, const RoleState& state) {
     const serving::Labels labels{{"model", model_name}, {"role", role}};
     gauges.push_back({"available_instances", "Instances that take this gateway's requests.",

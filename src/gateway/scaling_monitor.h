@@ -18,6 +18,13 @@ class ScalingMonitor {
   /// Counts a response with status 429. Omit a retry, whose first attempt has been counted.
   void record_refusal() { ++refused_count_; }
   void handle_tick(TimePoint now);
+  /// Whether the model has no instance, and its last decode instances left by a drain. After a
+  /// crash it is only down.
+  [[nodiscard]] bool is_model_removed() const {
+    return is_decode_draining_ && decode_pool_.get_instance_count() == 0 &&
+           prefill_pool_.get_instance_count() == 0;
+  }
+  /// Adds none for a removed model.
   void add_gauges(const std::string& model_name, std::vector<serving::Gauge>& gauges) const;
 
  private:
@@ -51,6 +58,8 @@ class ScalingMonitor {
   std::optional<TimePoint> last_sample_time_;
   /// Those that no agent has been told of.
   std::uint64_t refused_count_ = 0;
+  /// Whether all decode instances were draining at the last sample that had any.
+  bool is_decode_draining_ = false;
 };
 
 /// Whether the header of OpenAI's and Anthropic's client libraries marks `request` as a retry.

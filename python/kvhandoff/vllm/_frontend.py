@@ -35,12 +35,21 @@ VALIDATION_ARGUMENTS = (
 )
 
 
+def split_api_keys(args: argparse.Namespace) -> None:
+    """vLLM takes VLLM_API_KEY for one key, but a gateway's key file has one on each line."""
+    text = os.environ.get("VLLM_API_KEY", "")
+    keys = [key for line in text.splitlines() if (key := line.strip()) and not key.startswith("#")]
+    if "\n" in text and hasattr(args, "api_key") and not args.api_key:
+        args.api_key = keys
+
+
 @functools.cache
 def install_argument_hook() -> None:
     create_arguments = EngineArgs.from_cli_args.__func__
 
     @functools.wraps(create_arguments)
     def record_arguments(cls: type[EngineArgs], args: argparse.Namespace) -> Any:
+        split_api_keys(args)
         names = ("served_model_name", *CORS_ARGUMENTS, *VALIDATION_ARGUMENTS)
         values = {name: getattr(args, name) for name in names if hasattr(args, name)}
         # An inline chat template could exceed the size limit of a variable.

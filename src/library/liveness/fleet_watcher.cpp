@@ -71,6 +71,10 @@ bool FleetWatcher::has_quorum() const {
   return impl_->has_quorum(runtime_.get_time());
 }
 
+bool FleetWatcher::has_all_quorums() const {
+  return impl_->has_all_quorums(runtime_.get_time());
+}
+
 bool FleetWatcher::is_registered() const {
   return net::call_on(runtime_, [&] { return impl_->get_home_group().is_registered(); });
 }

@@ -10,6 +10,14 @@
 #include "library/timeouts.h"
 
 namespace kvhandoff::liveness {
+namespace {
+
+bool has_group_quorum(const ViewClient& group, TimePoint now) {
+  return group.read_view(
+      [&](const FleetView& view) { return view.has_quorum(now, timeouts::kLeaseDuration); });
+}
+
+}  // namespace
 
 GroupedViewClient::GroupedViewClient(Runtime& runtime, const FleetWatcherOptions& options,
                                      ViewClient::Owner owner,
@@ -44,10 +52,13 @@ std::vector<PodStatus> GroupedViewClient::get_pods() const {
 }
 
 bool GroupedViewClient::has_quorum(TimePoint now) const {
-  return std::ranges::any_of(groups_, [&](const auto& group) {
-    return group->read_view(
-        [&](const FleetView& view) { return view.has_quorum(now, timeouts::kLeaseDuration); });
-  });
+  return std::ranges::any_of(groups_,
+                             [&](const auto& group) { return has_group_quorum(*group, now); });
+}
+
+bool GroupedViewClient::has_all_quorums(TimePoint now) const {
+  return std::ranges::all_of(groups_,
+                             [&](const auto& group) { return has_group_quorum(*group, now); });
 }
 
 ViewClient& GroupedViewClient::get_group(std::string_view name) const {

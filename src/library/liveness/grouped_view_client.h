@@ -13,11 +13,12 @@ class GroupedViewClient {
   GroupedViewClient(Runtime& runtime, const FleetWatcherOptions& options, ViewClient::Owner owner,
                     const ViewClient::VerdictHandler& on_verdict);
 
-  /// These three implement the functions of `FleetWatcher` with the same names. `has_quorum` is
+  /// These four implement the functions of `FleetWatcher` with the same names. The last two are
   /// thread-safe.
   [[nodiscard]] FleetWatcher::Subscription subscribe(FleetCallbacks callbacks);
   [[nodiscard]] std::vector<PodStatus> get_pods() const;
   [[nodiscard]] bool has_quorum(TimePoint now) const;
+  [[nodiscard]] bool has_all_quorums(TimePoint now) const;
 
   /// The client of the group that has the pod or consumer called `name`. Thread-safe.
   [[nodiscard]] ViewClient& get_group(std::string_view name) const;

@@ -163,7 +163,8 @@ void Node::run_service(const std::function<std::unique_ptr<Service>(Runtime&)>& 
 }
 
 void Node::add_admin_routes(http::Server& server, const Service& service) {
-  telemetry_.add_admin_routes(server, service, [this] { return list_peers(); });
+  telemetry_.add_admin_routes(
+      server, service, [this] { return list_peers(); }, service.get_api_server());
   server.add_get_route("/status", http::Access::kRequiresApiKey, [this, &service] {
     NodeStatus status = get_status(options_.name, service);
     status.peers = list_peers();

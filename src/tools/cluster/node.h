@@ -61,6 +61,8 @@ class Service : public serving::Role {
   [[nodiscard]] virtual std::vector<FailureDomain> get_degraded_domains() const { return {}; }
   /// The engine instances that a gateway knows.
   [[nodiscard]] virtual std::vector<serving::InstanceStatus> get_instances() const { return {}; }
+  /// The server to which a gateway's clients connect.
+  [[nodiscard]] virtual const http::Server* get_api_server() const { return nullptr; }
   /// False for a gateway that is not connected to every engine instance of the topology.
   [[nodiscard]] virtual bool has_all_instances() const { return true; }
   [[nodiscard]] virtual Duration get_drain_timeout(const Settings& settings) const {

@@ -204,6 +204,7 @@ class GatewayService final : public Service {
   [[nodiscard]] std::vector<serving::InstanceStatus> get_instances() const override {
     return gateway_->get_instances();
   }
+  [[nodiscard]] const http::Server* get_api_server() const override { return server_.get(); }
   [[nodiscard]] bool has_all_instances() const override {
     const std::uint64_t prefill_count =
         settings_.sharding == Sharding::kStriped ? settings_.pods : settings_.get_rank_count();
@@ -284,8 +285,10 @@ void run_gateway(NodeOptions options, Backend backend) {
                              .max_body_bytes = model::kMaxBodyBytes};
   gateway.descriptors = server.descriptors = std::make_shared<http::DescriptorBudget>();
   if (backend == Backend::kFake) {
-    if (settings.list_model_names().size() == 1) {
+    if (const auto names = settings.list_model_names(); names.size() == 1) {
       gateway.fingerprint = settings.get_model_options().get_fingerprint();
+    } else {
+      gateway.model_names.assign(names.begin(), names.end());
     }
   } else {
     // A real model's steps are far longer.

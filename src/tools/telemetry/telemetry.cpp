@@ -195,7 +195,9 @@ SpanSink* Telemetry::start_span_export() {
 }
 
 void Telemetry::add_admin_routes(http::Server& server, const serving::Role& role,
-                                 const std::function<std::vector<PeerTransport>()>& list_peers) {
+                                 const std::function<std::vector<PeerTransport>()>& list_peers,
+                                 const http::Server* api_server) {
+  const http::Server& measured_server = api_server != nullptr ? *api_server : server;
   server.add_get_route("/healthz", http::Access::kPublic, [&role] {
     return role.is_healthy() ? create_text_response(200, "ok\n")
                              : create_text_response(503, "the engine is stalled\n");
@@ -205,10 +207,10 @@ void Telemetry::add_admin_routes(http::Server& server, const serving::Role& role
                            : create_text_response(503, "not ready\n");
   });
   server.add_get_route(
-      "/metrics", http::Access::kRequiresApiKey, [this, &server, &role, list_peers] {
+      "/metrics", http::Access::kRequiresApiKey, [this, &measured_server, &role, list_peers] {
         const auto peers = list_peers ? list_peers() : std::vector<PeerTransport>();
         return http::Response{.content_type = "text/plain; version=0.0.4; charset=utf-8",
-                              .body = outputs_->format_metrics(server, role, peers)};
+                              .body = outputs_->format_metrics(measured_server, role, peers)};
       });
 }
 

@@ -48,9 +48,11 @@ class Telemetry {
   [[nodiscard]] SpanSink* start_span_export();
 
   /// Adds GET /metrics, /healthz and /readyz. `role` is on the server's runtime and outlives
-  /// `server`. For a further route, call `server.add_get_route`.
+  /// `server`. For a further route, call `server.add_get_route`. The HTTP metrics describe
+  /// `api_server`, which has the runtime and lifetime of `role`, or else `server`.
   void add_admin_routes(http::Server& server, const serving::Role& role,
-                        const std::function<std::vector<PeerTransport>()>& list_peers = nullptr);
+                        const std::function<std::vector<PeerTransport>()>& list_peers = nullptr,
+                        const http::Server* api_server = nullptr);
 
  private:
   struct Outputs;

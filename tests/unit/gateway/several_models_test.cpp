@@ -182,6 +182,44 @@ TEST_F(SeveralModels, AgentWithoutNamesJoinsTheModelOfItsFingerprint) {
   }
 }
 
+/// Every instance of "b" leaves, and the gateway forgets them.
+class AbsentModel : public SeveralModels {
+ protected:
+  void remove_instances(bool has_drain) {
+    start_fleet(0, 0);
+    world_.run_for(15s);
+    for (const std::size_t index : {1, 3}) {
+      decoders_[index].load.set_is_draining(has_drain);
+      decoders_[index].send_message();
+      decoders_[index].watcher.reset();
+      pods_[index].source.reset();
+      decoders_[index].stop_agent();
+      pods_[index].stop_agent();
+    }
+    world_.run_for(15min);
+  }
+  [[nodiscard]] bool has_gauges(const std::string& model) const {
+    return std::ranges::any_of(gateway_->get_gauges(), [&](const serving::Gauge& gauge) {
+      return !gauge.labels.empty() && gauge.labels.begin()->second == model;
+    });
+  }
+};
+
+TEST_F(AbsentModel, IsDownAfterACrash) {
+  remove_instances(/*has_drain=*/false);
+  EXPECT_THAT(request_model("b").get_response().body, HasSubstr("no_decode_worker"));
+  EXPECT_EQ(get_status(), 503);
+  EXPECT_TRUE(has_gauges("b"));
+}
+
+TEST_F(AbsentModel, IsRemovedAfterADrain) {
+  remove_instances(/*has_drain=*/true);
+  EXPECT_FALSE(has_gauges("b"));
+  EXPECT_TRUE(has_gauges("a"));
+  request_model("b");
+  EXPECT_EQ(get_model(get_decode_call()), "a");
+}
+
 using KnownIssueOfSeveralModels = SeveralModels;
 
 TEST_F(KnownIssueOfSeveralModels, AdapterThatOnlyAResolverKnowsGetsThe404OfAnotherModel) {

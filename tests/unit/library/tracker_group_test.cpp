@@ -1,5 +1,6 @@
 // Several groups of trackers, each of which watches a share of the fleet.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -80,6 +81,29 @@ TEST_F(TrackerGroups, LossOfAGroupEndsOnlyTheLeasesOfItsPods) {
   EXPECT_FALSE(has_lease(get_rank_of_group(0)));
   EXPECT_TRUE(has_lease(get_rank_of_group(1)));
   EXPECT_TRUE(consumer_->watcher->has_quorum());
+}
+
+TEST_F(TrackerGroups, WatcherReportsTheLossOfOneMajority) {
+  EXPECT_TRUE(consumer_->watcher->has_all_quorums());
+  trackers_[3]->process.kill();
+  trackers_[4]->process.kill();
+  world_.run_for(1500ms);
+  EXPECT_FALSE(consumer_->watcher->has_all_quorums());
+}
+
+TEST_F(TrackerGroups, RankOfAnyGroupMatchesAConsumer) {
+  const std::string name = "decode/1";
+  const std::string pod = select_group("pod/a", 2) != select_group(name, 2) ? "pod/a" : "pod/b";
+  ASSERT_NE(select_group(pod, 2), select_group(name, 2));
+  const Consumer& consumer = start_consumer(
+      {}, {.fingerprint = "second model", .advertisement = ConsumerInfo{name, "second service"}});
+  world_.run_for(3s);
+  ASSERT_THAT(consumer.watcher->get_registration_error(), HasSubstr("no prefill rank"));
+
+  const Rank& rank = start_rank({.domain = {"host/0", pod}, .fingerprint = "second model"});
+  world_.run_for(3s);
+  ASSERT_TRUE(rank.source->is_registered());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(consumer.watcher->is_registered()), "is_registered");
 }
 
 TEST_F(TrackerGroups, RollingRestartEndsNoLease) {

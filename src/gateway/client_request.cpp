@@ -636,7 +636,6 @@ ResponseVerdict ClientRequest::relay_stream(DecodeAttempt& attempt) {
     recorder_.record_first_token(attempt.get_dispatch().get_record(),
                                  max_cached_tokens_.value_or(0));
     placement_.record_origin(attempt.get_instance(), attempt.get_parser().get_report().max_tokens);
-    update_body_claim();
   }
   gap_meter_->record_output(get_time());
   if (has_progress && !attempt.get_parser().has_unrepeated_text()) {
@@ -646,6 +645,9 @@ ResponseVerdict ClientRequest::relay_stream(DecodeAttempt& attempt) {
   if (attempts_.size() > 1 && get_other_attempt(attempt).get_parser().is_outdated()) {
     end_attempt(get_other_attempt(attempt), "cancelled");
   }
+  // Only an attempt without output can send further requests.
+  if (attempts_.size() == 1) body_.release_resumed_prompt();
+  update_body_claim();
   return std::move(verdict);
 }
 

@@ -32,8 +32,8 @@ struct GatewayOptions {
   Duration default_timeout = std::chrono::seconds(10);
   /// As `LoaderOptions::silence_timeout`, for the connections to agents.
   Duration silence_timeout = defaults::kSilenceTimeout;
-  /// For the bodies of all open requests together.
-  std::size_t max_total_body_bytes = std::size_t{2} << 30;
+  /// For all open requests together: their bodies, and the token ids that let a stream move.
+  std::size_t max_total_body_bytes = std::size_t{3} << 30;
   /// How long a decode instance is expected to run once it drains.
   Duration decode_drain_timeout = std::chrono::seconds(30);
   /// How many instances of both roles together may crash or stall while they have one request,

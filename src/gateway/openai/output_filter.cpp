@@ -237,7 +237,7 @@ bool has_only_usage(json::object& chunk) {
 OutputStatus filter_response(std::string& body, std::optional<CacheUsage> cache_usage) {
   OutputStatus status{State::kComplete};
   json::monotonic_resource memory;
-  json::value document = inspect_output(body, &memory, status);
+  json::value document = inspect_output(http::remove_token_ids(body), &memory, status);
   if (status.state != State::kComplete) return status;
   const json::object* usage = replace_cached_tokens(document.get_object(), cache_usage);
   if (usage != nullptr || document.get_object().contains(kTransferParameters)) {

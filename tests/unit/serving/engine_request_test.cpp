@@ -176,6 +176,19 @@ TEST_F(EngineRequests, BodiesOfOpenRequestsAreLimitedBeforeParsing) {
   EXPECT_EQ(post_completion(malformed_body).status, 400);
 }
 
+TEST_F(EngineRequests, TokenIdsOfAStreamCountAgainstTheLimitAndAMoveAddsNothing) {
+  // Its body has 3,000 bytes, and its ids 6,000.
+  const Client& client = start_request(1500, 100);
+  ASSERT_TRUE(simulation_->run_until([&] { return client.has_output(); }, 5s));
+  const std::string malformed_body(2000, '[');
+  EXPECT_EQ(post_completion(malformed_body).status, 503);
+  start_fault({.kind = FaultKind::kKill, .target = "decode/0", .duration = 1s});
+  ASSERT_TRUE(simulation_->run_until([&] { return client.get_next_token_index() > 10; }, 10s));
+  // The gateway has freed both the client's prompt and that of the resumed request.
+  EXPECT_EQ(post_completion(malformed_body).status, 400);
+  expect_completion(client);
+}
+
 TEST_F(EngineRequests, DisconnectOfTheClientAbortsBothRequests) {
   for (const Duration delay : {50ms, 500ms}) {
     Client& client = start_request(100, 1000);

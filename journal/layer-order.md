@@ -24,6 +24,7 @@ The first plan had no permutation. But segments are listed by name, so layers 4 
 
 A read used to count only payload as progress after its first chunk. A layer of a long step can take longer than that timeout, so a read by column
 without a backlog counts the engine's progress, as a read does before its first byte. A hung engine still ends it within 2 s.
+That broke promise 3, and [was removed](bugs/column-load-never-stalls.md).
 
 ## Which layers are final
 

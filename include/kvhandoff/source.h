@@ -137,8 +137,8 @@ class Source {
   ///
   /// With `column_order`, `Offer::publish` counts the bytes column by column, and the blocks are
   /// not from a pool. A load with the same `LoadOptions::column_order` receives each whole column
-  /// at once, and waits for the next while the engine reports progress. Any other load waits for
-  /// all.
+  /// at once, and stalls unless the next follows within its `stall_timeout`. Any other load waits
+  /// for all.
   [[nodiscard]] Offer create_offer(const Ticket& ticket, OfferCallbacks callbacks = {},
                                    std::optional<Duration> claim_timeout = std::nullopt,
                                    ColumnOrder column_order = {});

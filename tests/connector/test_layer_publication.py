@@ -1,5 +1,6 @@
 """Publication of a step's first layers while it computes the others."""
 
+import itertools
 from types import SimpleNamespace
 
 import pytest
@@ -8,7 +9,7 @@ from vllm.model_executor.layers.attention import Attention, MLAAttention
 
 from handoffs import assert_transferred, create_prompt, run_decode, run_prefill, run_until_empty
 from kvhandoff import _native
-from kvhandoff.vllm import _cache_groups, _layer_schedule
+from kvhandoff.vllm import _cache_groups, _layer_schedule, _prefill_worker
 from kvhandoff.vllm._layer_schedule import LayerPosition, LayerSchedule
 from kvhandoff.vllm._prefill_worker import PrefillWorker
 from synthetic_engine import LAYER_NAMES
@@ -157,3 +158,24 @@ def test_layer_that_runs_twice_fails_the_load_and_ends_early_publication(workers
         assert (wait_for_load(decode).failure is not None) == is_first
         wait_for_releases(prefill, part_count)
     assert all((layer[pages] == 2).all() for layer in destination_layers)
+
+
+def test_long_step_publishes_layers_only_shortly_before_its_end(start_engine, monkeypatch):
+    """A load that has its first layer would stall while the step computes the next."""
+    monkeypatch.setattr(_cache_groups, "find_early_layers", lambda _: set(LAYER_NAMES))
+    monkeypatch.setattr(_layer_schedule, "MIN_BATCH_BYTES", 1)
+    clock = itertools.count(step=60)
+    monkeypatch.setattr(_prefill_worker, "time", SimpleNamespace(monotonic=lambda: next(clock)))
+    end_layers, publish_layers = set(), _native.PagedSender.publish_layers
+
+    def record_layers(sender, part_id, host_indices, end_layer):
+        end_layers.add(end_layer)
+        publish_layers(sender, part_id, host_indices, end_layer)
+
+    monkeypatch.setattr(_native.PagedSender, "publish_layers", record_layers)
+    prefill = start_engine("kv_producer", staging_page_count=64)
+    decode = start_engine("kv_consumer", staging_page_count=64)
+    prompt = create_prompt(1000)
+    assert_transferred(run_decode(decode, prompt, run_prefill(prefill, prompt)))
+    assert end_layers == {_native.ALL_LAYERS}
+    run_until_empty(prefill, decode)

@@ -2,6 +2,7 @@
 
 import collections
 import logging
+import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -22,11 +23,22 @@ STAGED_SEND_THREAD_COUNT = 4
 STAGED_CHECKSUM_THREAD_COUNT = 4
 # Parts share a wait for their copies up to this size, so that sending overlaps the later copies.
 MAX_COPY_BYTES = 8 << 20
+# A load that has its first byte stalls unless the next follows within 1.7 s. So a step publishes
+# layers only when it is expected to end within this many seconds.
+MAX_PUBLICATION_LEAD = 0.75
 
 
 class PartBatch(NamedTuple):
     publication: Publication
     layers: LayerBatch
+    # Of its group.
+    layer_count: int
+    step_start_time: float
+
+    def is_due(self) -> bool:
+        """Call it when the device has computed the layers. A later batch includes a skipped one."""
+        remaining_ratio = self.layer_count / self.layers.end_layer - 1
+        return (time.monotonic() - self.step_start_time) * remaining_ratio <= MAX_PUBLICATION_LEAD
 
 
 class PrefillWorker:
@@ -50,6 +62,7 @@ class PrefillWorker:
         # The step's parts, each with its group.
         self._publications: list[tuple[Publication, int]] = []
         self._schedule = LayerSchedule(layer_counts)
+        self._step_start_time = 0.0
         self._publishes_layers = True
         self._progress_timeout = nodes.options.progress_timeout
         self._runs_dummy_steps = self._is_paused = False
@@ -63,6 +76,7 @@ class PrefillWorker:
         self._sender.get_source().set_pending_work(has_pending_work)
 
     def start_step(self, step: PrefillStep) -> None:
+        self._step_start_time = time.monotonic()
         self.set_pending_work(step.has_pending_work)
         if step.precedes_dummy_step != self._runs_dummy_steps:
             self._runs_dummy_steps = step.precedes_dummy_step
@@ -131,7 +145,12 @@ class PrefillWorker:
         if not group_batches:
             return
         batches = [
-            PartBatch(publication, group_batches[group_index])
+            PartBatch(
+                publication,
+                group_batches[group_index],
+                self._layer_counts[group_index],
+                self._step_start_time,
+            )
             for publication, group_index in self._publications
             if group_index in group_batches
         ]
@@ -149,14 +168,14 @@ class PrefillWorker:
 
     def _publish_batches(self, batches: list[PartBatch], wait_for_device: DeviceWait) -> None:
         self._report_device_progress(wait_for_device)
-        for publication, layers in batches:
+        for publication, layers, *_ in batches:
             if publication.ended_attempt and layers.end_layer == _native.ALL_LAYERS:
                 self._telemetry.record_event("prefill_end", publication.ended_attempt)
         while batches:
             copied_count = self._copy_batches(batches)
-            for publication, layers in batches[:copied_count]:
-                host_indices = publication.pages.host_indices
-                self._sender.publish_layers(publication.part_id, host_indices, layers.end_layer)
+            for batch in filter(PartBatch.is_due, batches[:copied_count]):
+                part_id, pages = batch.publication.part_id, batch.publication.pages
+                self._sender.publish_layers(part_id, pages.host_indices, batch.layers.end_layer)
             batches = batches[copied_count:]
 
     def _copy_batches(self, batches: list[PartBatch]) -> int:
@@ -164,7 +183,7 @@ class PrefillWorker:
         if self._pages.staging_page_count is None:
             return len(batches)
         copies, byte_count = [], 0
-        for publication, layers in batches:
+        for publication, layers, *_ in batches:
             ranges = self._sender.list_ranges(publication.part_id, *layers)
             copies.append(LayerCopy(list_runs(self._cache, publication.pages), ranges))
             if (byte_count := byte_count + copies[-1].count_bytes()) >= MAX_COPY_BYTES:

@@ -208,9 +208,7 @@ void ReceiveConnection::handle_pong(const proto::SourceMessage::Pong& pong) {
     auto& [read_id, read] = *entry++;
     if (read.has_backlog() || read.request.is_probe) continue;
     if (!pong.is_engine_stalled()) {
-      if (!read.requires_payload || read.request.destination.is_by_column()) {
-        read.stall_clock.record_progress(ping_time);
-      }
+      if (!read.requires_payload) read.stall_clock.record_progress(ping_time);
     } else if (options_.detects_stalls) {
       end_read(read_id, {.failure = FallbackReason::kStalled,
                          .is_evidence = true,

@@ -117,8 +117,7 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
     std::size_t checked_offset = 0;
     /// A pong said that the read has published bytes, and no chunk has followed yet.
     bool is_ready = false;
-    /// Until then, a pong that reports a working engine counts as progress. It always does for a
-    /// read by column without a backlog, because the engine computes between two columns.
+    /// Until then, a pong that reports a working engine counts as progress.
     bool requires_payload = false;
     std::size_t verified_column_count = 0;
     /// Set by `abandon_read_if_unresponsive`.

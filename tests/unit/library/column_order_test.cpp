@@ -102,14 +102,22 @@ TEST_F(Columns, PartOfAColumnIsNotSent) {
   EXPECT_EQ(consumer_.loader->get_progress(load.id).value().received_bytes, 0);
 }
 
-TEST_F(Columns, SlowColumnOfAWorkingEngineIsNoStall) {
+TEST_F(Columns, EachColumnRestartsTheStallTimeout) {
   const TestLoad& load = start_load(order_);
   rank_.report_progress_for(1min);
   for (std::size_t position = 0; position < kColumnCount; ++position) {
-    world_.run_for(5s);
+    world_.run_for(position == 0 ? 5s : 1500ms);
     publish_column(position);
   }
   expect_delivery(load);
+}
+
+TEST_F(Columns, ProgressOnOtherWorkDoesNotKeepALoadThatHasAColumn) {
+  const TestLoad& load = start_load(order_);
+  rank_.report_progress_for(1min);
+  publish_column(0);
+  EXPECT_LE(wait_for_load(load), 1900ms);
+  EXPECT_EQ(load.fallback_reason, FallbackReason::kStalled);
 }
 
 TEST_F(Columns, EngineThatHangsBetweenColumnsIsAStall) {

@@ -33,6 +33,7 @@ enum class FallbackReason {
   kDeadline,          ///< The caller abandoned the load to meet a deadline of its own.
   kFingerprintMismatch,  ///< The source's `fingerprint` differs from the loader's.
   kContentMismatch,      ///< The offer's `content_digest` differs from the expected one.
+  kConsumerStalled,      ///< The loader's own thread or device paused. The source may be healthy.
 };
 
 /// The name in snake case without the prefix, such as "pod_dead".
@@ -118,9 +119,6 @@ struct LoadResult {
   BlockList blocks;
   /// Explains `fallback_reason` for a log. May be empty.
   std::string detail{};
-  /// The load failed because the loader's own thread did not run for a while. The failure is then
-  /// no evidence against the source.
-  bool is_consumer_fault = false;
 };
 
 using LoadId = std::uint64_t;

@@ -12,7 +12,9 @@
 
 **Fix.** After a gap of 50 ms in its thread, a connection asks the kernel how many bytes wait and when the latest arrived
 (`SIOCINQ`, `TCP_INFO`). It dates those bytes by that time, and reads them before it judges a stall. A complete read's stall
-ends at its last byte. `LoadResult::is_consumer_fault` and the `detail` of `abandon` name the pause.
+ends at its last byte. A load that fails within the stall timeout after a pause has the new reason `consumer_stalled`. The gateway then
+blames no pod, host, link or request, and may use the same pod again. A flag beside the reason was tried first, but every
+engine, message and binding would have had to carry it. An older gateway reads the new reason as `cancelled`.
 
 **Not chosen.** Counting waiting bytes as progress at the time of the read would keep every load of a paused consumer, but a
 transfer could then outlast 2 s without a byte. So a load that is larger than the socket's buffer is still abandoned after a

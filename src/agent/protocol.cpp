@@ -44,7 +44,7 @@ FallbackCause decode_cause(std::uint32_t value) {
   if (value - kFirstSkipValue < kSkipNames.size()) {
     return static_cast<SkipReason>(value - kFirstSkipValue);
   }
-  return value <= static_cast<std::uint32_t>(FallbackReason::kContentMismatch)
+  return value <= static_cast<std::uint32_t>(FallbackReason::kConsumerStalled)
              ? static_cast<FallbackReason>(value)
              : FallbackReason::kCancelled;
 }

@@ -35,7 +35,8 @@ std::uint64_t get_validation_digest(const Dispatch& dispatch) {
 /// Whether `cause` counts against the prefill instance, so that another one may do better.
 bool is_source_failure(const FallbackCause& cause) {
   const auto* reason = std::get_if<FallbackReason>(&cause);
-  return reason != nullptr && *reason != FallbackReason::kNoLease;
+  return reason != nullptr && *reason != FallbackReason::kNoLease &&
+         *reason != FallbackReason::kConsumerStalled;
 }
 
 /// Whether the exit of the prefill instance's engine can give `cause`.
@@ -458,6 +459,9 @@ void Handoff::replace_prefill(const policy::Choice& choice) {
 }
 
 void Handoff::rescue_request(const FallbackCause& cause) {
+  if (cause == FallbackCause(FallbackReason::kConsumerStalled)) {
+    return start_rescue(cause, select_rescue_prefill(/*excludes_host=*/false));
+  }
   if (!is_source_failure(cause)) return switch_source(cause, std::nullopt);
   prefill_->dispatch.record_result(Outcome::kError);
   if (may_be_crash(cause)) count_possible_crash();
@@ -531,13 +535,13 @@ void Handoff::cancel_slow_history() {
   });
 }
 
-std::optional<policy::Choice> Handoff::select_rescue_prefill() const {
+std::optional<policy::Choice> Handoff::select_rescue_prefill(bool excludes_host) const {
   if (context_.is_baseline || rescue_count_ - move_count_ >= kMaxRescueCount) {
     return std::nullopt;
   }
   Placement placement = create_placement();
   placement.demand.is_urgent = true;
-  placement.excluded_hosts.push_back(prefill_->domain.host);
+  if (excludes_host) placement.excluded_hosts.push_back(prefill_->domain.host);
   const std::optional<policy::Choice> choice = placement.select_prefill();
   if (!choice || !local_choice_) return choice;
   return placement.select_route({get_local_choice(), choice}, /*has_request=*/true).prefill;

@@ -128,7 +128,8 @@ class Handoff {
   void rescue_if_slow();
   void cancel_slow_history();
   /// Returns nothing if local prefill is the best alternative to `prefill_`.
-  [[nodiscard]] std::optional<policy::Choice> select_rescue_prefill() const;
+  [[nodiscard]] std::optional<policy::Choice> select_rescue_prefill(
+      bool excludes_host = true) const;
   void switch_source(const agent::FallbackCause& cause,
                      const std::optional<policy::Choice>& choice);
   /// Replaces an assigned prefill with that of `choice`, or with local prefill.

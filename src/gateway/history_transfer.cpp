@@ -239,9 +239,13 @@ void HistoryTransfer::handle_load_end(const proto::Report::HistoryEnded& ended) 
   }
   state_ = ended.has_cause() ? State::kWithoutLoad : State::kLoaded;
   if (!ended.has_cause()) return;
-  // A load that the prefill engine declines, or the gateway cancels, says nothing of its source.
+  // A load that the prefill engine declines or stalls, or the gateway cancels, says nothing of its
+  // source.
   const auto* reason = std::get_if<FallbackReason>(&cause);
-  if (reason != nullptr && *reason != FallbackReason::kCancelled) hits_[source_] = 0;
+  if (reason != nullptr && *reason != FallbackReason::kCancelled &&
+      *reason != FallbackReason::kConsumerStalled) {
+    hits_[source_] = 0;
+  }
   Instance* source = third_ ? &third_->get_instance() : find_decode();
   if (reason != nullptr && is_verdict(*reason) && source != nullptr && source == source_) {
     source->get_output().set_reports_missing_lease(true);

@@ -42,7 +42,9 @@ Context::Context(Runtime& runtime, boost::asio::io_context& io_context, const Ve
       io_context_(io_context),
       on_event_(std::move(on_event)),
       port_(std::make_unique<Port>(open_port(verbs, options.rdma))),
-      setup_thread_(std::make_unique<SetupThread>()) {
+      setup_thread_(std::make_unique<SetupThread>()),
+      fence_thread_(std::make_unique<SetupThread>()) {
+  transport::set_cpu_affinity(fence_thread_->thread, options.cpu_affinity);
   transport::set_cpu_affinity(setup_thread_->thread, options.cpu_affinity);
 }
 
@@ -84,6 +86,10 @@ std::string Context::get_port_name() const {
 
 void Context::post_setup_task(Task task) {
   boost::asio::post(setup_thread_->tasks, std::move(task));
+}
+
+void Context::post_fence_task(Task task) {
+  boost::asio::post(fence_thread_->tasks, std::move(task));
 }
 
 }  // namespace rdma

@@ -22,11 +22,11 @@ struct Verbs;
 /// What the RDMA links of one event loop share. It outlives them.
 class Context {
  public:
-  /// Opens the port that `options.rdma` selects, and starts the setup thread. `on_event` does not
+  /// Opens the port that `options.rdma` selects, and starts its two threads. `on_event` does not
   /// throw. Throws std::exception if there is no such port.
   Context(Runtime& runtime, boost::asio::io_context& io_context, const Verbs& verbs,
           const EventLoopOptions& options, EventSink on_event);
-  /// Waits for the setup tasks, which may post to the runtime.
+  /// Waits for their tasks, which may post to the runtime.
   ~Context();
 
   // These four are thread-safe.
@@ -44,6 +44,8 @@ class Context {
   /// Tasks run in order on a thread of their own, because a device takes about a millisecond to
   /// create, connect or destroy a queue pair.
   void post_setup_task(Task task);
+  /// The same on another thread, so that a fence, for which loads wait, overtakes the setup tasks.
+  void post_fence_task(Task task);
   void emit_event(const Event& event) const { on_event_(event); }
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
   [[nodiscard]] boost::asio::io_context& get_io_context() const { return io_context_; }
@@ -62,6 +64,7 @@ class Context {
   PeerTable peers_;
   std::atomic<bool> has_reported_memory_ = false;
   const std::unique_ptr<SetupThread> setup_thread_;
+  const std::unique_ptr<SetupThread> fence_thread_;
 };
 
 /// Like the public `start_event_loop`, with another implementation of libibverbs.

@@ -58,6 +58,23 @@ Link::~Link() {
   context_.post_setup_task([queue_pair = queue_pair_] { queue_pair->reset(); });
 }
 
+bool Link::has_posted_buffers() const {
+  return poller_ && (*queue_pair_)->has_posted_buffers();
+}
+
+std::future<void> Link::start_fence(Task on_done) {
+  poller_.reset();
+  const auto end = std::make_shared<std::promise<void>>();
+  std::future<void> result = end->get_future();
+  context_.post_fence_task([&runtime = context_.get_runtime(), end, on_done = std::move(on_done),
+                            queue_pair = std::shared_ptr(std::move(*queue_pair_))] {
+    queue_pair->stop_access();
+    end->set_value();
+    runtime.post(on_done);
+  });
+  return result;
+}
+
 std::uint32_t Link::generate_sequence_number() {
   return net::generate_random<std::uint32_t>(context_.get_runtime());
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <memory>
 #include <span>
 #include <string>
@@ -25,7 +26,8 @@ inline constexpr std::size_t kMaxChunkCount = 4096;
 /// One end of the queue pair that carries a data connection's payload. Use it on the runtime's
 /// thread only; its slow verbs run on the context's setup thread.
 ///
-/// Destroying it is the fence: afterwards the device accesses none of the posted buffers.
+/// Destroying it is the fence: afterwards the device accesses none of the posted buffers. That can
+/// block for seconds, so a link that may have any goes to a `FenceQueue`.
 class Link {
  public:
   /// Each may destroy the link. None runs inside a call of the link, or after `on_failure`.
@@ -54,6 +56,11 @@ class Link {
                                 const Registration& registration);
   /// Whether `on_failure` has run or is about to.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  /// Whether the device may access a buffer.
+  [[nodiscard]] bool has_posted_buffers() const;
+  /// Moves the fence to the context's fence thread, which then makes the result ready and posts
+  /// `on_done`. Requires `has_posted_buffers`. Only the destructor may follow.
+  [[nodiscard]] std::future<void> start_fence(Task on_done);
 
  private:
   /// The event loop's wait for completions.

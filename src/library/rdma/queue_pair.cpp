@@ -219,7 +219,7 @@ void QueuePair::handle_completion(const ibv_wc& completion, Completions& complet
 }
 
 void QueuePair::stop_access() {
-  if (posted_sizes_.empty()) return;
+  if (!has_posted_buffers()) return;
   // The error state is no fence: a packet can still be in progress. See journal/rdma-transport.md.
   const int error_number = verbs_.destroy_qp(queue_pair_.release());
   // EIO means that the kernel has removed the device, which destroys its queue pairs. After any

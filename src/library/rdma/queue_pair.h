@@ -34,6 +34,7 @@ class QueuePair {
                                 const Registration& registration);
   /// Returns what has completed since the last call, and requests a notification of the next.
   [[nodiscard]] Completions poll_completions();
+  [[nodiscard]] bool has_posted_buffers() const { return !posted_sizes_.empty(); }
   /// When it returns, the device accesses no posted buffer. Only the destructor may follow.
   void stop_access();
 

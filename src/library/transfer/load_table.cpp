@@ -323,10 +323,7 @@ void LoadTable::handle_read_outcome(LoadId load_id, std::size_t stripe_index,
       report_failure(load.ticket.domain, stripe.address, *outcome.failure, outcome.detail,
                      stripe.rank);
     }
-    if (!load.failure) {
-      load.detail = outcome.detail;
-      load.is_consumer_fault = outcome.is_consumer_fault;
-    }
+    if (!load.failure) load.detail = outcome.detail;
     cancel_load(load_id, is_explained ? FallbackReason::kPodDead : *outcome.failure);
   } else {
     // The load as a whole has started, so a stripe whose rank is still queueing now counts as
@@ -401,8 +398,7 @@ void LoadTable::finish_load(LoadId load_id) {
   net::run_callback(runtime_, load.on_done,
                     LoadResult{.fallback_reason = load.failure,
                                .blocks = std::move(load.destination),
-                               .detail = std::move(load.detail),
-                               .is_consumer_fault = load.is_consumer_fault});
+                               .detail = std::move(load.detail)});
 }
 
 void LoadTable::update_reads(const Load& load, const ReadUpdate& update) {

@@ -54,7 +54,6 @@ class LoadTable {
     std::optional<FallbackReason> verdict;
     std::optional<FallbackReason> failure;
     std::string detail;
-    bool is_consumer_fault = false;
     TimePoint last_progress;
     Duration longest_stall{};
   };

@@ -47,8 +47,8 @@ std::string_view to_string(FallbackReason reason) {
                               "checksum_mismatch", "offer_unavailable",
                               "timeout",           "cancelled",
                               "deadline",          "fingerprint_mismatch",
-                              "content_mismatch"};
-  static_assert(kNames.size() == static_cast<std::size_t>(FallbackReason::kContentMismatch) + 1);
+                              "content_mismatch",  "consumer_stalled"};
+  static_assert(kNames.size() == static_cast<std::size_t>(FallbackReason::kConsumerStalled) + 1);
   return kNames.at(static_cast<std::size_t>(reason));
 }
 

@@ -38,7 +38,7 @@ bool OfferLifecycle::cancel() {
 }
 
 std::optional<SendState> OfferLifecycle::get_final_send_state() const {
-  return is_producing_ ? std::nullopt : send_state_;
+  return is_producing_ || (send_state_ && send_state_->awaits_fence) ? std::nullopt : send_state_;
 }
 
 }  // namespace kvhandoff::transfer

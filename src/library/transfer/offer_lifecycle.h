@@ -26,8 +26,10 @@ struct SendState {
   /// The stream may reference such bytes until it has revoked them.
   bool is_revocable = false;
   bool is_revoked = false;
-  /// The connection's RDMA link has carried bytes. It is fenced before the connection closes.
+  /// The connection's RDMA link has carried bytes.
   bool has_used_rdma = false;
+  /// The device may still read any of the blocks. The same state follows without this flag.
+  bool awaits_fence = false;
   bool is_connection_closed = false;
 };
 
@@ -46,7 +48,8 @@ class OfferLifecycle {
   void update_send_state(const SendState& state) { send_state_ = state; }
 
   [[nodiscard]] bool is_producing() const { return is_producing_; }
-  /// Nothing until the producer is done and the reader has stopped or can no longer come.
+  /// Nothing until the producer is done, the reader has stopped or can no longer come, and any
+  /// fence has ended.
   [[nodiscard]] std::optional<SendState> get_final_send_state() const;
 
  private:

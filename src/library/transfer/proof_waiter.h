@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "kvhandoff/runtime.h"
+#include "library/rdma/fence_queue.h"
 #include "library/transfer/offer_lifecycle.h"
 
 namespace kvhandoff::transfer {
@@ -14,7 +15,8 @@ namespace kvhandoff::transfer {
 /// release proof. It must not destroy the connection.
 using SendStateHandler = std::function<void(const SendState&)>;
 
-/// Keeps the streams of a source's closed connections until they have revoked their payload.
+/// Keeps the streams of a source's closed connections until they have revoked their payload, and
+/// the fences of its RDMA links.
 class ProofWaiter {
  public:
   struct Read {
@@ -27,6 +29,7 @@ class ProofWaiter {
   /// Reports the state of each of `reads` at once, and again when it yields a proof. The pending
   /// waits of `stream` are dropped.
   void add_stream(std::unique_ptr<Stream> stream, std::vector<Read> reads);
+  [[nodiscard]] rdma::FenceQueue& get_fences() { return fences_; }
 
  private:
   struct Entry {
@@ -42,6 +45,7 @@ class ProofWaiter {
 
   Runtime& runtime_;
   std::list<Entry> entries_;
+  rdma::FenceQueue fences_;
 };
 
 }  // namespace kvhandoff::transfer

@@ -10,9 +10,10 @@
 
 namespace kvhandoff::transfer {
 
-RdmaReceiver::RdmaReceiver(rdma::Context& context, net::Channel& channel, const Address& address,
-                           Duration progress_timeout, Callbacks callbacks)
+RdmaReceiver::RdmaReceiver(rdma::Context& context, rdma::FenceQueue& fences, net::Channel& channel,
+                           const Address& address, Duration progress_timeout, Callbacks callbacks)
     : context_(context),
+      fences_(fences),
       runtime_(context.get_runtime()),
       channel_(channel),
       address_(address),
@@ -65,7 +66,7 @@ void RdmaReceiver::send_offer(const proto::RdmaAddress& address) {
 }
 
 void RdmaReceiver::handle_message(const proto::RdmaMessage& message) {
-  if (state_ == State::kClosed || message.link_id() != link_id_) return;
+  if (!link_ || message.link_id() != link_id_) return;
   if (message.has_close()) {
     fail_link(is_ready() ? "link_error" : "setup_failed", "at the source: " + message.close());
   } else if (message.has_address() && state_ == State::kOffered) {
@@ -121,7 +122,7 @@ void RdmaReceiver::grant_credits() {
 }
 
 bool RdmaReceiver::end_first_chunk() {
-  if (credited_count_ == 0) return false;
+  if (credited_count_ == 0 || is_fencing()) return false;
   const std::size_t expected_bytes =
       chunks_.front().buffers.empty() ? 0 : chunks_.front().byte_count;
   const std::size_t arrived_bytes = std::min(completed_bytes_, expected_bytes);
@@ -138,24 +139,34 @@ bool RdmaReceiver::end_first_chunk() {
   return true;
 }
 
-void RdmaReceiver::end_read(std::uint64_t read_id) {
+rdma::FenceId RdmaReceiver::end_read(std::uint64_t read_id) {
   for (std::size_t index = 0; index < chunks_.size(); ++index) {
     Chunk& chunk = chunks_[index];
     if (chunk.read_id != read_id || chunk.buffers.empty()) continue;
     // Verbs cannot cancel one posted receive. After a failed post, a chunk without a credit can
     // have posted receives too.
-    if (index < credited_count_ || link_->has_failed()) return close_link();
+    if (is_fencing() || index < credited_count_ || link_->has_failed()) {
+      close_link();
+      return fence_id_;
+    }
     chunk.buffers.clear();
     advance_timer_->start({}, [this] { advance_chunks(); });
   }
+  return 0;
 }
 
 void RdmaReceiver::close_link() {
-  if (state_ == State::kClosed) return;
-  link_.reset();
-  if (std::exchange(state_, State::kClosed) == State::kReady) --peer_->link_count;
+  if (!link_) return;
+  if (std::exchange(state_, State::kFencing) == State::kReady) --peer_->link_count;
   setup_timer_->cancel();
   advance_timer_->cancel();
+  fence_id_ = fences_.start_fence(std::move(link_));
+  // The device could otherwise overwrite resent bytes after their verification.
+  fences_.run_after_fence(fence_id_, lifetime_.guard([this] { finish_close(); }));
+}
+
+void RdmaReceiver::finish_close() {
+  state_ = State::kClosed;
   chunks_.clear();
   credited_count_ = completed_bytes_ = reported_bytes_ = 0;
   callbacks_.on_close();
@@ -188,7 +199,7 @@ void RdmaReceiver::record_pong(TimePoint ping_time) {
 }
 
 bool RdmaReceiver::check_progress(Duration elapsed_time) {
-  if (chunks_.empty()) return false;
+  if (chunks_.empty() || is_fencing()) return false;
   time_without_progress_ += std::min(elapsed_time, runtime_.get_time() - last_progress_time_);
   if (!checks_since_pong_) return time_without_progress_ >= timeouts::kReadCheckInterval;
   // A source that has just resumed from a pause may answer before its payload arrives, so it gets

@@ -6,6 +6,7 @@
 
 #include "library/net/channel.h"
 #include "library/rdma/context.h"
+#include "library/rdma/fence_queue.h"
 #include "library/rdma/link.h"
 
 namespace kvhandoff::transfer {
@@ -37,8 +38,8 @@ class RdmaReceiver {
   };
 
   /// The link fails after `progress_timeout` without payload, if the source answers meanwhile.
-  RdmaReceiver(rdma::Context& context, net::Channel& channel, const Address& address,
-               Duration progress_timeout, Callbacks callbacks);
+  RdmaReceiver(rdma::Context& context, rdma::FenceQueue& fences, net::Channel& channel,
+               const Address& address, Duration progress_timeout, Callbacks callbacks);
   ~RdmaReceiver();
 
   /// Starts a negotiation, unless there is a link or the peer's backoff lasts.
@@ -52,10 +53,10 @@ class RdmaReceiver {
   [[nodiscard]] std::size_t get_chunk_count() const { return chunks_.size(); }
   /// Requires `is_ready`.
   void add_chunk(Chunk chunk);
-  /// When it returns, the device does not write to the read's destination.
-  void end_read(std::uint64_t read_id);
-  /// Fences the link. If it had incomplete chunks, the source sends them over TCP.
-  void close_link();
+  /// After the returned fence, the device does not write to the read's destination.
+  [[nodiscard]] rdma::FenceId end_read(std::uint64_t read_id);
+  /// Meanwhile no payload can arrive, which is no fault of the source.
+  [[nodiscard]] bool is_fencing() const { return state_ == State::kFencing; }
 
   /// Call it at intervals while the connection has reads. Returns whether a ping is needed to tell
   /// a failed link from a failed source.
@@ -64,7 +65,7 @@ class RdmaReceiver {
   void record_tcp_payload(std::size_t byte_count) { peer_->tcp_bytes += byte_count; }
 
  private:
-  enum class State { kClosed, kOpening, kOffered, kTesting, kReady };
+  enum class State { kClosed, kOpening, kOffered, kTesting, kReady, kFencing };
 
   [[nodiscard]] proto::ConsumerMessage create_message() const;
   void send_offer(const proto::RdmaAddress& address);
@@ -76,9 +77,13 @@ class RdmaReceiver {
   /// Returns false if there is no chunk, or the first is incomplete.
   bool end_first_chunk();
   void restart_progress_timeout();
+  /// Fences the link. If it had incomplete chunks, the source then sends them over TCP.
+  void close_link();
+  void finish_close();
   void fail_link(std::string_view reason, const std::string& detail);
 
   rdma::Context& context_;
+  rdma::FenceQueue& fences_;
   Runtime& runtime_;
   net::Channel& channel_;
   const Address address_;
@@ -105,6 +110,9 @@ class RdmaReceiver {
   const std::unique_ptr<Timer> setup_timer_;
   const std::unique_ptr<Timer> advance_timer_;
   std::unique_ptr<rdma::Link> link_;
+  /// That of the latest link.
+  rdma::FenceId fence_id_ = 0;
+  net::Lifetime lifetime_;
 };
 
 }  // namespace kvhandoff::transfer

@@ -3,8 +3,11 @@
 namespace kvhandoff::transfer {
 
 RdmaSender::RdmaSender(rdma::Context* context, net::Channel& channel,
-                       const proto::RdmaMessage& offer, Task on_release)
-    : channel_(channel), link_id_(offer.link_id()), on_release_(std::move(on_release)) {
+                       const proto::RdmaMessage& offer, Task on_release, FenceHandler on_fence)
+    : channel_(channel),
+      link_id_(offer.link_id()),
+      on_release_(std::move(on_release)),
+      on_fence_(std::move(on_fence)) {
   if (context == nullptr) {
     send_refusal("transport is tcp");
     return;
@@ -64,9 +67,13 @@ void RdmaSender::advance_chunks() {
   on_release_();
 }
 
-void RdmaSender::fail_link(const std::string& detail) {
-  link_.reset();
+void RdmaSender::end_link() {
+  on_fence_(std::move(link_));
   chunks_.clear();
+}
+
+void RdmaSender::fail_link(const std::string& detail) {
+  end_link();
   send_refusal(detail);
   on_release_();
 }

@@ -10,7 +10,7 @@
 namespace kvhandoff::transfer {
 
 /// The source's end of one RDMA link, from the consumer's offer until the consumer closes the link.
-/// It sends each announced chunk when its credit arrives. Destroying it fences the link.
+/// It sends each announced chunk when its credit arrives.
 /// proto/kvhandoff/transfer.proto describes the exchange.
 class RdmaSender {
  public:
@@ -23,10 +23,13 @@ class RdmaSender {
     bool is_skipped = false;
   };
 
+  using FenceHandler = std::function<void(std::unique_ptr<rdma::Link>)>;
+
   /// Answers `offer`, with a refusal if `context` is null. `on_release` runs when the result of
-  /// `is_in_use` may have changed, and does not destroy the sender.
+  /// `is_in_use` may have changed. `on_fence` takes the link when it ends, and then has to protect
+  /// the buffers itself. Neither destroys the sender.
   RdmaSender(rdma::Context* context, net::Channel& channel, const proto::RdmaMessage& offer,
-             Task on_release);
+             Task on_release, FenceHandler on_fence);
 
   [[nodiscard]] std::uint64_t get_link_id() const { return link_id_; }
   /// Whether the link accepts chunks.
@@ -40,7 +43,8 @@ class RdmaSender {
   [[nodiscard]] bool is_in_use(std::uint64_t payload_end) const {
     return !chunks_.empty() && chunks_.front().payload_end <= payload_end;
   }
-  /// Fences the link, and asks the consumer to close it.
+  void end_link();
+  /// Ends the link, and asks the consumer to close it.
   void fail_link(const std::string& detail);
 
  private:
@@ -51,6 +55,7 @@ class RdmaSender {
   net::Channel& channel_;
   const std::uint64_t link_id_;
   const Task on_release_;
+  const FenceHandler on_fence_;
   bool is_ready_ = false;
   /// The first `credited_count_` have a credit, and the first `posted_count_` are posted or
   /// skipped.

@@ -49,11 +49,13 @@ proto::ConsumerMessage create_read_message(ReadId read_id, const ReadRequest& re
 }  // namespace
 
 ReceiveConnection::ReceiveConnection(Runtime& runtime, const Address& address,
-                                     const ReceiveOptions& options, Task on_close)
+                                     const ReceiveOptions& options, rdma::FenceQueue& fences,
+                                     Task on_close)
     : MessageChannel(runtime, runtime.connect(address, Traffic::kData), net::Side::kClient,
                      options.secret),
       address_(address),
       options_(options),
+      fences_(fences),
       on_close_(std::move(on_close)),
       open_time_(runtime.get_time()),
       last_resume_time_(TimePoint::min()),
@@ -124,12 +126,19 @@ void ReceiveConnection::send_notice(const proto::ConsumerMessage& message) {
 void ReceiveConnection::end_read(ReadId read_id, ReadOutcome outcome) {
   const auto entry = reads_.extract(read_id);
   if (entry.empty()) return;
+  if (outcome.failure && !outcome.is_evidence && !entry.mapped().request.is_probe) {
+    if (std::optional<std::string> detail = find_own_fault(*outcome.failure)) {
+      outcome.failure = FallbackReason::kConsumerStalled;
+      outcome.detail = std::move(*detail);
+    }
+  }
+  rdma::FenceId fence_id = 0;
   if (outcome.failure) {
     proto::ConsumerMessage message;
     message.mutable_cancel()->set_read_id(read_id);
     queue(message);
     // The cancellation precedes the end of the link, so the source does not resend this read.
-    if (rdma_receiver_) rdma_receiver_->end_read(read_id);
+    if (rdma_receiver_) fence_id = rdma_receiver_->end_read(read_id);
     // The source needs the deferred acknowledgements to release the read's blocks.
     send_acknowledge(false);
   }
@@ -142,17 +151,21 @@ void ReceiveConnection::end_read(ReadId read_id, ReadOutcome outcome) {
   // Otherwise the next check would wake this thread only to do the same.
   if (reads_.empty() && !outcome.failure) start_idle_timer();
   outcome.stall_clock = read.stall_clock;
-  // During a pause, the full socket stops the source, which then withdraws the read or disconnects.
-  outcome.is_consumer_fault = !outcome.is_evidence &&
-                              (outcome.failure == FallbackReason::kStalled ||
-                               outcome.failure == FallbackReason::kOfferUnavailable ||
-                               outcome.failure == FallbackReason::kConnectionFailed) &&
-                              was_recently_paused(get_runtime().get_time());
-  if (outcome.is_consumer_fault && !read.request.is_probe) {
-    outcome.detail =
-        fmt::format("the consumer did not run for {} ms", net::to_milliseconds(last_pause_time_));
+  fences_.run_after_fence(fence_id, std::bind_front(read.request.on_done, std::move(outcome)));
+}
+
+std::optional<std::string> ReceiveConnection::find_own_fault(FallbackReason failure) const {
+  if (is_fencing() && (failure == FallbackReason::kStalled || failure == FallbackReason::kSlow)) {
+    return "the consumer's RDMA device was slow to destroy a queue pair";
   }
-  read.request.on_done(outcome);
+  // During a pause, the full socket stops the source, which then withdraws the read or disconnects.
+  if (was_recently_paused(get_runtime().get_time()) &&
+      (failure == FallbackReason::kStalled || failure == FallbackReason::kOfferUnavailable ||
+       failure == FallbackReason::kConnectionFailed)) {
+    return fmt::format("the consumer did not run for {} ms",
+                       net::to_milliseconds(last_pause_time_));
+  }
+  return std::nullopt;
 }
 
 void ReceiveConnection::handle_open() {
@@ -287,7 +300,7 @@ void ReceiveConnection::report_columns(Read& read) {
 
 void ReceiveConnection::create_rdma_receiver(rdma::Context& context) {
   rdma_receiver_.emplace(
-      context, *this, address_, options_.silence_timeout / 3,
+      context, fences_, *this, address_, options_.silence_timeout / 3,
       RdmaReceiver::Callbacks{
           .on_progress = std::bind_front(&ReceiveConnection::record_rdma_progress, this),
           .on_chunk = std::bind_front(&ReceiveConnection::verify_rdma_chunk, this),
@@ -427,8 +440,8 @@ void ReceiveConnection::check_progress() {
   }
   const bool has_backlog = backlog.read_count > 0;
   const LinkMonitor::Assessment link =
-      monitor_.assess(silence_timer_.get_observed_time(), input_silence, has_backlog,
-                      backlog.read_count < reads_.size());
+      monitor_.assess(silence_timer_.get_observed_time(), input_silence,
+                      has_backlog && !is_fencing(), backlog.read_count < reads_.size());
   bool needs_ping = link.needs_ping;
   if (rdma_receiver_) {
     needs_ping |= rdma_receiver_->check_progress(link.elapsed_time);
@@ -523,7 +536,6 @@ bool ReceiveConnection::is_stalled(const Read& read, TimePoint now) const {
 }
 
 void ReceiveConnection::handle_close(const net::CloseReason& reason) {
-  rdma_receiver_.reset();
   const TimePoint now = get_runtime().get_time();
   record_activity(now);
   // A healthy source disconnects a paused consumer. If the source has failed, the next load shows

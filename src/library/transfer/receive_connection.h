@@ -23,8 +23,6 @@ struct ReadOutcome {
   std::optional<FallbackReason> failure;
   /// Whether the failure says that the source's data path is broken.
   bool is_evidence = false;
-  /// As in `LoadResult`.
-  bool is_consumer_fault = false;
   std::string detail;
   StallClock stall_clock;
 };
@@ -49,7 +47,7 @@ class SharedProgress {
 /// One stripe of a load, or a probe.
 struct ReadRequest {
   OfferIdentity identity;
-  /// Valid until `on_done` runs or the connection is destroyed.
+  /// Valid until `on_done` runs or the receiver is destroyed.
   BlockStripe destination;
   std::optional<Duration> recompute_time;
   bool is_probe = false;
@@ -86,9 +84,10 @@ struct ReceiveOptions {
 /// verifies it there, and ends reads that make no progress.
 class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage> {
  public:
-  /// `on_close` runs after every read has ended, and may destroy the connection.
+  /// `on_close` runs after every read has ended, and may destroy the connection. The `on_done` of a
+  /// read may then still wait in `fences`.
   ReceiveConnection(Runtime& runtime, const Address& address, const ReceiveOptions& options,
-                    Task on_close);
+                    rdma::FenceQueue& fences, Task on_close);
 
   /// `read_id` exceeds every earlier one. The other functions ignore a read that has ended.
   void start_read(ReadId read_id, ReadRequest request);
@@ -165,6 +164,8 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   void verify_rdma_chunk(const RdmaReceiver::Chunk& chunk);
   void verify_payload(Read& read, std::size_t byte_count, TimePoint arrival_time);
   void end_read(ReadId read_id, ReadOutcome outcome);
+  /// Describes the condition of this consumer that explains `failure`, if there is one.
+  [[nodiscard]] std::optional<std::string> find_own_fault(FallbackReason failure) const;
   void send_acknowledge(bool requests_pong);
   void start_idle_timer();
   void check_progress();
@@ -176,10 +177,12 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   void sample_read(Read& read, const LinkMonitor::Assessment& link, const Backlog& backlog) const;
   [[nodiscard]] std::optional<FallbackReason> assess_read(const Read& read, TimePoint now,
                                                           Duration silence) const;
+  [[nodiscard]] bool is_fencing() const { return rdma_receiver_ && rdma_receiver_->is_fencing(); }
   [[nodiscard]] bool is_stalled(const Read& read, TimePoint now) const;
 
   Address address_;
   const ReceiveOptions& options_;
+  rdma::FenceQueue& fences_;
   Task on_close_;
   TimePoint open_time_;
   TimePoint last_ping_time_;

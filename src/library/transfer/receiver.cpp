@@ -6,7 +6,8 @@ ReceiveConnection& Receiver::get_connection(const Address& address) {
   std::unique_ptr<ReceiveConnection>& connection = connections_[address];
   if (!connection) {
     connection = std::make_unique<ReceiveConnection>(
-        runtime_, address, options_, std::bind_front(&Receiver::handle_close, this, address));
+        runtime_, address, options_, fences_,
+        std::bind_front(&Receiver::handle_close, this, address));
   }
   return *connection;
 }

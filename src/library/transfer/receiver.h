@@ -29,6 +29,7 @@ class Receiver {
 
   Runtime& runtime_;
   ReceiveOptions options_;
+  rdma::FenceQueue fences_;
   std::map<Address, std::unique_ptr<ReceiveConnection>> connections_;
   net::Lifetime lifetime_;
 };

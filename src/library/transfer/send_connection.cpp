@@ -114,10 +114,13 @@ void SendConnection::release_chunks() {
 
 void SendConnection::handle_rdma_message(const proto::RdmaMessage& message) {
   if (message.has_address() && !rdma_sender_) {
-    rdma_sender_.emplace(get_runtime().get_rdma_context(), *this, message, [this] {
-      release_chunks();
-      send_chunks();
-    });
+    rdma_sender_.emplace(
+        get_runtime().get_rdma_context(), *this, message,
+        [this] {
+          release_chunks();
+          send_chunks();
+        },
+        std::bind_front(&SendConnection::start_fence, this));
     return;
   }
   // The consumer also closes a link whose setup has failed before it could send the address.
@@ -128,9 +131,35 @@ void SendConnection::handle_rdma_message(const proto::RdmaMessage& message) {
   }
 }
 
-void SendConnection::close_rdma_link() {
+void SendConnection::start_fence(std::unique_ptr<rdma::Link> link) {
+  rdma::FenceQueue& fences = proof_waiter_.get_fences();
+  const rdma::FenceId fence_id = fences.start_fence(std::move(link));
+  if (!fences.is_pending(fence_id)) return;
+  // A resend only reads the blocks, so only the two calls that can free them wait.
+  for (auto& [read_id, send] : sends_) {
+    if (!send.state.has_used_rdma) continue;
+    send.on_progress = [&fences, fence_id, inner = send.on_progress](std::size_t byte_count) {
+      fences.run_after_fence(fence_id, std::bind_front(inner, byte_count));
+    };
+    send.on_state = [&fences, fence_id, inner = send.on_state](const SendState& state) {
+      if (fences.is_pending(fence_id)) {
+        SendState provisional_state = state;
+        provisional_state.awaits_fence = true;
+        inner(provisional_state);
+      }
+      fences.run_after_fence(fence_id, std::bind_front(inner, state));
+    };
+  }
+}
+
+void SendConnection::end_rdma_sender() {
+  if (rdma_sender_) rdma_sender_->end_link();
   rdma_sender_.reset();
   release_chunks();
+}
+
+void SendConnection::close_rdma_link() {
+  end_rdma_sender();
   // A chunk over TCP follows one of the link only after its acknowledgement, so the link's
   // unacknowledged chunks are the last ones.
   std::set<std::uint64_t> read_ids;
@@ -402,8 +431,7 @@ void SendConnection::handle_stream_release(std::unique_ptr<Stream> stream) {
 }
 
 void SendConnection::handle_close(const net::CloseReason& reason) {
-  rdma_sender_.reset();
-  release_chunks();
+  end_rdma_sender();
   std::vector<ProofWaiter::Read> reads;
   for (auto& [read_id, send] : std::exchange(sends_, {})) {
     send.state.is_connection_closed = true;

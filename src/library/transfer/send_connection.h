@@ -95,7 +95,10 @@ class SendConnection final : public net::MessageChannel<proto::ConsumerMessage> 
   void handle_rdma_message(const proto::RdmaMessage& message);
   /// Ends the chunks that the consumer has acknowledged and that the RDMA device no longer reads.
   void release_chunks();
-  /// Fences the link, and queues the bytes of its unacknowledged chunks again.
+  /// No block that the link has carried is freed until the device has stopped reading.
+  void start_fence(std::unique_ptr<rdma::Link> link);
+  void end_rdma_sender();
+  /// Ends the link, and queues the bytes of its unacknowledged chunks again.
   void close_rdma_link();
 
   void send_pong(std::uint64_t ping_time_us = 0);

@@ -89,6 +89,7 @@ class Source::Impl {
     while (!server_.get_connections().empty()) {
       server_.get_connections().begin()->second->shut_down();
     }
+    proof_waiter_.get_fences().wait_for_fences();
     offers_->shut_down();
   }
 

@@ -275,7 +275,8 @@ Coverage check_stall_bound(const Evidence& evidence, Findings& findings) {
                       blocked_ms, start->pod));
     }
     max_stall_ms = std::max(max_stall_ms, reported_ms);
-    if (blocked_ms > kInFlightMs || load.end->reason == "stalled" || load.end->reason == "silent") {
+    if (blocked_ms > kInFlightMs || load.end->reason == "stalled" || load.end->reason == "silent" ||
+        load.end->reason == "consumer_stalled") {
       ++stalled_count;
     }
   }

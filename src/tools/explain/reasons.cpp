@@ -19,6 +19,7 @@ const Descriptions& get_fallback_descriptions() {
       {"connection_failed", "the connection to the source was refused or reset"},
       {"silent", "the source sent nothing for silence_timeout_ms"},
       {"stalled", "the source answers, but its engine or its data path makes no progress"},
+      {"consumer_stalled", "the loading instance itself paused, so the source may be healthy"},
       {"slow", "the handoff lost time, and an alternative ends sooner"},
       {"checksum_mismatch", "a block differs from what the source published"},
       {"offer_unavailable", "the source withdrew the offer, or never made it"},

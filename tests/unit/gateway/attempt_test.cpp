@@ -139,6 +139,15 @@ TEST_F(Handoff, IsLocalIfThatIsFasterOrNoPodIsTheCause) {
   EXPECT_EQ(describe_assignment(), "local after silent");
 }
 
+TEST_F(Handoff, UsesTheSamePodAgainAfterAStallOfTheConsumer) {
+  start_fleet(1, 1);
+  start_handoff();
+  fail_load(FallbackReason::kConsumerStalled);
+  EXPECT_EQ(describe_assignment(), "handoff after consumer_stalled");
+  fail_load(FallbackReason::kStalled);
+  EXPECT_EQ(describe_assignment(), "local after stalled");
+}
+
 TEST_F(Handoff, IsCancelledWhenTheDecodeAgentFallsBackByItself) {
   start_fleet(2, 1);
   start_handoff();
@@ -241,7 +250,8 @@ TEST_F(Handoff, NoDeviceIsSlowUntilATypicalSpeedIsKnown) {
 
 TEST_F(Handoff, FallbackOfTheDecodeAgentCountsOnlyIfThePodIsItsCause) {
   start_fleet(3, 1);
-  for (const FallbackReason reason : {FallbackReason::kNoLease, FallbackReason::kDeadline}) {
+  for (const FallbackReason reason :
+       {FallbackReason::kNoLease, FallbackReason::kConsumerStalled, FallbackReason::kDeadline}) {
     const auto end_request = [&] {
       report_arrivals();
       fail_load(reason, /*is_local=*/true);

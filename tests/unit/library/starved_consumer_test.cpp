@@ -52,7 +52,7 @@ TEST_F(StarvedConsumer, CompletesALoadWhoseBytesArrivedInTime) {
 TEST_F(StarvedConsumer, AbandonsALoadWhoseBytesArrivedLate) {
   start_load(kLayout);
   publish_during_pause(kLayout.total_bytes, 2s);
-  EXPECT_EQ(result_.value().fallback_reason, FallbackReason::kStalled);
+  EXPECT_EQ(result_.value().fallback_reason, FallbackReason::kConsumerStalled);
 }
 
 TEST_F(StarvedConsumer, OldBytesDoNotRestartTheStallTimeout) {
@@ -62,14 +62,13 @@ TEST_F(StarvedConsumer, OldBytesDoNotRestartTheStallTimeout) {
   world_.run_for(1s);
   consumer_.process.resume();
   world_.run_for(750ms);
-  EXPECT_EQ(result_.value().fallback_reason, FallbackReason::kStalled);
+  EXPECT_EQ(result_.value().fallback_reason, FallbackReason::kConsumerStalled);
 }
 
 TEST_F(StarvedConsumer, ReportsAnAbandonAsItsOwnFault) {
   start_load(kLargeLayout);
   publish_during_pause(kLargeLayout.total_bytes, 0ms);
-  EXPECT_EQ(result_.value().fallback_reason, FallbackReason::kStalled);
-  EXPECT_TRUE(result_->is_consumer_fault);
+  EXPECT_EQ(result_.value().fallback_reason, FallbackReason::kConsumerStalled);
   EXPECT_THAT(result_->detail, testing::StartsWith("the consumer did not run for 30"));
   EXPECT_EQ(events_.count_events("suspect"), 0);
 }
@@ -79,7 +78,6 @@ TEST_F(StarvedConsumer, StallWithoutAPauseIsNotTheConsumersFault) {
   offer_->offer->publish(kBlockBytes);
   world_.run_for(2s);
   EXPECT_EQ(result_.value().fallback_reason, FallbackReason::kStalled);
-  EXPECT_FALSE(result_->is_consumer_fault);
 }
 
 TEST_F(StarvedConsumer, CompleteReadDoesNotStallWhileItsOutcomeWaits) {

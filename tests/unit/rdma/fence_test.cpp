@@ -129,6 +129,67 @@ INSTANTIATE_TEST_SUITE_P(, RdmaFence, testing::Bool(), [](const auto& parameter)
   return parameter.param ? "MutantViolatesIt" : "Product";
 });
 
+/// `ibv_destroy_qp` blocks until `resume_destruction`, as Soft-RoCE's can for seconds.
+class SlowFence : public RdmaFence {
+ protected:
+  SlowFence() {
+    destroy_queue_pair = verbs_.destroy_qp;
+    blocked_count = 0;
+    is_blocking = true;
+    verbs_.destroy_qp = [](ibv_qp* queue_pair) {
+      ++blocked_count;
+      is_blocking.wait(true);
+      return destroy_queue_pair(queue_pair);
+    };
+  }
+  ~SlowFence() override { resume_destruction(); }
+
+  static void resume_destruction() {
+    is_blocking = false;
+    is_blocking.notify_all();
+  }
+
+  static void expect_responsive_loop(Runtime& runtime) {
+    ASSERT_TRUE(wait_until([] { return blocked_count > 0; }));
+    const Signal has_run;
+    runtime.post(has_run.make_task());
+    EXPECT_TRUE(has_run.wait_for());
+  }
+
+  static inline decltype(Verbs::destroy_qp) destroy_queue_pair = nullptr;
+  static inline std::atomic<bool> is_blocking = false;
+  static inline std::atomic<int> blocked_count = 0;
+};
+
+TEST_P(SlowFence, DelaysOnlyTheEndOfTheCancelledLoad) {
+  start_connected_nodes();
+  Handoff handoff = start_blocked_handoff();
+  const RuntimePause pause(*source_runtime_);
+  loader_->cancel_load(handoff.load_id);
+  expect_responsive_loop(*loader_runtime_);
+  EXPECT_EQ(handoff.result.wait_for(kLateByteTime), std::future_status::timeout);
+  resume_destruction();
+  EXPECT_EQ(handoff.result.get().fallback_reason, FallbackReason::kCancelled);
+  expect_no_late_bytes('S');
+}
+
+TEST_P(SlowFence, DelaysOnlyTheReleaseOfTheSourcesBlocks) {
+  source_options_.consumer_timeout = mock_ ? 2s : 6s;
+  start_connected_nodes();
+  Handoff handoff = start_blocked_handoff();
+  const RuntimePause pause(*loader_runtime_);
+  expect_responsive_loop(*source_runtime_);
+  EXPECT_EQ(handoff.release.wait_for(kLateByteTime), std::future_status::timeout);
+  EXPECT_LE(source_pool_->get_free_block_count() + source_blocks_.size(),
+            source_pool_->get_block_count());
+  resume_destruction();
+  EXPECT_FALSE(handoff.release.get());
+  reuse_source_blocks();
+  expect_no_late_bytes('N');
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowFence, testing::Values(false));
+
 using RdmaReuse = RdmaFixture;
 using MockReuse = MockFixture;
 

@@ -136,6 +136,8 @@ inline constexpr Duration kConsumerListingTimeout = seconds(1);
 /// the tracker's time for each to 10% and 5%.
 inline constexpr Duration kBatchIntervalPerWatcher = std::chrono::microseconds(100);
 inline constexpr Duration kBackgroundSweepIntervalPerWatcher = std::chrono::microseconds(200);
+/// Between two batches of reports that differ only in their incarnations.
+inline constexpr Duration kIncarnationReportInterval = milliseconds(250);
 
 static_assert(kLeaseDuration < kPromisedBound);
 static_assert(3 * kConsumerRenewInterval < kLeaseDuration, "a lease outlasts two late renewals");
@@ -196,7 +198,7 @@ inline constexpr Duration kMaxHeartbeatSilence = milliseconds(1500);
 /// A rank is lost when it has neither sent a heartbeat nor passed a probe for this long, or for
 /// `TrackerOptions::heartbeat_timeout` if that is longer.
 inline constexpr Duration kRankLossTimeout = milliseconds(1500);
-/// How often an overdue rank gets a further liveness probe.
+/// The shortest time between two liveness probes of an overdue rank.
 inline constexpr Duration kLivenessProbeInterval = milliseconds(150);
 /// Between the probes of an overdue rank, or of a pod that is out of service.
 inline constexpr Duration kProbeRetryDelay = milliseconds(200);

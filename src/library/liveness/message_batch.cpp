@@ -67,15 +67,15 @@ void append_frames(std::span<const std::string_view> messages, bool may_compress
   }
 }
 
-std::vector<proto::TrackerMessage> decompress_batch(
-    const proto::TrackerMessage::CompressedBatch& batch) {
+void decompress_batch(const proto::TrackerMessage::CompressedBatch& batch,
+                      const std::function<void(const proto::TrackerMessage&)>& on_message) {
   if (batch.byte_count() > kMaxBatchBytes) {
     throw std::invalid_argument(fmt::format("a batch has byte_count {}; the limit is {}",
                                             batch.byte_count(), kMaxBatchBytes));
   }
   std::string input = batch.deflated_list();
   std::string output(batch.byte_count(), '\0');
-  const auto state = std::make_unique<inflate_state>();
+  const auto state = std::make_unique_for_overwrite<inflate_state>();
   isal_inflate_init(state.get());
   state->next_in = get_bytes(input);
   state->avail_in = input.size();
@@ -87,13 +87,13 @@ std::vector<proto::TrackerMessage> decompress_batch(
     throw std::invalid_argument(
         fmt::format("a batch is no deflated MessageList of {} bytes", batch.byte_count()));
   }
-  std::vector<proto::TrackerMessage> messages;
   for (const std::string& bytes : list.messages()) {
-    if (!messages.emplace_back().ParseFromString(bytes)) {
+    proto::TrackerMessage message;
+    if (!message.ParseFromString(bytes)) {
       throw std::invalid_argument("an entry of a batch is not a valid TrackerMessage");
     }
+    on_message(message);
   }
-  return messages;
 }
 
 }  // namespace kvhandoff::liveness

@@ -13,6 +13,7 @@
 #include "library/liveness/message_batch.h"
 #include "library/liveness/tracker_client.h"
 #include "library/net/callback.h"
+#include "library/net/random.h"
 #include "library/net/units.h"
 #include "library/timeouts.h"
 
@@ -21,6 +22,10 @@ namespace {
 
 /// So many advertisements of the largest size fit into one message.
 constexpr int kMaxConfirmationCount = 256;
+/// While a majority renews its leases, a consumer tries to reach a lost tracker at one in this many
+/// renewals, unless its view is smaller than the second value.
+constexpr std::size_t kReconnectPhaseCount = 4;
+constexpr std::size_t kMinDeferringPodCount = 32;
 
 Duration get_renew_interval(const proto::ClientMessage::Watch& watch) {
   if (watch.is_tracker()) return timeouts::kPeerRenewInterval;
@@ -118,17 +123,14 @@ class ViewClient::Client final : public TrackerClient {
   }
 
   void apply_reports(const proto::TrackerMessage& message) {
-    const auto apply_report = [&](proto::TrackerMessage entry) {
+    const auto apply_report = [&](const proto::TrackerMessage& entry) {
       if (!entry.has_pod_report()) throw std::invalid_argument("a batch entry is no pod report");
       // A pod with another list of trackers can register with the wrong group.
       if (!owner_.group_.has_member(entry.pod_report().pod())) return;
-      owner_.update_view(&FleetView::apply_report, tracker_index_,
-                         std::move(*entry.mutable_pod_report()));
+      owner_.update_view(&FleetView::apply_report, tracker_index_, entry.pod_report());
     };
     if (!message.has_batch()) return apply_report(message);
-    for (proto::TrackerMessage& entry : decompress_batch(message.batch())) {
-      apply_report(std::move(entry));
-    }
+    decompress_batch(message.batch(), apply_report);
   }
 
   void handle_lease(const proto::TrackerMessage::Lease& lease) {
@@ -206,7 +208,10 @@ FleetWatcher::Subscription ViewClient::subscribe(std::shared_ptr<const FleetCall
       subscriber.get(), [&runtime = runtime_, subscriber](void* /*pointer*/) {
         runtime.run_and_wait([&] { subscriber->is_active = false; });
       });
-  if (subscriber->callbacks->on_pod && !needs_statuses()) update_view(&FleetView::take_changes);
+  if (subscriber->callbacks->on_pod && !needs_statuses()) {
+    update_view(&FleetView::discard_statuses);
+    update_view(&FleetView::take_changes, /*follows_only_verdicts=*/false);
+  }
   subscribers_.push_back(subscriber);
   if (const auto& on_pod = subscriber->callbacks->on_pod) {
     for (const auto& [pod, status] : view_.get_statuses())
@@ -288,11 +293,25 @@ void ViewClient::update_confirmation(std::size_t tracker_index,
                              watch_.advertisement().service_address())});
 }
 
+// Each connection brings a snapshot of the fleet. If all watchers of a machine applied theirs at
+// once, a tracker's restart would delay their heartbeats to the other trackers.
+bool ViewClient::should_defer_reconnects() {
+  const std::size_t connected_count = std::ranges::count_if(clients_, &Client::is_connected);
+  if (watch_.is_router() || watch_.is_tracker() || view_.get_pod_count() < kMinDeferringPodCount ||
+      connected_count < get_majority(clients_.size())) {
+    return false;
+  }
+  if (!reconnect_phase_) reconnect_phase_ = net::generate_random<std::uint8_t>(runtime_);
+  return (renewal_count_ + *reconnect_phase_) % kReconnectPhaseCount != 0;
+}
+
 void ViewClient::poll_trackers() {
   // Every prefill rank watches every group, so their renewals are most of a tracker's load. While
   // all trackers answer, a majority renews the lease, and each tracker is omitted in turn.
   const bool rotates = is_background_watch(watch_) && clients_.size() >= 3;
+  const bool defers_reconnects = should_defer_reconnects();
   for (const auto& client : clients_) {
+    if (defers_reconnects && !client->has_connection()) continue;
     client->poll(timeouts::kLeaseDuration +
                  (rotates ? timeouts::kConsumerRenewInterval : Duration{}));
   }
@@ -325,10 +344,10 @@ void ViewClient::notify_subscribers(Callback FleetCallbacks::*callback,
 
 void ViewClient::publish_changes() {
   if (!update_view(&FleetView::update_leases, runtime_.get_time())) return;
-  if (!needs_statuses()) {
+  if (!needs_statuses() && !on_verdict_) {
     update_view(&FleetView::discard_statuses);
   } else {
-    for (const PodStatus& status : update_view(&FleetView::take_changes)) {
+    for (const PodStatus& status : update_view(&FleetView::take_changes, !needs_statuses())) {
       if (on_verdict_) publish_verdict(status);
       notify_subscribers(&FleetCallbacks::on_pod, status);
     }
@@ -343,9 +362,9 @@ void ViewClient::publish_verdict(const PodStatus& status) {
 }
 
 bool ViewClient::needs_statuses() const {
-  return on_verdict_ || std::ranges::any_of(subscribers_, [](const auto& subscriber) {
-           return subscriber->is_active && subscriber->callbacks->on_pod;
-         });
+  return std::ranges::any_of(subscribers_, [](const auto& subscriber) {
+    return subscriber->is_active && subscriber->callbacks->on_pod;
+  });
 }
 
 bool ViewClient::needs_backlogs() const {

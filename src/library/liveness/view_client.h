@@ -76,10 +76,11 @@ class ViewClient {
     return (view_.*update)(std::forward<Arguments>(arguments)...);
   }
 
+  [[nodiscard]] bool should_defer_reconnects();
   void poll_trackers();
   void publish_changes();
   void publish_verdict(const PodStatus& status);
-  /// Whether anything follows the status of every pod. Nothing does in a prefill rank.
+  /// Whether a subscriber follows the status of every pod. None does in a rank or a decode worker.
   [[nodiscard]] bool needs_statuses() const;
   [[nodiscard]] bool needs_backlogs() const;
   void publish_backlogs(const proto::TrackerMessage::Lease& lease);
@@ -111,6 +112,7 @@ class ViewClient {
   std::vector<std::shared_ptr<Subscriber>> subscribers_;
   std::vector<std::unique_ptr<Client>> clients_;
   std::size_t renewal_count_ = 0;
+  std::optional<std::size_t> reconnect_phase_;
   net::PeriodicTimer renew_timer_;
 };
 

@@ -54,6 +54,8 @@ class PersistentClient {
   }
 
   [[nodiscard]] bool is_connected() const { return connection_ && connection_->is_open(); }
+  /// Whether it is connected or connecting.
+  [[nodiscard]] bool has_connection() const { return connection_ != nullptr; }
   /// Whether the last attempt to connect was refused. A paused server still accepts connections.
   [[nodiscard]] bool is_refused() const { return is_refused_; }
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "kvhandoff/tracker.h"
-#include "library/timeouts.h"
 #include "library/tracker/pod_record.h"
 #include "library/transfer/receiver.h"
 
@@ -12,32 +12,30 @@ namespace kvhandoff::tracker {
 /// Finds out whether an overdue rank still runs, however slow its link is. Each probe has its own
 /// connection, so it waits for no retransmission of another, and it outlasts the probe timeout, so
 /// a long queue does not fail it. A failure is no evidence. See journal/silence-and-death.md.
+///
+/// A rank without an open probe always gets one, so none is lost for a probe that was never sent.
+/// Further ones only hedge against lost packets. They back off, and share a limit.
 class LivenessProber {
  public:
-  LivenessProber(Runtime& runtime, const TrackerOptions& options)
-      : runtime_(runtime),
-        receive_options_{.secret = options.secret, .silence_timeout = timeouts::kRankLossTimeout} {}
+  LivenessProber(Runtime& runtime, const TrackerOptions& options);
 
-  /// `on_passed` is posted, and does not run after the prober is destroyed.
-  void start_probe(const RankProcess& process, Task on_passed) {
-    if (receivers_.size() == kMaxOpenProbeCount) return;
-    const auto receiver = receivers_.emplace(receivers_.end(), runtime_, receive_options_);
-    receiver->start_probe(
-        /*read_id=*/1, process.data_address, transfer::kSmallProbeBytes,
-        [this, receiver, on_passed = std::move(on_passed)](const transfer::ReadOutcome& outcome) {
-          receivers_.erase(receiver);
-          if (!outcome.failure) on_passed();
-        },
-        process.process_id);
-  }
+  /// Call it at intervals while the rank is overdue. `on_passed` is posted, and does not run after
+  /// the prober is destroyed.
+  void request_probe(const RankProcess& process, Task on_passed);
 
  private:
-  /// Enough for every rank of a host with 8 pods of 8. It bounds the tracker's sockets.
-  static constexpr std::size_t kMaxOpenProbeCount = 512;
+  struct OpenProbes {
+    std::list<transfer::Receiver> receivers;
+    /// Since the start of the latest probe.
+    std::size_t request_count = 0;
+  };
 
   Runtime& runtime_;
   transfer::ReceiveOptions receive_options_;
-  std::list<transfer::Receiver> receivers_;
+  /// By data address and process id. No entry is empty.
+  std::map<std::pair<Address, std::uint64_t>, OpenProbes> probes_;
+  /// The probes beyond one for each rank.
+  std::size_t hedge_count_ = 0;
 };
 
 }  // namespace kvhandoff::tracker

@@ -200,7 +200,7 @@ void PodHealthTable::record_heartbeat(TimePoint now, SessionId session_id,
   if (rank.incarnation > pod.incarnation) {
     pod.incarnation = rank.incarnation;
     // Watchers ignore a lease grant whose incarnation they know to be dead.
-    if (pod.is_leased()) actions_.changed_pods.insert(pod.domain.pod);
+    if (pod.is_leased()) actions_.reincarnated_pods.insert(pod.domain.pod);
   }
   if (heartbeat.requests_reply()) instruct_rank(pod, rank);
   if (rank.is_draining || pod.state != PodReport::HEALTHY) {

@@ -45,6 +45,8 @@ struct TrackerActions {
   std::vector<RankProcess> port_checks;
   /// The pods whose report every watcher needs again.
   std::set<std::string> changed_pods;
+  /// The pods that keep their lease under a higher incarnation.
+  std::set<std::string> reincarnated_pods;
   /// The pods whose report only routers need again.
   std::set<std::string> signalled_pods;
   /// The reports that have just turned against a pod.

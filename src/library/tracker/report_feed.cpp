@@ -51,15 +51,14 @@ void ReportFeed::update_reports(std::span<const std::string> pod_names) {
       std::string message = update_report(pod->second, reports_[name]);
       if (!message.empty()) messages.push_back(std::move(message));
     } else if (reports_.erase(name) > 0) {
+      snapshot_.reset();
       proto::TrackerMessage message;
       message.mutable_pod_report()->set_pod(name);
       message.mutable_pod_report()->set_state(proto::PodReport::REMOVED);
       messages.push_back(message.SerializeAsString());
     }
   }
-  if (messages.empty()) return;
-  snapshot_.reset();
-  if (subscribers_.empty()) return;
+  if (messages.empty() || subscribers_.empty()) return;
   liveness::append_frames(std::vector<std::string_view>(messages.begin(), messages.end()),
                           format_.may_compress, log_);
   schedule_sweep();
@@ -74,7 +73,17 @@ bool ReportFeed::has_granted_lease(const std::string& pod_name) const {
   return entry != reports_.end() && entry->second.grants_lease;
 }
 
-std::string ReportFeed::update_report(const PodRecord& pod, Report& report) const {
+// After a tracker's restart, every pod joins that tracker, and has a new incarnation at the others.
+bool ReportFeed::is_irrelevant_to_leases(proto::TrackerMessage message, const Report& previous) {
+  proto::PodReport& report = *message.mutable_pod_report();
+  if (previous.ranks.empty()) {
+    return report.state() == proto::PodReport::JOINING && report.voted_through() == 0;
+  }
+  report.set_incarnation(previous.incarnation);
+  return previous.grants_lease && message.SerializeAsString() == previous.message;
+}
+
+std::string ReportFeed::update_report(const PodRecord& pod, Report& report) {
   proto::TrackerMessage message;
   proto::PodReport& pod_report = *message.mutable_pod_report();
   pod_report = pod.create_report(!format_.omits_signals);
@@ -86,10 +95,16 @@ std::string ReportFeed::update_report(const PodRecord& pod, Report& report) cons
   }
   std::string bytes = message.SerializeAsString();
   if (bytes == report.message) return {};
+  snapshot_.reset();
+  if (format_.is_background && is_irrelevant_to_leases(message, report)) {
+    report.message = std::move(bytes);
+    report.incarnation = pod.incarnation;
+    return {};
+  }
   proto::PodReport ranks;
   ranks.mutable_ranks()->Swap(pod_report.mutable_ranks());
-  const Report previous =
-      std::exchange(report, {std::move(bytes), ranks.SerializeAsString(), pod.is_leased()});
+  const Report previous = std::exchange(
+      report, {std::move(bytes), ranks.SerializeAsString(), pod.is_leased(), pod.incarnation});
   if (!format_.may_compress || report.ranks != previous.ranks) return report.message;
   pod_report.set_has_same_ranks(true);
   return message.SerializeAsString();

@@ -21,7 +21,8 @@ class ReportFeed {
 
   struct Format {
     /// For prefill ranks, which are many and have no first token at stake: the reports omit what a
-    /// `Loader` does not read, and sweeps take a bounded share of the tracker's time.
+    /// `Loader` does not read, the log omits changes that cannot affect a lease, and sweeps take a
+    /// bounded share of the tracker's time.
     bool is_background = false;
     /// False for routers, which also get the listings of consumers.
     bool omits_signals = false;
@@ -61,13 +62,16 @@ class ReportFeed {
   struct Report {
     /// A serialized `TrackerMessage`.
     std::string message;
-    /// A serialized `PodReport` with only the ranks.
+    /// A serialized `PodReport` with only the ranks. Empty while some subscribers lack the report.
     std::string ranks;
     bool grants_lease = false;
+    Incarnation incarnation = 0;
   };
 
-  /// Returns the message for the log. It is empty if `report` is current.
-  [[nodiscard]] std::string update_report(const PodRecord& pod, Report& report) const;
+  [[nodiscard]] static bool is_irrelevant_to_leases(proto::TrackerMessage message,
+                                                    const Report& previous);
+  /// Returns the message for the log. It is empty if the subscribers need none.
+  [[nodiscard]] std::string update_report(const PodRecord& pod, Report& report);
   [[nodiscard]] std::size_t get_log_end() const { return log_begin_ + log_.size(); }
   bool queue_changes(Subscriber& subscriber);
   /// Every subscriber below `first_id` has the log up to `sweep_offset`.
@@ -76,7 +80,7 @@ class ReportFeed {
   Runtime& runtime_;
   const Pods& pods_;
   Format format_;
-  /// The state at the end of the log.
+  /// The state at the end of the log, with the changes that the log omits.
   std::map<std::string, Report> reports_;
   /// The frames of `reports_`, until they change.
   std::optional<std::string> snapshot_;

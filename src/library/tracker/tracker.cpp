@@ -306,6 +306,7 @@ class Tracker::Impl {
     const tracker::TrackerActions actions = table_.take_actions();
     for (const proto::PodReport& vote : actions.votes) report_vote(vote);
     if (!actions.changed_pods.empty()) watchers_.publish_reports(actions.changed_pods);
+    for (const std::string& pod : actions.reincarnated_pods) watchers_.publish_incarnation(pod);
     if (!actions.signalled_pods.empty()) watchers_.publish_signals(actions.signalled_pods);
     const TimePoint ping_time = clock_.get_time(runtime_.get_time());
     if (actions.pings_watchers) watchers_.ping_watchers(ping_time);
@@ -326,7 +327,7 @@ class Tracker::Impl {
       });
     }
     for (const tracker::RankProcess& process : actions.liveness_probes) {
-      liveness_prober_.start_probe(process, [this, process, probe_time = get_observed_time()] {
+      liveness_prober_.request_probe(process, [this, process, probe_time = get_observed_time()] {
         table_.record_answer(get_observed_time(), process, probe_time);
       });
     }

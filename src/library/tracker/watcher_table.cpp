@@ -11,6 +11,7 @@ namespace {
 
 /// One answer is enough, but some watchers may have failed together with the ranks.
 constexpr std::size_t kMaxPingCount = 4;
+constexpr std::size_t kMaxIncarnationsPerInterval = 32;
 
 ReportFeed::Format get_format(const proto::ClientMessage::Watch& watch) {
   return {.is_background = liveness::is_background_watch(watch),
@@ -170,6 +171,23 @@ void WatcherTable::publish_reports(const std::set<std::string>& pod_names) {
   }
   for (auto& [format, feed] : feeds_) feed.update_reports(urgent_pods);
   if (!deferred_pods_.empty()) schedule_batch();
+}
+
+void WatcherTable::publish_incarnation(const std::string& pod_name) {
+  reincarnated_pods_.insert(pod_name);
+  if (!is_pacing_incarnations_) publish_next_incarnations();
+}
+
+void WatcherTable::publish_next_incarnations() {
+  std::set<std::string> pod_names;
+  while (!reincarnated_pods_.empty() && pod_names.size() < kMaxIncarnationsPerInterval) {
+    pod_names.insert(reincarnated_pods_.extract(reincarnated_pods_.begin()));
+  }
+  is_pacing_incarnations_ = !pod_names.empty();
+  if (!is_pacing_incarnations_) return;
+  publish_reports(pod_names);
+  incarnation_timer_->start(timeouts::kIncarnationReportInterval,
+                            [this] { publish_next_incarnations(); });
 }
 
 void WatcherTable::schedule_batch() {

@@ -40,6 +40,9 @@ class WatcherTable {
   /// Sends the present reports of `pod_names`. One that ends a lease or has a vote precedes every
   /// later lease. The others only add or keep a grant, so they may wait for a shared batch.
   void publish_reports(const std::set<std::string>& pod_names);
+  /// For a report that differs only in its incarnation. Another tracker's restart changes that of
+  /// every pod, so these reports have a bounded rate.
+  void publish_incarnation(const std::string& pod_name);
   /// Sends the present reports of `pod_names` to the routers.
   void publish_signals(const std::set<std::string>& pod_names);
   /// Asks the watchers that renewed last, other than trackers, to renew again.
@@ -67,6 +70,7 @@ class WatcherTable {
   [[nodiscard]] bool can_defer_report(const std::string& pod_name) const;
   void schedule_batch();
   void publish_batch();
+  void publish_next_incarnations();
   void set_listed(Watcher& consumer, bool is_listed);
   void record_confirmation(TimePoint now, net::ConnectionId router_id,
                            const proto::Consumer& consumer);
@@ -90,6 +94,9 @@ class WatcherTable {
   bool is_batch_scheduled_ = false;
   TimePoint next_batch_time_;
   std::unique_ptr<Timer> batch_timer_ = runtime_.create_timer();
+  std::set<std::string> reincarnated_pods_;
+  bool is_pacing_incarnations_ = false;
+  std::unique_ptr<Timer> incarnation_timer_ = runtime_.create_timer();
 };
 
 }  // namespace kvhandoff::tracker

@@ -48,6 +48,28 @@ class FleetViewTest : public ::testing::Test {
   FleetView view_{3};
 };
 
+TEST_F(FleetViewTest, FollowerOfVerdictsGetsNoOtherChange) {
+  const auto take_verdicts = [&](TimePoint now) {
+    view_.update_leases(now);
+    std::vector<Verdict> verdicts;
+    for (const PodStatus& status : view_.take_changes(/*follows_only_verdicts=*/true)) {
+      verdicts.push_back(status.verdict);
+    }
+    return verdicts;
+  };
+  for (const std::size_t index : {0, 1, 2}) apply_report(index, create_report(PodReport::HEALTHY));
+  EXPECT_EQ(take_verdicts(kStart), std::vector{Verdict::kHealthy});
+  for (const std::size_t index : {0, 1}) {
+    apply_report(index, create_report(PodReport::HEALTHY, 6), kStart + 1s);
+  }
+  EXPECT_TRUE(take_verdicts(kStart + kLeaseDuration).empty());
+  EXPECT_EQ(take_verdicts(kStart + 1s + kLeaseDuration), std::vector{Verdict::kUnknown});
+  for (const std::size_t index : {0, 1, 2})
+    view_.apply_report(index, create_report(PodReport::REMOVED));
+  EXPECT_EQ(take_verdicts(kStart + 1s + kLeaseDuration).size(), 1);
+  EXPECT_TRUE(view_.get_statuses().empty());
+}
+
 TEST_F(FleetViewTest, VerdictFollowsTheMajority) {
   struct Case {
     std::array<PodReport::State, 3> states;

@@ -80,6 +80,29 @@ TEST_F(ReportFeedTest, OldWatcherGetsWholeReportsAndANewOneAFractionOfTheBytes) 
   EXPECT_TRUE(new_watcher.messages.at(1).has_batch());
 }
 
+TEST_F(ReportFeedTest, RestartOfATrackerCostsAPrefillRankOneReportForEachPod) {
+  proto::ClientMessage::Watch watch;
+  watch.set_watches_decode_pods(true);
+  RawWatcher& survivors_watcher = start_watcher(watch);
+  world_.run_for(100ms);
+  survivors_watcher.messages.clear();
+  restart_tracker(1);
+  const RawWatcher& watcher = watchers_.emplace_back(process_, tracker_options_.trackers[1], watch);
+  world_.run_for(1s);
+
+  const auto count_reports = [](const RawWatcher& raw_watcher) {
+    return std::ranges::count_if(raw_watcher.messages, &TrackerMessage::has_pod_report);
+  };
+  EXPECT_EQ(count_reports(survivors_watcher), 0);
+  EXPECT_EQ(count_reports(watcher), kPodCount);
+
+  // A snapshot still has the new incarnations.
+  const RawWatcher& late_watcher = start_watcher(watch);
+  world_.run_for(100ms);
+  EXPECT_EQ(late_watcher.messages.at(1).pod_report().incarnation(),
+            ranks_[0].create_offer().ticket.stripes[0].incarnation);
+}
+
 TEST_F(ReportFeedTest, RouterGetsBacklogsUnlessItOmitsThem) {
   proto::ClientMessage::Watch watch;
   watch.set_is_router(true);
@@ -144,10 +167,10 @@ std::vector<std::string> decode_pod_names(std::string_view frames) {
     TrackerMessage message;
     EXPECT_TRUE(message.ParseFromString(std::string(frames.substr(8, byte_count))));
     frames.remove_prefix(8 + byte_count);
-    for (const TrackerMessage& entry :
-         message.has_batch() ? liveness::decompress_batch(message.batch()) : std::vector{message}) {
+    const auto add_name = [&](const TrackerMessage& entry) {
       names.push_back(entry.pod_report().pod());
-    }
+    };
+    message.has_batch() ? liveness::decompress_batch(message.batch(), add_name) : add_name(message);
   }
   return names;
 }
@@ -176,7 +199,8 @@ TEST(MessageBatch, RefusesAWrongSizeAndCorruptBytes) {
   liveness::append_frames(std::vector<std::string_view>{bytes}, /*may_compress=*/true, frames);
   ASSERT_TRUE(message.ParseFromString(frames.substr(8)));
   const auto expect_error = [](const TrackerMessage::CompressedBatch& batch) {
-    EXPECT_THROW(static_cast<void>(liveness::decompress_batch(batch)), std::invalid_argument);
+    EXPECT_THROW(liveness::decompress_batch(batch, [](const TrackerMessage& /*entry*/) {}),
+                 std::invalid_argument);
   };
   TrackerMessage::CompressedBatch batch = message.batch();
   for (const std::uint32_t byte_count :

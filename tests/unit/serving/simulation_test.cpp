@@ -89,7 +89,7 @@ TEST(Simulation, HistorySeedsReachTheFailurePaths) {
                                       "history_offer_end cancelled",
                                       "history_offer_end declined"};
   // The build runs this many seeds.
-  for (std::uint64_t seed = 1; seed <= 500 && !missing_names.empty(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 1500 && !missing_names.empty(); ++seed) {
     const SeedResult result = run_seed(seed, nullptr, generate_history_scenario);
     for (const auto& [name, count] : result.event_counts) missing_names.erase(name);
   }

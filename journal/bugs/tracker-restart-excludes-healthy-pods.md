@@ -20,7 +20,7 @@ watcher. Beyond 512 open probes, further ones were dropped, and their ranks were
 | Ranks get no report that cannot affect a lease | 2.4 to 3.7 | 23 to 45; 0 |
 | Ranks take turns to reconnect | 0.9 to 3.6 | 0 to 93; 0 to 1 |
 | Decode workers do too, and new incarnations are published at 128 a second (12 restarts) | 0.6 to 5.3 | 0 to 4; 0 |
-| A decode worker computes a status only when its verdict changes (9 restarts, three new seeds) | FINAL |
+| A decode worker computes a status only when its verdict changes (9 restarts, three new seeds) | 1.5 to 2.1 | 0; 0, and no vote |
 
 **Wrong guess.** Cheaper reports alone would suffice. The feedback has a threshold, and the burst has to stay below it. The last victims were
 decode workers, because the scheduler makes the process that has done the most work wait longest.
@@ -30,4 +30,4 @@ decode workers, because the scheduler makes the process that has done the most w
 **Tests.** `TrackerRestart.*`, `LivenessProbes.*`, `RestartOfATrackerCostsAPrefillRankOneReportForEachPod` and `FollowerOfVerdictsGetsNoOtherChange`.
 
 **Cost.** With 32 pods or more, a consumer reaches a restarted tracker up to 1.35 s later, and the tracker is ready that much later. It
-reconnects at its next renewal if it loses another one. DETECTION
+reconnects at its next renewal if it loses another one.

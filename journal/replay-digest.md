@@ -43,3 +43,13 @@ The format version is 2. Each release declines the other's records, because the 
 therefore moves only within its release, or ends on its draining instance. A greedy one can be repeated on the other release, unless it has media.
 The validation digest differs between the releases, so a new gateway selects the right ones. Upgrade gateways first: an old one counts each declined
 replay as an error of that instance, and tries only `max_failed_attempts` of them.
+
+One run with vLLM 0.33 had two decode instances of each release. One of each was killed, and all 8 moved streams went to the other instance of their
+release at the first try. When the last old instance was killed, its 6 greedy streams were repeated on a new one, and its 4 sampled ones ended with an
+error. No instance was degraded.
+
+## Checks with real instances
+
+`tests/vllm_fleet/test_replay.py` passed on 0.33. On the patched 0.36, 50 of 51 tests passed. In the other, two of 23 sampled streams with three choices
+were equal. Its bias ends a choice at the first token with a probability of 0.16, which gives two equal streams in about 0.5% of the runs. The failed
+run did not print them, so that cause is unconfirmed. Another 322 such streams were all distinct.

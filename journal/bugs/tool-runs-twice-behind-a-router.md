@@ -2,6 +2,9 @@
 
 **Found by** a language model in [an earlier test](../requests-with-side-effects.md#the-proxy). The manual only warned against `NO_PROXY`.
 
+With vllm-router 0.2.0, the `openai` client and SIGKILL during the call, the tool ran twice and the client got `completed`. It now runs once with the
+proxy (424), and not at all without it (400).
+
 **Cause.** If the decode instance crashes after a tool call, the router answers 502, and the client library retries on another instance.
 The crashed instance cannot influence that status.
 

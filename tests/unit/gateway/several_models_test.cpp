@@ -222,6 +222,17 @@ TEST_F(AbsentModel, IsRemovedAfterADrain) {
 
 using KnownIssueOfSeveralModels = SeveralModels;
 
+TEST_F(KnownIssueOfSeveralModels, ModelThatIsDownWhenTheGatewayStartsIsUnknown) {
+  for (const std::size_t index : {1, 3}) {
+    decoders_[index].stop_agent();
+    pods_[index].stop_agent();
+  }
+  start_fleet(0, 0);
+  request_model("b");
+  // The instances of "a" would answer 404.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decode_calls_.size(), 0), "decode_calls_");
+}
+
 TEST_F(KnownIssueOfSeveralModels, AdapterThatOnlyAResolverKnowsGetsThe404OfAnotherModel) {
   start_fleet(0, 0);
   request_model("unlisted-adapter");

@@ -20,6 +20,9 @@ class GroupedViewClient {
   [[nodiscard]] bool has_quorum(TimePoint now) const;
   [[nodiscard]] bool has_all_quorums(TimePoint now) const;
 
+  [[nodiscard]] const std::vector<std::unique_ptr<ViewClient>>& get_groups() const {
+    return groups_;
+  }
   /// The client of the group that has the pod or consumer called `name`. Thread-safe.
   [[nodiscard]] ViewClient& get_group(std::string_view name) const;
   /// The client that has this watcher's advertisement and registration.

@@ -119,14 +119,14 @@ void FingerprintRegistry::remove_node(Role role, const std::string& fingerprint)
 }
 
 std::optional<RegistrationError> FingerprintRegistry::find_conflict(
-    Role role, const std::string& fingerprint) const {
+    Role role, const std::string& fingerprint, const std::function<bool()>& has_rank) const {
   constexpr std::array kRoleNames{"prefill rank", "consumer", "router"};
   // Routers hand out all work, and consumers can serve without ranks. So a node is compared with
   // the first of these roles, other than its own, that has a node.
   for (const Role peer_role : {Role::kRouter, Role::kConsumer, Role::kRank}) {
     const auto peers = counts_.find(peer_role);
     if (peer_role == role || peers == counts_.end()) continue;
-    if (peers->second.contains(fingerprint)) break;
+    if (peers->second.contains(fingerprint) || (peer_role == Role::kRank && has_rank())) break;
     const char* role_name = kRoleNames.at(static_cast<std::size_t>(peer_role));
     return create_error(
         RegistrationError::FINGERPRINT,

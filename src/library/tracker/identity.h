@@ -1,6 +1,7 @@
 // The checks that decide whether a process may take the identity and addresses that it claims.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -39,8 +40,10 @@ class FingerprintRegistry {
 
   void add_node(Role role, const std::string& fingerprint) { ++counts_[role][fingerprint]; }
   void remove_node(Role role, const std::string& fingerprint);
+  /// A rank connects only to its own group of trackers, so `has_rank` is asked for those of the
+  /// others.
   [[nodiscard]] std::optional<proto::RegistrationError> find_conflict(
-      Role role, const std::string& fingerprint) const;
+      Role role, const std::string& fingerprint, const std::function<bool()>& has_rank) const;
 
  private:
   /// Has no empty entry on either level.

@@ -207,7 +207,8 @@ class Tracker::Impl {
 
     [[nodiscard]] std::optional<proto::RegistrationError> find_error() const {
       if (address_error_ || !role_) return address_error_;
-      return tracker_.fingerprints_.find_conflict(*role_, fingerprint_);
+      return tracker_.fingerprints_.find_conflict(
+          *role_, fingerprint_, [this] { return tracker_.has_rank_in_other_group(fingerprint_); });
     }
 
     void handle_close(const net::CloseReason& reason) override {
@@ -240,6 +241,18 @@ class Tracker::Impl {
     }
     busy_clock_.advance(now);
     return clock_.get_time(now);
+  }
+
+  [[nodiscard]] bool has_rank_in_other_group(const std::string& fingerprint) const {
+    const auto has_match = [&](const auto& entry) {
+      const PodStatus& pod = entry.second;
+      return pod.fingerprint == fingerprint && !pod.is_decode_pod &&
+             std::ranges::any_of(pod.ranks, &RankStatus::connected);
+    };
+    return std::ranges::any_of(peers_.get_groups(), [&](const auto& group) {
+      return group.get() != &group_ &&
+             std::ranges::any_of(group->get_view().get_statuses(), has_match);
+    });
   }
 
   /// Whether the fleet would keep its majority without one of the other trackers.

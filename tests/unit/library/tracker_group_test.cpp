@@ -1,6 +1,5 @@
 // Several groups of trackers, each of which watches a share of the fleet.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -103,7 +102,7 @@ TEST_F(TrackerGroups, RankOfAnyGroupMatchesAConsumer) {
   const Rank& rank = start_rank({.domain = {"host/0", pod}, .fingerprint = "second model"});
   world_.run_for(3s);
   ASSERT_TRUE(rank.source->is_registered());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(consumer.watcher->is_registered()), "is_registered");
+  EXPECT_TRUE(consumer.watcher->is_registered());
 }
 
 TEST_F(TrackerGroups, RollingRestartEndsNoLease) {

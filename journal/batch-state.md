@@ -81,6 +81,21 @@ worker that avoids the two defects of the CPU's rejection sampler by other means
 Its first runs found [the crash with `top_k`](bugs/top-k-with-speculation.md) and
 [lost prompt log probabilities](bugs/prompt-logprobs-of-a-later-sequence.md), and showed the budgets that replays lost.
 
+Each row is one run on 6 CPUs. A cut stream that docs/vllm.md lists as unmovable may end with an error. The other requests were cancelled.
+The last four rows changed the test's fleet or requests for that run only.
+
+| Fleet | Equal | Unmovable | Wrong |
+|---|---|---|---|
+| 0.33, without speculation | 767 | 16 | 0 |
+| 0.33, n-gram speculation | 759 | 34 | 0 |
+| 0.33, a draft model | 764 | 31 | 0 |
+| Patched 0.36 | 780 | 4 | 0 |
+| Patched 0.36, asynchronous scheduling | 783 | 5 | 0 |
+| 0.33, `kv_both` with 72 blocks | 787 | 7 | 0 |
+| 0.33, LFM2 | 790 | 16 | 0 |
+| 0.33, n-gram speculation, an old and a new instance in each role; greedy, no budgets or faults. All four pairs transferred | 270 | 0 | 0 |
+| 0.33 with the old connector; no seeds or cuts | 501 | 0 | 25 |
+
 It does not compare `reasoning_tokens`. vLLM's parser counts no token whose chunk has no text, such as a part of a character, so the count
 depends on which chunks the API server merged. It differed by one in both directions, in about 2% of the responses.
 

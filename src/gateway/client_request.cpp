@@ -226,14 +226,11 @@ void ClientRequest::update_attempts() {
   const std::optional<Alternative> required = find_required_alternative(status);
   std::optional<Route> route;
   if (required && !retry_time_ &&
-      (required != last_search_.first || get_time() >= last_search_.second)) {
-    status.alternative.reset();
-    if (try_acquire_turn()) {
-      last_search_ = {required, get_time() + timeouts::kPollInterval};
-      route = select_alternative(*required);
-      status.alternative = rate_route(route);
-    }
+      (required != last_search_.first || get_time() >= last_search_.second) && try_acquire_turn()) {
+    last_search_ = {required, get_time() + timeouts::kPollInterval};
+    route = select_alternative(*required);
   }
+  status.alternative = rate_route(route);
   const auto [kind, index] = select_action(status);
   if (index) {
     cancelled_delay_ = status.attempts[*index].output_delay;

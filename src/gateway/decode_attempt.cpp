@@ -10,6 +10,8 @@ using VerdictKind = ResponseVerdict::Kind;
 
 /// A handoff competes with a local prefill only if it ends this much sooner.
 constexpr Duration kMinHandoffGain = std::chrono::seconds(1);
+/// It does so only after this long, by when the trackers have judged the pod that has failed.
+constexpr Duration kMinLocalTime = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -122,7 +124,8 @@ void DecodeAttempt::handle_pending_report(const proto::Report& report) {
       return listener_.handle_first_token(*this, report.first_token());
     default:
       get_handoff().handle_decode_report(report);
-      if (prefill_health_ == AttemptHealth::kWorking && request_.body.is_transferable() &&
+      if (prefill_health_ == AttemptHealth::kWorking && local_time_ >= kMinLocalTime &&
+          request_.body.is_transferable() &&
           request_.placement.has_timely_handoff(
               get_instance(), from_microseconds(report.local_prefill_us()) - kMinHandoffGain)) {
         prefill_health_ = AttemptHealth::kBacklogged;
@@ -165,6 +168,7 @@ void DecodeAttempt::handle_tick(std::uint64_t tick_index, Duration min_silence) 
   if (handoff_) {
     poll_interval = timeouts::kPollInterval;
     get_handoff().check_prefill(is_due(tick_index, poll_interval));
+    count_time(local_time_, get_handoff().get_prefill_instance() == nullptr);
     count_time(unexplained_time_, report_kind_ == proto::Report::kRunning &&
                                       !get_handoff().awaits_prefill() &&
                                       get_instance().get_load().wait_us() == 0);

@@ -184,12 +184,14 @@ class DecodeAttempt {
   TimePoint first_token_time_ = TimePoint::max();
   /// When it took the token of the `RecoveryBudget` that it holds.
   TimePoint token_time_ = TimePoint::max();
-  /// The time without output or a change of state. It and the next three advance only at ticks.
+  /// The time without output or a change of state. It and the next four advance only at ticks.
   Duration silence_{};
   /// How long the agent has been reporting `absent`, without any output.
   Duration absent_time_{};
   /// How long the first token has been missing, although no prefill, load or queue precedes it.
   Duration unexplained_time_{};
+  /// How long it has had no remote prefill.
+  Duration local_time_{};
   /// The total time for which the attempt has been hung since its first token.
   Duration hung_time_{};
   /// What the agent's forecasts of its local prefill have shown, until the first token.

@@ -142,7 +142,7 @@ bool Placement::has_timely_handoff(const Instance& current, Duration timeout) co
   others.excluded_decode_ids.push_back(current.get_id());
   const std::optional<Route> route = others.select_any_route(/*is_transferable=*/true);
   return route && route->prefill && route->decode.has_room &&
-         is_decode_available(route->decode.instance_id) && estimate_time(*route) * 3 / 2 <= timeout;
+         is_decode_available(route->decode.instance_id) && estimate_time(*route) * 5 / 4 <= timeout;
 }
 
 bool Placement::is_decode_available(policy::InstanceId instance_id) const {

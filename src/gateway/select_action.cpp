@@ -103,7 +103,6 @@ Action select_action(const RequestStatus& status) {
                        : status.is_deadline_due) {
     return {kTimeOut};
   }
-  if (!status.alternative) return {kWait};
   const std::optional<Alternative> required = find_required_alternative(status);
   if (required && status.alternative >= required) return {kStart, find_replaced_attempt(status)};
   if (is_late_and_idle(status)) return {kTimeOut};

@@ -78,8 +78,7 @@ struct RequestStatus {
   bool is_exhausted = false;
   /// An attempt that has yet to start its prefill cannot give the client any output in time.
   bool is_start_too_late = false;
-  /// Nothing while the `RecoveryQueue` defers the search.
-  std::optional<Alternative> alternative = Alternative::kNone;
+  Alternative alternative = Alternative::kNone;
 };
 
 struct Action {

@@ -242,28 +242,44 @@ TEST_F(Prefill, OvertakenJobGetsAChunkBeforeItsLoadWouldStall) {
   EXPECT_THAT(agent_->get_prefill_order(9), ElementsAre(1, urgent_id));
 }
 
+// Each cached turn has under half the new tokens of the previous one. The engine keeps two steps
+// open. A job's first step publishes its cached prefix, which takes no time.
 TEST_F(Prefill, NestedOvertakingLeavesNoStartedJobWithoutPayloadForLong) {
-  struct Progress {
-    std::size_t end_token = 0;
-    TimePoint time;
+  constexpr std::size_t kCachedTokens = 1'000'000;
+  constexpr std::size_t kStepTokens = 450;
+  std::map<RequestId, std::size_t> end_tokens;
+  std::map<RequestId, TimePoint> payload_times;
+  std::deque<PrefillChunk> open_chunks;
+  std::size_t new_tokens = 1'000'000;
+  const auto add_turn = [&] {
+    new_tokens = new_tokens * 9 / 20;
+    add_job({.token_count = kCachedTokens + new_tokens, .cached_tokens = kCachedTokens});
   };
-  std::map<RequestId, Progress> started_jobs;
-  std::size_t token_count = 1'000'000;
+  add_turn();
   for (int step = 0; step < 40; ++step) {
-    if (step % 2 == 0 && token_count > 20'000) {
-      add_job({.token_count = token_count /= 2, .max_delay = 1h});
-      token_count -= 1000;
+    while (open_chunks.size() < 2) {
+      const RequestId id = agent_->get_prefill_order(1).at(0);
+      const std::size_t begin = end_tokens[id];
+      end_tokens[id] = begin == 0 ? kCachedTokens : begin + kStepTokens;
+      const PrefillChunk& chunk = open_chunks.emplace_back(PrefillChunk{id, begin, end_tokens[id]});
+      if (begin > 0) agent_->start_prefill_step({&chunk, 1});
     }
-    const RequestId id = agent_->get_prefill_order(1).at(0);
-    Progress& progress = started_jobs[id];
-    run_step({id, progress.end_token, progress.end_token + 450}, 450ms);
-    progress = {progress.end_token + 450, world_.get_time()};
-    poll_dispatch(id);
-    for (const auto& [other_id, other] : started_jobs) {
-      ASSERT_LE(world_.get_time() - other.time, 1500ms - 450ms) << "job " << other_id;
+    const PrefillChunk chunk = open_chunks.front();
+    open_chunks.pop_front();
+    if (chunk.begin_token == 0) {
+      agent_->record_cached_chunk(chunk.request_id);
+    } else {
+      if (new_tokens > 20'000) add_turn();
+      world_.run_for(kStepTokens * 1ms);
+      agent_->finish_prefill_step();
     }
+    for (const auto& [id, time] : payload_times) {
+      ASSERT_LE(world_.get_time() - time, 1500ms) << "job " << id;
+    }
+    payload_times[chunk.request_id] = world_.get_time();
+    poll_dispatch(chunk.request_id);
   }
-  EXPECT_GT(started_jobs.size(), 1);
+  EXPECT_GT(payload_times.size(), 1);
 }
 
 TEST_F(Prefill, CachedTurnsDelayAChunkLongerAndAreReported) {

@@ -440,6 +440,28 @@ TEST_F(LongResponse, StartsAgainForOnlyTheFirstOfManyShortPauses) {
   EXPECT_TRUE(finish_attempt(&decode_calls_.at(decode_calls_[0].is_open() ? 0 : 1)));
 }
 
+TEST_F(LongResponse, OutlastsManyShortPausesBeforeItsFirstToken) {
+  EngineCall& call = get_decode_call();
+  call.send_report(kArrived);
+  const auto set_others_paused = [&](bool is_paused) {
+    for (ScriptedInstance& instance : decoders_) {
+      instance.load.set_is_paused(is_paused && &instance != &call.instance);
+      instance.send_message();
+    }
+  };
+  set_others_paused(true);
+  for (int index = 0; index < 12; ++index) {
+    call.instance.answers_polls = false;
+    world_.run_for(500ms);
+    call.instance.answers_polls = true;
+    world_.run_for(100ms);
+  }
+  set_others_paused(false);
+  call.instance.process.kill();
+  run_healthy_instances(100ms);
+  EXPECT_TRUE(finish_healthy_attempt());
+}
+
 TEST_F(LongResponse, EndsIfEveryInstanceGoesSilentForLong) {
   constexpr std::size_t kMaxAttemptCount = 10;
   for (std::size_t count = 1; count <= kMaxAttemptCount; ++count) {

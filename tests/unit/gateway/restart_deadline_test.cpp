@@ -4,6 +4,21 @@
 namespace kvhandoff::gateway {
 namespace {
 
+using Deadline = FailoverFixture;
+
+TEST_F(Deadline, CountsFromTheFirstByteOfTheRequest) {
+  start_fleet(0, 1);
+  simulation::Network& network = world_.get_network();
+  network.set_link_conditions(network.get_node("client"), {.bytes_per_second = 10'000});
+  const TimePoint start_time = world_.get_time();
+  start_request({.token_count = 10'000, .headers = {{"X-Request-Timeout-Ms", "5000"}}});
+  ASSERT_TRUE(world_.run_until([this] { return !decode_calls_.empty(); }, 3s));
+  ASSERT_GT(world_.get_time() - start_time, 1500ms);
+  get_decode_call().send_report(kArrived);
+  ASSERT_TRUE(world_.run_until([this] { return get_status() != 0; }, 10s));
+  EXPECT_LT(world_.get_time() - start_time, 5200ms);
+}
+
 class RestartDeadline : public FailoverFixture {
  protected:
   /// Its 3 s of decode follow a prefix hit. Another decode instance needs 4 s for the prompt.

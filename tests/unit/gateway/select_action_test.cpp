@@ -148,8 +148,6 @@ TEST(SelectAction, LateStreamTakesAnAlternativeBeforeItsTimeout) {
                        .idle_time = 1s,
                        .alternative = kBusy};
   EXPECT_EQ(select_action(status), (Action{kStart, 1}));
-  status.alternative = std::nullopt;
-  EXPECT_EQ(select_action(status), Action{kWait});
   status.alternative = kNone;
   EXPECT_EQ(select_action(status), Action{kTimeOut});
 }

@@ -39,5 +39,21 @@ TEST_F(KnownIssueOfMoves, QueuedRequestStartsItsPrefillOnlyOnceItHasRoom) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(moved.get_max_token_gap(), 4s), "token_gap");
 }
 
+// A second attempt needs another decode worker. The pods drop their offers after 4 s.
+TEST_F(KnownIssueOfMoves, LocalBacklogOfAnOnlyWorkerDoesNotReturnToThePods) {
+  start_cluster(
+      {.pod_count = 4, .ranks_per_pod = 1, .rank_pool_blocks = 256, .worker_pool_blocks = 2048},
+      FaultExtent::kAnyNode);
+  for (int index = 0; index < 4; ++index) expect_completion(start_request(100));
+  std::vector<const Client*> clients(4);
+  for (const Client*& client : clients)
+    client = &start_request({.token_count = 8000, .timeout = 90s});
+  simulation_->run_for(400ms);
+  start_fault({.kind = FaultKind::kPause, .target = "gateway/0", .duration = 7s});
+  Duration total_time{};
+  for (const Client* client : clients) total_time += expect_completion(*client);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(total_time, 18s), "total_time");
+}
+
 }  // namespace
 }  // namespace kvhandoff::simulation

@@ -83,6 +83,37 @@ TEST_F(Recovery, HalfOfTheWorkersFailOverAlthoughTheyAreOnlySilent) {
   EXPECT_LT(wait_for_max_gap(clients), 1500ms);
 }
 
+// The remaining workers are full, so no second attempt returns its token.
+TEST_F(Recovery, StreamThatWaitsForTheBudgetEndsByItsDeadline) {
+  start_cluster({.pod_count = 4, .ranks_per_pod = 4, .worker_count = 10, .max_stream_count = 20},
+                FaultExtent::kAnyNode);
+  const Clients clients =
+      send_traffic({2s, 10ms, {.token_count = 10, .max_tokens = 200, .timeout = 14s}});
+  start_fault({.kind = FaultKind::kPause,
+               .target = "decode/0,decode/1,decode/2,decode/3,decode/4,decode/5,decode/6,decode/7",
+               .duration = 25s});
+  EXPECT_GT(wait_for_requests(clients).error_count, 100);
+  for (const Client* client : clients) {
+    if (client->get_state() == Client::State::kCompleted) continue;
+    EXPECT_LE(client->get_end_time() - client->get_start_time(), 14s) << client->get_request_id();
+  }
+}
+
+TEST_F(Recovery, LocalPrefillDoesNotReturnToThePodThatHasJustFailed) {
+  start_cluster({.pod_count = 1,
+                 .ranks_per_pod = 4,
+                 .worker_count = 2,
+                 .rank_pool_blocks = 256,
+                 .worker_pool_blocks = 256,
+                 .is_striped = true});
+  expect_completion(start_request(1000));
+  const Client& client = start_request(8000);
+  simulation_->run_for(200ms);
+  start_fault({.kind = FaultKind::kFreezeData, .target = "pod/0/rank/1", .duration = 10s});
+  expect_completion(client);
+  EXPECT_EQ(events_->count_events("hedge"), 0);
+}
+
 // The pods drop their offers after 4 s. Local prefill of all prompts would take over 25 s.
 TEST_F(Recovery, BacklogOfLocalPrefillsReturnsToThePodsAfterAPauseOfTheGateway) {
   start_cluster({.pod_count = 8,
@@ -98,6 +129,26 @@ TEST_F(Recovery, BacklogOfLocalPrefillsReturnsToThePodsAfterAPauseOfTheGateway) 
   EXPECT_EQ(result.error_count, 0);
   EXPECT_EQ(result.fallback_count, clients.size());
   EXPECT_LT(result.max_ttft, 18s);
+}
+
+// Two of the three prompts share a worker, whose reserve covers the loss of one host. Their second
+// attempts leave no time for a further fallback, so the worker declines them.
+TEST_F(Recovery, LongPromptsFinishInTimeAfterSeveralHostsFailAtOnce) {
+  start_cluster({.pod_count = 6,
+                 .ranks_per_pod = 1,
+                 .worker_count = 2,
+                 .rank_pool_blocks = 256,
+                 .worker_pool_blocks = 2048},
+                FaultExtent::kAnyNode);
+  for (int index = 0; index < 12; ++index) expect_completion(start_request(100));
+  const Clients clients = send_traffic({150ms, 50ms, {.token_count = 10'000, .timeout = 28s}});
+  simulation_->run_for(9s);
+  for (const LoggedEvent& start : events_->find_events("prefill_start")) {
+    if (start.time < clients.front()->get_start_time()) continue;
+    start_fault({.kind = FaultKind::kKill, .target = start.node, .duration = 20s});
+  }
+  EXPECT_EQ(wait_for_requests(clients).completed_count, 3);
+  EXPECT_EQ(events_->count_events("hedge", "backlogged"), 1);
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ that handshake, new exchanges avoid the old connection. That one is closed if it
 **Cost.** Up to five pings a second on a connection that has only responses which are not streamed. Four losses of one packet in a row can close a working connection.
 
 **Open.** An HTTP/1.1 stream has no ping. It moves to another instance after 1.5 s, but with a single instance it still fails after 60 s.
+`KnownIssueOfLostFlows.*` shows that.
 
 **Test.** `LostFlow.*`, and `Multiplexed.LostFlow*`, `IdleOrPausedServerKeepsItsExchanges` and `FlowThatRetransmitsLate*`.
 The tester's streams all complete with 1, 2 and 4 workers, and the cancelled attempt ends 0.5 s after its move.

@@ -19,5 +19,6 @@ repeated prompt is also the gateway's proof that the engine continues from the c
 1.6 GiB of such bodies at 5 bytes a token. An accepted request may exceed it during a move; new ones are then refused.
 
 **Test.** `RequestMemory.ResumedStreamReplacesItsPromptWithOneSharedText`.
-With paced moves, and before the formatted prompt was freed, the tester's roll peaked at 3.6 GiB for 1,137 MiB of bodies, with a longest
-gap of 0.6 s. After the loss of half of the workers the longest gap was 1.3 s, and no lease was lost.
+`EngineRequests.TokenIdsOfAStreamCountAgainstTheLimitAndAMoveAddsNothing` tests the limit. Together with paced moves, the tester's roll under
+1,400 MiB of bodies raises the peak RSS from 2,707 to 3,059 MiB, with a longest gap of 0.9 s. After the loss of half of the workers the longest
+gap was 1.3 s, and no lease was lost. Each is one run.

@@ -1,4 +1,6 @@
 // The network drops the packets of established API connections. All other connections work.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/world/connection.h"
 #include "unit/serving/cluster_fixture.h"
 
@@ -61,6 +63,19 @@ TEST_F(LostFlow, CancellationReachesAMultiplexedEngineThroughItsAgent) {
 
 TEST_F(LostFlow, CancellationReachesAnHttpEngineThroughItsAgent) {
   expect_prompt_cancellation(ApiProtocol::kHttp);
+}
+
+using KnownIssueOfLostFlows = LostFlow;
+
+// HTTP/1.1 has no ping, and a second attempt needs another instance.
+TEST_F(KnownIssueOfLostFlows, HttpStreamDoesNotContinueOnTheOnlyWorker) {
+  start_cluster({.api_protocol = ApiProtocol::kHttp}, FaultExtent::kAnyNode);
+  Client& client = start_request(100, 100);
+  ASSERT_TRUE(simulation_->run_until([&] { return client.has_output(); }, 2s));
+  lose_api_flows();
+  simulation_->run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client.has_ended()), "has_ended");
+  client.disconnect();
 }
 
 }  // namespace

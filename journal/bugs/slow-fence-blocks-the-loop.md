@@ -13,6 +13,9 @@ ends as `consumer_stalled`. Destroying a `Source` or `Loader` still waits for th
 
 The setup thread was not used: a burst of new links would delay every cancellation.
 
+On Soft-RoCE, the source's loop then blocked for at most 0.02 s, with no fallback or verdict, and the other source's load ended after 1.0 s,
+which was its silence timeout (3 trials each).
+
 **Tests.** `SlowFence.*` block the verb. `RdmaFence.*` are unchanged, and still catch a missing fence.
 
 **Cost.** One more thread for each loop with RDMA. Fences run in order, so a slow one delays later ones. A load with posted

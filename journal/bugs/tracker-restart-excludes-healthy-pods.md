@@ -22,6 +22,17 @@ watcher. Beyond 512 open probes, further ones were dropped, and their ranks were
 | Decode workers do too, and new incarnations are published at 128 a second (12 restarts) | 0.6 to 5.3 | 0 to 4; 0 |
 | A decode worker computes a status only when its verdict changes (9 restarts, three new seeds) | 1.5 to 2.1 | 0; 0, and no vote |
 
+With those three seeds, the old programs quarantined 196 to 356 of the 356 pods in each restart, and declared 18 to 251 dead. The large run was not repeated.
+
+Real faults are detected as fast as before. These are three alternating runs with 128 pods and 30 decode workers, with times in milliseconds:
+
+| | Before | After |
+|---|---|---|
+| A killed pod is dead | 6 to 17 | 7 to 12 |
+| A paused pod is quarantined; dead | 436 to 559; 1,383 to 1,499 | 422 to 522; 1,367 to 1,472 |
+| The last of 32 pods that pause at once is quarantined; dead | 525 to 538; 1,474 to 1,492 | 520 to 541; 1,473 to 1,489 |
+| The probe connections for those 32 | 1,925 to 1,939 | 1,164 to 1,170 |
+
 **Wrong guess.** Cheaper reports alone would suffice. The feedback has a threshold, and the burst has to stay below it. The last victims were
 decode workers, because the scheduler makes the process that has done the most work wait longest.
 

@@ -172,6 +172,8 @@ void bind_decode_agent(py::module_& module) {
       .def_readwrite("min_output_tokens", &DecodeArrival::min_output_tokens)
       .def_readwrite("replayed_tokens", &DecodeArrival::replayed_tokens)
       .def_readwrite("required_memory", &DecodeArrival::required_memory)
+      .def_readwrite("sibling_count", &DecodeArrival::sibling_count)
+      .def_readwrite("sibling_cache_tokens", &DecodeArrival::sibling_cache_tokens)
       .def_readwrite("adapter", &DecodeArrival::adapter)
       .def_readwrite("extra_work", &DecodeArrival::extra_work)
       .def_readwrite("generation_report", &DecodeArrival::generation_report);
@@ -198,7 +200,8 @@ void bind_decode_agent(py::module_& module) {
       .def("record_first_token", &DecodeAgent::record_first_token, py::arg("request_id"),
            py::arg("stored_tokens") = 0)
       .def("record_layer", &DecodeAgent::record_layer)
-      .def("record_decode_step", &DecodeAgent::record_decode_step);
+      .def("record_decode_step", &DecodeAgent::record_decode_step)
+      .def("record_empty_step", &DecodeAgent::record_empty_step);
 }
 
 }  // namespace

@@ -55,6 +55,10 @@ bool DecodeAgent::needs_speed_sample() const {
   return net::call_on(runtime_, [&] { return get_core(core_).needs_speed_sample(); });
 }
 
+void DecodeAgent::record_empty_step() {
+  get_core(core_).run_or_post([this] { get_core(core_).record_empty_step(); });
+}
+
 bool DecodeAgent::is_stalled() const {
   return net::call_on(runtime_, [&] { return get_core(core_).is_stalled(); });
 }

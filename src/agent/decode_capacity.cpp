@@ -27,6 +27,17 @@ void DecodeCapacity::release_memory(Claim& claim) {
   unallocated_memory_.staging_bytes -= memory.staging_bytes;
 }
 
+void DecodeCapacity::reduce_claim(Claim& claim, Memory memory, std::size_t stream_count) {
+  const auto reduce = [](std::size_t& claimed, std::size_t& total, std::size_t amount) {
+    total -= std::min(claimed, amount);
+    claimed -= std::min(claimed, amount);
+  };
+  Memory& claimed = claim.unallocated_memory;
+  reduce(claimed.cache_tokens, unallocated_memory_.cache_tokens, memory.cache_tokens);
+  reduce(claimed.staging_bytes, unallocated_memory_.staging_bytes, memory.staging_bytes);
+  reduce(claim.stream_count, stream_count_, stream_count);
+}
+
 void DecodeCapacity::release_claim(Claim& claim) {
   release_memory(claim);
   stream_count_ -= claim.stream_count;

@@ -35,6 +35,8 @@ class DecodeCapacity {
                                 const std::string& adapter = {});
   /// Call it when the engine has allocated the memory of `claim`, or will not need it.
   void release_memory(Claim& claim);
+  /// Releases as much of `memory` and `stream_count` as `claim` has.
+  void reduce_claim(Claim& claim, Memory memory, std::size_t stream_count);
   /// Empties `claim`.
   void release_claim(Claim& claim);
   void set_free_memory(Memory free_memory);

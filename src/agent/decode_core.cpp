@@ -27,6 +27,11 @@ TimePoint estimate_queue_end(TimePoint assignment_time, const proto::Assignment:
   return assignment_time + wait - (net::from_microseconds(handoff.remaining_us()) - wait);
 }
 
+Memory sum_dispatch_memory(const DecodeArrival& arrival) {
+  return {arrival.required_memory.cache_tokens + arrival.sibling_cache_tokens,
+          arrival.required_memory.staging_bytes};
+}
+
 }  // namespace
 
 DecodeCore::DecodeCore(Runtime& runtime, DecodeAgentOptions options)
@@ -61,8 +66,7 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
                                    : std::nullopt;
   const bool is_repeated = first_id.has_value();
   const std::size_t slot_count = count_stream_slots(arrival);
-  std::optional<std::string_view> shortage =
-      capacity_.find_shortage(arrival.required_memory, slot_count, arrival.adapter);
+  std::optional<std::string_view> shortage = is_repeated ? std::nullopt : find_shortage(arrival);
   if (has_queued_new_request()) {
     // It gives way to an accepted request, and keeps the other new ones out.
     if (!dispatch.is_accepted()) {
@@ -107,9 +111,10 @@ RequestId DecodeCore::add_request(const DecodeArrival& arrival) {
     start_later_turn(request, *previous_turn);
   } else if (is_repeated && requests_.at(*first_id).state == State::kQueued) {
     enqueue_request(request, {request_id, arrival, dispatch, /*is_repeated=*/true}, {});
-  } else if (dispatch.connection_id() == 0 ||
-             (is_repeated && requests_.at(*first_id).state != State::kAborted)) {
+  } else if (dispatch.connection_id() == 0) {
     start_without_gateway(request, std::move(handoff));
+  } else if (is_repeated && requests_.at(*first_id).state != State::kAborted) {
+    start_sibling(request, arrival, std::move(handoff));
   } else if (origin.connection == nullptr || is_repeated) {
     cancel_request(request_id);
   } else if (!shortage) {
@@ -128,6 +133,23 @@ std::size_t DecodeCore::count_stream_slots(const DecodeArrival& arrival) const {
                                1);
 }
 
+std::optional<std::string_view> DecodeCore::find_shortage(const DecodeArrival& arrival) const {
+  const std::size_t slot_count = std::min(count_stream_slots(arrival) + arrival.sibling_count,
+                                          std::max(capacity_.get_max_stream_count(), 1UL));
+  return capacity_.find_shortage(sum_dispatch_memory(arrival), slot_count, arrival.adapter);
+}
+
+// The claim of `request` replaces its part of the first sequence's `sibling_claim`.
+void DecodeCore::start_sibling(Request& request, const DecodeArrival& arrival,
+                               std::optional<Handoff> handoff) {
+  const Origin& origin = request.origin;
+  DecodeCapacity::Claim& claim =
+      requests_.at(*origin.connection->find_request(origin.dispatch_id)).sibling_claim;
+  capacity_.reduce_claim(claim, arrival.required_memory, 1);
+  if (claim.stream_count == 0) capacity_.release_memory(claim);
+  start_without_gateway(request, std::move(handoff));
+}
+
 // Smaller requests would otherwise take all memory that becomes free, at each retry of this one.
 bool DecodeCore::may_wait_for_room(const DecodeArrival& arrival,
                                    const proto::Dispatch& dispatch) const {
@@ -144,7 +166,7 @@ bool DecodeCore::may_wait_for_room(const DecodeArrival& arrival,
                            : step_meter_.estimate_time(now, step_count),
                        request.prompt_tokens + request.claimed_output_tokens});
   }
-  return capacity_.should_wait(arrival.required_memory.cache_tokens, holders,
+  return capacity_.should_wait(sum_dispatch_memory(arrival).cache_tokens, holders,
                                net::from_microseconds(dispatch.max_room_wait_us()));
 }
 
@@ -164,7 +186,14 @@ void DecodeCore::enqueue_request(Request& request, QueueEntry entry, std::string
       .mutable_queued()
       ->set_required_tokens(entry.arrival.required_memory.cache_tokens);
   emit_event("enqueue", request, reason);
-  queue_.push_back(std::move(entry));
+  // The sequences of a dispatch stay adjacent, so they leave the queue together.
+  const auto last_sibling = std::find_if(queue_.rbegin(), queue_.rend(), [&](const auto& other) {
+    const Origin& origin = requests_.at(other.request_id).origin;
+    return origin.connection == request.origin.connection &&
+           origin.dispatch_id == request.origin.dispatch_id;
+  });
+  queue_.insert(last_sibling != queue_.rend() ? last_sibling.base() : queue_.end(),
+                std::move(entry));
 }
 
 void DecodeCore::release_queued_requests() {
@@ -178,20 +207,20 @@ void DecodeCore::release_queued_requests() {
   for (; !queue_.empty(); queue_.pop_front()) {
     const auto& [request_id, arrival, dispatch, is_repeated] = queue_.front();
     const std::size_t slot_count = count_stream_slots(arrival);
-    if (!is_repeated &&
-        capacity_.find_shortage(arrival.required_memory, slot_count, arrival.adapter))
-      return;
+    if (!is_repeated && find_shortage(arrival)) return;
     Request& request = requests_.at(request_id);
     request.state = State::kArrived;
     request.claim = capacity_.add_claim(arrival.required_memory, slot_count, arrival.adapter);
     request.arrival_time = get_time();
-    is_repeated ? start_without_gateway(request, std::nullopt)
+    is_repeated ? start_sibling(request, arrival, std::nullopt)
                 : report_arrival(request, arrival, dispatch);
   }
 }
 
 void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
                                 const proto::Dispatch& dispatch) {
+  request.sibling_claim =
+      capacity_.add_claim({.cache_tokens = arrival.sibling_cache_tokens}, arrival.sibling_count);
   const auto step_count = static_cast<double>(std::max(arrival.min_output_tokens, 1UL) - 1);
   request.decode_time = std::max(step_meter_.estimate_time(get_time(), step_count),
                                  policy::estimate_time(step_count, arrival.min_step_interval));
@@ -221,6 +250,7 @@ void DecodeCore::report_arrival(Request& request, const DecodeArrival& arrival,
   // A request that the gateway is about to reject must not get a valid one refused.
   if (dispatch.has_max_response_us() && report.min_response_us() > dispatch.max_response_us()) {
     capacity_.release_memory(request.claim);
+    capacity_.release_memory(request.sibling_claim);
   }
 }
 
@@ -562,6 +592,7 @@ void DecodeCore::end_request(Request& request) {
     if (expected_ends_.empty()) step_meter_.record_idle();
   }
   capacity_.release_claim(request.claim);
+  capacity_.release_claim(request.sibling_claim);
   end_pending(request, State::kAborted);
 }
 
@@ -739,7 +770,10 @@ void DecodeCore::check_requests(Duration idle_time) {
   }
   update_late_prefills();
   const bool has_reported_memory = std::exchange(has_new_memory_report_, false);
-  bool has_work = !expected_ends_.empty() || meter_.is_busy();
+  const bool has_run_empty_step = std::exchange(has_new_empty_step_, false);
+  bool has_work = meter_.is_busy();
+  bool has_computable_request = !expected_ends_.empty();
+  bool has_running_load = false;
   for (const auto& [request_id, request] : pending_requests_) {
     if (request->state == State::kFailed &&
         now - request->failure_time >= timeouts::kAssignmentTimeout) {
@@ -754,9 +788,12 @@ void DecodeCore::check_requests(Duration idle_time) {
         (progress != nullptr
              ? progress->is_complete() || now - progress->loop_time > timeouts::kLoadReportTimeout
              : !has_reported_memory);
-    has_work |=
-        waits_for_engine || request->state == State::kLocal || request->state == State::kLoaded;
+    has_work |= waits_for_engine;
+    has_running_load |= request->state == State::kLoading && progress != nullptr;
+    has_computable_request |= request->state == State::kLocal || request->state == State::kLoaded;
   }
+  // An engine cannot preempt a load, so all other requests may have to wait for its memory.
+  has_work |= has_computable_request && !(has_run_empty_step && has_running_load);
   const double step_work = std::max(meter_.count_open_work(),
                                     options_.work_model.count_work(0, options_.group_step_tokens));
   const Duration step_time = policy::estimate_time(step_work, meter_.get_sustained_unit_time(now)) +

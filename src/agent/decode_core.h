@@ -24,6 +24,7 @@ class DecodeCore final : public AgentCore {
   void record_layer() { record_progress(); }
   void record_first_token(RequestId request_id, std::size_t stored_tokens);
   void record_decode_step();
+  void record_empty_step() { has_new_empty_step_ = true; }
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   [[nodiscard]] bool needs_speed_sample() const {
     return agent::needs_speed_sample(schedule_, get_time());
@@ -68,6 +69,8 @@ class DecodeCore final : public AgentCore {
     double replay_work = 0;
     Duration min_prefill_time{};
     DecodeCapacity::Claim claim{};
+    /// For the further sequences of its dispatch that have not arrived.
+    DecodeCapacity::Claim sibling_claim{};
     /// For a queued request, the end of its wait.
     TimePoint arrival_time;
     /// See `proto::Dispatch::is_accepted`.
@@ -185,6 +188,10 @@ class DecodeCore final : public AgentCore {
 
   /// The latest ended request of `dispatch`, or null.
   [[nodiscard]] const EndedRequest* find_previous_turn(const proto::Dispatch& dispatch) const;
+  /// For all sequences of the dispatch of `arrival`.
+  [[nodiscard]] std::optional<std::string_view> find_shortage(const DecodeArrival& arrival) const;
+  void start_sibling(Request& request, const DecodeArrival& arrival,
+                     std::optional<Handoff> handoff);
   [[nodiscard]] Request* find_request(RequestId request_id);
   [[nodiscard]] policy::Reservation create_local_reservation(const Request& request) const;
   [[nodiscard]] Duration estimate_local_wait(const Request& request) const;
@@ -211,6 +218,7 @@ class DecodeCore final : public AgentCore {
   std::multiset<TimePoint> expected_ends_;
   /// Whether `set_free_memory` was called since the last `check_requests`.
   bool has_new_memory_report_ = false;
+  bool has_new_empty_step_ = false;
   policy::ReservationSchedule schedule_;
   policy::FallbackScheduler scheduler_;
 

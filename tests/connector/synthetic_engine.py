@@ -222,9 +222,8 @@ class Engine:
             prompt_token_ids=list(prompt),
             sampling_params=SamplingParams(
                 max_tokens=max_tokens,
-                ignore_eos=True,
                 extra_args={"kv_transfer_params": parameters},
-                **sampling,
+                **{"ignore_eos": True} | sampling,
             ),
             pooling_params=None,
             cache_salt=cache_salt,

@@ -284,3 +284,28 @@ def test_prefill_runs_no_tool(tool_server, tool_calls):
     body = TOOL_REQUEST | {"kv_transfer_params": {"do_remote_decode": True}}
     assert post_request(tool_server, "/v1/responses", body).status_code == 200
     assert not tool_calls
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "sequence_count", "expected_counts"),
+    [
+        ("/v1/chat/completions", CHAT | {"n": 3}, 3, {"sample_count": 3}),
+        ("/v1/completions", {"prompt": [[1, 2]]}, 1, {}),
+        (
+            "/v1/completions",
+            {"prompt": [[1, 2], [3, 4, 5]], "n": 2},
+            4,
+            {"sample_count": 2, "batch_prompt_count": 2, "batch_token_count": 5},
+        ),
+    ],
+)
+def test_each_sequence_has_the_size_of_its_dispatch(
+    server, path, body, sequence_count, expected_counts
+):
+    server.set_scripts(*[("text", STOP)] * sequence_count)
+    parameters = {"kvhandoff": "dispatch"}
+    assert not has_error(post_request(server, path, body | {"kv_transfer_params": parameters}))
+    actual = [
+        each.sampling_params.extra_args["kv_transfer_params"] for each in server.core.requests
+    ]
+    assert actual == [parameters | expected_counts] * sequence_count

@@ -51,6 +51,10 @@ struct DecodeArrival {
   std::vector<ExtraWork> extra_work{};
   /// The output of an earlier attempt, which the engine computes after the prompt on either path.
   std::size_t replayed_tokens = 0;
+  /// For an engine that adds each sequence of a dispatch as a request: the number of the others,
+  /// and their `Memory::cache_tokens` in total. The first request is admitted for all of them.
+  std::size_t sibling_count = 0;
+  std::size_t sibling_cache_tokens = 0;
 };
 
 /// Admits requests for all gateways, and decides where the state of each comes from. It writes the
@@ -83,6 +87,9 @@ class DecodeAgent final : public Agent {
   void record_first_token(RequestId request_id, std::size_t stored_tokens = 0);
   /// A step has given the running streams their next token.
   void record_decode_step();
+  /// A step has computed nothing, although the engine is not paused. While a load waits for its
+  /// source, that is no stall: the other requests may need the memory of that load.
+  void record_empty_step();
 
   /// Whether the engine has had work, and has finished no step, for much longer than one takes.
   [[nodiscard]] bool is_stalled() const;

@@ -18,6 +18,7 @@ from vllm.v1.engine.async_llm import AsyncLLM
 from kvhandoff.vllm._merged_outputs import install_merge_hook
 from kvhandoff.vllm._parameters import get_raw_parameters
 from kvhandoff.vllm._phases import install_phase_hooks, reporter, set_current_request
+from kvhandoff.vllm._sequence_counts import install_sequence_count_hooks
 
 # With these, the request's own parameters or the model have ended the sequence.
 COMPLETE_FINISH_REASONS = ("stop", "length", "repetition")
@@ -78,6 +79,7 @@ def install_request_hooks() -> None:
     install_responses_hooks()
     install_phase_hooks()
     install_merge_hook()
+    install_sequence_count_hooks()
 
 
 @functools.cache

@@ -2,6 +2,7 @@
 
 import collections
 import enum
+import math
 import time
 import weakref
 from dataclasses import dataclass
@@ -9,7 +10,7 @@ from typing import Any
 
 from vllm.v1.core.kv_cache_manager import KVCacheBlocks
 from vllm.v1.core.sched.output import SchedulerOutput
-from vllm.v1.request import Request
+from vllm.v1.request import Request, RequestStatus
 
 from kvhandoff import _native
 from kvhandoff._native import CommandKind
@@ -58,6 +59,10 @@ class Decode(Entry):
     def needs_prefill(self) -> bool:
         return self.state == State.LOCAL and not self.has_first_token
 
+    def waits_for_blocks(self) -> bool:
+        is_queued = self.request.status in (RequestStatus.WAITING, RequestStatus.PREEMPTED)
+        return is_queued and (self.state == State.WAITING_FOR_BLOCKS or self.needs_prefill())
+
     def get_path(self) -> str:
         return "transfer" if self.state == State.LOADED else "local_prefill"
 
@@ -84,6 +89,7 @@ class DecodeScheduler:
         )
         # For each step whose output is still to come, the requests that it computes.
         self._steps_in_flight: collections.deque[list[Decode]] = collections.deque()
+        self._defers_preempted_streams = False
         self._allocated_ids: list[int] = []
         self._reported_block_count = 0
         # The seconds for which each handoff has waited in an engine that makes no progress.
@@ -126,10 +132,7 @@ class DecodeScheduler:
         )
         typical_length += replayed_count
         output_tokens = min(request.max_tokens, max(min_output_tokens, typical_length))
-        # A step allocates slots for the proposals that it verifies, and for the next ones.
-        output_tokens += instance.config.num_speculative_tokens
-        output_tokens += instance.config.num_lookahead_tokens
-        page_counts = instance.layout.count_peak_pages(request.num_prompt_tokens + output_tokens)
+        page_counts = self._count_peak_pages(request.num_prompt_tokens + output_tokens)
         page_count = min(sum(page_counts), instance.count_cache_pages())
         shared_page_count = sum(
             block.ref_cnt > 0 and not block.is_null
@@ -156,7 +159,13 @@ class DecodeScheduler:
             ),
         )
         if parameters.is_from_gateway():
-            set_options(arrival, generation_report=instance.describe_generation(request))
+            sibling_page_count = self._count_sibling_pages(request, parameters, output_tokens)
+            set_options(
+                arrival,
+                generation_report=instance.describe_generation(request),
+                sibling_count=parameters.count_siblings(),
+                sibling_cache_tokens=sibling_page_count * instance.page_tokens,
+            )
         decode = Decode(
             request=request,
             agent_id=self._agent.add_request(arrival),
@@ -178,6 +187,8 @@ class DecodeScheduler:
         if decode is None:
             return 0
         if self._loads.requeue_request(decode):
+            return None
+        if decode.has_first_token and self._defers_preempted_streams:
             return None
         if decode.state == State.WAITING_FOR_BLOCKS:
             return self._loads.count_loadable_tokens(decode, cached_token_count)
@@ -212,6 +223,7 @@ class DecodeScheduler:
         prefills = [each for each in decodes if each.needs_prefill()]
         self._order.start_step(output, prefills, self._instance.replays.list_chunks(output))
         self._reserve_step_tokens(output, prefills)
+        self._handle_preemptions(output)
         self._report_free_memory()
         return self._loads.take_commands()
 
@@ -220,6 +232,8 @@ class DecodeScheduler:
         self._order.finish_step()
         if decodes := self._steps_in_flight.popleft():
             self._agent.record_decode_step()
+        elif self._instance.scheduler.has_unfinished_requests():  # Not while it is paused.
+            self._agent.record_empty_step()
         for decode in decodes:
             self._record_first_token(decode)
         for decode in self._loads.record_reports(reports):
@@ -260,6 +274,58 @@ class DecodeScheduler:
             self._instance.layout.rank_count,
             *options.get_internal_hosts(is_on_one_host(config.parallel_config)),
             options.read_secret() or b"",
+        )
+
+    def _count_peak_pages(self, token_count: int) -> list[int]:
+        """A step allocates slots for the proposals that it verifies, and for the next ones."""
+        config = self._instance.config
+        token_count += config.num_speculative_tokens + config.num_lookahead_tokens
+        return self._instance.layout.count_peak_pages(token_count)
+
+    def _count_sibling_pages(
+        self, request: Request, parameters: TransferParameters, output_token_count: int
+    ) -> int:
+        """Estimates what the other sequences of the dispatch of `request` will reserve."""
+        if parameters.count_siblings() == 0:
+            return 0
+        instance = self._instance
+        shares_prompts = (
+            instance.cache_manager.enable_caching
+            and instance.retentions == {_native.Retention.ALL}
+            and not request.sampling_params.skip_reading_prefix_cache
+        )
+
+        def count_sequence_pages(prompt_token_count: int) -> int:
+            token_count = prompt_token_count + output_token_count
+            return sum(
+                self._count_peak_pages(min(token_count, instance.config.model_config.max_model_len))
+            )
+
+        def count_further_sample_pages(prompt_token_count: int) -> int:
+            shared_count = instance.round_to_page(prompt_token_count - 1) if shares_prompts else 0
+            page_count = count_sequence_pages(prompt_token_count - shared_count)
+            return (parameters.sample_count - 1) * page_count
+
+        page_count = count_further_sample_pages(request.num_prompt_tokens)
+        if other_count := parameters.batch_prompt_count - 1:
+            other_token_count = max(parameters.batch_token_count - request.num_prompt_tokens, 1)
+            mean_length = math.ceil(other_token_count / other_count)
+            page_count += other_count * (
+                count_sequence_pages(mean_length) + count_further_sample_pages(mean_length)
+            )
+        return min(page_count, instance.count_cache_pages())
+
+    def _handle_preemptions(self, output: SchedulerOutput) -> None:
+        """vLLM starts no request behind a preempted stream that does not fit, so that stream lets
+        the admitted requests pass. No further one is admitted until it has resumed."""
+        for request_id in self._order.entries.keys() & (output.preempted_req_ids or ()):
+            decode = self._order.entries[request_id]
+            # It recomputes its output too, which may have exceeded the reservation.
+            page_counts = self._count_peak_pages(decode.request.num_tokens)
+            decode.reserved_page_counts = list(map(max, decode.reserved_page_counts, page_counts))
+        self._defers_preempted_streams = any(
+            decode.is_from_gateway and decode.waits_for_blocks()
+            for decode in self._owners_by_dispatch.values()
         )
 
     def _reserve_step_tokens(self, output: SchedulerOutput, prefills: list[Decode]) -> None:
@@ -373,6 +439,8 @@ class DecodeScheduler:
                 groups = manager.coordinator.get_blocks(request_id)
                 for reserved_count, blocks in zip(decode.reserved_page_counts, groups, strict=True):
                     page_count -= max(reserved_count - len(blocks), 0)
+        if self._instance.scheduler.has_preempted_request():
+            page_count = 0  # It precedes all new requests in vLLM's queue, and did not fit.
         memory = self._convert_to_memory(
             max(page_count, 0), self._instance.staging.count_free_pages()
         )

@@ -14,6 +14,8 @@ DISPATCH_PARAMETER = "kvhandoff"
 MAX_DISPATCH_LENGTH = 1 << 20
 # kMaxRequestIdBytes in kvhandoff/ticket.h
 MAX_REQUEST_ID_BYTES = 256
+# The product of two such counts fits an agent's 64-bit integers.
+Count = Annotated[int, Field(ge=1, lt=1 << 28)]
 
 
 class TransferParameters(BaseModel):
@@ -29,6 +31,11 @@ class TransferParameters(BaseModel):
     has_side_effects: bool = False
     # The API server sets it to the output that the request's stream had on another instance.
     replayed_token_ids: list[int] | None = None
+    # The API server sets them if the dispatch has several sequences: `n`, and for a batch the
+    # number of prompts and the sum of their lengths.
+    sample_count: Count = 1
+    batch_prompt_count: Count = 1
+    batch_token_count: Count = 1
 
     def is_from_gateway(self) -> bool:
         """Another router has no dispatch but the one that a prefill instance returned."""
@@ -36,6 +43,10 @@ class TransferParameters(BaseModel):
 
     def allows_replay(self) -> bool:
         return self.is_from_gateway() and not self.do_remote_decode and not self.has_side_effects
+
+    def count_siblings(self) -> int:
+        """Returns the number of other sequences with this dispatch."""
+        return self.sample_count * self.batch_prompt_count - 1
 
     def get_event_request_id(self, request: Request) -> str:
         encoded = (self.request_id or request.request_id).encode(errors="replace")

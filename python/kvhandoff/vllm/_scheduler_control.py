@@ -80,6 +80,10 @@ class SchedulerControl:
     def has_unfinished_requests(self) -> bool:
         return bool(self._scheduler.has_unfinished_requests())
 
+    def has_preempted_request(self) -> bool:
+        requests = self._scheduler.requests.values()
+        return any(request.status == RequestStatus.PREEMPTED for request in requests)
+
     def get_request(self, request_id: str) -> Request:
         return self._scheduler.requests[request_id]
 

@@ -39,5 +39,17 @@ TEST_F(KnownIssueOfDecode, SlowReadOfAnAdapterCountsAsAStall) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(agent_->is_stalled()), "is_stalled");
 }
 
+// The engine has no request of a response while its API server runs a tool.
+TEST_F(KnownIssueOfDecode, TurnAfterAToolCallTakesTheStreamOfAnAdmittedRequest) {
+  const DecodeArrival turn{.dispatch = create_dispatch(), .prompt_tokens = 10};
+  const RequestId id = assign_request(agent_->add_request(turn), {.host = std::nullopt});
+  agent_->record_first_token(id);
+  agent_->remove_request(id, /*is_completed=*/true);
+  for (int index = 0; index < 4; ++index) assign_request(add_request());
+  std::ignore = agent_->add_request(turn);
+  const std::uint64_t stream_count = poll_load().stream_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stream_count, 4), "stream_count");
+}
+
 }  // namespace
 }  // namespace kvhandoff::agent

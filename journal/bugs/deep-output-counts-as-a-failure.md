@@ -6,6 +6,9 @@
 
 **Fix.** Output may have 1,000 levels, which is Python's default recursion limit. Some limit has to protect the stack.
 
+The first fix raised the limit in only one of two parsers. On real vLLM the second, which removes `kv_transfer_params`, then threw, and the request
+hung. The unit test had no such member.
+
 **Tests.** `DeepOutput.*`.
 
 **Cost.** None.

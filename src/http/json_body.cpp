@@ -9,7 +9,6 @@
 #include <cstring>
 #include <tuple>
 
-#include "http/request_fields.h"
 #include "http/simd_json.h"
 
 namespace kvhandoff::http {
@@ -86,9 +85,9 @@ bool consume_character(std::string_view& text, char character) {
 }
 
 /// Returns whether `text` is a JSON object.
-bool parse_members(std::string_view text, JsonBody& body) {
+bool parse_members(std::string_view text, std::size_t max_depth, JsonBody& body) {
   json::parse_options options;
-  options.max_depth = kMaxJsonDepth - 1;
+  options.max_depth = max_depth - 1;
   json::parser parser(body.fields.storage(), options);
   const auto consume_value = [&]() -> std::optional<json::value> {
     parser.reset(body.fields.storage());
@@ -127,14 +126,14 @@ bool has_numbers_in_middle(std::string_view text) {
 }  // namespace
 
 JsonBody parse_json_body(std::string_view body, json::storage_ptr storage,
-                         std::size_t padding_bytes) {
+                         std::size_t padding_bytes, std::size_t max_depth) {
   JsonBody result{json::object(std::move(storage))};
   if (body.size() >= kMinSimdBodyBytes && !has_numbers_in_middle(body)) {
     if (try_parse_with_simd(body, padding_bytes, result)) return result;
     result.fields.clear();
     result.members.clear();
   }
-  if (parse_members(body, result)) return result;
+  if (parse_members(body, max_depth, result)) return result;
   // It throws the error that names the cause and its offset.
   std::ignore = parse_json_object(body);
   throw RequestError(400, "invalid_json", "", "the body is not valid JSON");

@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "http/request_fields.h"
+
 namespace kvhandoff::http {
 
 struct JsonBody {
@@ -28,9 +30,10 @@ struct JsonBody {
 inline constexpr std::size_t kJsonPaddingBytes = 64;
 
 /// Accepts and rejects the same `body` as `parse_json_object`. `padding_bytes` after it are
-/// readable.
+/// readable. A `max_depth` above the default accepts deeper bodies too.
 [[nodiscard]] JsonBody parse_json_body(std::string_view body, boost::json::storage_ptr storage = {},
-                                       std::size_t padding_bytes = 0);
+                                       std::size_t padding_bytes = 0,
+                                       std::size_t max_depth = kMaxJsonDepth);
 
 /// If `text` starts with a JSON array of unsigned integers of up to 8 digits, with at most one
 /// space before each, removes it from `text` and returns its elements. Any other value needs the

@@ -11,13 +11,19 @@
 
 namespace kvhandoff::gateway {
 
+/// A response can echo the request and nest what the model wrote, so the limit of requests is too
+/// low. An engine in Python cannot exceed this one, its default recursion limit.
+inline constexpr std::size_t kMaxOutputDepth = 1000;
+
 /// The members of a JSON object, each with its original text. Editing some of them leaves the
 /// others byte for byte, whereas parsing and serializing would round numbers, for example those of
 /// a tool's schema, which is part of the prompt.
 class JsonMembers {
  public:
-  /// `text` is a valid JSON object. It must outlive this object and its copies.
-  explicit JsonMembers(std::string_view text) : JsonMembers(http::parse_json_body(text), nullptr) {}
+  /// `text` is a valid JSON object of up to `kMaxOutputDepth` levels. It must outlive this object
+  /// and its copies.
+  explicit JsonMembers(std::string_view text)
+      : JsonMembers(http::parse_json_body(text, {}, 0, kMaxOutputDepth), nullptr) {}
   /// `owner` keeps the parsed text valid.
   JsonMembers(const http::JsonBody& body, const std::shared_ptr<const void>& owner);
 

@@ -68,9 +68,6 @@ bool is_aborted(json::object& fields) {
 /// Parses a response or a chunk, and records in `status` what it says about the request.
 json::value inspect_output(std::string_view text, json::storage_ptr storage, OutputStatus& status) {
   json::parse_options options;
-  // A response can echo the request and nest what the model wrote, so the limit of requests is too
-  // low. An engine in Python cannot exceed this one, its default recursion limit.
-  constexpr std::size_t kMaxOutputDepth = 1000;
   options.max_depth = kMaxOutputDepth;
   json::error_code error;
   json::value document = json::parse(text, error, std::move(storage), options);

@@ -133,7 +133,8 @@ class Loader {
   /// Throws std::invalid_argument on bad options.
   explicit Loader(Runtime& runtime, LoaderOptions options = {});
   /// Ends the remaining loads with `kCancelled`, and runs their callbacks before it returns. In
-  /// such a callback, `start_load` throws std::logic_error.
+  /// such a callback, `start_load` throws std::logic_error. Outside the runtime's thread, it first
+  /// waits up to 200 ms until the sources have received each `release_offer`.
   ~Loader();
 
   /// Runs `on_done` exactly once, never inline. Throws std::invalid_argument, and then never runs

@@ -50,6 +50,8 @@ inline constexpr Duration kPingInterval = milliseconds(50);
 inline constexpr Duration kMaxAcknowledgeInterval = milliseconds(200);
 /// How often a consumer renews its hold on an offer that it has not claimed yet.
 inline constexpr Duration kHoldInterval = milliseconds(250);
+/// How long the destructor of a loader waits for its sources to receive its declines.
+inline constexpr Duration kDeclineFlushTimeout = milliseconds(200);
 /// A fallback costs the decode worker compute, so a transfer that loses less than this continues.
 inline constexpr Duration kSlowMargin = milliseconds(100);
 /// The limits of the interval over which a load measures its rate.

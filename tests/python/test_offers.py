@@ -56,6 +56,25 @@ def test_released_offer_is_done_without_a_load(source, loader):
     assert offer.wait(TIMEOUT) is False
 
 
+def test_release_reaches_the_source_although_its_loader_closes_at_once():
+    # With a secret, the decline waits for the handshake.
+    secret = "0123456789abcdef"
+    with Source(pod="pod/0", secret=secret, claim_timeout=3600) as source:
+        offers = [publish_blocks(source, create_destination()) for _ in range(5)]
+        for offer in offers:
+            with Loader(secret=secret) as loader:
+                loader.release_offer(offer.ticket)
+        assert [offer.wait(TIMEOUT) for offer in offers] == [False] * 5
+
+
+def test_close_does_not_wait_long_for_a_paused_source(paused_ticket):
+    with Loader() as loader:
+        loader.release_offer(paused_ticket)
+        closer = threading.Thread(target=loader.close)
+        closer.start()
+        wait_until(lambda: not closer.is_alive())
+
+
 def test_held_offer_outlasts_its_claim_timeout_and_is_free_within_3_s_of_the_holder_s_loss():
     with Source(pod="pod/0", claim_timeout=1) as source:
         with Loader() as loader:

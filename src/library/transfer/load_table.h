@@ -16,6 +16,8 @@ class LoadTable {
  public:
   LoadTable(Runtime& runtime, LoaderOptions options);
 
+  /// Thread-safe.
+  void wait_for_declines() const { receivers_.wait_for_declines(); }
   /// Stops all I/O, then ends every load.
   void shut_down();
 

@@ -79,6 +79,7 @@ Loader::Loader(Runtime& runtime, LoaderOptions options) : runtime_(runtime) {
 }
 
 Loader::~Loader() {
+  impl_->wait_for_declines();
   runtime_.run_and_wait([&] {
     impl_->shut_down();
     impl_.reset();

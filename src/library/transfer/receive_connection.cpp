@@ -117,10 +117,16 @@ void ReceiveConnection::set_recompute_time(ReadId read_id, std::optional<Duratio
 void ReceiveConnection::send_notice(const proto::ConsumerMessage& message) {
   const bool needs_confirmation = message.has_decline() && is_open();
   if (needs_confirmation) unconfirmed_declines_.push_back(message);
+  is_decline_pending_ |= message.has_decline();
   send(message);
   if (!reads_.empty()) return;
   if (needs_confirmation) send_acknowledge(/*requests_pong=*/true);
   start_idle_timer();
+}
+
+bool ReceiveConnection::poll_pending_decline() {
+  if (is_decline_pending_ && is_open()) send_acknowledge(/*requests_pong=*/true);
+  return is_decline_pending_;
 }
 
 void ReceiveConnection::end_read(ReadId read_id, ReadOutcome outcome) {
@@ -204,6 +210,7 @@ void ReceiveConnection::handle_unavailable(const proto::SourceMessage::Unavailab
 }
 
 void ReceiveConnection::handle_pong(const proto::SourceMessage::Pong& pong) {
+  is_decline_pending_ = false;
   for (const ReadId read_id : pong.ready_read_ids()) {
     if (const auto entry = reads_.find(read_id); entry != reads_.end()) {
       entry->second.is_ready = entry->second.requires_payload = true;

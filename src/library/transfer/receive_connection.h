@@ -100,6 +100,8 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   void set_recompute_time(ReadId read_id, std::optional<Duration> recompute_time);
   /// Sends a `Hold` or `Decline`.
   void send_notice(const proto::ConsumerMessage& message);
+  /// Whether no pong has followed the last `Decline`, in which case it asks for one.
+  [[nodiscard]] bool poll_pending_decline();
   /// Returns the `Decline`s that were sent after the handshake, and that no input has followed.
   [[nodiscard]] std::vector<proto::ConsumerMessage> take_unconfirmed_declines() {
     return std::exchange(unconfirmed_declines_, {});
@@ -191,6 +193,7 @@ class ReceiveConnection final : public net::MessageChannel<proto::SourceMessage>
   std::map<ReadId, Read> reads_;
   ReadId last_read_id_ = 0;
   std::vector<proto::ConsumerMessage> unconfirmed_declines_;
+  bool is_decline_pending_ = false;
 
   /// The chunk whose payload is arriving. If its read has ended, the payload is discarded.
   ReadId chunk_read_id_ = 0;

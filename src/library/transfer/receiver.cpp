@@ -26,6 +26,14 @@ ReceiveConnection* Receiver::find_connection(const Address& address) {
   return entry == connections_.end() ? nullptr : entry->second.get();
 }
 
+bool Receiver::poll_pending_declines() {
+  bool is_pending = false;
+  for (const auto& [address, connection] : connections_) {
+    is_pending |= connection->poll_pending_decline();
+  }
+  return is_pending;
+}
+
 void Receiver::start_probe(ReadId read_id, const Address& address, std::size_t byte_count,
                            std::function<void(const ReadOutcome&)> on_done,
                            std::uint64_t instance_id) {

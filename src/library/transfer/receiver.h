@@ -18,6 +18,8 @@ class Receiver {
   [[nodiscard]] ReceiveConnection& get_connection(const Address& address);
   /// Returns null if there is none.
   [[nodiscard]] ReceiveConnection* find_connection(const Address& address);
+  /// `ReceiveConnection::poll_pending_decline` for any of the connections.
+  [[nodiscard]] bool poll_pending_declines();
   /// Reads and verifies the probe block of `address` that has `byte_count` bytes. `on_done` is
   /// posted, so it may call the receiver, and it does not run after the receiver is destroyed.
   /// Unless `instance_id` is 0, a source with another one refuses the probe.

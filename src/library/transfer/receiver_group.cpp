@@ -1,6 +1,7 @@
 #include "library/transfer/receiver_group.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "library/timeouts.h"
 
@@ -16,6 +17,22 @@ ReceiverGroup::ReceiverGroup(Runtime& runtime, const std::vector<Runtime*>& rece
   for (Runtime* shard_runtime :
        receive_runtimes.empty() ? std::vector{&runtime} : receive_runtimes) {
     shards_.push_back({shard_runtime, std::make_shared<Receiver>(*shard_runtime, options)});
+  }
+}
+
+void ReceiverGroup::wait_for_declines() const {
+  const auto deadline = std::chrono::steady_clock::now() + timeouts::kDeclineFlushTimeout;
+  const std::thread::id caller_id = std::this_thread::get_id();
+  while (std::chrono::steady_clock::now() < deadline) {
+    bool is_pending = false;
+    for (const Shard& shard : shards_) {
+      shard.runtime->run_and_wait([&] {
+        is_pending |=
+            std::this_thread::get_id() != caller_id && shard.receiver->poll_pending_declines();
+      });
+    }
+    if (!is_pending) return;
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
 }
 

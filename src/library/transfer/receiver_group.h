@@ -24,6 +24,9 @@ class ReceiverGroup {
   [[nodiscard]] bool may_connect(const FailureDomain& domain, const Address& address) {
     return address_filter_.is_allowed(domain.pod, address);
   }
+  /// Blocks until the sources have the declines, for at most `timeouts::kDeclineFlushTimeout`. Any
+  /// thread may call it. It skips a receiver on the caller's thread, which could not progress.
+  void wait_for_declines() const;
   /// Stops all I/O. Later tasks are dropped.
   void shut_down();
   /// Assigns the stripe to the connection of its source that has the fewest assigned bytes. Until

@@ -5,8 +5,11 @@
 **Cause.** A refused request went to up to four decode instances, and each parsed the body before it refused. A fleet that refused most requests
 thus did four times the intake work, and so went on refusing.
 
-**Fix.** A dispatch after a refusal takes a spare token of the recovery budget, and returns it if the request is served.
+**Fix.** A dispatch after a refusal takes a token of the `RedirectBudget`, to which each first token adds one.
 
-**Test.** `simulate --scenario overload`.
+A first version used the spare tokens of the recovery budget. A tester showed two regressions. Near saturation it refused 207 requests instead of 154.
+And after two short pauses had spent that budget, one slow worker caused 429 for 40% of the requests, beside three with room.
+
+**Tests.** `simulate --scenario overload`, and `Redirects.*`.
 
 **Cost.** While most further dispatches are refused too, a request gets 429 after one refusal, even if the next instance would have taken it.

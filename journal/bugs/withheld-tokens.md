@@ -9,6 +9,9 @@ successor, so the gateway held them back without a limit. At the exit it relayed
 **Fix.** Both rules are deleted. Output is held only for a handover from a draining instance, for at most 750 ms from the successor's start. That bound
 used to begin at the successor's arrival and end at its first token. If the connection ends meanwhile, the held events are dropped.
 
+A first version also kept a moved stream on an instance that began to drain during its prefill, until the exit. A tester found that. Such an attempt now
+counts as `draining` (`Recovery.MovedStreamLeavesAWorkerThatDrainsDuringItsPrefill`).
+
 **Tests.** `Recovery.TwoPausesOfAWorkerCostOnlyTheirOwnLength`, `Recovery.StreamThatEndsLateInADrainDoesNotPause`, and four of `HedgedStream`:
 `DeliversEachTokenOfAnInstanceThatResumesFromRepeatedPauses`, `StaysUntilTheExitOfADrainingInstanceIfItsHandoverWouldBeLong`,
 `WaitsBrieflyForASuccessorThatHasAFirstTokenButNoOutput` and `KeepsItsSuccessorIfTheDrainingInstanceExitsDuringTheHandover`.

@@ -324,13 +324,15 @@ Alternative ClientRequest::rate_route(const std::optional<Route>& route) const {
 
 // Admission bounds the first attempts.
 bool ClientRequest::try_acquire_turn() {
-  return (attempts_.empty() && !is_accepted_) ||
-         context_.recovery_queue.try_acquire(recovery_entry_, {!attempts_.empty(), -idle_time_});
+  return (!is_start_speculative() && !is_accepted_) ||
+         context_.recovery_queue.try_acquire(recovery_entry_,
+                                             {is_start_speculative(), -idle_time_});
 }
 
 void ClientRequest::start_attempt(const Route& route) {
   is_accepted_ = may_be_admitted();
   placement_.demand.is_urgent |= is_accepted_;
+  const bool is_speculative = is_start_speculative();
   DecodeAttempt* const suspect = get_newest_attempt();
   if (suspect != nullptr) {
     context_.options.on_event({.name = "hedge",
@@ -353,7 +355,7 @@ void ClientRequest::start_attempt(const Route& route) {
       Handoff::Options{.max_wait = max_wait_, .first_token_deadline = get_first_token_deadline({})},
       relay_, StreamParser(*history_, tracks_tokens_, body_.returns_token_ids()),
       timeout_ ? deadline_ : TimePoint::max()));
-  if (suspect != nullptr) attempt.take_token();
+  if (is_speculative) attempt.take_token();
   attempt.start_prefill(route, suspect);
   send_to_decode(attempt, route.decode);
 }
@@ -394,7 +396,6 @@ void ClientRequest::end_attempt(const DecodeAttempt& attempt, std::string_view r
   const std::string name = attempt.get_instance().get_listing().domain.pod;
   attempts_.erase(std::ranges::find(attempts_, &attempt, &std::unique_ptr<DecodeAttempt>::get));
   for (const auto& other : attempts_) {
-    other->return_token();
     context_.options.on_event({.name = "hedge_end",
                                .time = get_time(),
                                .request_id = request_id_,
@@ -492,8 +493,8 @@ void ClientRequest::handle_refusal(DecodeAttempt& attempt, Duration retry_delay)
   refusal_count_ += static_cast<std::size_t>(!context_.decode_pool.has_slow_device(instance));
   // An instance without room was chosen only because no other seemed to have any.
   if (refusal_count_ < kMaxRefusalCount && attempt.expects_room() &&
-      context_.recovery_budget.has_spare_token() && try_redirect(attempt)) {
-    return attempt.take_token();
+      context_.redirect_budget.has_token() && try_redirect(attempt)) {
+    return context_.redirect_budget.take_token();
   }
   const std::optional<policy::Choice> other = create_placement().select_other_fingerprint(instance);
   if (!other) return handle_overload(attempt, retry_delay);
@@ -530,6 +531,7 @@ void ClientRequest::handle_first_token(DecodeAttempt& attempt,
   if (const auto prefix = std::exchange(computed_prefix_, nullptr)) prefix->is_computed = true;
   context_.admission.record_first_token(get_time(), get_time() - handoff.get_predicted_end());
   context_.recovery_budget.record_success();
+  context_.redirect_budget.record_success();
   placement_.excluded_decode_ids.clear();
   refusal_count_ = 0;
   failures_.clear_prefill_crashes();

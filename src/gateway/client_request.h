@@ -75,6 +75,11 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   /// Returns nothing if no instance can take another attempt, or no further attempt may start.
   [[nodiscard]] std::optional<Route> select_alternative(Alternative required);
   [[nodiscard]] Alternative rate_route(const std::optional<Route>& route) const;
+  /// Whether a further attempt would follow one whose instance may be merely slow. The gateway ends
+  /// an attempt without an admission when it replaces the connection to a silent instance.
+  [[nodiscard]] bool is_start_speculative() const {
+    return !attempts_.empty() || failures_.ends_with_silence();
+  }
   /// Returns whether the request may search for a further attempt now.
   [[nodiscard]] bool try_acquire_turn();
   void start_attempt(const Route& route);

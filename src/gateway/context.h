@@ -11,6 +11,7 @@
 #include "gateway/link_jitter.h"
 #include "gateway/pending_prefixes.h"
 #include "gateway/recovery_queue.h"
+#include "gateway/redirect_budget.h"
 #include "gateway/route_times.h"
 #include "gateway/scaling_monitor.h"
 #include "kvhandoff/policy/admission_controller.h"
@@ -109,6 +110,7 @@ struct Context {
   policy::RescuePolicy rescue_policy{handoff_tolerance};
   RecoveryBudget recovery_budget{};
   RecoveryQueue recovery_queue{runtime, recovery_budget};
+  RedirectBudget redirect_budget{};
   ScalingMonitor scaling{prefill_pool, decode_pool};
   LinkJitter link_jitter{};
   FailedLinks failed_links{};

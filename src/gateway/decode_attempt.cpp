@@ -298,7 +298,8 @@ AttemptHealth DecodeAttempt::get_health() const {
   if (is_silent()) return kSilent;
   if (is_stalled()) return kStalled;
   if (get_state() == AttemptState::kQueued) return kQueued;
-  if (get_instance().get_load().is_draining() && !parser_->get_history().has_output()) {
+  if (get_instance().get_load().is_draining() &&
+      !(is_generating() && parser_->get_history().has_output())) {
     return kDraining;
   }
   if (is_retiring()) return kRetiring;

@@ -63,11 +63,8 @@ class DecodeAttempt {
     silence_ = absent_time_ = {};
     is_detached_ = was_hung_ = false;
   }
-  /// Takes a token of the `RecoveryBudget`, because another attempt is live or an instance has
-  /// refused it.
+  /// Takes a token of the `RecoveryBudget`, because it is speculative.
   void take_token();
-  /// Returns that token, if the attempt still has it. The attempt has proved useful.
-  void return_token();
   /// Counts the attempt against its instance in the outlier detector, at most once.
   void record_error();
 
@@ -146,6 +143,8 @@ class DecodeAttempt {
     Handoff handoff;
   };
 
+  /// Returns its token of the `RecoveryBudget`, if it has one. The attempt has proved useful.
+  void return_token();
   /// Gives the dispatch a new handoff without a prefill.
   void replace_handoff();
   /// Call it first whenever the attempt wakes up, in case a relay thread has seen output.

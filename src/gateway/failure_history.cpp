@@ -25,8 +25,7 @@ bool needs_outage(FailureHistory::Kind kind) {
 }  // namespace
 
 void FailureHistory::add_failure(const Failure& failure) {
-  if (failure.kind == Kind::kSilence && !failures_.empty() &&
-      failures_.back().kind == Kind::kSilence &&
+  if (failure.kind == Kind::kSilence && ends_with_silence() &&
       failures_.back().instance_id == failure.instance_id) {
     return;
   }

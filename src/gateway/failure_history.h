@@ -64,6 +64,9 @@ class FailureHistory {
   /// False once only the last attempt of the budget is left, which local prefill needs.
   [[nodiscard]] bool allows_remote_prefill() const;
   [[nodiscard]] bool is_empty() const { return failures_.empty(); }
+  [[nodiscard]] bool ends_with_silence() const {
+    return !failures_.empty() && failures_.back().kind == Kind::kSilence;
+  }
   [[nodiscard]] bool has_failure(policy::InstanceId instance_id) const;
   /// Whether the instance has failed the request by an error or a stall, and has not restarted
   /// since. `Kind::kUnavailable` counts only if `counts_unavailable`.

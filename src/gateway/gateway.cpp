@@ -242,6 +242,7 @@ class FleetGateway final : public Gateway {
     context.recovery_budget.set_load(context.requests.size(),
                                      context.decode_pool.get_instance_count());
     context.recovery_budget.advance_time(timeouts::kGatewayTickInterval);
+    context.redirect_budget.advance_time(timeouts::kGatewayTickInterval);
     for (auto next = context.requests.begin(); next != context.requests.end();) {
       RequestEntry& entry = *next++;
       entry.output_silence += timeouts::kGatewayTickInterval;

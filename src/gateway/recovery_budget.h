@@ -4,10 +4,9 @@
 
 namespace kvhandoff::gateway {
 
-/// A token bucket for speculative work: a second attempt beside a live one, a further dispatch
-/// after a refusal, and a history copy. Work that proves useful returns its token, and never more.
-/// So wasted work is bounded by the capacity, a share of the successes and a small constant rate,
-/// and cannot cause more of itself.
+/// A token bucket for speculative work: a second attempt beside a live one, and a history copy.
+/// Work that proves useful returns its token, and never more. So wasted work is bounded by the
+/// capacity, a share of the successes and a small constant rate, and cannot cause more of itself.
 ///
 /// It does no I/O and reads no clock. See journal/recovery-budget.md.
 class RecoveryBudget {

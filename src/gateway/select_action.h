@@ -25,7 +25,7 @@ enum class AttemptHealth {
   kBacklogged,
   /// It streams from a draining instance, which may exit before the stream ends.
   kRetiring,
-  /// Its instance drains, and the client has no output, so the exit would discard all its work.
+  /// Its instance drains, and the attempt has no output, so the exit would discard all its work.
   kDraining,
   /// It waits for memory or a stream slot of its instance.
   kQueued,

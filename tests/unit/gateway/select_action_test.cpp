@@ -29,9 +29,14 @@ std::vector<AttemptStatus> list_attempts() {
   return attempts;
 }
 
+/// Only a handover needs more than a ready instance.
+Alternative select_alternative(const std::vector<AttemptStatus>& attempts) {
+  return std::ranges::count(attempts, kRetiring, &AttemptStatus::health) > 0 ? kFast : kReady;
+}
+
 TEST(SelectAction, SuspicionOfAnOnlyAttemptCancelsNothing) {
   for (const AttemptStatus& attempt : list_attempts()) {
-    EXPECT_EQ(select_action({.attempts = {attempt}, .alternative = kFast}),
+    EXPECT_EQ(select_action({.attempts = {attempt}, .alternative = select_alternative({attempt})}),
               Action{attempt.health == kWorking ? kWait : kStart});
     EXPECT_EQ(select_action({.attempts = {attempt}, .alternative = kLastResort}), Action{kWait});
   }
@@ -40,7 +45,8 @@ TEST(SelectAction, SuspicionOfAnOnlyAttemptCancelsNothing) {
 TEST(SelectAction, NeverStartsAThirdAttemptOrCancelsTheMoreAdvancedOne) {
   for (const AttemptStatus& first : list_attempts()) {
     for (const AttemptStatus& second : list_attempts()) {
-      const RequestStatus status{.attempts = {first, second}, .alternative = kFast};
+      const RequestStatus status{.attempts = {first, second},
+                                 .alternative = select_alternative({first, second})};
       const Action action = select_action(status);
       ASSERT_EQ(action.index.has_value(), action.kind != kWait);
       if (!action.index) continue;

@@ -49,6 +49,20 @@ TEST_F(Recovery, StreamThatEndsLateInADrainDoesNotPause) {
   EXPECT_LT(wait_for_max_gap({&client}), 800ms);
 }
 
+TEST_F(Recovery, MovedStreamLeavesAWorkerThatDrainsDuringItsPrefill) {
+  start_cluster({.worker_count = 3,
+                 .rank_pool_blocks = 256,
+                 .worker_pool_blocks = 256,
+                 .decode_drain_timeout = 4s},
+                FaultExtent::kAnyNode);
+  const Client& client = start_request(5000, 200);
+  const std::string first_worker = wait_for_admission().node;
+  simulation_->run_for(6s);
+  start_fault({.kind = FaultKind::kKill, .target = first_worker, .duration = 20s});
+  start_fault({.kind = FaultKind::kDrain, .target = wait_for_admission().node, .duration = 4s});
+  EXPECT_LT(wait_for_max_gap({&client}), 6s);
+}
+
 // Each pause ends before a second attempt could have computed its prompt.
 TEST_F(Recovery, RepeatedPausesOfHalfTheWorkersWasteFewAttempts) {
   const Clients clients = start_streams();

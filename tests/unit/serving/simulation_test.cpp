@@ -102,6 +102,7 @@ TEST(Simulation, RegressionSeedsPass) {
        {4906, 14307, 16923, 22685, 28313, 52502, 53145, 61300, 78515, 91491}) {
     EXPECT_EQ(run_seed(seed).violation, "") << "seed " << seed;
   }
+  EXPECT_EQ(run_seed(119, nullptr, generate_overload_scenario).violation, "");
   for (const std::uint64_t seed : {303324, 318114, 319945}) {
     EXPECT_EQ(run_seed(seed, nullptr, generate_history_scenario).violation, "")
         << "history seed " << seed;

@@ -1,0 +1,33 @@
+// How many decode instances get a request that one has refused.
+#include "unit/gateway/failover_fixture.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+class Redirects : public FailoverFixture {
+ protected:
+  /// Up to `max_count` instances refuse a new request, and the next one serves it. Returns its
+  /// status.
+  unsigned send_refused_request(int max_count) {
+    start_request();
+    for (int count = 0; count < max_count && get_status() == 0; ++count) {
+      get_decode_call().send_report("refused {}");
+    }
+    EXPECT_TRUE(get_status() != 0 || finish_attempt(&get_decode_call()));
+    return get_status();
+  }
+};
+
+TEST_F(Redirects, StopWhileEveryInstanceRefuses) {
+  start_fleet(0, 6);
+  for (int index = 0; index < 100; ++index) ASSERT_EQ(send_refused_request(4), 429);
+  EXPECT_EQ(decode_calls_.size(), 100 + 32);
+}
+
+TEST_F(Redirects, GoOnWhileTheNextInstanceServesTheRequest) {
+  start_fleet(0, 6);
+  for (int index = 0; index < 200; ++index) ASSERT_EQ(send_refused_request(1), 200) << index;
+}
+
+}  // namespace
+}  // namespace kvhandoff::gateway

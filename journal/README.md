@@ -109,6 +109,7 @@ Every tester, reviewer and developer in these files is a language model. The *ta
 - [Names that select what runs](request-identity.md)
 - [A request whose tools vLLM runs is not repeated](requests-with-side-effects.md)
 - [Second decode attempts](decode-hedging.md)
+- [One budget for recovery](recovery-budget.md)
 - [The open bugs and the conditions of the request path](request-path-audit.md)
 - [Replaying a stream's tokens inside vLLM](stream-replay.md)
 - [A gateway on several cores](gateway-threads.md)
@@ -119,6 +120,8 @@ Every tester, reviewer and developer in these files is a language model. The *ta
 
 ## vLLM connector
 
+- [The states into which the connector puts vLLM's batch](batch-state.md)
+- [What a replay compares](replay-digest.md)
 - [Getting a real vLLM to run without a GPU](vllm-engine.md)
 - [The connector's design](vllm-connector.md). Its time of the offer is **superseded** by [connector-parts.md](connector-parts.md).
 - [Overlapping vLLM's prefill with the transfer](connector-parts.md)

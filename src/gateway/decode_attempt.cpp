@@ -93,9 +93,23 @@ void DecodeAttempt::handle_report(const proto::Report* report) {
   if (report->has_phase()) {
     absent_time_ = std::min(absent_time_, from_microseconds(report->phase().overdue_us()));
   }
+  dispatch_->set_restart_cost(estimate_restart_cost());
   if (is_absent() && get_exchange().is_complete()) return listener_.handle_response(*this);
   if (!is_generating()) return handle_pending_report(*report);
   if (report->has_arrived()) assign_further_sequence();
+}
+
+// How long another attempt would need to get as far as this one.
+Duration DecodeAttempt::estimate_restart_cost() const {
+  if (!is_replaceable()) return Duration::max();
+  if (!is_generating()) return {};
+  const TimePoint start_time = dispatch_->get_start_time();
+  if (!request_.body.is_streaming()) {
+    // Until the engine has finished, silence delays nothing, and the cost still grows.
+    return is_absent() ? get_time() - absent_time_ - start_time : Duration::max();
+  }
+  return (parser_->get_history().is_resumable() ? first_token_time_ : get_time() - silence_) -
+         start_time;
 }
 
 void DecodeAttempt::handle_pending_report(const proto::Report& report) {
@@ -152,6 +166,7 @@ void DecodeAttempt::start_generation(bool used_transfer, std::optional<CacheUsag
   parser_->set_cache_usage(cache_usage);
   handoff_.reset();
   dispatch_->end_prefill();
+  dispatch_->set_restart_cost(estimate_restart_cost());
   dispatch_->record_result(Outcome::kSuccess);
 }
 

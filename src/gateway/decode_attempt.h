@@ -157,6 +157,7 @@ class DecodeAttempt {
   void handle_pending_report(const proto::Report& report);
   /// Tells the agent to compute a sequence that the engine has started after the first token.
   void assign_further_sequence();
+  [[nodiscard]] Duration estimate_restart_cost() const;
 
   [[nodiscard]] ResponseState get_response_state() const;
   [[nodiscard]] FailureHistory::Kind get_failure_kind() const;

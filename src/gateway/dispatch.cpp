@@ -52,7 +52,7 @@ void Dispatch::record_report(const proto::Report& report) {
     instance_.request_api_probe();
     is_api_overdue = true;
   }
-  if (is_api_overdue && exchange_) exchange_->check_connection();
+  if (is_api_overdue && exchange_) exchange_->check_connection(restart_cost_);
 }
 
 void Dispatch::set_retraction_end(std::uint64_t wait_us, std::uint64_t service_us) {

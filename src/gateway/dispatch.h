@@ -39,6 +39,8 @@ class Dispatch {
                         bool is_loading = false);
   /// The request needs no more prefill, and its agent no cancellation.
   void end_prefill();
+  /// See `http::Exchange::check_connection`. By default, a restart is the last resort.
+  void set_restart_cost(Duration restart_cost) { restart_cost_ = restart_cost; }
   void record_result(Outcome outcome) const;
 
   [[nodiscard]] std::uint64_t get_id() const { return id_; }
@@ -72,6 +74,7 @@ class Dispatch {
   /// False after `end_prefill`.
   bool needs_cancellation_ = true;
   std::unique_ptr<http::Exchange> exchange_;
+  Duration restart_cost_ = Duration::max();
   /// It has an assignment and no refusal. After its first token, the agent ignores a
   /// cancellation, so only an orderly close ends it at once: a lost reset is not sent again.
   bool may_be_running_ = false;

@@ -12,6 +12,8 @@ namespace kvhandoff::http {
 
 /// An exchange fails if its caller leaves more of the body than this in `get_response`.
 inline constexpr std::size_t kMaxBufferedBodyBytes = std::size_t{256} << 20;
+/// See `Exchange::check_connection`. It covers seven retransmissions of one packet.
+inline constexpr Duration kMaxFlowSilence = std::chrono::seconds(30);
 
 /// One request and its response. It has no timeout. Destroying it cancels the request.
 class Exchange {
@@ -33,8 +35,10 @@ class Exchange {
   /// way. See `Stream::abort_connection`.
   virtual void abort_connection() {}
   /// Call it if the server is known to run, but the response has paused. If a shared connection has
-  /// lost its path while a new one works, all its exchanges then fail. It never reports inline.
-  virtual void check_connection() {}
+  /// stopped delivering while a new one works, new exchanges then avoid it. It may only be
+  /// retransmitting, so this exchange fails no sooner than `restart_cost` after the check began.
+  /// The others go on until `kMaxFlowSilence`. It never reports inline.
+  virtual void check_connection(Duration /*restart_cost*/) {}
   /// Whether input accumulates in a socket of its own while the thread is busy.
   [[nodiscard]] virtual bool has_own_connection() const { return false; }
   /// What `on_progress` will touch. The exchange starts to load it before it reads.

@@ -25,7 +25,7 @@ class FlowCheck::OtherConnection final : public net::Channel {
 };
 
 FlowCheck::FlowCheck(Runtime& runtime, const Address& address, const std::string& secret,
-                     TimePoint silence_start_time, Task on_loss)
+                     TimePoint silence_start_time, LossHandler on_loss)
     : runtime_(runtime),
       address_(address),
       secret_(secret),
@@ -40,8 +40,8 @@ FlowCheck::~FlowCheck() = default;
 
 void FlowCheck::handle_tick(Duration elapsed_time) {
   if (loss_time_) {
-    const Task on_loss = on_loss_;
-    if (elapsed_time >= *loss_time_) on_loss();
+    const LossHandler on_loss = on_loss_;
+    if (elapsed_time >= *loss_time_) on_loss(elapsed_time);
   } else if (!other_connection_) {
     if (elapsed_time < connect_time_) return;
     other_connection_ = std::make_unique<OtherConnection>(

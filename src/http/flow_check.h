@@ -8,15 +8,18 @@
 namespace kvhandoff::http {
 
 /// Finds out whether a silent multiplexed connection has lost its path, as after the loss of a NAT
-/// entry. The proof is that its server completes the handshake of another connection, which a
+/// entry. The evidence is that its server completes the handshake of another connection, which a
 /// paused, hung or partitioned server does not.
 ///
 /// The owner sends a request that needs an answer, creates the check, and destroys it at any input.
 class FlowCheck {
  public:
-  /// `address` and `secret` outlive it. `on_loss` must destroy it.
+  using LossHandler = std::function<void(Duration elapsed_time)>;
+
+  /// `address` and `secret` outlive it. Once the path is probably lost, `on_loss` runs at every
+  /// tick with the age of the check, and may destroy it.
   FlowCheck(Runtime& runtime, const Address& address, const std::string& secret,
-            TimePoint silence_start_time, Task on_loss);
+            TimePoint silence_start_time, LossHandler on_loss);
   ~FlowCheck();
 
   /// Whether the server has answered on another connection.
@@ -31,7 +34,7 @@ class FlowCheck {
   const Address& address_;
   const std::string& secret_;
   const TimePoint silence_start_time_;
-  const Task on_loss_;
+  const LossHandler on_loss_;
   std::unique_ptr<OtherConnection> other_connection_;
   /// Both count from the start of `timer_`, which omits the pauses of this process.
   Duration connect_time_;

@@ -31,13 +31,11 @@ class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
         write_timer_(runtime.create_timer()) {}
 
   [[nodiscard]] bool is_usable() const {
-    return !is_closed_ &&
+    return !is_closed_ && !(flow_check_ && flow_check_->has_other_flow()) &&
            (has_exchanges() || get_runtime().get_time() - last_end_time_ < kMaxIdleTime);
   }
   /// Its open exchanges go on, and new ones should use another connection.
-  [[nodiscard]] bool is_suspect() const {
-    return is_suspect_ || (flow_check_ && flow_check_->has_other_flow());
-  }
+  [[nodiscard]] bool is_suspect() const { return is_suspect_; }
   [[nodiscard]] bool has_exchanges() const { return !exchanges_.empty(); }
 
   /// Returns the id of the exchange.
@@ -63,17 +61,17 @@ class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
     send(frame);
   }
 
-  void check_flow() {
-    if (flow_check_ || !has_exchanges() ||
-        get_runtime().get_time() - silence_start_time_ < kMinSuspectSilence) {
+  void check_flow(std::uint64_t exchange_id, Duration restart_cost) {
+    if (!has_exchanges() || get_runtime().get_time() - silence_start_time_ < kMinSuspectSilence) {
       return;
     }
+    restart_costs_[exchange_id] = restart_cost;
+    if (flow_check_) return;
     // A request without a route gets an answer at once.
     ++last_exchange_id_;
     queue_request({});
-    flow_check_.emplace(get_runtime(), address_, secret_, silence_start_time_, [this] {
-      close({.description = "the connection delivers nothing, although a new one works"});
-    });
+    flow_check_.emplace(get_runtime(), address_, secret_, silence_start_time_,
+                        [this](Duration elapsed_time) { handle_flow_loss(elapsed_time); });
   }
 
  private:
@@ -88,9 +86,16 @@ class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
   bool remove_exchange(std::uint64_t exchange_id) {
     if (exchanges_.erase(exchange_id) == 0) return false;
     last_end_time_ = get_runtime().get_time();
-    if (!has_exchanges()) flow_check_.reset();
+    if (!has_exchanges()) end_flow_check();
     return true;
   }
+
+  void end_flow_check() {
+    flow_check_.reset();
+    restart_costs_.clear();
+  }
+
+  void handle_flow_loss(Duration elapsed_time);
 
   void queue_request(Request request) {
     if (!unanswered_time_) unanswered_time_ = get_runtime().get_time();
@@ -137,7 +142,7 @@ class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
   void handle_output_space() override { write_requests(); }
   void handle_input() override {
     silence_start_time_ = get_runtime().get_time();
-    flow_check_.reset();
+    end_flow_check();
   }
   void handle_message(const proto::ResponseFrame& frame) override;
   void handle_close(const net::CloseReason& reason) override;
@@ -152,6 +157,8 @@ class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
   bool is_suspect_ = false;
   bool is_closed_ = false;
   std::optional<FlowCheck> flow_check_;
+  /// By exchange id, for the exchanges that have asked for `flow_check_`.
+  std::map<std::uint64_t, Duration> restart_costs_;
   const Address address_;
   const std::string secret_;
   /// By exchange id. Only the first can have started.
@@ -169,7 +176,9 @@ class MultiplexedExchange final : public Exchange {
   ~MultiplexedExchange() override { connection_->cancel_exchange(exchange_id_); }
 
   [[nodiscard]] bool has_connected() const override { return connection_->is_open(); }
-  void check_connection() override { connection_->check_flow(); }
+  void check_connection(Duration restart_cost) override {
+    connection_->check_flow(exchange_id_, restart_cost);
+  }
 
   void handle_frame(const proto::ResponseFrame& frame) {
     if (response_.status == 0) {
@@ -220,10 +229,26 @@ void ClientConnection::handle_message(const proto::ResponseFrame& frame) {
   exchange.handle_frame(frame);
 }
 
+// A close makes the server cancel every exchange, so it is the last resort.
+void ClientConnection::handle_flow_loss(Duration elapsed_time) {
+  const std::string error = "the connection delivers nothing, although a new one works";
+  if (elapsed_time >= kMaxFlowSilence) return close({.description = error});
+  const std::shared_ptr<ClientConnection> owner = shared_from_this();
+  std::vector<std::uint64_t> expired_ids;
+  for (const auto& [exchange_id, restart_cost] : restart_costs_) {
+    if (restart_cost <= elapsed_time) expired_ids.push_back(exchange_id);
+  }
+  for (const std::uint64_t exchange_id : expired_ids) {
+    restart_costs_.erase(exchange_id);
+    const auto entry = exchanges_.find(exchange_id);
+    if (entry != exchanges_.end()) entry->second->fail_exchange(error);
+  }
+}
+
 void ClientConnection::handle_close(const net::CloseReason& reason) {
   const std::shared_ptr<ClientConnection> owner = shared_from_this();
   is_closed_ = true;
-  flow_check_.reset();
+  end_flow_check();
   unsent_requests_.clear();
   while (!exchanges_.empty()) {
     exchanges_.begin()->second->fail_exchange(reason.description, reason.is_refused);

@@ -45,9 +45,9 @@ class ExchangeChannel : public std::enable_shared_from_this<ExchangeChannel> {
     });
   }
 
-  void check_connection() {
-    relay_thread_.post([self = shared_from_this()] {
-      if (self->exchange_) self->exchange_->check_connection();
+  void check_connection(Duration restart_cost) {
+    relay_thread_.post([self = shared_from_this(), restart_cost] {
+      if (self->exchange_) self->exchange_->check_connection(restart_cost);
     });
   }
 
@@ -183,7 +183,9 @@ class RelayedExchange final : public Exchange {
 
   [[nodiscard]] bool has_connected() const override { return response_.status != 0; }
   void abort_connection() override { aborts_connection_ = true; }
-  void check_connection() override { channel_->check_connection(); }
+  void check_connection(Duration restart_cost) override {
+    channel_->check_connection(restart_cost);
+  }
   [[nodiscard]] bool has_ended() const { return is_complete_ || !error_.empty(); }
   [[nodiscard]] const std::shared_ptr<ExchangeChannel>& get_channel() const { return channel_; }
 

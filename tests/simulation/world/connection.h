@@ -40,6 +40,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void retry_delivery();
   /// If its server has `port`, it delivers nothing from now on, as after the loss of a NAT entry.
   void lose_flow(std::uint16_t port) { is_lost_ |= address_.port == port; }
+  /// Ends `lose_flow`.
+  void restore_flow() {
+    is_lost_ = false;
+    retry_delivery();
+  }
   /// In each direction.
   void lose_next_writes();
 

@@ -33,9 +33,9 @@ class Multiplexed : public testing::Test {
   }
 
   /// Does what a gateway does while an agent reports on `stream`.
-  void check_stream_for(Duration duration) {
+  void check_stream_for(Duration duration, Duration restart_cost = {}) {
     for (Duration time{}; time < duration; time += 100ms) {
-      stream->check_connection();
+      stream->check_connection(restart_cost);
       world.run_for(100ms);
     }
   }
@@ -144,6 +144,38 @@ TEST_F(Multiplexed, LostFlowFailsItsExchangesBeforeTheyCountAsStalled) {
   const auto next = start_exchange(0);
   world.run_for(10ms);
   EXPECT_EQ(next->get_response().status, 200);
+}
+
+TEST_F(Multiplexed, FlowThatRecoversKeepsExchangesWhichAreCostlyToRestart) {
+  start_server();
+  const auto unchecked = start_exchange(0);
+  const auto cheap = start_exchange(0);
+  world.run_for(10ms);
+  lose_flow();
+  check_stream_for(1s, 20s);
+  cheap->check_connection({});
+  check_stream_for(15s, 20s);
+  EXPECT_NE(cheap->get_error(), "");
+  const auto next = start_exchange(0);
+  world.run_for(10ms);
+  EXPECT_EQ(next->get_response().status, 200);
+  world.get_network().set_link_conditions(server_process.get_node(), {});
+  check_stream_for(1min, 20s);
+  EXPECT_EQ(unchecked->get_error(), "");
+  EXPECT_EQ(stream->get_error(), "");
+  EXPECT_EQ(stream->get_response().body.size(), 2000);
+}
+
+TEST_F(Multiplexed, LostFlowFailsEveryExchangeAfterTheMaximumSilence) {
+  start_server();
+  const auto unchecked = start_exchange(0);
+  world.run_for(10ms);
+  lose_flow();
+  check_stream_for(kMaxFlowSilence, Duration::max());
+  EXPECT_EQ(stream->get_error(), "");
+  check_stream_for(1s, Duration::max());
+  EXPECT_NE(stream->get_error(), "");
+  EXPECT_NE(unchecked->get_error(), "");
 }
 
 TEST_F(Multiplexed, IdleOrPausedServerKeepsItsExchanges) {

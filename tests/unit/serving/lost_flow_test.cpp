@@ -57,6 +57,26 @@ TEST_F(LostFlow, ResponsesContinueIfEveryWorkerIsAffected) {
       {.worker_count = 4, .api_protocol = ApiProtocol::kMultiplexed, .has_relay_threads = true});
 }
 
+TEST_F(LostFlow, ShortOutageDoesNotRestartAResponse) {
+  start_cluster({.api_protocol = ApiProtocol::kMultiplexed}, FaultExtent::kAnyNode);
+  const auto measure_response_time = [&](Duration outage_time) {
+    const TimePoint start_time = get_time();
+    const Client& client = start_request({.max_tokens = 400, .is_streaming = false});
+    simulation_->run_for(2s);
+    lose_api_flows();
+    simulation_->run_for(outage_time);
+    EXPECT_FALSE(client.has_ended());
+    const Member& worker = *get_fleet().find_members("decode").front();
+    for (const auto& [id, connection] : worker.process->get_node().connections) {
+      connection->restore_flow();
+    }
+    expect_completion(client);
+    return get_time() - start_time;
+  };
+  const Duration normal_time = measure_response_time({});
+  EXPECT_LT(measure_response_time(3s), normal_time + 1s);
+}
+
 TEST_F(LostFlow, CancellationReachesAMultiplexedEngineThroughItsAgent) {
   expect_prompt_cancellation(ApiProtocol::kMultiplexed);
 }

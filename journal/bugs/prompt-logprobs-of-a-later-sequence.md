@@ -14,3 +14,7 @@ chunks and deferrals decide in which steps the sequences start.
 **Test.** `test_sequence_that_starts_later_keeps_the_log_probabilities_of_the_prompt`.
 
 **Cost.** One call for each merge.
+
+**The reference has the defect too.** The differential test sometimes failed in its set-up with `openai.APIError: 50`, which is the `KeyError`
+of the prompt's first token. Its one streamed request with `echo`, `logprobs` and `n` 2 failed 42 of 60 times on a plain 0.33 instance on 2 busy
+CPUs. `reference_server.py` now avoids the defect there, by other means than the plugin. The requests and the comparison are unchanged.

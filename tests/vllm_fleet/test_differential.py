@@ -99,6 +99,7 @@ def engines(method, tmp_path_factory):
     command += [f"--served-model-name={MODEL}", f"--port={(port := find_free_port())}"]
     # Without the connector, a seeded prompt of several steps crashes the first model runner.
     command += ["--max-num-batched-tokens=4096", "--no-enable-prefix-caching"]
+    command += ["--middleware=reference_server.ReferenceMiddleware"]
     command += ["--worker-cls=reference_worker.ReferenceWorker"] if method else []
     with contextlib.ExitStack() as stack:
         fleet = Fleet(options, stack)

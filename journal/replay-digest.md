@@ -22,6 +22,7 @@ with a reason. `test_replay_digest.py` fails for a field that is in no group, an
 | `thinking_token_budget` | [Restored](bugs/replay-loses-the-thinking-budget.md), or not replayed. |
 | Lossy speculation (`synthetic`, `fly`) | Not replayed: tokens depend on the proposals. |
 | Custom logits processors | Not replayed, unless each class has `supports_replay = True`. |
+| Plugins | [Their code or versions](bugs/plugins-outside-the-replay-digest.md) are hashed at start-up. |
 
 | Option | Why not |
 |---|---|

@@ -94,9 +94,10 @@ def install_api_server_hooks() -> None:
         if not has_connector(vllm_config):
             initialize(engine, vllm_config, *args, **kwargs)
             return
-        from kvhandoff.vllm._replay_digest import hash_vocabulary
+        from kvhandoff.vllm._replay_digest import describe_sampler, hash_vocabulary
 
         install_request_hooks()
+        describe_sampler(vllm_config)  # It reads the plugins' files, which can change later.
         initialize(engine, vllm_config, *args, **kwargs)
         reporter.client = getattr(engine, "engine_core", None)
         hash_vocabulary(engine.renderer)  # The first stream would block the event loop for it.

@@ -18,6 +18,7 @@ from vllm.v1.engine import EngineCoreRequest
 
 from kvhandoff.vllm._fields import FIELDS_BY_CLASS
 from kvhandoff.vllm._hashing import hash_value
+from kvhandoff.vllm._plugins import hash_plugins
 from kvhandoff.vllm._replay_scheduler import uses_first_model_runner
 
 # It is part of the digest, so an instance replays only the records of its own format.
@@ -118,6 +119,10 @@ def describe_sampler(config: VllmConfig) -> list[object]:
         read_compared_values(config),
         read_compared_values(config.model_config),
         uses_first_model_runner(config),
+        hash_plugins(
+            config.structured_outputs_config.reasoning_parser_plugin,
+            *config.model_config.logits_processors or (),
+        ),
     ]
 
 

@@ -13,9 +13,7 @@ import contextlib
 import contextvars
 import copy
 import functools
-import importlib.metadata
 import logging
-import pkgutil
 from collections.abc import AsyncGenerator, Callable
 from typing import Any
 
@@ -30,6 +28,7 @@ from vllm.v1.engine.async_llm import AsyncLLM
 from vllm.v1.engine.output_processor import OutputProcessor, RequestOutputCollector, RequestState
 
 from kvhandoff.vllm._parameters import TransferParameters, get_raw_parameters
+from kvhandoff.vllm._plugins import load_processor_classes
 from kvhandoff.vllm._replay_digest import compute_request_digest
 from kvhandoff.vllm._replay_prompt import TIME_PARAMETER, install_prompt_hooks
 from kvhandoff.vllm._replay_records import (
@@ -51,28 +50,19 @@ TOKENS_PARAMETER = "replayed_token_ids"
 FIELD_PREFIX = "replay: "
 # A replay lets the other requests of the event loop run after this many outputs.
 MAX_CONSECUTIVE_OUTPUTS = 16
-# vLLM loads the logits processors of these entry points without any flag.
-PROCESSOR_GROUP = "vllm.logits_processors"
-
-
-@functools.cache
-def can_restore_processors(*names: str | type) -> bool:
-    """Whether each custom logits processor declares that it keeps no state beyond the prompt and
-    the output. `names` has those of --logits-processors."""
-    classes = [each.load() for each in importlib.metadata.entry_points(group=PROCESSOR_GROUP)]
-    classes += [pkgutil.resolve_name(each) if isinstance(each, str) else each for each in names]
-    return all(getattr(each, "supports_replay", False) for each in classes)
 
 
 def is_replayable(config: VllmConfig, request: EngineCoreRequest) -> bool:
     """Whether tokens and their log probabilities are all that the response depends on."""
     sampling = request.sampling_params
+    processors = load_processor_classes(*config.model_config.logits_processors or ())
     return (
         can_restore_output(config, sampling)
         and sampling.output_kind == RequestOutputKind.DELTA
         and request.prompt_embeds is None
         and not config.model_config.return_sampling_mask
-        and can_restore_processors(*config.model_config.logits_processors or ())
+        # The attribute declares that a processor has no state beyond the prompt and the output.
+        and all(getattr(each, "supports_replay", False) for each in processors)
     )
 
 

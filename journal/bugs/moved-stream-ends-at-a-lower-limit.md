@@ -10,4 +10,5 @@ replays the stream, which usually ends before either. If it reaches the lower li
 
 **Tests.** `test_replay_keeps_the_token_limit_of_the_first_instance` and the two that follow it.
 
-**Cost.** If no instance has the original limit, a stream that reaches the lower one ends with an error.
+**Cost.** If no instance has the original limit, a stream that reaches the lower one ends with an error, after
+[a wait of 60 s](stream-fails-on-a-shorter-context.md).

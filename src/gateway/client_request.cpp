@@ -317,6 +317,9 @@ Alternative ClientRequest::rate_route(const std::optional<Route>& route) const {
       route->prefill.value_or(route->decode).wait > timeouts::kMaxHedgeWait) {
     return Alternative::kBusy;
   }
+  if (placement_.may_outgrow(context_.decode_pool.get_instance(route->decode.instance_id))) {
+    return Alternative::kReady;
+  }
   return std::max(placement_.estimate_time(*route), cancelled_delay_) <= timeouts::kMaxHedgeWait
              ? Alternative::kFast
              : Alternative::kReady;

@@ -80,6 +80,8 @@ class Placement {
   /// Omits `decode`, which has not repeated the stream's output. If its configuration is not that
   /// of the origin, all instances with that configuration are omitted.
   void record_divergence(const Instance& decode);
+  /// Whether the stream can outgrow the context of `decode`, which is shorter than the origin's.
+  [[nodiscard]] bool may_outgrow(const Instance& decode) const;
   /// Whether an instance has diverged, and no other one remains to be asked.
   [[nodiscard]] bool is_divergence_final() const;
   /// Restricts the decode instances to those with `Hello::fails_aborted_requests`. Throws
@@ -193,6 +195,8 @@ class Placement {
   std::vector<std::pair<bool, std::uint64_t>> rejections_;
   /// The `Limits::validation_digest` of the instance that began the stream.
   std::optional<std::uint64_t> origin_digest_;
+  /// Its `Limits::max_sequence_tokens`, or 0.
+  std::uint64_t origin_sequence_tokens_ = 0;
   std::vector<policy::InstanceId> diverged_ids_;
   bool needs_abort_check_ = false;
 };

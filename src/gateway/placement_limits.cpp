@@ -57,12 +57,20 @@ bool Placement::try_exclude_limits(const Instance& decode) {
 void Placement::record_origin(const Instance& decode, std::size_t max_tokens) {
   fingerprint = decode.get_hello().fingerprint();
   origin_digest_ = get_validation_digest(decode);
+  origin_sequence_tokens_ = decode.get_hello().limits().max_sequence_tokens();
   max_output_tokens = std::max(max_output_tokens, max_tokens);
 }
 
 void Placement::record_divergence(const Instance& decode) {
-  diverged_ids_.push_back(decode.get_id());
-  if (get_validation_digest(decode) != origin_digest_) record_rejection(decode);
+  const bool has_other_configuration = get_validation_digest(decode) != origin_digest_;
+  if (has_other_configuration) record_rejection(decode);
+  // A shorter context was only a substitute, so the stream then waits as if it had no instance.
+  if (!has_other_configuration || !may_outgrow(decode)) diverged_ids_.push_back(decode.get_id());
+}
+
+bool Placement::may_outgrow(const Instance& decode) const {
+  return decode.get_hello().limits().max_sequence_tokens() < origin_sequence_tokens_ &&
+         exceeds_limits(decode);
 }
 
 bool Placement::may_continue_on(const Instance& decode) const {

@@ -279,6 +279,10 @@ def test_replay_fails_at_a_lower_token_limit(server):
     body = {"input": "Hello", "max_output_tokens": 12}
     *_, (_, text) = assert_replayed(server, "/v1/responses", body, records)
     assert "began with max_tokens = 100, but this instance allows only 12" in text
+    # The gateway's `inspect_output` relies on both.
+    error = json.loads(text.partition("data: ")[2])["error"]
+    assert error["code"] == 503
+    assert error["message"].startswith("The stream began with max_tokens")
 
 
 def test_replay_that_ends_before_a_lower_token_limit_completes(server):

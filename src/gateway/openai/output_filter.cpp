@@ -88,6 +88,11 @@ json::value inspect_output(std::string_view text, json::storage_ptr storage, Out
                                 std::string(find_string_field(details, "message"))};
     if (has_status(500, "api_error")) status.internal_error = text;
     status.is_unavailable = has_status(503, "overloaded_error");
+    // tests/connector/test_stream_replay.py fails if the connector changes this text.
+    if (status.is_unavailable && status.detail.starts_with("The stream began with max_tokens")) {
+      status.state = State::kDiverged;
+      status.detail = "it reached a token limit below that of the first instance";
+    }
   } else if (is_aborted(*fields)) {
     status = {State::kEngineFailed, "it aborted"};
   }

@@ -157,5 +157,68 @@ TEST_F(DeclinedReplay, RepetitionDoesNotEndAtALowerTokenLimit) {
   expect_replay_on_last_instance();
 }
 
+/// The second instance has a shorter context than the first.
+class ShorterContext : public DeclinedReplay {
+ protected:
+  void start_streams(const std::vector<std::uint64_t>& digests, std::uint64_t context_tokens) {
+    start_stream(digests);
+    set_limits(decoders_[1], digests[1], context_tokens);
+    reconnect_instance(decoders_[1]);
+  }
+  void drain_first_instance() {
+    decoders_.front().load.set_is_draining(true);
+    decoders_.front().send_message();
+    for (int index = 0; index < 5; ++index) {
+      world_.run_for(20ms);
+      decode_calls_.front().send_chunk(fmt::format("replay: ,2\ndata: {}\n\n", format_chunk("c")));
+    }
+  }
+  /// The only other instance is out of reach while the second one reaches its limit.
+  void expect_wait_after_limit(const std::function<void()>& reach_limit) {
+    start_streams({1, 2, 1}, 500);
+    decoders_.back().hello.set_fingerprint("other");
+    reconnect_instance(decoders_.back());
+    lose_first_instance();
+    ASSERT_EQ(&get_decode_call().instance, &decoders_[1]);
+    start_generation(/*max_tokens=*/400);
+    reach_limit();
+    world_.run_for(20s);
+    ASSERT_EQ(decode_calls_.size(), 2);
+    ASSERT_FALSE(exchanges_.back()->is_complete());
+    decoders_.back().hello.set_fingerprint(decoders_[1].hello.fingerprint());
+    reconnect_instance(decoders_.back());
+    world_.run_for(200ms);
+    expect_replay_on_last_instance();
+  }
+};
+
+TEST_F(ShorterContext, DrainHandsOverAStreamThatFits) {
+  start_streams({1, 2}, 1000);
+  drain_first_instance();
+  EXPECT_EQ(decode_calls_.size(), 2);
+}
+
+TEST_F(ShorterContext, DrainKeepsAStreamThatMayNotFitUntilTheExit) {
+  start_streams({1, 2}, 500);
+  drain_first_instance();
+  EXPECT_EQ(decode_calls_.size(), 1);
+  lose_first_instance();
+  EXPECT_EQ(&get_decode_call().instance, &decoders_[1]);
+}
+
+TEST_F(ShorterContext, ReplayWaitsForALongerOne) {
+  expect_wait_after_limit([this] {
+    send_recorded_text("", "ab");
+    get_decode_call().send_event(
+        R"({"error":{"code":503,"message":"The stream began with max_tokens = 900, but ..."}})");
+  });
+}
+
+TEST_F(ShorterContext, RepetitionWaitsForALongerOne) {
+  is_repeatable_ = true;
+  expect_wait_after_limit(
+      [this] { get_decode_call().send_event(format_chunk("ab", R"("length")")); });
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

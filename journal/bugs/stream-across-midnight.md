@@ -12,3 +12,8 @@ which Transformers 5.27 turns into a string, so the hook now replaces the clock 
 
 **Cost.** A prefill instance still uses its own clock, so such a stream gets local prefill. gpt-oss has no template. It needs `VLLM_SYSTEM_START_DATE`,
 and a stream that is only repeated has no recorded time.
+
+**Still open** for a stream that is repeated instead of replayed, such as a seeded one with the first model runner. It has no records, so no
+`prompt_time`. A language model that tested the fix saw an instance with a later date decline 19 of 21 such streams. The other 2 matched the
+delivered text, and completed with that instance's answer. A fix must carry the time without records, because a gateway takes records to mean
+that a replay is possible. It has not been tried. `test_repetition_has_the_date_of_the_first_instance` is an expected failure.

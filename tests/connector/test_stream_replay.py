@@ -330,6 +330,20 @@ def test_seeded_stream_is_not_recorded_with_the_first_model_runner(server, monke
     assert_not_replayed(server, fetch_events(server, CHAT_PATH, SHORT_CHAT | {"seed": 1}))
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a stream without records has no `prompt_time`"
+)
+def test_repetition_has_the_date_of_the_first_instance(server, monkeypatch, set_time_zone):
+    select_model_runner(server, monkeypatch, is_second=False)
+    body = SHORT_CHAT | {"seed": 1}
+    set_time_zone("WEST+12")
+    records = join_records(fetch_events(server, CHAT_PATH, body)[:3])
+    prompt = server.core.requests[0].prompt_token_ids
+    set_time_zone("EAST-12")
+    fetch_events(server, CHAT_PATH, body, records)
+    assert server.core.requests[0].prompt_token_ids == prompt
+
+
 def test_seeded_stream_is_replayed_only_with_the_same_random_numbers(server, monkeypatch):
     select_model_runner(server, monkeypatch, is_second=True)
     body = SHORT_CHAT | {"seed": 1}

@@ -370,6 +370,16 @@ def test_load_omits_pages_that_were_cached_after_the_plan(
     assert prefill.sum_samples("loaded_bytes") == (20 - cached_page_count) * PAGE_BYTES
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unnecessary load is declined")
+def test_history_that_was_cached_after_the_arrival_is_no_failure(gateway, prefill, decode):
+    prompt = run_first_turn(decode)
+    turn = dispatch_turn(gateway, prefill, decode, prompt)
+    other = prefill.submit_request(prompt[: HISTORY_TOKEN_COUNT + 1], 1)
+    run_until(lambda: other.is_finished, prefill)
+    plan_turn(gateway, turn).run_to_end()
+    assert turn.has_loaded_history()
+
+
 def test_request_that_is_preempted_after_its_load_hits_the_loaded_pages(gateway, prefill, decode):
     turn = start_turn(gateway, prefill, decode, run_first_turn(decode))
     run_until(turn.count_computed_tokens, prefill, decode)

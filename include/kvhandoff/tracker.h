@@ -17,7 +17,7 @@ struct TrackerOptions {
   /// Every tracker of the fleet, this one included. Empty means that it is the only one.
   std::vector<Address> trackers;
   /// Authenticates every connection. It has at least 16 bytes. During a rotation it holds up to
-  /// four secrets, one on each line; two nodes connect if they have one secret in common.
+  /// four hexadecimal or base64 secrets, one on each line; two nodes connect if they share one.
   std::string secret;
   /// `kConnection` makes the tracker a plain directory that neither votes nor quarantines.
   FailureScope failure_scope = FailureScope::kPod;

@@ -10,8 +10,8 @@
 secret of only comments is refused, and so is UTF-16 text, whose comments would not be recognized. The key file refuses a
 comment in any position, because the chart hands the same file to vLLM and Prometheus.
 
-Refusing comments in secrets would have stopped such a fleet in its upgrade. Free text without a comment marker cannot
-be told from a passphrase, and remains a secret.
+Refusing comments in secrets would have stopped such a fleet in its upgrade. [label-as-secret.md](label-as-secret.md) covers
+lines without these markers.
 
 **Tests.** `CommentLineIsNoSecret`, `Utf16TextIsRefused` and `ApiKeyThatNoClientCanSendIsAnError`.
 

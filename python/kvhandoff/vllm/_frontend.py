@@ -8,6 +8,7 @@ import argparse
 import functools
 import json
 import os
+import re
 from typing import Any
 
 from vllm.config import VllmConfig
@@ -17,6 +18,8 @@ from kvhandoff import _native
 from kvhandoff.vllm._hashing import hash_value
 
 ARGUMENTS_VARIABLE = "KVHANDOFF_FRONTEND_ARGUMENTS"
+# As `net::is_token`, which a gateway applies to the same lines.
+TOKEN_PATTERN = re.compile(r"(?=.*[^\W_])([\w.~-]+|[A-Za-z0-9+/]+)=*", re.ASCII)
 # In the order of `CorsOptions`.
 CORS_ARGUMENTS = ("allowed_origins", "allowed_methods", "allowed_headers", "allow_credentials")
 # They decide whether a request is valid, or which prompt and grammar it has.
@@ -38,9 +41,17 @@ VALIDATION_ARGUMENTS = (
 def split_api_keys(args: argparse.Namespace) -> None:
     """vLLM takes VLLM_API_KEY for one key, but a gateway's key file has one on each line."""
     text = os.environ.get("VLLM_API_KEY", "")
-    keys = [key for line in text.splitlines() if (key := line.strip()) and not key.startswith("#")]
-    if "\n" in text and hasattr(args, "api_key") and not args.api_key:
-        args.api_key = keys
+    if "\n" not in text or not hasattr(args, "api_key") or args.api_key:
+        return
+    lines = enumerate(map(str.strip, text.splitlines()), start=1)
+    keys = {number: key for number, key in lines if key and not key.startswith("#")}
+    for number, key in keys.items():
+        if len(keys) > 1 and not TOKEN_PATTERN.fullmatch(key):
+            raise ValueError(
+                f"line {number} of VLLM_API_KEY is not hexadecimal or base64, which each of "
+                "several keys must be"
+            )
+    args.api_key = list(keys.values())
 
 
 @functools.cache

@@ -88,7 +88,7 @@ class Options:
     def read_secret(self) -> bytes | None:
         if not self.secret_file:
             return None
-        lines = [line.strip() for line in self.secret_file.read_bytes().strip().split(b"\n")]
+        lines = [line.strip() for line in self.secret_file.read_bytes().rstrip().split(b"\n")]
         if any(line.startswith(codecs.BOM_UTF8) for line in lines):
             raise ValueError(
                 f"a secret in {self.secret_file} must not start with a byte order mark"

@@ -69,6 +69,18 @@ bool is_comment(std::string_view line) {
                                    line.find_first_of(" \t") != std::string_view::npos);
 }
 
+bool is_token(std::string_view line) {
+  line = line.substr(0, line.find_last_not_of('=') + 1);
+  std::string punctuation(line);
+  std::erase_if(punctuation, [](char character) {
+    return (character >= '0' && character <= '9') || (character >= 'a' && character <= 'z') ||
+           (character >= 'A' && character <= 'Z');
+  });
+  return punctuation.size() < line.size() &&
+         (punctuation.find_first_not_of("+/") == std::string::npos ||
+          punctuation.find_first_not_of("-_.~") == std::string::npos);
+}
+
 void validate_secret(std::string_view secret) {
   if (secret.empty()) return;
   // `is_comment` would not recognize the comments of such a file.
@@ -83,11 +95,18 @@ void validate_secret(std::string_view secret) {
                     lines.size(), kMaxSecretCount));
   }
   for (const std::string_view line : lines) {
+    const auto line_number = std::count(secret.data(), line.data(), '\n') + 1;
+    if (lines.size() > 1 && line.size() >= kMinSecretBytes && !is_token(line)) {
+      throw std::invalid_argument(fmt::format(
+          "line {} of the cluster secret is not hexadecimal or base64, which each of several "
+          "secrets must be; start a comment with #",
+          line_number));
+    }
     if (line.size() >= kMinSecretBytes) continue;
     throw std::invalid_argument(fmt::format(
         "line {} of the cluster secret has {} bytes, expected at least {}; `openssl rand -hex 32` "
         "generates a secret",
-        std::count(secret.data(), line.data(), '\n') + 1, line.size(), kMinSecretBytes));
+        line_number, line.size(), kMinSecretBytes));
   }
 }
 

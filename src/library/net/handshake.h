@@ -18,8 +18,14 @@ inline constexpr std::size_t kMaxSecretCount = 4;
 /// Whether a line of a secret or of an API key file is a comment, and so no credential.
 [[nodiscard]] bool is_comment(std::string_view line);
 
+/// Whether `line` has the form of a generated credential: letters and digits, the punctuation of
+/// either base64 ("+/") or URLs ("-_.~"), and padding. Each of several credentials must have it,
+/// because a label or header among them would be a credential that anyone can guess.
+[[nodiscard]] bool is_token(std::string_view line);
+
 /// Throws std::invalid_argument unless `secret` is empty, or holds between 1 and `kMaxSecretCount`
-/// secrets of at least `kMinSecretBytes`, one on each line. Comment lines are skipped.
+/// secrets of at least `kMinSecretBytes`, one on each line. Comment lines are skipped. Each of
+/// several secrets must satisfy `is_token`.
 void validate_secret(std::string_view secret);
 
 /// The HMAC-SHA-256 of `transcript` under each line of `secret`.

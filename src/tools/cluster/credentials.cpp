@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <cstdlib>
@@ -21,9 +22,9 @@ constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 std::vector<std::string> read_lines(const std::string& path, const char* variable_name) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): this program never changes its environment.
   const char* value = std::getenv(variable_name);
-  const std::string text = boost::trim_copy(!path.empty()      ? os::read_file(path)
-                                            : value == nullptr ? ""
-                                                               : value);
+  const std::string text = boost::trim_right_copy(!path.empty()      ? os::read_file(path)
+                                                  : value == nullptr ? ""
+                                                                     : value);
   if (text.empty() && !path.empty()) throw std::invalid_argument(path + " is empty");
   std::vector<std::string> lines;
   boost::split(lines, text, [](char character) { return character == '\n'; });
@@ -45,18 +46,19 @@ std::string read_secret(const Settings& settings) {
 
 std::vector<std::string> read_api_keys(const std::string& path) {
   std::vector<std::string> keys = read_lines(path, "KVHANDOFF_API_KEY");
-  std::erase(keys, "");
-  for (const std::string& key : keys) {
-    // No client would send a key with a control character. A comment must not become a key.
-    const bool may_be_comment =
-        net::is_comment(key) || (keys.size() > 1 && key.find_first_of(" \t") != std::string::npos);
-    if (!may_be_comment && key.find_first_of(std::string_view("\r\0", 2)) == std::string::npos) {
-      continue;
-    }
+  const bool has_several_keys = std::ssize(keys) - std::ranges::count(keys, "") > 1;
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const std::string& key = keys[index];
+    // No client would send a key with a control character.
+    const bool is_valid = !net::is_comment(key) && (!has_several_keys || net::is_token(key)) &&
+                          key.find_first_of(std::string_view("\r\0", 2)) == std::string::npos;
+    if (is_valid || key.empty()) continue;
     throw std::invalid_argument(
-        fmt::format("each API key in {} must be one line of UTF-8 text, without a comment",
-                    path.empty() ? "KVHANDOFF_API_KEY" : path));
+        fmt::format("line {} of {} is not an API key: each must be one line of UTF-8 text without "
+                    "a comment, and each of several must be hexadecimal or base64",
+                    index + 1, path.empty() ? "KVHANDOFF_API_KEY" : path));
   }
+  std::erase(keys, "");
   return keys;
 }
 

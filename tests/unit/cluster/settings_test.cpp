@@ -119,6 +119,8 @@ TEST_F(SettingsFileTest, ApiKeyThatNoClientCanSendIsAnError) {
   const Settings settings = parse_file("api_key_file = 'key'");
   os::replace_file(directory_.get_path() / "key", "first\r\n");
   EXPECT_THAT(read_gateway_api_keys(settings), testing::ElementsAre("first"));
+  os::replace_file(directory_.get_path() / "key", "sk-a_b.c\n\n//a+b=\n");
+  EXPECT_THAT(read_gateway_api_keys(settings), testing::ElementsAre("sk-a_b.c", "//a+b="));
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"first\rsecond", "one line"},
       {std::string("\xFF\xFEk\0", 4), "one line"},
@@ -126,7 +128,10 @@ TEST_F(SettingsFileTest, ApiKeyThatNoClientCanSendIsAnError) {
       {"# The key of the gateways\r\n", "comment"},
       {"// The key of the gateways", "comment"},
       {"#old\nfirst\n", "comment"},
-      {"first\nsecond # new\n", "comment"}};
+      {"first\nsecond # new\n", "comment"},
+      {"//old-key\nfirst\n", "line 1 "},
+      {"\nfirst\n\n/*new*/\nsecond\n", "line 4 "},
+      {"first\n--------\nsecond\n", "line 2 "}};
   for (const auto& [content, message] : cases) {
     os::replace_file(directory_.get_path() / "key", content);
     EXPECT_THAT([&] { return read_gateway_api_keys(settings); }, throws_invalid_argument(message));

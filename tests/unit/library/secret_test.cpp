@@ -1,4 +1,7 @@
 // The format of the cluster secret, the order of the proofs, and rotation.
+#include <fmt/format.h>
+#include <gtest/gtest-spi.h>
+
 #include "library/net/handshake.h"
 #include "unit/library/testbed.h"
 
@@ -8,8 +11,8 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
-const std::string kOld = "the old secret of the cluster";
-const std::string kNew = "the new secret of the cluster";
+const std::string kOld = "the-old-secret-of-the-cluster";
+const std::string kNew = "the-new-secret-of-the-cluster";
 
 class Secret : public Testbed {
  protected:
@@ -81,6 +84,31 @@ TEST_F(Secret, CommentLineIsNoSecret) {
                 ThrowsMessage<std::invalid_argument>(HasSubstr("comment")));
   }
   EXPECT_EQ(get_error("//0123456789abcdef+base64=", "//0123456789abcdef+base64="), "");
+}
+
+TEST_F(Secret, EachOfSeveralSecretsMustBeAToken) {
+  for (const std::string line :
+       {"/* rotated on 2027-01-10 */", "//rotated-2027-01-10", "Rotated in January by operations",
+        "-----BEGIN PRIVATE KEY-----", "--------------------", "====================",
+        "[production-secrets]", "kvhandoff_secret:", "environment=production"}) {
+    EXPECT_THAT(
+        [&] { Tracker(process_, {.secret = fmt::format("# A comment\r\n\n{}\n{}", line, kOld)}); },
+        ThrowsMessage<std::invalid_argument>(HasSubstr("line 3 ")))
+        << line;
+  }
+  for (const std::string line :
+       {"0123456789abcdef", "//0123456789abcdef+Base6==", "-0123456789abcdef_Base64",
+        "123e4567-e89b-12d3-a456-426614174000"}) {
+    EXPECT_NO_THROW(net::validate_secret(fmt::format("{}\n{}", line, kOld))) << line;
+  }
+  EXPECT_NO_THROW(net::validate_secret("# A comment\nA passphrase, which is the only secret!\n"));
+}
+
+using KnownIssueOfSecret = Secret;
+
+TEST_F(KnownIssueOfSecret, LabelOfOneWordIsASecret) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_ANY_THROW(net::validate_secret("rotated-2027-01-10\n" + kOld)),
+                          "validate_secret");
 }
 
 TEST_F(Secret, Utf16TextIsRefused) {

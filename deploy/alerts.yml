@@ -40,7 +40,7 @@ groups:
           summary: "Gateway {{ $labels.instance }} reaches no decode worker{{ with $labels.model }} of {{ . }}{{ end }}."
           description: >-
             Check the workers, and the gateway's network, trackers and secret. A model that was removed
-            without a drain counts as down until the gateway restarts.
+            without a drain, or that clients still request, counts as down until the gateway restarts.
 
       - alert: KvhandoffTrackerMajorityLost
         # A tracker that has left service discovery has no `up` series. So the size of the set comes

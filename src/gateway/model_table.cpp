@@ -9,6 +9,12 @@ namespace {
 
 using policy::InstanceRole;
 
+/// How long a request for a removed model counts as an outage. It is below the minute after which
+/// KvhandoffNoDecodeWorker fires, so that only continued requests page.
+constexpr Duration kOutageDuration = std::chrono::seconds(45);
+/// The same for a model of `GatewayOptions::model_names`, for which one request pages.
+constexpr Duration kConfiguredOutageDuration = std::chrono::minutes(10);
+
 /// Prefill instances count, so that the loss of its decode instances makes no model unknown.
 bool serves_name(const Context& context, const std::string& name) {
   return std::ranges::any_of(std::array{&context.decode_pool, &context.prefill_pool},
@@ -78,8 +84,12 @@ Context& ModelTable::select_context(const std::string& model,
   if (candidates.empty()) {
     // The context of a model that is down refuses the request with 503.
     const auto known = std::ranges::find(contexts_, model, &Context::model_name);
-    if ((known != contexts_.end() && !known->scaling.is_model_removed()) ||
-        std::ranges::count(configured_names, model) > 0) {
+    const bool is_configured = std::ranges::count(configured_names, model) > 0;
+    if (known != contexts_.end()) {
+      known->scaling.report_outage_until(
+          runtime_.get_time() + (is_configured ? kConfiguredOutageDuration : kOutageDuration));
+    }
+    if (is_configured || (known != contexts_.end() && !known->scaling.is_model_removed())) {
       return get_named_context(model);
     }
     if (!has_pending_instances()) return get_default_context();

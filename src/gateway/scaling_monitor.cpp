@@ -91,7 +91,7 @@ void ScalingMonitor::share_refusals() {
 
 void ScalingMonitor::add_gauges(const std::string& model_name,
                                 std::vector<serving::Gauge>& gauges) const {
-  if (is_model_removed()) return;
+  if (is_model_removed() && outage_end_time_ <= last_sample_time_) return;
   const auto add_role = [&](const char* role, const InstancePool& pool, const RoleState& state) {
     const serving::Labels labels{{"model", model_name}, {"role", role}};
     gauges.push_back({"available_instances", "Instances that take this gateway's requests.",

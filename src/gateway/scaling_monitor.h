@@ -24,7 +24,10 @@ class ScalingMonitor {
     return is_decode_draining_ && decode_pool_.get_instance_count() == 0 &&
            prefill_pool_.get_instance_count() == 0;
   }
-  /// Adds none for a removed model.
+  /// Restores a removed model's gauges until `end_time`. An eviction drains instances too, and only
+  /// the requests of clients tell it from a removal.
+  void report_outage_until(TimePoint end_time) { outage_end_time_ = end_time; }
+  /// Adds none for a removed model, except after `report_outage_until`.
   void add_gauges(const std::string& model_name, std::vector<serving::Gauge>& gauges) const;
 
  private:
@@ -56,6 +59,7 @@ class ScalingMonitor {
   RoleState prefill_;
   RoleState decode_;
   std::optional<TimePoint> last_sample_time_;
+  std::optional<TimePoint> outage_end_time_;
   /// Those that no agent has been told of.
   std::uint64_t refused_count_ = 0;
   /// Whether all decode instances were draining at the last sample that had any.

@@ -220,6 +220,30 @@ TEST_F(AbsentModel, IsRemovedAfterADrain) {
   EXPECT_EQ(get_model(get_decode_call()), "a");
 }
 
+TEST_F(AbsentModel, HasGaugesAfterADrainWhileClientsRequestIt) {
+  remove_instances(/*has_drain=*/true);
+  for (int index = 0; index < 3; ++index) {
+    request_model("b");
+    world_.run_for(30s);
+    EXPECT_TRUE(has_gauges("b"));
+  }
+  // KvhandoffNoDecodeWorker fires after a minute, which one request must not reach.
+  world_.run_for(25s);
+  EXPECT_FALSE(has_gauges("b"));
+}
+
+TEST_F(AbsentModel, ConfiguredModelHasGaugesAfterADrainAndOneRequest) {
+  options_.model_names = {"a", "b"};
+  remove_instances(/*has_drain=*/true);
+  EXPECT_FALSE(has_gauges("b"));
+  request_model("b");
+  EXPECT_EQ(get_status(), 503);
+  world_.run_for(5min);
+  EXPECT_TRUE(has_gauges("b"));
+  world_.run_for(6min);
+  EXPECT_FALSE(has_gauges("b"));
+}
+
 using KnownIssueOfSeveralModels = SeveralModels;
 
 TEST_F(KnownIssueOfSeveralModels, ModelThatIsDownWhenTheGatewayStartsIsUnknown) {

@@ -75,6 +75,25 @@ bool is_replaceable(const fs::path& path, const RecordFile& file) {
          (file.forbidden_text.empty() || !contains_text(file.forbidden_text));
 }
 
+/// A subdirectory of the record may be a mount point or a link to another file system. `source` is
+/// then removed only after its copy is on disk.
+void move_file(const fs::path& source, const fs::path& target) {
+  std::error_code error;
+  fs::rename(source, target, error);
+  if (!error) return;
+  if (error != std::errc::cross_device_link) {
+    throw fs::filesystem_error("cannot rename", source, target, error);
+  }
+  // The control socket of a killed launcher has no content.
+  if (!fs::is_socket(source)) {
+    os::write_replacement(target, [&](const fs::path& copy_path) {
+      fs::copy_file(source, copy_path, fs::copy_options::overwrite_existing);
+      os::sync_file(copy_path);
+    });
+  }
+  fs::remove(source);
+}
+
 }  // namespace
 
 void release_reserved_space(const fs::path& record_directory) {
@@ -186,9 +205,12 @@ void StagedRecord::exchange_files() const {
   for (const auto& [source, target] : moves) fs::create_directories(target.parent_path());
   for (std::size_t index = 0; index < moves.size(); ++index) {
     try {
-      fs::rename(moves[index].first, moves[index].second);
-    } catch (const fs::filesystem_error&) {
-      while (index-- > 0) fs::rename(moves[index].second, moves[index].first);
+      move_file(moves[index].first, moves[index].second);
+    } catch (const std::system_error&) {
+      while (index-- > 0) {
+        const auto& [source, target] = moves[index];
+        if (fs::exists(fs::symlink_status(target))) move_file(target, source);
+      }
       throw;
     }
   }

@@ -60,6 +60,24 @@ TEST(StagedRecordTest, HangupDuringTheCommitTakesEffectAfterIt) {
   expect_signal_after_commit(SIGHUP);
 }
 
+TEST(StagedRecordTest, ClusterDirectoryMayBeOnAnotherFileSystem) {
+  const TemporaryDirectory temporary;
+  const OutputDirectory directory(temporary.get_path());
+  const std::filesystem::path cluster_path = os::create_unique_directory("/dev/shm/kvhandoff-");
+  std::filesystem::create_directory_symlink(cluster_path, directory.get_path() / "cluster");
+  for (const char* content : {"first run", "second run"}) {
+    StagedRecord record(directory, {.has_cluster = true});
+    std::filesystem::create_directories(record.get_path() / "cluster/logs");
+    os::replace_file(record.get_path() / "cluster/launcher.lock", "");
+    os::replace_file(record.get_path() / "cluster/logs/gateway-0.log", content);
+    EXPECT_NO_THROW({
+      EXPECT_TRUE(record.commit([] { return true; }));
+      EXPECT_EQ(os::read_file(cluster_path / "logs/gateway-0.log"), content);
+    });
+  }
+  std::filesystem::remove_all(cluster_path);
+}
+
 TEST(StagedRecordTest, FailedMoveRestoresTheEarlierRecord) {
   const TemporaryDirectory temporary;
   const OutputDirectory directory(temporary.get_path());

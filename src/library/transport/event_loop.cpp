@@ -8,7 +8,6 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/exception/diagnostic_information.hpp>
 #include <exception>
 #include <optional>
 #include <stdexcept>
@@ -197,9 +196,15 @@ class EventLoop final : public Runtime {
 
   /// Call it in a catch block.
   void report_exception() const {
-    on_event_({.name = "task_failed",
-               .time = get_time(),
-               .detail = boost::current_exception_diagnostic_information(/*verbose=*/false)});
+    std::string detail;
+    try {
+      throw;
+    } catch (const std::exception& error) {
+      detail = error.what();
+    } catch (...) {
+      detail = "an exception that is not a std::exception";
+    }
+    on_event_({.name = "task_failed", .time = get_time(), .detail = detail});
   }
 
   void wait_for_wakeup() {

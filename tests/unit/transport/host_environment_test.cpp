@@ -168,6 +168,15 @@ TEST(HostEnvironment, ExplicitAffinityAppliesOrIsRefused) {
   EXPECT_THROW(count_loop_cpus({.cpu_affinity = {CPU_SETSIZE - 1}}), std::invalid_argument);
 }
 
+TEST(HostEnvironment, FailedTaskEventHasTheMessageOfTheException) {
+  std::string detail;
+  const auto runtime =
+      start_event_loop({.on_event = [&](const Event& event) { detail = event.detail; }});
+  runtime->post([] { throw std::runtime_error("from a task"); });
+  runtime->run_and_wait([] {});
+  EXPECT_EQ(detail, "from a task");
+}
+
 TEST(HostEnvironment, ExceptionOfATaskOrTimerIsReportedAndLosesNoOtherTask) {
   EventRecorder events;
   const auto runtime = start_event_loop({.on_event = events.create_sink()});

@@ -15,9 +15,26 @@ constexpr std::string_view kPodPrefix = "pod/";
 constexpr double kResumeDelayMs = 100;
 /// `end_ms` may be taken this long after a fault was undone.
 constexpr double kUndoMs = 100;
+/// The largest error in the time of an imported restart that `is_listed_late` considers.
+constexpr double kListingErrorMs = 2000;
 
 bool is_ended_by_restart(const FaultRecord& fault) {
   return fault.action == "kill" || fault.action == "drain" || fault.action == "pause";
+}
+
+/// Whether the imported restart `fault` is listed just after the start of a process that outlived
+/// it. `next_start` then follows another fault.
+bool is_listed_late(const TimedFault& fault, const EventRecord& next_start,
+                    const std::vector<EventRecord>& events) {
+  if (!is_imported(fault) || !is_forced_restart(fault.action)) return false;
+  bool has_started = false;
+  bool has_survived = false;
+  for (const EventRecord& event : events) {
+    if (event.node != next_start.node || event.time_ms >= next_start.time_ms) continue;
+    has_started |= event.event == "node_start" && event.time_ms > fault.start_ms - kListingErrorMs;
+    has_survived |= get_possible_interval(event).begin_ms > fault.start_ms + kListingErrorMs;
+  }
+  return has_started && has_survived;
 }
 
 }  // namespace
@@ -42,7 +59,8 @@ std::string_view get_pod_name(std::string_view node) {
   return node.starts_with(kPodPrefix) ? node.substr(0, node.find('/', kPodPrefix.size())) : "";
 }
 
-FaultTimeline::FaultTimeline(const Record& record) : settings_(record.run.settings) {
+FaultTimeline::FaultTimeline(const Record& record)
+    : settings_(record.run.settings), events_(record.events) {
   std::vector<const EventRecord*> node_starts;
   for (const EventRecord& event : record.events) {
     if (event.event == "node_start") node_starts.push_back(&event);
@@ -103,7 +121,7 @@ TimedFault FaultTimeline::compute_intervals(
   std::set<std::string_view> restarted_nodes;
   for (const EventRecord* start : node_starts) {
     if (start->time_ms < fault.start_ms || !affects_node(fault, start->node) ||
-        !restarted_nodes.insert(start->node).second) {
+        !restarted_nodes.insert(start->node).second || is_listed_late(fault, *start, events_)) {
       continue;
     }
     if (ends_process) fault.possible.end_ms = std::max(fault.possible.end_ms, start->time_ms);

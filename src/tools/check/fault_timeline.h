@@ -88,6 +88,7 @@ class FaultTimeline {
       const FaultRecord& record, const std::vector<const EventRecord*>& node_starts) const;
 
   const RunSettings& settings_;
+  const std::vector<EventRecord>& events_;
   std::vector<TimedFault> faults_;
 };
 

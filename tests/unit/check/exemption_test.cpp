@@ -1,4 +1,5 @@
 // Each exemption ends when its fault does, covers only what that fault explains, and is counted.
+#include "tools/check/fault_timeline.h"
 #include "unit/check/record_fixture.h"
 
 namespace kvhandoff::check {
@@ -44,6 +45,22 @@ TEST_F(ExemptionTest, ImportedFaultEndsWhenItsNodeStartsAgain) {
       }
     }
   }
+}
+
+TEST_F(ExemptionTest, RestartThatIsListedAfterItsStartDoesNotLastUntilTheNextOne) {
+  add_start(950, "gateway/0");
+  FaultRecord& fault = add_fault("restart", "gateway/0", 1000);
+  fault.end_ms = fault.applied_ms = fault.start_ms;
+  add_start(9000, "gateway/0");
+  const auto get_end_ms = [&] {
+    return FaultTimeline(record_).get_faults().front().possible.end_ms;
+  };
+  // The new process may have been the one that the restart killed.
+  add_event({.time_ms = 1400, .node = "gateway/0", .event = "accept"});
+  EXPECT_EQ(get_end_ms(), 9000);
+
+  add_event({.time_ms = 8000, .node = "gateway/0", .event = "accept"});
+  EXPECT_EQ(get_end_ms(), 1000);
 }
 
 TEST_F(ExemptionTest, StartThatMayPrecedeTheFaultDoesNotEndIt) {

@@ -370,7 +370,6 @@ def test_load_omits_pages_that_were_cached_after_the_plan(
     assert prefill.sum_samples("loaded_bytes") == (20 - cached_page_count) * PAGE_BYTES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unnecessary load is declined")
 def test_history_that_was_cached_after_the_arrival_is_no_failure(gateway, prefill, decode):
     prompt = run_first_turn(decode)
     turn = dispatch_turn(gateway, prefill, decode, prompt)

@@ -82,6 +82,10 @@ class LoadTable(Generic[EntryT]):
         prompt = _native.PagedPrompt(command.handoff, tokens.stop, digest, tokens.start)
         self._next_commands.append(OpenLoad(load.load_id, prompt, instance.relay_endpoints))
 
+    def is_cached(self, entry: EntryT, cached_token_count: int) -> bool:
+        """Whether that prefix hit has all tokens of the opened load."""
+        return cached_token_count >= self._opened_loads[entry].tokens.stop
+
     def count_loadable_tokens(self, entry: EntryT, cached_token_count: int) -> int | None:
         """Returns 0 if the opened load is impossible or unnecessary after that prefix hit, and None
         while the staging memory or vLLM's limit on loads has no room for it."""

@@ -163,6 +163,12 @@ class PrefillScheduler:
         prefill = self._order.entries[request.request_id]
         if self._loads.requeue_request(prefill):
             return None
+        if prefill.has_unstarted_load() and self._loads.is_cached(prefill, cached_token_count):
+            # Another request has brought the history. A failure would make the gateway move it.
+            self._loads.cancel_load(prefill)
+            prefill.computed_token_count = cached_token_count
+            is_accepted = self._agent.finish_load(prefill.agent_id, None)
+            prefill.state = State.COMPUTING if is_accepted else State.WAITING_FOR_COMMAND
         if prefill.has_unstarted_load():
             prefill.state = State.ALLOCATING
             return self._loads.count_loadable_tokens(prefill, cached_token_count) or None

@@ -180,6 +180,7 @@ class Placement {
   [[nodiscard]] bool exceeds_limits(const Instance& instance) const;
   [[nodiscard]] bool is_rejected_by(const Instance& instance) const;
   [[nodiscard]] bool may_continue_on(const Instance& decode) const;
+  [[nodiscard]] std::vector<const Instance*> find_continuation_candidates() const;
   /// Whether it has no stream, or no slot for the request's adapter.
   [[nodiscard]] bool is_full(const Instance& decode) const;
   /// Those that `exceeds_limits`, `record_origin` or `AdapterShortages` advises against.
@@ -198,6 +199,8 @@ class Placement {
   /// Its `Limits::max_sequence_tokens`, or 0.
   std::uint64_t origin_sequence_tokens_ = 0;
   std::vector<policy::InstanceId> diverged_ids_;
+  /// Those that were silent at the last divergence. A pause can outlast an entry in the pool.
+  std::vector<policy::InstanceId> silent_candidate_ids_;
   bool needs_abort_check_ = false;
 };
 

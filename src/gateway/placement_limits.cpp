@@ -66,6 +66,10 @@ void Placement::record_divergence(const Instance& decode) {
   if (has_other_configuration) record_rejection(decode);
   // A shorter context was only a substitute, so the stream then waits as if it had no instance.
   if (!has_other_configuration || !may_outgrow(decode)) diverged_ids_.push_back(decode.get_id());
+  silent_candidate_ids_.clear();
+  for (const Instance* other : find_continuation_candidates()) {
+    if (!other->is_usable()) silent_candidate_ids_.push_back(other->get_id());
+  }
 }
 
 bool Placement::may_outgrow(const Instance& decode) const {
@@ -77,13 +81,22 @@ bool Placement::may_continue_on(const Instance& decode) const {
   return can_decode(decode) && (!fingerprint || decode.get_hello().fingerprint() == fingerprint);
 }
 
-// A listed instance may only be pausing.
+// An instance that the trackers have unlisted may only be pausing.
+std::vector<const Instance*> Placement::find_continuation_candidates() const {
+  return context_.decode_pool.find_instances([this](const Instance& other) {
+    const bool has_exited =
+        !other.is_usable() && !other.get_listing().is_listed && other.get_load().is_draining();
+    return may_continue_on(other) && !has_exited && !other.is_refused() &&
+           other.get_api_state() != ApiMonitor::State::kUnreachable;
+  });
+}
+
 bool Placement::is_divergence_final() const {
-  const auto is_candidate = [this](const Instance& other) {
-    return (other.is_usable() || other.get_listing().is_listed) && may_continue_on(other) &&
-           !other.is_refused() && other.get_api_state() != ApiMonitor::State::kUnreachable;
+  const auto is_forgotten = [this](policy::InstanceId instance_id) {
+    return context_.decode_pool.find_instance(instance_id) == nullptr;
   };
-  return !diverged_ids_.empty() && context_.decode_pool.find_instances(is_candidate).empty();
+  return !diverged_ids_.empty() && std::ranges::none_of(silent_candidate_ids_, is_forgotten) &&
+         find_continuation_candidates().empty();
 }
 
 std::vector<policy::InstanceId> Placement::find_unsuitable_decode_ids() const {

@@ -125,6 +125,34 @@ TEST_P(DeclinedStream, FailsOnceEachInstanceHasDeclined) {
   EXPECT_EQ(decode_calls_.size(), 3);
 }
 
+TEST_P(DeclinedStream, WaitsForAPausedInstanceWithItsConfiguration) {
+  is_repeatable_ = GetParam();
+  start_stream({1, 2, 1});
+  decoders_.back().process.pause();
+  world_.run_for(100ms);
+  lose_first_instance();
+  world_.run_for(2s);
+  ASSERT_EQ(&get_decode_call().instance, &decoders_[1]);
+  decline_replay();
+  world_.run_for(30s);
+  ASSERT_FALSE(exchanges_.back()->is_complete());
+  decoders_.back().process.resume();
+  world_.run_for(3s);
+  expect_replay_on_last_instance();
+}
+
+TEST_P(DeclinedStream, FailsOnceThePausedInstanceHasExited) {
+  is_repeatable_ = GetParam();
+  start_stream({1, 2, 1});
+  decoders_.back().process.pause();
+  lose_first_instance();
+  world_.run_for(2s);
+  decline_replay();
+  decoders_.back().process.kill();
+  world_.run_for(3s);
+  expect_error_event();
+}
+
 INSTANTIATE_TEST_SUITE_P(IsRepeatable, DeclinedStream, testing::Bool());
 
 TEST_F(DeclinedReplay, InstanceThatWouldRunToolsGetsNoAssignment) {

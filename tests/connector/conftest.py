@@ -83,15 +83,18 @@ def decode(start_engine):
 
 @pytest.fixture
 def gateway(start_engine, resources, request, monkeypatch):
+    gateway = ScriptedGateway(start_engine, resources)
+    create_options = NodeContext.create_source_options
+
+    def create_relayed_options(context, rank, worker_count):
+        options = create_options(context, rank, worker_count)
+        if rank < worker_count:
+            gateway.add_relay(options)
+        return options
+
     if "relay" in request.fixturenames:
-        # A loader with a watcher refuses the relay's address, which the tracker does not list.
-        create_options = NodeContext.create_loader_options
-        monkeypatch.setattr(
-            NodeContext,
-            "create_loader_options",
-            lambda context, watcher, runtimes: create_options(context, None, runtimes),
-        )
-    return ScriptedGateway(start_engine, resources)
+        monkeypatch.setattr(NodeContext, "create_source_options", create_relayed_options)
+    return gateway
 
 
 @pytest.fixture

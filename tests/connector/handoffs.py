@@ -106,6 +106,7 @@ class Relay:
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._sockets = [self._listener]
         self._is_closed = False
+        self._owner = self
 
     def redirect_ticket(self, parameters, rank=0):
         with edit_dispatch(parameters) as dispatch:
@@ -114,8 +115,23 @@ class Relay:
 
     def redirect_endpoint(self, endpoint):
         host, port = endpoint.address.split(":")
-        endpoint.address = "{}:{}".format(*self._listener.getsockname())
+        endpoint.address = self.get_address()
         threading.Thread(target=self._accept, args=[(host, int(port))], daemon=True).start()
+
+    def create_source_address(self):
+        """Forwards to the returned address, which has the port of this relay on another host."""
+        address = "127.0.0.2", self._listener.getsockname()[1]
+        threading.Thread(target=self._accept, args=[address], daemon=True).start()
+        return "{}:{}".format(*address)
+
+    def hand_over_address(self, successor):
+        """Makes `successor` accept the connections after that of the tracker's first probe."""
+        run_until(lambda: self.connection_count)
+        self._owner = successor
+        successor._sockets.append(self._listener)
+
+    def get_address(self):
+        return "{}:{}".format(*self._listener.getsockname())
 
     def close(self):
         for connection in self._sockets:
@@ -128,11 +144,14 @@ class Relay:
         with contextlib.suppress(OSError):
             while True:
                 consumer, _ = self._listener.accept()
-                self.connection_count += 1
-                source = socket.create_connection(source_address)
-                self._sockets += [consumer, source]
-                for arguments in ((consumer, source, False), (source, consumer, True)):
-                    threading.Thread(target=self._forward, args=arguments, daemon=True).start()
+                self._owner._connect(consumer, source_address)
+
+    def _connect(self, consumer, source_address):
+        self.connection_count += 1
+        source = socket.create_connection(source_address)
+        self._sockets += [consumer, source]
+        for arguments in ((consumer, source, False), (source, consumer, True)):
+            threading.Thread(target=self._forward, args=arguments, daemon=True).start()
 
     def _forward(self, sender, receiver, is_from_source):
         with contextlib.suppress(OSError):

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import kvhandoff
 from agent_protocol import MESSAGES, ControlConnection
-from handoffs import OUTPUT_TOKEN_COUNT, run_until
+from handoffs import OUTPUT_TOKEN_COUNT, Relay, run_until
 from synthetic_engine import Engine, Response
 
 ONE_HOUR_US = 3600 * 10**6
@@ -38,6 +38,7 @@ class ScriptedGateway:
         self._resources = resources
         self._ids = itertools.count(1)
         self._consumer_addresses = {}
+        self._relays_by_address = {}
         self._tracker = resources.enter_context(kvhandoff.Tracker())
         watcher = kvhandoff.FleetWatcher([self._tracker.address], on_consumer=self._add_consumer)
         self._watcher = resources.enter_context(watcher)
@@ -52,6 +53,13 @@ class ScriptedGateway:
         control = ControlConnection(find_address(name))
         engine.control = self._resources.enter_context(contextlib.closing(control))
         return engine
+
+    def add_relay(self, source_options):
+        """Makes a source advertise a relay, because a loader accepts only listed addresses."""
+        relay = self._resources.enter_context(contextlib.closing(Relay()))
+        self._relays_by_address[relay.get_address()] = relay
+        source_options.listen_address = relay.create_source_address()
+        source_options.advertised_host = "127.0.0.1"
 
     def connect_decode_agent(self, engine):
         """Returns a view of a `kv_both` engine whose `control` leads to its decode agent."""
@@ -111,7 +119,8 @@ class ScriptedGateway:
             assignment.handoff.begin_token = prefill.handoff_begin_token
             assignment.handoff.sources.CopyFrom(prefill.engine.control.hello.sources)
         if relay:
-            relay.redirect_endpoint(assignment.handoff.sources.endpoints[-1])
+            address = assignment.handoff.sources.endpoints[-1].address
+            self._relays_by_address[address].hand_over_address(relay)
         decode.engine.control.send_message(assignments=[assignment])
 
     def offer_history(self, source, prefill):
@@ -139,7 +148,7 @@ class ScriptedGateway:
             handoff_begin_token=decode.find_report("arrived").cached_tokens,
         )
         if relay:
-            relay.redirect_endpoint(plan.sources.endpoints[-1])
+            self._relays_by_address[plan.sources.endpoints[-1].address].hand_over_address(relay)
         prefill.engine.control.send_message(prefill_plans=[plan])
         prefill.handoff_begin_token = prefill.find_report("planned").handoff_begin_token
 

@@ -66,7 +66,7 @@ The machine was shared with compilers of the lowest priority, and the hypervisor
 
 ### A lasting shortage
 
-The target was 45% of the tokens at 60% of the needed CPU time. **It is missed.** Each row adds to the one above, and is one run, from 15 s after the start of the shortage.
+The target was 45% of the tokens at 60% of the needed CPU time. **One seed of three misses it.** Each row adds to the one above, and all but the last are one run, from 15 s after the start of the shortage.
 
 | Change | Tokens |
 |---|---|
@@ -74,8 +74,9 @@ The target was 45% of the tokens at 60% of the needed CPU time. **It is missed.*
 | The budget, with 2 tokens a second for every pause | 14% |
 | Polls that name no requests while an earlier one is unanswered, the budget for redirects, and cheaper bodies | 34% |
 | 2 tokens a second only for long pauses | 36% |
+| The final build, three new seeds on a quieter machine | 58%, 46% and 14%. No accepted request failed |
 
-The fleet alternates between 5 s windows with 45 to 54%, which have at most two second attempts a second, and windows with 14 to 29%. Each of the 8 workers has
+In the run with 36%, the fleet alternated between 5 s windows with 45 to 54%, which have at most two second attempts a second, and windows with 14 to 29%. Each of the 8 workers has
 1.2% of a CPU, so one body takes it about 200 ms, and two make it silent. A third of the workers' time is in `sendto`.
 What remains is the cost of a body and of a poll, and not a loop: throughput returns when the shortage ends.
 

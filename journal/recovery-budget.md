@@ -82,6 +82,29 @@ What remains is the cost of a body and of a poll, and not a loop: throughput ret
 
 A wrong guess: the 7 `worker_lost` events a second looked like reconnections with prefix snapshots. All were silences, and no connection was replaced.
 
+### The brief's cases
+
+The release and commit 3d20883c ran alternately on an otherwise idle machine with 32 vCPUs, with three new seeds. That commit precedes the separate budget for
+redirects. The hypervisor withheld up to 340 CPU-seconds of a run. No output was wrong, and there was no violation or false verdict.
+
+| Scenario and figure | Release | With the budget |
+|---|---|---|
+| `storm_200.json`, 230 to 270 transfers: median delay of the fallback, ms | 32, 37, 36 | 46, 47, 40 |
+| Its p99 of added TTFT, ms | 1,582; 1,731; 1,545 | 1,572; 1,194; 1,374 |
+| Its refusals, of about 1,850 | 81, 100, 121 | **101, 179, 143** |
+| `decode_faults.json`, 33,000 streams: median and p99 of the longest gap after a kill, ms | 159, 184; 145, 413; 159, 284 | 184, 353; 202, 357; 162, 369 |
+| The same after a pause | 474, 615; 484, 576; 493, 573 | 453, 585; 511, 610; 475, 569 |
+| The same in a drain | 157, 186; 145, 172; 159, 185 | 178, 214; 196, 311; 159, 179 |
+| Its failed requests | 1 | 0 |
+| `timed_fleet.json`: fault goodput for a kill, pooled | 96.7% | 96.7% |
+| For the worst kind, a quarter of the hosts | 96.5% | 96.1% |
+| Gateway CPU seconds | 635, 661, 644 | 652, 686, 653 |
+
+A killed worker's streams thus wait up to 57 ms longer at the median. The runs do not separate the paced moves from the stolen time.
+
+With the budget for redirects, `storm_200.json` on 24 shared vCPUs refused 176, 258 and 170 requests, against the release's 207, 231 and 376. Its median fallback
+took 38, 35 and 44 ms, against 48, 41 and 24. One token for each instance instead of 32 gave 198, 214 and 230 refusals, which is no gain, so it was not kept.
+
 ## Costs
 
 - After a false alarm has spent the budget, the next real silence fails over 1 s later, and then at 2 requests a second plus what returns.

@@ -1,6 +1,6 @@
 # Dense bodies blocked every relay thread
 
-**Found by** the builder, in a measurement of the memory limits. While 48 clients uploaded bodies with 16 million JSON values,
+**Found by** its author, a language model, in a measurement of the memory limits. While 48 clients uploaded bodies with 16 million JSON values,
 other clients' streams paused for 37 s, and `/health` took 14 s.
 
 **Cause.** Only one thread at a time parses such a body, and the other 15 waited for the lock without relaying tokens.

@@ -45,6 +45,7 @@ and one disturbance: a CPU shortage, a pause, a kill, a drain, or three times th
 | With a budget for redirects | 1 of 150, through [two leaks](bugs/hedge-storm.md) |
 | Without those leaks, and with 64 tokens for redirects | 1 of 250, at 89.8%; 5 accepted requests failed |
 | With 32 tokens for redirects | 0 of 200 (seeds 100 to 299), and no accepted request failed |
+| The final build, which refunds redirects from slow instances | 0 of 600 (from 1 and from 5,001); 2 accepted requests failed |
 
 A body costs a simulated worker up to 150 ms, so a full bucket can occupy it for seconds. Loads then stall for over 2 s, because the thread that would
 check them is busy. The stall check is therefore off in this scenario.
@@ -111,5 +112,5 @@ took 38, 35 and 44 ms, against 48, 41 and 24. One token for each instance instea
 - History copies stop while over half of the budget is spent.
 - [Streams with a long prefill](bugs/withheld-tokens.md) leave a draining instance together. A tester's roll had a longest gap of 4.0 s instead of 2.0 (one run).
 - While all data paths are frozen, `backlogged` attempts added 12 to 30% more prefills in a tester's runs.
-- The request path did not get simpler. `ClientRequest`, `DecodeAttempt` and `select_action` have 357 conditions, against 343, and the new classes 11. Deleting two rules removed
+- The request path did not get simpler. `ClientRequest`, `DecodeAttempt` and `select_action` have 364 conditions, against 343, and the new classes 11. Deleting two rules removed
   fewer than the budget, the local backlog and the retry after a declined replay added.

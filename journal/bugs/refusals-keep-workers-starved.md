@@ -9,6 +9,9 @@ thus did four times the intake work, and so went on refusing.
 
 A first version used the spare tokens of the recovery budget. A tester showed two regressions. Near saturation it refused 207 requests instead of 154.
 And after two short pauses had spent that budget, one slow worker caused 429 for 40% of the requests, beside three with room.
+With a bucket of its own, three slow workers of eight still caused 19 to 25% refusals, because each request visited them first. A refusal by an instance
+that is much slower than the median now gets its token back once the request is served. With no cost, or a quarter of a token,
+an accepted request failed in overload seed 119.
 
 **Tests.** `simulate --scenario overload`, and `Redirects.*`.
 

@@ -493,7 +493,7 @@ void ClientRequest::handle_refusal(DecodeAttempt& attempt, Duration retry_delay)
   placement_.excluded_decode_ids.push_back(instance.get_id());
   min_response_time_.emplace();
   // A slow instance stays empty and so is asked first, but says nothing about the others.
-  refusal_count_ += static_cast<std::size_t>(!context_.decode_pool.has_slow_device(instance));
+  ++(context_.decode_pool.has_slow_device(instance) ? slow_refusal_count_ : refusal_count_);
   // An instance without room was chosen only because no other seemed to have any.
   if (refusal_count_ < kMaxRefusalCount && attempt.expects_room() &&
       context_.redirect_budget.has_token() && try_redirect(attempt)) {
@@ -534,7 +534,7 @@ void ClientRequest::handle_first_token(DecodeAttempt& attempt,
   if (const auto prefix = std::exchange(computed_prefix_, nullptr)) prefix->is_computed = true;
   context_.admission.record_first_token(get_time(), get_time() - handoff.get_predicted_end());
   context_.recovery_budget.record_success();
-  context_.redirect_budget.record_success();
+  context_.redirect_budget.record_success(std::exchange(slow_refusal_count_, 0));
   placement_.excluded_decode_ids.clear();
   refusal_count_ = 0;
   failures_.clear_prefill_crashes();

@@ -227,6 +227,8 @@ class ClientRequest final : public http::PendingResponse, private DecodeAttempt:
   Duration cancelled_delay_{};
   /// How many decode instances have refused the request since its latest attempt began.
   std::size_t refusal_count_ = 0;
+  /// The refusals by slow instances since its last first token, which that count omits.
+  std::size_t slow_refusal_count_ = 0;
   /// Instances that answered with an error which another one may not give, such as 404 or 500. The
   /// errors count against them once an instance has found the request valid.
   std::vector<std::pair<policy::InstanceId, TimePoint>> unconfirmed_errors_;

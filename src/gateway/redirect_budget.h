@@ -14,8 +14,11 @@ class RedirectBudget {
   static constexpr double kCapacity = 32;
   static constexpr double kTokensPerSecond = 2;
 
-  /// Call it at each first token.
-  void record_success() { add_tokens(1); }
+  /// Call it at each first token. Slow instances are asked first, so a fleet with room would run
+  /// out of tokens unless their refusals of a served request were free.
+  void record_success(std::size_t slow_refusal_count) {
+    add_tokens(1 + static_cast<double>(slow_refusal_count));
+  }
   void advance_time(Duration interval) {
     add_tokens(kTokensPerSecond * std::chrono::duration<double>(interval).count());
   }

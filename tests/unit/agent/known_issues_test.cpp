@@ -51,5 +51,15 @@ TEST_F(KnownIssueOfDecode, TurnAfterAToolCallTakesTheStreamOfAnAdmittedRequest) 
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(stream_count, 4), "stream_count");
 }
 
+TEST_F(KnownIssueOfDecode, RequestForAllStreamsDoesNotWaitForAnIdleInstance) {
+  agent_->record_first_token(assign_request(add_request(), {.host = std::nullopt}));
+  proto::Dispatch dispatch;
+  dispatch.set_max_room_wait_us(60'000'000);
+  std::ignore = agent_->add_request(
+      {.dispatch = create_dispatch(dispatch), .prompt_tokens = 10, .sibling_count = 3});
+  const bool is_refused = get_last_report().has_refused();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
+}
+
 }  // namespace
 }  // namespace kvhandoff::agent

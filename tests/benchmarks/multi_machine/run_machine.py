@@ -22,7 +22,7 @@ from fleet_plan import GATEWAY_PORT, TRACKER_PORT, Fault, FleetPlan
 from machine_sampler import MachineSampler
 
 SAMPLE_INTERVAL_S = 2
-FIRST_POD_PORT = 2000
+FIRST_POD_PORT = 10000
 REPLACEMENT_PORT_OFFSET = 2000
 FIRST_DECODE_PORT = 9000
 #: The CPUs of a load generator that shares its machine with a gateway.

@@ -96,8 +96,8 @@ class Stream {
   /// A hint that this is one of many streams with many small reads, whose waits should be cheap.
   /// It has an effect only on an established connection without a pending wait.
   virtual void expect_frequent_reads() {}
-  /// Gives up the socket of an accepted stream that has not been used, for `Runtime::adopt_socket`.
-  /// Returns -1 if the stream has no socket, and so belongs to no thread.
+  /// Gives up the socket of an accepted stream, for `Runtime::adopt_socket`. Destroy the stream
+  /// next. Returns -1 if the stream has no socket, and so belongs to no thread.
   [[nodiscard]] virtual int release_socket() { return -1; }
   /// A hint before its destruction: discard unsent bytes, and free the local port at once. The peer
   /// may not learn of that if a packet is lost.

@@ -78,6 +78,7 @@ void DecodeAttempt::send_request(const policy::Choice& choice, proto::Dispatch m
         collect_progress();
         listener_.handle_response(*this);
       });
+  relay_.add_exchange(get_exchange());
   get_handoff().set_decode(dispatch);
 }
 

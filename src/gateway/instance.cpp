@@ -207,7 +207,8 @@ void Instance::handle_hello(const proto::AgentMessage::Hello& hello) {
           return is_multiplexed ? http::create_multiplexed_client(runtime, address, secret)
                                 : http::create_client(runtime, address, secret);
         },
-        hello.is_multiplexed() ? options.descriptors : nullptr);
+        hello.is_multiplexed() ? options.descriptors : nullptr,
+        hello.is_multiplexed() && !hello.is_prefill() ? pool_.relay_loads_ : nullptr);
   } catch (const std::invalid_argument& error) {
     return pool_.report_bad_address(error);
   }

@@ -4,6 +4,7 @@
 #include "gateway/instance.h"
 #include "gateway/pod_symptoms.h"
 #include "gateway/update_relay.h"
+#include "http/relay_loads.h"
 
 namespace kvhandoff::gateway {
 
@@ -145,6 +146,7 @@ class InstancePool {
   const Duration idle_poll_interval_;
   policy::InstanceSelector selector_;
   PodSymptoms symptoms_;
+  const std::shared_ptr<http::RelayLoads> relay_loads_ = std::make_shared<http::RelayLoads>();
   /// The batches of decode instances are rarer, so they pay off sooner.
   UpdateRelay relay_{options_.max_direct_update_rate /
                      (role_ == policy::InstanceRole::kDecode ? 4 : 1)};

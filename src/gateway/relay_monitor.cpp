@@ -1,5 +1,7 @@
 #include "gateway/relay_monitor.h"
 
+#include <algorithm>
+
 #include "gateway/stream_relay.h"
 
 namespace kvhandoff::gateway {
@@ -29,7 +31,11 @@ bool RelayMonitor::update_entry(RequestEntry& entry, TimePoint now) {
   if (const TimePoint time = entry.relay->get_output_time(); time != TimePoint{}) {
     entry.client_silence = std::min(entry.client_silence, count_ticks(time, now));
   }
-  if (!needs_check(entry) || is_running(*entry.relay->get_thread(), now)) return true;
+  const auto is_thread_running = [&](Runtime* thread) { return is_running(*thread, now); };
+  if (!needs_check(entry) ||
+      std::ranges::all_of(entry.relay->get_input_threads(), is_thread_running)) {
+    return true;
+  }
   entry.output_silence -= kGatewayTickInterval;
   entry.client_silence -= kGatewayTickInterval;
   return false;

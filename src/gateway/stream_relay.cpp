@@ -1,12 +1,23 @@
 #include "gateway/stream_relay.h"
 
+#include <algorithm>
+
 #include "tools/telemetry/request_metrics.h"
 
 namespace kvhandoff::gateway {
 
+void StreamRelay::add_exchange(const http::Exchange& exchange) {
+  Runtime* const thread = exchange.get_relay_thread();
+  if (thread != nullptr && std::ranges::count(input_threads_, thread) == 0) {
+    input_threads_.push_back(thread);
+  }
+}
+
 void StreamRelay::start_loan(http::Exchange& exchange, http::Responder& responder,
                              StreamParser& parser, telemetry::TokenGapMeter& gap_meter) {
   loan_.end();
+  input_threads_.clear();
+  add_exchange(exchange);
   parser_ = &parser;
   gap_meter_ = &gap_meter;
   loan_.start(exchange, responder, *this);

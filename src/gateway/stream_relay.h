@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/container/small_vector.hpp>
 
 #include "gateway/openai/output_filter.h"
 #include "http/relayed_client.h"
@@ -19,6 +20,8 @@ class StreamRelay final : private http::StreamFilter {
   /// `relay_thread` is null if the client's connection is on the gateway's thread.
   explicit StreamRelay(Runtime* relay_thread) : relay_thread_(relay_thread) {}
 
+  /// Call it for each exchange that can deliver the stream.
+  void add_exchange(const http::Exchange& exchange);
   /// May do nothing, as `http::StreamLoan::start`. Until `end_loan`, the caller touches neither
   /// `parser` and its history, nor `gap_meter`. `Lendable` enforces that.
   void start_loan(http::Exchange& exchange, http::Responder& responder, StreamParser& parser,
@@ -38,6 +41,10 @@ class StreamRelay final : private http::StreamFilter {
   [[nodiscard]] bool take_progress() { return has_progress_.exchange(false); }
 
   [[nodiscard]] Runtime* get_thread() const { return relay_thread_; }
+  /// The relay threads of the exchanges since the last loan, and of that loan's.
+  [[nodiscard]] std::span<Runtime* const> get_input_threads() const {
+    return {input_threads_.data(), input_threads_.size()};
+  }
   /// When the relay thread last parsed an event with data, and last wrote to the client.
   [[nodiscard]] TimePoint get_event_time() const { return event_time_.load(); }
   [[nodiscard]] TimePoint get_output_time() const { return output_time_.load(); }
@@ -54,6 +61,7 @@ class StreamRelay final : private http::StreamFilter {
   std::atomic<bool> has_progress_ = false;
   bool has_parsed_end_ = false;
   http::StreamLoan loan_;
+  boost::container::small_vector<Runtime*, 2> input_threads_;
 };
 
 /// A value that a relay thread uses during a loan. Each access ends the loan, and so does the

@@ -41,6 +41,8 @@ class Exchange {
   virtual void check_connection(Duration /*restart_cost*/) {}
   /// Whether input accumulates in a socket of its own while the thread is busy.
   [[nodiscard]] virtual bool has_own_connection() const { return false; }
+  /// The thread that has its connection, if that is not the caller's.
+  [[nodiscard]] virtual Runtime* get_relay_thread() const { return nullptr; }
   /// What `on_progress` will touch. The exchange starts to load it before it reads.
   [[nodiscard]] PrefetchList& get_prefetch_list() { return prefetch_list_; }
 

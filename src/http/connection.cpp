@@ -22,9 +22,38 @@ constexpr int kWriteAttemptsPerTimeout = 8;
 
 }  // namespace
 
+MovedStream::MovedStream(std::unique_ptr<Stream> stream) : socket_(stream->release_socket()) {
+  if (socket_.is_open()) return;
+  stream_ = std::move(stream);
+  stream_->wait_readable([] {});
+  stream_->wait_writable([] {});
+}
+
+std::unique_ptr<Stream> MovedStream::take_stream(Runtime& runtime) {
+  return stream_ ? std::move(stream_) : runtime.adopt_socket(socket_.release());
+}
+
 Connection::Connection(ServerContext& context, std::unique_ptr<Stream> stream)
     : context_(context), stream_(std::move(stream)), timer_(context.runtime.create_timer()) {
   wait_for_request();
+}
+
+Connection::Connection(ServerContext& context, MovedConnection moved)
+    : context_(context),
+      stream_(moved.stream.take_stream(context.runtime)),
+      output_(std::move(moved.output)),
+      state_(State::kResponding),
+      framing_(moved.framing),
+      is_request_open_(true),
+      is_request_complete_(moved.is_request_complete),
+      keeps_alive_(moved.keeps_alive),
+      timer_(context.runtime.create_timer()),
+      input_(std::move(moved.input)),
+      cors_headers_(std::move(moved.cors_headers)),
+      is_head_request_(moved.is_head_request),
+      pending_response_(std::move(moved.pending_response)) {
+  wait_for_input();
+  if (!output_.empty()) write_output();
 }
 
 Connection::~Connection() {
@@ -36,6 +65,25 @@ Connection::~Connection() {
 
 void Connection::close_if_idle() {
   if (state_ == State::kReading && !reader_) close_after(Duration::zero());
+}
+
+void Connection::move_to_thread(Runtime& relay_thread, ArrivalHandler on_arrival) {
+  if (state_ != State::kResponding) return;
+  context_.move_connection(*this, relay_thread, std::move(on_arrival));
+}
+
+MovedConnection Connection::release_state() {
+  MovedStream stream(std::move(stream_));
+  is_request_open_ = false;
+  return {.stream = std::move(stream),
+          .input = std::move(input_),
+          .output = output_.substr(output_offset_),
+          .cors_headers = std::move(cors_headers_),
+          .framing = framing_,
+          .is_request_complete = is_request_complete_,
+          .keeps_alive = keeps_alive_,
+          .is_head_request = is_head_request_,
+          .pending_response = std::move(pending_response_)};
 }
 
 void Connection::wait_for_request() {

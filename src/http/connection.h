@@ -16,10 +16,42 @@
 #include "http/router.h"
 #include "http/server.h"
 #include "http/upload_queue.h"
+#include "os/file_descriptor.h"
 
 namespace kvhandoff::http {
 
 class Connection;
+struct ConnectionThread;
+
+/// A stream on its way to another thread.
+class MovedStream {
+ public:
+  /// Drops the pending tasks of `stream`. Throws std::system_error if that has no usable socket.
+  explicit MovedStream(std::unique_ptr<Stream> stream);
+  /// Call it once, on `runtime`.
+  [[nodiscard]] std::unique_ptr<Stream> take_stream(Runtime& runtime);
+
+ private:
+  os::FileDescriptor socket_;
+  /// Null if `socket_` is open.
+  std::unique_ptr<Stream> stream_;
+};
+
+/// A connection with an open response, on its way to another thread.
+struct MovedConnection {
+  MovedStream stream;
+  std::string input;
+  std::string output;
+  std::vector<Header> cors_headers;
+  Framing framing = Framing::kContentLength;
+  bool is_request_complete = false;
+  bool keeps_alive = false;
+  bool is_head_request = false;
+  std::unique_ptr<PendingResponse> pending_response;
+};
+
+/// Gets the connection that continues a moved one, on its new thread.
+using ArrivalHandler = std::function<void(Connection&)>;
 
 /// What all threads of one server share.
 struct ServerState {
@@ -31,9 +63,10 @@ struct ServerState {
   }
 
   const ServerOptions options;
-  /// These two change only before the first connection.
+  /// These three change only before the first connection.
   Router router;
   std::map<std::string, Preparer> preparers{};
+  std::vector<std::weak_ptr<ConnectionThread>> threads{};
   /// Null without relay threads.
   const std::shared_ptr<RelayedRequests> relayed_requests;
   std::atomic<bool> allows_keep_alive = true;
@@ -51,6 +84,7 @@ struct ServerContext {
   Runtime& runtime;
   ServerState& server;
   std::function<void(Connection&)> destroy_connection;
+  std::function<void(Connection&, Runtime&, ArrivalHandler)> move_connection;
   const ServerOptions& options = server.options;
   FlushQueue flush_queue{runtime};
   UploadQueue upload_queue{runtime};
@@ -67,12 +101,18 @@ struct ServerContext {
 class Connection final : public Responder, public FlushQueue::Entry {
  public:
   Connection(ServerContext& context, std::unique_ptr<Stream> stream);
+  Connection(ServerContext& context, MovedConnection moved);
   ~Connection() override;
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
 
   /// Never destroys the connection inline.
   void close_if_idle();
+  /// Destroys the connection, and continues it on `relay_thread`, which is one of its server. Does
+  /// nothing once the response has ended. `on_arrival` does not run then, or if the server stops.
+  void move_to_thread(Runtime& relay_thread, ArrivalHandler on_arrival);
+  /// Only for `ServerContext::move_connection`, which then destroys the connection.
+  [[nodiscard]] MovedConnection release_state();
 
   void send_response(const Response& response) override;
   void start_stream(const Response& response) override;

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <utility>
 
-#include "http/relayed_response.h"
+#include "http/connection.h"
 
 namespace kvhandoff::http {
 namespace {
@@ -58,14 +58,14 @@ class ExchangeChannel : public std::enable_shared_from_this<ExchangeChannel> {
   }
 
   /// Takes `unparsed_input` if it returns true.
-  bool start_loan(const RelayedResponder& responder, StreamFilter& filter,
-                  std::string& unparsed_input) {
-    if (&responder.get_relay_thread() != &relay_thread_) return false;
+  bool start_loan(RelayedResponder& responder, StreamFilter& filter, std::string& unparsed_input) {
+    if (!responder.try_move_connection(relay_thread_)) return false;
     const std::scoped_lock lock(mutex_);
     if (is_update_posted_) return false;
     update_.response.body.insert(0, std::exchange(unparsed_input, {}));
     filter_ = &filter;
     required_call_count_ = responder.get_call_count();
+    follows_move_ = responder.is_moving();
     // The relay thread reads it without the lock, once it has seen a filter.
     if (!response_channel_) response_channel_ = responder.get_channel();
     return true;
@@ -84,9 +84,13 @@ class ExchangeChannel : public std::enable_shared_from_this<ExchangeChannel> {
     output.clear();
     std::unique_lock lock(mutex_);
     if (filter_ != nullptr && response_channel_->call_count < required_call_count_) {
-      // The owner's earlier output is still in this thread's queue.
-      lock.unlock();
-      return relay_thread_.post([self = shared_from_this()] { self->relay_input(); });
+      if (!follows_move_) {
+        // The owner's earlier output is still in this thread's queue.
+        lock.unlock();
+        return relay_thread_.post([self = shared_from_this()] { self->relay_input(); });
+      }
+      // Another thread may have that output for long, so the owner takes this input too.
+      filter_ = nullptr;
     }
     const bool needs_post = !filter_input(output) && add_update();
     lock.unlock();
@@ -96,11 +100,11 @@ class ExchangeChannel : public std::enable_shared_from_this<ExchangeChannel> {
         if (const Task on_update = self->on_update_) on_update();
       });
     }
-    if (output.empty() || response_channel_->responder == nullptr) return;
+    if (output.empty() || response_channel_->connection == nullptr) return;
     // A multiplexed connection delivers each event by itself, however far the thread is behind.
-    Responder& responder = *response_channel_->responder;
-    exchange_ && exchange_->has_own_connection() ? responder.write_chunk_now(output)
-                                                 : responder.write_chunk(output);
+    Connection& connection = *response_channel_->connection;
+    exchange_ && exchange_->has_own_connection() ? connection.write_chunk_now(output)
+                                                 : connection.write_chunk(output);
   }
 
   /// Requires the lock. Returns whether the loan goes on.
@@ -127,7 +131,7 @@ class ExchangeChannel : public std::enable_shared_from_this<ExchangeChannel> {
     list.clear();
     list.add_range(this, sizeof(*this));
     list.add_range(response_channel_.get());
-    if (response_channel_->responder != nullptr) response_channel_->responder->list_memory(list);
+    if (const Connection* connection = response_channel_->connection) connection->list_memory(list);
     filter_->list_memory(list);
   }
 
@@ -151,10 +155,11 @@ class ExchangeChannel : public std::enable_shared_from_this<ExchangeChannel> {
   std::unique_ptr<Exchange> exchange_;
   bool has_passed_header_ = false;
 
-  /// Guards the five members after it, and whatever `filter_` touches.
+  /// Guards the six members after it, and whatever `filter_` touches.
   std::mutex mutex_;
   StreamFilter* filter_ = nullptr;
   std::uint64_t required_call_count_ = 0;
+  bool follows_move_ = false;
   std::shared_ptr<ResponseChannel> response_channel_;
   bool is_update_posted_ = false;
   /// Its body precedes that of `exchange_`.
@@ -168,15 +173,32 @@ class ExchangeChannel : public std::enable_shared_from_this<ExchangeChannel> {
 
 namespace {
 
+/// The part of a relayed client that belongs to one relay thread. Its exchanges share it, because
+/// the connection lasts as long as any of them.
+struct ThreadClient {
+  Runtime& thread;
+  const DescriptorBudget::Claim descriptor;
+  /// It may be null.
+  const std::shared_ptr<RelayLoads> loads;
+  std::size_t exchange_count = 0;
+  /// Only `thread` touches the inner pointer.
+  const std::shared_ptr<std::unique_ptr<Client>> client =
+      std::make_shared<std::unique_ptr<Client>>();
+};
+
 class RelayedExchange final : public Exchange {
  public:
-  RelayedExchange(Runtime& owner, Runtime& relay_thread, Task on_progress,
-                  DescriptorBudget::Claim descriptor)
-      : descriptor_(std::move(descriptor)),
+  RelayedExchange(Runtime& owner, std::shared_ptr<ThreadClient> client, Task on_progress)
+      : client_(std::move(client)),
         channel_(
-            std::make_shared<ExchangeChannel>(owner, relay_thread, [this] { apply_update(); })),
-        on_progress_(std::move(on_progress)) {}
+            std::make_shared<ExchangeChannel>(owner, client_->thread, [this] { apply_update(); })),
+        on_progress_(std::move(on_progress)) {
+    ++client_->exchange_count;
+    if (client_->loads) ++client_->loads->get_count(client_->thread);
+  }
   ~RelayedExchange() override {
+    --client_->exchange_count;
+    if (client_->loads) --client_->loads->get_count(client_->thread);
     // The relay thread has already destroyed an exchange that has ended.
     if (!has_ended()) channel_->cancel_exchange(aborts_connection_);
   }
@@ -186,6 +208,7 @@ class RelayedExchange final : public Exchange {
   void check_connection(Duration restart_cost) override {
     channel_->check_connection(restart_cost);
   }
+  [[nodiscard]] Runtime* get_relay_thread() const override { return &client_->thread; }
   [[nodiscard]] bool has_ended() const { return is_complete_ || !error_.empty(); }
   [[nodiscard]] const std::shared_ptr<ExchangeChannel>& get_channel() const { return channel_; }
 
@@ -208,8 +231,7 @@ class RelayedExchange final : public Exchange {
     on_progress();
   }
 
-  /// The connection lasts as long as any exchange, even without its client.
-  const DescriptorBudget::Claim descriptor_;
+  const std::shared_ptr<ThreadClient> client_;
   const std::shared_ptr<ExchangeChannel> channel_;
   const Task on_progress_;
   bool aborts_connection_ = false;
@@ -220,71 +242,84 @@ class RelayedClient final : public Client {
   using Factory = std::function<std::unique_ptr<Client>(Runtime&)>;
 
   RelayedClient(Runtime& runtime, Factory create_client,
-                std::shared_ptr<DescriptorBudget> descriptors)
+                std::shared_ptr<DescriptorBudget> descriptors, std::shared_ptr<RelayLoads> loads)
       : runtime_(runtime),
         descriptors_(std::move(descriptors)),
+        loads_(std::move(loads)),
         create_client_(std::move(create_client)),
         own_client_(create_client_(runtime)) {}
   ~RelayedClient() override {
-    for (const ThreadClient& entry : thread_clients_) {
-      entry.thread->post([client = entry.client] { client->reset(); });
+    for (const auto& entry : thread_clients_) {
+      entry->thread.post([client = entry->client] { client->reset(); });
     }
   }
 
   std::unique_ptr<Exchange> start_exchange(Request request, Task on_progress) override {
-    const ThreadClient* entry = request.relay_thread ? find_client(*request.relay_thread) : nullptr;
-    if (entry == nullptr)
-      return own_client_->start_exchange(std::move(request), std::move(on_progress));
-    Runtime& relay_thread = *request.relay_thread;
-    auto exchange = std::make_unique<RelayedExchange>(runtime_, relay_thread,
-                                                      std::move(on_progress), entry->descriptor);
-    relay_thread.post([client = entry->client, channel = exchange->get_channel(),
-                       request = std::move(request)]() mutable {
+    const std::shared_ptr<ThreadClient> entry =
+        request.relay_thread ? find_client(select_thread(*request.relay_thread)) : nullptr;
+    if (!entry) return own_client_->start_exchange(std::move(request), std::move(on_progress));
+    auto exchange = std::make_unique<RelayedExchange>(runtime_, entry, std::move(on_progress));
+    entry->thread.post([client = entry->client, channel = exchange->get_channel(),
+                        request = std::move(request)]() mutable {
       channel->start_exchange(**client, std::move(request));
     });
     return exchange;
   }
 
  private:
-  struct ThreadClient {
-    Runtime* thread = nullptr;
-    DescriptorBudget::Claim descriptor;
-    /// Only `thread` touches the inner pointer.
-    std::shared_ptr<std::unique_ptr<Client>> client = std::make_shared<std::unique_ptr<Client>>();
-  };
+  /// `request_thread` wins ties, and needs no room.
+  [[nodiscard]] Runtime& select_thread(Runtime& request_thread) const {
+    if (!loads_) return request_thread;
+    // A thread without any exchange counts towards the mean too.
+    std::ignore = loads_->get_count(request_thread);
+    Runtime* best_thread = &request_thread;
+    std::size_t max_count = 0;
+    for (const auto& entry : thread_clients_) {
+      if (&entry->thread == &request_thread
+              ? entry->exchange_count >= max_count
+              : entry->exchange_count > max_count && loads_->has_room(entry->thread)) {
+        best_thread = &entry->thread;
+        max_count = entry->exchange_count;
+      }
+    }
+    return *best_thread;
+  }
 
   /// Returns null if the thread has no client, and there is no descriptor for one.
-  const ThreadClient* find_client(Runtime& relay_thread) {
-    const auto existing = std::ranges::find(thread_clients_, &relay_thread, &ThreadClient::thread);
-    if (existing != thread_clients_.end()) return &*existing;
+  std::shared_ptr<ThreadClient> find_client(Runtime& relay_thread) {
+    for (const auto& entry : thread_clients_) {
+      if (&entry->thread == &relay_thread) return entry;
+    }
     DescriptorBudget::Claim descriptor =
         descriptors_ ? descriptors_->try_claim_optional() : nullptr;
     if (descriptors_ && !descriptor) return nullptr;
-    thread_clients_.push_back({&relay_thread, std::move(descriptor)});
-    relay_thread.post([client = thread_clients_.back().client, &relay_thread,
+    thread_clients_.emplace_back(new ThreadClient{relay_thread, std::move(descriptor), loads_});
+    relay_thread.post([client = thread_clients_.back()->client, &relay_thread,
                        create_client = create_client_] { *client = create_client(relay_thread); });
-    return &thread_clients_.back();
+    return thread_clients_.back();
   }
 
   Runtime& runtime_;
   const std::shared_ptr<DescriptorBudget> descriptors_;
+  const std::shared_ptr<RelayLoads> loads_;
   const Factory create_client_;
   const std::unique_ptr<Client> own_client_;
-  std::vector<ThreadClient> thread_clients_;
+  std::vector<std::shared_ptr<ThreadClient>> thread_clients_;
 };
 
 }  // namespace
 
 std::unique_ptr<Client> create_relayed_client(
     Runtime& runtime, std::function<std::unique_ptr<Client>(Runtime&)> create_client,
-    std::shared_ptr<DescriptorBudget> descriptors) {
-  return std::make_unique<RelayedClient>(runtime, std::move(create_client), std::move(descriptors));
+    std::shared_ptr<DescriptorBudget> descriptors, std::shared_ptr<RelayLoads> loads) {
+  return std::make_unique<RelayedClient>(runtime, std::move(create_client), std::move(descriptors),
+                                         std::move(loads));
 }
 
 void StreamLoan::start(Exchange& exchange, Responder& responder, StreamFilter& filter) {
   end();
   const auto* relayed_exchange = dynamic_cast<const RelayedExchange*>(&exchange);
-  const auto* relayed_responder = dynamic_cast<const RelayedResponder*>(&responder);
+  auto* relayed_responder = dynamic_cast<RelayedResponder*>(&responder);
   if (relayed_exchange != nullptr && relayed_responder != nullptr &&
       !relayed_exchange->has_ended() &&
       relayed_exchange->get_channel()->start_loan(*relayed_responder, filter,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "http/client.h"
+#include "http/relay_loads.h"
 #include "http/server.h"
 
 namespace kvhandoff::http {
@@ -12,9 +13,13 @@ namespace kvhandoff::http {
 ///
 /// Pass `descriptors` if each such client keeps a connection. If the budget has no descriptor for
 /// that of another relay thread, the exchange runs on `runtime`.
+///
+/// With `loads`, an exchange runs on the thread that has the most exchanges of this client, among
+/// those with room. The server then sends the events of all of them in one packet. See
+/// journal/periodic-traffic.md.
 [[nodiscard]] std::unique_ptr<Client> create_relayed_client(
     Runtime& runtime, std::function<std::unique_ptr<Client>(Runtime&)> create_client,
-    std::shared_ptr<DescriptorBudget> descriptors = {});
+    std::shared_ptr<DescriptorBudget> descriptors = {}, std::shared_ptr<RelayLoads> loads = {});
 
 /// Turns the body of an exchange into the chunks of a response.
 class StreamFilter {
@@ -31,8 +36,9 @@ class StreamFilter {
 
 class ExchangeChannel;
 
-/// Lends a `StreamFilter` to the relay thread that has both an exchange and a response, so that a
-/// stream passes no other thread. Use it on the thread of those two objects.
+/// Lends a `StreamFilter` to the relay thread of an exchange, and moves the connection of a
+/// response there, so that a stream passes no other thread. Use it on the thread of those two
+/// objects.
 ///
 /// Each byte of the body reaches either the filter or `Exchange::get_response`, in order. The
 /// filter's output follows all calls of the `Responder` before `start`, and precedes those after
@@ -44,8 +50,8 @@ class StreamLoan {
   StreamLoan& operator=(const StreamLoan&) = delete;
   ~StreamLoan() { end(); }
 
-  /// Does nothing if the two have different relay threads or none, if the exchange has ended, or if
-  /// its `on_progress` is due. `responder` has started a stream.
+  /// Does nothing if one of the two has no relay thread, if the connection cannot move now, if the
+  /// exchange has ended, or if its `on_progress` is due. `responder` has started a stream.
   void start(Exchange& exchange, Responder& responder, StreamFilter& filter);
   /// When it returns, the filter neither runs nor will run. It waits at most for one call of it.
   void end();

@@ -1,16 +1,45 @@
 #include "http/relayed_response.h"
 
+#include <algorithm>
+
+#include "http/connection.h"
 #include "http/router.h"
 
 namespace kvhandoff::http {
 
 template <typename Method, typename Argument>
 void RelayedResponder::post_call(Method method, Argument argument) {
+  update_move_state();
   ++call_count_;
-  relay_thread_.post([channel = channel_, method, argument = std::move(argument)] {
+  Task call = [channel = channel_, method, argument = std::move(argument)] {
+    if (channel->connection != nullptr) (channel->connection->*method)(argument);
     ++channel->call_count;
-    if (channel->responder != nullptr) (channel->responder->*method)(argument);
+  };
+  if (!is_moving()) return relay_thread_->post(std::move(call));
+  previous_thread_->post([thread = relay_thread_, call = std::move(call)]() mutable {
+    thread->post(std::move(call));
   });
+}
+
+void RelayedResponder::update_move_state() {
+  if (is_moving() && channel_->call_count == call_count_) previous_thread_ = nullptr;
+}
+
+bool RelayedResponder::try_move_connection(Runtime& relay_thread) {
+  update_move_state();
+  if (&relay_thread == relay_thread_) return true;
+  if (is_moving() || std::ranges::count(server_threads_, &relay_thread) == 0) return false;
+  ++call_count_;
+  previous_thread_ = std::exchange(relay_thread_, &relay_thread);
+  previous_thread_->post([channel = channel_, &relay_thread] {
+    // If the response has ended, the connection stays here, and later calls would have no effect.
+    if (Connection* connection = std::exchange(channel->connection, nullptr)) {
+      connection->move_to_thread(relay_thread,
+                                 [channel](Connection& moved) { channel->connection = &moved; });
+    }
+    relay_thread.post([channel] { ++channel->call_count; });
+  });
+  return true;
 }
 
 void RelayedResponder::send_response(const Response& response) {
@@ -35,14 +64,16 @@ void RelayedResponder::break_stream(std::string_view data) {
 
 std::unique_ptr<PendingResponse> RelayedRequests::relay_request(
     Handler handler, std::shared_ptr<const Request> request, MemoryClaim claim,
-    Responder& responder) {
-  const auto channel = std::make_shared<ResponseChannel>(ResponseChannel{&responder});
+    Connection& connection) {
+  const auto channel = std::make_shared<ResponseChannel>();
+  channel->connection = &connection;
   runtime_.post([self = shared_from_this(), handler = std::move(handler),
                  request = std::move(request),
                  claim = std::make_shared<MemoryClaim>(std::move(claim)),
                  channel] { self->run_handler(handler, *request, channel); });
   return create_pending_response([self = shared_from_this(), channel] {
-    channel->responder = nullptr;
+    // After a move that has found the response ended, another thread may be reading the null.
+    if (channel->connection != nullptr) channel->connection = nullptr;
     if (!self->is_stopping_)
       self->runtime_.post([self, channel] { self->end_call(channel.get()); });
   });
@@ -51,8 +82,9 @@ std::unique_ptr<PendingResponse> RelayedRequests::relay_request(
 void RelayedRequests::run_handler(const Handler& handler, const Request& request,
                                   const std::shared_ptr<ResponseChannel>& channel) {
   if (is_stopping_) return;
-  const auto call = calls_.insert(calls_.end(), {std::make_unique<RelayedResponder>(
-                                                    *request.relay_thread, channel, is_stopping_)});
+  const auto call = calls_.insert(
+      calls_.end(), {std::make_unique<RelayedResponder>(*request.relay_thread, relay_threads_,
+                                                        channel, is_stopping_)});
   positions_.emplace(channel.get(), call);
   try {
     call->pending_response = handler(request, *call->responder);

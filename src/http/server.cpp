@@ -22,11 +22,13 @@ class ConnectionGroup {
  public:
   /// `on_close` runs for each connection that is destroyed.
   ConnectionGroup(Runtime& runtime, ServerState& server, Task on_close)
-      : on_close_(std::move(on_close)), context_{runtime, server, [this](Connection& closed) {
-                                                   connections_.erase(
-                                                       positions_.extract(&closed).mapped());
-                                                   on_close_();
-                                                 }} {}
+      : on_close_(std::move(on_close)),
+        context_{runtime, server,
+                 [this](Connection& closed) {
+                   remove_connection(closed);
+                   on_close_();
+                 },
+                 std::bind_front(&ConnectionGroup::move_connection, this)} {}
   ~ConnectionGroup() {
     for (std::size_t index = 0; index < connections_.size(); ++index) on_close_();
   }
@@ -34,9 +36,7 @@ class ConnectionGroup {
   /// If `refusal` is set, it is the response. The connection then closes at once unless `lingers`.
   void add_connection(std::unique_ptr<Stream> stream, const std::optional<Response>& refusal,
                       bool lingers) {
-    Connection& connection =
-        *connections_.emplace_back(std::make_unique<Connection>(context_, std::move(stream)));
-    positions_.emplace(&connection, std::prev(connections_.end()));
+    Connection& connection = create_connection(std::move(stream));
     if (refusal) connection.send_response(*refusal);
     if (!lingers) context_.destroy_connection(connection);
   }
@@ -46,12 +46,28 @@ class ConnectionGroup {
   }
 
  private:
+  template <typename Argument>
+  Connection& create_connection(Argument argument) {
+    Connection& connection =
+        *connections_.emplace_back(std::make_unique<Connection>(context_, std::move(argument)));
+    positions_.emplace(&connection, std::prev(connections_.end()));
+    return connection;
+  }
+
+  void remove_connection(const Connection& connection) {
+    connections_.erase(positions_.extract(&connection).mapped());
+  }
+
+  void move_connection(Connection& connection, Runtime& relay_thread, ArrivalHandler on_arrival);
+
   const Task on_close_;
   ServerContext context_;
   /// In the order of their acceptance, so that a simulation closes them in a repeatable order.
   std::list<std::unique_ptr<Connection>> connections_;
   std::unordered_map<const Connection*, decltype(connections_)::iterator> positions_;
 };
+
+}  // namespace
 
 /// A thread of a server, as the server's own thread sees it.
 struct ConnectionThread {
@@ -62,6 +78,32 @@ struct ConnectionThread {
   std::optional<ConnectionGroup> group{};
 };
 
+namespace {
+
+void ConnectionGroup::move_connection(Connection& connection, Runtime& relay_thread,
+                                      ArrivalHandler on_arrival) {
+  std::shared_ptr<ConnectionThread> source;
+  std::shared_ptr<ConnectionThread> target;
+  for (const auto& reference : context_.server.threads) {
+    const std::shared_ptr<ConnectionThread> thread = reference.lock();
+    if (thread && &thread->runtime == &context_.runtime) source = thread;
+    if (thread && &thread->runtime == &relay_thread) target = thread;
+  }
+  if (!source || !target) return context_.destroy_connection(connection);
+  std::shared_ptr<MovedConnection> moved;
+  try {
+    moved = std::make_shared<MovedConnection>(connection.release_state());
+  } catch (const std::system_error&) {
+    return context_.destroy_connection(connection);
+  }
+  remove_connection(connection);
+  ++target->connection_count;
+  --source->connection_count;
+  relay_thread.post([target, moved, on_arrival = std::move(on_arrival)] {
+    if (target->group) on_arrival(target->group->create_connection(std::move(*moved)));
+  });
+}
+
 class ListeningServer final : public Server {
  public:
   ListeningServer(Runtime& runtime, const ServerOptions& options)
@@ -69,9 +111,9 @@ class ListeningServer final : public Server {
         state_(new ServerState{
             .options = options,
             .router = Router(options.api_keys, options.secret),
-            .relayed_requests = options.relay_threads.empty()
-                                    ? nullptr
-                                    : std::make_shared<RelayedRequests>(runtime),
+            .relayed_requests = options.relay_threads.empty() ? nullptr
+                                                              : std::make_shared<RelayedRequests>(
+                                                                    runtime, options.relay_threads),
             .retry_delay = RetryDelay(net::generate_random<std::uint64_t>(runtime))}),
         descriptors_(options.descriptors ? options.descriptors
                                          : std::make_shared<DescriptorBudget>()),
@@ -90,6 +132,8 @@ class ListeningServer final : public Server {
     listener_.reset();
     // The last output of the handlers precedes the end of their connections in each queue.
     if (state_->relayed_requests) state_->relayed_requests->stop_handlers();
+    // A connection that moves, and its output, have then left the queue of its previous thread.
+    for (Runtime* relay_thread : state_->options.relay_threads) relay_thread->run_and_wait([] {});
     for (const auto& thread : threads_) run_on(*thread, [thread] { thread->group.reset(); });
     for (Runtime* relay_thread : state_->options.relay_threads) relay_thread->run_and_wait([] {});
   }
@@ -132,6 +176,7 @@ class ListeningServer final : public Server {
 
   void add_thread(Runtime& runtime) {
     const auto thread = threads_.emplace_back(new ConnectionThread{state_, runtime});
+    state_->threads.push_back(thread);
     run_on(*thread, [thread, descriptors = descriptors_] {
       thread->group.emplace(thread->runtime, *thread->server, [&thread = *thread, descriptors] {
         descriptors->remove_client_descriptors(thread.server->options.descriptors_per_connection);
@@ -154,13 +199,12 @@ class ListeningServer final : public Server {
   }
 
   void accept_connection(std::unique_ptr<Stream> stream) {
-    int socket = -1;
+    std::shared_ptr<MovedStream> moved;
     try {
-      if (state_->relayed_requests) socket = stream->release_socket();
+      if (state_->relayed_requests) moved = std::make_shared<MovedStream>(std::move(stream));
     } catch (const std::system_error&) {
       return;  // The connection has been closed, and the listener must go on.
     }
-    if (socket >= 0) stream.reset();
     // It includes the connections of other servers with the same budget.
     const std::size_t descriptor_count = state_->options.descriptors_per_connection;
     const std::size_t count = descriptors_->get_client_count() / descriptor_count;
@@ -172,11 +216,9 @@ class ListeningServer final : public Server {
     const auto thread = *std::ranges::min_element(
         threads_, {}, [](const auto& each) { return each->connection_count.load(); });
     ++thread->connection_count;
-    run_on(*thread, [thread, socket, refusal = std::move(refusal), lingers,
-                     stream = std::make_shared<std::unique_ptr<Stream>>(std::move(stream))] {
-      thread->group->add_connection(
-          socket >= 0 ? thread->runtime.adopt_socket(socket) : std::move(*stream), refusal,
-          lingers);
+    if (!moved) return thread->group->add_connection(std::move(stream), refusal, lingers);
+    thread->runtime.post([thread, moved, refusal = std::move(refusal), lingers] {
+      thread->group->add_connection(moved->take_stream(thread->runtime), refusal, lingers);
     });
   }
 

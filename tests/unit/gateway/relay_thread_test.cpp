@@ -109,5 +109,74 @@ TEST_F(RelayThread, ExitOfTheGatewayEndsALentStreamWithAnError) {
   EXPECT_FALSE(get_decode_call().is_open());
 }
 
+/// The first stream's connection arrives on `first_thread_`, and the second's on `second_thread_`.
+class SharedInstance : public FailoverFixture {
+ protected:
+  SharedInstance() {
+    relay_threads_ = {&first_thread_, &second_thread_};
+    start_fleet(0, 1);
+    decoders_[0].start_api(/*is_multiplexed=*/true);
+    reconnect_instance(decoders_[0]);
+    start_stream();
+    get_decode_call().send_event();
+    start_stream();
+  }
+
+  void start_stream() {
+    start_request({.is_streaming = true});
+    report_first_token(get_decode_call());
+  }
+  void send_tokens(int begin_index, int end_index) {
+    for (int index = begin_index; index < end_index; ++index) {
+      get_decode_call().send_event(fmt::format(R"({{"choices":[{{"text":"{}"}}]}})", index));
+      decode_calls_.front().send_event();
+      world_.run_for(50ms);
+    }
+  }
+  void expect_tokens(int token_count) const {
+    std::string expected;
+    for (int index = 0; index < token_count; ++index) {
+      expected += fmt::format("data: {{\"choices\":[{{\"text\":\"{}\"}}]}}\n\n", index);
+    }
+    EXPECT_EQ(exchanges_.back()->get_response().body, expected);
+  }
+
+  simulation::Process& first_thread_ = world_.start_process("gateway");
+  simulation::Process& second_thread_ = world_.start_process("gateway");
+};
+
+TEST_F(SharedInstance, SecondStreamMovesToTheThreadOfTheFirst) {
+  send_tokens(0, 1);
+  second_thread_.pause();
+  gateway_process_.pause();
+  send_tokens(1, 5);
+  expect_tokens(5);
+  second_thread_.resume();
+  gateway_process_.resume();
+}
+
+TEST_F(SharedInstance, NoTokenOvertakesThoseThatWaitForThePreviousThread) {
+  second_thread_.pause();
+  send_tokens(0, 5);
+  expect_tokens(0);
+  second_thread_.resume();
+  send_tokens(5, 10);
+  gateway_process_.pause();
+  send_tokens(10, 15);
+  expect_tokens(15);
+  gateway_process_.resume();
+}
+
+TEST_F(SharedInstance, PauseOfTheNewThreadIsNoFailureOfTheInstance) {
+  send_tokens(0, 1);
+  const int poll_count = get_decode_call().poll_count;
+  first_thread_.pause();
+  send_tokens(1, 60);
+  first_thread_.resume();
+  world_.run_for({});
+  EXPECT_LE(get_decode_call().poll_count, poll_count + 1);
+  expect_tokens(60);
+}
+
 }  // namespace
 }  // namespace kvhandoff::gateway

@@ -86,50 +86,11 @@ ScriptedInstance::ScriptedInstance(simulation::World& owner, const FailureDomain
   listener_ = process.listen({}, Traffic::kControl, [this](std::unique_ptr<Stream> stream) {
     connection_ = std::make_unique<Connection>(*this, std::move(stream));
   });
-  api_ = http::start_server(process, {.address = {}});
-  api_->add_get_route("/version", http::Access::kPublic,
-                      [] { return http::Response{.body = "{}"}; });
-  for (const char* path : {"/health", "/health_generate"}) {
-    api_->add_route("GET", path, http::Access::kPublic,
-                    [this](const http::Request&, http::Responder& responder) {
-                      if (health_status == 0) return http::create_pending_response([] {});
-                      responder.send_response({.status = health_status});
-                      return std::unique_ptr<http::PendingResponse>();
-                    });
-  }
-  const auto add_call = [this](const http::Request& request, http::Responder& responder) {
-    boost::json::error_code error;
-    const boost::json::value body = boost::json::parse(request.body, error);
-    const boost::json::value* text = body.find_pointer("/kv_transfer_params/kvhandoff", error);
-    const proto::Dispatch dispatch =
-        agent::decode_dispatch(text != nullptr ? text->as_string() : "", "");
-    EngineCall& call =
-        calls_.emplace_back(EngineCall{*this, dispatch, &responder, request.body, request.headers});
-    call.set_poll_answer("absent {}");
-    calls_by_id_[dispatch.dispatch_id()] = &call;
-    return http::create_pending_response([&call] { call.responder = nullptr; });
-  };
-  for (const char* path :
-       {"/v1/completions", "/v1/chat/completions", "/v1/responses", "/v1/messages", "/tokenize",
-        "/invocations", "/inference/v1/generate", "/cohere/v2/chat", "/v1/audio/transcriptions",
-        "/sleep", "/v1/chat/completions/batch", "/v1/decisions"}) {
-    api_->add_route("POST", path, http::Access::kPublic, add_call);
-  }
-  api_->add_route("GET", "/v1/models", http::Access::kPublic,
-                  [this](const http::Request& /*request*/, http::Responder& responder) {
-                    if (!model_list.empty()) responder.send_response({.body = model_list});
-                    return std::make_unique<http::PendingResponse>();
-                  });
-  api_->add_route("GET", "/v1/models/*", http::Access::kPublic,
-                  [this](const http::Request& request, http::Responder& responder) {
-                    responder.send_response({.body = request.path + " on " + domain.pod});
-                    return std::unique_ptr<http::PendingResponse>();
-                  });
+  start_api(/*is_multiplexed=*/false);
   hello.set_connection_id(1);
   hello.set_fingerprint(fingerprint);
   hello.set_fails_aborted_requests(true);
   hello.set_is_prefill(!domain.host.empty());
-  hello.set_api_address(api_->get_address().to_string());
   load.set_unit_seconds(0.001);
   load.set_base_unit_seconds(0.001);
   const std::string address = listener_->get_address().to_string();
@@ -169,6 +130,51 @@ void ScriptedInstance::close_control_connection() {
   connection_.reset();
   hello.set_connection_id(hello.connection_id() + 1);
   world.run_for({});
+}
+
+void ScriptedInstance::start_api(bool is_multiplexed) {
+  api_ = is_multiplexed ? http::start_multiplexed_server(process, {.address = {}})
+                        : http::start_server(process, {.address = {}});
+  hello.set_is_multiplexed(is_multiplexed);
+  hello.set_api_address(api_->get_address().to_string());
+  api_->add_get_route("/version", http::Access::kPublic,
+                      [] { return http::Response{.body = "{}"}; });
+  for (const char* path : {"/health", "/health_generate"}) {
+    api_->add_route("GET", path, http::Access::kPublic,
+                    [this](const http::Request&, http::Responder& responder) {
+                      if (health_status == 0) return http::create_pending_response([] {});
+                      responder.send_response({.status = health_status});
+                      return std::unique_ptr<http::PendingResponse>();
+                    });
+  }
+  const auto add_call = [this](const http::Request& request, http::Responder& responder) {
+    boost::json::error_code error;
+    const boost::json::value body = boost::json::parse(request.body, error);
+    const boost::json::value* text = body.find_pointer("/kv_transfer_params/kvhandoff", error);
+    const proto::Dispatch dispatch =
+        agent::decode_dispatch(text != nullptr ? text->as_string() : "", "");
+    EngineCall& call =
+        calls_.emplace_back(EngineCall{*this, dispatch, &responder, request.body, request.headers});
+    call.set_poll_answer("absent {}");
+    calls_by_id_[dispatch.dispatch_id()] = &call;
+    return http::create_pending_response([&call] { call.responder = nullptr; });
+  };
+  for (const char* path :
+       {"/v1/completions", "/v1/chat/completions", "/v1/responses", "/v1/messages", "/tokenize",
+        "/invocations", "/inference/v1/generate", "/cohere/v2/chat", "/v1/audio/transcriptions",
+        "/sleep", "/v1/chat/completions/batch", "/v1/decisions"}) {
+    api_->add_route("POST", path, http::Access::kPublic, add_call);
+  }
+  api_->add_route("GET", "/v1/models", http::Access::kPublic,
+                  [this](const http::Request& /*request*/, http::Responder& responder) {
+                    if (!model_list.empty()) responder.send_response({.body = model_list});
+                    return std::make_unique<http::PendingResponse>();
+                  });
+  api_->add_route("GET", "/v1/models/*", http::Access::kPublic,
+                  [this](const http::Request& request, http::Responder& responder) {
+                    responder.send_response({.body = request.path + " on " + domain.pod});
+                    return std::unique_ptr<http::PendingResponse>();
+                  });
 }
 
 void ScriptedInstance::stop_api() {

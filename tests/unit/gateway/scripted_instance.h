@@ -54,6 +54,8 @@ class ScriptedInstance {
   void send_message(proto::AgentMessage message = {});
   void publish_adapters(const std::vector<std::string>& names);
   void close_control_connection();
+  /// Replaces the API server. The gateway learns of that with the next `hello`.
+  void start_api(bool is_multiplexed);
   void stop_api();
   void stop_agent();
 
@@ -85,7 +87,7 @@ class ScriptedInstance {
   std::map<std::uint64_t, EngineCall*> calls_by_id_;
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Listener> listener_;
-  std::unique_ptr<http::Server> api_;
+  std::unique_ptr<http::RequestServer> api_;
 };
 
 }  // namespace kvhandoff::gateway

@@ -41,11 +41,11 @@ class NumberStream final : public PendingResponse {
 /// index without a lock of their own. The owner keeps adding lines between loans.
 class LineProxy final : public PendingResponse, private StreamFilter {
  public:
-  LineProxy(Runtime& runtime, Client& client, const Request& request, Responder& responder)
+  LineProxy(Runtime& runtime, Client& client, Runtime* relay_thread, Responder& responder)
       : responder_(responder), timer_(runtime.create_timer()) {
-    exchange_ = client.start_exchange(
-        {.method = "GET", .path = "/numbers", .relay_thread = request.relay_thread},
-        [this] { relay_input(); });
+    exchange_ =
+        client.start_exchange({.method = "GET", .path = "/numbers", .relay_thread = relay_thread},
+                              [this] { relay_input(); });
     responder_.start_stream({});
     interrupt_loan();
   }
@@ -100,9 +100,15 @@ class RelayThreads : public ServerFixture {
     start({.relay_threads = {threads_[0].get(), threads_[1].get()}}, [&](Server& routes) {
       client_ = create_relayed_client(
           *runtime, [=](Runtime& thread) { return create_client(thread, engine_address); });
-      routes.add_route("POST", "/proxy", Access::kPublic,
+      routes.add_route(
+          "POST", "/proxy", Access::kPublic, [this](const Request& request, Responder& responder) {
+            return std::make_unique<LineProxy>(*runtime, *client_, request.relay_thread, responder);
+          });
+      routes.add_route("POST", "/move", Access::kPublic,
                        [this](const Request& request, Responder& responder) {
-                         return std::make_unique<LineProxy>(*runtime, *client_, request, responder);
+                         Runtime* const other =
+                             threads_[request.relay_thread == threads_[0].get() ? 1 : 0].get();
+                         return std::make_unique<LineProxy>(*runtime, *client_, other, responder);
                        });
       routes.add_route("POST", "/thread", Access::kPublic, nullptr);
       routes.add_preparer("/thread", [](const Request& request) -> Handler {
@@ -156,6 +162,33 @@ TEST_F(RelayThreads, DisconnectsAndTheEndOfTheServerLeaveNoStreamOpen) {
   std::list<TestClient> clients;
   for (int index = 0; index < 8; ++index) {
     clients.emplace_back(address).send_bytes(format_post("/proxy", ""));
+    std::ignore = clients.back().read_bytes_until("owner");
+    if (index % 2 == 0) clients.pop_back();
+  }
+  runtime->run_and_wait([this] { server.reset(); });
+  for (TestClient& client : clients) std::ignore = client.read_remaining_bytes();
+  EXPECT_TRUE(wait_until([this] { return engine_->get_statistics().open_request_count == 0; }));
+}
+
+TEST_F(RelayThreads, MovedConnectionKeepsTheOrderOfItsLinesAndItsPipelinedRequests) {
+  TestClient client(address);
+  const std::string thread_request = format_post("/thread", "");
+  client.send_bytes(thread_request);
+  std::string thread_id = client.read_response().body;
+  for (int index = 0; index < 4; ++index) {
+    client.send_bytes(format_post("/move", "") + thread_request);
+    expect_each_line_once(client.read_response().body);
+    const std::string previous_id = std::exchange(thread_id, client.read_response().body);
+    EXPECT_NE(thread_id, previous_id);
+  }
+  EXPECT_TRUE(wait_until([this] { return server->get_statistics().open_request_count == 0; }));
+  EXPECT_EQ(server->get_statistics().connection_count, 1);
+}
+
+TEST_F(RelayThreads, DisconnectsAndTheEndOfTheServerLeaveNoMovedStreamOpen) {
+  std::list<TestClient> clients;
+  for (int index = 0; index < 32; ++index) {
+    clients.emplace_back(address).send_bytes(format_post("/move", ""));
     std::ignore = clients.back().read_bytes_until("owner");
     if (index % 2 == 0) clients.pop_back();
   }

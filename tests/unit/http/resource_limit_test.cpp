@@ -115,5 +115,30 @@ TEST_F(ResourceLimits, ExchangeRunsOnTheOwnThreadIfClientsNeedTheDescriptors) {
   EXPECT_EQ(descriptors->get_client_limit(), 768);
 }
 
+TEST_F(ResourceLimits, ExchangesOfOneServerShareAThreadUntilThatHasTooMany) {
+  const auto engine = start_multiplexed_server(server_process, {});
+  const auto relayed_client = create_relayed_client(
+      client_process,
+      [address = engine->get_address()](Runtime& runtime) {
+        return create_multiplexed_client(runtime, address, "");
+      },
+      nullptr, std::make_shared<RelayLoads>());
+  const std::array<Runtime*, 2> threads{&world.start_process("thread/0"),
+                                        &world.start_process("thread/1")};
+  const auto count_exchanges_on_first_thread = [&](std::size_t total_count) {
+    while (exchanges.size() < total_count) {
+      exchanges.push_back(relayed_client->start_exchange(
+          {.method = "GET", .path = "/", .relay_thread = threads.at(exchanges.size() % 2)}, [] {}));
+    }
+    return std::ranges::count(exchanges, threads[0], &Exchange::get_relay_thread);
+  };
+  EXPECT_EQ(count_exchanges_on_first_thread(30), 30);
+  EXPECT_LT(count_exchanges_on_first_thread(1000), 600);
+  exchanges.clear();
+  EXPECT_EQ(count_exchanges_on_first_thread(30), 30);
+  exchanges.clear();
+  world.run_for(10ms);
+}
+
 }  // namespace
 }  // namespace kvhandoff::http

@@ -1,5 +1,7 @@
 #include "backends/fake/prefix_cache.h"
 
+// A call into the shared library costs as much as the hash of a page.
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include <algorithm>
@@ -23,12 +25,16 @@ void PageKeys::append_tokens(std::span<const Token> tokens) {
 }
 
 void PageKeys::append_page(std::span<const Token> page) {
-  keys_.push_back(
-      XXH3_64bits_withSeed(page.data(), page.size_bytes(), keys_.empty() ? 0 : keys_.back()));
+  keys_.push_back(XXH3_64bits_withSeed(page.data(), kPageTokens * sizeof(Token),
+                                       keys_.empty() ? 0 : keys_.back()));
 }
 
+// A key covers all earlier pages, so no match follows a mismatch.
 std::size_t PrefixCache::Extent::count_matches(std::span<const PageKey> sequence_keys) const {
-  return std::ranges::mismatch(keys, sequence_keys.subspan(first_page_index)).in1 - keys.begin();
+  const std::span<const PageKey> others = sequence_keys.subspan(first_page_index);
+  const auto is_match = [&](const PageKey& key) { return key == others[&key - keys.data()]; };
+  const auto candidates = std::span(keys).first(std::min(keys.size(), others.size()));
+  return std::ranges::partition_point(candidates, is_match) - candidates.begin();
 }
 
 PageKeys PrefixCache::compute_keys(std::span<const Token> tokens) const {

@@ -180,20 +180,10 @@ std::set<std::size_t> RankGroup::start_transfer(agent::RequestId request_id,
                                                 const proto::RankCommand::Start& start,
                                                 std::span<const StatePart> parts,
                                                 std::span<const Token> prompt) {
-  std::set<std::size_t> member_indices;
-  while (member_indices.size() < std::min(parts.size(), members_.size())) {
-    member_indices.insert(member_indices.size());
-  }
+  const std::size_t member_count = std::min(parts.size(), members_.size());
   proto::RankCommand command;
   command.set_request_id(request_id);
-  for (; std::ssize(prompt) > kMaxCommandTokens; prompt = prompt.subspan(kMaxCommandTokens)) {
-    command.mutable_prompt_part()->mutable_tokens()->Assign(prompt.begin(),
-                                                            prompt.begin() + kMaxCommandTokens);
-    for (const std::size_t member_index : member_indices) send_command(member_index, command);
-  }
-  proto::RankCommand::Start& message = *command.mutable_start() = start;
-  message.mutable_prompt()->Add(prompt.begin(), prompt.end());
-  for (const std::size_t member_index : member_indices) {
+  const auto set_parts = [&](std::size_t member_index, proto::RankCommand::Start& message) {
     message.clear_parts();
     for (std::size_t index = member_index; index < parts.size(); index += members_.size()) {
       proto::RankCommand::Start::Part& part = *message.add_parts();
@@ -201,7 +191,24 @@ std::set<std::size_t> RankGroup::start_transfer(agent::RequestId request_id,
       part.set_first_block_index(parts[index].stripe.first_block_index);
       part.set_stride(parts[index].stripe.stride);
     }
-    send_command(member_index, command);
+  };
+  // Member 0 is in this process, and needs no copy of `prompt`.
+  set_parts(0, *command.mutable_start() = start);
+  worker_.start_transfer(request_id, command.start(), prompt);
+  std::set<std::size_t> member_indices{0};
+  if (member_count == 1) return member_indices;
+
+  for (; std::ssize(prompt) > kMaxCommandTokens; prompt = prompt.subspan(kMaxCommandTokens)) {
+    command.mutable_prompt_part()->mutable_tokens()->Assign(prompt.begin(),
+                                                            prompt.begin() + kMaxCommandTokens);
+    for (std::size_t index = 1; index < member_count; ++index) send_command(index, command);
+  }
+  proto::RankCommand::Start& message = *command.mutable_start() = start;
+  message.mutable_prompt()->Add(prompt.begin(), prompt.end());
+  for (std::size_t index = 1; index < member_count; ++index) {
+    set_parts(index, message);
+    send_command(index, command);
+    member_indices.insert(index);
   }
   return member_indices;
 }

@@ -43,6 +43,7 @@ class RankGroup {
   void send_command(std::size_t member_index, const proto::RankCommand& command);
   void broadcast_command(const proto::RankCommand& command);
   /// Gives the members `parts` in turn, each in one copy of `start`. Returns those that got any.
+  /// `parts` is not empty.
   std::set<std::size_t> start_transfer(agent::RequestId request_id,
                                        const proto::RankCommand::Start& start,
                                        std::span<const StatePart> parts,

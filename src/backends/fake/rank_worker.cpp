@@ -71,10 +71,13 @@ std::vector<serving::Gauge> RankWorker::get_gauges() const {
 }
 
 void RankWorker::run_command(const proto::RankCommand& command) {
-  const auto& tokens = command.prompt_part().tokens();
+  const auto& tokens =
+      command.has_start() ? command.start().prompt() : command.prompt_part().tokens();
   prompt_parts_.insert(prompt_parts_.end(), tokens.begin(), tokens.end());
   const agent::RequestId request_id = command.request_id();
-  if (command.has_start()) start_transfer(request_id, command.start());
+  if (command.has_start()) {
+    start_transfer(request_id, command.start(), std::exchange(prompt_parts_, {}));
+  }
   if (command.has_cancel()) {
     cancel_job(request_id);
     history_sender_.cancel_offer(request_id);
@@ -89,12 +92,10 @@ void RankWorker::run_command(const proto::RankCommand& command) {
   submit_steps();
 }
 
-void RankWorker::start_transfer(agent::RequestId request_id,
-                                const proto::RankCommand::Start& start) {
+void RankWorker::start_transfer(agent::RequestId request_id, const proto::RankCommand::Start& start,
+                                std::span<const Token> prompt) {
   using Start = proto::RankCommand::Start;
   const ModelOptions& model = options_.engine.model;
-  std::vector<Token> prompt = std::exchange(prompt_parts_, {});
-  prompt.insert(prompt.end(), start.prompt().begin(), start.prompt().end());
   std::vector<StatePart> parts;
   for (const Start::Part& part : start.parts()) {
     parts.push_back(decode_part(part, model.get_layout(prompt.size())));

@@ -26,6 +26,9 @@ class RankWorker {
 
   /// Throws std::invalid_argument if `command` is malformed.
   void run_command(const proto::RankCommand& command);
+  /// As `run_command` with `start`, whose own `prompt` it ignores.
+  void start_transfer(agent::RequestId request_id, const proto::RankCommand::Start& start,
+                      std::span<const Token> prompt);
   /// Returns false if the request lacks blocks. Its steps, and all later ones, then wait.
   [[nodiscard]] bool try_allocate(agent::RequestId request_id);
   void cancel_jobs();
@@ -49,7 +52,6 @@ class RankWorker {
     bool has_blocks = false;
   };
 
-  void start_transfer(agent::RequestId request_id, const proto::RankCommand::Start& start);
   void add_job(agent::RequestId request_id, StateWriter writer, const Ticket& ticket);
   void cancel_job(agent::RequestId request_id);
   void submit_steps();

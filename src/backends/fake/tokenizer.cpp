@@ -1,8 +1,13 @@
 #include "backends/fake/tokenizer.h"
 
+// A call into the shared library costs more than the hash of a word.
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
+#include <bit>
+#include <cstring>
 
 namespace kvhandoff::model {
 namespace {
@@ -14,27 +19,71 @@ constexpr std::string_view kVowels = "aeiou";
 constexpr Token kSyllableCount = kConsonants.size() * kVowels.size();
 static_assert(kSyllableCount * kSyllableCount * kSyllableCount >= kVocabularySize);
 
-bool is_whitespace(char character) {
-  return character == ' ' || (character >= '\t' && character <= '\r');
+constexpr std::size_t kChunkBytes = 64;
+
+/// Returns one bit for each of the `kChunkBytes` bytes of `chunk`, which is set unless that byte is
+/// whitespace.
+std::uint64_t find_word_bytes(const char* chunk) {
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init)
+  std::array<std::uint8_t, kChunkBytes> flags;
+  for (std::size_t index = 0; index < kChunkBytes; ++index) {
+    const auto byte = static_cast<std::uint8_t>(chunk[index]);
+    flags[index] = byte != ' ' && static_cast<std::uint8_t>(byte - '\t') > '\r' - '\t';
+  }
+  std::uint64_t bits = 0;
+  for (std::size_t offset = 0; offset < kChunkBytes; offset += sizeof(std::uint64_t)) {
+    std::uint64_t eight_flags = 0;
+    std::memcpy(&eight_flags, &flags[offset], sizeof(eight_flags));
+    // The product has the 8 flags in its top byte.
+    bits |= (eight_flags * 0x0102040810204080 >> 56U) << offset;
+  }
+  return bits;
+}
+
+std::array<char, kChunkBytes> pad_chunk(std::string_view text) {
+  std::array<char, kChunkBytes> chunk{};
+  std::fill(std::ranges::copy(text, chunk.begin()).out, chunk.end(), ' ');
+  return chunk;
 }
 
 Token hash_to_token(std::string_view text, XXH64_hash_t seed) {
   return static_cast<Token>(XXH3_64bits_withSeed(text.data(), text.size(), seed) % kVocabularySize);
 }
 
+[[gnu::noinline]] void append_long_word(std::string_view word, std::vector<Token>& tokens) {
+  for (std::size_t offset = 0; offset < word.size(); offset += kMaxWordBytes) {
+    tokens.push_back(hash_to_token(word.substr(offset, kMaxWordBytes), kWordSeed));
+  }
+}
+
 }  // namespace
 
-void append_text_tokens(std::string_view text, std::vector<Token>& tokens) {
-  std::size_t begin = 0;
-  while (begin < text.size()) {
-    std::size_t end = begin;
-    while (end < text.size() && end - begin < kMaxWordBytes && !is_whitespace(text[end])) ++end;
-    if (end == begin) {
-      ++begin;
-      continue;
+[[gnu::flatten]] void append_text_tokens(std::string_view text, std::vector<Token>& tokens) {
+  // The start of a word that continues in the next chunk, or null.
+  const char* open_word = nullptr;
+  // The last chunk is incomplete or empty, and spaces fill it up.
+  for (std::size_t offset = 0; offset <= text.size(); offset += kChunkBytes) {
+    const char* const chunk = text.data() + offset;
+    const std::uint64_t word_bytes = text.size() - offset >= kChunkBytes
+                                         ? find_word_bytes(chunk)
+                                         : find_word_bytes(pad_chunk(text.substr(offset)).data());
+    const std::uint64_t follows_word = word_bytes << 1U | (open_word != nullptr ? 1 : 0);
+    std::uint64_t begins = word_bytes & ~follows_word;
+    const auto take_begin = [&] {
+      const char* const begin = begins == 0 ? nullptr : chunk + std::countr_zero(begins);
+      begins &= begins - 1;
+      return begin;
+    };
+    if (open_word == nullptr) open_word = take_begin();
+    for (std::uint64_t ends = ~word_bytes & follows_word; ends != 0; ends &= ends - 1) {
+      const std::string_view word(open_word, chunk + std::countr_zero(ends));
+      if (word.size() <= kMaxWordBytes) {
+        tokens.push_back(hash_to_token(word, kWordSeed));
+      } else {
+        append_long_word(word, tokens);
+      }
+      open_word = take_begin();
     }
-    tokens.push_back(hash_to_token(text.substr(begin, end - begin), kWordSeed));
-    begin = end;
   }
 }
 

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import struct
 from types import SimpleNamespace
 
 import pytest
@@ -287,3 +288,9 @@ def test_prompt_embeddings(config):
         for value in (1.0, 1.0, 2.0)
     ]
     assert digests[0] == digests[1] != digests[2]
+
+
+@pytest.mark.parametrize("token_ids", [[], [0, 1, 200_000, 2**40], [5, -1]])
+def test_token_ids_are_hashed_as_signed_64_bit_integers(token_ids):
+    """Instances of different releases compare these digests."""
+    assert _identity.pack_token_ids(token_ids) == struct.pack(f"{len(token_ids)}q", *token_ids)

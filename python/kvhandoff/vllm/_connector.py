@@ -144,6 +144,7 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
         )
         scheduler.evict_pages_at_load_failure()
         scheduler.schedule_streams_first()
+        scheduler.skip_unused_lookups(self._is_waiting)
         scheduler.disable_proposal_padding()
         self._replays = ReplayScheduler(self._vllm_config, scheduler)
         instance = Instance(
@@ -360,6 +361,10 @@ class KvHandoffConnector(KVConnectorBase_V1, SupportsHMA):
     def _find_role(self, request: Request) -> PrefillScheduler | DecodeScheduler | None:
         prefill = self._prefill_scheduler
         return prefill if prefill and prefill.has_request(request) else self._decode_scheduler
+
+    def _is_waiting(self, request: Request) -> bool:
+        role = self._find_role(request)
+        return role is not None and role.is_waiting(request)
 
     def _get_offers(self) -> OfferTable:
         assert self._offers is not None, "set_xfer_handshake_metadata was not called"

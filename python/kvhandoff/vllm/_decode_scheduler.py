@@ -181,20 +181,29 @@ class DecodeScheduler:
             self._owners_by_dispatch.setdefault(decode.dispatch, decode)
         self._run_commands()
 
+    def is_waiting(self, request: Request) -> bool:
+        """Whether `count_loadable_tokens` returns None for any prefix hit."""
+        decode = self._order.entries.get(request.request_id)
+        if decode is None:
+            return False
+        if decode.has_first_token and self._defers_preempted_streams:
+            return True
+        if decode.state == State.WAITING_FOR_BLOCKS:
+            return False
+        owner = self._owners_by_dispatch.get(decode.dispatch, decode)
+        is_decided = {decode.state, owner.state} <= {State.LOADED, State.LOCAL}
+        return not is_decided or self._order.is_deferred(decode)
+
     def count_loadable_tokens(self, request: Request, cached_token_count: int) -> int | None:
         """Returns None while the request has to wait."""
         decode = self._order.entries.get(request.request_id)
         if decode is None:
             return 0
-        if self._loads.requeue_request(decode):
-            return None
-        if decode.has_first_token and self._defers_preempted_streams:
+        if self._loads.requeue_request(decode) or self.is_waiting(request):
             return None
         if decode.state == State.WAITING_FOR_BLOCKS:
             return self._loads.count_loadable_tokens(decode, cached_token_count)
-        owner = self._owners_by_dispatch.get(decode.dispatch, decode)
-        is_decided = {decode.state, owner.state} <= {State.LOADED, State.LOCAL}
-        return 0 if is_decided and not self._order.is_deferred(decode) else None
+        return 0
 
     def handle_allocation(self, request: Request, blocks: KVCacheBlocks, token_count: int) -> None:
         """Loads the last `token_count` tokens of the prompt. vLLM may pass 0 in any state."""

@@ -158,6 +158,13 @@ class PrefillScheduler:
         self._order.update_order()
         self._limit_chunks()
 
+    def is_waiting(self, request: Request) -> bool:
+        """Requires `has_request`. Whether `count_loadable_tokens` returns None for any hit."""
+        prefill = self._order.entries[request.request_id]
+        if prefill.has_unstarted_load():
+            return False
+        return prefill.state != State.COMPUTING or self._order.is_deferred(prefill)
+
     def count_loadable_tokens(self, request: Request, cached_token_count: int) -> int | None:
         """Requires `has_request`. Returns None while the request has to wait."""
         prefill = self._order.entries[request.request_id]
@@ -172,8 +179,7 @@ class PrefillScheduler:
         if prefill.has_unstarted_load():
             prefill.state = State.ALLOCATING
             return self._loads.count_loadable_tokens(prefill, cached_token_count) or None
-        is_deferred = prefill.state != State.COMPUTING or self._order.is_deferred(prefill)
-        return None if is_deferred else 0
+        return None if self.is_waiting(request) else 0
 
     def handle_allocation(self, request: Request, blocks: KVCacheBlocks, token_count: int) -> None:
         """Requires `has_request`. Loads the last `token_count` tokens of the history."""

@@ -11,6 +11,7 @@ from vllm.v1.request import Request, RequestStatus
 from kvhandoff.vllm._configuration import list_connector_classes
 
 REQUIRED_MEMBERS = (
+    "_get_local_prefix_cache_hit",
     "_handle_failed_recving",
     "_handle_invalid_blocks",
     "_inflight_prefills",
@@ -155,6 +156,21 @@ class SchedulerControl:
             return schedule(*args, **kwargs)
 
         scheduler.schedule = sort_and_schedule
+
+    def skip_unused_lookups(self, is_waiting: Callable[[Request], bool]) -> None:
+        """In every step, vLLM looks up each page of a queued request before it asks the connector.
+        `is_waiting` says that the connector will answer None, so that vLLM discards the hit."""
+        if self.has_other_connectors:  # They are told the length of the hit.
+            return
+        scheduler, find_hit = self._scheduler, self._scheduler._get_local_prefix_cache_hit
+
+        def find_hit_unless_waiting(request: Request, *args: Any, **kwargs: Any) -> Any:
+            # With this flag, vLLM 0.36 ignores the connector's answer.
+            if is_waiting(request) and not getattr(request, "skip_reading_external_kv", False):
+                return scheduler.kv_cache_manager.empty_kv_cache_blocks, 0, 0, False
+            return find_hit(request, *args, **kwargs)
+
+        scheduler._get_local_prefix_cache_hit = find_hit_unless_waiting
 
     def disable_proposal_padding(self) -> None:
         """With speculation, vLLM adds placeholder proposals to a request that starts with one token

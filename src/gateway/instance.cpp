@@ -77,7 +77,7 @@ bool Instance::remove_unloaded_adapter(const std::string& name, const http::Resp
   const bool is_unknown =
       response.status == 404 && response.body.find('`' + name + '`') != std::string::npos;
   if (!is_unknown || adapters_.erase(name) == 0) return false;
-  pool_.summary_.reset();
+  pool_.update_summary(*this);
   return true;
 }
 
@@ -169,7 +169,7 @@ void Instance::handle_message(const proto::AgentMessage& message) {
   set_load(message.load());
   if (message.has_adapters()) {
     adapters_ = {message.adapters().names().begin(), message.adapters().names().end()};
-    pool_.summary_.reset();
+    pool_.update_summary(*this);
   }
   if (message.has_hello() || assess_availability() != availability_) pool_.update_selector(*this);
   for (const proto::CachedPrefix& change : message.cached_prefixes()) apply_prefix_change(change);
@@ -196,7 +196,7 @@ void Instance::handle_hello(const proto::AgentMessage::Hello& hello) {
     return;
   }
   has_other_model_ = !pool_.claim_instance(address_, hello);
-  if (has_other_model_) return;
+  if (has_other_model_) return pool_.update_summary(*this);
   try {
     if (hello.is_prefill() || hello.can_offer_history()) agent::validate_sources(hello.sources());
     const Address address = Address::parse(hello.api_address());
@@ -213,7 +213,7 @@ void Instance::handle_hello(const proto::AgentMessage::Hello& hello) {
     return pool_.report_bad_address(error);
   }
   hello_ = hello;
-  pool_.summary_.reset();
+  pool_.update_summary(*this);
   has_hello_ = true;
   prefix_sequence_ = hello.prefix_sequence();
   pool_.relay_.add_instance(*this);

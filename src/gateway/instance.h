@@ -4,6 +4,7 @@
 #include <set>
 
 #include "gateway/api_monitor.h"
+#include "gateway/pool_summary.h"
 #include "http/descriptor_budget.h"
 #include "kvhandoff/agent.pb.h"
 #include "kvhandoff/policy/instance_selector.h"
@@ -135,6 +136,8 @@ class Instance final : public net::PersistentClient<proto::AgentMessage> {
   TimePoint stall_report_time_;
   TimePoint drain_report_time_;
   std::set<std::string> adapters_;
+  /// What the pool's summary counts of it.
+  std::optional<PoolSummary::Entry> summary_entry_;
   policy::Availability availability_ = policy::Availability::kUnavailable;
   /// For the control connection, and the API connection of the gateway's own thread.
   http::DescriptorBudget::Claim descriptors_;

@@ -172,12 +172,12 @@ void InstancePool::check_instances(bool has_quorum) {
     exclusion_times_.erase(instance.id_);
     relay_.remove_instance(instance);
     checks_.erase({instance.check_tick_, instance.id_});
+    if (instance.summary_entry_) summary_.remove_entry(*instance.summary_entry_);
     instances_.erase(entry);
-    summary_.reset();
   }
   needs_loads_ = false;
-  symptoms_.expire_symptoms(runtime_.get_time(), get_summary().pods.size());
-  if (get_summary().has_step_groups) check_step_groups();
+  symptoms_.expire_symptoms(runtime_.get_time(), summary_.pods.size());
+  if (summary_.step_group_member_count > 0) check_step_groups();
 }
 
 policy::BookingId InstancePool::add_booking(const policy::Demand& demand,
@@ -260,7 +260,7 @@ void InstancePool::update_selector(Instance& instance) {
                              {hello.step_work(), hello.attention_tokens(), hello.step_tokens()},
                              hello.prefix_cache_tokens(),
                              hello.can_load_history()});
-  summary_.reset();
+  update_summary(instance);
   if (role_ == InstanceRole::kDecode && previous == policy::Availability::kAvailable &&
       instance.availability_ != previous && !instance.load_.is_draining() &&
       !instance.load_.is_paused()) {
@@ -325,28 +325,25 @@ void InstancePool::report_bad_address(const std::exception& error) const {
                         {net::CloseCause::kRejected, error.what()});
 }
 
-const InstancePool::Summary& InstancePool::get_summary() const {
-  if (summary_) return *summary_;
-  Summary summary;
-  std::map<std::string_view, std::size_t> counts_by_host;
-  for (const auto& [key, instance] : instances_) {
-    summary.pods.insert(key.first);
-    if (instance->listing_.is_lost) summary.lost_pods.insert(key.first);
-    summary.adapters.insert(instance->adapters_.begin(), instance->adapters_.end());
-    const auto& model_names = instance->hello_.model_names();
-    if (!instance->has_other_model_)
-      summary.model_names.insert(model_names.begin(), model_names.end());
-    summary.has_step_groups |=
-        !instance->hello_.step_group().empty() || instance->has_group_failed_;
-    if (!instance->is_usable()) continue;
-    summary.fingerprints.insert(instance->hello_.fingerprint());
-    summary.validation_digests.insert(instance->hello_.limits().validation_digest());
-    summary.has_prefix_caches |= instance->hello_.prefix_cache_tokens() > 0;
-    summary.supports_event_ids &= instance->hello_.supports_event_ids();
-    summary.max_instances_per_host =
-        std::max(summary.max_instances_per_host, ++counts_by_host[instance->listing_.domain.host]);
+void InstancePool::update_summary(Instance& instance) {
+  const proto::AgentMessage::Hello& hello = instance.hello_;
+  PoolSummary::Entry entry{
+      .pod = role_ == InstanceRole::kPrefill ? instance.listing_.domain.pod : "",
+      .is_lost = instance.listing_.is_lost,
+      .adapters = {instance.adapters_.begin(), instance.adapters_.end()},
+      .model_names = {hello.model_names().begin(), hello.model_names().end()},
+      .has_step_group = !hello.step_group().empty() || instance.has_group_failed_,
+      .is_usable = instance.is_usable(),
+      .host = instance.listing_.domain.host,
+      .fingerprint = hello.fingerprint(),
+      .validation_digest = hello.limits().validation_digest(),
+      .has_prefix_cache = hello.prefix_cache_tokens() > 0,
+      .supports_event_ids = hello.supports_event_ids()};
+  if (instance.has_other_model_) entry.model_names.clear();
+  summary_.add_entry(entry);
+  if (const auto previous = std::exchange(instance.summary_entry_, std::move(entry))) {
+    summary_.remove_entry(*previous);
   }
-  return summary_.emplace(std::move(summary));
 }
 
 }  // namespace kvhandoff::gateway

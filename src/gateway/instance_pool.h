@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ranges>
+
 #include "gateway/gateway.h"
 #include "gateway/instance.h"
 #include "gateway/pod_symptoms.h"
@@ -66,35 +68,29 @@ class InstancePool {
       const std::function<bool(const Instance&)>& matches) const;
   /// Includes unusable instances, so that an outage does not make a model unknown.
   [[nodiscard]] bool has_adapter(const std::string& name) const {
-    return get_summary().adapters.contains(name);
+    return summary_.adapters.contains(name);
   }
   [[nodiscard]] bool has_model_name(const std::string& name) const {
-    return get_summary().model_names.contains(name);
+    return summary_.model_names.contains(name);
   }
   /// These consider the instances that can get a request.
-  [[nodiscard]] bool has_usable_instances() const { return !get_summary().fingerprints.empty(); }
+  [[nodiscard]] bool has_usable_instances() const { return !summary_.fingerprints.empty(); }
   [[nodiscard]] bool has_fingerprint(const std::string& fingerprint) const {
-    return get_summary().fingerprints.contains(fingerprint);
+    return summary_.fingerprints.contains(fingerprint);
   }
-  [[nodiscard]] const std::set<std::string>& get_fingerprints() const {
-    return get_summary().fingerprints;
-  }
-  [[nodiscard]] bool has_several_fingerprints() const {
-    return get_summary().fingerprints.size() > 1;
-  }
-  [[nodiscard]] bool has_several_limits() const {
-    return get_summary().validation_digests.size() > 1;
-  }
-  [[nodiscard]] bool has_prefix_caches() const { return get_summary().has_prefix_caches; }
-  [[nodiscard]] bool supports_event_ids() const { return get_summary().supports_event_ids; }
+  [[nodiscard]] auto get_fingerprints() const { return std::views::keys(summary_.fingerprints); }
+  [[nodiscard]] bool has_several_fingerprints() const { return summary_.fingerprints.size() > 1; }
+  [[nodiscard]] bool has_several_limits() const { return summary_.validation_digests.size() > 1; }
+  [[nodiscard]] bool has_prefix_caches() const { return summary_.prefix_cache_count > 0; }
+  [[nodiscard]] bool supports_event_ids() const { return summary_.missing_event_id_count == 0; }
   /// The share of the pods that a failure or a degradation has taken away.
   [[nodiscard]] double get_lost_share() const {
-    const Summary& summary = get_summary();
-    return static_cast<double>(summary.lost_pods.size() + selector_.get_degraded_domains().size()) /
-           static_cast<double>(std::max<std::size_t>(summary.pods.size(), 1));
+    return static_cast<double>(summary_.lost_pods.size() +
+                               selector_.get_degraded_domains().size()) /
+           static_cast<double>(std::max<std::size_t>(summary_.pods.size(), 1));
   }
   [[nodiscard]] std::size_t get_max_instances_per_host() const {
-    return get_summary().max_instances_per_host;
+    return summary_.host_sizes.empty() ? 0 : summary_.host_sizes.rbegin()->first;
   }
 
   /// Gets each valid hello with the address of its agent, and returns whether the instance has this
@@ -106,19 +102,6 @@ class InstancePool {
   friend class Instance;
   using Change = policy::OutlierDetector::Change;
   using Notice = proto::OutlierNotice;
-
-  struct Summary {
-    std::set<std::string> fingerprints;
-    std::set<std::string> adapters;
-    std::set<std::string> model_names;
-    std::set<std::uint64_t> validation_digests;
-    bool has_prefix_caches = false;
-    bool has_step_groups = false;
-    bool supports_event_ids = true;
-    std::set<std::string> pods;
-    std::set<std::string> lost_pods;
-    std::size_t max_instances_per_host = 0;
-  };
 
   using InstanceMap = std::map<std::pair<std::string, std::string>, std::unique_ptr<Instance>>;
 
@@ -137,7 +120,8 @@ class InstancePool {
   void record_symptom(const Instance& instance);
   void emit_change(const FailureDomain& domain, Change change) const;
   void report_bad_address(const std::exception& error) const;
-  [[nodiscard]] const Summary& get_summary() const;
+  /// Call it after a change of anything in the instance's `PoolSummary::Entry`.
+  void update_summary(Instance& instance);
 
   Runtime& runtime_;
   const GatewayOptions& options_;
@@ -164,8 +148,7 @@ class InstancePool {
   policy::InstanceId last_instance_id_ = 0;
   std::uint64_t outage_count_ = 0;
   bool needs_loads_ = false;
-  /// Empty after a change.
-  mutable std::optional<Summary> summary_;
+  PoolSummary summary_;
 };
 
 }  // namespace kvhandoff::gateway

@@ -91,6 +91,7 @@ class Pools {
         rank.service_address = fmt::format("127.0.0.1:{}", state.prefill_ports.at(index++));
       }
       prefill.update_pod(pod);
+      last_pod_ = pod;
       instance_count_ += kRankCount;
     }
     for (std::size_t index = 0; index < options.worker_count / options.gateway_count; ++index) {
@@ -100,6 +101,9 @@ class Pools {
       ++instance_count_;
     }
   }
+
+  /// From now on, one pod starts or stops draining at each tick.
+  void start_changes() { has_changes_ = true; }
 
   void wait_until_connected() {
     for (std::size_t count = 0; count == 0 || count < instance_count_;) {
@@ -115,6 +119,11 @@ class Pools {
   void schedule_tick(TimePoint time) {
     timer_->start(time - runtime_.get_time(), [this, time] {
       schedule_tick(std::max(time + timeouts::kGatewayTickInterval, runtime_.get_time()));
+      if (has_changes_) {
+        last_pod_.verdict =
+            last_pod_.verdict == Verdict::kHealthy ? Verdict::kDraining : Verdict::kHealthy;
+        prefill.update_pod(last_pod_);
+      }
       prefill.check_instances(/*has_quorum=*/true);
       decode.check_instances(/*has_quorum=*/true);
     });
@@ -124,6 +133,8 @@ class Pools {
   GatewayOptions options_;
   std::unique_ptr<Timer> timer_ = runtime_.create_timer();
   std::size_t instance_count_ = 0;
+  PodStatus last_pod_;
+  bool has_changes_ = false;
 
  public:
   InstancePool prefill{runtime_, options_, policy::InstanceRole::kPrefill, 2s};
@@ -403,13 +414,16 @@ void run_benchmark(const Options& options) {
   for (SharedState& state : states) state.sends_turns = false;
   std::this_thread::sleep_for(duration);
   const double idle_cores = measure_cores(duration);
+  runtime.run_and_wait([&] { pools->start_changes(); });
+  const double changing_cores = measure_cores(duration);
   std::ignore = children.poll_completion();
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
   fmt::print(R"({{"join_seconds": {:.2f}, "idle_cores": {:.3f}, "cores": {:.3f}, )"
+             R"("changing_cores": {:.3f}, )"
              R"("turns_per_second": {:.0f}, "new_instance_share": {:.2f}, "peak_mib": {}}})"
              "\n",
-             join_seconds, idle_cores, cores, turn_count / options.seconds,
+             join_seconds, idle_cores, cores, changing_cores, turn_count / options.seconds,
              new_instance_count / turn_count, usage.ru_maxrss / 1024);
 }
 

@@ -15,6 +15,18 @@
 namespace kvhandoff::gateway {
 namespace {
 
+/// After a refusal for the hold time, requests are refused until that time has fallen to this share
+/// of its limit. Otherwise each start of a held request would let several bodies be parsed.
+constexpr double kResumeShare = 0.75;
+
+std::nullptr_t send_error(const http::RequestError& error, const std::string& request_id,
+                          http::Responder& responder) {
+  http::Response response = error.to_response();
+  response.headers.push_back({http::kRequestIdHeader, request_id});
+  responder.send_response(response);
+  return nullptr;
+}
+
 class FleetGateway final : public Gateway {
  public:
   FleetGateway(Runtime& runtime, GatewayOptions options)
@@ -32,6 +44,7 @@ class FleetGateway final : public Gateway {
                          return start_completion(input, responder);
                        });
       server.add_preparer(path, std::bind_front(&FleetGateway::prepare_completion, this));
+      server.add_header_filter(path, std::bind_front(&FleetGateway::filter_completion, this));
     }
     const auto add_forwarded_routes = [&](const char* method, const auto& paths, bool runs_model) {
       for (const char* path : paths) {
@@ -132,19 +145,45 @@ class FleetGateway final : public Gateway {
     return models_.sum_contexts([](const Context& context) { return context.requests.size(); });
   }
 
-  /// How long a new request would be held, if that is too long whatever its model.
-  [[nodiscard]] std::optional<Duration> find_excessive_hold_time(TimePoint now) {
+  /// How long a new request would be held, if that exceeds `share` of the limit whatever its model.
+  [[nodiscard]] std::optional<Duration> find_excessive_hold_time(TimePoint now, double share) const {
     std::optional<Duration> min_wait;
-    for (Context& context : models_.get_contexts()) {
+    for (const Context& context : models_.get_contexts()) {
       if (!context.decode_pool.has_usable_instances() && context.held_requests.empty()) continue;
       const Duration wait = context.estimate_hold_time(now);
-      if (wait <= context.admission.get_wait_limit(now) ||
-          wait <= context.admission.update_wait_limit(now, wait)) {
-        return std::nullopt;
-      }
+      if (wait <= share * context.admission.get_wait_limit(now)) return std::nullopt;
       min_wait = std::min(wait, min_wait.value_or(wait));
     }
     return min_wait;
+  }
+
+  /// It runs on a relay thread, and so reads only an atomic.
+  http::Handler filter_completion() {
+    const Duration wait = excessive_hold_time_;
+    if (wait == Duration::zero()) return nullptr;
+    return [this, wait](const http::Request& request, http::Responder& responder) {
+      return refuse_completion(request, http::read_request_id(request, shared_.runtime), wait,
+                               responder);
+    };
+  }
+
+  /// Under overload this is the common case, so it parses nothing and throws no exception.
+  std::nullptr_t refuse_completion(const http::Request& request, const std::string& request_id,
+                                   Duration wait, http::Responder& responder) {
+    const TimePoint now = shared_.runtime.get_time();
+    shared_.options.on_event({.name = "request", .time = now, .request_id = request_id});
+    shared_.options.on_event({.name = "finish",
+                              .time = now,
+                              .request_id = request_id,
+                              .reason = "refused",
+                              .detail = std::string(serving::causes::kGatewayHold.name)});
+    // Its model is unknown, and most probably the one with the longest backlog.
+    const auto context = std::ranges::max_element(
+        models_.get_contexts(), {}, [](const Context& each) { return each.held_requests.size(); });
+    if (!is_retry(request)) context->scaling.record_refusal();
+    std::ignore = context->admission.update_wait_limit(now, wait);
+    return send_error(create_overload_error(serving::causes::kGatewayHold, wait), request_id,
+                      responder);
   }
 
   /// It runs on a relay thread, and so reads only constants.
@@ -161,27 +200,9 @@ class FleetGateway final : public Gateway {
                                                           http::Responder& responder) {
     const http::Request& request = input.get_request();
     const std::string& request_id = input.get_request_id();
-    const auto send_error = [&](const http::RequestError& error) {
-      http::Response response = error.to_response();
-      response.headers.push_back({http::kRequestIdHeader, request_id});
-      responder.send_response(response);
-      return nullptr;
-    };
-    // Under overload this is the common case, so it parses nothing and throws no exception.
-    const TimePoint now = shared_.runtime.get_time();
-    if (const std::optional<Duration> wait = find_excessive_hold_time(now)) {
-      shared_.options.on_event({.name = "request", .time = now, .request_id = request_id});
-      shared_.options.on_event({.name = "finish",
-                                .time = now,
-                                .request_id = request_id,
-                                .reason = "refused",
-                                .detail = std::string(serving::causes::kGatewayHold.name)});
-      // Its model is unknown, and most probably the one with the longest backlog.
-      const auto context =
-          std::ranges::max_element(models_.get_contexts(), {},
-                                   [](const Context& each) { return each.held_requests.size(); });
-      if (!is_retry(request)) context->scaling.record_refusal();
-      return send_error(create_overload_error(serving::causes::kGatewayHold, *wait));
+    if (const auto wait = find_excessive_hold_time(shared_.runtime.get_time(), 1)) {
+      excessive_hold_time_ = *wait;
+      return refuse_completion(request, request_id, *wait, responder);
     }
     try {
       if (input.is_beam_search()) {
@@ -189,7 +210,7 @@ class FleetGateway final : public Gateway {
       }
       return std::make_unique<ClientRequest>(models_, input, responder);
     } catch (const http::RequestError& error) {
-      return send_error(error);
+      return send_error(error, request_id, responder);
     }
   }
 
@@ -230,6 +251,9 @@ class FleetGateway final : public Gateway {
                        (shared_.watcher->has_all_quorums() && !models_.has_pending_instances());
     ++tick_index_;
     for (Context& context : models_.get_contexts()) check_context(context, has_quorum);
+    if (!find_excessive_hold_time(shared_.runtime.get_time(), kResumeShare)) {
+      excessive_hold_time_ = Duration::zero();
+    }
   }
 
   void check_context(Context& context, bool has_quorum) {
@@ -262,6 +286,8 @@ class FleetGateway final : public Gateway {
   CorsPolicy cors_policy_;
   net::PeriodicTimer tick_timer_;
   std::uint64_t tick_index_ = 0;
+  /// While it is not 0, requests are refused at their header. Relay threads read it.
+  std::atomic<Duration> excessive_hold_time_{};
   /// Without a majority of each tracker group, or without the instances' hellos, a
   /// model can be unknown. A later loss of either affects every gateway, so it does not reset this.
   bool has_found_fleet_ = false;

@@ -89,6 +89,7 @@ MovedConnection Connection::release_state() {
 void Connection::wait_for_request() {
   state_ = State::kReading;
   handler_ = nullptr;
+  filtered_handler_ = nullptr;
   is_request_complete_ = keeps_alive_ = is_head_request_ = false;
   close_after(context_.server.is_draining ? Duration::zero() : context_.options.idle_timeout);
   parse_input({});
@@ -164,7 +165,7 @@ void Connection::parse_request(std::string_view& input) {
     if (state_ != State::kReading) return;
   }
   reader_->consume(input);
-  claim_body();
+  if (!filtered_handler_) claim_body();
   if (reader_->is_done()) run_handler();
 }
 
@@ -181,6 +182,11 @@ void Connection::route_request() {
     return;
   }
   handler_ = std::get<const Handler*>(route);
+  const auto& filters = context_.server.header_filters;
+  if (const auto filter = filters.find(reader_->get_request()->path); filter != filters.end()) {
+    filtered_handler_ = filter->second();
+  }
+  if (filtered_handler_) reader_->discard_body();
   if (is_request_complete_) return;
   start_request_timeout(context_.options.body_timeout, "body");
   if (reader_->expects_continue()) {
@@ -196,16 +202,16 @@ void Connection::run_handler() {
   set_request_open(true);
   const std::shared_ptr<Request>& request = reader_->get_request();
   const ServerState& server = context_.server;
+  Handler handler = filtered_handler_ ? filtered_handler_ : Handler(std::cref(*handler_));
   if (!server.relayed_requests) {
-    pending_response_ = (*handler_)(*request, *this);
+    pending_response_ = handler(*request, *this);
     return;
   }
   request->relay_thread = &context_.runtime;
   const auto preparer = server.preparers.find(request->path);
-  pending_response_ = server.relayed_requests->relay_request(
-      preparer != server.preparers.end() ? preparer->second(*request)
-                                         : Handler(std::cref(*handler_)),
-      request, body_claim_.take_bytes(), *this);
+  if (preparer != server.preparers.end() && !filtered_handler_) handler = preparer->second(*request);
+  pending_response_ = server.relayed_requests->relay_request(std::move(handler), request,
+                                                             body_claim_.take_bytes(), *this);
 }
 
 void Connection::set_request_open(bool is_open) {

@@ -63,10 +63,11 @@ struct ServerState {
   }
 
   const ServerOptions options;
-  /// These three change only before the first connection.
+  /// These four change only before the first connection.
   Router router;
   std::map<std::string, Preparer> preparers{};
   std::vector<std::weak_ptr<ConnectionThread>> threads{};
+  std::map<std::string, HeaderFilter> header_filters{};
   /// Null without relay threads.
   const std::shared_ptr<RelayedRequests> relayed_requests;
   std::atomic<bool> allows_keep_alive = true;
@@ -187,6 +188,8 @@ class Connection final : public Responder, public FlushQueue::Entry {
   /// 0 unless the latest input went through the `UploadQueue`.
   std::uint64_t upload_id_ = 0;
   const Handler* handler_ = nullptr;
+  /// The result of a `HeaderFilter`. If it is set, it replaces `handler_`.
+  Handler filtered_handler_;
   /// For the response to the current request.
   std::vector<Header> cors_headers_;
   bool is_head_request_ = false;

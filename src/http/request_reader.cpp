@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <boost/beast/http/parser.hpp>
-#include <boost/beast/http/string_body.hpp>
 
 #include "http/json_body.h"
 
@@ -23,9 +22,40 @@ std::string_view get_target_path(std::string_view target) {
   return target;
 }
 
+// NOLINTBEGIN(readability-identifier-naming): Beast's Body concept has these names.
+/// As Beast's `string_body`, but it can count the bytes without storing them.
+struct DiscardableBody {
+  struct value_type {
+    std::string text;
+    std::size_t byte_count = 0;
+    bool is_discarded = false;
+  };
+
+  class reader {
+   public:
+    template <typename Header>
+    reader(Header& /*header*/, value_type& body) : body_(body) {}
+
+    void init(const boost::optional<std::uint64_t>& length, boost::beast::error_code& /*error*/) {
+      if (!body_.is_discarded) body_.text.reserve(length.value_or(0) + kJsonPaddingBytes);
+    }
+    std::size_t put(boost::asio::const_buffer input, boost::beast::error_code& /*error*/) {
+      if (!body_.is_discarded)
+        body_.text.append(static_cast<const char*>(input.data()), input.size());
+      body_.byte_count += input.size();
+      return input.size();
+    }
+    void finish(boost::beast::error_code& /*error*/) {}
+
+   private:
+    value_type& body_;
+  };
+};
+// NOLINTEND(readability-identifier-naming)
+
 }  // namespace
 
-struct RequestReader::Parser : beast_http::request_parser<beast_http::string_body> {};
+struct RequestReader::Parser : beast_http::request_parser<DiscardableBody> {};
 
 RequestReader::RequestReader(std::size_t max_header_bytes, std::size_t max_body_bytes)
     : parser_(std::make_unique<Parser>()),
@@ -62,7 +92,7 @@ void RequestReader::consume(std::string_view& input) {
     throw RequestError(400, "malformed_request", "", "malformed HTTP request: " + error.message());
   }
   if (!was_header_done && is_header_done()) copy_header();
-  if (is_done()) request_->body = std::move(parser_->get().body());
+  if (is_done()) request_->body = std::move(parser_->get().body().text);
 }
 
 void RequestReader::copy_header() {
@@ -72,7 +102,6 @@ void RequestReader::copy_header() {
     throw RequestError(400, "malformed_request", "Transfer-Encoding",
                        "Transfer-Encoding must be \"chunked\"");
   }
-  parser_->get().body().reserve(parser_->content_length().value_or(0) + kJsonPaddingBytes);
   request_->method = message.method_string();
   request_->path = get_target_path(message.target());
   for (const auto& field : message) {
@@ -89,7 +118,11 @@ bool RequestReader::is_done() const {
 }
 
 std::size_t RequestReader::get_received_body_bytes() const {
-  return parser_->get().body().size() + request_->body.size();
+  return parser_->get().body().byte_count;
+}
+
+void RequestReader::discard_body() {
+  parser_->get().body().is_discarded = true;
 }
 
 bool RequestReader::allows_keep_alive() const {

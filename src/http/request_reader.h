@@ -24,6 +24,8 @@ class RequestReader {
   [[nodiscard]] std::size_t get_received_body_bytes() const;
 
   // These require `is_header_done`.
+  /// The request will have an empty body. Call it before the next `consume`.
+  void discard_body();
   [[nodiscard]] bool allows_keep_alive() const;
   [[nodiscard]] bool expects_continue() const;
 

@@ -146,6 +146,10 @@ class ListeningServer final : public Server {
     state_->preparers.emplace(path, preparer);
   }
 
+  void add_header_filter(const std::string& path, const HeaderFilter& filter) override {
+    state_->header_filters.emplace(path, filter);
+  }
+
   void set_cors_handler(CorsHandler handler) override {
     state_->router.set_cors_handler(std::move(handler));
   }

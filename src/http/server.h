@@ -89,6 +89,10 @@ using Handler =
 /// to run instead of the route's. It may throw as a handler does.
 using Preparer = std::function<Handler(const Request& request)>;
 
+/// Runs on the thread of a request's connection when its header has arrived. If it returns a
+/// handler, the server discards the body, and then runs that instead of the preparer and the route.
+using HeaderFilter = std::function<Handler()>;
+
 enum class Access { kRequiresApiKey, kPublic };
 
 struct CorsAnswer {
@@ -127,6 +131,8 @@ class Server : public RequestServer {
   /// `preparer` precedes the routes of `path`, if the server has relay threads. Like routes, add it
   /// in the task that has started the server.
   virtual void add_preparer(const std::string& /*path*/, const Preparer& /*preparer*/) {}
+  /// `filter` applies to the authorized requests of `path`. Add it as a preparer is added.
+  virtual void add_header_filter(const std::string& path, const HeaderFilter& filter) = 0;
   /// `handler` gets each request that has an Origin header, without its body, on the thread of its
   /// connection. Set it as a preparer is added.
   virtual void set_cors_handler(CorsHandler handler) = 0;

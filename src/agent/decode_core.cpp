@@ -762,6 +762,7 @@ void DecodeCore::check_requests(Duration idle_time) {
   measure_usage();
   update_slowdown();
   release_queued_requests();
+  starvation_.add_sample(progress_timer_.get_delay());
   retry_deferred_assignments();
   for (const RequestId request_id : scheduler_.select_late_handoffs(now)) {
     if (try_extend_load(requests_.at(request_id))) continue;
@@ -815,6 +816,7 @@ void DecodeCore::write_hello(proto::AgentMessage::Hello& hello) const {
 void DecodeCore::write_load(proto::AgentMessage::Load& load) const {
   const std::size_t stream_count = capacity_.get_stream_count();
   load.set_is_stalled(is_stalled_);
+  load.set_is_starved(starvation_.is_starved() && !requests_.empty());
   load.set_used_us(net::to_microseconds(used_time_));
   load.set_cold_prefill_us(net::to_microseconds(cold_prefill_time_));
   load.set_admitted_count(admitted_count_);

@@ -10,6 +10,7 @@
 #include "kvhandoff/agent/decode_agent.h"
 #include "kvhandoff/policy/fallback_scheduler.h"
 #include "library/net/silence_timer.h"
+#include "library/net/starvation_detector.h"
 
 namespace kvhandoff::agent {
 
@@ -225,6 +226,7 @@ class DecodeCore final : public AgentCore {
   StepMeter step_meter_;
   /// Measures how long the engine has had work without finishing any.
   net::SilenceTimer progress_timer_;
+  net::StarvationDetector starvation_;
   bool is_stalled_ = false;
 
   /// The cumulative fields of `proto::AgentMessage::Load`, and when the first was updated.

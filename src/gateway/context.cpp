@@ -5,10 +5,6 @@
 namespace kvhandoff::gateway {
 namespace {
 
-/// With this many overdue requests, the bottleneck may be the gateway's own CPU. It then starts one
-/// request in each pass of its event loop, so new work gets only the time that tokens and refusals
-/// leave. Otherwise the passes grow, and clients queue unseen in the kernel.
-constexpr std::size_t kPacingOverdueCount = 16;
 /// Among similar prompts, a higher device limit comes only from an error of the estimate.
 constexpr int kPassingRatio = 2;
 
@@ -26,11 +22,8 @@ http::Response create_response_without_retry(const http::RequestError& error) {
 
 bool Context::try_start_request(const ClientRequest& request) {
   // The comparison baseline holds none.
-  if (is_baseline) return true;
-  if (is_at_overdue_limit() || is_at_device_limit(request)) return false;
-  if (overdue_count < kPacingOverdueCount) return true;
-  schedule_release();
-  return !std::exchange(has_started_in_pass, true);
+  return is_baseline || (!is_at_overdue_limit() && !is_at_device_limit(request) &&
+                         admission.try_start_request(runtime.get_time()));
 }
 
 bool Context::is_at_device_limit(const ClientRequest& request) const {
@@ -67,7 +60,7 @@ Duration Context::estimate_hold_time(TimePoint now) const {
 void Context::schedule_release() {
   if (std::exchange(is_release_scheduled, true)) return;
   release_timer->start({}, [this] {
-    is_release_scheduled = has_started_in_pass = false;
+    is_release_scheduled = false;
     while (ClientRequest* request = find_next_held_request()) {
       if (!try_start_request(*request)) break;
       request->release_hold();

@@ -204,6 +204,7 @@ class FleetGateway final : public Gateway {
       excessive_hold_time_ = *wait;
       return refuse_completion(request, request_id, *wait, responder);
     }
+    relay_monitor_.add_thread(request.relay_thread);
     try {
       if (input.is_beam_search()) {
         return forward_to_decode(/*runs_model=*/true, request, responder);
@@ -250,10 +251,17 @@ class FleetGateway final : public Gateway {
     has_found_fleet_ = has_found_fleet_ ||
                        (shared_.watcher->has_all_quorums() && !models_.has_pending_instances());
     ++tick_index_;
-    for (Context& context : models_.get_contexts()) check_context(context, has_quorum);
-    if (!find_excessive_hold_time(shared_.runtime.get_time(), kResumeShare)) {
-      excessive_hold_time_ = Duration::zero();
+    const TimePoint now = shared_.runtime.get_time();
+    starvation_.add_sample(tick_timer_.get_delay());
+    const bool is_starved =
+        (count_requests() > 0 && relay_monitor_.probe_threads(now)) || starvation_.is_starved();
+    for (Context& context : models_.get_contexts()) {
+      if (is_starved || context.decode_pool.are_most_starved()) {
+        context.admission.record_starvation(now);
+      }
+      check_context(context, has_quorum);
     }
+    if (!find_excessive_hold_time(now, kResumeShare)) excessive_hold_time_ = Duration::zero();
   }
 
   void check_context(Context& context, bool has_quorum) {
@@ -283,6 +291,7 @@ class FleetGateway final : public Gateway {
   ModelTable models_;
   SharedState& shared_ = models_.get_shared_state();
   RelayMonitor relay_monitor_;
+  net::StarvationDetector starvation_;
   CorsPolicy cors_policy_;
   net::PeriodicTimer tick_timer_;
   std::uint64_t tick_index_ = 0;

@@ -169,6 +169,7 @@ void InstancePool::check_instances(bool has_quorum) {
     }
     selector_.remove_instance(instance.id_);
     instances_by_id_.erase(instance.id_);
+    starved_ids_.erase(instance.id_);
     exclusion_times_.erase(instance.id_);
     relay_.remove_instance(instance);
     checks_.erase({instance.check_tick_, instance.id_});
@@ -261,6 +262,7 @@ void InstancePool::update_selector(Instance& instance) {
                              hello.prefix_cache_tokens(),
                              hello.can_load_history()});
   update_summary(instance);
+  update_starved_ids(instance);
   if (role_ == InstanceRole::kDecode && previous == policy::Availability::kAvailable &&
       instance.availability_ != previous && !instance.load_.is_draining() &&
       !instance.load_.is_paused()) {
@@ -273,6 +275,14 @@ void InstancePool::update_selector(Instance& instance) {
                                  : instance.has_failed() ? "its engine makes no progress"
                                                          : detail.c_str(),
                        .peer = instance.listing_.domain.pod});
+  }
+}
+
+void InstancePool::update_starved_ids(const Instance& instance) {
+  if (instance.is_usable() && instance.load_.is_starved()) {
+    starved_ids_.insert(instance.id_);
+  } else {
+    starved_ids_.erase(instance.id_);
   }
 }
 
@@ -295,6 +305,7 @@ http::RequestError InstancePool::create_unavailable_error() const {
 
 void InstancePool::update_load(const Instance& instance) {
   const proto::AgentMessage::Load& load = instance.load_;
+  update_starved_ids(instance);
   std::vector<Duration> overtakable_times;
   for (const std::uint64_t time_us : load.overtakable_us()) {
     overtakable_times.push_back(net::from_microseconds(time_us));

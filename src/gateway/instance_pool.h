@@ -47,6 +47,11 @@ class InstancePool {
   }
   /// Whether its device is much slower than a typical one at present.
   [[nodiscard]] bool has_slow_device(const Instance& instance) const;
+  /// Whether over half of the usable instances lack CPU time. Placement avoids fewer by their
+  /// streams and queues.
+  [[nodiscard]] bool are_most_starved() const {
+    return 2 * starved_ids_.size() > selector_.get_usable_count();
+  }
   /// Returns null if the pool has forgotten it.
   [[nodiscard]] Instance* find_instance(policy::InstanceId instance_id) const {
     const auto entry = instances_by_id_.find(instance_id);
@@ -115,6 +120,7 @@ class InstancePool {
   void set_listing(const std::string& address, const Instance::Listing& listing);
   void check_step_groups();
   void update_selector(Instance& instance);
+  void update_starved_ids(const Instance& instance);
   static void send_notice(Instance& instance, Notice::Kind kind, Duration age = {});
   void handle_notice(const Instance& instance, const Notice& notice);
   void record_symptom(const Instance& instance);
@@ -145,6 +151,7 @@ class InstancePool {
   /// The listed consumers of each service address, oldest first. A successor may be listed before
   /// its predecessor is removed, and a misconfigured consumer may advertise another's address.
   std::map<std::string, std::vector<ConsumerInfo>> consumers_by_address_;
+  std::set<policy::InstanceId> starved_ids_;
   policy::InstanceId last_instance_id_ = 0;
   std::uint64_t outage_count_ = 0;
   bool needs_loads_ = false;

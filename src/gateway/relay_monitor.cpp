@@ -31,7 +31,7 @@ bool RelayMonitor::update_entry(RequestEntry& entry, TimePoint now) {
   if (const TimePoint time = entry.relay->get_output_time(); time != TimePoint{}) {
     entry.client_silence = std::min(entry.client_silence, count_ticks(time, now));
   }
-  const auto is_thread_running = [&](Runtime* thread) { return is_running(*thread, now); };
+  const auto is_thread_running = [&](Runtime* thread) { return is_running(thread, now); };
   if (!needs_check(entry) ||
       std::ranges::all_of(entry.relay->get_input_threads(), is_thread_running)) {
     return true;
@@ -41,15 +41,33 @@ bool RelayMonitor::update_entry(RequestEntry& entry, TimePoint now) {
   return false;
 }
 
-bool RelayMonitor::is_running(Runtime& relay_thread, TimePoint now) {
-  Probe& probe = probes_[&relay_thread];
-  if (*probe.is_pending) return now - probe.start_time < kProbeTimeout;
-  if (now - probe.start_time >= kProbeTimeout) {
-    *probe.is_pending = true;
-    probe.start_time = now;
-    relay_thread.post([is_pending = probe.is_pending] { *is_pending = false; });
+void RelayMonitor::add_thread(Runtime* relay_thread) {
+  if (relay_thread != nullptr && std::ranges::count(probes_, relay_thread, &Probe::thread) == 0) {
+    probes_.push_back({relay_thread});
   }
-  return true;
+}
+
+bool RelayMonitor::probe_threads(TimePoint now) {
+  bool is_starved = false;
+  for (Probe& probe : probes_) {
+    const Duration delay = *probe.delay;
+    probe.starvation.add_sample(delay);
+    is_starved |= probe.starvation.is_starved();
+    if (delay == Duration::max()) continue;
+    *probe.delay = Duration::max();
+    probe.start_time = now;
+    probe.thread->post([thread = probe.thread, result = probe.delay, now] {
+      *result = thread->get_time() - now;
+    });
+  }
+  return is_starved;
+}
+
+bool RelayMonitor::is_running(const Runtime* relay_thread, TimePoint now) const {
+  return std::ranges::none_of(probes_, [&](const Probe& probe) {
+    return probe.thread == relay_thread && probe.delay->load() == Duration::max() &&
+           now - probe.start_time >= kProbeTimeout;
+  });
 }
 
 }  // namespace kvhandoff::gateway

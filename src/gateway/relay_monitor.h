@@ -1,15 +1,20 @@
 #pragma once
 
 #include <atomic>
-#include <map>
+#include <vector>
 
 #include "gateway/context.h"
+#include "library/net/starvation_detector.h"
 
 namespace kvhandoff::gateway {
 
 /// Keeps the ticks of requests right while relay threads have their connections.
 class RelayMonitor {
  public:
+  /// Does nothing if `relay_thread` is null or known.
+  void add_thread(Runtime* relay_thread);
+  /// Call it at each tick while there are requests. Returns whether a thread lacks CPU time.
+  [[nodiscard]] bool probe_threads(TimePoint now);
   /// Call it at each tick, after the silences of `entry` have grown. It lowers them to what the
   /// relay thread has seen. It returns false, and takes the growth back, while that thread does not
   /// run: its delay is no evidence against an instance.
@@ -18,13 +23,16 @@ class RelayMonitor {
  private:
   /// An empty task for a thread.
   struct Probe {
-    std::shared_ptr<std::atomic<bool>> is_pending = std::make_shared<std::atomic<bool>>();
+    Runtime* thread = nullptr;
+    /// How long the task has waited, or the maximum until it runs.
+    std::shared_ptr<std::atomic<Duration>> delay = std::make_shared<std::atomic<Duration>>();
     TimePoint start_time{};
+    net::StarvationDetector starvation{};
   };
 
-  [[nodiscard]] bool is_running(Runtime& relay_thread, TimePoint now);
+  [[nodiscard]] bool is_running(const Runtime* relay_thread, TimePoint now) const;
 
-  std::map<const Runtime*, Probe> probes_;
+  std::vector<Probe> probes_;
 };
 
 }  // namespace kvhandoff::gateway

@@ -25,6 +25,13 @@ constexpr Duration kMaxCountedPrefillTime = std::chrono::seconds(12);
 /// lower limit. See journal/conversation-overload.md.
 constexpr double kMinRefusalCount = 2;
 constexpr int kLongPrefillFactor = 2;
+/// The start rate as a multiple of the throughput: within `kStarvationTime` of a starvation, and
+/// then until `kPacingTime`. Starts may be `kMaxStartBacklog` late without lowering that rate.
+constexpr double kStarvedRateFactor = 0.5;
+constexpr double kRecoveryRateFactor = 1.5;
+constexpr Duration kStarvationTime = std::chrono::milliseconds(50);
+constexpr Duration kPacingTime = std::chrono::seconds(1);
+constexpr Duration kMaxStartBacklog = std::chrono::milliseconds(50);
 
 AdmissionController::AdmissionController(const AdmissionOptions& options) : options_(options) {
   for (const Duration duration : {options.max_queue_wait, options.lateness_tolerance}) {
@@ -56,6 +63,16 @@ void AdmissionController::record_first_token(TimePoint now, Duration lateness) {
 // The request still occupies its device, so it takes two to double the number of new requests.
 void AdmissionController::record_progress(Duration lateness) {
   if (lateness <= options_.lateness_tolerance) on_time_count_ += 2;
+}
+
+bool AdmissionController::try_start_request(TimePoint now) {
+  if (now > starvation_time_ + kPacingTime) return true;
+  if (now < next_start_time_) return false;
+  const double factor =
+      now > starvation_time_ + kStarvationTime ? kRecoveryRateFactor : kStarvedRateFactor;
+  next_start_time_ =
+      std::max(next_start_time_, now - kMaxStartBacklog) + estimate_time(1 / factor, estimate_hold_time(now, 1));
+  return true;
 }
 
 std::size_t AdmissionController::get_overdue_limit() const {

@@ -46,6 +46,12 @@ class AdmissionController {
   /// Call it at most once for a request, when its prefill has run for `kProgressTime`. `lateness`
   /// is that of its expected end. So a long prompt raises the device limit before its first token.
   void record_progress(Duration lateness);
+  /// Call it every few tens of milliseconds while the router or most decode instances lack CPU
+  /// time. A stream needs that time until its end, so late first tokens would show it too late.
+  void record_starvation(TimePoint now) { starvation_time_ = now; }
+  /// Returns whether a request may start, and counts it if so. During starvation fewer requests
+  /// start than have recently had a first token, and for a second afterwards slightly more.
+  [[nodiscard]] bool try_start_request(TimePoint now);
   /// Requests start only while fewer than this are overdue.
   [[nodiscard]] std::size_t get_overdue_limit() const;
   /// The same for those whose remote prefill is unfinished. Each may become local prefill on one of
@@ -103,6 +109,8 @@ class AdmissionController {
   Duration base_lateness_{};
   Duration median_lateness_{};
   std::size_t on_time_count_ = 0;
+  TimePoint starvation_time_ = TimePoint::min();
+  TimePoint next_start_time_ = TimePoint::min();
   /// Since when, and until when, predicted waits have been long.
   std::optional<TimePoint> burst_start_;
   TimePoint burst_end_;

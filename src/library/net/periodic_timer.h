@@ -31,9 +31,15 @@ class PeriodicTimer {
     if (std::exchange(is_started_, false)) timer_->cancel();
   }
 
+  /// How late the latest run of the task began.
+  [[nodiscard]] Duration get_delay() const { return delay_; }
+
  private:
   void schedule_task() {
-    timer_->start(interval_ - runtime_.get_time().time_since_epoch() % interval_, [this] {
+    const TimePoint now = runtime_.get_time();
+    const Duration wait = interval_ - now.time_since_epoch() % interval_;
+    timer_->start(wait, [this, due_time = now + wait] {
+      delay_ = runtime_.get_time() - due_time;
       schedule_task();
       const Task task = task_;
       task();
@@ -44,6 +50,7 @@ class PeriodicTimer {
   std::unique_ptr<Timer> timer_;
   Duration interval_;
   Task task_;
+  Duration delay_{};
   bool is_started_ = false;
 };
 

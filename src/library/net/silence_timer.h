@@ -64,10 +64,13 @@ class SilenceTimer {
   [[nodiscard]] TimePoint get_observed_time() const {
     return clock_.get_observed_time(runtime_.get_time());
   }
+  /// How late the latest check began.
+  [[nodiscard]] Duration get_delay() const { return delay_; }
 
  private:
   void schedule_check() {
-    timer_->start(check_interval_, [this] {
+    timer_->start(check_interval_, [this, due_time = runtime_.get_time() + check_interval_] {
+      delay_ = runtime_.get_time() - due_time;
       schedule_check();
       const CheckHandler on_check = on_check_;
       on_check(clock_.measure_silence(runtime_.get_time()));
@@ -79,6 +82,7 @@ class SilenceTimer {
   CheckHandler on_check_;
   SilenceClock clock_;
   std::unique_ptr<Timer> timer_;
+  Duration delay_{};
   bool is_started_ = false;
 };
 

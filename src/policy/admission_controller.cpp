@@ -65,6 +65,12 @@ void AdmissionController::record_progress(Duration lateness) {
   if (lateness <= options_.lateness_tolerance) on_time_count_ += 2;
 }
 
+void AdmissionController::record_starvation(TimePoint now) {
+  starvation_time_ = now;
+  // The overload goes on, so a queue that grows again is no new burst.
+  if (now <= burst_end_) burst_end_ = std::max(burst_end_, now + kPacingTime);
+}
+
 bool AdmissionController::try_start_request(TimePoint now) {
   if (now > starvation_time_ + kPacingTime) return true;
   if (now < next_start_time_) return false;

@@ -48,7 +48,7 @@ class AdmissionController {
   void record_progress(Duration lateness);
   /// Call it every few tens of milliseconds while the router or most decode instances lack CPU
   /// time. A stream needs that time until its end, so late first tokens would show it too late.
-  void record_starvation(TimePoint now) { starvation_time_ = now; }
+  void record_starvation(TimePoint now);
   /// Returns whether a request may start, and counts it if so. During starvation fewer requests
   /// start than have recently had a first token, and for a second afterwards slightly more.
   [[nodiscard]] bool try_start_request(TimePoint now);

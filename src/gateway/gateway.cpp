@@ -36,6 +36,7 @@ class FleetGateway final : public Gateway {
   }
 
   void add_routes(http::Server& server) override {
+    for (Runtime* thread : server.get_relay_threads()) relay_monitor_.add_thread(*thread);
     server.set_cors_handler(std::bind_front(&CorsPolicy::create_answer, &cors_policy_));
     for (const char* path : kHandoffPaths) {
       server.add_route("POST", path, http::Access::kRequiresApiKey,
@@ -146,7 +147,8 @@ class FleetGateway final : public Gateway {
   }
 
   /// How long a new request would be held, if that exceeds `share` of the limit whatever its model.
-  [[nodiscard]] std::optional<Duration> find_excessive_hold_time(TimePoint now, double share) const {
+  [[nodiscard]] std::optional<Duration> find_excessive_hold_time(TimePoint now,
+                                                                 double share) const {
     std::optional<Duration> min_wait;
     for (const Context& context : models_.get_contexts()) {
       if (!context.decode_pool.has_usable_instances() && context.held_requests.empty()) continue;
@@ -204,7 +206,6 @@ class FleetGateway final : public Gateway {
       excessive_hold_time_ = *wait;
       return refuse_completion(request, request_id, *wait, responder);
     }
-    relay_monitor_.add_thread(request.relay_thread);
     try {
       if (input.is_beam_search()) {
         return forward_to_decode(/*runs_model=*/true, request, responder);
@@ -257,7 +258,7 @@ class FleetGateway final : public Gateway {
         (count_requests() > 0 && relay_monitor_.probe_threads(now)) || starvation_.is_starved();
     for (Context& context : models_.get_contexts()) {
       if (is_starved || context.decode_pool.are_most_starved()) {
-        context.admission.record_starvation(now);
+        context.admission.record_starvation(now, timeouts::kGatewayTickInterval);
       }
       check_context(context, has_quorum);
     }

@@ -41,12 +41,6 @@ bool RelayMonitor::update_entry(RequestEntry& entry, TimePoint now) {
   return false;
 }
 
-void RelayMonitor::add_thread(Runtime* relay_thread) {
-  if (relay_thread != nullptr && std::ranges::count(probes_, relay_thread, &Probe::thread) == 0) {
-    probes_.push_back({relay_thread});
-  }
-}
-
 bool RelayMonitor::probe_threads(TimePoint now) {
   bool is_starved = false;
   for (Probe& probe : probes_) {
@@ -56,9 +50,8 @@ bool RelayMonitor::probe_threads(TimePoint now) {
     if (delay == Duration::max()) continue;
     *probe.delay = Duration::max();
     probe.start_time = now;
-    probe.thread->post([thread = probe.thread, result = probe.delay, now] {
-      *result = thread->get_time() - now;
-    });
+    probe.thread->post(
+        [thread = probe.thread, result = probe.delay, now] { *result = thread->get_time() - now; });
   }
   return is_starved;
 }

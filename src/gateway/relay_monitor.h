@@ -11,8 +11,7 @@ namespace kvhandoff::gateway {
 /// Keeps the ticks of requests right while relay threads have their connections.
 class RelayMonitor {
  public:
-  /// Does nothing if `relay_thread` is null or known.
-  void add_thread(Runtime* relay_thread);
+  void add_thread(Runtime& relay_thread) { probes_.push_back({&relay_thread}); }
   /// Call it at each tick while there are requests. Returns whether a thread lacks CPU time.
   [[nodiscard]] bool probe_threads(TimePoint now);
   /// Call it at each tick, after the silences of `entry` have grown. It lowers them to what the

@@ -209,7 +209,8 @@ void Connection::run_handler() {
   }
   request->relay_thread = &context_.runtime;
   const auto preparer = server.preparers.find(request->path);
-  if (preparer != server.preparers.end() && !filtered_handler_) handler = preparer->second(*request);
+  if (preparer != server.preparers.end() && !filtered_handler_)
+    handler = preparer->second(*request);
   pending_response_ = server.relayed_requests->relay_request(std::move(handler), request,
                                                              body_claim_.take_bytes(), *this);
 }

@@ -166,6 +166,10 @@ class ListeningServer final : public Server {
 
   [[nodiscard]] Address get_address() const override { return address_; }
 
+  [[nodiscard]] std::vector<Runtime*> get_relay_threads() const override {
+    return state_->options.relay_threads;
+  }
+
   [[nodiscard]] ServerStatistics get_statistics() const override {
     ServerStatistics statistics = state_->access_statistics(std::identity());
     statistics.connection_count = count_connections();

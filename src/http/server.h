@@ -143,6 +143,7 @@ class Server : public RequestServer {
   /// request, so the server is drained when `connection_count` is 0.
   virtual void stop_accepting() = 0;
   [[nodiscard]] virtual ServerStatistics get_statistics() const = 0;
+  [[nodiscard]] virtual std::vector<Runtime*> get_relay_threads() const = 0;
 };
 
 /// Throws std::system_error if the address cannot be bound.

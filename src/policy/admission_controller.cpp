@@ -25,13 +25,13 @@ constexpr Duration kMaxCountedPrefillTime = std::chrono::seconds(12);
 /// lower limit. See journal/conversation-overload.md.
 constexpr double kMinRefusalCount = 2;
 constexpr int kLongPrefillFactor = 2;
-/// The start rate as a multiple of the throughput: within `kStarvationTime` of a starvation, and
-/// then until `kPacingTime`. Starts may be `kMaxStartBacklog` late without lowering that rate.
+/// Starts are paced while the recent starvation exceeds this, so a pause or a burst paces none.
+constexpr Seconds kMaxStarvationTime{0.5};
+/// The start rate as a multiple of the throughput, within `kPacingInterval` of a starvation and
+/// later. A start may be that late without lowering the rate.
 constexpr double kStarvedRateFactor = 0.5;
 constexpr double kRecoveryRateFactor = 1.5;
-constexpr Duration kStarvationTime = std::chrono::milliseconds(50);
-constexpr Duration kPacingTime = std::chrono::seconds(1);
-constexpr Duration kMaxStartBacklog = std::chrono::milliseconds(50);
+constexpr Duration kPacingInterval = std::chrono::milliseconds(50);
 
 AdmissionController::AdmissionController(const AdmissionOptions& options) : options_(options) {
   for (const Duration duration : {options.max_queue_wait, options.lateness_tolerance}) {
@@ -65,19 +65,19 @@ void AdmissionController::record_progress(Duration lateness) {
   if (lateness <= options_.lateness_tolerance) on_time_count_ += 2;
 }
 
-void AdmissionController::record_starvation(TimePoint now) {
-  starvation_time_ = now;
+void AdmissionController::record_starvation(TimePoint now, Duration interval) {
+  starvation_.add_event(now, Seconds(interval).count());
   // The overload goes on, so a queue that grows again is no new burst.
-  if (now <= burst_end_) burst_end_ = std::max(burst_end_, now + kPacingTime);
+  if (now <= burst_end_) burst_end_ = std::max(burst_end_, now + get_max_queue_wait());
 }
 
 bool AdmissionController::try_start_request(TimePoint now) {
-  if (now > starvation_time_ + kPacingTime) return true;
+  if (starvation_.get_value(now) <= kMaxStarvationTime.count()) return true;
   if (now < next_start_time_) return false;
   const double factor =
-      now > starvation_time_ + kStarvationTime ? kRecoveryRateFactor : kStarvedRateFactor;
-  next_start_time_ =
-      std::max(next_start_time_, now - kMaxStartBacklog) + estimate_time(1 / factor, estimate_hold_time(now, 1));
+      now - starvation_.time > kPacingInterval ? kRecoveryRateFactor : kStarvedRateFactor;
+  next_start_time_ = std::max(next_start_time_, now - kPacingInterval) +
+                     estimate_time(1 / factor, estimate_hold_time(now, 1));
   return true;
 }
 

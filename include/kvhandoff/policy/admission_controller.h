@@ -46,11 +46,11 @@ class AdmissionController {
   /// Call it at most once for a request, when its prefill has run for `kProgressTime`. `lateness`
   /// is that of its expected end. So a long prompt raises the device limit before its first token.
   void record_progress(Duration lateness);
-  /// Call it every few tens of milliseconds while the router or most decode instances lack CPU
-  /// time. A stream needs that time until its end, so late first tokens would show it too late.
-  void record_starvation(TimePoint now);
-  /// Returns whether a request may start, and counts it if so. During starvation fewer requests
-  /// start than have recently had a first token, and for a second afterwards slightly more.
+  /// Call it at each `interval`, of at most 50 ms, while the router or most decode instances lack
+  /// CPU time. A stream needs that time until its end, so late first tokens would show it too late.
+  void record_starvation(TimePoint now, Duration interval);
+  /// Returns whether a request may start, and counts it if so. While starvation is frequent, starts
+  /// are paced: below the recent throughput during a starvation, and above it in between.
   [[nodiscard]] bool try_start_request(TimePoint now);
   /// Requests start only while fewer than this are overdue.
   [[nodiscard]] std::size_t get_overdue_limit() const;
@@ -87,7 +87,9 @@ class AdmissionController {
     TimePoint time;
 
     [[nodiscard]] double get_value(TimePoint now) const;
-    void add_event(TimePoint now) { *this = {horizon, get_value(now) + 1, now}; }
+    void add_event(TimePoint now, double weight = 1) {
+      *this = {horizon, get_value(now) + weight, now};
+    }
   };
 
   /// At the peak throughput, if first tokens are this much later than the earliest ones.
@@ -109,7 +111,8 @@ class AdmissionController {
   Duration base_lateness_{};
   Duration median_lateness_{};
   std::size_t on_time_count_ = 0;
-  TimePoint starvation_time_ = TimePoint::min();
+  /// In seconds. Its `time` is that of the latest starvation.
+  Rate starvation_{std::chrono::seconds(2)};
   TimePoint next_start_time_ = TimePoint::min();
   /// Since when, and until when, predicted waits have been long.
   std::optional<TimePoint> burst_start_;

@@ -141,6 +141,22 @@ TEST_F(Decode, PreemptedStreamMayBePrefilledAgain) {
   EXPECT_EQ(agent_->get_queue_time(), 0s);
 }
 
+TEST_F(Decode, ReportsStarvationOnlyAfterSeveralLateChecks) {
+  start_stream();
+  const auto is_starved = [&] {
+    process_.pause();
+    world_.run_for(70ms);
+    process_.resume();
+    deliver_messages();
+    return connect_gateway().messages.back().load().is_starved();
+  };
+  EXPECT_FALSE(is_starved());
+  EXPECT_FALSE(is_starved());
+  EXPECT_TRUE(is_starved());
+  world_.run_for(300ms);
+  EXPECT_FALSE(connect_gateway().messages.back().load().is_starved());
+}
+
 TEST_F(Decode, TellsAllGatewaysWhileItsStreamsAreStalled) {
   const Gateway& other = connect_gateway();
   start_stream();

@@ -209,6 +209,38 @@ TEST_F(RelayThreads, ConnectionsAreSpreadAndPreparedOnTheirThreads) {
   EXPECT_TRUE(wait_until([this] { return server->get_statistics().connection_count == 0; }));
 }
 
+class HeaderFilters : public ServerFixture {
+ protected:
+  std::unique_ptr<Runtime> relay_thread_ = start_event_loop();
+  std::atomic<bool> is_refusing_ = true;
+};
+
+TEST_F(HeaderFilters, DiscardedBodyNeedsNoMemoryAndLeavesTheConnectionUsable) {
+  const auto create_handler = [](unsigned status) -> Handler {
+    return [status](const Request& request, Responder& responder) {
+      responder.send_response({.status = status, .body = request.body});
+      return nullptr;
+    };
+  };
+  start({.max_total_body_bytes = 100, .relay_threads = {relay_thread_.get()}}, [&](Server& routes) {
+    routes.add_route("POST", "/", Access::kPublic, nullptr);
+    routes.add_preparer("/", [&](const Request& /*request*/) { return create_handler(200); });
+    routes.add_header_filter("/", [&] { return is_refusing_ ? create_handler(429) : nullptr; });
+  });
+  TestClient client(address);
+  for (const std::string& request :
+       {format_post("/", std::string(1'000'000, 'a')), format_post("/", ""),
+        std::string("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n")}) {
+    client.send_bytes(request);
+    const auto response = client.read_response();
+    EXPECT_EQ(response.status, 429);
+    EXPECT_EQ(response.body, "");
+  }
+  is_refusing_ = false;
+  client.send_bytes(format_post("/", "text"));
+  EXPECT_EQ(client.read_response().body, "text");
+}
+
 class QueuedBodies : public ServerFixture {
  protected:
   std::unique_ptr<Runtime> relay_thread_ = start_event_loop();

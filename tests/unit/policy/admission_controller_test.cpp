@@ -29,6 +29,41 @@ TEST(AdmissionController, OverdueLimitAndHoldTimeFollowTheThroughput) {
   EXPECT_EQ(controller.estimate_hold_time(now, 0), 0s);
 }
 
+/// Returns how many requests start in `duration` at a throughput of 200 a second, if more wait.
+int count_starts(AdmissionController& controller, TimePoint& now, Duration duration,
+                 bool is_starved) {
+  int start_count = 0;
+  for (const TimePoint end = now + duration; now < end; now += 25ms) {
+    for (int index = 0; index < 5; ++index) controller.record_first_token(now);
+    if (is_starved) controller.record_starvation(now, 25ms);
+    for (int index = 0; index < 25 && controller.try_start_request(now); ++index) ++start_count;
+  }
+  return start_count;
+}
+
+TEST(AdmissionController, PacesStartsOnlyDuringAndSoonAfterLastingStarvation) {
+  AdmissionController controller;
+  TimePoint now = kStart;
+  EXPECT_EQ(count_starts(controller, now, 10s, false), 10'000);
+  EXPECT_EQ(count_starts(controller, now, 500ms, true), 500);
+  count_starts(controller, now, 2s, true);
+  EXPECT_NEAR(count_starts(controller, now, 1s, true), 100, 5);
+  EXPECT_NEAR(count_starts(controller, now, 1s, false), 300, 10);
+  count_starts(controller, now, 2s, false);
+  EXPECT_EQ(count_starts(controller, now, 1s, false), 1000);
+}
+
+TEST(AdmissionController, StarvationGivesAnOverloadNoSecondBurst) {
+  AdmissionController controller({.max_queue_wait = 1s});
+  for (Duration time{}; time < 8s; time += 25ms) {
+    controller.record_first_token(kStart + time);
+    controller.record_starvation(kStart + time, 25ms);
+    std::ignore = controller.update_wait_limit(kStart + time, 0s);
+    std::ignore = controller.update_wait_limit(kStart + time, time < 4s ? 1100ms : 400ms);
+  }
+  EXPECT_LE(controller.update_wait_limit(kStart + 8s, 1100ms), 1s);
+}
+
 TEST(AdmissionController, LongPromptMayWaitLessOnlyWhileRequestsAreRefused) {
   AdmissionController controller({.max_queue_wait = 1s});
   controller.record_refusal(kStart);

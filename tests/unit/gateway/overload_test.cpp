@@ -1,0 +1,101 @@
+// What a gateway starts and refuses while it or its decode instances lack CPU time.
+#include "agent/timeouts.h"
+#include "unit/gateway/scripted_fleet.h"
+
+namespace kvhandoff::gateway {
+namespace {
+
+using testing::HasSubstr;
+
+class Overload : public ScriptedFleet {
+ protected:
+  /// Sends 10 requests at once and cancels them. Returns how many had reached a decode instance.
+  std::size_t count_started_requests() {
+    const std::size_t old_count = decode_calls_.size();
+    for (int index = 0; index < 10; ++index) start_request();
+    exchanges_.resize(exchanges_.size() - 10);
+    world_.run_for({});
+    return decode_calls_.size() - old_count;
+  }
+  /// Lets `process` run only once in each `pause_time`.
+  void starve_process(simulation::Process& process, Duration pause_time, Duration duration) {
+    for (Duration time{}; time < duration; time += pause_time) {
+      process.pause();
+      world_.run_for(pause_time);
+      process.resume();
+      world_.run_for({});
+    }
+  }
+  void starve_decode_instance(std::size_t index) {
+    decoders_[index].load.set_is_starved(true);
+    decoders_[index].send_message();
+    world_.run_for(3s);
+  }
+  /// Sends requests until one is refused, because too many are held.
+  void fill_queue() {
+    start_fleet(0, 1);
+    starve_decode_instance(0);
+    while (start_request().get_response().status == 0) ASSERT_LT(exchanges_.size(), 100);
+  }
+};
+
+TEST_F(Overload, StarvedGatewayPacesNewRequestsAndAPausedOneDoesNot) {
+  start_fleet(0, 1);
+  starve_process(gateway_process_, 2s, 2s);
+  EXPECT_EQ(count_started_requests(), 10);
+  starve_process(gateway_process_, 40ms, 2s);
+  EXPECT_EQ(count_started_requests(), 1);
+  world_.run_for(3s);
+  EXPECT_EQ(count_started_requests(), 10);
+}
+
+TEST_F(Overload, StarvedRelayThreadPacesNewRequests) {
+  simulation::Process& relay_process = world_.start_process("gateway");
+  relay_threads_ = {&relay_process};
+  start_fleet(0, 1);
+  start_request();
+  starve_process(relay_process, 40ms, 2s);
+  EXPECT_EQ(count_started_requests(), 1);
+}
+
+TEST_F(Overload, NewRequestsArePacedOnlyWhileMostLiveDecodeInstancesAreStarved) {
+  start_fleet(0, 3);
+  starve_decode_instance(0);
+  EXPECT_EQ(count_started_requests(), 10);
+  starve_decode_instance(1);
+  EXPECT_EQ(count_started_requests(), 1);
+  decoders_[1].process.kill();
+  world_.run_for(4s);
+  EXPECT_EQ(count_started_requests(), 10);
+}
+
+TEST_F(Overload, RefusalAtTheHeaderIsLikeAnyOther) {
+  fill_queue();
+  const std::size_t refusal_count = events_.count_events("finish", "refused");
+  const http::Response& response =
+      send_request(
+          {"POST", "/v1/completions", {{"X-Request-Id", "mine"}}, std::string(300'000, '{')})
+          .get_response();
+  EXPECT_EQ(response.status, 429);
+  EXPECT_THAT(response.body, HasSubstr("gateway_hold"));
+  std::map<std::string, std::string> headers;
+  for (const auto& [name, value] : response.headers) headers[name] = value;
+  EXPECT_EQ(headers["X-Request-Id"], "mine");
+  EXPECT_NE(headers["Retry-After"], "");
+  EXPECT_EQ(events_.count_events("finish", "refused"), refusal_count + 1);
+}
+
+TEST_F(Overload, RefusalsEndWhenAQuarterOfTheQueueHasGone) {
+  fill_queue();
+  const auto cancel_held_requests = [this](std::ptrdiff_t count) {
+    exchanges_.erase(exchanges_.begin() + 10, exchanges_.begin() + 10 + count);
+    world_.run_for(timeouts::kGatewayTickInterval);
+  };
+  cancel_held_requests(5);
+  EXPECT_EQ(start_request().get_response().status, 429);
+  cancel_held_requests(10);
+  EXPECT_EQ(start_request().get_response().status, 0);
+}
+
+}  // namespace
+}  // namespace kvhandoff::gateway

@@ -35,6 +35,9 @@ struct FakeServer : http::Server, http::Responder {
                  http::Handler handler) override {
     handlers[path] = handler;
   }
+  void add_header_filter(const std::string& /*path*/,
+                         const http::HeaderFilter& /*filter*/) override {}
+  [[nodiscard]] std::vector<Runtime*> get_relay_threads() const override { return {}; }
   void set_cors_handler(http::CorsHandler /*handler*/) override {}
   void disable_keep_alive() override {}
   void stop_accepting() override {}

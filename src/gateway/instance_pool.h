@@ -1,7 +1,5 @@
 #pragma once
 
-#include <ranges>
-
 #include "gateway/gateway.h"
 #include "gateway/instance.h"
 #include "gateway/pod_symptoms.h"
@@ -83,7 +81,9 @@ class InstancePool {
   [[nodiscard]] bool has_fingerprint(const std::string& fingerprint) const {
     return summary_.fingerprints.contains(fingerprint);
   }
-  [[nodiscard]] auto get_fingerprints() const { return std::views::keys(summary_.fingerprints); }
+  [[nodiscard]] const PoolSummary::Counts<std::string>& get_fingerprints() const {
+    return summary_.fingerprints;
+  }
   [[nodiscard]] bool has_several_fingerprints() const { return summary_.fingerprints.size() > 1; }
   [[nodiscard]] bool has_several_limits() const { return summary_.validation_digests.size() > 1; }
   [[nodiscard]] bool has_prefix_caches() const { return summary_.prefix_cache_count > 0; }

@@ -9,7 +9,7 @@ std::optional<Route> Placement::select_version(bool is_transferable) const {
   std::vector<Route> routes;
   std::vector<GroupLoad> loads;
   Placement version = *this;
-  for (const std::string& candidate : pool.get_fingerprints()) {
+  for (const auto& [candidate, instance_count] : pool.get_fingerprints()) {
     version.fingerprint = candidate;
     const std::optional<Route> route = version.select_version_route(is_transferable);
     if (!route) continue;

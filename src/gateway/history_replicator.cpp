@@ -50,7 +50,7 @@ class HistoryReplicator::Copy {
   Copy(Context& context, const Prompt& prompt, std::string id, const policy::Choice& choice)
       : id_(std::move(id)),
         keys_(prompt.keys),
-        body_(prompt.request, id_, /*hashes_prefixes=*/false),
+        body_(join_body(prompt.request), id_, /*hashes_prefixes=*/false),
         placement_(context, body_.get_model(), keys_, prompt.token_count),
         recorder_(context.runtime, context.options, id_),
         scope_{context, id_, body_, placement_, handoff_sequence_, recorder_},
@@ -130,12 +130,19 @@ void HistoryReplicator::add_prompt(const EngineRequest& body, const std::string&
     if (entry != prompts_by_last_key_.end()) remove_prompt(entry->second);
   }
   const std::size_t tolerated_tokens = token_count * kToleratedPrefillTime / prefill_time;
-  // A shared part would keep all of the client's body alive, beyond what `body_bytes_` counts.
-  prompts_.push_back({join_body(body.create_prefill_request({})), request_id, body.get_model(),
+  http::Request request = body.create_prefill_request({});
+  std::size_t byte_count = request.count_body_bytes();
+  // A shared member keeps the client's whole body alive, with the members that no engine gets.
+  if (body.count_bytes() > byte_count + byte_count / 8) {
+    request = join_body(request);
+  } else {
+    byte_count = std::max(byte_count, body.count_bytes());
+  }
+  prompts_.push_back({std::move(request), byte_count, request_id, body.get_model(),
                       select_recorded_keys(keys), token_count, token_count - tolerated_tokens,
                       count_outages(), context_.runtime.get_time() + kMinIdleTime});
   prompts_by_last_key_[keys.prefill_keys.back()] = std::prev(prompts_.end());
-  body_bytes_ += prompts_.back().request.count_body_bytes();
+  body_bytes_ += prompts_.back().byte_count;
   while (body_bytes_ > kMaxBodyBytes) remove_prompt(prompts_.begin());
 }
 
@@ -206,7 +213,7 @@ std::uint64_t HistoryReplicator::count_outages() const {
 
 void HistoryReplicator::remove_prompt(Prompts::iterator prompt) {
   if (next_checked_ == prompt) ++next_checked_;
-  body_bytes_ -= prompt->request.count_body_bytes();
+  body_bytes_ -= prompt->byte_count;
   prompts_by_last_key_.erase(prompt->keys.prefill_keys.back());
   prompts_.erase(prompt);
 }

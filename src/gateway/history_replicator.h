@@ -32,8 +32,10 @@ class HistoryReplicator {
   class Copy;
 
   struct Prompt {
-    /// Asks for one token, and owns its text.
+    /// Asks for one token. It may share the client's body.
     http::Request request;
+    /// The memory that `request` keeps alive.
+    std::size_t byte_count = 0;
     std::string request_id;
     std::string model;
     /// Only those under which its holders are recorded.

@@ -6,6 +6,9 @@ twice the gateway's CPUs. docs/benchmarks.md has the figures. The cases are:
   streams:COUNT        so many streams of 20 tokens/s
   turns:RATE:BYTES     so many chat turns a second, with one output token
   burst:COUNT:BYTES    so many turns at once, beside 1,200 streams
+  FORMAT:RATE:BYTES    like turns, without the idle gateway's CPU time. FORMAT is chat (messages
+                       with escapes and UTF-8), escaped (the same in ASCII), text or ids
+  moves:COUNT:TOKENS   so many streams with such a prompt, whose decode worker is killed
 """
 
 import argparse
@@ -14,6 +17,7 @@ import http.client
 import json
 import os
 import random
+import signal
 import subprocess
 import tempfile
 import time
@@ -33,6 +37,9 @@ BYTES_PER_TOKEN = 4
 BURST_STREAM_COUNT = 1200
 STREAM_STARTS_PER_SECOND = 1500
 WINDOW_S = 6
+BODY_FORMATS = ("chat", "escaped", "text", "ids")
+WORD_SEPARATORS = [" "] * 24 + ["\n", "\n\t", '" ', "\\ ", "é ", "数据 "]
+WORDS_PER_MESSAGE = 1000
 
 
 def read_cpu_seconds(pid: int) -> list[float]:
@@ -48,8 +55,8 @@ class Cluster:
         self.binary, self.directory = binary, directory
         description = json.loads((directory / "run" / "cluster.json").read_text())
         self.url: str = description["gateways"][0]
-        processes = {process["target"]: process["pid"] for process in description["processes"]}
-        self.gateway_pid: int = processes["gateway/0"]
+        self.pids = {process["target"]: process["pid"] for process in description["processes"]}
+        self.gateway_pid: int = self.pids["gateway/0"]
         for task in Path(f"/proc/{self.gateway_pid}/task").iterdir():
             os.sched_setaffinity(int(task.name), gateway_cpus)
 
@@ -101,12 +108,36 @@ class Cluster:
                 return None
             return str(json.load(response)["choices"][0]["message"]["content"])
 
+    def fetch_stream(self, body: bytes) -> str:
+        is_chat = b'"messages"' in body[:100]
+        connection = http.client.HTTPConnection(self.url.removeprefix("http://"))
+        with contextlib.closing(connection):
+            path = "/v1/chat/completions" if is_chat else "/v1/completions"
+            connection.request("POST", path, body, {"Content-Type": "application/json"})
+            lines = connection.getresponse().read().splitlines()
+        chunks = [json.loads(line[6:]) for line in lines if line.startswith(b"data: {")]
+        choices = [choice for chunk in chunks for choice in chunk.get("choices", [])]
+        return "".join(each["delta"]["content"] if is_chat else each["text"] for each in choices)
+
+    def count_wrong_answers(self, bodies: list[bytes], answers: list[str]) -> int:
+        with ThreadPoolExecutor(4) as pool:
+            references = pool.map(self.compute_reference, bodies)
+        return sum(left != right for left, right in zip(references, answers, strict=True))
+
+    def read_gateway_seconds(self) -> float:
+        return sum(read_cpu_seconds(self.gateway_pid))
+
+    def measure_background_cores(self) -> float:
+        start_seconds = self.read_gateway_seconds()
+        time.sleep(1)
+        return self.read_gateway_seconds() - start_seconds
+
     def compute_reference(self, body: bytes) -> str:
         command = [str(self.binary), "reference", "--run-dir", str(self.directory / "run")]
         return subprocess.check_output(command, input=body).decode()
 
-    def read_events(self) -> str:
-        return "".join(map(Path.read_text, (self.directory / "run" / "events").glob("gateway*")))
+    def read_events(self, node: str = "gateway") -> str:
+        return "".join(map(Path.read_text, (self.directory / "run" / "events").glob(f"{node}*")))
 
     def wait_for_traffic(self) -> None:
         deadline = time.monotonic() + 60
@@ -131,8 +162,12 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def start_cluster(options: argparse.Namespace, gateway_cpus: list[int]) -> Iterator[Cluster]:
+def start_cluster(
+    options: argparse.Namespace, case: str, gateway_cpus: list[int]
+) -> Iterator[Cluster]:
     settings = SETTINGS | {"decode_workers": options.decode_workers}
+    # Frequent tokens would hide the cost of the moves.
+    settings |= {"decode_step_us": 250_000} if case.startswith("moves") else {}
     settings |= {"engine_protocol": options.engine_protocol, "port": 0}
     settings |= {"gateway_threads": options.threads} if options.threads else {}
     flags = [f"--{name.replace('_', '-')}={value}" for name, value in settings.items()]
@@ -175,9 +210,85 @@ def measure_burst(cluster: Cluster, count: int, body_bytes: int) -> dict[str, An
     return result | {"burst": burst}
 
 
+def create_bodies(body_format: str, count: int, byte_count: int, max_tokens: int) -> list[bytes]:
+    """Returns requests for streams. No two prompts share a prefix."""
+    generator = random.Random(1)
+    request: dict[str, Any] = {"model": "fake-model", "max_tokens": max_tokens, "stream": True}
+    word_bytes = 7.5 if body_format == "escaped" else 7.3
+    words = [
+        generator.randbytes(3).hex() + generator.choice(WORD_SEPARATORS)
+        for _ in range(int(byte_count / word_bytes))
+    ]
+    marker = "1234567890"
+    if body_format == "ids":
+        token_ids = [generator.randrange(32_000) for _ in range(int(byte_count / 5.65))]
+        request["prompt"] = [int(marker), *token_ids]
+    elif body_format == "text":
+        request["prompt"] = " ".join([marker, "".join(words)])
+    else:
+        request["messages"] = [{"role": "system", "content": marker}] + [
+            {
+                "role": "assistant" if begin // WORDS_PER_MESSAGE % 2 else "user",
+                "content": "".join(words[begin : begin + WORDS_PER_MESSAGE]),
+            }
+            for begin in range(0, len(words), WORDS_PER_MESSAGE)
+        ]
+    text = json.dumps(request, ensure_ascii=body_format == "escaped", separators=(",", ":"))
+    head, tail = text.encode().split(marker.encode(), 1)
+    return [head + str(index).encode() + tail for index in range(count)]
+
+
+def measure_bodies(cluster: Cluster, body_format: str, rate: int, size: int) -> dict[str, Any]:
+    """The first second of traffic opens the connections, and is not measured."""
+    bodies = create_bodies(body_format, (WINDOW_S + 1) * rate, size, max_tokens=1)
+    idle_cores = cluster.measure_background_cores()
+    futures = []
+    with ThreadPoolExecutor(16) as pool:
+        start_time = time.monotonic()
+        for index, body in enumerate(bodies):
+            time.sleep(max(0, start_time + index / rate - time.monotonic()))
+            if index == rate:
+                window_time, start_seconds = time.monotonic(), cluster.read_gateway_seconds()
+            futures.append(pool.submit(cluster.fetch_stream, body))
+    seconds = cluster.read_gateway_seconds() - start_seconds
+    seconds -= idle_cores * (time.monotonic() - window_time)
+    return {
+        "body_bytes": len(bodies[0]),
+        "wrong_output": cluster.count_wrong_answers(bodies, [each.result() for each in futures]),
+        "cpu_us_per_unit": round(1e6 * seconds / (WINDOW_S * rate), 1),
+        "idle_cores": round(idle_cores, 4),
+    }
+
+
+def measure_moves(cluster: Cluster, count: int, token_count: int) -> dict[str, Any]:
+    """Compares the CPU time of the second after the kill with that of the second before it."""
+    bodies = create_bodies("chat", count, int(7.3 * token_count), max_tokens=40)
+    with ThreadPoolExecutor(count) as pool:
+        futures = []
+        for body in bodies:
+            futures.append(pool.submit(cluster.fetch_stream, body))
+            time.sleep(4 / count)
+        time.sleep(1)
+        background_seconds = cluster.measure_background_cores()
+        start_seconds = cluster.read_gateway_seconds()
+        os.kill(cluster.pids["decode/0"], signal.SIGKILL)
+        time.sleep(1)
+        seconds = cluster.read_gateway_seconds() - start_seconds - background_seconds
+    move_count = cluster.read_events("decode-0").count('"event":"first_token"')
+    return {
+        "move_count": move_count,
+        "wrong_output": cluster.count_wrong_answers(bodies, [each.result() for each in futures]),
+        "cpu_us_per_unit": round(1e6 * seconds / move_count, 1),
+    }
+
+
 def measure_case(cluster: Cluster, case: str) -> dict[str, Any]:
     kind, *words = case.split(":")
     count, *body_bytes = map(int, words)
+    if kind in BODY_FORMATS:
+        return measure_bodies(cluster, kind, count, *body_bytes)
+    if kind == "moves":
+        return measure_moves(cluster, count, *body_bytes)
     if kind == "burst":
         return measure_burst(cluster, count, *body_bytes)
     if kind == "streams":
@@ -211,7 +322,7 @@ def main() -> None:
     cpus = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cpus[options.gateway_cpus :])
     for case in options.cases:
-        with start_cluster(options, cpus[: options.gateway_cpus]) as cluster:
+        with start_cluster(options, case, cpus[: options.gateway_cpus]) as cluster:
             print(json.dumps({"case": case} | measure_case(cluster, case)), flush=True)
 
 

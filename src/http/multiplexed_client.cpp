@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <array>
 #include <boost/container/flat_map.hpp>
 #include <map>
 
@@ -16,6 +17,8 @@ constexpr Duration kMaxIdleTime = std::chrono::seconds(60);
 /// A connection is suspect if a caller gives up after it has been silent for this long. A path can
 /// lose one flow alone, and a needless replacement costs only a handshake.
 constexpr Duration kMinSuspectSilence = std::chrono::milliseconds(200);
+/// The frames of one system call. Each call wakes the server, and a cancellation can wait for them.
+constexpr int kMaxFramesPerWrite = 4;
 
 class MultiplexedExchange;
 
@@ -76,6 +79,8 @@ class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
 
  private:
   struct UnsentRequest {
+    [[nodiscard]] bool is_sent() const { return part_index > request.body_prefix.size(); }
+
     Request request;
     /// That of the next part of `request.body_prefix`, and the bytes that are sent of that part.
     std::size_t part_index = 0;
@@ -104,38 +109,60 @@ class ClientConnection final : public net::MessageChannel<proto::ResponseFrame>,
   }
 
   void write_requests() {
-    proto::RequestFrame frame;
-    for (int frame_count = 0; !unsent_requests_.empty(); ++frame_count) {
-      if (count_unsent_bytes() >= kMaxFrameDataBytes) flush();
+    for (int frame_count = 0; !unsent_requests_.empty();) {
       if (count_unsent_bytes() >= kMaxFrameDataBytes) return;
-      if (frame_count == kMaxBodyFramesPerPass) {
-        write_timer_->start({}, [this] { write_requests(); });
-        break;
+      if (frame_count >= kMaxBodyFramesPerPass) {
+        return write_timer_->start({}, [this] { write_requests(); });
       }
-      frame.Clear();
-      frame.set_exchange_id(unsent_requests_.begin()->first);
-      fill_frame(unsent_requests_.begin()->second, frame);
-      queue(frame);
-      if (frame.is_end()) unsent_requests_.erase(unsent_requests_.begin());
+      frame_count += write_frames();
     }
-    flush();
   }
 
-  static void fill_frame(UnsentRequest& unsent, proto::RequestFrame& frame) {
-    const Request& request = unsent.request;
-    const bool is_last_part = unsent.part_index == request.body_prefix.size();
-    std::string_view data =
-        is_last_part ? request.body : request.body_prefix[unsent.part_index].text;
-    data.remove_prefix(unsent.part_offset);
-    move_frame_data(data, frame);
+  /// Sends the next frames of the first request straight from its body. Returns their count.
+  int write_frames() {
+    auto& [exchange_id, unsent] = *unsent_requests_.begin();
     unsent.has_started = true;
-    unsent.part_offset = data.empty() ? 0 : unsent.part_offset + frame.data().size();
-    if (data.empty()) ++unsent.part_index;
-    if (!data.empty() || !is_last_part) return;
-    frame.set_is_end(true);
-    frame.set_method(request.method);
-    frame.set_path(request.path);
-    encode_headers(request.headers, frame);
+    std::array<std::string, kMaxFramesPerWrite> frame_starts;
+    std::vector<ConstBytes> parts;
+    proto::RequestFrame frame;
+    frame.set_exchange_id(exchange_id);
+    int frame_count = 0;
+    while (frame_count < kMaxFramesPerWrite && !frame.is_end()) {
+      const std::size_t start_index = parts.size();
+      parts.emplace_back();
+      const std::size_t data_bytes = take_frame_data(unsent, parts);
+      if (unsent.is_sent()) {
+        frame.set_is_end(true);
+        frame.set_method(unsent.request.method);
+        frame.set_path(unsent.request.path);
+        encode_headers(unsent.request.headers, frame);
+      }
+      std::string& start = frame_starts.at(frame_count++);
+      start = net::encode_frame_start(frame, proto::RequestFrame::kDataFieldNumber, data_bytes);
+      parts[start_index] = std::as_bytes(std::span(start));
+    }
+    send_encoded(parts);
+    if (frame.is_end()) unsent_requests_.erase(unsent_requests_.begin());
+    return frame_count;
+  }
+
+  /// Appends the data of the next frame of `unsent` to `parts`, and returns its size.
+  static std::size_t take_frame_data(UnsentRequest& unsent, std::vector<ConstBytes>& parts) {
+    const Request& request = unsent.request;
+    std::size_t data_bytes = 0;
+    while (!unsent.is_sent() && data_bytes < kMaxFrameDataBytes) {
+      const std::string_view part = unsent.part_index < request.body_prefix.size()
+                                        ? request.body_prefix[unsent.part_index].text
+                                        : request.body;
+      const auto data = part.substr(unsent.part_offset, kMaxFrameDataBytes - data_bytes);
+      if (!data.empty()) parts.push_back(std::as_bytes(std::span(data)));
+      data_bytes += data.size();
+      unsent.part_offset += data.size();
+      if (unsent.part_offset < part.size()) continue;
+      ++unsent.part_index;
+      unsent.part_offset = 0;
+    }
+    return data_bytes;
   }
 
   void handle_open() override { write_requests(); }

@@ -1,6 +1,7 @@
 #include "library/net/channel.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/io/coded_stream.h>
 
 #include <algorithm>
 #include <array>
@@ -55,6 +56,23 @@ void append_frame(std::string_view message, std::string& frames) {
   FrameHeader header{};
   header.message_bytes = message.size();
   frames.append(reinterpret_cast<const char*>(&header), sizeof(header)).append(message);
+}
+
+std::string encode_frame_start(const google::protobuf::MessageLite& message, int field_number,
+                               std::size_t field_bytes) {
+  using google::protobuf::io::CodedOutputStream;
+  constexpr std::uint32_t kLengthDelimitedType = 2;
+  constexpr std::size_t kMaxVarintBytes = 10;
+  std::string start(sizeof(FrameHeader), '\0');
+  message.AppendToString(&start);
+  std::array<std::uint8_t, 2 * kMaxVarintBytes> key{};
+  std::uint8_t* const length = CodedOutputStream::WriteTagToArray(
+      static_cast<std::uint32_t>(field_number) << 3U | kLengthDelimitedType, key.data());
+  start.append(key.data(), CodedOutputStream::WriteVarint64ToArray(field_bytes, length));
+  FrameHeader header{};
+  header.message_bytes = start.size() - sizeof(header) + field_bytes;
+  std::memcpy(start.data(), &header, sizeof(header));
+  return start;
 }
 
 Channel::Channel(Runtime& runtime, std::unique_ptr<Stream> stream, Side side, std::string secret)
@@ -233,6 +251,21 @@ void Channel::queue(const google::protobuf::MessageLite& message) {
 
 void Channel::queue_encoded(std::string_view frames) {
   append_output([&](std::string& output) { output += frames; });
+}
+
+void Channel::send_encoded(std::span<const ConstBytes> parts) {
+  std::size_t written_bytes = 0;
+  if (is_open() && output_.empty() && !has_pending_payload() && !write_error_) {
+    const IoResult result = stream_->write_some(parts, WriteMode::kMessage);
+    write_error_ = result.error;
+    written_bytes = result.byte_count;
+  }
+  for (const ConstBytes part : parts) {
+    const ConstBytes rest = part.subspan(std::min(written_bytes, part.size()));
+    written_bytes -= part.size() - rest.size();
+    queue_encoded({reinterpret_cast<const char*>(rest.data()), rest.size()});
+  }
+  flush();
 }
 
 void Channel::send(const google::protobuf::MessageLite& message) {

@@ -39,6 +39,10 @@ struct CloseReason {
 
 /// Appends the frame of a serialized message, for `Channel::queue_encoded`.
 void append_frame(std::string_view message, std::string& frames);
+/// Returns the start of a frame, for `Channel::send_encoded`. The `field_bytes` that follow it are
+/// the value of the field `field_number`, which `message` lacks.
+[[nodiscard]] std::string encode_frame_start(const google::protobuf::MessageLite& message,
+                                             int field_number, std::size_t field_bytes);
 
 /// The base class of a connection. A handler may destroy the channel. `send` never runs a handler.
 class Channel {
@@ -52,6 +56,8 @@ class Channel {
   void queue(const google::protobuf::MessageLite& message);
   /// Like `queue`, for messages that were encoded once for many channels.
   void queue_encoded(std::string_view frames);
+  /// Like `send`, for the parts of whole frames. It copies only what the stream does not take.
+  void send_encoded(std::span<const ConstBytes> parts);
   void flush();
   [[nodiscard]] bool is_open() const { return stream_ != nullptr && handshake_.is_complete(); }
   /// Whether the stream has taken a byte, which it does only after the peer's host has answered.

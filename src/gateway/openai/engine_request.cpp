@@ -155,7 +155,11 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
       body_bytes_(request.body.size()) {
   const http::SharedText body = request.share_body();
   const std::unique_lock lock = lock_dense_body(body.text);
-  json::monotonic_resource memory(body.text.size() + body.text.size() / 4);
+  // The resource would round its own buffer up to a power of 2, which malloc maps anew much sooner.
+  const std::size_t buffer_bytes = body.text.size() + body.text.size() / 4;
+  // NOLINTNEXTLINE(*-avoid-c-arrays): a vector would write all bytes.
+  const auto buffer = std::make_unique_for_overwrite<unsigned char[]>(buffer_bytes);
+  json::monotonic_resource memory(buffer.get(), buffer_bytes);
   const bool is_shared = body.text.data() == request.body.data();
   const http::JsonBody parsed = parse_python_json(
       body.text, &memory, is_shared ? request.body.capacity() - request.body.size() : 0);

@@ -1,6 +1,5 @@
 #include "gateway/openai/python_json.h"
 
-#include <algorithm>
 #include <charconv>
 
 #include "http/message.h"
@@ -54,14 +53,26 @@ std::string replace_extensions(std::string_view body) {
   return result;
 }
 
+/// An upper bound on the JSON values in `body`, apart from the outermost.
+std::size_t count_values(std::string_view body) {
+  // With a counter of 8 bits, the compiler compares and counts 16 bytes at once.
+  constexpr std::size_t kBlockBytes = 240;
+  std::size_t value_count = 0;
+  for (std::size_t offset = 0; offset < body.size(); offset += kBlockBytes) {
+    std::uint8_t block_count = 0;
+    for (const char byte : body.substr(offset, kBlockBytes)) {
+      // '[' and '{' differ only in this bit.
+      block_count += static_cast<int>(byte == ',') + static_cast<int>((byte | 0x20) == '{');
+    }
+    value_count += block_count;
+  }
+  return value_count;
+}
+
 bool is_dense(std::string_view body) {
   constexpr std::size_t kMaxUncountedBytes = std::size_t{1} << 20;
-  constexpr std::ptrdiff_t kMaxValueCount = std::ptrdiff_t{1} << 19;
-  const auto may_precede_value = [](char byte) {
-    return byte == ',' || byte == '[' || byte == '{';
-  };
-  return body.size() > kMaxUncountedBytes &&
-         std::ranges::count_if(body, may_precede_value) > kMaxValueCount;
+  constexpr std::size_t kMaxValueCount = std::size_t{1} << 19;
+  return body.size() > kMaxUncountedBytes && count_values(body) > kMaxValueCount;
 }
 
 std::recursive_timed_mutex& get_dense_body_mutex() {

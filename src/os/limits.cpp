@@ -1,6 +1,7 @@
 #include "os/limits.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -85,6 +86,11 @@ std::uint64_t raise_descriptor_limit(std::uint64_t required_count) {
   limit.rlim_cur = limit.rlim_max;
   check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
   return limit.rlim_cur;
+}
+
+void retain_freed_buffers(int max_buffer_bytes) {
+  ::mallopt(M_MMAP_THRESHOLD, max_buffer_bytes);
+  ::mallopt(M_TRIM_THRESHOLD, 2 * max_buffer_bytes);
 }
 
 }  // namespace kvhandoff::os

@@ -16,4 +16,9 @@ namespace kvhandoff::os {
 /// that is below `required_count`.
 std::uint64_t raise_descriptor_limit(std::uint64_t required_count = 0);
 
+/// Makes malloc reuse freed buffers of up to `max_buffer_bytes`. By default, glibc returns those of
+/// a long prompt to the kernel, and the next one faults their pages in again. Each of its arenas
+/// may keep twice that size unused.
+void retain_freed_buffers(int max_buffer_bytes);
+
 }  // namespace kvhandoff::os

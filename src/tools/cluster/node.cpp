@@ -1,6 +1,5 @@
 #include "tools/cluster/node.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -31,10 +30,7 @@ NodeOptions prepare_process(NodeOptions options) {
   os::block_signals(os::get_stop_signals());
   // The launcher runs /proc/self/exe, which would name the process "exe".
   ::prctl(PR_SET_NAME, "kvhandoff");
-  // By default, glibc returns the buffers of a long prompt to the kernel, and the next one faults
-  // their pages in again.
-  ::mallopt(M_MMAP_THRESHOLD, kRetainedHeapBytes);
-  ::mallopt(M_TRIM_THRESHOLD, 2 * kRetainedHeapBytes);
+  os::retain_freed_buffers(kRetainedHeapBytes);
   // A tracker or decode worker can have two connections to each peer.
   const Settings& settings = options.settings;
   const std::uint64_t peer_count =

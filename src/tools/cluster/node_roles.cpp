@@ -10,6 +10,7 @@
 #include "gateway/gateway.h"
 #include "kvhandoff/tracker.h"
 #include "library/net/periodic_timer.h"
+#include "os/limits.h"
 #include "serving/gauges.h"
 #include "tools/cluster/credentials.h"
 #include "tools/cluster/resources.h"
@@ -270,7 +271,10 @@ void run_decode_worker(NodeOptions options) {
 }
 
 void run_gateway(NodeOptions options, Backend backend) {
+  // A prompt of a million tokens has about 7 MB.
+  constexpr int kRetainedHeapBytes = 10 << 20;
   Node node(std::move(options));
+  os::retain_freed_buffers(kRetainedHeapBytes);
   const Settings& settings = node.get_options().settings;
   gateway::GatewayOptions gateway{.trackers = node.get_options().trackers,
                                   .secret = read_secret(settings),

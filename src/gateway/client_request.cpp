@@ -288,7 +288,7 @@ std::optional<Route> ClientRequest::select_alternative(Alternative required) {
   }
   Placement placement = create_placement();
   if (const std::optional<ResumePoint> point = history_->get_resume_point()) {
-    placement.demand.token_count = point->token_ids.size();
+    placement.demand.token_count = point->expected_report.prompt_token_count;
   }
   std::optional<Route> route = placement.select_any_route(body_.is_transferable());
   const bool has_room = rate_route(route) >= Alternative::kBusy && route->decode.has_room;
@@ -347,9 +347,7 @@ void ClientRequest::start_attempt(const Route& route) {
     record_prefix_hit(*suspect);
   }
   if (const std::optional<ResumePoint> point = history_->get_resume_point()) {
-    body_.set_resume_point(*point);
-    update_body_claim();
-    placement_.demand.token_count = body_.get_estimated_token_count();
+    placement_.demand.token_count = point->expected_report.prompt_token_count;
   }
   refusal_count_ = 0;
   last_search_ = {};
@@ -647,8 +645,6 @@ ResponseVerdict ClientRequest::relay_stream(DecodeAttempt& attempt) {
   if (attempts_.size() > 1 && get_other_attempt(attempt).get_parser().is_outdated()) {
     end_attempt(get_other_attempt(attempt), "cancelled");
   }
-  // Only an attempt without output can send further requests.
-  if (attempts_.size() == 1) body_.release_resumed_prompt();
   update_body_claim();
   return std::move(verdict);
 }

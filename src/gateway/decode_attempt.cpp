@@ -71,13 +71,13 @@ void DecodeAttempt::send_request(const policy::Choice& choice, proto::Dispatch m
   message.set_request_id(request_.id);
   message.set_attempt(request_.handoffs.get_last_number());
   dispatch.start_record(request_.recorder, message);
-  dispatch.send_request(
-      request_.body.create_decode_request(dispatch.encode_message(std::move(message)),
-                                          parser_->tracks_tokens(), parser_->get_replay_records()),
-      [this] {
-        collect_progress();
-        listener_.handle_response(*this);
-      });
+  dispatch.send_request(request_.body.create_decode_request(
+                            dispatch.encode_message(std::move(message)), parser_->tracks_tokens(),
+                            parser_->get_replay_records(), parser_->get_resumed_tokens()),
+                        [this] {
+                          collect_progress();
+                          listener_.handle_response(*this);
+                        });
   relay_.add_exchange(get_exchange());
   get_handoff().set_decode(dispatch);
 }

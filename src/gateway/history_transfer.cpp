@@ -131,7 +131,7 @@ void HistoryTransfer::request_third_source() {
   const std::string text = third_->encode_message(std::move(message));
   third_->send_request(is_prefill ? request_.body.create_prefill_request(text)
                                   : request_.body.create_decode_request(
-                                        text, /*returns_token_ids=*/false, /*replay_records=*/{}),
+                                        text, /*tracks_tokens=*/false, /*replay_records=*/{}),
                        [this] {
                          // After its arrival, the agent or the loader reports any failure.
                          const http::Exchange& exchange = third_->get_exchange();

@@ -30,16 +30,18 @@ void check_request(std::string_view input) {
        {request->create_prefill_request({}), request->create_decode_request({}, true, {})}) {
     boost::json::object fields = parse_forwarded_body(input, sent.body);
     boost::json::object& parameters = fields.at(gateway::kTransferParameters).as_object();
-    parameters.erase("do_remote_decode");
+    for (const char* key : {"do_remote_decode", "generated_token_ids", "omits_prompt_token_ids"}) {
+      parameters.erase(key);
+    }
     require_invariant(boost::json::serialize(parameters) == R"({"kvhandoff":""})" &&
                           !fields.contains("ec_transfer_params"),
                       "no transfer parameter of the client reaches an engine");
   }
   if (!request->is_streaming() || !request->is_transferable()) return;
-  request->set_resume_point({std::vector<gateway::Token>{1, 2}, {.resumed_token_count = 1}});
-  const boost::json::object fields =
-      parse_forwarded_body(input, request->create_decode_request({}, true, {}).body);
-  require_invariant(fields.at(gateway::kTransferParameters).as_object().size() == 2 &&
+  const std::vector<gateway::Token> resumed_tokens{1, 2};
+  const boost::json::object fields = parse_forwarded_body(
+      input, request->create_decode_request({}, true, {}, resumed_tokens).body);
+  require_invariant(fields.at(gateway::kTransferParameters).as_object().size() == 3 &&
                         !fields.contains("ec_transfer_params"),
                     "a resumed request has only the gateway's transfer parameters");
 }

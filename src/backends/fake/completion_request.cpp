@@ -20,6 +20,7 @@ using http::RequestError;
 using Tokens = std::vector<Token>;
 
 constexpr std::string_view kTransferPath = "kv_transfer_params.";
+constexpr std::string_view kResumedTokensParameter = "generated_token_ids";
 constexpr std::string_view kResumedCountParameter = "generated_token_count";
 constexpr std::array<std::string_view, 6> kRoles = {"system",    "developer", "user",
                                                     "assistant", "tool",      "function"};
@@ -194,7 +195,20 @@ bool read_include_usage(const json::object& body) {
                                    .value_or(false);
 }
 
-/// Moves the last `count` tokens of the only prompt to `resumed_tokens`.
+/// `token_ids` count against the body's token limit.
+void read_resumed_tokens(const json::value& token_ids, CompletionRequest& request) {
+  const std::string field = fmt::format("{}{}", kTransferPath, kResumedTokensParameter);
+  const std::size_t max_count = request.prompts.size() > 1 ? 0 : request.max_tokens - 1;
+  if (!token_ids.is_array() || token_ids.get_array().size() > max_count) {
+    reject_field(field, fmt::format("must be an array of at most {} token ids", max_count));
+  }
+  request.resumed_tokens = read_token_ids(token_ids.get_array(), field);
+  request.max_tokens -= static_cast<std::uint32_t>(request.resumed_tokens.size());
+  request.reports_prompt_digest = true;
+}
+
+/// Moves the last `count` tokens of the only prompt to `resumed_tokens`. Gateways of earlier
+/// releases resume a stream in this way.
 void split_resumed_tokens(const json::value& count, CompletionRequest& request) {
   Tokens& prompt = request.prompts.front();
   const std::size_t max_count =
@@ -210,31 +224,19 @@ void split_resumed_tokens(const json::value& count, CompletionRequest& request) 
   prompt.resize(prompt.size() - *token_count);
 }
 
-/// A gateway starts the body of a resumed chat with its token ids. Parses those without a JSON
-/// value for each, and leaves an empty array. `body` then refers to `storage`.
-Tokens remove_resumed_prompt(std::string_view& body, std::string& storage) {
-  constexpr std::string_view kPrefix = R"({"kv_transfer_params":{"prompt_token_ids":)";
-  if (!body.starts_with(kPrefix)) return {};
-  std::string_view suffix = body.substr(kPrefix.size());
-  std::optional<Tokens> tokens = http::consume_token_ids(suffix);
-  if (!tokens) return {};
-  body = storage.append(kPrefix).append("[]").append(suffix);
-  return std::move(*tokens);
-}
-
-void read_transfer_parameters(const json::object& parameters, Tokens resumed_prompt,
-                              CompletionRequest& request) {
+void read_transfer_parameters(const json::object& parameters, CompletionRequest& request) {
   const std::string path(kTransferPath);
   const json::value* ids = find_field(parameters, "prompt_token_ids");
   if (ids != nullptr && request.kind == CompletionKind::kChat) {
-    const std::string field = path + "prompt_token_ids";
-    request.prompts.front() = *ids == json::array()
-                                  ? validate_token_ids(std::move(resumed_prompt), field)
-                                  : read_prompt(*ids, field);
+    request.prompts.front() = read_prompt(*ids, path + "prompt_token_ids");
   }
   if (const json::value* count = find_field(parameters, kResumedCountParameter)) {
     split_resumed_tokens(*count, request);
+  } else if (const json::value* token_ids = find_field(parameters, kResumedTokensParameter)) {
+    read_resumed_tokens(*token_ids, request);
   }
+  request.omits_prompt_token_ids =
+      read_boolean(parameters, path, "omits_prompt_token_ids").value_or(false);
   if (find_field(parameters, agent::kDispatchParameter) != nullptr) {
     request.dispatch = read_string(parameters, path, agent::kDispatchParameter.data());
   }
@@ -247,8 +249,6 @@ void read_transfer_parameters(const json::object& parameters, Tokens resumed_pro
 CompletionRequest parse_completion_request(std::string_view body,
                                            std::optional<CompletionKind> kind,
                                            std::span<const std::string_view> model_names) {
-  std::string shortened_body;
-  Tokens resumed_prompt = remove_resumed_prompt(body, shortened_body);
   json::monotonic_resource memory;
   http::JsonBody parsed = http::parse_json_body(body, &memory);
   const json::object& fields = parsed.fields;
@@ -268,8 +268,7 @@ CompletionRequest parse_completion_request(std::string_view body,
       .returns_token_ids = read_boolean(fields, "", "return_token_ids").value_or(false),
       .is_prompt_tokenized = is_prompt_tokenized};
   if (const json::value* parameters = find_field(fields, "kv_transfer_params")) {
-    read_transfer_parameters(require_object(*parameters, "kv_transfer_params"),
-                             std::move(resumed_prompt), request);
+    read_transfer_parameters(require_object(*parameters, "kv_transfer_params"), request);
   }
   for (std::size_t index = 0; index < request.prompts.size(); ++index) {
     check_prompt_length(request.prompts[index].size(), request.prompts.size() > 1

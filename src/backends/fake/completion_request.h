@@ -37,8 +37,12 @@ struct CompletionRequest {
 
   // From kv_transfer_params.
 
-  /// The output of earlier attempts, which the body has at the end of its only prompt.
+  /// The output of earlier attempts for its only prompt.
   std::vector<Token> resumed_tokens{};
+  /// Whether the gateway resumes with the original prompt, and so compares the digests of prompts.
+  bool reports_prompt_digest = false;
+  /// Overrides `returns_token_ids` for the prompt.
+  bool omits_prompt_token_ids = false;
   std::string dispatch{};
   bool is_prefill_only = false;
   /// The gateway sends it for another router, which needs the handoff in the response.

@@ -61,7 +61,7 @@ CompletionResponse::CompletionResponse(http::Responder& responder, const Complet
       includes_event_ids_(request.includes_event_ids && request.prompts.size() == 1),
       returns_token_ids_(request.returns_token_ids),
       is_role_pending_(request.resumed_tokens.empty()) {
-  if (!returns_token_ids_) return;
+  if (!returns_token_ids_ || request.omits_prompt_token_ids) return;
   unsent_prompts_ = request.prompts;
   std::vector<Token>& first_prompt = unsent_prompts_.front();
   first_prompt.insert(first_prompt.end(), request.resumed_tokens.begin(),

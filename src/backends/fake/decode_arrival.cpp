@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
+#include "backends/fake/event_id.h"
 #include "http/message.h"
 
 namespace kvhandoff::model {
@@ -23,13 +24,18 @@ agent::DecodeArrival describe_arrival(const ModelOptions& model, const Completio
         model.get_layout(prompt.size()).get_block_count() * model.block_bytes;
   }
   // The output depends on nothing but the model and the prompt.
-  arrival.generation_report = boost::json::serialize(
-      boost::json::object{{"prompt_token_count", arrival.prompt_tokens + resumed_count},
-                          {"max_tokens", request.max_tokens},
-                          {"model_digest", model.get_fingerprint()},
-                          {"is_repeatable", true},
-                          {"is_resumable", request.prompts.size() == 1},
-                          {"resumed_token_count", resumed_count}});
+  boost::json::object report{{"prompt_token_count", arrival.prompt_tokens + resumed_count},
+                             {"max_tokens", request.max_tokens},
+                             {"model_digest", model.get_fingerprint()},
+                             {"is_repeatable", true},
+                             {"is_resumable", request.prompts.size() == 1},
+                             {"resumed_token_count", resumed_count}};
+  // Gateways of earlier releases reject a report with an unknown member.
+  if (request.reports_prompt_digest) {
+    report["prompt_digest"] =
+        fmt::format("{:016x}", compute_stream_digest(model, request.prompts.front()));
+  }
+  arrival.generation_report = boost::json::serialize(report);
   return arrival;
 }
 

@@ -11,7 +11,6 @@
 #include "gateway/openai/request_headers.h"
 #include "http/request_fields.h"
 #include "kvhandoff/agent/agent.h"
-#include "library/assertion.h"
 
 namespace kvhandoff::gateway {
 namespace {
@@ -30,9 +29,7 @@ constexpr std::array kEditedFields = {kTransferParameters,
                                       "max_completion_tokens"sv,
                                       "max_output_tokens"sv,
                                       "max_tokens"sv,
-                                      "messages"sv,
                                       "min_tokens"sv,
-                                      "prompt"sv,
                                       "return_token_ids"sv,
                                       "store"sv,
                                       "stream"sv,
@@ -176,7 +173,10 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
     headers_.push_back({http::kRequestIdHeader, std::string(*id)});
   }
   members_.emplace(parsed, body.owner);
-  if (members_->count_index_bytes() > kMaxMemberIndexBytes) merge_members();
+  if (members_->count_index_bytes() > kMaxMemberIndexBytes) {
+    members_->merge_members(kEditedFields);
+    body_bytes_ = members_->count_text_bytes();
+  }
   if (!router_parameters_.empty()) {
     router_parameters_["is_proxied"] = true;
     return;
@@ -184,11 +184,6 @@ EngineRequest::EngineRequest(const http::Request& request, const std::string& re
   // Like kv_transfer_params, which `create_request` replaces, it makes an engine connect to an
   // address of the client's choice.
   members_->remove_member(kEncoderTransferParameters);
-}
-
-void EngineRequest::merge_members() {
-  members_->merge_members(kEditedFields);
-  body_bytes_ = members_->count_text_bytes();
 }
 
 void EngineRequest::inspect_fields(const json::object& fields) {
@@ -229,24 +224,6 @@ void EngineRequest::inspect_fields(const json::object& fields) {
       0);
 }
 
-void EngineRequest::set_resume_point(const ResumePoint& point) {
-  const GenerationReport& report = point.expected_report;
-  if (!generated_token_count_) {
-    members_->remove_member("prompt");
-    if (path_ == kChatPath) members_->set_member("messages", json::array());
-    merge_members();
-  }
-  if (!resumed_prompt_.owner || generated_token_count_ != report.resumed_token_count) {
-    std::string prompt;
-    http::append_token_ids(point.token_ids, prompt);
-    resumed_prompt_ = http::share_text(std::move(prompt));
-  }
-  estimated_token_count_ = point.token_ids.size();
-  members_->remove_member("max_completion_tokens");
-  members_->set_member("max_tokens", report.max_tokens);
-  generated_token_count_ = report.resumed_token_count;
-}
-
 http::Request EngineRequest::create_prefill_request(std::string_view dispatch) const {
   JsonMembers members = *members_;
   for (const char* key : {"min_tokens", "max_completion_tokens", "stream", "stream_options"}) {
@@ -261,13 +238,15 @@ http::Request EngineRequest::create_prefill_request(std::string_view dispatch) c
   return request;
 }
 
-http::Request EngineRequest::create_decode_request(std::string_view dispatch,
-                                                   bool returns_token_ids,
-                                                   std::string_view replay_records) const {
+http::Request EngineRequest::create_decode_request(std::string_view dispatch, bool tracks_tokens,
+                                                   std::string_view replay_records,
+                                                   std::span<const Token> resumed_tokens) const {
   JsonMembers members = *members_;
   json::object parameters{{agent::kDispatchParameter, dispatch}};
-  if (returns_token_ids) {
+  if (tracks_tokens) {
     members.set_member("return_token_ids", true);
+    parameters["generated_token_ids"] = json::array(resumed_tokens.begin(), resumed_tokens.end());
+    parameters["omits_prompt_token_ids"] = !returns_token_ids_ || !resumed_tokens.empty();
   } else if (is_replayable_) {
     parameters["replay"] = replay_records;
   }
@@ -285,24 +264,9 @@ std::string EngineRequest::format_error_event(const http::Response& error) const
 }
 
 http::Request EngineRequest::create_request(JsonMembers members, json::object parameters) const {
-  KVHANDOFF_ASSERT(!generated_token_count_ || resumed_prompt_.owner);
-  if (generated_token_count_) parameters["generated_token_count"] = *generated_token_count_;
   parameters.insert(router_parameters_.begin(), router_parameters_.end());
   http::Request request{.method = "POST", .path = path_, .headers = headers_, .body = "{"};
-  if (generated_token_count_ && path_ == kChatPath) {
-    // The engine uses these ids instead of `messages`, and parses them fastest at the start.
-    request.body.append(R"("kv_transfer_params":{"prompt_token_ids":)");
-    request.append_body(resumed_prompt_);
-    request.body += json::serialize(parameters).replace(0, 1, ",") + ',';
-    members.remove_member(kTransferParameters);
-  } else {
-    if (generated_token_count_) {
-      request.body.append(R"("prompt":)");
-      request.append_body(resumed_prompt_);
-      request.body += ',';
-    }
-    members.set_member(kTransferParameters, parameters);
-  }
+  members.set_member(kTransferParameters, parameters);
   members.append_members(request);
   if (request.count_body_bytes() >= kMinRelayedBodyBytes) request.relay_thread = relay_thread_;
   return request;

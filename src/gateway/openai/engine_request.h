@@ -62,24 +62,19 @@ class EngineRequest {
   [[nodiscard]] bool is_transferable() const { return is_transferable_; }
   [[nodiscard]] bool returns_token_ids() const { return returns_token_ids_; }
   [[nodiscard]] bool needs_abort_check() const { return needs_abort_check_; }
-  /// The memory that grows with the body, or with the prompt of a resumed stream.
-  [[nodiscard]] std::size_t count_bytes() const {
-    return body_bytes_ + resumed_prompt_.text.size();
-  }
+  /// The memory that grows with the body.
+  [[nodiscard]] std::size_t count_bytes() const { return body_bytes_; }
 
   void clear_prefixes() { prefixes_ = {}; }
-  /// Makes the next requests resume a stream, and frees the client's prompt.
-  void set_resume_point(const ResumePoint& point);
-  /// Call it when a resumed stream has passed that point. Further requests need a new one.
-  void release_resumed_prompt() { resumed_prompt_ = {}; }
 
   /// Asks for one token. `dispatch` is for the instance's agent.
   [[nodiscard]] http::Request create_prefill_request(std::string_view dispatch) const;
-  /// A stream without `returns_token_ids` asks the engine to replay `replay_records`, and to send
-  /// the records of its further tokens.
-  [[nodiscard]] http::Request create_decode_request(std::string_view dispatch,
-                                                    bool returns_token_ids,
-                                                    std::string_view replay_records) const;
+  /// With `tracks_tokens`, it asks the engine to resume after `resumed_tokens`, and for the ids of
+  /// its further tokens. Any other stream asks it to replay `replay_records`, and for the records
+  /// of its further tokens.
+  [[nodiscard]] http::Request create_decode_request(
+      std::string_view dispatch, bool tracks_tokens, std::string_view replay_records,
+      std::span<const Token> resumed_tokens = {}) const;
   /// The last event of a stream that failed, in the format of the request's route.
   [[nodiscard]] std::string format_error_event(const http::Response& error) const;
 
@@ -87,7 +82,6 @@ class EngineRequest {
   [[nodiscard]] bool has_named_events() const {
     return path_ == kResponsesPath || path_ == kMessagesPath;
   }
-  void merge_members();
   void inspect_fields(const boost::json::object& fields);
   [[nodiscard]] http::Request create_request(JsonMembers members,
                                              boost::json::object parameters) const;
@@ -111,10 +105,6 @@ class EngineRequest {
   bool needs_abort_check_ = false;
   /// The memory of the client's body, or of what `members_` has kept of it.
   std::size_t body_bytes_ = 0;
-  /// The output tokens at the end of the prompt. Empty unless the stream is resumed.
-  std::optional<std::size_t> generated_token_count_;
-  /// The prompt of a resumed stream as a JSON array. It replaces the client's prompt.
-  http::SharedText resumed_prompt_;
 };
 
 }  // namespace kvhandoff::gateway

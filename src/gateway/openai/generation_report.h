@@ -23,6 +23,8 @@ struct GenerationReport {
   std::size_t resumed_token_count = 0;
   /// Whether the API server can run tools for the request. A report may omit it.
   bool has_side_effects = false;
+  /// Identifies the token ids of the original prompt. A report may omit it.
+  std::string prompt_digest{};
 };
 
 /// Returns nothing unless `text` is a valid report in JSON.

@@ -117,20 +117,6 @@ bool extract_token_ids(json::object& fields, std::string_view key, bool keeps_fi
   return is_valid;
 }
 
-/// Parses the long array `prompt_token_ids` of `chunk` by itself, and leaves an empty one. `chunk`
-/// then refers to `storage`. If that array is spaced differently or invalid, the result is empty.
-std::vector<Token> remove_prompt_token_ids(std::string_view& chunk, std::string& storage) {
-  constexpr std::string_view kMemberStart = R"("prompt_token_ids":)";
-  const std::size_t member_offset = chunk.find(kMemberStart);
-  if (member_offset == std::string_view::npos) return {};
-  const std::string_view prefix = chunk.substr(0, member_offset + kMemberStart.size());
-  std::string_view suffix = chunk.substr(prefix.size());
-  std::optional<std::vector<Token>> token_ids = http::consume_token_ids(suffix);
-  if (!token_ids) return {};
-  chunk = storage.append(prefix).append("[]").append(suffix);
-  return std::move(*token_ids);
-}
-
 /// Returns the offset of `,"token_ids":[...]` in the valid JSON `data`, if only `kChunkEnd` follows
 /// that member.
 std::optional<std::size_t> find_trailing_token_ids(std::string_view data) {
@@ -291,7 +277,7 @@ const OutputStatus& StreamParser::filter_events(std::string& input, std::string&
     }
   }
   input.erase(0, offset);
-  // Only the first chunk has the prompt, and a stream can last for minutes.
+  // Only the first chunk can have the prompt, and a stream can last for minutes.
   if (input.empty() && input.capacity() > kChunkBufferBytes) input.shrink_to_fit();
   return status_;
 }
@@ -325,11 +311,6 @@ void StreamParser::filter_chunk(std::string_view data, std::string& output) {
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): the parser writes before it reads.
   std::array<unsigned char, kChunkBufferBytes> buffer;
   json::monotonic_resource memory(buffer.data(), buffer.size());
-  std::string first_chunk;
-  std::vector<Token> prompt;
-  if (tracks_tokens_ && !keeps_token_ids_ && expects_prompt_) {
-    prompt = remove_prompt_token_ids(data, first_chunk);
-  }
   json::value document = inspect_output(data, &memory, status_);
   if (status_.state != State::kOpen) return;
   json::object& chunk = document.get_object();
@@ -337,8 +318,7 @@ void StreamParser::filter_chunk(std::string_view data, std::string& output) {
   if (!tracks_tokens_) return filter_text_chunk(data, chunk, has_usage_edits, output);
   const bool has_other_edits = chunk.erase(kTransferParameters) > 0 || has_usage_edits ||
                                expects_prompt_ || cursor_.get_expected_report();
-  track_chunk(chunk, std::move(prompt));
-  if (status_.state != State::kOpen) return;
+  if (!track_chunk(chunk)) return;
   // Serializing would double the cost of a chunk.
   const auto ids_offset =
       has_other_edits || keeps_token_ids_ ? std::nullopt : find_trailing_token_ids(data);
@@ -443,38 +423,30 @@ void StreamParser::append_event(std::string& output, std::string_view data,
   output.append(field_line_).append(kDataPrefix).append(data).append(data_suffix).append(kEventEnd);
 }
 
-void StreamParser::track_chunk(json::object& chunk, std::vector<Token> prompt) {
+bool StreamParser::track_chunk(json::object& chunk) {
   json::object* choice = find_only_choice(chunk);
-  if (std::exchange(expects_prompt_, false)) {
+  if (std::exchange(expects_prompt_, false) && (!keeps_token_ids_ || history_.has_output())) {
     // A chat has the prompt in its first chunk. A text has it in the choice.
-    const bool is_chat = choice == nullptr || choice->contains("delta");
-    TokenIds token_ids;
-    if (!extract_token_ids(is_chat ? chunk : *choice, "prompt_token_ids",
-                           keeps_token_ids_ && !history_.has_output(), token_ids)) {
-      prompt.clear();
-    } else if (!token_ids.empty()) {
-      prompt.assign(token_ids.begin(), token_ids.end());
-    }
-    const bool has_prompt = !prompt.empty();
-    if (!cursor_.record_prompt(std::move(prompt))) {
-      status_ = {State::kEngineFailed, "it did not continue from the tokens that the client has"};
-      return;
-    }
-    if (!has_prompt) history_.require_replay();
+    (choice == nullptr || choice->contains("delta") ? chunk : *choice).erase("prompt_token_ids");
   }
-  if (choice != nullptr) {
-    TokenIds token_ids;
-    if (!extract_token_ids(*choice, "token_ids", keeps_token_ids_, token_ids) ||
-        find_field(*choice, "finish_reason") != nullptr) {
-      history_.require_replay();
+  TokenIds token_ids;
+  const bool ends_tracking =
+      choice != nullptr && (!extract_token_ids(*choice, "token_ids", keeps_token_ids_, token_ids) ||
+                            find_field(*choice, "finish_reason") != nullptr);
+  const ReplayCursor::EventKind kind = cursor_.record_tokens({token_ids.data(), token_ids.size()});
+  if (kind != ReplayCursor::EventKind::kNew) {
+    if (kind == ReplayCursor::EventKind::kDiverged || ends_tracking) {
+      status_ = {State::kDiverged, kDivergedDetail};
     }
-    history_.record_tokens({token_ids.data(), token_ids.size()});
+    return false;
   }
+  if (ends_tracking) history_.require_replay();
   restore_creation_time(chunk);
   const std::optional<GenerationReport>& report = cursor_.get_expected_report();
   if (json::object* usage = report ? find_object(chunk, "usage") : nullptr) {
     correct_usage(*usage, report->resumed_token_count);
   }
+  return true;
 }
 
 bool StreamParser::record_choice_text(std::int64_t index, json::object& choice) {

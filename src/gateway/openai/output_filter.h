@@ -80,8 +80,12 @@ class StreamParser {
   /// It has the defaults until `record_report`.
   [[nodiscard]] const GenerationReport& get_report() const { return cursor_.get_report(); }
   [[nodiscard]] const StreamHistory& get_history() const { return history_; }
-  /// For `EngineRequest::create_decode_request`, before any attempt delivers more output.
+  /// These two are for `EngineRequest::create_decode_request`, before any attempt delivers more
+  /// output.
   [[nodiscard]] std::string_view get_replay_records() const { return cursor_.get_replay_records(); }
+  [[nodiscard]] std::span<const Token> get_resumed_tokens() const {
+    return cursor_.get_resumed_tokens();
+  }
   /// Whether another attempt has delivered output that this one does not know. `filter_events` then
   /// writes nothing, and gives `kDiverged`.
   [[nodiscard]] bool is_outdated() const { return cursor_.is_outdated(); }
@@ -110,8 +114,9 @@ class StreamParser {
   void filter_named_event(std::string_view data, std::string& output);
   /// Appends one event, whose data is the concatenation of `data` and `data_suffix`.
   void append_event(std::string& output, std::string_view data, std::string_view data_suffix = {});
-  /// Records the token ids of `chunk`, and edits it for the client.
-  void track_chunk(boost::json::object& chunk, std::vector<Token> prompt);
+  /// Records the token ids of `chunk`, and edits it for the client. Returns whether the client
+  /// lacks it.
+  [[nodiscard]] bool track_chunk(boost::json::object& chunk);
   struct TextChanges {
     /// Whether the chunk has anything that the client lacks.
     bool is_new = true;

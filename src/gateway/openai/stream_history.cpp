@@ -17,20 +17,19 @@ bool StreamHistory::is_resumable() const {
 }
 
 bool StreamHistory::can_resume() const {
-  return !requires_replay_ && original_report_.is_resumable && prompt_token_count_ > 0 &&
-         original_report_.prompt_token_count == prompt_token_count_ &&
+  return !requires_replay_ && original_report_.is_resumable && tracks_tokens_ &&
          count_output_tokens() < original_report_.max_tokens;
 }
 
 bool StreamHistory::can_repeat() const {
-  return !requires_replay_ && token_ids_.empty();
+  return !requires_replay_ && !tracks_tokens_;
 }
 
 std::optional<ResumePoint> StreamHistory::get_resume_point() const {
   KVHANDOFF_ASSERT(can_continue());
-  if (!has_output() || token_ids_.empty()) return std::nullopt;
+  if (!has_output() || !tracks_tokens_) return std::nullopt;
   GenerationReport expected = original_report_;
-  expected.prompt_token_count = token_ids_.size();
+  expected.prompt_token_count += count_output_tokens();
   expected.max_tokens -= count_output_tokens();
   expected.resumed_token_count = count_output_tokens();
   return ResumePoint{.token_ids = token_ids_, .expected_report = expected};
@@ -49,11 +48,27 @@ StreamCursor::StreamCursor(StreamHistory& history)
 bool StreamCursor::record_report(const GenerationReport& report) {
   report_ = report;
   if (!expected_report_) return true;
+  if (mode_ == Mode::kResumption && report.resumed_token_count == 0 && report.is_repeatable &&
+      !history_.token_ids_.empty()) {
+    // The engine has ignored the tokens, and generates them again.
+    mode_ = Mode::kRepetition;
+    expected_report_ = history_.original_report_;
+    unrepeated_token_count_ = history_.token_ids_.size();
+  }
+  if (mode_ == Mode::kResumption && expected_report_->prompt_digest.empty()) {
+    expected_report_->prompt_digest = report.prompt_digest;
+  }
   has_expected_report_ =
       mode_ == Mode::kResumption
           ? report == *expected_report_
-          : report.model_digest == expected_report_->model_digest && !report.has_side_effects;
+          : report.model_digest == expected_report_->model_digest && !report.has_side_effects &&
+                (!history_.tracks_tokens_ || report.max_tokens == expected_report_->max_tokens);
   return has_expected_report_;
+}
+
+std::span<const Token> StreamCursor::get_resumed_tokens() const {
+  return std::span(history_.token_ids_)
+      .first(mode_ == Mode::kResumption ? expected_report_->resumed_token_count : 0);
 }
 
 void StreamCursor::start_event() {
@@ -62,11 +77,20 @@ void StreamCursor::start_event() {
   history_.original_report_ = report_;
 }
 
-bool StreamCursor::record_prompt(std::vector<Token> token_ids) {
-  if (expected_report_) return token_ids == history_.token_ids_;
-  history_.prompt_token_count_ = token_ids.size();
-  history_.token_ids_ = std::move(token_ids);
-  return true;
+ReplayCursor::EventKind StreamCursor::record_tokens(std::span<const Token> token_ids) {
+  using enum ReplayCursor::EventKind;
+  std::vector<Token>& delivered_ids = history_.token_ids_;
+  if (unrepeated_token_count_ == 0) {
+    history_.tracks_tokens_ = true;
+    delivered_ids.insert(delivered_ids.end(), token_ids.begin(), token_ids.end());
+    return kNew;
+  }
+  // The text of an event with both old and new tokens could not be split.
+  if (token_ids.size() > unrepeated_token_count_) return kDiverged;
+  const auto expected_ids = std::span(delivered_ids).last(unrepeated_token_count_);
+  if (!std::ranges::equal(token_ids, expected_ids.first(token_ids.size()))) return kDiverged;
+  unrepeated_token_count_ -= token_ids.size();
+  return kReplayed;
 }
 
 std::optional<std::string_view> StreamCursor::record_text(std::int64_t choice_index,
@@ -146,6 +170,7 @@ void StreamCursor::list_memory(http::PrefetchList& list) const {
 
 bool StreamCursor::has_unrepeated_text(std::optional<std::int64_t> choice_index) const {
   if (mode_ == Mode::kReplay) return replay_.has_unreplayed_events(history_.replay_log_);
+  if (unrepeated_token_count_ > 0) return true;
   return is_repetition() && std::ranges::any_of(history_.fields_, [&](const auto& field) {
            if (choice_index && field.first.first != choice_index) return false;
            const auto offset = offsets_.find(field.first);

@@ -16,7 +16,7 @@ using Token = std::uint32_t;
 
 /// Describes the request that resumes a stream. Its view is valid until the history changes.
 struct ResumePoint {
-  /// The original prompt, and `expected_report.resumed_token_count` output tokens.
+  /// The `expected_report.resumed_token_count` output tokens.
   std::span<const Token> token_ids;
   GenerationReport expected_report;
 };
@@ -24,7 +24,8 @@ struct ResumePoint {
 /// Records what the client of a stream has received. Another attempt of the same model continues
 /// the stream in one of three ways, none of which assumes anything about the engine's state:
 ///
-/// - It *resumes* after the recorded tokens, if the engine reports that they are all of its state.
+/// - It *resumes* after the recorded tokens, if the engine reports that they and the prompt are all
+///   of its state.
 /// - It *replays* the recorded tokens as the output of the original request, if the engine confirms
 ///   that. Its events must begin with the recorded ones, apart from their identifiers.
 /// - It *repeats* the original request, and its output must begin with the recorded text. The whole
@@ -33,25 +34,16 @@ struct ResumePoint {
 /// It holds no state of any attempt. Each attempt writes to it through its own `StreamCursor`.
 class StreamHistory {
  public:
-  void record_tokens(std::span<const Token> token_ids) {
-    // Most of the ids are the prompt's, so doubling the capacity would waste as much again.
-    if (token_ids_.size() == token_ids_.capacity()) {
-      token_ids_.reserve(token_ids_.size() + token_ids_.size() / 8 + 64);
-    }
-    token_ids_.insert(token_ids_.end(), token_ids.begin(), token_ids.end());
-  }
   /// Records the `created` field of the first chunk.
   void set_creation_time(const boost::json::value& time) { creation_time_ = time; }
-  /// Starts to load the memory that `record_tokens` writes.
+  /// Starts to load the memory that `StreamCursor::record_tokens` writes.
   void prefetch_output() const { __builtin_prefetch(token_ids_.data() + token_ids_.size()); }
   /// Records output that only a replay can be checked against, or that ends the generation.
   void require_replay() { requires_replay_ = true; }
 
   [[nodiscard]] bool has_output() const { return output_count_ > 0; }
   /// 0 unless the stream tracks tokens.
-  [[nodiscard]] std::size_t count_output_tokens() const {
-    return token_ids_.size() - prompt_token_count_;
-  }
+  [[nodiscard]] std::size_t count_output_tokens() const { return token_ids_.size(); }
   [[nodiscard]] std::size_t count_token_bytes() const {
     return token_ids_.capacity() * sizeof(Token);
   }
@@ -60,7 +52,7 @@ class StreamHistory {
   [[nodiscard]] bool can_continue() const;
   /// Whether it could do so without generating the delivered output again.
   [[nodiscard]] bool is_resumable() const;
-  /// Returns nothing if the next attempt gets the original prompt. Requires `can_continue`.
+  /// Returns nothing if the next attempt gets no output tokens. Requires `can_continue`.
   [[nodiscard]] std::optional<ResumePoint> get_resume_point() const;
 
  private:
@@ -76,9 +68,9 @@ class StreamHistory {
   /// How often an attempt has delivered events.
   std::size_t output_count_ = 0;
   bool requires_replay_ = false;
-  /// The prompt and the output. A history has either `token_ids_` or `fields_`.
+  /// Whether the output is in `token_ids_`, and not in `fields_`.
+  bool tracks_tokens_ = false;
   std::vector<Token> token_ids_;
-  std::size_t prompt_token_count_ = 0;
   boost::container::flat_map<FieldId, std::string> fields_;
   boost::json::value creation_time_;
   ReplayLog replay_log_;
@@ -96,8 +88,8 @@ class StreamCursor {
   [[nodiscard]] bool record_report(const GenerationReport& report);
   /// Call it before each event with data. An empty history becomes that of this attempt.
   void start_event();
-  /// Returns false if a resumed attempt has a prompt other than that of its resume point.
-  [[nodiscard]] bool record_prompt(std::vector<Token> token_ids);
+  /// Takes the token ids of the next event of a stream that tracks tokens.
+  [[nodiscard]] ReplayCursor::EventKind record_tokens(std::span<const Token> token_ids);
   /// Takes the next part of a choice's field `key`, such as `content`. Returns the suffix of `text`
   /// that the client does not have yet, or nothing if `text` contradicts what the client has.
   [[nodiscard]] std::optional<std::string_view> record_text(std::int64_t choice_index,
@@ -124,6 +116,8 @@ class StreamCursor {
   /// Whether `record_text` has any effect.
   [[nodiscard]] bool needs_text() const { return is_repetition() || !history_.requires_replay_; }
   [[nodiscard]] std::string_view get_replay_records() const { return history_.replay_log_.records; }
+  /// The output tokens after which the attempt resumes the stream.
+  [[nodiscard]] std::span<const Token> get_resumed_tokens() const;
   [[nodiscard]] const GenerationReport& get_report() const { return report_; }
   /// Empty unless the attempt continues the stream. Only a resumed one must match more than
   /// `model_digest`, and none may run tools.
@@ -148,6 +142,8 @@ class StreamCursor {
   GenerationReport report_;
   std::optional<GenerationReport> expected_report_;
   bool has_expected_report_ = false;
+  /// How many of the history's token ids a repetition has yet to generate.
+  std::size_t unrepeated_token_count_ = 0;
   /// How many bytes of each field a repetition has generated.
   boost::container::flat_map<StreamHistory::FieldId, std::size_t> offsets_;
   /// The text of the current event that the client lacks.

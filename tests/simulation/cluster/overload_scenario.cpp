@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration kDisturbanceStart = 10s;
 constexpr Duration kRecoveryTime = 10s;
 constexpr Duration kMeasuredTime = 5s;
-/// A body has about 7 bytes for each token, and the first event repeats them.
+/// Sets the speed of the workers. A body has about 7 bytes for each token, so it takes half of
+/// this.
 constexpr std::size_t kBytesPerPromptToken = 15;
 constexpr std::size_t kBytesPerOutputToken = 250;
 

@@ -547,7 +547,7 @@ TEST_F(ResumableStream, MovesAfterItsDeadline) {
   world_.run_for(50ms);
   report_arrival(2);
   EXPECT_EQ(decode_calls_.size(), 2);
-  EXPECT_THAT(get_decode_call().body, HasSubstr(R"("prompt":[1,1,1])"));
+  EXPECT_THAT(get_decode_call().body, HasSubstr(R"("generated_token_ids":[1,1])"));
   EXPECT_TRUE(get_decode_call().is_open());
   EXPECT_FALSE(exchanges_[0]->is_complete());
 }

@@ -24,7 +24,8 @@ std::string format_report(const GenerationReport& report) {
                           {"model_digest", report.model_digest},
                           {"is_repeatable", report.is_repeatable},
                           {"is_resumable", report.is_resumable},
-                          {"resumed_token_count", report.resumed_token_count}});
+                          {"resumed_token_count", report.resumed_token_count},
+                          {"prompt_digest", report.prompt_digest}});
 }
 
 /// One request's history, and the parser of its current attempt.
@@ -42,7 +43,8 @@ class StreamParserTest : public testing::Test {
     parser_->record_report(format_report({.prompt_token_count = prompt_token_count,
                                           .max_tokens = 10,
                                           .model_digest = "model",
-                                          .is_resumable = true}));
+                                          .is_resumable = true,
+                                          .prompt_digest = "prompt"}));
   }
 
   ResumePoint start_next_attempt() {
@@ -109,8 +111,8 @@ TEST_F(StreamParserTest, ResumesAfterAllTokens) {
   ASSERT_EQ(parser_->filter_events(input, output).state, State::kOpen);
   EXPECT_TRUE(history_.can_continue());
   const ResumePoint point = start_next_attempt();
-  EXPECT_THAT(std::vector(point.token_ids.begin(), point.token_ids.end()),
-              ElementsAre(1, 2, 3, 4, 5, 6));
+  EXPECT_THAT(std::vector(point.token_ids.begin(), point.token_ids.end()), ElementsAre(3, 4, 5, 6));
+  EXPECT_EQ(point.expected_report.prompt_token_count, 6);
   EXPECT_EQ(point.expected_report.resumed_token_count, 4);
   EXPECT_EQ(point.expected_report.max_tokens, 6);
 }
@@ -136,7 +138,7 @@ TEST_F(StreamParserTest, PassesEventIdsAndTracksAFirstChunkWithRoleAndText) {
   std::string output;
   ASSERT_EQ(parser_->filter_events(input, output).state, State::kOpen);
   EXPECT_EQ(output, start + "}]}\n\n");
-  EXPECT_EQ(start_next_attempt().token_ids.size(), 2);
+  EXPECT_EQ(start_next_attempt().token_ids.size(), 1);
 }
 
 TEST_F(StreamParserTest, KeepsRequestedTokenIdsWithoutRepeatingThem) {
@@ -185,10 +187,56 @@ TEST_F(ResumedStreamParser, RejectsAnotherResumePoint) {
 }
 
 TEST_F(ResumedStreamParser, RejectsAnotherPrompt) {
+  report_.prompt_digest = "other";
   parser_->record_report(format_report(report_));
-  EXPECT_EQ(filter_choice(R"("text":"c","prompt_token_ids":[1,2],"token_ids":[9])"),
-            State::kEngineFailed);
+  EXPECT_EQ(filter_choice(R"("text":"c","token_ids":[9])"), State::kEngineFailed);
   EXPECT_EQ(output_, "");
+}
+
+/// The second engine ignores the resumed tokens, as one of an earlier release does.
+class RepeatedTokens : public ResumedStreamParser {
+ protected:
+  State record_report(bool is_repeatable = true, std::size_t max_tokens = 10) {
+    return parser_
+        ->record_report(format_report({.prompt_token_count = 1,
+                                       .max_tokens = max_tokens,
+                                       .model_digest = "model",
+                                       .is_repeatable = is_repeatable,
+                                       .is_resumable = true}))
+        .state;
+  }
+};
+
+TEST_F(RepeatedTokens, ReachTheClientOnce) {
+  record_report();
+  ASSERT_EQ(filter_choice(R"("text":"a","prompt_token_ids":[1],"token_ids":[2])"), State::kOpen);
+  EXPECT_TRUE(parser_->has_unrepeated_text());
+  ASSERT_EQ(filter_choice(R"("text":"b","token_ids":[3])"), State::kOpen);
+  ASSERT_EQ(filter_choice(R"("text":"c","token_ids":[4])"), State::kOpen);
+  EXPECT_EQ(output_, format_event(R"("text":"c")"));
+  const ResumePoint point = start_next_attempt();
+  EXPECT_THAT(std::vector(point.token_ids.begin(), point.token_ids.end()), ElementsAre(2, 3, 4));
+}
+
+TEST_F(RepeatedTokens, MustEqualTheDeliveredOnes) {
+  for (const char* choice :
+       {R"("text":"x","token_ids":[3])", R"("text":"abc","token_ids":[2,3,4])", R"("text":"ab")",
+        R"("text":"ab","token_ids":[2,3],"finish_reason":"stop")"}) {
+    start_next_attempt();
+    record_report();
+    EXPECT_EQ(filter_choice(choice), State::kDiverged) << choice;
+  }
+  start_next_attempt();
+  record_report();
+  std::string input = "data: [DONE]\n\n";
+  EXPECT_EQ(parser_->filter_events(input, output_).state, State::kDiverged);
+  EXPECT_EQ(output_, "");
+}
+
+TEST_F(RepeatedTokens, NeedARepeatableEngineWithTheSameLimit) {
+  EXPECT_EQ(record_report(/*is_repeatable=*/false), State::kEngineFailed);
+  start_next_attempt();
+  EXPECT_EQ(record_report(/*is_repeatable=*/true, /*max_tokens=*/9), State::kEngineFailed);
 }
 
 TEST_F(StreamParserTest, ResumedStreamKeepsItsCreationTimeAndCountsResumedTokensAsOutput) {

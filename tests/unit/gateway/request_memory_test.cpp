@@ -24,39 +24,38 @@ std::string join_body(const http::Request& request) {
   return body + request.body;
 }
 
-TEST(RequestMemory, ResumedStreamReplacesItsPromptWithOneSharedText) {
-  const std::vector<Token> token_ids(100'000, 12'345);
+TEST(RequestMemory, ResumedStreamSharesTheBodyOfItsClient) {
   for (const bool is_chat : {false, true}) {
-    auto client_request = create_shared_request(
+    const auto client_request = create_shared_request(
         is_chat ? kChatPath : kCompletionsPath,
         fmt::format(R"({{"stream":true,"{}":"{}","user":0.10,"kv_transfer_params":{{"a":1}}}})",
                     is_chat ? "messages" : "prompt", std::string(700'000, 'a')));
-    EngineRequest request(*client_request, "id", /*hashes_prefixes=*/false);
-    const std::weak_ptr<http::Request> client_body = std::exchange(client_request, nullptr);
-    request.set_resume_point({std::span(token_ids).subspan(1), {.resumed_token_count = 1}});
-    request.set_resume_point({token_ids, {.max_tokens = 5, .resumed_token_count = 2}});
-    EXPECT_TRUE(client_body.expired());
-    EXPECT_NEAR(request.count_bytes(), 600'000, 100);
+    const EngineRequest request(*client_request, "id", /*hashes_prefixes=*/false);
+    EXPECT_NEAR(request.count_bytes(), 700'000, 100);
 
     const http::Request prefill = request.create_prefill_request("a");
-    const http::Request decode = request.create_decode_request("b", true, "");
+    const http::Request decode =
+        request.create_decode_request("b", true, "", std::vector<Token>{7, 8});
     ASSERT_EQ(decode.body_prefix.size(), 2);
-    EXPECT_EQ(decode.body_prefix.back().owner, prefill.body_prefix.at(1).owner);
-    EXPECT_LT(decode.count_body_bytes(), 601'000);
+    EXPECT_EQ(decode.body_prefix.back().owner, client_request);
+    EXPECT_EQ(prefill.body_prefix.at(1).owner, client_request);
+    EXPECT_LT(decode.count_body_bytes(), 701'000);
     EXPECT_THAT(decode.body, testing::HasSubstr(R"("user":0.10)"));
-    json::object fields = json::parse(join_body(decode)).as_object();
-    json::object& parameters = fields.at(kTransferParameters).as_object();
-    EXPECT_TRUE((is_chat ? parameters.at("prompt_token_ids") : fields.at("prompt")) ==
-                json::array(token_ids.begin(), token_ids.end()));
-    parameters.erase("prompt_token_ids");
-    EXPECT_EQ(parameters, json::parse(R"({"kvhandoff":"b","generated_token_count":2})"));
-    EXPECT_EQ(fields.at("max_tokens"), 5);
-
-    request.release_resumed_prompt();
-    EXPECT_LT(request.count_bytes(), 100);
-    request.set_resume_point({token_ids, {.max_tokens = 5, .resumed_token_count = 2}});
-    EXPECT_TRUE(join_body(request.create_decode_request("b", true, "")) == join_body(decode));
+    json::object expected_fields = json::parse(client_request->body).as_object();
+    expected_fields["return_token_ids"] = true;
+    expected_fields[kTransferParameters] = json::parse(
+        R"({"kvhandoff":"b","generated_token_ids":[7,8],"omits_prompt_token_ids":true})");
+    EXPECT_TRUE(json::parse(join_body(decode)) == expected_fields);
   }
+}
+
+TEST(RequestMemory, OnlyAClientThatAsksForThePromptIdsGetsThemFromTheEngine) {
+  const EngineRequest request({"POST", kChatPath, {}, R"({"stream":true,"return_token_ids":true})"},
+                              "id", /*hashes_prefixes=*/false);
+  EXPECT_THAT(request.create_decode_request("b", true, "").body,
+              testing::HasSubstr(R"("omits_prompt_token_ids":false)"));
+  EXPECT_THAT(request.create_decode_request("b", true, "", std::vector<Token>{7}).body,
+              testing::HasSubstr(R"("omits_prompt_token_ids":true)"));
 }
 
 TEST(RequestMemory, ManyMembersAreSharedAsOneAndStayEditable) {
@@ -74,7 +73,8 @@ TEST(RequestMemory, ManyMembersAreSharedAsOneAndStayEditable) {
   EXPECT_EQ(json::parse(join_body(prefill)), json::parse(R"({"":0,"prompt":"a","max_tokens":1,
       "kv_transfer_params":{"do_remote_decode":true,"kvhandoff":"a"}})"));
   EXPECT_EQ(json::parse(join_body(decode)), json::parse(R"({"":0,"prompt":"a","stream":true,
-      "max_tokens":7,"return_token_ids":true,"kv_transfer_params":{"kvhandoff":"b"}})"));
+      "max_tokens":7,"return_token_ids":true,"kv_transfer_params":{"kvhandoff":"b",
+      "generated_token_ids":[],"omits_prompt_token_ids":true}})"));
   EXPECT_EQ(join_body(decode).find("client"), std::string::npos);
 }
 

@@ -20,25 +20,24 @@ class HedgedStream : public FailoverFixture {
   ScriptedInstance& get_other_instance() {
     return decoders_[&get_first_call().instance == &decoders_[0] ? 1 : 0];
   }
-  static void send_token(EngineCall& call, char text, const std::string& members = "") {
-    call.send_event(fmt::format(R"({{"choices":[{{"index":0,"text":"{}","token_ids":[{}]{}}}]}})",
-                                text, int{text}, members));
+  static void send_token(EngineCall& call, char text) {
+    call.send_event(fmt::format(R"({{"choices":[{{"index":0,"text":"{}","token_ids":[{}]}}]}})",
+                                text, int{text}));
   }
   /// Reports the arrival of `call`, which continues after `count` tokens.
-  static void report_arrival(EngineCall& call, std::size_t count, Duration service_time = {}) {
+  static void report_arrival(EngineCall& call, std::size_t count, Duration service_time = {},
+                             std::string_view prompt_digest = "prompt") {
     call.send_report(
         fmt::format(R"(arrived {{generation_report: '{{"prompt_token_count":{},"max_tokens":{},)"
                     R"("model_digest":"model","is_repeatable":false,"is_resumable":true,)"
-                    R"("resumed_token_count":{}}}' service_us: {}}})",
-                    1 + count, 100 - count, count, service_time / 1us));
+                    R"("resumed_token_count":{},"prompt_digest":"{}"}}' service_us: {}}})",
+                    1 + count, 100 - count, count, prompt_digest, service_time / 1us));
   }
   /// Lets `call` continue after `resumed_text` with `text`.
   static void start_output(EngineCall& call, const std::string& resumed_text, char text) {
     report_arrival(call, resumed_text.size());
     call.send_report("first_token {}");
-    std::vector<int> prompt{1};
-    prompt.insert(prompt.end(), resumed_text.begin(), resumed_text.end());
-    send_token(call, text, fmt::format(R"(,"prompt_token_ids":[{}])", fmt::join(prompt, ",")));
+    send_token(call, text);
   }
   std::string get_client_text() {
     constexpr std::string_view kKey = R"("text":")";
@@ -139,7 +138,9 @@ TEST_F(HedgedStream, HasOneEventForItsFirstOutput) {
 
 TEST_F(HedgedStream, OutlastsASecondAttemptWithAnotherPrompt) {
   get_first_call().instance.answers_polls = false;
-  start_output(wait_for_second_attempt(), "z", 'x');
+  EngineCall& second = wait_for_second_attempt();
+  report_arrival(second, 1, {}, "another prompt");
+  EXPECT_FALSE(second.is_open());
   send_token(get_first_call(), 'b');
   EXPECT_EQ(get_client_text(), "ab");
   EXPECT_FALSE(exchanges_[0]->is_complete());

@@ -98,6 +98,8 @@ TEST(CompletionRequest, ErrorsNameTheField) {
       {R"({"prompt":"a","kv_transfer_params":1})", "kv_transfer_params must be an object"},
       {R"({"prompt":"a","kv_transfer_params":{"generated_token_count":2}})",
        "generated_token_count must be an integer from 0 to 1"},
+      {R"({"prompt":"a","max_tokens":2,"kv_transfer_params":{"generated_token_ids":[1,2]}})",
+       "generated_token_ids must be an array of at most 1 token ids"},
       {R"({"prompt":"a","kv_transfer_params":{"generated_token_count":1}})", "prompt must contain"},
       {R"({"messages":"hi"})", "messages must be an array"},
       {R"({"messages":[]})", "messages must contain"},

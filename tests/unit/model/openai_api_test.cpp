@@ -79,6 +79,22 @@ TEST_F(OpenAiApi, ContinuesAChatAfterItsResumedTokensAndLastEventId) {
             (json::object{{"content", get_expected_text(chat_prompt, 2, 3)}}));
 }
 
+TEST_F(OpenAiApi, ContinuesTheOriginalChatAfterItsGeneratedTokens) {
+  const Decoder decoder = compute_reference(options.model, chat_prompt);
+  chat_body["max_tokens"] = 2;
+  chat_body["return_token_ids"] = true;
+  chat_body["kv_transfer_params"] = {{"generated_token_ids", json::array(1, decoder.get_token(0))},
+                                     {"omits_prompt_token_ids", true}};
+  const std::vector<std::string> events = get_field_values(run_decode(chat_body).body, "data: ");
+  const json::object chunk = json::parse(events.at(0)).as_object();
+  EXPECT_FALSE(chunk.contains("prompt_token_ids"));
+  EXPECT_EQ(chunk.at("choices").at(0),
+            (json::object{{"index", 0},
+                          {"delta", {{"content", get_expected_text(chat_prompt, 1, 2)}}},
+                          {"finish_reason", "length"},
+                          {"token_ids", json::array(1, decoder.get_token(1))}}));
+}
+
 TEST_F(OpenAiApi, ResumesAfterLastEventId) {
   const auto resume_after = [this](const std::string& id) {
     return run_decode(

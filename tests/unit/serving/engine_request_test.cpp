@@ -177,15 +177,15 @@ TEST_F(EngineRequests, BodiesOfOpenRequestsAreLimitedBeforeParsing) {
 }
 
 TEST_F(EngineRequests, TokenIdsOfAStreamCountAgainstTheLimitAndAMoveAddsNothing) {
-  // Its body has 3,000 bytes, and its ids 6,000.
-  const Client& client = start_request(1500, 100);
+  // Its body has 3,000 bytes. The ids of 300 output tokens take between 1,200 and 2,400.
+  const Client& client = start_request(1500, 400);
   ASSERT_TRUE(simulation_->run_until([&] { return client.has_output(); }, 5s));
-  const std::string malformed_body(2000, '[');
-  EXPECT_EQ(post_completion(malformed_body).status, 503);
+  EXPECT_EQ(post_completion(std::string(6500, '[')).status, 400);
   start_fault({.kind = FaultKind::kKill, .target = "decode/0", .duration = 1s});
   ASSERT_TRUE(simulation_->run_until([&] { return client.get_next_token_index() > 10; }, 10s));
-  // The gateway has freed both the client's prompt and that of the resumed request.
-  EXPECT_EQ(post_completion(malformed_body).status, 400);
+  EXPECT_EQ(post_completion(std::string(6500, '[')).status, 400);
+  ASSERT_TRUE(simulation_->run_until([&] { return client.get_next_token_index() > 300; }, 30s));
+  EXPECT_EQ(post_completion(std::string(6500, '[')).status, 503);
   expect_completion(client);
 }
 

@@ -87,7 +87,9 @@ class DecodeWorker final : public serving::Role, private PrefillScheduler::Execu
         scheduler_(runtime, model_, /*rank_count=*/1, agent_, prefix_cache_, *this),
         stepper_(runtime, *devices_.device, model_.get_decode_step_time(),
                  [this] { return write_tokens(); }),
-        load_timer_(runtime, kLoadReportInterval, [this] { report_loads(); }),
+        // The loader updates the progress in the same wake-up, and has to run first.
+        load_timer_(runtime, kLoadReportInterval,
+                    [this] { runtime_.post(lifetime_.guard([this] { report_loads(); })); }),
         probe_(runtime, *devices_.device, model_, stepper_, agent_, options_.samples_speed) {
     if (source_)
       history_sender_.emplace(runtime, *source_, /*has_prefill_offers=*/false, pool,

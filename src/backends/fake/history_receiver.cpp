@@ -23,7 +23,9 @@ HistoryReceiver::HistoryReceiver(Runtime& runtime, BlockPool& pool, const Engine
                         .silence_timeout = options.silence_timeout,
                         .receive_runtimes = {},
                         .on_event = options.on_event}),
-      progress_timer_(runtime, kLoadReportInterval, [this] { report_progress(); }),
+      // The loader updates the progress in the same wake-up, and has to run first.
+      progress_timer_(runtime, kLoadReportInterval,
+                      [this] { runtime_.post(lifetime_.guard([this] { report_progress(); })); }),
       copy_engine_(runtime) {}
 
 void HistoryReceiver::start_load(agent::RequestId request_id, const StatePart& part,

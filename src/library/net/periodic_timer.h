@@ -7,6 +7,11 @@
 
 namespace kvhandoff::net {
 
+/// The time from `now` until the next multiple of `interval` on the machine's clock.
+[[nodiscard]] inline Duration get_time_until_tick(TimePoint now, Duration interval) {
+  return interval - now.time_since_epoch() % interval;
+}
+
 /// Runs a task at an interval while started. The task may stop or destroy the timer.
 ///
 /// It fires at multiples of the interval on the machine's clock. So the processes of one machine
@@ -37,7 +42,7 @@ class PeriodicTimer {
  private:
   void schedule_task() {
     const TimePoint now = runtime_.get_time();
-    const Duration wait = interval_ - now.time_since_epoch() % interval_;
+    const Duration wait = get_time_until_tick(now, interval_);
     timer_->start(wait, [this, due_time = now + wait] {
       delay_ = runtime_.get_time() - due_time;
       schedule_task();

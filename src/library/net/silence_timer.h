@@ -1,11 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "kvhandoff/runtime.h"
 #include "library/net/observed_clock.h"
+#include "library/net/periodic_timer.h"
 
 namespace kvhandoff::net {
 
@@ -31,7 +34,8 @@ class SilenceClock {
 };
 
 /// A `SilenceClock` with a timer of its own. While started, it passes the silence to `on_check` at
-/// every `check_interval`. `on_check` may stop or destroy the timer.
+/// every `check_interval`. `on_check` may stop or destroy the timer. The checks are aligned as the
+/// runs of a `PeriodicTimer` are, so all of them share a wake-up. See journal/engine-turn-cost.md.
 class SilenceTimer {
  public:
   using CheckHandler = std::function<void(Duration silence)>;
@@ -51,8 +55,12 @@ class SilenceTimer {
   void start() {
     if (std::exchange(is_started_, true)) return;
     record_input();
-    schedule_check();
+    schedule_check(runtime_.get_time());
   }
+
+  /// Adds a check at the moment when the silence reaches each of `timeouts`. If the last input
+  /// followed a check, as a pong does, the owner would otherwise notice it a whole interval late.
+  void set_timeouts(std::vector<Duration> timeouts) { timeouts_ = std::move(timeouts); }
 
   void stop() {
     if (std::exchange(is_started_, false)) timer_->cancel();
@@ -68,17 +76,25 @@ class SilenceTimer {
   [[nodiscard]] Duration get_delay() const { return delay_; }
 
  private:
-  void schedule_check() {
-    timer_->start(check_interval_, [this, due_time = runtime_.get_time() + check_interval_] {
-      delay_ = runtime_.get_time() - due_time;
-      schedule_check();
+  void schedule_check(TimePoint now) {
+    const Duration silence = clock_.get_silence(now);
+    Duration delay = get_time_until_tick(now, check_interval_);
+    for (const Duration timeout : timeouts_) {
+      if (timeout > silence) delay = std::min(delay, timeout - silence);
+    }
+    timer_->start(delay, [this, due_time = now + delay] {
+      const TimePoint check_time = runtime_.get_time();
+      delay_ = check_time - due_time;
+      const Duration measured_silence = clock_.measure_silence(check_time);
+      schedule_check(check_time);
       const CheckHandler on_check = on_check_;
-      on_check(clock_.measure_silence(runtime_.get_time()));
+      on_check(measured_silence);
     });
   }
 
   Runtime& runtime_;
   Duration check_interval_;
+  std::vector<Duration> timeouts_;
   CheckHandler on_check_;
   SilenceClock clock_;
   std::unique_ptr<Timer> timer_;

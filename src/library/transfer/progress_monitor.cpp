@@ -11,7 +11,9 @@ ProgressMonitor::ProgressMonitor(Runtime& runtime, Duration timeout,
       on_change_(std::move(on_change)),
       // Loads outlast a pause below their silence timeout, so it must count towards their stall.
       timer_(runtime, timeouts::kProgressCheckInterval,
-             std::bind_front(&ProgressMonitor::check_progress, this), defaults::kSilenceTimeout) {}
+             std::bind_front(&ProgressMonitor::check_progress, this), defaults::kSilenceTimeout) {
+  timer_.set_timeouts({timeout});
+}
 
 void ProgressMonitor::add_work() {
   if (++work_count_ == 1) restart_timeout();
@@ -24,6 +26,7 @@ void ProgressMonitor::remove_work() {
 
 void ProgressMonitor::set_timeout(Duration timeout) {
   timeout_ = timeout;
+  timer_.set_timeouts({timeout});
   restart_timeout();
 }
 

@@ -62,7 +62,10 @@ ReceiveConnection::ReceiveConnection(Runtime& runtime, const Address& address,
       monitor_(options.silence_timeout),
       silence_timer_(runtime, timeouts::kReadCheckInterval,
                      [this](Duration /*silence*/) { check_progress(); }),
-      idle_timer_(runtime.create_timer()) {}
+      idle_timer_(runtime.create_timer()) {
+  const Duration timeout = options.silence_timeout;
+  silence_timer_.set_timeouts({timeout / 3, timeout / 2, timeout});
+}
 
 void ReceiveConnection::start_read(ReadId read_id, ReadRequest request) {
   KVHANDOFF_ASSERT(read_id > last_read_id_);

@@ -60,8 +60,10 @@ LinkMonitor::Assessment LinkMonitor::assess(TimePoint now, Duration input_silenc
   }
 
   // Only a pong tells whether the engine makes progress, so other input does not replace it.
-  link.needs_ping = now - last_ping_time_ >= timeouts::kPingInterval &&
-                    (awaits_engine || input_silence >= timeouts::kPingInterval);
+  // The margin keeps a check that ran late from postponing the next ping by a whole check.
+  link.needs_ping =
+      now - last_ping_time_ > timeouts::kPingInterval - timeouts::kReadCheckInterval / 2 &&
+      (awaits_engine || input_silence >= timeouts::kPingInterval);
   if (link.needs_ping) last_ping_time_ = now;
 
   measure_rate(link);

@@ -22,12 +22,12 @@ constexpr model::ModelOptions kModel{.kv_bytes_per_token = 64,
                                      .prefill_us_per_token = 110,
                                      .decode_step_us = model::kFullSizeDecodeStepUs};
 constexpr double kMeanTokenCount = 2400;
-constexpr Duration kFaultTime = 3s;
 
 struct RunOptions {
   std::size_t episode_count = 0;
   std::uint64_t seed = 1;
-  /// From the start of one fault to the next. Faults overlap if it is below `kFaultTime`.
+  int fault_duration_ms = 3000;
+  /// From the start of one fault to the next. Faults overlap if it is below their duration.
   int fault_interval_ms = 12'000;
 };
 
@@ -58,8 +58,14 @@ struct Request {
 
 struct Episode {
   TimePoint start_time;
+  TimePoint end_time;
   std::vector<std::string> pods;
 };
+
+bool is_affected(const Handoff& handoff, const Episode& episode) {
+  return handoff.start_time < episode.end_time && handoff.end_time > episode.start_time &&
+         std::ranges::count(episode.pods, handoff.pod) > 0;
+}
 
 double get_p99_ms(std::vector<Duration> times) {
   if (times.empty()) return 0;
@@ -71,6 +77,8 @@ void print_result(std::string_view name, const std::unordered_map<std::string, R
                   const std::vector<Episode>& episodes, const std::string& violation) {
   std::vector<Duration> added_times;
   std::vector<Duration> bystander_times;
+  // The misses whose rescue had started on a healthy pod, which then had a fault too.
+  std::size_t second_fault_count = 0;
   std::size_t error_count = 0;
   std::size_t other_fallback_count = 0;
   for (const auto& entry : requests) {
@@ -83,18 +91,21 @@ void print_result(std::string_view name, const std::unordered_map<std::string, R
     }
     const TimePoint first_token_time = request.client->get_first_token_time();
     const auto episode = std::ranges::find_if(episodes, [&](const Episode& candidate) {
-      return std::ranges::any_of(request.handoffs, [&](const Handoff& handoff) {
-        return handoff.start_time < candidate.start_time + kFaultTime &&
-               handoff.end_time > candidate.start_time &&
-               std::ranges::count(candidate.pods, handoff.pod) > 0;
-      });
+      return std::ranges::any_of(
+          request.handoffs, [&](const Handoff& handoff) { return is_affected(handoff, candidate); });
     });
     if (episode != episodes.end()) {
       added_times.push_back(first_token_time - std::max(episode->start_time, request.arrival_time) -
                             request.prefill_time);
       if (added_times.back() > 500ms) {
-        fmt::print(stderr, "{}, request {}: added {} ms, prefill {} ms, fault at {} ms:{}\n", name,
-                   entry.first, added_times.back() / 1ms, request.prefill_time / 1ms,
+        const bool has_second_fault = std::any_of(episode + 1, episodes.end(), [&](auto& later) {
+          return std::ranges::any_of(request.handoffs, [&](const Handoff& handoff) {
+            return handoff.start_time < later.start_time && is_affected(handoff, later);
+          });
+        });
+        second_fault_count += has_second_fault ? 1 : 0;
+        fmt::print(stderr, "{}, request {}: {}added {} ms, prefill {} ms, fault at {} ms:{}\n", name,
+                   entry.first, has_second_fault ? "second fault, " : "", added_times.back() / 1ms, request.prefill_time / 1ms,
                    (episode->start_time - request.arrival_time) / 1ms, request.history);
       }
       continue;
@@ -106,7 +117,7 @@ void print_result(std::string_view name, const std::unordered_map<std::string, R
     }
     if (episodes.empty() || std::ranges::any_of(episodes, [&](const Episode& candidate) {
           return request.arrival_time >= candidate.start_time &&
-                 request.arrival_time < candidate.start_time + kFaultTime;
+                 request.arrival_time < candidate.end_time;
         })) {
       bystander_times.push_back(first_token_time - request.arrival_time);
     }
@@ -117,16 +128,17 @@ void print_result(std::string_view name, const std::unordered_map<std::string, R
                std::ranges::count_if(added_times, [&](Duration time) { return time <= budget; })) /
            static_cast<double>(std::max<std::size_t>(added_times.size(), 1));
   };
-  fmt::print("| {} | {} | {} | {:.1f}% | {:.1f}% | {:.0f} | {:.0f} | {} | {} | {}\n", name,
-             requests.size(), added_times.size(), get_share(500ms), get_share(1s),
+  fmt::print("| {} | {} | {} | {:.1f}% | {} | {:.1f}% | {:.0f} | {:.0f} | {} | {} | {}\n", name,
+             requests.size(), added_times.size(), get_share(500ms), second_fault_count, get_share(1s),
              get_p99_ms(added_times), get_p99_ms(bystander_times), error_count,
              other_fallback_count, violation);
 }
 
 Episode start_episode(Simulation& simulation, const FaultCase& fault_case,
-                      std::size_t episode_index) {
+                      std::size_t episode_index, Duration duration) {
   const Topology& topology = simulation.get_fleet().get_topology();
-  Episode episode{simulation.get_world().get_time(), {}};
+  const TimePoint now = simulation.get_world().get_time();
+  Episode episode{now, now + duration, {}};
   const std::size_t total_count =
       topology.pod_count / (fault_case.fault.target == "host/" ? topology.pods_per_host : 1);
   const auto target_count = static_cast<std::size_t>(
@@ -138,7 +150,7 @@ Episode start_episode(Simulation& simulation, const FaultCase& fault_case,
       episode.pods.push_back(member->domain.pod);
     }
     fault.target += fault_case.target_suffix;
-    fault.duration = kFaultTime;
+    fault.duration = duration;
     simulation.start_fault(fault);
   }
   return episode;
@@ -175,6 +187,7 @@ void run_case(const FaultCase& fault_case, const Topology& topology, const RunOp
   const auto rank_count = static_cast<double>(topology.pod_count * topology.ranks_per_pod);
   std::exponential_distribution<double> gaps_us(0.8 * rank_count /
                                                 (kMeanTokenCount * kModel.prefill_us_per_token));
+  const Duration fault_duration = std::chrono::milliseconds(options.fault_duration_ms);
   std::vector<Episode> episodes;
   TimePoint fault_time = world.get_time() + 4s;
   TimePoint end_time = TimePoint::max();
@@ -191,10 +204,10 @@ void run_case(const FaultCase& fault_case, const Topology& topology, const RunOp
                              kModel.get_prefill_time(kModel.get_layout(token_count).total_bytes)});
     if (world.get_time() < fault_time || episode_index == options.episode_count) continue;
     if (!fault_case.fault.target.empty()) {
-      episodes.push_back(start_episode(simulation, fault_case, episode_index));
+      episodes.push_back(start_episode(simulation, fault_case, episode_index, fault_duration));
     }
     fault_time += std::chrono::milliseconds(options.fault_interval_ms);
-    if (++episode_index == options.episode_count) end_time = world.get_time() + kFaultTime;
+    if (++episode_index == options.episode_count) end_time = world.get_time() + fault_duration;
   }
   simulation.run_for(12s);
   print_result(fault_case.name, requests, episodes, simulation.get_violation());
@@ -234,6 +247,7 @@ int run_cases(int argument_count, char** arguments) {
   app.add_option("fault_count", options.episode_count)->required()->check(CLI::PositiveNumber);
   app.add_option("case_index", case_indices, "The rows to run, or all");
   app.add_option("--seed", options.seed);
+  app.add_option("--fault-duration-ms", options.fault_duration_ms);
   app.add_option("--fault-interval-ms", options.fault_interval_ms);
   app.add_option("--prefill-step-tokens", model.prefill_step_tokens, "0 gives steps of 5 ms");
   CLI11_PARSE(app, argument_count, arguments);
@@ -247,8 +261,8 @@ int run_cases(int argument_count, char** arguments) {
                           .worker_pool_blocks = 16384,
                           .api_protocol = agent::ApiProtocol::kMultiplexed};
   fmt::print(
-      "| Fault | Requests | Affected | Within 500 ms | Within 1 s | Added p99, ms | Bystanders' "
-      "TTFT p99, ms | Errors | Other fallbacks |\n|---|---|---|---|---|---|---|---|---|\n");
+      "| Fault | Requests | Affected | Within 500 ms | Misses after a second fault | Within 1 s | Added p99, ms | Bystanders' "
+      "TTFT p99, ms | Errors | Other fallbacks |\n|---|---|---|---|---|---|---|---|---|---|\n");
   const std::vector<FaultCase> cases = create_cases();
   for (std::size_t case_index = 0; case_index < cases.size(); ++case_index) {
     if (case_indices.empty() || std::ranges::count(case_indices, case_index) > 0) {

@@ -88,6 +88,7 @@ void HandoffProgress::record_load(TimePoint now, const proto::Report::Loading& r
   const TimePoint time = now - from_microseconds(report.age_us());
   // A connection can be silent from before this load, which has not lost that time.
   link_silence_ = std::min(from_microseconds(report.silence_us()), time - start_time_);
+  if (link_silence_ <= 2 * timeouts::kPingInterval) device_delay_before_silence_ = device_delay_;
   if (std::exchange(received_share_, report.received_share()) < report.received_share())
     progress_time_ = time;
   if (report.remaining_us() == 0 && !is_computed_) {
@@ -105,6 +106,8 @@ void HandoffProgress::record_load(TimePoint now, const proto::Report::Loading& r
   const Duration delay = time - std::max(next_byte_time, load_start_) - delivery_time;
   max_link_delay_ = std::max(max_link_delay_, delay);
   link_delay_ = std::max(delay - allowance, Duration{});
+  // A silent link has a rate of 0, which does not predict when the silence ends.
+  if (link_silence_ > timeouts::kPingInterval) return;
   is_link_slow_ = backlog_share > 0 && link_delay_ - link_silence_ >= kPersistentLinkDelay &&
                   std::max(time - backlog_start_, Duration{}) >= projection_delay_;
   // The loader's figure covers a few packets. If it varies, a rescue comes late.
@@ -118,22 +121,18 @@ void HandoffProgress::record_load(TimePoint now, const proto::Report::Loading& r
 policy::HandoffForecast HandoffProgress::get_forecast(TimePoint now, Duration silence,
                                                       Duration step_delay) const {
   if (is_computed_) silence = step_delay = {};
-  // A healthy data connection is silent between its pings.
-  const Duration link_silence = link_silence_ - timeouts::kPingInterval;
-  // The rate of a link says nothing during a pause of the whole instance. Nor does it during a
-  // short delay of the link, if the device has lost more time.
-  const bool has_link_rate =
-      silence < timeouts::kPollInterval &&
-      std::max(link_delay_, link_silence) >= std::min(device_delay_, kPersistentLinkDelay);
-  const TimePoint link_end = has_link_rate ? link_end_ : std::max(now, compute_end_);
+  // A healthy data connection is silent between its pings. A pause of the prefill instance causes
+  // both a silence and a delay of its device, and counts once.
+  const Duration link_silence = link_silence_ - timeouts::kPingInterval -
+                                std::max(device_delay_ - device_delay_before_silence_, Duration{});
   silence = std::max(silence, link_silence);
   const bool is_silent = has_arrived_ && silence > timeouts::kPollInterval;
-  const Duration future_delay = is_link_slow_ ? link_end - std::max(now, compute_end_) : Duration{};
+  const Duration future_delay = is_link_slow_ ? link_end_ - std::max(now, compute_end_) : Duration{};
   // An engine takes in no request during a step, so its agent cannot report that request's loss.
   const Duration lost_time =
       get_lost_time() + std::max({future_delay, step_delay - device_delay_,
                                   is_silent ? silence - link_delay_ : Duration{}, Duration{}});
-  return {lost_time, std::max({now, compute_end_, link_end}) - now +
+  return {lost_time, std::max({now, compute_end_, link_end_}) - now +
                          (is_silent ? kSilenceFactor * lost_time : step_delay)};
 }
 

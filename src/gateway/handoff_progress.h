@@ -85,6 +85,8 @@ class HandoffProgress {
   /// When `received_share_` last grew.
   TimePoint progress_time_;
   Duration link_silence_{};
+  /// `device_delay_` at the last report in which the data connection had answered its pings.
+  Duration device_delay_before_silence_{};
   /// The time that the link will still lose counts as lost.
   bool is_link_slow_ = false;
   /// When the link will have carried the state, as far as it is the limit.

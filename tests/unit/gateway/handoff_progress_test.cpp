@@ -88,7 +88,32 @@ TEST_F(LinkForecast, DoesNotProjectAShortSilenceOfTheLinkBecauseOfADelayOfTheDev
   progress_.record_prefill_report(kStart + 1100ms, report);
   report_load(1100ms, 0.8, {});
   EXPECT_LT(report_load(1200ms, 0.8, 1h, 110ms).remaining_time, 1s);
-  EXPECT_GT(report_load(1300ms, 0.8, 1h, 210ms).remaining_time, 1min);
+}
+
+TEST_F(LinkForecast, SilenceDelaysTheEndByAMultipleOfTheLostTime) {
+  report_load(800ms, 0.8, {});
+  for (const Duration silence : {75ms, 175ms, 275ms}) {
+    const policy::HandoffForecast forecast = report_load(800ms + silence, 0.8, 1h, silence);
+    EXPECT_NEAR(forecast.lost_time / 1.0ms, silence / 1.0ms, 1);
+    EXPECT_LE(forecast.remaining_time, 200ms + 2 * silence);
+  }
+}
+
+TEST_F(LinkForecast, SilenceWithinALongStepDoesNotDiscardTheProgress) {
+  report_load(800ms, 0.6, {});
+  EXPECT_LT(report_load(880ms, 0.6, 1h, 80ms).remaining_time, 1s);
+}
+
+TEST_F(LinkForecast, PauseOfTheInstanceCountsOnceForItsDeviceAndItsLink) {
+  report_load(500ms, 0.5, {});
+  report_load(690ms, 0.5, {}, 190ms);
+  proto::Report report;
+  report.mutable_computing()->set_lost_us(170'000);
+  report.mutable_computing()->set_remaining_us(500'000);
+  progress_.record_prefill_report(kStart + 700ms, report);
+  EXPECT_EQ(progress_.get_forecast(kStart + 700ms).lost_time, 170ms);
+  report_load(750ms, 0.5, {});
+  EXPECT_EQ(report_load(940ms, 0.5, {}, 190ms).lost_time, 310ms);
 }
 
 TEST_F(LinkForecast, RestartIsSoonerThanALinkThatHasBeenSilentFromTheStart) {

@@ -13,9 +13,11 @@ using net::to_microseconds;
 
 /// Each rescue adds this to the handoff number, which keeps it apart from those of dispatches.
 constexpr std::uint32_t kRescueNumberOffset = 10'000;
-/// How often a prefill that has not failed is placed again, both before and after its assignment,
-/// and how many rescues follow failures.
+/// How often a prefill that has not failed is placed again before its assignment and after it, and
+/// how many rescues follow failures. After a large loss, all gateways rescue at once and compete for
+/// the same idle instances. See journal/fault-goodput-misses.md.
 constexpr std::uint32_t kMaxReplacementCount = 2;
+constexpr std::uint32_t kMaxMoveCount = 4;
 constexpr std::uint32_t kMaxRescueCount = 2;
 /// A prefill that has not failed is replaced only by a plan that is this much sooner.
 constexpr Duration kMinGain = 2 * timeouts::kMaxQueueDrift;
@@ -167,6 +169,9 @@ void Handoff::handle_prefill_report(const proto::Report* report) {
     handle_prefill_start(report->planned().is_loading());
   } else if (report->history_ended().has_cause()) {
     handle_history_failure();
+  } else if (report->has_history_ended() && request_.placement.demand.is_urgent) {
+    // The engine may have queued steps of other prompts during the load.
+    try_leave_prefill(SkipReason::kPrefillRefused);
   } else if (!report->has_arrived()) {
     cancel_slow_history();
     rescue_if_slow();
@@ -201,7 +206,8 @@ bool Handoff::try_leave_prefill(SkipReason reason, bool is_silent) {
   others.demand.is_urgent |= is_slow || is_silent || is_assigned_;
   others.excluded_prefill_ids.push_back(best.instance_id);
   if (is_slow) others.excluded_hosts.push_back(prefill_->domain.host);
-  const bool can_replace = (is_assigned_ ? move_count_ : replacement_count_) < kMaxReplacementCount;
+  const bool can_replace = 
+      is_assigned_ ? move_count_ < kMaxMoveCount : replacement_count_ < kMaxReplacementCount;
   std::optional<policy::Choice> other = can_replace ? others.select_prefill() : std::nullopt;
   // Until its plan, the instance can expect to load what any other one would.
   const bool awaits_plan = prefill_->history.awaits_plan() && !is_silent;
@@ -209,16 +215,17 @@ bool Handoff::try_leave_prefill(SkipReason reason, bool is_silent) {
     best.service_time = std::min(best.service_time, other->service_time);
     best.wait += prefill_->eviction_time;
   }
-  // A rescue counts only its own time, and may use the reserve of its decode instance.
-  const bool is_rescue = rescue_count_ > 0;
+  // An urgent request counts only its own time. A rescue may also use the reserve of its decode
+  // instance.
+  const bool is_urgent = request_.placement.demand.is_urgent || is_silent;
   if (other && other->get_total_time() + other->eviction_time +
-                       (is_rescue || is_silent ? Duration{} : other->service_time / 2) >=
+                       (is_urgent ? Duration{} : other->service_time / 2) >=
                    best.get_total_time()) {
     other.reset();
   }
   const bool is_local =
       local_choice_ && !awaits_plan &&
-      (is_rescue || (decode_arrival_.cached_tokens() > prefill_->arrival.cached_tokens() &&
+      (rescue_count_ > 0 || (decode_arrival_.cached_tokens() > prefill_->arrival.cached_tokens() &&
                      has_history(*local_choice_))) &&
       !others.select_route({get_local_choice(), other.value_or(best)}, /*has_request=*/true)
            .prefill;

@@ -316,9 +316,13 @@ Duration InstanceSelector::compute_cost(TimePoint now, const Demand& demand,
     const bool is_cold = std::max(choice.cached_share, choice.history_share) < 0.5;
     const double turn_share =
         is_cold ? std::clamp(instance.load.cached_turn_share, 0.0, kMaxTurnShare) : 0;
-    const double weight =
-        turn_share / (1 - turn_share) + kComputePressureWeight * instance.load.cache_pressure;
-    return estimate_time(weight, choice.service_time) + choice.wait + 2 * choice.service_time +
+    // Nothing overtakes an urgent prompt, but it shares the device with the prompts that it has
+    // overtaken, because their loads need a chunk at intervals.
+    const Duration shared_time =
+        demand.is_urgent ? std::min(overtaken_time, choice.service_time / 3)
+                         : estimate_time(turn_share / (1 - turn_share), choice.service_time);
+    const double weight = kComputePressureWeight * instance.load.cache_pressure;
+    return estimate_time(weight, choice.service_time) + shared_time + choice.wait + 2 * choice.service_time +
            choice.load_time + overtaken_time / 8 + choice.eviction_time -
            (is_unused ? LoadCost::kMaxDelay : Duration{});
   }

@@ -255,6 +255,22 @@ TEST_F(HistoryPlan, SecondAttemptLoadsTheHistoryAndIsAssignedAtOnce) {
   EXPECT_NE(get_prefill_call().plans.at(0).history().key(), first_key);
 }
 
+TEST_F(HistoryPlan, SecondAttemptLeavesAQueueThatHasFormedDuringItsLoad) {
+  run_first_turn(/*prefill_count=*/3);
+  start_later_turn();
+  report_arrival(get_prefill_call(), 4096);
+  report_arrival(get_decode_call(), 4200);
+  get_prefill_call().send_report(kPlanned);
+  prefill_holder_->stop_agent();
+  EngineCall& second_call = get_prefill_call();
+  report_arrival(second_call, 0);
+  second_call.send_report(kPlanned);
+  ASSERT_TRUE(second_call.is_open());
+  second_call.send_report("history_ended {wait_us: 450000 service_us: 308000}");
+  EXPECT_FALSE(second_call.is_open());
+  EXPECT_EQ(describe_assignment(), "handoff after prefill_refused");
+}
+
 TEST_F(HistoryPlan, FailedLoadEndsInTheSuffixOnTheDecodeInstance) {
   start_load_on_cold_instance();
   get_prefill_call().send_report(kPlanned);

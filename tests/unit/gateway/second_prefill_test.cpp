@@ -21,10 +21,10 @@ class SecondPrefill : public ScriptedFleet {
   }
 };
 
-TEST_F(SecondPrefill, LeavesAQueueAtMostTwiceAndStillOutlastsAFailure) {
-  start_second_attempt(6);
-  for (int index = 0; index < 3; ++index) report_arrival(get_prefill_call(), 300ms);
-  EXPECT_EQ(prefill_calls_.size(), 4);
+TEST_F(SecondPrefill, LeavesAQueueAtMostFourTimesAndStillOutlastsAFailure) {
+  start_second_attempt(8);
+  for (int index = 0; index < 5; ++index) report_arrival(get_prefill_call(), 300ms);
+  EXPECT_EQ(prefill_calls_.size(), 6);
   EXPECT_EQ(describe_assignment(), "handoff after prefill_refused");
   fail_load(FallbackReason::kSilent);
   EXPECT_EQ(describe_assignment(), "handoff after silent");
@@ -70,6 +70,17 @@ TEST_F(FirstPrefill, LeavesASilentInstanceAfterTwoPollsUnlessItHasArrived) {
     call.instance.answers_polls = true;
     world_.run_for(1s);
   }
+}
+
+TEST_F(FirstPrefill, LeavesAShorterQueueAfterItHasLeftASilentInstance) {
+  start_fleet(3, 1);
+  start_request({.token_count = 1000});
+  get_prefill_call().instance.answers_polls = false;
+  report_arrival(get_decode_call(), {}, 5s);
+  world_.run_for(175ms);
+  ASSERT_EQ(prefill_calls_.size(), 2);
+  report_arrival(get_prefill_call(), 400ms);
+  EXPECT_EQ(prefill_calls_.size(), 3);
 }
 
 }  // namespace

@@ -490,5 +490,16 @@ TEST_F(Selector, ColdPromptAvoidsAnInstanceWithManyCachedTurns) {
   EXPECT_EQ(select_instance().instance_id, 0);
 }
 
+TEST_F(Selector, LongUrgentPromptPrefersCachedTurnsToSharingADeviceWithAnotherLongPrompt) {
+  create_instances(InstanceRole::kPrefill, 2);
+  demand_.token_count = 8 * 1024;
+  demand_.is_urgent = true;
+  selector_.update_load(now_, 0, {.unit_time = kUnitTime, .wait = 4s, .urgent_wait = 100ms});
+  selector_.update_load(
+      now_, 1,
+      {.unit_time = kUnitTime, .wait = 700ms, .urgent_wait = 700ms, .cached_turn_share = 0.5});
+  EXPECT_EQ(select_instance().instance_id, 1);
+}
+
 }  // namespace
 }  // namespace kvhandoff::policy

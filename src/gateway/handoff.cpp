@@ -14,8 +14,8 @@ using net::to_microseconds;
 /// Each rescue adds this to the handoff number, which keeps it apart from those of dispatches.
 constexpr std::uint32_t kRescueNumberOffset = 10'000;
 /// How often a prefill that has not failed is placed again before its assignment and after it, and
-/// how many rescues follow failures. After a large loss, all gateways rescue at once and compete for
-/// the same idle instances. See journal/fault-goodput-misses.md.
+/// how many rescues follow failures. After a large loss, all gateways rescue at once and compete
+/// for the same idle instances. See journal/fault-goodput-misses.md.
 constexpr std::uint32_t kMaxReplacementCount = 2;
 constexpr std::uint32_t kMaxMoveCount = 4;
 constexpr std::uint32_t kMaxRescueCount = 2;
@@ -206,7 +206,7 @@ bool Handoff::try_leave_prefill(SkipReason reason, bool is_silent) {
   others.demand.is_urgent |= is_slow || is_silent || is_assigned_;
   others.excluded_prefill_ids.push_back(best.instance_id);
   if (is_slow) others.excluded_hosts.push_back(prefill_->domain.host);
-  const bool can_replace = 
+  const bool can_replace =
       is_assigned_ ? move_count_ < kMaxMoveCount : replacement_count_ < kMaxReplacementCount;
   std::optional<policy::Choice> other = can_replace ? others.select_prefill() : std::nullopt;
   // Until its plan, the instance can expect to load what any other one would.
@@ -226,7 +226,7 @@ bool Handoff::try_leave_prefill(SkipReason reason, bool is_silent) {
   const bool is_local =
       local_choice_ && !awaits_plan &&
       (rescue_count_ > 0 || (decode_arrival_.cached_tokens() > prefill_->arrival.cached_tokens() &&
-                     has_history(*local_choice_))) &&
+                             has_history(*local_choice_))) &&
       !others.select_route({get_local_choice(), other.value_or(best)}, /*has_request=*/true)
            .prefill;
   if (!is_local && !other) return false;
@@ -484,15 +484,16 @@ policy::HandoffForecast Handoff::create_own_forecast() const {
   return forecast;
 }
 
-Duration Handoff::estimate_impairment_delay(TimePoint start_time,
-                                            const policy::HandoffForecast& own) const {
-  // Placement has weighed an impairment that preceded the dispatch.
-  if (get_time() - start_time < context_.projection_delay ||
-      (own.lost_time <= Duration::zero() && start_time < prefill_->dispatch.get_start_time())) {
-    return {};
+bool Handoff::is_impaired(std::optional<TimePoint> start_time,
+                          const policy::HandoffForecast& own) const {
+  // A degraded pod runs one trial at a time, so no second instance can confirm its symptom.
+  if (context_.rescue_policy.is_late(own) &&
+      context_.prefill_pool.get_selector().is_limited(prefill_->domain)) {
+    return true;
   }
-  return prefill_->progress.estimate_impairment_delay(
-      own.remaining_time, from_microseconds(get_prefill_instance()->get_load().step_age_us()));
+  // Placement has weighed an impairment that preceded the dispatch.
+  return start_time && get_time() - *start_time >= context_.projection_delay &&
+         (own.lost_time > Duration::zero() || *start_time >= prefill_->dispatch.get_start_time());
 }
 
 void Handoff::rescue_if_slow() {
@@ -503,10 +504,12 @@ void Handoff::rescue_if_slow() {
       impairment_start || (own.lost_time > Duration::zero() &&
                            context_.prefill_pool.get_selector().is_suspect(prefill_->domain));
   policy::HandoffForecast forecast = own;
-  const Duration delay =
-      impairment_start ? estimate_impairment_delay(*impairment_start, own) : Duration{};
-  forecast.lost_time += delay;
-  forecast.remaining_time += delay;
+  if (is_impaired(impairment_start, own)) {
+    const Duration delay = prefill_->progress.estimate_impairment_delay(
+        own.remaining_time, from_microseconds(get_prefill_instance()->get_load().step_age_us()));
+    forecast.lost_time += delay;
+    forecast.remaining_time += delay;
+  }
   if (context_.rescue_policy.is_late(forecast) && !std::exchange(prefill_->was_late, true)) {
     context_.rescue_policy.record_late_handoff(forecast);
   }

@@ -122,9 +122,10 @@ class Handoff {
   void rescue_request(const agent::FallbackCause& cause);
   /// From the reports on this handoff alone.
   [[nodiscard]] policy::HandoffForecast create_own_forecast() const;
-  /// What the handoff will lose beyond `own`, in a pod that has been impaired since `start_time`.
-  [[nodiscard]] Duration estimate_impairment_delay(TimePoint start_time,
-                                                   const policy::HandoffForecast& own) const;
+  /// Whether the state of the pod predicts a longer delay than `own` does. `start_time` is that of
+  /// `PodSymptoms::find_impairment_start`.
+  [[nodiscard]] bool is_impaired(std::optional<TimePoint> start_time,
+                                 const policy::HandoffForecast& own) const;
   void rescue_if_slow();
   void cancel_slow_history();
   /// Returns nothing if local prefill is the best alternative to `prefill_`.

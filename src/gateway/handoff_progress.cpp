@@ -18,8 +18,9 @@ constexpr Duration kPersistentLinkDelay = std::chrono::milliseconds(125);
 /// device's progress would cancel out, and a restart would never seem sooner.
 constexpr int kSilenceFactor = 2;
 /// A step that is still running shows only a lower bound of its slowdown, so that of an impaired
-/// pod is assumed. The maximum bounds the progress that a wrong assumption discards.
-constexpr int kImpairedSlowdown = 4;
+/// pod is assumed. If the real one is higher, the handoff stays at first and is rescued too late.
+/// The maximum bounds the progress that a wrong assumption discards.
+constexpr int kImpairedSlowdown = 8;
 constexpr Duration kMaxImpairmentDelay = std::chrono::milliseconds(1500);
 
 }  // namespace
@@ -121,13 +122,16 @@ void HandoffProgress::record_load(TimePoint now, const proto::Report::Loading& r
 policy::HandoffForecast HandoffProgress::get_forecast(TimePoint now, Duration silence,
                                                       Duration step_delay) const {
   if (is_computed_) silence = step_delay = {};
+  // A step can be overdue from before this handoff, which has not lost that time.
+  step_delay = std::min(step_delay, now - start_time_);
   // A healthy data connection is silent between its pings. A pause of the prefill instance causes
   // both a silence and a delay of its device, and counts once.
   const Duration link_silence = link_silence_ - timeouts::kPingInterval -
                                 std::max(device_delay_ - device_delay_before_silence_, Duration{});
   silence = std::max(silence, link_silence);
   const bool is_silent = has_arrived_ && silence > timeouts::kPollInterval;
-  const Duration future_delay = is_link_slow_ ? link_end_ - std::max(now, compute_end_) : Duration{};
+  const Duration future_delay =
+      is_link_slow_ ? link_end_ - std::max(now, compute_end_) : Duration{};
   // An engine takes in no request during a step, so its agent cannot report that request's loss.
   const Duration lost_time =
       get_lost_time() + std::max({future_delay, step_delay - device_delay_,

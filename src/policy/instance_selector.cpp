@@ -322,8 +322,8 @@ Duration InstanceSelector::compute_cost(TimePoint now, const Demand& demand,
         demand.is_urgent ? std::min(overtaken_time, choice.service_time / 3)
                          : estimate_time(turn_share / (1 - turn_share), choice.service_time);
     const double weight = kComputePressureWeight * instance.load.cache_pressure;
-    return estimate_time(weight, choice.service_time) + shared_time + choice.wait + 2 * choice.service_time +
-           choice.load_time + overtaken_time / 8 + choice.eviction_time -
+    return estimate_time(weight, choice.service_time) + shared_time + choice.wait +
+           2 * choice.service_time + choice.load_time + overtaken_time / 8 + choice.eviction_time -
            (is_unused ? LoadCost::kMaxDelay : Duration{});
   }
   const auto entry = instance.fallback_times.find(demand.prefill_host);

@@ -91,8 +91,9 @@ void print_result(std::string_view name, const std::unordered_map<std::string, R
     }
     const TimePoint first_token_time = request.client->get_first_token_time();
     const auto episode = std::ranges::find_if(episodes, [&](const Episode& candidate) {
-      return std::ranges::any_of(
-          request.handoffs, [&](const Handoff& handoff) { return is_affected(handoff, candidate); });
+      return std::ranges::any_of(request.handoffs, [&](const Handoff& handoff) {
+        return is_affected(handoff, candidate);
+      });
     });
     if (episode != episodes.end()) {
       added_times.push_back(first_token_time - std::max(episode->start_time, request.arrival_time) -
@@ -104,8 +105,9 @@ void print_result(std::string_view name, const std::unordered_map<std::string, R
           });
         });
         second_fault_count += has_second_fault ? 1 : 0;
-        fmt::print(stderr, "{}, request {}: {}added {} ms, prefill {} ms, fault at {} ms:{}\n", name,
-                   entry.first, has_second_fault ? "second fault, " : "", added_times.back() / 1ms, request.prefill_time / 1ms,
+        fmt::print(stderr, "{}, request {}: {}added {} ms, prefill {} ms, fault at {} ms:{}\n",
+                   name, entry.first, has_second_fault ? "second fault, " : "",
+                   added_times.back() / 1ms, request.prefill_time / 1ms,
                    (episode->start_time - request.arrival_time) / 1ms, request.history);
       }
       continue;
@@ -129,8 +131,8 @@ void print_result(std::string_view name, const std::unordered_map<std::string, R
            static_cast<double>(std::max<std::size_t>(added_times.size(), 1));
   };
   fmt::print("| {} | {} | {} | {:.1f}% | {} | {:.1f}% | {:.0f} | {:.0f} | {} | {} | {}\n", name,
-             requests.size(), added_times.size(), get_share(500ms), second_fault_count, get_share(1s),
-             get_p99_ms(added_times), get_p99_ms(bystander_times), error_count,
+             requests.size(), added_times.size(), get_share(500ms), second_fault_count,
+             get_share(1s), get_p99_ms(added_times), get_p99_ms(bystander_times), error_count,
              other_fallback_count, violation);
 }
 
@@ -261,7 +263,8 @@ int run_cases(int argument_count, char** arguments) {
                           .worker_pool_blocks = 16384,
                           .api_protocol = agent::ApiProtocol::kMultiplexed};
   fmt::print(
-      "| Fault | Requests | Affected | Within 500 ms | Misses after a second fault | Within 1 s | Added p99, ms | Bystanders' "
+      "| Fault | Requests | Affected | Within 500 ms | Misses after a second fault | Within 1 s | "
+      "Added p99, ms | Bystanders' "
       "TTFT p99, ms | Errors | Other fallbacks |\n|---|---|---|---|---|---|---|---|---|---|\n");
   const std::vector<FaultCase> cases = create_cases();
   for (std::size_t case_index = 0; case_index < cases.size(); ++case_index) {

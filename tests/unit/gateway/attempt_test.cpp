@@ -219,6 +219,25 @@ TEST_F(Handoff, LateDeliveriesDegradeAPod) {
   EXPECT_EQ(events_.count_events("pod_restored"), 1);
 }
 
+TEST_F(Handoff, LateTrialLeavesADegradedPodAlthoughItsStepSeemsToBeAlmostComplete) {
+  start_fleet(3, 1);
+  ASSERT_TRUE(degrades_first_pod([&] { deliver_state("computed {lost_us: 200000}"); }));
+  for (int index = 0; index < 100; ++index) {
+    world_.run_for(1s);
+    start_request();
+    if (&get_prefill_call().instance == &pods_[0]) break;
+    deliver_state("computed {}");
+    exchanges_.clear();
+  }
+  EngineCall& trial = get_prefill_call();
+  ASSERT_EQ(&trial.instance, &pods_[0]);
+  report_arrivals();
+  trial.send_report("computing {lost_us: 100000 work_us: 200000}");
+  EXPECT_TRUE(trial.is_open());
+  trial.send_report("computing {lost_us: 150000 work_us: 200000}");
+  EXPECT_FALSE(trial.is_open());
+}
+
 TEST_F(Handoff, DeviceMayBeTwiceButNotFourTimesAsSlowAsItsPeers) {
   start_fleet(3, 1);
   EXPECT_FALSE(

@@ -56,6 +56,11 @@ TEST_F(LinkForecast, CountsNoSilenceFromBeforeTheHandoff) {
   EXPECT_LE(report_load(30ms, 0, {}, 1s).lost_time, 30ms);
 }
 
+TEST_F(LinkForecast, CountsNoStepDelayFromBeforeTheHandoff) {
+  EXPECT_EQ(progress_.get_forecast(kStart + 30ms, /*silence=*/{}, /*step_delay=*/1s).lost_time,
+            30ms);
+}
+
 TEST_F(LinkForecast, KeepsTheSilenceOfTheDataConnectionWhenPrefillEnds) {
   const Duration lost_time = report_load(990ms, 0.75, {}, 240ms).lost_time;
   ASSERT_GT(lost_time, 100ms);
@@ -125,8 +130,8 @@ TEST_F(LinkForecast, ImpairmentDelaysTheUnfinishedWorkUpToALimit) {
   report.mutable_computing()->set_work_us(200'000);
   progress_.record_prefill_report(kStart, report);
   EXPECT_EQ(progress_.estimate_impairment_delay(/*remaining_time=*/150ms, /*step_age=*/50ms),
-            600ms);
-  EXPECT_EQ(progress_.estimate_impairment_delay(/*remaining_time=*/1s, /*step_age=*/50ms), 0s);
+            1400ms);
+  EXPECT_EQ(progress_.estimate_impairment_delay(/*remaining_time=*/1800ms, /*step_age=*/50ms), 0s);
   report.mutable_computing()->set_work_us(20'000'000);
   progress_.record_prefill_report(kStart, report);
   EXPECT_EQ(progress_.estimate_impairment_delay(/*remaining_time=*/20s, /*step_age=*/0s), 1500ms);

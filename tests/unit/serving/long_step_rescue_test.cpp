@@ -83,8 +83,9 @@ TEST_F(LongStepRescue, LeavesSlowDevicesInTime) {
 
 TEST_F(LongStepRescue, FindsDevicesInTimeAfterAQuarterOfTheHostsPause) {
   start_fleet();
-  EXPECT_GE(measure_timely_share({.kind = FaultKind::kPause}, {"host/0,host/1", "host/2,host/3",
-                                                               "host/4,host/5", "host/6,host/7"}),
+  EXPECT_GE(measure_timely_share({.kind = FaultKind::kPause},
+                                 {"host/0,host/1", "host/2,host/3", "host/4,host/5",
+                                  "host/6,host/7", "host/0,host/1", "host/2,host/3"}),
             0.93);
 }
 

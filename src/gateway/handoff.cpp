@@ -13,12 +13,13 @@ using net::to_microseconds;
 
 /// Each rescue adds this to the handoff number, which keeps it apart from those of dispatches.
 constexpr std::uint32_t kRescueNumberOffset = 10'000;
-/// How often a prefill that has not failed is placed again before its assignment and after it, and
-/// how many rescues follow failures. After a large loss, all gateways rescue at once and compete
-/// for the same idle instances. See journal/fault-goodput-misses.md.
+/// How often a prefill that has not failed is placed again, both before and after its assignment,
+/// and how many rescues follow failures.
 constexpr std::uint32_t kMaxReplacementCount = 2;
-constexpr std::uint32_t kMaxMoveCount = 4;
 constexpr std::uint32_t kMaxRescueCount = 2;
+/// The first limit for an urgent prefill whose instance reports a queue. After a large loss, all
+/// gateways compete for the same idle instances. See journal/fault-goodput-misses.md.
+constexpr std::uint32_t kMaxUrgentReplacementCount = 4;
 /// A prefill that has not failed is replaced only by a plan that is this much sooner.
 constexpr Duration kMinGain = 2 * timeouts::kMaxQueueDrift;
 
@@ -206,8 +207,10 @@ bool Handoff::try_leave_prefill(SkipReason reason, bool is_silent) {
   others.demand.is_urgent |= is_slow || is_silent || is_assigned_;
   others.excluded_prefill_ids.push_back(best.instance_id);
   if (is_slow) others.excluded_hosts.push_back(prefill_->domain.host);
+  const bool was_urgent = request_.placement.demand.is_urgent;
   const bool can_replace =
-      is_assigned_ ? move_count_ < kMaxMoveCount : replacement_count_ < kMaxReplacementCount;
+      (is_assigned_ ? move_count_ : replacement_count_) <
+      (was_urgent && !is_silent ? kMaxUrgentReplacementCount : kMaxReplacementCount);
   std::optional<policy::Choice> other = can_replace ? others.select_prefill() : std::nullopt;
   // Until its plan, the instance can expect to load what any other one would.
   const bool awaits_plan = prefill_->history.awaits_plan() && !is_silent;
@@ -217,9 +220,8 @@ bool Handoff::try_leave_prefill(SkipReason reason, bool is_silent) {
   }
   // An urgent request counts only its own time. A rescue may also use the reserve of its decode
   // instance.
-  const bool is_urgent = request_.placement.demand.is_urgent || is_silent;
   if (other && other->get_total_time() + other->eviction_time +
-                       (is_urgent ? Duration{} : other->service_time / 2) >=
+                       (was_urgent || is_silent ? Duration{} : other->service_time / 2) >=
                    best.get_total_time()) {
     other.reset();
   }
@@ -486,7 +488,7 @@ policy::HandoffForecast Handoff::create_own_forecast() const {
 
 bool Handoff::is_impaired(std::optional<TimePoint> start_time,
                           const policy::HandoffForecast& own) const {
-  // A degraded pod runs one trial at a time, so no second instance can confirm its symptom.
+  // A degraded pod gets few trials, so a second instance rarely confirms the symptom of one.
   if (context_.rescue_policy.is_late(own) &&
       context_.prefill_pool.get_selector().is_limited(prefill_->domain)) {
     return true;

@@ -1,0 +1,3 @@
+# The misses of fault goodput
+
+Measurements are in progress.
